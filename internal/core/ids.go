@@ -1,0 +1,54 @@
+// Package core defines the vocabulary that all other packages share:
+// identifiers, locations, vectors, checksums, limits and error kinds.
+package core
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	mathrand "math/rand/v2"
+)
+
+// SiteID identifies a site. IDs run from 1 to MaxSiteID and are never reused.
+type SiteID uint32
+
+// MaxSiteID is the highest valid SiteID.
+const MaxSiteID SiteID = 61
+
+// SiteShift is the bit position of the allocating site in an InodeID or a LeaseID.
+const SiteShift = 56
+
+// InodeID identifies a file or directory for its whole life, at every site.
+type InodeID uint64
+
+// RootInode is the root directory of the namespace.
+const RootInode InodeID = 1
+
+// LeaseID identifies one client process. Zero means no lease.
+type LeaseID uint64
+
+// Site returns the site that granted the lease.
+func (id LeaseID) Site() SiteID { return SiteID(id >> SiteShift) }
+
+// ChunkID identifies a chunk. It is unguessable, so knowing it is the
+// permission to read the chunk.
+type ChunkID [16]byte
+
+// NewChunkID returns a random ChunkID.
+func NewChunkID() ChunkID {
+	var id ChunkID
+	_, _ = rand.Read(id[:]) // crypto/rand.Read never returns an error.
+	return id
+}
+
+// ParseChunkID converts the wire form of a ChunkID.
+func ParseChunkID(encoded []byte) (ChunkID, error) {
+	if len(encoded) != len(ChunkID{}) {
+		return ChunkID{}, Errorf(KindInvalid, "chunk ID has %d bytes, expected %d", len(encoded), len(ChunkID{}))
+	}
+	return ChunkID(encoded), nil
+}
+
+func (id ChunkID) String() string { return hex.EncodeToString(id[:]) }
+
+// NewVersionID returns a random, nonzero value for pb.Version.Id.
+func NewVersionID() uint64 { return max(mathrand.Uint64(), 1) }
