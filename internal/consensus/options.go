@@ -1,0 +1,63 @@
+// Package consensus replicates a Pebble-backed state machine over the meta nodes
+// of one site with Raft. It knows nothing of the commands that it orders.
+package consensus
+
+import (
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+)
+
+// StateMachine is the replicated state. The group never calls its methods concurrently.
+// Keys that start with the byte 0x00 belong to this package.
+type StateMachine interface {
+	// Apply writes the effects of command to batch, an indexed batch that consecutive
+	// entries share. It must be deterministic. An error stops the group.
+	Apply(batch *pebble.Batch, index uint64, command []byte) (result any, err error)
+	// Publish runs on every replica after the batch that ends at index is committed,
+	// and before View, WaitForBarrier or a proposer can observe it. results has one
+	// element per Apply call and may be empty. Publish must not wait for the group.
+	Publish(index uint64, results []any)
+	// Reset runs in Open and after a checkpoint has replaced the state. reader is
+	// valid only during the call.
+	Reset(reader pebble.Reader, index uint64) error
+}
+
+// Member is a node that the configuration assigns to the group.
+type Member struct {
+	Name        string
+	ReadReplica bool // The node never votes.
+}
+
+// Options configures a Group.
+type Options struct {
+	Name         string // This node.
+	Directory    string // Holds the log and the state; created if missing.
+	StateMachine StateMachine
+	// GetMembers returns the desired members, this node included. It is called several
+	// times a second. The leader adds and removes members to match it.
+	GetMembers func() []Member
+	// Connect returns a new connection to the named member. The group closes it.
+	Connect func(name string) (*grpc.ClientConn, error)
+	// ForceRecovery is the operator's override: with no leader, this node restarts the
+	// group from the members that answer, however few. Committed changes may be lost.
+	ForceRecovery bool
+
+	FileSystem vfs.FS       // Defaults to the operating system's.
+	Logger     *slog.Logger // Defaults to slog.Default().
+}
+
+// Status is one node's view of the group.
+type Status struct {
+	Leader       string // Empty if unknown.
+	IsLeader     bool
+	Voter        bool
+	Ready        bool // The node knows a leader, has caught up and has its configured role.
+	Term         uint64
+	AppliedIndex uint64
+	DiskBytes    uint64
+	Voters       []string
+	Learners     []string
+}
