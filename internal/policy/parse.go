@@ -1,0 +1,199 @@
+package policy
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/goccy/go-yaml/ast"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+var (
+	ruleKeys = []string{
+		"name", "match", "when", "place_on", "priority", "owner", "evict_origin",
+		"confine_to", "exclude_from", "keep_versions", "durability",
+	}
+	conditionKeys = []string{"older_than", "larger_than"}
+
+	priorityByName       = map[string]Priority{"high": PriorityHigh, "normal": PriorityNormal, "low": PriorityLow}
+	booleanByName        = map[string]bool{"true": true, "false": false, "yes": true, "no": false}
+	siteDurabilityByName = map[string]bool{"site": true, "global": false}
+)
+
+type parser struct {
+	document
+	locationByName map[string]core.Location
+	retired        core.LocationSet
+	lineByRuleName map[string]int
+	patternCount   int
+	rules          []*Rule
+}
+
+// Parse compiles the YAML text of a policy. An error has core.KindInvalid and
+// names the line and the cause. An empty source has no rules.
+//
+// A stored policy must remain valid after a site is retired, so Parse accepts
+// retired sites and omits them from PlaceOn and Owner. A new policy must also
+// pass CheckLocations.
+func Parse(source []byte, sites []*pb.SiteInfo) (*Policy, error) {
+	if len(source) > core.MaxPolicySize {
+		return nil, core.Errorf(core.KindInvalid, "policy has %d bytes, the limit is %d", len(source), core.MaxPolicySize)
+	}
+	var root ast.Node
+	if err := configDecodeYAML(source, &root); err != nil {
+		return nil, err
+	}
+	p := newParser(sites)
+	if root != nil && root.Type() != ast.NullType {
+		if err := p.visitMapping(root, []string{"rules"}, p.parseRules); err != nil {
+			return nil, err
+		}
+	}
+	return compileRules(p.rules), nil
+}
+
+func newParser(sites []*pb.SiteInfo) *parser {
+	p := &parser{
+		document:       document{anchors: map[string]ast.Node{}},
+		locationByName: map[string]core.Location{"bucket": core.LocationBucket},
+		lineByRuleName: map[string]int{},
+	}
+	for _, site := range sites {
+		name, location := strings.ToLower(site.GetName()), core.Location(site.GetId())
+		if site.GetRetired() {
+			p.retired = p.retired.With(location)
+		}
+		if !site.GetRetired() || p.locationByName[name] == 0 {
+			p.locationByName[name] = location
+		}
+	}
+	return p
+}
+
+func (p *parser) parseRules(_ string, node ast.Node) error {
+	if node.Type() == ast.NullType {
+		return nil
+	}
+	sequence, ok := node.(*ast.SequenceNode)
+	if !ok {
+		return newLineError(getLine(node), `rules: expected a list; start each rule with "- "`)
+	}
+	for _, element := range sequence.Values {
+		if err := p.parseRule(element); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *parser) parseRule(node ast.Node) error {
+	rule := &Rule{Name: fmt.Sprintf("rule-%d", len(p.rules)+1), Line: getLine(node), settings: settings{allowed: core.AllLocations}}
+	err := p.visitMapping(node, ruleKeys, func(key string, value ast.Node) error { return p.parseKey(rule, key, value) })
+	if err != nil {
+		return err
+	}
+	if line, exists := p.lineByRuleName[rule.Name]; exists {
+		return rule.newError("has the same name as the rule at line %d", line)
+	}
+	p.lineByRuleName[rule.Name] = rule.Line
+	if err := rule.validateKeys(); err != nil {
+		return err
+	}
+	rule.placeOn &^= p.retired
+	if p.retired.Contains(rule.owner.Location()) {
+		rule.owner = 0
+	}
+	p.rules = append(p.rules, rule)
+	return nil
+}
+
+func (p *parser) parseKey(rule *Rule, key string, node ast.Node) error {
+	parse := func(text string) error { return p.parseValue(rule, key, text) }
+	switch key {
+	case "when":
+		return p.visitMapping(node, conditionKeys, func(key string, value ast.Node) error { return p.parseKey(rule, key, value) })
+	case "match", "place_on", "confine_to", "exclude_from":
+		return p.parseScalars(key, node, parse)
+	}
+	return p.parseScalar(key, node, parse)
+}
+
+// parseValue stores the value of key, or one element of its list, in rule.
+func (p *parser) parseValue(rule *Rule, key, text string) error {
+	switch key {
+	case "name":
+		rule.Name = text
+		return validateRuleName(text)
+	case "match":
+		patterns, err := parseGlob(text, MaxPatternCount-p.patternCount)
+		p.patternCount += len(patterns)
+		rule.patterns = append(rule.patterns, patterns...)
+		return err
+	case "older_than":
+		return rule.olderThan.set(configParseDuration(text))
+	case "larger_than":
+		size, err := configParseSize(text)
+		return rule.largerThan.set(uint64(size), err)
+	case "keep_versions":
+		return rule.keepVersions.set(configParseDuration(text))
+	case "priority":
+		return rule.priority.set(parseKeyword("value", text, priorityByName))
+	case "evict_origin":
+		return rule.evictOrigin.set(parseKeyword("value", text, booleanByName))
+	case "durability":
+		return rule.siteDurability.set(parseKeyword("value", text, siteDurabilityByName))
+	}
+	return p.parseLocation(rule, key, text)
+}
+
+func (p *parser) parseLocation(rule *Rule, key, text string) error {
+	location, err := parseKeyword("site", text, p.locationByName)
+	if err != nil {
+		return err
+	}
+	switch key {
+	case "owner":
+		if !location.IsSite() {
+			return fmt.Errorf("%q is not a site", text)
+		}
+		rule.owner = core.SiteID(location)
+	case "place_on":
+		rule.placeOn = rule.placeOn.With(location)
+	case "confine_to":
+		rule.confineTo = rule.confineTo.With(location)
+		rule.allowed = rule.confineTo
+	case "exclude_from":
+		rule.excludeFrom = rule.excludeFrom.With(location)
+		rule.allowed = core.AllLocations.Without(core.LocationInline) &^ rule.excludeFrom
+		return nil
+	}
+	rule.namedLocations = rule.namedLocations.With(location)
+	return nil
+}
+
+// set stores the result of a parse function and returns its error.
+func (o *optional[T]) set(value T, err error) error {
+	*o = optional[T]{value: value, isSet: true}
+	return err
+}
+
+// parseKeyword looks text up in valueByName, whose keys are in lower case.
+func parseKeyword[T any](noun, text string, valueByName map[string]T) (T, error) {
+	value, ok := valueByName[strings.ToLower(text)]
+	if !ok {
+		return value, fmt.Errorf("unknown %s %q, expected one of %s", noun, text, strings.Join(slices.Sorted(maps.Keys(valueByName)), ", "))
+	}
+	return value, nil
+}
+
+func validateRuleName(name string) error {
+	if len(name) > core.MaxNameLength || strings.ContainsFunc(name, func(character rune) bool { return !unicode.IsPrint(character) }) {
+		return fmt.Errorf("expected printable text of at most %d bytes", core.MaxNameLength)
+	}
+	return nil
+}
