@@ -78,10 +78,11 @@ func (WatchEventType) EnumDescriptor() ([]byte, []int) {
 type ChunkVerdict int32
 
 const (
-	ChunkVerdict_CHUNK_VERDICT_PENDING   ChunkVerdict = 0 // Keep: uncommitted, unreported, or not yet safe to delete.
-	ChunkVerdict_CHUNK_VERDICT_NEEDED    ChunkVerdict = 1 // A retained version lists the location.
-	ChunkVerdict_CHUNK_VERDICT_GARBAGE   ChunkVerdict = 2 // Delete the copy, unless its stamp has changed meanwhile.
-	ChunkVerdict_CHUNK_VERDICT_FORBIDDEN ChunkVerdict = 3 // As garbage, and a residency rule also forbids a cached copy.
+	ChunkVerdict_CHUNK_VERDICT_PENDING     ChunkVerdict = 0 // Keep: unreported, or not yet safe to delete.
+	ChunkVerdict_CHUNK_VERDICT_NEEDED      ChunkVerdict = 1 // A retained version lists the location.
+	ChunkVerdict_CHUNK_VERDICT_GARBAGE     ChunkVerdict = 2 // Delete the copy, unless its stamp has changed meanwhile.
+	ChunkVerdict_CHUNK_VERDICT_FORBIDDEN   ChunkVerdict = 3 // As garbage, and a residency rule also forbids a cached copy.
+	ChunkVerdict_CHUNK_VERDICT_UNCOMMITTED ChunkVerdict = 4 // Keep, unless its writer discards it: no commit has named the chunk.
 )
 
 // Enum value maps for ChunkVerdict.
@@ -91,12 +92,14 @@ var (
 		1: "CHUNK_VERDICT_NEEDED",
 		2: "CHUNK_VERDICT_GARBAGE",
 		3: "CHUNK_VERDICT_FORBIDDEN",
+		4: "CHUNK_VERDICT_UNCOMMITTED",
 	}
 	ChunkVerdict_value = map[string]int32{
-		"CHUNK_VERDICT_PENDING":   0,
-		"CHUNK_VERDICT_NEEDED":    1,
-		"CHUNK_VERDICT_GARBAGE":   2,
-		"CHUNK_VERDICT_FORBIDDEN": 3,
+		"CHUNK_VERDICT_PENDING":     0,
+		"CHUNK_VERDICT_NEEDED":      1,
+		"CHUNK_VERDICT_GARBAGE":     2,
+		"CHUNK_VERDICT_FORBIDDEN":   3,
+		"CHUNK_VERDICT_UNCOMMITTED": 4,
 	}
 )
 
@@ -1684,12 +1687,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x1cWATCH_EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16WATCH_EVENT_TYPE_SAVED\x10\x01\x12\x1c\n" +
 	"\x18WATCH_EVENT_TYPE_RENAMED\x10\x02\x12\x1c\n" +
-	"\x18WATCH_EVENT_TYPE_REMOVED\x10\x03*{\n" +
+	"\x18WATCH_EVENT_TYPE_REMOVED\x10\x03*\x9a\x01\n" +
 	"\fChunkVerdict\x12\x19\n" +
 	"\x15CHUNK_VERDICT_PENDING\x10\x00\x12\x18\n" +
 	"\x14CHUNK_VERDICT_NEEDED\x10\x01\x12\x19\n" +
 	"\x15CHUNK_VERDICT_GARBAGE\x10\x02\x12\x1b\n" +
-	"\x17CHUNK_VERDICT_FORBIDDEN\x10\x032\xcf\x03\n" +
+	"\x17CHUNK_VERDICT_FORBIDDEN\x10\x03\x12\x1d\n" +
+	"\x19CHUNK_VERDICT_UNCOMMITTED\x10\x042\xcf\x03\n" +
 	"\x04Meta\x12;\n" +
 	"\x04Read\x12\x16.shotfs.v1.ReadRequest\x1a\x17.shotfs.v1.ReadResponse(\x010\x01\x128\n" +
 	"\x06Mutate\x12\x13.shotfs.v1.Mutation\x1a\x19.shotfs.v1.MutationResult\x12I\n" +
