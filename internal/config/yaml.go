@@ -1,0 +1,137 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"strings"
+
+	"github.com/google/renameio/v2"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+// MaxFileSize is the size limit of a configuration, topology or credentials file.
+const MaxFileSize = 4 << 20
+
+// Document is a decoded YAML document. It locates values for error messages.
+type Document struct {
+	root yaml.Node
+}
+
+var (
+	unknownKeyPattern = regexp.MustCompile(`field (.*) not found in type .*`)
+	wrongTypePattern  = regexp.MustCompile(`cannot unmarshal !!(.*) into .*`)
+)
+
+// DecodeYAML decodes source into target. It refuses unknown keys, duplicate keys
+// and a second document. Errors have core.KindInvalid and start with "line N:".
+// An empty source leaves target unchanged.
+func DecodeYAML(source []byte, target any) (*Document, error) {
+	var document Document
+	if err := yaml.Unmarshal(source, &document.root); err != nil {
+		return nil, convertYAMLError(err)
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(source))
+	decoder.KnownFields(true)
+	err := decoder.Decode(target)
+	for err == nil {
+		var extra yaml.Node
+		if err = decoder.Decode(&extra); err == nil && extra.Content[0].ShortTag() != "!!null" {
+			return nil, newLineError(extra.Line, "a second YAML document is not allowed")
+		}
+	}
+	if !errors.Is(err, io.EOF) {
+		return nil, convertYAMLError(err)
+	}
+	return &document, nil
+}
+
+// convertYAMLError removes the names of Go types from a decoder error.
+func convertYAMLError(err error) error {
+	message := strings.TrimPrefix(err.Error(), "yaml: ")
+	if typeError, ok := errors.AsType[*yaml.TypeError](err); ok {
+		message = unknownKeyPattern.ReplaceAllString(typeError.Errors[0], `unknown key "$1"`)
+		message = wrongTypePattern.ReplaceAllString(message, "wrong type of value: $1")
+	}
+	return core.Errorf(core.KindInvalid, "%s", message)
+}
+
+// Path addresses a value in a Document by mapping keys (strings) and sequence indexes (ints).
+type Path []any
+
+// Append returns a new Path that continues p with elements.
+func (p Path) Append(elements ...any) Path {
+	return append(p[:len(p):len(p)], elements...)
+}
+
+// FindLine returns the line of the value at path, or of its closest existing ancestor.
+func (d *Document) FindLine(path Path) int {
+	if len(d.root.Content) == 0 {
+		return 1
+	}
+	node := d.root.Content[0]
+	line := node.Line
+	for _, element := range path {
+		child, childLine := findChild(node, element)
+		if child == nil {
+			break
+		}
+		node, line = child, childLine
+	}
+	return line
+}
+
+func findChild(node *yaml.Node, element any) (child *yaml.Node, line int) {
+	for index, candidate := range node.Content {
+		if node.Kind == yaml.SequenceNode && element == index {
+			return candidate, candidate.Line
+		}
+		if node.Kind == yaml.MappingNode && index%2 == 0 && element == candidate.Value {
+			return node.Content[index+1], candidate.Line
+		}
+	}
+	return nil, 0
+}
+
+// Errorf returns an error of core.KindInvalid that names the line of the value at path.
+func (d *Document) Errorf(path Path, format string, arguments ...any) error {
+	return newLineError(d.FindLine(path), fmt.Sprintf(format, arguments...))
+}
+
+func newLineError(line int, message string) error {
+	return core.Errorf(core.KindInvalid, "line %d: %s", line, message)
+}
+
+// ReadFile returns the content of an input file of at most sizeLimit bytes.
+// Errors have core.KindInvalid.
+func ReadFile(path string, sizeLimit int) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, core.Errorf(core.KindInvalid, "%w", err)
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, int64(sizeLimit)+1))
+	if err != nil {
+		return nil, core.Errorf(core.KindInvalid, "%w", err)
+	}
+	if len(content) > sizeLimit {
+		return nil, core.Errorf(core.KindInvalid, "%s exceeds the size limit of %s", path, Size(sizeLimit))
+	}
+	return content, nil
+}
+
+// WriteYAML atomically replaces the file at path with value.
+func WriteYAML(path string, value any, mode os.FileMode) error {
+	var content bytes.Buffer
+	encoder := yaml.NewEncoder(&content)
+	encoder.SetIndent(2)
+	if err := errors.Join(encoder.Encode(value), encoder.Close()); err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return renameio.WriteFile(path, content.Bytes(), mode)
+}

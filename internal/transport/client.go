@@ -1,0 +1,95 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/proxy"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+const (
+	// Static flow control windows let the first chunk on a connection cross a long
+	// link in one round trip. A stream's window covers 1 Gbit/s at 250 ms.
+	streamWindowSize     = 32 << 20
+	connectionWindowSize = 256 << 20
+	// gRPC pools write buffers, so an idle connection holds none.
+	writeBufferSize = 128 << 10
+
+	keepaliveInterval = 10 * time.Second // The minimum that gRPC allows.
+	keepaliveTimeout  = 10 * time.Second
+	connectTimeout    = 5 * time.Second
+
+	maxIdleBucketConnections = 256
+	bucketIdleTimeout        = 5 * time.Minute
+)
+
+var reconnectBackoff = backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.3, MaxDelay: 500 * time.Millisecond}
+
+// Connect returns a new connection to node, which the caller must close. It
+// connects on first use and reconnects by itself. Calls return a *core.Error:
+// the handler's own, or one of KindUnavailable, KindTimeout, KindCanceled or
+// KindTooLarge for a failure of the transport. The options override the defaults.
+func (e *Endpoint) Connect(node config.Node, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	decoder := statusDecoder{nodeName: node.Name}
+	return grpc.NewClient("passthrough:///"+node.Address, append([]grpc.DialOption{
+		grpc.WithTransportCredentials(e.handshaker),
+		grpc.WithAuthority(node.Name),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return e.dialLocation(ctx, node.Site.Location(), address)
+		}),
+		grpc.WithChainUnaryInterceptor(decoder.interceptCall),
+		grpc.WithChainStreamInterceptor(decoder.interceptStream),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(core.MaxMessageSize), grpc.MaxCallSendMsgSize(core.MaxMessageSize)),
+		grpc.WithStaticStreamWindowSize(streamWindowSize),
+		grpc.WithStaticConnWindowSize(connectionWindowSize),
+		grpc.WithWriteBufferSize(writeBufferSize),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true}),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: connectTimeout}),
+		grpc.WithIdleTimeout(0),
+	}, options...)...)
+}
+
+// NewBucketTransport returns the HTTP transport for an S3 client of the configured bucket.
+func (e *Endpoint) NewBucketTransport() *http.Transport {
+	httpTransport := &http.Transport{
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+			defer cancel()
+			return e.dialLocation(ctx, core.LocationBucket, address)
+		},
+		TLSHandshakeTimeout: connectTimeout,
+		MaxIdleConnsPerHost: maxIdleBucketConnections,
+		IdleConnTimeout:     bucketIdleTimeout,
+		DisableCompression:  true,
+	}
+	if bucket := e.Config().Bucket; bucket != nil && bucket.MutualTLS {
+		httpTransport.TLSClientConfig = e.credentials.NewTLSConfig(config.BucketName)
+	}
+	return httpTransport
+}
+
+// dialLocation opens a TCP connection to an address at destination, through the
+// link emulator if one is configured. An administrator is at no site, so it
+// reaches every site directly.
+func (e *Endpoint) dialLocation(ctx context.Context, destination core.Location, address string) (net.Conn, error) {
+	cluster, identity := e.Config(), e.Identity()
+	source := identity.Site.Location()
+	var direct net.Dialer
+	if cluster.Proxy == nil || !source.IsSite() || source == destination && !cluster.Proxy.IntraSite {
+		return direct.DialContext(ctx, "tcp", address)
+	}
+	// The SOCKS5 user name and password tell the emulator where the connection starts.
+	dialer, err := proxy.SOCKS5("tcp", cluster.Proxy.Address, &proxy.Auth{User: identity.Name, Password: cluster.GetLocationName(source)}, &direct)
+	if err != nil {
+		return nil, err
+	}
+	return dialer.(proxy.ContextDialer).DialContext(ctx, "tcp", address)
+}
