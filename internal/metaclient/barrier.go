@@ -1,0 +1,193 @@
+package metaclient
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// pendingRead is one call of Query. The dispatcher owns it until done is closed.
+type pendingRead struct {
+	ctx     context.Context
+	queries []*pb.Query
+	answers []*pb.Answer
+	index   uint64
+	err     error
+	done    chan struct{}
+}
+
+// Query answers queries from state that includes every change that any client
+// of the site had seen when Query was called. The error of a single query is in
+// its answer. Every answer was current at the returned Raft index or a later one.
+//
+// One batch is in flight at a time. A call joins only a batch that has not been
+// sent: an earlier barrier could precede a change that the caller knows of.
+func (c *Client) Query(ctx context.Context, queries ...*pb.Query) ([]*pb.Answer, uint64, error) {
+	if len(queries) > core.MaxQueryCount {
+		return nil, 0, core.Errorf(core.KindInvalid, "%d queries exceed the limit of %d", len(queries), core.MaxQueryCount)
+	}
+	read := &pendingRead{ctx: ctx, queries: queries, done: make(chan struct{})}
+	c.mutex.Lock()
+	c.pendingReads = append(c.pendingReads, read)
+	if !c.isDispatching {
+		c.isDispatching = true
+		go c.dispatchReads()
+	}
+	c.mutex.Unlock()
+	select {
+	case <-read.done:
+		return read.answers, read.index, read.err
+	case <-ctx.Done():
+		return nil, 0, ctx.Err()
+	}
+}
+
+// dispatchReads sends batches until no read is pending.
+func (c *Client) dispatchReads() {
+	var unanswered []*pendingRead
+	for {
+		reads, queries := c.takeBatch(unanswered)
+		if len(reads) == 0 {
+			return
+		}
+		barrierCount.Inc()
+		request := &pb.ReadRequest{SinceIndex: c.barrierIndex, SiteStateRevision: c.siteState.Load().GetRevision(), Queries: queries}
+		response, err := CallReplica(c.lifetime, c, func(ctx context.Context, connection *grpc.ClientConn) (*pb.ReadResponse, error) {
+			return c.exchangeBatch(ctx, connection, request)
+		})
+		if err != nil {
+			failReads(reads, err)
+			unanswered = nil
+			continue
+		}
+		c.applyChanges(response)
+		unanswered = deliverAnswers(reads, response)
+	}
+}
+
+// takeBatch returns unanswered and as many pending reads as fit in one request.
+// If there are none, the caller stops being the dispatcher.
+func (c *Client) takeBatch(unanswered []*pendingRead) (reads []*pendingRead, queries []*pb.Query) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	reads = unanswered
+	for _, read := range reads {
+		queries = append(queries, read.queries[len(read.answers):]...)
+	}
+	for len(c.pendingReads) > 0 && len(queries)+len(c.pendingReads[0].queries) <= core.MaxQueryCount {
+		read := c.pendingReads[0]
+		c.pendingReads[0], c.pendingReads = nil, c.pendingReads[1:]
+		if read.ctx.Err() == nil {
+			reads, queries = append(reads, read), append(queries, read.queries...)
+		}
+	}
+	c.isDispatching = len(reads) > 0
+	return reads, queries
+}
+
+// failReads fails a batch that no node answered in time.
+func failReads(reads []*pendingRead, err error) {
+	for _, read := range reads {
+		read.answers, read.err = nil, err
+		close(read.done)
+	}
+}
+
+func (c *Client) applyChanges(response *pb.ReadResponse) {
+	c.barrierIndex = response.GetIndex()
+	if state := response.GetSiteState(); state != nil {
+		c.siteState.Store(state)
+		if c.options.OnSiteState != nil {
+			c.options.OnSiteState(state)
+		}
+	}
+	directories, all := response.GetChangedDirectories(), response.GetAllDirectoriesChanged()
+	if c.options.OnDirectoriesChanged != nil && (all || len(directories) > 0) {
+		c.options.OnDirectoriesChanged(directories, all)
+	}
+}
+
+// deliverAnswers completes the reads that response answers, and returns the others.
+func deliverAnswers(reads []*pendingRead, response *pb.ReadResponse) []*pendingRead {
+	answers := response.GetAnswers()
+	for position, read := range reads {
+		if len(read.answers) == 0 {
+			read.index = response.GetIndex()
+		}
+		count := min(len(read.queries)-len(read.answers), len(answers))
+		read.answers, answers = append(read.answers, answers[:count]...), answers[count:]
+		if len(read.answers) < len(read.queries) {
+			return reads[position:]
+		}
+		close(read.done)
+	}
+	return nil
+}
+
+// readStream is an open Meta.Read stream with no request outstanding.
+type readStream struct {
+	connection *grpc.ClientConn
+	stream     pb.Meta_ReadClient
+	ctx        context.Context
+	cancel     context.CancelFunc
+}
+
+// exchangeBatch sends one request on connection, reusing the stream of the
+// previous batch if it went there too. It closes the stream if ctx ends first.
+func (c *Client) exchangeBatch(ctx context.Context, connection *grpc.ClientConn, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+	stream := c.swapIdleStream(nil)
+	if stream == nil || stream.connection != connection {
+		stream.close()
+		stream = &readStream{connection: connection}
+		stream.ctx, stream.cancel = context.WithCancel(c.lifetime)
+	}
+	stopCancellation := context.AfterFunc(ctx, stream.close)
+	response, err := stream.exchange(request)
+	if stopCancellation() && err == nil {
+		stream = c.swapIdleStream(stream)
+	}
+	stream.close()
+	return response, err
+}
+
+func (c *Client) swapIdleStream(stream *readStream) (previous *readStream) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	previous, c.idleStream = c.idleStream, stream
+	return previous
+}
+
+func (s *readStream) close() {
+	if s != nil {
+		s.cancel()
+	}
+}
+
+func (s *readStream) exchange(request *pb.ReadRequest) (response *pb.ReadResponse, err error) {
+	if s.stream == nil {
+		if s.stream, err = pb.NewMetaClient(s.connection).Read(s.ctx); err != nil {
+			return nil, err
+		}
+	}
+	// Send returns io.EOF on a broken stream, whose cause Recv then returns.
+	if err = s.stream.Send(request); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if response, err = s.stream.Recv(); err != nil {
+		return nil, convertStreamError(err)
+	}
+	return response, core.DecodeError(response.GetError())
+}
+
+// convertStreamError makes the orderly end of a stream, as at a shutdown, a failure of that node.
+func convertStreamError(err error) error {
+	if errors.Is(err, io.EOF) {
+		return core.Errorf(core.KindUnavailable, "the meta node closed the stream")
+	}
+	return err
+}

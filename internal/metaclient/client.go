@@ -1,0 +1,106 @@
+// Package metaclient talks to the meta nodes of one site. It follows the leader,
+// hedges past nodes that do not answer, batches reads behind one barrier, and
+// keeps leases alive.
+package metaclient
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// Endpoint is the part of transport.Endpoint that a Client uses.
+type Endpoint interface {
+	Config() *config.Cluster
+	GetConnection(node config.Node) (*grpc.ClientConn, error)
+}
+
+// Options are the callbacks of a Client. They run one at a time, before the
+// answers of the barrier that caused them are delivered, so they must neither
+// block nor call the Client.
+type Options struct {
+	// OnDirectoriesChanged receives the directories that were moved, removed or
+	// changed in permissions since the previous barrier. With all, any may have.
+	OnDirectoriesChanged func(directories []uint64, all bool)
+	// OnSiteState receives each new revision of the site state.
+	OnSiteState func(state *pb.SiteState)
+}
+
+// Client is safe for concurrent use. While idle it runs no goroutine of its own.
+// A call whose context has no deadline fails after DefaultTimeout.
+type Client struct {
+	endpoint Endpoint
+	site     core.SiteID
+	options  Options
+
+	leader, replica preferredNode
+	siteState       atomic.Pointer[pb.SiteState]
+
+	// lifetime bounds the barrier streams.
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	mutex         sync.Mutex
+	pendingReads  []*pendingRead
+	isDispatching bool
+	idleStream    *readStream
+
+	barrierIndex uint64 // Owned by the goroutine that set isDispatching.
+}
+
+// New returns a client of the given site. It connects on first use.
+func New(endpoint Endpoint, site core.SiteID, options Options) *Client {
+	lifetime, cancel := context.WithCancel(context.Background())
+	return &Client{endpoint: endpoint, site: site, options: options, lifetime: lifetime, cancel: cancel}
+}
+
+// Close ends the barrier stream. The connections belong to the endpoint.
+func (c *Client) Close() { c.cancel() }
+
+// Site returns the site that c talks to.
+func (c *Client) Site() core.SiteID { return c.site }
+
+// Mutate submits mutation to the leader, unchanged on every retry: it must be
+// idempotent or carry a request ID. Lease.Mutate assigns one.
+func (c *Client) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.MutationResult, error) {
+	return CallLeader(ctx, c, bindRequest(pb.MetaClient.Mutate, mutation))
+}
+
+// Sync returns once the site has every earlier change at, above and below inode.
+func (c *Client) Sync(ctx context.Context, inode core.InodeID) error {
+	_, err := CallLeader(ctx, c, bindRequest(pb.MetaClient.Sync, &pb.SyncRequest{Inode: uint64(inode)}))
+	return err
+}
+
+// CheckChunks returns a verdict for each of at most core.MaxListCount copies stored at location.
+func (c *Client) CheckChunks(ctx context.Context, location core.Location, stamps []*pb.ChunkStamp) ([]pb.ChunkVerdict, error) {
+	request := &pb.CheckChunksRequest{Location: uint32(location), Chunks: stamps}
+	response, err := CallReplica(ctx, c, bindRequest(pb.MetaClient.CheckChunks, request))
+	return response.GetVerdicts(), err
+}
+
+// GetLeaderStatus returns the status of the site's leader.
+func (c *Client) GetLeaderStatus(ctx context.Context) (*pb.MetaStatus, error) {
+	return CallLeader(ctx, c, func(ctx context.Context, connection *grpc.ClientConn) (*pb.MetaStatus, error) {
+		status, err := pb.NewMetaClient(connection).GetStatus(ctx, &pb.MetaStatusRequest{})
+		if err == nil && status.GetNode() != status.GetLeader() {
+			return nil, &core.Error{Kind: core.KindNotLeader, Message: status.GetNode() + " is not the leader", Leader: status.GetLeader()}
+		}
+		return status, err
+	})
+}
+
+// bindRequest returns the Call that sends request to a unary method of the meta service.
+func bindRequest[Request, Response any](
+	method func(pb.MetaClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) Call[Response] {
+	return func(ctx context.Context, connection *grpc.ClientConn) (Response, error) {
+		return method(pb.NewMetaClient(connection), ctx, request)
+	}
+}

@@ -1,0 +1,156 @@
+package metaclient
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+// DefaultTimeout bounds a call whose context has no deadline. It exceeds
+// core.RemoteTimeout, so that the server's more precise error arrives first.
+const DefaultTimeout = core.RemoteTimeout + 500*time.Millisecond
+
+const (
+	// hedgeDelay is how long a call waits for an answer before it also tries another node.
+	hedgeDelay = 400 * time.Millisecond
+	// The delay after a failure doubles from minRetryDelay to maxRetryDelay.
+	minRetryDelay = 5 * time.Millisecond
+	maxRetryDelay = 200 * time.Millisecond
+)
+
+// Call is an idempotent RPC. It may run several times, and on several nodes at once.
+type Call[Response any] func(ctx context.Context, connection *grpc.ClientConn) (Response, error)
+
+// CallLeader runs call until the site's leader answers it. Other nodes must fail with core.KindNotLeader.
+func CallLeader[Response any](ctx context.Context, client *Client, call Call[Response]) (Response, error) {
+	voters := slices.DeleteFunc(client.listNodes(), func(node config.Node) bool { return node.ReadReplica })
+	return callWithFailover(ctx, client, &client.leader, voters, call)
+}
+
+// CallReplica runs call until any meta node of the site answers it.
+func CallReplica[Response any](ctx context.Context, client *Client, call Call[Response]) (Response, error) {
+	return callWithFailover(ctx, client, &client.replica, client.listNodes(), call)
+}
+
+// listNodes returns the site's meta nodes in a slice that the caller owns.
+func (c *Client) listNodes() []config.Node {
+	return c.endpoint.Config().ListNodes(c.site, config.RoleMeta)
+}
+
+// preferredNode is the name of the node that answered last.
+type preferredNode struct{ name atomic.Value }
+
+func (p *preferredNode) get() string {
+	name, _ := p.name.Load().(string)
+	return name
+}
+
+// nodeRotation hands out nodes so that each has at most one attempt in flight.
+type nodeRotation struct{ idle []config.Node }
+
+// newNodeRotation shuffles nodes, which spreads clients over the replicas.
+func newNodeRotation(nodes []config.Node) *nodeRotation {
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return &nodeRotation{idle: nodes}
+}
+
+// take removes the node called name if it is idle, and otherwise the one idle for longest.
+func (r *nodeRotation) take(name string) (config.Node, bool) {
+	if len(r.idle) == 0 {
+		return config.Node{}, false
+	}
+	index := max(r.findIdle(name), 0)
+	node := r.idle[index]
+	r.idle = slices.Delete(r.idle, index, index+1)
+	return node, true
+}
+
+func (r *nodeRotation) findIdle(name string) int {
+	return slices.IndexFunc(r.idle, func(node config.Node) bool { return node.Name == name })
+}
+
+type attempt[Response any] struct {
+	node     config.Node
+	response Response
+	err      error
+}
+
+// callWithFailover returns the first answer that is not a failure of one node.
+//
+// A slow attempt is never canceled, because a mutation may be waiting for the
+// WAN. Instead other nodes are tried too: while the slow node leads they only
+// name it, and once it is deposed they name its successor.
+func callWithFailover[Response any](
+	ctx context.Context, client *Client, preferred *preferredNode, nodes []config.Node, call Call[Response],
+) (response Response, err error) {
+	if len(nodes) == 0 {
+		return response, core.Errorf(core.KindUnavailable, "the configuration lists no meta node of site %d", client.site)
+	}
+	ctx, cancel := withDefaultTimeout(ctx)
+	defer cancel()
+	attempts := make(chan attempt[Response], len(nodes))
+	rotation := newNodeRotation(nodes)
+	startAttempt := func(name string) {
+		if node, ok := rotation.take(name); ok {
+			go func() { attempts <- runAttempt(ctx, client.endpoint, node, call) }()
+		}
+	}
+	startAttempt(preferred.get())
+	timer := time.NewTimer(hedgeDelay)
+	defer timer.Stop()
+	lastFailure, nextName, retryDelay := "no response", "", minRetryDelay
+	for {
+		select {
+		case <-timer.C:
+			retryCount.Inc()
+			startAttempt(nextName)
+			timer.Reset(hedgeDelay)
+		case result := <-attempts:
+			if !isNodeFailure(result.err) {
+				preferred.name.Store(result.node.Name)
+				return result.response, result.err
+			}
+			rotation.idle = append(rotation.idle, result.node)
+			lastFailure, nextName = result.err.Error(), core.EncodeError(result.err).GetLeader()
+			if nextName != "" && rotation.findIdle(nextName) < 0 {
+				retryDelay = maxRetryDelay // The named leader already has the request.
+			}
+			timer.Reset(addJitter(retryDelay))
+			retryDelay = min(2*retryDelay, maxRetryDelay)
+		case <-ctx.Done():
+			return response, core.Errorf(core.GetKind(ctx.Err()), "no meta node of site %d answered (%s): %w", client.site, lastFailure, ctx.Err())
+		}
+	}
+}
+
+func runAttempt[Response any](ctx context.Context, endpoint Endpoint, node config.Node, call Call[Response]) attempt[Response] {
+	connection, err := endpoint.GetConnection(node)
+	if err != nil {
+		return attempt[Response]{node: node, err: err}
+	}
+	response, err := call(ctx, connection)
+	return attempt[Response]{node: node, response: response, err: err}
+}
+
+// isNodeFailure reports whether another node, or the same one later, may succeed.
+func isNodeFailure(err error) bool {
+	kind := core.GetKind(err)
+	return kind == core.KindUnavailable || kind == core.KindNotLeader || kind == core.KindTimeout || kind == core.KindCanceled
+}
+
+func withDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, ok := ctx.Deadline(); ok {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, DefaultTimeout)
+}
+
+// addJitter returns 0.5 to 1.5 times delay, so that clients that failed together do not retry together.
+func addJitter(delay time.Duration) time.Duration { return delay/2 + rand.N(delay) }

@@ -1,0 +1,115 @@
+package metaclient
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// Lease is a granted lease. It renews itself until it ends or its Client is closed.
+type Lease struct {
+	client      *Client
+	grant       *pb.Lease
+	stopRenewal context.CancelFunc
+	hasEnded    atomic.Bool
+	inodeCount  atomic.Uint64
+
+	mutex          sync.Mutex
+	lastSequence   uint64
+	completedBelow uint64
+	outstanding    map[uint64]struct{}
+}
+
+// AcquireLease returns a new lease whose renewals report pins, which may be nil.
+func (c *Client) AcquireLease(ctx context.Context, pins *PinSet) (*Lease, error) {
+	result, err := c.Mutate(ctx, &pb.Mutation{Operation: &pb.Mutation_GrantLease{GrantLease: &pb.GrantLease{}}})
+	if err != nil {
+		return nil, err
+	}
+	renewalContext, stopRenewal := context.WithCancel(c.lifetime)
+	lease := &Lease{client: c, grant: result.GetLease(), stopRenewal: stopRenewal, completedBelow: 1, outstanding: map[uint64]struct{}{}}
+	go lease.renewPeriodically(renewalContext, pins, result.GetIndex())
+	return lease, nil
+}
+
+// ID returns the ID of the lease.
+func (l *Lease) ID() core.LeaseID { return core.LeaseID(l.grant.GetId()) }
+
+// HasEnded reports whether the lease is known to have ended. Its locks,
+// reservations and uncommitted chunks are then lost.
+func (l *Lease) HasEnded() bool { return l.hasEnded.Load() }
+
+// End gives the lease up.
+func (l *Lease) End(ctx context.Context) error {
+	l.stopRenewal()
+	if l.hasEnded.Swap(true) {
+		return nil
+	}
+	_, err := l.client.Mutate(ctx, &pb.Mutation{Operation: &pb.Mutation_EndLease{EndLease: &pb.EndLease{Leases: []uint64{l.grant.GetId()}}}})
+	return err
+}
+
+// AllocateInode returns an unused inode ID, or false once the lease's range is exhausted.
+func (l *Lease) AllocateInode() (core.InodeID, bool) {
+	count := l.inodeCount.Add(1)
+	return core.InodeID(l.grant.GetFirstInode() + count - 1), count <= l.grant.GetInodeCount()
+}
+
+// BeginRequest returns a new request ID. Owners deduplicate it until CompleteRequest.
+func (l *Lease) BeginRequest() *pb.RequestId {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.lastSequence++
+	l.outstanding[l.lastSequence] = struct{}{}
+	return &pb.RequestId{Lease: l.grant.GetId(), Sequence: l.lastSequence, CompletedBelow: l.completedBelow}
+}
+
+// CompleteRequest declares that the request will not be sent again.
+func (l *Lease) CompleteRequest(id *pb.RequestId) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.outstanding, id.GetSequence())
+	for ; l.completedBelow <= l.lastSequence; l.completedBelow++ {
+		if _, ok := l.outstanding[l.completedBelow]; ok {
+			return
+		}
+	}
+}
+
+// Mutate applies mutation at most once, and exactly once if it succeeds. A
+// mutation without a request ID gets one for the duration of the call.
+func (l *Lease) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.MutationResult, error) {
+	if mutation.GetRequestId() == nil {
+		mutation = &pb.Mutation{RequestId: l.BeginRequest(), Durable: mutation.GetDurable(), Operation: mutation.GetOperation()}
+		defer l.CompleteRequest(mutation.GetRequestId())
+	}
+	result, err := l.client.Mutate(ctx, mutation)
+	l.observeError(err)
+	return result, err
+}
+
+func (l *Lease) observeError(err error) {
+	if core.GetKind(err) == core.KindLeaseEnded && !l.hasEnded.Swap(true) {
+		slog.Warn("lease ended", "lease", l.ID())
+		l.stopRenewal()
+	}
+}
+
+// renewPeriodically reports as pins_index the index of the previous renewal, so
+// an inode that was read less than one interval ago can always be pinned.
+func (l *Lease) renewPeriodically(ctx context.Context, pins *PinSet, index uint64) {
+	// A random phase spreads the renewals of clients that started together.
+	for delay := rand.N(core.LeaseRenewInterval); core.Sleep(ctx, delay) == nil; delay = core.LeaseRenewInterval {
+		request := &pb.RenewLeaseRequest{Lease: l.grant.GetId(), Pins: pins.buildReport(index), PinsIndex: index}
+		response, err := CallLeader(ctx, l.client, bindRequest(pb.MetaClient.RenewLease, request))
+		if err == nil {
+			index = response.GetIndex()
+		}
+		l.observeError(err)
+	}
+}
