@@ -3,6 +3,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -34,11 +35,28 @@ type connectionKey struct{ name, address string }
 // NewEndpoint loads the certificate called name. Until Close it follows renewals
 // of that certificate, and closes connections to peers that get revoked.
 func NewEndpoint(source *config.Source, name string) (*Endpoint, error) {
-	credentials, err := pki.LoadCredentials(source.Get().CertificateDirectory, name)
+	ctx, cancel := context.WithCancel(context.Background())
+	return newEndpoint(ctx, cancel, source, name)
+}
+
+// OpenEndpoint is NewEndpoint for the configuration file at configPath, whose
+// edits it follows until Close. An empty name selects the administrator.
+func OpenEndpoint(configPath, name string) (*Endpoint, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	source, err := config.Watch(ctx, configPath)
 	if err != nil {
+		cancel()
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	return newEndpoint(ctx, cancel, source, cmp.Or(name, source.Get().Administrator))
+}
+
+func newEndpoint(ctx context.Context, cancel context.CancelFunc, source *config.Source, name string) (*Endpoint, error) {
+	credentials, err := pki.LoadCredentials(source.Get().CertificateDirectory, name)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
 	endpoint := &Endpoint{
 		source:            source,
 		credentials:       credentials,

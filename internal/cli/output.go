@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+)
+
+// addJSONFlag adds --json, which printReport and isJSONRequested read.
+func addJSONFlag(command *cobra.Command) {
+	command.PersistentFlags().Bool("json", false, "print JSON")
+}
+
+func isJSONRequested(command *cobra.Command) bool {
+	requested, _ := command.Flags().GetBool("json")
+	return requested
+}
+
+// printReport prints report as one line of JSON if --json is set. Otherwise it
+// calls printText with a writer that aligns tab-separated columns.
+func printReport(command *cobra.Command, report any, printText func(io.Writer)) error {
+	if isJSONRequested(command) {
+		return json.NewEncoder(command.OutOrStdout()).Encode(report)
+	}
+	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	printText(table)
+	return table.Flush()
+}
+
+// escapeText makes untrusted text, such as a file name, safe for a terminal:
+// control characters and invalid UTF-8 become Go escape sequences.
+func escapeText(text string) string {
+	var escaped strings.Builder
+	for text != "" {
+		character, size := utf8.DecodeRuneInString(text)
+		switch {
+		case character == utf8.RuneError && size == 1:
+			fmt.Fprintf(&escaped, `\x%02x`, text[0])
+		case strconv.IsGraphic(character):
+			escaped.WriteRune(character)
+		default:
+			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+		}
+		text = text[size:]
+	}
+	return escaped.String()
+}

@@ -1,0 +1,124 @@
+// Package cli implements the shotfs command. Each command has its own file,
+// which calls registerCommand from an init function.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+const (
+	exitSuccess = 0
+	exitFailure = 1
+	exitUsage   = 2
+)
+
+// exitCodeError ends the program with its value as the exit code and prints nothing.
+type exitCodeError int
+
+func (e exitCodeError) Error() string { return fmt.Sprintf("exit code %d", int(e)) }
+
+var commandConstructors []func() *cobra.Command
+
+// registerCommand adds a top-level command.
+func registerCommand(newCommand func() *cobra.Command) {
+	commandConstructors = append(commandConstructors, newCommand)
+}
+
+// Main runs the process's command line and returns the exit code. The first
+// SIGINT or SIGTERM cancels the command's context; the second ends the process.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	configureCommandLogging()
+	return Run(ctx, os.Args[1:], os.Stdout, os.Stderr)
+}
+
+// Run runs one command line and returns its exit code: 2 for wrong usage or an
+// error of core.KindInvalid, and 1 for any other error.
+func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	started := false
+	observeStart(root, &started)
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	if code, ok := errors.AsType[exitCodeError](err); ok {
+		return int(code)
+	}
+	if ctx.Err() != nil && core.GetKind(err) == core.KindCanceled {
+		err = errors.New("interrupted")
+	}
+	for line := range strings.SplitSeq(strings.TrimSpace("shotfs: "+err.Error()), "\n") {
+		fmt.Fprintln(stderr, escapeText(strings.ReplaceAll(line, "\t", "  ")))
+	}
+	if !started {
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+	}
+	if !started || core.GetKind(err) == core.KindInvalid {
+		return exitUsage
+	}
+	return exitFailure
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "shotfs",
+		Short:         "One file system for every site of a render studio",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		root.Version = info.Main.Version
+	}
+	for _, newCommand := range commandConstructors {
+		root.AddCommand(newCommand())
+	}
+	return root
+}
+
+// observeStart sets *started when any command's RunE begins. Cobra's own errors,
+// which are all about usage, occur before that.
+func observeStart(command *cobra.Command, started *bool) {
+	if run := command.RunE; run != nil {
+		command.RunE = func(command *cobra.Command, arguments []string) error {
+			*started = true
+			return run(command, arguments)
+		}
+	}
+	for _, subcommand := range command.Commands() {
+		observeStart(subcommand, started)
+	}
+}
+
+// newGroupCommand returns a command that only has subcommands. A missing or
+// unknown subcommand is a usage error.
+func newGroupCommand(name, description string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use:   name,
+		Short: description,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			command.PrintErr(command.UsageString())
+			return exitCodeError(exitUsage)
+		},
+	}
+	group.AddCommand(subcommands...)
+	return group
+}

@@ -1,0 +1,57 @@
+// Package monitor makes a cluster observable: its status, a read-only web page,
+// a canary that measures publish latency, and each process's metrics listener.
+package monitor
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/netip"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+const (
+	requestReadTimeout = 10 * time.Second
+	maxHeaderSize      = 64 << 10
+)
+
+// StartHTTPServer listens on address and serves handler in the background until ctx ends.
+func StartHTTPServer(ctx context.Context, address string, handler http.Handler) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: requestReadTimeout, IdleTimeout: time.Minute, MaxHeaderBytes: maxHeaderSize}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			slog.Error("HTTP server failed", "address", address, "error", err)
+		}
+	}()
+	return nil
+}
+
+// NewMetricsHandler serves /metrics to anyone, and /debug/pprof/ to this machine only.
+func NewMetricsHandler() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.Handler())
+	mux.Handle("GET /debug/pprof/", requireLoopbackClient(pprof.Index))
+	mux.Handle("GET /debug/pprof/profile", requireLoopbackClient(pprof.Profile))
+	mux.Handle("GET /debug/pprof/trace", requireLoopbackClient(pprof.Trace))
+	return mux
+}
+
+func requireLoopbackClient(handle http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if client, err := netip.ParseAddrPort(request.RemoteAddr); err != nil || !client.Addr().IsLoopback() {
+			http.Error(writer, "profiles are served to loopback clients only", http.StatusForbidden)
+			return
+		}
+		handle(writer, request)
+	}
+}
