@@ -1,6 +1,11 @@
 package policy
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
 
 // ruleKey identifies a rule by its effect, ignoring its name and line.
 type ruleKey struct {
@@ -38,4 +43,25 @@ func Diff(previous, current *Policy) *Policy {
 		}
 	}
 	return compileRules(changed)
+}
+
+// EncodePatterns returns the patterns of all rules, for DecodePatterns.
+func (p *Policy) EncodePatterns() []string {
+	var patterns []string
+	for _, rule := range p.Rules() {
+		for _, segments := range rule.patterns {
+			patterns = append(patterns, strings.Join(segments, "/"))
+		}
+	}
+	return patterns
+}
+
+// DecodePatterns returns a policy whose only rule has no effect and matches the
+// result of EncodePatterns. It serves to prune a stored tree walk.
+func DecodePatterns(patterns []string) *Policy {
+	rule := &Rule{settings: settings{allowed: core.AllLocations}}
+	for _, pattern := range patterns {
+		rule.patterns = append(rule.patterns, strings.Split(pattern, "/"))
+	}
+	return compileRules([]*Rule{rule})
 }

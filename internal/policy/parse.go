@@ -5,10 +5,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
-	"github.com/goccy/go-yaml/ast"
+	"go.yaml.in/yaml/v3"
 
+	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -16,7 +18,7 @@ import (
 var (
 	ruleKeys = []string{
 		"name", "match", "when", "place_on", "priority", "owner", "evict_origin",
-		"confine_to", "exclude_from", "keep_versions", "durability",
+		"confine_to", "exclude_from", "keep_versions", "keep_inline", "durability",
 	}
 	conditionKeys = []string{"older_than", "larger_than"}
 
@@ -44,13 +46,13 @@ func Parse(source []byte, sites []*pb.SiteInfo) (*Policy, error) {
 	if len(source) > core.MaxPolicySize {
 		return nil, core.Errorf(core.KindInvalid, "policy has %d bytes, the limit is %d", len(source), core.MaxPolicySize)
 	}
-	var root ast.Node
-	if err := configDecodeYAML(source, &root); err != nil {
+	var root yaml.Node
+	if _, err := config.DecodeYAML(source, &root); err != nil {
 		return nil, err
 	}
 	p := newParser(sites)
-	if root != nil && root.Type() != ast.NullType {
-		if err := p.visitMapping(root, []string{"rules"}, p.parseRules); err != nil {
+	if len(root.Content) > 0 && !isNull(root.Content[0]) {
+		if err := visitMapping(root.Content[0], []string{"rules"}, p.parseRules); err != nil {
 			return nil, err
 		}
 	}
@@ -59,7 +61,6 @@ func Parse(source []byte, sites []*pb.SiteInfo) (*Policy, error) {
 
 func newParser(sites []*pb.SiteInfo) *parser {
 	p := &parser{
-		document:       document{anchors: map[string]ast.Node{}},
 		locationByName: map[string]core.Location{"bucket": core.LocationBucket},
 		lineByRuleName: map[string]int{},
 	}
@@ -75,15 +76,14 @@ func newParser(sites []*pb.SiteInfo) *parser {
 	return p
 }
 
-func (p *parser) parseRules(_ string, node ast.Node) error {
-	if node.Type() == ast.NullType {
+func (p *parser) parseRules(_ string, node *yaml.Node) error {
+	if isNull(node) {
 		return nil
 	}
-	sequence, ok := node.(*ast.SequenceNode)
-	if !ok {
-		return newLineError(getLine(node), `rules: expected a list; start each rule with "- "`)
+	if node.Kind != yaml.SequenceNode {
+		return newLineError(node.Line, `rules: expected a list; start each rule with "- "`)
 	}
-	for _, element := range sequence.Values {
+	for _, element := range node.Content {
 		if err := p.parseRule(element); err != nil {
 			return err
 		}
@@ -91,9 +91,9 @@ func (p *parser) parseRules(_ string, node ast.Node) error {
 	return nil
 }
 
-func (p *parser) parseRule(node ast.Node) error {
-	rule := &Rule{Name: fmt.Sprintf("rule-%d", len(p.rules)+1), Line: getLine(node), settings: settings{allowed: core.AllLocations}}
-	err := p.visitMapping(node, ruleKeys, func(key string, value ast.Node) error { return p.parseKey(rule, key, value) })
+func (p *parser) parseRule(node *yaml.Node) error {
+	rule := &Rule{Name: fmt.Sprintf("rule-%d", len(p.rules)+1), Line: node.Line, settings: settings{allowed: core.AllLocations}}
+	err := visitMapping(node, ruleKeys, func(key string, value *yaml.Node) error { return p.parseKey(rule, key, value) })
 	if err != nil {
 		return err
 	}
@@ -112,11 +112,11 @@ func (p *parser) parseRule(node ast.Node) error {
 	return nil
 }
 
-func (p *parser) parseKey(rule *Rule, key string, node ast.Node) error {
+func (p *parser) parseKey(rule *Rule, key string, node *yaml.Node) error {
 	parse := func(text string) error { return p.parseValue(rule, key, text) }
 	switch key {
 	case "when":
-		return p.visitMapping(node, conditionKeys, func(key string, value ast.Node) error { return p.parseKey(rule, key, value) })
+		return visitMapping(node, conditionKeys, func(key string, value *yaml.Node) error { return p.parseKey(rule, key, value) })
 	case "match", "place_on", "confine_to", "exclude_from":
 		return p.parseScalars(key, node, parse)
 	}
@@ -135,12 +135,14 @@ func (p *parser) parseValue(rule *Rule, key, text string) error {
 		rule.patterns = append(rule.patterns, patterns...)
 		return err
 	case "older_than":
-		return rule.olderThan.set(configParseDuration(text))
+		return rule.olderThan.set(parseDuration(text))
 	case "larger_than":
-		size, err := configParseSize(text)
+		size, err := config.ParseSize(text)
 		return rule.largerThan.set(uint64(size), err)
 	case "keep_versions":
-		return rule.keepVersions.set(configParseDuration(text))
+		return rule.keepVersions.set(parseDuration(text))
+	case "keep_inline":
+		return rule.keepInline.set(parseDuration(text))
 	case "priority":
 		return rule.priority.set(parseKeyword("value", text, priorityByName))
 	case "evict_origin":
@@ -189,6 +191,11 @@ func parseKeyword[T any](noun, text string, valueByName map[string]T) (T, error)
 		return value, fmt.Errorf("unknown %s %q, expected one of %s", noun, text, strings.Join(slices.Sorted(maps.Keys(valueByName)), ", "))
 	}
 	return value, nil
+}
+
+func parseDuration(text string) (time.Duration, error) {
+	duration, err := config.ParseDuration(text)
+	return time.Duration(duration), err
 }
 
 func validateRuleName(name string) error {

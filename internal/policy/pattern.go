@@ -11,8 +11,8 @@ import (
 
 // Limits of a policy, besides core.MaxPolicySize.
 const (
-	// MaxPatternLength is the length in bytes of one glob.
-	MaxPatternLength = 4096
+	// MaxValueLength is the length in bytes of one glob or other value.
+	MaxValueLength = 4096
 	// MaxPatternDepth is the number of path segments of one glob.
 	MaxPatternDepth = 32
 	// MaxPatternCount is the number of globs in a policy, after brace expansion.
@@ -24,10 +24,7 @@ var errTooManyPatterns = fmt.Errorf("the policy has more than %d patterns after 
 // parseGlob returns the path segments of each brace alternative of glob. It
 // fails if there are more than maxCount alternatives.
 func parseGlob(glob string, maxCount int) ([][]string, error) {
-	switch {
-	case len(glob) > MaxPatternLength:
-		return nil, fmt.Errorf("pattern has %d bytes, the limit is %d", len(glob), MaxPatternLength)
-	case !doublestar.ValidatePattern(glob):
+	if !doublestar.ValidatePattern(glob) {
 		return nil, fmt.Errorf("pattern %q has an unbalanced bracket, brace or escape", glob)
 	}
 	var patterns [][]string

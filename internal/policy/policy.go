@@ -12,8 +12,11 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// DefaultKeepVersions is the retention of superseded and deleted versions where no rule sets one.
-const DefaultKeepVersions = 24 * time.Hour
+// The values of keep_versions and keep_inline where no rule sets them.
+const (
+	DefaultKeepVersions = 24 * time.Hour
+	DefaultKeepInline   = 6 * time.Hour
+)
 
 // Priority orders pre-sync transfers. A greater value is served first.
 type Priority int8
@@ -54,8 +57,11 @@ type Objective struct {
 	SiteDurability bool
 	Priority       Priority
 	// Owner is zero unless a rule names one.
-	Owner        core.SiteID
+	Owner core.SiteID
+	// KeepVersions is the retention of superseded and deleted versions.
 	KeepVersions time.Duration
+	// KeepInline is the time after its commit at which an inline version moves to volumes.
+	KeepInline time.Duration
 	// ChangeTime is the earliest time, in Unix nanoseconds, at which another rule
 	// starts to match because the file has aged. It is zero if there is none.
 	ChangeTime int64
@@ -87,6 +93,7 @@ type settings struct {
 	evictOrigin    optional[bool]
 	siteDurability optional[bool]
 	keepVersions   optional[time.Duration]
+	keepInline     optional[time.Duration]
 }
 
 type optional[T comparable] struct {
@@ -149,7 +156,7 @@ func (p *Policy) appendMatches(ruleIndexes []int, path string, isDirectory bool)
 
 // combineRules applies the rules at ruleIndexes, which it reorders, in document order.
 func (p *Policy) combineRules(ruleIndexes []int, attributes Attributes, now int64) Objective {
-	objective := Objective{Allowed: core.AllLocations, KeepVersions: DefaultKeepVersions}
+	objective := Objective{Allowed: core.AllLocations, KeepVersions: DefaultKeepVersions, KeepInline: DefaultKeepInline}
 	if len(ruleIndexes) == 0 {
 		return objective
 	}
@@ -204,6 +211,7 @@ func (r *Rule) applyTo(objective *Objective) {
 	r.evictOrigin.assignTo(&objective.EvictOrigin)
 	r.siteDurability.assignTo(&objective.SiteDurability)
 	r.keepVersions.assignTo(&objective.KeepVersions)
+	r.keepInline.assignTo(&objective.KeepInline)
 }
 
 // SelectRules returns a policy of the rules for which isSelected is true.

@@ -46,13 +46,6 @@ func (s Scope) CanMatchBelow() bool {
 	return slices.ContainsFunc(s.states, (*node).canConsumeSegment)
 }
 
-// IsEquivalent reports that every relative path has the same objective below
-// both directories, so that moving a tree between them needs no rescan. Both
-// scopes must come from one Policy. A false result is conservative.
-func (s Scope) IsEquivalent(other Scope) bool {
-	return haveSameStates(s.states, other.states, (*node).canConsumeSegment)
-}
-
 func haveSameStates(left, right []*node, isRelevant func(*node) bool) bool {
 	isSubset := func(subset, superset []*node) bool {
 		return !slices.ContainsFunc(subset, func(state *node) bool { return isRelevant(state) && !slices.Contains(superset, state) })
