@@ -32,19 +32,28 @@ type node struct {
 }
 
 type wildcardEdge struct {
-	segment string
-	child   *node
+	segment, prefix, suffix string
+	// isSingleStar reports that segment is prefix, "*" and suffix, which needs no glob matcher.
+	isSingleStar bool
+	child        *node
+}
+
+func (e *wildcardEdge) matchesName(name string) bool {
+	if len(name) < len(e.prefix)+len(e.suffix) || !strings.HasPrefix(name, e.prefix) || !strings.HasSuffix(name, e.suffix) {
+		return false
+	}
+	return e.isSingleStar || doublestar.MatchUnvalidated(e.segment, name)
 }
 
 // affixIndex finds the wildcard segments that have a given literal prefix or suffix.
 type affixIndex struct {
 	lengths      []int // The distinct key lengths of edgesByAffix.
-	edgesByAffix map[string][]wildcardEdge
+	edgesByAffix map[string][]*wildcardEdge
 }
 
-func (x *affixIndex) addEdge(affix string, edge wildcardEdge) {
+func (x *affixIndex) addEdge(affix string, edge *wildcardEdge) {
 	if x.edgesByAffix == nil {
-		x.edgesByAffix = map[string][]wildcardEdge{}
+		x.edgesByAffix = map[string][]*wildcardEdge{}
 	}
 	if !slices.Contains(x.lengths, len(affix)) {
 		x.lengths = append(x.lengths, len(affix))
@@ -90,10 +99,12 @@ func (n *node) addChild(segment string) *node {
 	child := &node{}
 	(*children)[segment] = child
 	if !isLiteral(segment) {
-		if prefix, suffix := getAffixes(segment); len(prefix) > len(suffix) {
-			n.byPrefix.addEdge(prefix, wildcardEdge{segment, child})
+		prefix, suffix := getAffixes(segment)
+		edge := &wildcardEdge{segment: segment, prefix: prefix, suffix: suffix, isSingleStar: segment == prefix+"*"+suffix, child: child}
+		if len(prefix) > len(suffix) {
+			n.byPrefix.addEdge(prefix, edge)
 		} else {
-			n.bySuffix.addEdge(suffix, wildcardEdge{segment, child})
+			n.bySuffix.addEdge(suffix, edge)
 		}
 	}
 	return child
@@ -133,9 +144,9 @@ func advanceStates(next, states []*node, name string, isDirectory bool) []*node 
 	return next
 }
 
-func followEdges(next []*node, edges []wildcardEdge, name string, isDirectory bool) []*node {
+func followEdges(next []*node, edges []*wildcardEdge, name string, isDirectory bool) []*node {
 	for _, edge := range edges {
-		if doublestar.MatchUnvalidated(edge.segment, name) {
+		if edge.matchesName(name) {
 			next = addState(next, edge.child, isDirectory)
 		}
 	}
