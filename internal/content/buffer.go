@@ -1,0 +1,314 @@
+// Package content holds the bytes of an open file: the chunks of the version that
+// it started from, overlaid with uncommitted writes. It bounds their memory by
+// spilling to disk, and uploads full chunks while the application still writes.
+package content
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// Target determines where and under which lease new chunks are stored.
+type Target struct {
+	Lease              core.LeaseID
+	Allowed, Preferred core.LocationSet
+	SiteOnly           bool
+}
+
+// Store reads and writes the chunks of one file.
+type Store interface {
+	// ReadChunk fills buffer from offset within chunk.
+	ReadChunk(ctx context.Context, chunk *pb.Chunk, buffer []byte, offset int) error
+	// GetTarget returns the Target of chunks that are uploaded before the commit.
+	GetTarget(ctx context.Context) (Target, error)
+	// SaveChunk makes a chunk durable, in bounded time. Calls run concurrently.
+	SaveChunk(ctx context.Context, target Target, chunk *pb.Chunk, data []byte) (core.LocationSet, error)
+	// DiscardChunks deletes saved chunks that no commit names, without blocking.
+	DiscardChunks(lease core.LeaseID, chunks []*pb.Chunk)
+}
+
+// segment is the range of the file that one chunk holds or will hold.
+//
+// Its bytes are in at least one of data, the spill file, the chunk of a
+// successful upload, and committed. At most one of the last two is set.
+type segment struct {
+	offset, length int64
+	data           []byte
+	isSpilled      bool
+	upload         *upload
+	committed      *pb.Chunk
+}
+
+func (s *segment) getEnd() int64 { return s.offset + s.length }
+
+func (s *segment) isLocal() bool { return s.data != nil || s.isSpilled }
+
+// getChunk returns the stored chunk that has the segment's bytes, or nil.
+func (s *segment) getChunk() *pb.Chunk {
+	if s.upload.hasSucceeded() {
+		return s.upload.chunk
+	}
+	return s.committed
+}
+
+// Buffer is the content of one file. Size, ReadAt, FindData and FindHole may run
+// concurrently with each other; every other method needs exclusive access.
+//
+// New segments never cross a multiple of core.MaxChunkSize, so writes in any
+// order produce about size / core.MaxChunkSize chunks.
+type Buffer struct {
+	pool     *Pool
+	store    Store
+	size     int64
+	segments []*segment // Ordered by offset, without overlap.
+	local    localStorage
+
+	// suffixOffset is where the uncommitted appends start. While isRewritten is
+	// false there is no other change, and no segment crosses it.
+	suffixOffset int64
+	isRewritten  bool
+	// hasUploadFailed suspends early uploads until the next commit, so that an
+	// outage does not stall every write.
+	hasUploadFailed atomic.Bool
+}
+
+// NewBuffer returns a buffer with the content of version, or an empty one for nil.
+func (p *Pool) NewBuffer(store Store, version *pb.Version) *Buffer {
+	size := int64(version.GetSize())
+	buffer := &Buffer{pool: p, store: store, size: size, suffixOffset: size, local: localStorage{pool: p}}
+	for _, chunk := range version.GetChunks() {
+		buffer.segments = append(buffer.segments, &segment{offset: int64(chunk.GetOffset()), length: int64(chunk.GetLength()), committed: chunk})
+	}
+	return buffer
+}
+
+// Close frees the buffer's memory, spill file and uncommitted chunks.
+func (b *Buffer) Close() {
+	b.removeSegments(0, len(b.segments))
+	b.local.closeSpillFile()
+}
+
+// Size returns the size of the file.
+func (b *Buffer) Size() int64 { return b.size }
+
+// IsRewritten reports whether there is an uncommitted change other than Append.
+func (b *Buffer) IsRewritten() bool { return b.isRewritten }
+
+// IsChanged reports whether there is any uncommitted change.
+func (b *Buffer) IsChanged() bool { return b.isRewritten || b.size > b.suffixOffset }
+
+// findSegment returns the index of the first segment that ends after offset.
+func (b *Buffer) findSegment(offset int64) int {
+	return sort.Search(len(b.segments), func(index int) bool { return b.segments[index].getEnd() > offset })
+}
+
+// ReadAt returns fewer bytes than len(buffer) only at the end of the file.
+func (b *Buffer) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	if offset < 0 {
+		return 0, core.Errorf(core.KindInvalid, "negative offset %d", offset)
+	}
+	buffer = buffer[:max(min(int64(len(buffer)), b.size-offset), 0)]
+	position, end := offset, offset+int64(len(buffer))
+	for _, current := range b.segments[b.findSegment(offset):] {
+		start, stop := max(current.offset, offset), min(current.getEnd(), end)
+		if start >= end {
+			break
+		}
+		clear(buffer[position-offset : start-offset])
+		if err := b.readSegment(ctx, current, buffer[start-offset:stop-offset], start-current.offset); err != nil {
+			return 0, err
+		}
+		position = stop
+	}
+	clear(buffer[position-offset:])
+	return len(buffer), nil
+}
+
+func (b *Buffer) readSegment(ctx context.Context, source *segment, buffer []byte, offset int64) error {
+	if source.isLocal() {
+		return b.local.read(source, buffer, offset)
+	}
+	return b.store.ReadChunk(ctx, source.getChunk(), buffer, int(offset))
+}
+
+// FindData implements SEEK_DATA. It returns false if no data is at or after offset.
+func (b *Buffer) FindData(offset int64) (int64, bool) {
+	index := b.findSegment(offset)
+	if offset < 0 || index == len(b.segments) {
+		return 0, false
+	}
+	return max(offset, b.segments[index].offset), true
+}
+
+// FindHole implements SEEK_HOLE. It returns false if offset is outside the file.
+func (b *Buffer) FindHole(offset int64) (int64, bool) {
+	isInside := offset >= 0 && offset < b.size
+	for index := b.findSegment(offset); index < len(b.segments) && b.segments[index].offset <= offset; index++ {
+		offset = b.segments[index].getEnd()
+	}
+	return offset, isInside
+}
+
+func validateRange(offset, length int64) error {
+	if offset < 0 || length < 0 {
+		return core.Errorf(core.KindInvalid, "negative offset %d or length %d", offset, length)
+	}
+	if offset > core.MaxFileSize-length {
+		return core.Errorf(core.KindTooLarge, "%d bytes at offset %d exceed the file size limit of %d", length, offset, core.MaxFileSize)
+	}
+	return nil
+}
+
+// WriteAt writes data at offset. After an error, a prefix of data may have been written.
+func (b *Buffer) WriteAt(ctx context.Context, data []byte, offset int64) error {
+	if err := validateRange(offset, int64(len(data))); err != nil || len(data) == 0 {
+		return err
+	}
+	b.isRewritten = true
+	return b.write(ctx, data, offset)
+}
+
+// Append writes data at the end of the file. If a commit has no other change it
+// carries only this suffix.
+func (b *Buffer) Append(ctx context.Context, data []byte) error {
+	if err := validateRange(b.size, int64(len(data))); err != nil {
+		return err
+	}
+	return b.write(ctx, data, b.size)
+}
+
+func (b *Buffer) write(ctx context.Context, data []byte, offset int64) error {
+	for len(data) > 0 {
+		index, limit := b.selectSegment(offset)
+		target, count := b.segments[index], min(int64(len(data)), limit-offset)
+		if err := b.writeSegment(ctx, target, data[:count], offset-target.offset); err != nil {
+			if target.length == 0 {
+				b.removeSegments(index, index+1)
+			}
+			return err
+		}
+		data, offset = data[count:], offset+count
+		b.size = max(b.size, offset)
+		// Image writers finish with the header, so the first chunk waits for the commit.
+		if offset%core.MaxChunkSize == 0 && target.offset > 0 {
+			b.uploadEarly(ctx, target)
+		}
+	}
+	return nil
+}
+
+// selectSegment returns the segment that takes a write at offset, inserting an
+// empty one if necessary, and the offset up to which that segment may grow.
+func (b *Buffer) selectSegment(offset int64) (index int, limit int64) {
+	index = b.findSegment(offset)
+	if index == len(b.segments) || b.segments[index].offset > offset {
+		start := offset - offset%core.MaxChunkSize
+		if !b.isRewritten {
+			start = max(start, b.suffixOffset)
+		}
+		switch {
+		case index == 0:
+			b.segments = slices.Insert(b.segments, 0, &segment{offset: start})
+		case b.segments[index-1].offset < start:
+			b.segments = slices.Insert(b.segments, index, &segment{offset: max(start, b.segments[index-1].getEnd())})
+		default:
+			index--
+		}
+	}
+	selected := b.segments[index]
+	limit = max(selected.getEnd(), (selected.offset/core.MaxChunkSize+1)*core.MaxChunkSize)
+	if index+1 < len(b.segments) {
+		limit = min(limit, b.segments[index+1].offset)
+	}
+	return index, limit
+}
+
+func (b *Buffer) writeSegment(ctx context.Context, target *segment, data []byte, offset int64) error {
+	if isPartial := offset > 0 || int64(len(data)) < target.length; isPartial {
+		if err := b.loadSegment(ctx, target); err != nil {
+			return err
+		}
+	}
+	err := b.local.write(target, data, offset)
+	if target.isLocal() {
+		b.detachChunks(target)
+	}
+	return err
+}
+
+// loadSegment copies a segment's bytes from its chunk into local storage.
+func (b *Buffer) loadSegment(ctx context.Context, target *segment) error {
+	if target.isLocal() || target.length == 0 {
+		return nil
+	}
+	data, err := b.getSegmentData(ctx, target)
+	if err != nil {
+		return err
+	}
+	return b.local.write(target, data, 0)
+}
+
+// getSegmentData returns a segment's bytes, which the caller must not modify.
+func (b *Buffer) getSegmentData(ctx context.Context, source *segment) ([]byte, error) {
+	if source.data != nil {
+		return source.data[:source.length], nil
+	}
+	data := make([]byte, source.length)
+	return data, b.readSegment(ctx, source, data, 0)
+}
+
+func (b *Buffer) removeSegments(first, end int) {
+	b.detachChunks(b.segments[first:end]...)
+	for _, removed := range b.segments[first:end] {
+		b.local.release(removed)
+	}
+	b.segments = slices.Delete(b.segments, first, end)
+}
+
+// Truncate sets the size of the file. An extension is a hole.
+func (b *Buffer) Truncate(ctx context.Context, size int64) error {
+	if err := validateRange(size, 0); err != nil {
+		return err
+	}
+	index := b.findSegment(size)
+	if index < len(b.segments) && b.segments[index].offset < size {
+		last := b.segments[index]
+		if err := b.loadSegment(ctx, last); err != nil {
+			return err
+		}
+		b.local.unshare(last)
+		b.detachChunks(last)
+		last.length = size - last.offset
+		index++
+	}
+	b.removeSegments(index, len(b.segments))
+	b.size, b.isRewritten = size, true
+	return nil
+}
+
+// PunchHole zeroes a range without changing the size, and frees the chunks wholly inside it.
+func (b *Buffer) PunchHole(ctx context.Context, offset, length int64) error {
+	if err := validateRange(offset, length); err != nil {
+		return err
+	}
+	end := offset + length
+	for index := b.findSegment(offset); index < len(b.segments) && b.segments[index].offset < end; {
+		current := b.segments[index]
+		start, stop := max(current.offset, offset), min(current.getEnd(), end)
+		if stop-start == current.length {
+			b.removeSegments(index, index+1)
+			b.isRewritten = true
+			continue
+		}
+		if err := b.WriteAt(ctx, make([]byte, stop-start), start); err != nil {
+			return err
+		}
+		index++
+	}
+	return nil
+}

@@ -1,0 +1,203 @@
+package content
+
+import (
+	"context"
+	"io"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// A commit covers the whole file if it was rewritten, and otherwise only the
+// appended suffix. The versions in this file have offsets relative to that range.
+
+func (b *Buffer) getCommitOffset() int64 {
+	if b.isRewritten {
+		return 0
+	}
+	return b.suffixOffset
+}
+
+func (b *Buffer) getCommitSegments() []*segment {
+	return b.segments[b.findSegment(b.getCommitOffset()):]
+}
+
+// buildVersion describes each segment of the commit by the chunk that describe returns for it.
+func (b *Buffer) buildVersion(describe func(source *segment, offset int64) (*pb.Chunk, error)) (*pb.Version, error) {
+	version := &pb.Version{Size: uint64(b.size - b.getCommitOffset())}
+	for _, current := range b.getCommitSegments() {
+		offset := current.offset - b.getCommitOffset()
+		chunk := proto.CloneOf(current.committed)
+		if current.committed == nil {
+			var err error
+			if chunk, err = describe(current, offset); err != nil {
+				return nil, err
+			}
+		}
+		chunk.Offset, chunk.New = uint64(offset), current.committed == nil
+		version.Chunks = append(version.Chunks, chunk)
+	}
+	return version, nil
+}
+
+// BuildVersion returns the content of a commit, without a version ID, once every
+// uncommitted byte is in a chunk stored for target.
+func (b *Buffer) BuildVersion(ctx context.Context, target Target) (*pb.Version, error) {
+	for _, current := range b.getCommitSegments() {
+		if current.committed == nil && !current.upload.isUsable(target) {
+			if err := b.startUpload(ctx, current, target); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return b.buildVersion(func(source *segment, _ int64) (*pb.Chunk, error) {
+		select {
+		case <-source.upload.done:
+			return proto.CloneOf(source.upload.chunk), source.upload.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	})
+}
+
+// BuildInlineVersion is BuildVersion for a file of at most core.MaxInlineSize
+// bytes. It uploads nothing: the version carries the bytes in one chunk.
+func (b *Buffer) BuildInlineVersion(ctx context.Context) (*pb.Version, error) {
+	if b.isRewritten && len(b.segments) > 1 {
+		if err := b.mergeSegments(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return b.buildVersion(func(source *segment, _ int64) (*pb.Chunk, error) {
+		if err := b.loadSegment(ctx, source); err != nil {
+			return nil, err
+		}
+		b.local.unshare(source)
+		b.detachChunks(source)
+		data, err := b.getSegmentData(ctx, source)
+		chunk := core.NewChunk(0, data)
+		chunk.InlineData, chunk.Locations = slices.Clone(data), uint64(core.NewLocationSet(core.LocationInline))
+		return chunk, err
+	})
+}
+
+// mergeSegments replaces the segments of a small file with a single one.
+func (b *Buffer) mergeSegments(ctx context.Context) error {
+	data, merged := make([]byte, b.size), &segment{}
+	if _, err := b.ReadAt(ctx, data, 0); err != nil {
+		return err
+	}
+	if err := b.local.write(merged, data, 0); err != nil {
+		return err
+	}
+	b.removeSegments(0, len(b.segments))
+	b.segments = []*segment{merged}
+	return nil
+}
+
+// ListStoredChunks returns the chunks of the next commit that are already stored.
+func (b *Buffer) ListStoredChunks() (chunks []*pb.Chunk) {
+	for _, current := range b.getCommitSegments() {
+		if chunk := current.getChunk(); chunk != nil {
+			chunks = append(chunks, chunk)
+		}
+	}
+	return chunks
+}
+
+// ReplaceChunks reads the selected ones of ListStoredChunks back, so that the next
+// commit stores their bytes under new IDs. It returns their number.
+func (b *Buffer) ReplaceChunks(ctx context.Context, isSelected func(*pb.Chunk) bool) (count int, err error) {
+	for _, current := range b.getCommitSegments() {
+		if chunk := current.getChunk(); chunk != nil && isSelected(chunk) {
+			if err := b.loadSegment(ctx, current); err != nil {
+				return count, err
+			}
+			b.local.unshare(current)
+			b.detachChunks(current)
+			count++
+		}
+	}
+	return count, nil
+}
+
+// UpdateLocations adopts the locations that a newer read of the file gives to its committed chunks.
+func (b *Buffer) UpdateLocations(version *pb.Version) {
+	for _, chunk := range version.GetChunks() {
+		index := b.findSegment(int64(chunk.GetOffset()))
+		if index < len(b.segments) && slices.Equal(b.segments[index].committed.GetId(), chunk.GetId()) {
+			b.segments[index].committed = chunk
+		}
+	}
+}
+
+// MarkCommitted records that version, the result of the last Build call, was
+// committed with no change since. It frees the local bytes.
+func (b *Buffer) MarkCommitted(version *pb.Version) {
+	for index, current := range b.getCommitSegments() {
+		current.upload, current.committed = nil, proto.CloneOf(version.GetChunks()[index])
+		current.committed.New = false
+		b.local.release(current)
+	}
+	if !slices.ContainsFunc(b.segments, (*segment).isLocal) {
+		b.local.closeSpillFile()
+	}
+	b.suffixOffset, b.isRewritten = b.size, false
+	b.hasUploadFailed.Store(false)
+}
+
+// MarkInDoubt records that the last built version may or may not be committed. A
+// later commit names none of its new chunks, and does not repeat its suffix.
+func (b *Buffer) MarkInDoubt() {
+	for _, current := range b.getCommitSegments() {
+		if current.upload != nil {
+			current.upload.isInDoubt = true
+		}
+	}
+	b.suffixOffset = b.size
+}
+
+// Export writes the uncommitted bytes of the next commit to output, and returns its
+// content. The chunks that are in output have an offset there and no ID.
+func (b *Buffer) Export(ctx context.Context, output io.WriterAt) (*pb.Version, error) {
+	return b.buildVersion(func(source *segment, offset int64) (*pb.Chunk, error) {
+		data, err := b.getSegmentData(ctx, source)
+		if err != nil {
+			return nil, err
+		}
+		chunk := core.NewChunk(0, data)
+		chunk.Id = nil
+		_, err = output.WriteAt(data, offset)
+		return chunk, err
+	})
+}
+
+// Import is the inverse of Export. The next commit of the result covers all of version.
+func (p *Pool) Import(ctx context.Context, store Store, version *pb.Version, input io.ReaderAt) (*Buffer, error) {
+	committed := slices.DeleteFunc(slices.Clone(version.GetChunks()), (*pb.Chunk).GetNew)
+	buffer := p.NewBuffer(store, &pb.Version{Size: version.GetSize(), Chunks: committed})
+	buffer.isRewritten = true
+	for _, chunk := range version.GetChunks() {
+		if chunk.GetNew() {
+			if err := buffer.importChunk(ctx, chunk, input); err != nil {
+				buffer.Close()
+				return nil, err
+			}
+		}
+	}
+	return buffer, nil
+}
+
+func (b *Buffer) importChunk(ctx context.Context, chunk *pb.Chunk, input io.ReaderAt) error {
+	data := make([]byte, min(chunk.GetLength(), core.MaxChunkSize))
+	if _, err := input.ReadAt(data, int64(chunk.GetOffset())); err != nil {
+		return err
+	}
+	if err := core.ComputeChecksumTable(data).Verify(len(data), chunk.GetChecksum()); err != nil {
+		return err
+	}
+	return b.WriteAt(ctx, data, int64(chunk.GetOffset()))
+}

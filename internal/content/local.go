@@ -1,0 +1,154 @@
+package content
+
+import (
+	"errors"
+	"os"
+	"slices"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+// maxRedundantSpillSize bounds the spill file of a sequential writer. Up to this
+// size it also holds chunks that are already uploaded, which lets a save outlive
+// its lease; above it those are read back from the volumes when needed.
+const maxRedundantSpillSize = 2 << 30
+
+// Pool is the memory budget that all buffers of a client share.
+type Pool struct {
+	spillDirectory string
+	memory         *semaphore.Weighted
+	// Uploads inside the site have their own budget, so that they continue while
+	// the site is cut off and the other uploads wait.
+	globalUploads, siteUploads *semaphore.Weighted
+}
+
+// NewPool returns a pool that keeps at most memorySize uncommitted bytes in
+// memory, and half as many in uploads. An empty spillDirectory selects os.TempDir.
+func NewPool(spillDirectory string, memorySize int64) *Pool {
+	uploadSize := max(memorySize/2, core.MaxChunkSize)
+	return &Pool{
+		spillDirectory: spillDirectory,
+		memory:         semaphore.NewWeighted(memorySize),
+		globalUploads:  semaphore.NewWeighted(uploadSize),
+		siteUploads:    semaphore.NewWeighted(uploadSize),
+	}
+}
+
+// localStorage keeps the bytes of one buffer's segments in memory or, at their
+// file offsets, in an unlinked sparse file. It never waits for memory and never
+// touches another buffer: when the pool is exhausted it spills its own segments,
+// and then writes straight to the file.
+type localStorage struct {
+	pool         *Pool
+	resident     []*segment // The segments in memory, oldest first. Each is charged len(data).
+	spillFile    *os.File
+	spilledBytes int64
+}
+
+func (l *localStorage) read(source *segment, buffer []byte, offset int64) error {
+	if source.data != nil {
+		copy(buffer, source.data[offset:])
+		return nil
+	}
+	_, err := l.spillFile.ReadAt(buffer, source.offset+offset)
+	return err
+}
+
+// write stores data at offset within target, which must be local unless data
+// replaces all of it. A gap after the segment's end is filled with zeros.
+func (l *localStorage) write(target *segment, data []byte, offset int64) error {
+	end := offset + int64(len(data))
+	if !target.isSpilled && end > int64(len(target.data)) {
+		if err := l.grow(target, end); err != nil {
+			return err
+		}
+	}
+	gapStart := min(target.length, offset)
+	if target.data != nil {
+		l.unshare(target)
+		clear(target.data[gapStart:offset])
+		copy(target.data[offset:], data)
+	} else {
+		if err := errors.Join(l.spill(make([]byte, offset-gapStart), target.offset+gapStart), l.spill(data, target.offset+offset)); err != nil {
+			return err
+		}
+		target.isSpilled = true
+	}
+	target.length = max(target.length, end)
+	return nil
+}
+
+// unshare gives target memory of its own if an upload may still be reading it.
+func (l *localStorage) unshare(target *segment) {
+	if target.upload != nil {
+		target.data = slices.Clone(target.data)
+	}
+}
+
+// grow gives target at least size bytes of memory or, if the pool has none, no memory at all.
+func (l *localStorage) grow(target *segment, size int64) error {
+	size = min(max(size, 4*int64(len(target.data)), target.offset/4), core.MaxChunkSize)
+	for !l.pool.memory.TryAcquire(size - int64(len(target.data))) {
+		if len(l.resident) == 0 {
+			return nil
+		}
+		oldest := l.resident[0]
+		if err := l.evict(oldest, oldest == target); err != nil || oldest == target {
+			return err
+		}
+	}
+	if target.data == nil {
+		l.resident = append(l.resident, target)
+	}
+	grown := make([]byte, size)
+	copy(grown, target.data)
+	target.data = grown
+	return nil
+}
+
+func (l *localStorage) evict(victim *segment, mustStayLocal bool) error {
+	needsSpill := mustStayLocal || l.spilledBytes < maxRedundantSpillSize || !victim.upload.hasSucceeded()
+	if needsSpill {
+		if err := l.spill(victim.data[:victim.length], victim.offset); err != nil {
+			return err
+		}
+	}
+	l.release(victim)
+	victim.isSpilled = needsSpill
+	return nil
+}
+
+func (l *localStorage) spill(data []byte, fileOffset int64) error {
+	if l.spillFile == nil {
+		file, err := os.CreateTemp(l.pool.spillDirectory, "shotfs-spill-")
+		if err != nil {
+			return err
+		}
+		l.spillFile = file
+		if err := os.Remove(file.Name()); err != nil {
+			return err
+		}
+	}
+	count, err := l.spillFile.WriteAt(data, fileOffset)
+	l.spilledBytes += int64(count)
+	return err
+}
+
+// release drops the local bytes of a segment.
+func (l *localStorage) release(target *segment) {
+	if target.data != nil {
+		l.pool.memory.Release(int64(len(target.data)))
+		l.resident = slices.DeleteFunc(l.resident, func(other *segment) bool { return other == target })
+	}
+	target.data, target.isSpilled = nil, false
+}
+
+// closeSpillFile frees the disk space. No segment may be spilled.
+func (l *localStorage) closeSpillFile() {
+	if l.spillFile != nil {
+		l.spillFile.Close()
+		l.spillFile, l.spilledBytes = nil, 0
+	}
+}

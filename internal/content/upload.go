@@ -1,0 +1,108 @@
+package content
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// upload stores a segment's bytes as a new chunk. Its goroutine owns chunk and
+// err until done is closed.
+type upload struct {
+	target Target
+	cancel context.CancelFunc
+	done   chan struct{}
+	chunk  *pb.Chunk
+	err    error
+	// isInDoubt means that a commit with an unknown outcome names the chunk, so it
+	// may be neither discarded nor committed as new.
+	isInDoubt bool
+}
+
+func (u *upload) isDone() bool {
+	select {
+	case <-u.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (u *upload) hasSucceeded() bool { return u != nil && u.isDone() && u.err == nil }
+
+// isUsable reports whether the upload gives, or may still give, a chunk for a commit to target.
+func (u *upload) isUsable(target Target) bool {
+	if u == nil || u.isInDoubt || (u.isDone() && u.err != nil) {
+		return false
+	}
+	target.Preferred = u.target.Preferred
+	return u.target == target
+}
+
+// uploadEarly starts the upload of a full segment. Errors are left to the commit, which uploads it again.
+func (b *Buffer) uploadEarly(ctx context.Context, source *segment) {
+	if b.hasUploadFailed.Load() {
+		return
+	}
+	target, err := b.store.GetTarget(ctx)
+	if err != nil || b.startUpload(ctx, source, target) != nil {
+		b.hasUploadFailed.Store(true)
+	}
+}
+
+// startUpload blocks while the pool's upload budget is exhausted, which slows a
+// writer down to the rate of the links.
+func (b *Buffer) startUpload(ctx context.Context, source *segment, target Target) error {
+	budget, offset, length := b.pool.globalUploads, uint64(source.offset), source.length
+	if target.SiteOnly {
+		budget = b.pool.siteUploads
+	}
+	if err := b.loadSegment(ctx, source); err != nil {
+		return err
+	}
+	if err := budget.Acquire(ctx, length); err != nil {
+		return err
+	}
+	data, err := b.getSegmentData(ctx, source)
+	if err != nil {
+		budget.Release(length)
+		return err
+	}
+	b.detachChunks(source)
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	started := &upload{target: target, cancel: cancel, done: make(chan struct{})}
+	source.upload = started
+	go func() {
+		defer cancel()
+		defer budget.Release(length)
+		defer close(started.done)
+		chunk := core.NewChunk(offset, data)
+		locations, err := b.store.SaveChunk(ctx, target, chunk, data)
+		if err != nil && ctx.Err() == nil {
+			b.hasUploadFailed.Store(true)
+		}
+		started.chunk, started.err = proto.CloneOf(chunk), err
+		started.chunk.Locations = uint64(locations)
+	}()
+	return nil
+}
+
+// detachChunks records that no stored chunk has the bytes of segments any more.
+func (b *Buffer) detachChunks(segments ...*segment) {
+	unusedChunks := map[core.LeaseID][]*pb.Chunk{}
+	for _, detached := range segments {
+		if previous := detached.upload; previous != nil {
+			previous.cancel()
+			if previous.hasSucceeded() && !previous.isInDoubt {
+				unusedChunks[previous.target.Lease] = append(unusedChunks[previous.target.Lease], previous.chunk)
+			}
+		}
+		detached.upload, detached.committed = nil, nil
+	}
+	for lease, chunks := range unusedChunks {
+		b.store.DiscardChunks(lease, chunks)
+	}
+}
