@@ -361,6 +361,7 @@ type ReadChunkRequest struct {
 	Scope          VolumeScope  `protobuf:"varint,6,opt,name=scope,proto3,enum=shotfs.v1.VolumeScope" json:"scope,omitempty"`
 	Prefetch       bool         `protobuf:"varint,7,opt,name=prefetch,proto3" json:"prefetch,omitempty"` // Bring the range to the site and send no response.
 	AcceptRedirect bool         `protobuf:"varint,8,opt,name=accept_redirect,json=acceptRedirect,proto3" json:"accept_redirect,omitempty"`
+	PinNanoseconds int64        `protobuf:"varint,9,opt,name=pin_nanoseconds,json=pinNanoseconds,proto3" json:"pin_nanoseconds,omitempty"` // With prefetch: for this long, only durable copies evict the cached one.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -449,6 +450,13 @@ func (x *ReadChunkRequest) GetAcceptRedirect() bool {
 		return x.AcceptRedirect
 	}
 	return false
+}
+
+func (x *ReadChunkRequest) GetPinNanoseconds() int64 {
+	if x != nil {
+		return x.PinNanoseconds
+	}
+	return 0
 }
 
 // ReadChunkResponse is the next piece of the requested range.
@@ -1231,7 +1239,7 @@ const file_volume_proto_rawDesc = "" +
 	"\tsite_only\x18\x05 \x01(\bR\bsiteOnly\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\"1\n" +
 	"\x11SaveChunkResponse\x12\x1c\n" +
-	"\tlocations\x18\x01 \x01(\x04R\tlocations\"\xc8\x02\n" +
+	"\tlocations\x18\x01 \x01(\x04R\tlocations\"\xf1\x02\n" +
 	"\x10ReadChunkRequest\x12&\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12+\n" +
 	"\x11allowed_locations\x18\x02 \x01(\x04R\x10allowedLocations\x12\x16\n" +
@@ -1240,7 +1248,8 @@ const file_volume_proto_rawDesc = "" +
 	"\rtraffic_class\x18\x05 \x01(\x0e2\x17.shotfs.v1.TrafficClassR\ftrafficClass\x12,\n" +
 	"\x05scope\x18\x06 \x01(\x0e2\x16.shotfs.v1.VolumeScopeR\x05scope\x12\x1a\n" +
 	"\bprefetch\x18\a \x01(\bR\bprefetch\x12'\n" +
-	"\x0faccept_redirect\x18\b \x01(\bR\x0eacceptRedirect\"j\n" +
+	"\x0faccept_redirect\x18\b \x01(\bR\x0eacceptRedirect\x12'\n" +
+	"\x0fpin_nanoseconds\x18\t \x01(\x03R\x0epinNanoseconds\"j\n" +
 	"\x11ReadChunkResponse\x12%\n" +
 	"\x0echecksum_table\x18\x01 \x01(\fR\rchecksumTable\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +

@@ -1,0 +1,87 @@
+package store
+
+import (
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+type benchmarkStore interface {
+	Put(Info, Blocks) error
+	Delete([]Deletion) error
+	List(after []byte, limit int) ([]Info, error)
+	Close() error
+}
+
+func BenchmarkPut(b *testing.B) {
+	for _, length := range []int{100_000, core.MaxChunkSize} {
+		for _, writerCount := range []int{1, 32} {
+			for _, design := range []string{"files", "segments"} {
+				b.Run(fmt.Sprintf("length=%d/writers=%d/%s", length, writerCount, design), func(b *testing.B) {
+					var s benchmarkStore
+					var err error
+					if design == "files" {
+						s, err = OpenFileStore(vfs.Default, b.TempDir())
+					} else {
+						s, err = Open(vfs.Default, b.TempDir())
+					}
+					require.NoError(b, err)
+					measurePuts(b, s, length, writerCount)
+					measureListAndDelete(b, s)
+					require.NoError(b, s.Close())
+				})
+			}
+		}
+	}
+}
+
+func measurePuts(b *testing.B, s benchmarkStore, length, writerCount int) {
+	b.Helper()
+	data := make([]byte, length)
+	_, _ = rand.Read(data)
+	content := Blocks{Table: core.ComputeChecksumTable(data), Data: data}
+	latencies := make([]time.Duration, b.N)
+	var startedCount atomic.Int64
+	var writers sync.WaitGroup
+	b.SetBytes(int64(length))
+	b.ResetTimer()
+	for range writerCount {
+		writers.Go(func() {
+			for count := startedCount.Add(1); count <= int64(b.N); count = startedCount.Add(1) {
+				start := time.Now()
+				if err := s.Put(Info{ID: core.NewChunkID(), Length: uint32(length), Checksum: content.Table.Digest()}, content); err != nil {
+					b.Error(err)
+				}
+				latencies[count-1] = time.Since(start)
+			}
+		})
+	}
+	writers.Wait()
+	b.StopTimer()
+	slices.Sort(latencies)
+	b.ReportMetric(latencies[b.N*99/100].Seconds()*1e3, "p99-ms")
+}
+
+func measureListAndDelete(b *testing.B, s benchmarkStore) {
+	b.Helper()
+	start := time.Now()
+	infos, err := s.List(nil, b.N)
+	require.NoError(b, err)
+	b.ReportMetric(time.Since(start).Seconds()*1e6/float64(b.N), "list-µs/chunk")
+	var deletions []Deletion
+	for _, info := range infos {
+		deletions = append(deletions, Deletion{ID: info.ID, Condition: func(Stamp) bool { return true }})
+	}
+	start = time.Now()
+	require.NoError(b, s.Delete(deletions))
+	b.ReportMetric(time.Since(start).Seconds()*1e6/float64(b.N), "delete-µs/chunk")
+}

@@ -1,0 +1,184 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+// A group ends at either limit, which bounds the latency of its first request.
+const (
+	maxGroupRequestCount = 512
+	maxGroupSize         = 32 << 20
+)
+
+// request is one call of Delete if deletions is set, and of Put otherwise.
+type request struct {
+	info      Info
+	content   Blocks
+	deletions []Deletion
+
+	freedExtents []extent
+	err          error
+	done         chan struct{}
+}
+
+// submitRequest waits for the commit of r. It erases the freed extents on the
+// caller's goroutine, so that a large deletion does not delay other commits.
+func (s *Store) submitRequest(r *request) error {
+	r.done = make(chan struct{})
+	s.requests <- r
+	<-r.done
+	if r.err != nil {
+		return r.err
+	}
+	return s.eraseFreed(r.freedExtents)
+}
+
+// runCommitter is the only writer of records and of chunk, segment and state keys.
+func (s *Store) runCommitter() {
+	defer close(s.stopped)
+	for first := range s.requests {
+		g := &group{store: s, batch: s.index.NewIndexedBatch(), state: *s.state.Load()}
+		err := g.addRequest(first)
+		for err == nil && len(s.requests) > 0 && len(g.requests) < maxGroupRequestCount && g.size < maxGroupSize {
+			err = g.addRequest(<-s.requests)
+		}
+		err = g.finishCommit(err)
+		for _, r := range g.requests {
+			r.err = cmp.Or(r.err, err)
+			close(r.done)
+		}
+	}
+}
+
+// group is the requests that share one segment sync and one index sync.
+type group struct {
+	store    *Store
+	batch    *pebble.Batch
+	state    storeState
+	segment  vfs.File // The active segment; nil until the first record.
+	size     int64
+	requests []*request
+}
+
+// addRequest stages r. An error that concerns only r goes to r.err; a returned one fails the group.
+func (g *group) addRequest(r *request) error {
+	g.requests = append(g.requests, r)
+	if r.deletions == nil {
+		return g.addPut(r)
+	}
+	for _, deletion := range r.deletions {
+		entry, err := getEntry(g.batch, deletion.ID)
+		if err == nil && deletion.Condition(entry.Info.Stamp) {
+			err = g.removeEntry(r, entry)
+		}
+		if err != nil && core.GetKind(err) != core.KindChunkMissing {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *group) addPut(r *request) error {
+	existing, err := getEntry(g.batch, r.info.ID)
+	if err == nil {
+		if r.info, r.err = r.info.mergeWith(existing.Info); r.err == nil {
+			err = g.removeEntry(r, existing)
+		}
+	} else if core.GetKind(err) == core.KindChunkMissing {
+		err = nil
+	}
+	if err != nil || r.err != nil {
+		return err
+	}
+	if err := g.openSegment(r); err != nil {
+		return err
+	}
+	entry := indexEntry{Info: r.info, Extent: extent{g.state.ActiveSegment, g.state.ActiveSize, r.info.getRecordSize()}}
+	g.state.ActiveSize += entry.Extent.Size
+	g.size += entry.Extent.Size
+	return errors.Join(
+		writeRecord(g.segment, entry.Extent.Position, r.info, r.content),
+		g.batch.Set(encodeKey(prefixChunk, r.info.ID[:]), encodeFixed(nil, entry), nil),
+		g.countRecord(entry.Extent, 1),
+	)
+}
+
+// openSegment opens the active segment, after replacing it if it is full.
+func (g *group) openSegment(r *request) error {
+	if g.segment != nil {
+		return nil
+	}
+	if g.state.ActiveSize >= g.store.segmentSize {
+		// Erasing the empty extent removes the segment if all its records are deleted.
+		if err := g.freeExtent(r, extent{Segment: g.state.ActiveSegment}); err != nil {
+			return err
+		}
+		g.state.ActiveSegment++
+		g.state.ActiveSize = 0
+	}
+	segment, err := g.store.fileSystem.OpenReadWrite(g.store.getSegmentPath(g.state.ActiveSegment), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	g.segment = segment
+	if g.state.ActiveSize == 0 {
+		return syncDirectory(g.store.fileSystem, g.store.directory)
+	}
+	return nil
+}
+
+func (g *group) removeEntry(r *request, entry indexEntry) error {
+	return errors.Join(
+		g.batch.Delete(encodeKey(prefixChunk, entry.Info.ID[:]), nil),
+		g.countRecord(entry.Extent, -1),
+		g.freeExtent(r, entry.Extent),
+	)
+}
+
+func (g *group) freeExtent(r *request, freed extent) error {
+	r.freedExtents = append(r.freedExtents, freed)
+	return g.batch.Set(encodeKey(prefixFree, freed), nil, nil)
+}
+
+// countRecord adds (delta 1) or subtracts (delta -1) a record in the usage and in its segment's count.
+func (g *group) countRecord(record extent, delta int64) error {
+	g.state.Usage.Bytes += delta * record.Size
+	g.state.Usage.ChunkCount += delta
+	key := encodeKey(prefixSegment, record.Segment)
+	var recordCount int64
+	if _, err := getValue(g.batch, key, &recordCount); err != nil {
+		return err
+	}
+	if recordCount+delta == 0 {
+		return g.batch.Delete(key, nil)
+	}
+	return g.batch.Set(key, encodeFixed(nil, recordCount+delta), nil)
+}
+
+// finishCommit makes the group durable, or rolls it back if stagingErr is set or the segment cannot be synced.
+func (g *group) finishCommit(stagingErr error) error {
+	defer g.batch.Close()
+	if g.segment != nil {
+		stagingErr = errors.Join(stagingErr, g.segment.SyncData(), g.segment.Close())
+	}
+	if stagingErr != nil {
+		return errors.Join(stagingErr, g.store.eraseUncommitted())
+	}
+	if g.batch.Empty() {
+		return nil
+	}
+	if err := g.batch.Set([]byte{prefixState}, encodeFixed(nil, g.state), nil); err != nil {
+		return err
+	}
+	if err := g.batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	g.store.state.Store(new(g.state))
+	return nil
+}

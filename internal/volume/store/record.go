@@ -1,0 +1,135 @@
+// Package store keeps the durable chunk copies of one volume.
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+// Stamp says under which authority a copy was stored. See pb.ChunkStamp.
+type Stamp struct {
+	Lease      core.LeaseID
+	Generation uint32
+}
+
+// Covers reports whether s protects a copy from deletion at least as long as other.
+func (s Stamp) Covers(other Stamp) bool {
+	if s.Generation != other.Generation {
+		return s.Generation > other.Generation
+	}
+	return s.Lease == 0 || other.Lease != 0
+}
+
+// Info describes a stored copy.
+type Info struct {
+	ID       core.ChunkID
+	Length   uint32
+	Checksum uint64
+	Stamp    Stamp
+}
+
+// Blocks is a run of whole blocks of a chunk, with the table that verifies it.
+type Blocks struct {
+	Table core.ChecksumTable
+	Data  []byte
+}
+
+// Deletion removes the copy of ID if Condition holds for its stamp. Evaluating
+// the condition and removing the copy are atomic with respect to Put.
+type Deletion struct {
+	ID        core.ChunkID
+	Condition func(Stamp) bool
+}
+
+// Usage is the disk space that the copies occupy, and their number.
+type Usage struct {
+	Bytes      int64
+	ChunkCount int64
+}
+
+// A record is a recordHeader, the checksum table and the data.
+type recordHeader struct {
+	Magic [8]byte
+	Info  Info
+}
+
+// recordAlignment is the block size of the underlying file system.
+const recordAlignment = 4096
+
+var (
+	recordMagic      = [8]byte{'s', 'h', 'o', 't', 'c', 'h', 'k', 1}
+	recordHeaderSize = binary.Size(recordHeader{})
+)
+
+// getRecordSize returns the disk space of the copy's record.
+func (i Info) getRecordSize() int64 {
+	size := int64(recordHeaderSize+core.GetChecksumTableSize(int(i.Length))) + int64(i.Length)
+	return (size + recordAlignment - 1) / recordAlignment * recordAlignment
+}
+
+// mergeWith returns the Info that results from storing i over existing.
+func (i Info) mergeWith(existing Info) (Info, error) {
+	if existing.Length != i.Length || existing.Checksum != i.Checksum {
+		return Info{}, core.Errorf(core.KindExists, "chunk %v is already stored with different content", i.ID)
+	}
+	if existing.Stamp.Covers(i.Stamp) {
+		return existing, nil
+	}
+	return i, nil
+}
+
+func newMissingError(id core.ChunkID) error {
+	return core.Errorf(core.KindChunkMissing, "no copy of chunk %v", id)
+}
+
+// encodeFixed appends value, which must have a fixed size, to prefix.
+func encodeFixed(prefix []byte, value any) []byte {
+	encoded, err := binary.Append(prefix, binary.BigEndian, value)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}
+
+func decodeFixed(encoded []byte, value any) error {
+	if err := binary.Read(bytes.NewReader(encoded), binary.BigEndian, value); err != nil {
+		return core.Errorf(core.KindCorrupt, "decode %T from %d bytes: %w", value, len(encoded), err)
+	}
+	return nil
+}
+
+func writeRecord(file io.WriterAt, position int64, info Info, content Blocks) error {
+	prefix := append(encodeFixed(nil, recordHeader{Magic: recordMagic, Info: info}), content.Table...)
+	if _, err := file.WriteAt(prefix, position); err != nil {
+		return err
+	}
+	_, err := file.WriteAt(content.Data, position+int64(len(prefix)))
+	return err
+}
+
+// readRecord returns a verified range of the record at position. An I/O error has
+// KindCorrupt too: an unreadable sector needs the same repair as a flipped bit.
+func readRecord(file io.ReaderAt, position int64, info Info, offset, length int) (Blocks, error) {
+	if offset < 0 || length < 0 || offset+length > int(info.Length) {
+		return Blocks{}, core.Errorf(core.KindInvalid, "offset %d and length %d exceed chunk %v of %d bytes", offset, length, info.ID, info.Length)
+	}
+	blocks := Blocks{Table: make([]byte, core.GetChecksumTableSize(int(info.Length))), Data: make([]byte, length)}
+	position += int64(recordHeaderSize)
+	_, err := file.ReadAt(blocks.Table, position)
+	if err == nil {
+		_, err = file.ReadAt(blocks.Data, position+int64(len(blocks.Table)+offset))
+	}
+	if err == nil {
+		err = blocks.Table.Verify(int(info.Length), info.Checksum)
+	}
+	if err == nil {
+		err = blocks.Table.VerifyBlocks(offset, blocks.Data)
+	}
+	if err != nil {
+		return Blocks{}, core.Errorf(core.KindCorrupt, "copy of chunk %v: %w", info.ID, err)
+	}
+	return blocks, nil
+}

@@ -1,0 +1,230 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+const (
+	formatVersion      = 1
+	defaultSegmentSize = 1 << 30
+	indexCacheSize     = 64 << 20
+)
+
+// The first byte of an index key.
+const (
+	prefixChunk   = 'c' // + core.ChunkID -> indexEntry
+	prefixFree    = 'f' // + extent -> nothing: deleted, but possibly not yet erased
+	prefixSegment = 's' // + segment number -> int64, the number of live records
+	prefixState   = 't' // -> storeState
+	prefixVersion = 'v' // -> uint32, the format version
+)
+
+// extent is a range of a segment file.
+type extent struct {
+	Segment  uint64
+	Position int64
+	Size     int64
+}
+
+type indexEntry struct {
+	Info   Info
+	Extent extent
+}
+
+// storeState is updated by every commit. Bytes of ActiveSegment from ActiveSize
+// on, and later segments, are uncommitted.
+type storeState struct {
+	ActiveSegment uint64
+	ActiveSize    int64
+	Usage         Usage
+}
+
+// Store appends records to segment files and indexes them in Pebble. Deletion
+// punches a hole, so live records are never moved. It is safe for concurrent use.
+//
+// Ordering: a record is synced before the index names it, and the index stops
+// naming it, durably, before it is erased. A committed extent is never reused.
+type Store struct {
+	fileSystem  vfs.FS
+	directory   string
+	segmentSize int64
+	index       *pebble.DB
+	state       atomic.Pointer[storeState]
+	requests    chan *request
+	stopped     chan struct{}
+}
+
+// indexLogger demotes Pebble's informational messages.
+type indexLogger struct{ pebble.Logger }
+
+func (indexLogger) Infof(format string, arguments ...any) {
+	slog.Debug("chunk index", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Open opens or creates the store in directory. Its cost does not depend on the number of chunks.
+func Open(fileSystem vfs.FS, directory string) (*Store, error) {
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	options := &pebble.Options{FS: fileSystem, CacheSize: indexCacheSize, Logger: indexLogger{pebble.DefaultLogger}}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	index, err := pebble.Open(fileSystem.PathJoin(directory, "index"), options)
+	if err != nil {
+		return nil, fmt.Errorf("open the chunk index in %s: %w", directory, err)
+	}
+	s := &Store{
+		fileSystem:  fileSystem,
+		directory:   directory,
+		segmentSize: defaultSegmentSize,
+		index:       index,
+		requests:    make(chan *request, maxGroupRequestCount),
+		stopped:     make(chan struct{}),
+	}
+	if err := s.recoverState(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the chunk store in %s: %w", directory, err), index.Close())
+	}
+	go s.runCommitter()
+	return s, nil
+}
+
+func (s *Store) recoverState() error {
+	version := uint32(formatVersion)
+	if _, err := getValue(s.index, []byte{prefixVersion}, &version); err != nil {
+		return err
+	}
+	if version != formatVersion {
+		return core.Errorf(core.KindUnsupported, "format version %d is newer than the supported version %d: upgrade shotfs", version, formatVersion)
+	}
+	if err := s.index.Set([]byte{prefixVersion}, encodeFixed(nil, version), pebble.Sync); err != nil {
+		return err
+	}
+	var state storeState
+	if _, err := getValue(s.index, []byte{prefixState}, &state); err != nil {
+		return err
+	}
+	s.state.Store(&state)
+	return errors.Join(syncDirectory(s.fileSystem, s.fileSystem.PathDir(s.directory)), s.eraseUncommitted(), s.resumeErasure())
+}
+
+// Close releases the store. No other method may be running, or be called later.
+func (s *Store) Close() error {
+	close(s.requests)
+	<-s.stopped
+	return s.index.Close()
+}
+
+// Put durably stores a whole chunk that the caller has verified. Over an existing
+// copy it replaces the bytes and keeps the stamp that covers the other one; it
+// fails with KindExists if that copy has another length or checksum.
+func (s *Store) Put(info Info, content Blocks) error {
+	return s.submitRequest(&request{info: info, content: content})
+}
+
+// Delete durably removes copies and frees their space. Absent copies are skipped.
+func (s *Store) Delete(deletions []Deletion) error {
+	if len(deletions) == 0 {
+		return nil
+	}
+	return s.submitRequest(&request{deletions: deletions})
+}
+
+// GetUsage returns the totals of all copies.
+func (s *Store) GetUsage() Usage { return s.state.Load().Usage }
+
+// GetInfo describes the copy of id, or fails with KindChunkMissing.
+func (s *Store) GetInfo(id core.ChunkID) (Info, error) {
+	entry, err := getEntry(s.index, id)
+	return entry.Info, err
+}
+
+// Read returns a verified run of whole blocks. It fails with KindChunkMissing or KindCorrupt.
+func (s *Store) Read(id core.ChunkID, offset, length int) (Blocks, error) {
+	var failedExtent extent
+	var readErr error
+	for {
+		entry, err := getEntry(s.index, id)
+		if err != nil {
+			return Blocks{}, err
+		}
+		// A concurrent Delete or Put erases the extent, which is not corruption.
+		if entry.Extent == failedExtent {
+			return Blocks{}, readErr
+		}
+		blocks, err := s.readEntry(entry, offset, length)
+		if err == nil {
+			return blocks, nil
+		}
+		failedExtent, readErr = entry.Extent, err
+	}
+}
+
+func (s *Store) readEntry(entry indexEntry, offset, length int) (Blocks, error) {
+	file, err := s.fileSystem.Open(s.getSegmentPath(entry.Extent.Segment))
+	if err != nil {
+		return Blocks{}, core.Errorf(core.KindCorrupt, "copy of chunk %v: %s", entry.Info.ID, err.Error())
+	}
+	defer file.Close()
+	return readRecord(file, entry.Extent.Position, entry.Info, offset, length)
+}
+
+// List returns the first limit copies whose IDs sort after the given bytes, in order.
+func (s *Store) List(after []byte, limit int) ([]Info, error) {
+	iterator, err := s.index.NewIter(&pebble.IterOptions{
+		LowerBound: slices.Concat([]byte{prefixChunk}, after, []byte{0}),
+		UpperBound: []byte{prefixChunk + 1},
+	})
+	if err != nil {
+		return nil, err
+	}
+	var infos []Info
+	for valid := iterator.First(); valid && err == nil && len(infos) < limit; valid = iterator.Next() {
+		var entry indexEntry
+		err = decodeFixed(iterator.Value(), &entry)
+		infos = append(infos, entry.Info)
+	}
+	return infos, errors.Join(err, iterator.Close())
+}
+
+func (s *Store) getSegmentPath(segment uint64) string {
+	return s.fileSystem.PathJoin(s.directory, fmt.Sprintf("%012d.segment", segment))
+}
+
+func encodeKey(prefix byte, value any) []byte { return encodeFixed([]byte{prefix}, value) }
+
+// getValue decodes the value of key into value, which it leaves unchanged if key is absent.
+func getValue(reader pebble.Reader, key []byte, value any) (found bool, err error) {
+	encoded, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, errors.Join(decodeFixed(encoded, value), closer.Close())
+}
+
+func getEntry(reader pebble.Reader, id core.ChunkID) (indexEntry, error) {
+	var entry indexEntry
+	found, err := getValue(reader, encodeKey(prefixChunk, id[:]), &entry)
+	if err == nil && !found {
+		err = newMissingError(id)
+	}
+	return entry, err
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,93 @@
+// Package volumeclient saves and reads chunks through the volumes of one site.
+// It selects the volume, fails over to the next one and verifies every byte read.
+package volumeclient
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// Client is safe for concurrent use. Its methods need no deadline to survive a
+// silent node, and never fail with KindNotFound.
+type Client struct {
+	site      core.SiteID
+	directory *peers.Directory
+}
+
+// New returns a client of the volumes of site. It does no I/O.
+func New(endpoint *transport.Endpoint, site core.SiteID) *Client {
+	return &Client{site: site, directory: peers.NewDirectory(endpoint, site)}
+}
+
+// Close releases the connections that the endpoint does not own.
+func (c *Client) Close() { c.directory.Close() }
+
+// SetNodeStates supplies pb.SiteState.NodeStates, so that calls avoid draining and removed volumes.
+func (c *Client) SetNodeStates(stateByNode map[string]pb.NodeState) {
+	c.directory.SetNodeStates(stateByNode)
+}
+
+// callPrimary calls the first responsive volume in the rendezvous order of key.
+// Any volume can serve any request, so only the failure of a volume itself is a
+// reason to call the next. Such failures are retried for core.RemoteTimeout.
+func callPrimary[Result any](ctx context.Context, c *Client, key []byte, call func(context.Context, pb.VolumeClient) (Result, error)) (Result, error) {
+	type answer struct {
+		result Result
+		err    error
+	}
+	deadline := time.Now().Add(core.RemoteTimeout)
+	final, err := peers.Retry(ctx, func(error) bool { return time.Now().Before(deadline) }, func() (answer, error) {
+		return peers.Hedge(ctx, peers.NewAttempts(c.directory.RankByHealth(c.site, key), func(ctx context.Context, peer *peers.Peer) (answer, error) {
+			result, err := call(ctx, peer.Control)
+			if err != nil && (peers.IsTransient(err) || core.GetKind(err) == core.KindInternal) {
+				return answer{}, err
+			}
+			return answer{result, err}, nil
+		}))
+	})
+	if err != nil && ctx.Err() == nil {
+		err = core.Errorf(core.KindUnavailable, "no volume of site %d can serve: %w", c.site, err)
+	}
+	return final.result, peers.SelectError(err, final.err)
+}
+
+// callVolume calls one volume, and fails if that volume is down.
+func callVolume[Result any](ctx context.Context, peer *peers.Peer, call func(context.Context, *peers.Peer) (Result, error)) (Result, error) {
+	if peer.IsSuspected() {
+		peer.StartProbe()
+	}
+	return peers.Hedge(ctx, peers.NewAttempts([]*peers.Peer{peer}, call))
+}
+
+// NodeStatus is the status of one volume, or the reason why it is unknown.
+type NodeStatus struct {
+	Node   string
+	Status *pb.VolumeStatus
+	Err    error
+}
+
+// statusTimeout keeps a silent volume from delaying statfs and status reports.
+const statusTimeout = 1500 * time.Millisecond
+
+// GetStatus returns the status of each volume that is not removed, in configuration order.
+func (c *Client) GetStatus(ctx context.Context) []NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	volumes := c.directory.List(c.site)
+	statuses := make([]NodeStatus, len(volumes))
+	var calls sync.WaitGroup
+	for index, peer := range volumes {
+		calls.Go(func() {
+			status, err := peer.Control.GetVolumeStatus(ctx, &pb.VolumeStatusRequest{WithLinks: true})
+			statuses[index] = NodeStatus{Node: peer.Node.Name, Status: status, Err: err}
+		})
+	}
+	calls.Wait()
+	return statuses
+}

@@ -1,0 +1,77 @@
+package volumeclient
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// PieceSize is the largest run of chunk bytes in one message, and the unit of
+// pacing: a piece occupies a link of 1 Gbit/s for 4 ms.
+const PieceSize = 8 * core.BlockSize
+
+// SaveRequest describes a new chunk. The caller must not modify Chunk or Data
+// afterwards: an abandoned attempt may still read them.
+type SaveRequest struct {
+	Chunk *pb.Chunk // From core.NewChunk.
+	Data  []byte
+	Lease core.LeaseID
+	// Allowed is the set that residency rules allow; core.AllLocations without a rule.
+	Allowed core.LocationSet
+	// Preferred locations get the off-site copy unless their links have a long queue.
+	Preferred core.LocationSet
+	// SiteOnly omits the off-site copy, for `durability: site`.
+	SiteOnly bool
+}
+
+// Save makes a chunk durable on two machines of this site and at one other
+// location, and returns those locations. A copy in the bucket has generation 0.
+// Save retries outages until ctx ends, and then returns the outage's error.
+func (c *Client) Save(ctx context.Context, request SaveRequest) (core.LocationSet, error) {
+	header := &pb.SaveChunkRequest{
+		Chunk:              DescribeChunk(request.Chunk, 0),
+		Lease:              uint64(request.Lease),
+		AllowedLocations:   uint64(request.Allowed),
+		PreferredLocations: uint64(request.Preferred),
+		SiteOnly:           request.SiteOnly,
+	}
+	isOutage := func(err error) bool { return peers.IsTransient(err) || core.GetKind(err) == core.KindUnreachable }
+	return peers.Retry(ctx, isOutage, func() (core.LocationSet, error) {
+		return callPrimary(ctx, c, header.GetChunk().GetId(), func(ctx context.Context, volume pb.VolumeClient) (core.LocationSet, error) {
+			return uploadChunk(ctx, volume, header, request.Data)
+		})
+	})
+}
+
+func uploadChunk(ctx context.Context, volume pb.VolumeClient, header *pb.SaveChunkRequest, data []byte) (core.LocationSet, error) {
+	stream, err := volume.SaveChunk(ctx)
+	if err != nil {
+		return 0, err
+	}
+	// A failed Send aborts the stream, and Recv returns the cause.
+	_ = stream.Send(header)
+	if _, err := stream.Recv(); err != nil {
+		return 0, err
+	}
+	for piece := range slices.Chunk(data, PieceSize) {
+		_ = stream.Send(&pb.SaveChunkRequest{Data: piece})
+	}
+	_ = stream.CloseSend()
+	response, err := stream.Recv()
+	return core.LocationSet(response.GetLocations()), err
+}
+
+// DescribeChunk returns a copy of chunk with the given locations and without its inline data.
+func DescribeChunk(chunk *pb.Chunk, locations core.LocationSet) *pb.Chunk {
+	return &pb.Chunk{
+		Id:               chunk.GetId(),
+		Length:           chunk.GetLength(),
+		Checksum:         chunk.GetChecksum(),
+		Locations:        uint64(locations),
+		Generation:       chunk.GetGeneration(),
+		BucketGeneration: chunk.GetBucketGeneration(),
+	}
+}
