@@ -1354,9 +1354,9 @@ type VersionEffect struct {
 	Version        *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"` // Has only the chunks that the current version lacks at their offset.
 	RemovedOffsets []uint64               `protobuf:"varint,2,rep,packed,name=removed_offsets,json=removedOffsets,proto3" json:"removed_offsets,omitempty"`
 	ExpiryTime     int64                  `protobuf:"varint,3,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"` // Of the superseded version.
-	// The only chunk is the removed inline chunk followed by the record's inline
-	// bytes. The superseded version is a prefix of the new one and is not retained.
-	MergesTail    bool `protobuf:"varint,4,opt,name=merges_tail,json=mergesTail,proto3" json:"merges_tail,omitempty"`
+	// If set, the only chunk is this removed inline chunk followed by the record's
+	// inline bytes. The superseded version is a prefix of the new one and is not retained.
+	MergedTail    *Chunk `protobuf:"bytes,4,opt,name=merged_tail,json=mergedTail,proto3" json:"merged_tail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1412,11 +1412,11 @@ func (x *VersionEffect) GetExpiryTime() int64 {
 	return 0
 }
 
-func (x *VersionEffect) GetMergesTail() bool {
+func (x *VersionEffect) GetMergedTail() *Chunk {
 	if x != nil {
-		return x.MergesTail
+		return x.MergedTail
 	}
-	return false
+	return nil
 }
 
 // DeleteEffect retains an inode that has lost its last name.
@@ -1993,14 +1993,14 @@ const file_record_proto_rawDesc = "" +
 	"\fCreateEffect\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.shotfs.v1.FileTypeR\x04type\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\x12%\n" +
-	"\x0esymlink_target\x18\x03 \x01(\fR\rsymlinkTarget\"\xa8\x01\n" +
+	"\x0esymlink_target\x18\x03 \x01(\fR\rsymlinkTarget\"\xba\x01\n" +
 	"\rVersionEffect\x12,\n" +
 	"\aversion\x18\x01 \x01(\v2\x12.shotfs.v1.VersionR\aversion\x12'\n" +
 	"\x0fremoved_offsets\x18\x02 \x03(\x04R\x0eremovedOffsets\x12\x1f\n" +
 	"\vexpiry_time\x18\x03 \x01(\x03R\n" +
-	"expiryTime\x12\x1f\n" +
-	"\vmerges_tail\x18\x04 \x01(\bR\n" +
-	"mergesTail\"Y\n" +
+	"expiryTime\x121\n" +
+	"\vmerged_tail\x18\x04 \x01(\v2\x10.shotfs.v1.ChunkR\n" +
+	"mergedTail\"Y\n" +
 	"\fDeleteEffect\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\x12\x1f\n" +
@@ -2084,10 +2084,11 @@ var file_record_proto_goTypes = []any{
 	(*SetNodeState)(nil),      // 32: shotfs.v1.SetNodeState
 	(*AddSite)(nil),           // 33: shotfs.v1.AddSite
 	(*Version)(nil),           // 34: shotfs.v1.Version
-	(*Lock)(nil),              // 35: shotfs.v1.Lock
-	(*PolicyDocument)(nil),    // 36: shotfs.v1.PolicyDocument
-	(*RequestId)(nil),         // 37: shotfs.v1.RequestId
-	(*Error)(nil),             // 38: shotfs.v1.Error
+	(*Chunk)(nil),             // 35: shotfs.v1.Chunk
+	(*Lock)(nil),              // 36: shotfs.v1.Lock
+	(*PolicyDocument)(nil),    // 37: shotfs.v1.PolicyDocument
+	(*RequestId)(nil),         // 38: shotfs.v1.RequestId
+	(*Error)(nil),             // 39: shotfs.v1.Error
 }
 var file_record_proto_depIdxs = []int32{
 	1,  // 0: shotfs.v1.Command.bootstrap:type_name -> shotfs.v1.BootstrapCommand
@@ -2131,20 +2132,21 @@ var file_record_proto_depIdxs = []int32{
 	23, // 38: shotfs.v1.Effect.retire_site:type_name -> shotfs.v1.RetireSite
 	28, // 39: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
 	34, // 40: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
-	27, // 41: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
-	35, // 42: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
-	36, // 43: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
-	24, // 44: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
-	37, // 45: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
-	21, // 46: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
-	35, // 47: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
-	38, // 48: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
-	31, // 49: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	35, // 41: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
+	27, // 42: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
+	36, // 43: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
+	37, // 44: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
+	24, // 45: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
+	38, // 46: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
+	21, // 47: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
+	36, // 48: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
+	39, // 49: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
+	31, // 50: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }

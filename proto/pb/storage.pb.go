@@ -31,7 +31,7 @@ type StoredInode struct {
 	Mode                   uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
 	Uid                    uint32                 `protobuf:"varint,3,opt,name=uid,proto3" json:"uid,omitempty"`
 	Gid                    uint32                 `protobuf:"varint,4,opt,name=gid,proto3" json:"gid,omitempty"`
-	Parent                 uint64                 `protobuf:"fixed64,5,opt,name=parent,proto3" json:"parent,omitempty"` // With name: the only link, the first of several, or the last one removed.
+	Parent                 uint64                 `protobuf:"fixed64,5,opt,name=parent,proto3" json:"parent,omitempty"` // With name: the only link, one of several, or the last one removed.
 	Name                   []byte                 `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
 	VersionNumber          uint64                 `protobuf:"varint,7,opt,name=version_number,json=versionNumber,proto3" json:"version_number,omitempty"`
 	Origin                 uint32                 `protobuf:"varint,8,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -53,6 +53,7 @@ type StoredInode struct {
 	HardLinked             bool                   `protobuf:"varint,24,opt,name=hard_linked,json=hardLinked,proto3" json:"hard_linked,omitempty"` // Once set, each link has its own key.
 	HardLinkCount          uint32                 `protobuf:"varint,25,opt,name=hard_link_count,json=hardLinkCount,proto3" json:"hard_link_count,omitempty"`
 	Deletion               *StoredDeletion        `protobuf:"bytes,26,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	ExpiredVersionNumber   uint64                 `protobuf:"varint,27,opt,name=expired_version_number,json=expiredVersionNumber,proto3" json:"expired_version_number,omitempty"` // This version and all earlier ones have expired.
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -267,6 +268,13 @@ func (x *StoredInode) GetDeletion() *StoredDeletion {
 		return x.Deletion
 	}
 	return nil
+}
+
+func (x *StoredInode) GetExpiredVersionNumber() uint64 {
+	if x != nil {
+		return x.ExpiredVersionNumber
+	}
+	return 0
 }
 
 type StoredDeletion struct {
@@ -1057,7 +1065,7 @@ var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\"\xff\x06\n" +
+	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\"\xb5\a\n" +
 	"\vStoredInode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.shotfs.v1.FileTypeR\x04type\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -1092,7 +1100,8 @@ const file_storage_proto_rawDesc = "" +
 	"\vhard_linked\x18\x18 \x01(\bR\n" +
 	"hardLinked\x12&\n" +
 	"\x0fhard_link_count\x18\x19 \x01(\rR\rhardLinkCount\x125\n" +
-	"\bdeletion\x18\x1a \x01(\v2\x19.shotfs.v1.StoredDeletionR\bdeletion\"Y\n" +
+	"\bdeletion\x18\x1a \x01(\v2\x19.shotfs.v1.StoredDeletionR\bdeletion\x124\n" +
+	"\x16expired_version_number\x18\x1b \x01(\x04R\x14expiredVersionNumber\"Y\n" +
 	"\x0eStoredDeletion\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +

@@ -1,0 +1,279 @@
+package namespace
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// entry is a name that a mutation refers to.
+type entry struct {
+	link   *pb.Link
+	parent *inode
+	// child is nil if the name does not exist.
+	child *inode
+}
+
+// findEntry fails only for reasons that hold at every site. The parent may be
+// deleted, which only its owner can tell for certain: see requireEntry.
+func (v *View) findEntry(link *pb.Link) (entry, error) {
+	parent := v.findInode(link.GetParent())
+	if err := cmp.Or(core.ValidateName(link.GetName()), checkDirectory(link.GetParent(), parent)); err != nil {
+		return entry{}, err
+	}
+	return entry{link: link, parent: parent, child: v.findChild(link)}, nil
+}
+
+func checkLinked(node *inode) error {
+	if !node.isLinked() {
+		return core.Errorf(core.KindNotFound, "inode %d was deleted", node.id)
+	}
+	return nil
+}
+
+// requireEntry requires ownership of the parent of link and of others, and that the parent is linked.
+func (p *planner) requireEntry(link *pb.Link, others ...*inode) (entry, error) {
+	target, err := p.findEntry(link)
+	if err != nil {
+		return entry{}, err
+	}
+	return target, cmp.Or(p.requireOwnership(append(others, target.parent)...), checkLinked(target.parent))
+}
+
+// requireFreeEntry is requireEntry for a name that is to be created exclusively.
+func (p *planner) requireFreeEntry(link *pb.Link, others ...*inode) (entry, error) {
+	target, err := p.requireEntry(link, others...)
+	if err != nil {
+		return entry{}, err
+	}
+	return target, p.checkNameIsFree(target)
+}
+
+// checkNameIsFree refuses a name that exists or that another lease has reserved.
+func (p *planner) checkNameIsFree(target entry) error {
+	if target.child != nil {
+		return newEntryError(core.KindExists, target.link, "exists")
+	}
+	for key := range p.scanPrefix(tableReservation.makeLinkPrefix(target.link)) {
+		if getTrailingNumber(key) != p.lease.GetId() {
+			return newEntryError(core.KindExists, target.link, "is reserved by another client")
+		}
+	}
+	return nil
+}
+
+func (p *planner) planReserveName(request *pb.ReserveName) error {
+	if p.lease == nil {
+		return errLeaseRequired
+	}
+	target, err := p.requireEntry(request.GetLink())
+	if err != nil {
+		return err
+	}
+	if request.GetCancel() {
+		p.planReservation(target.link, false)
+		return nil
+	}
+	if !p.planReservation(target.link, true) {
+		return newEntryError(core.KindExists, target.link, "is already reserved by this client")
+	}
+	return p.checkNameIsFree(target)
+}
+
+// planReservation sets whether the request's lease reserves link, and reports whether that is a change.
+func (p *planner) planReservation(link *pb.Link, reserved bool) bool {
+	if p.hasKey(makeReservationKey(link, p.lease.GetId())) == reserved {
+		return false
+	}
+	effect := &pb.ReservationEffect{Link: link, Lease: p.lease.GetId(), Reserved: reserved}
+	p.addEffect(&pb.Effect{Change: &pb.Effect_SetReservation{SetReservation: effect}})
+	return true
+}
+
+func (t *transaction) setReservation(effect *pb.ReservationEffect) {
+	key := makeReservationKey(effect.GetLink(), effect.GetLease())
+	if effect.GetReserved() {
+		t.writeLeasedKey(effect.GetLease(), key, nil)
+	} else {
+		t.deleteLeasedKey(effect.GetLease(), key)
+	}
+}
+
+func validateCreateInode(request *pb.CreateInode) error {
+	fileType, target := request.GetType(), request.GetSymlinkTarget()
+	switch {
+	case fileType < pb.FileType_FILE_TYPE_DIRECTORY || fileType > pb.FileType_FILE_TYPE_SOCKET:
+		return core.Errorf(core.KindInvalid, "CreateInode cannot create type %v", fileType)
+	case len(target) > core.MaxSymlinkLength:
+		return core.Errorf(core.KindNameTooLong, "symlink_target has %d bytes, the limit is %d", len(target), core.MaxSymlinkLength)
+	case (fileType == pb.FileType_FILE_TYPE_SYMLINK) != (len(target) > 0) || bytes.IndexByte(target, 0) >= 0:
+		return core.Errorf(core.KindInvalid, "invalid symlink_target %q for type %v", target, fileType)
+	}
+	return nil
+}
+
+func (p *planner) planCreateInode(request *pb.CreateInode) error {
+	if err := validateCreateInode(request); err != nil {
+		return err
+	}
+	target, err := p.requireFreeEntry(request.Link)
+	if err != nil {
+		return err
+	}
+	effect := &pb.CreateEffect{Type: request.Type, SymlinkTarget: request.SymlinkTarget}
+	node, err := p.planCreation(request.Inode, target.link, effect)
+	if err != nil {
+		return err
+	}
+	if node.isDirectory() {
+		if err := p.checkDepth(target.parent); err != nil {
+			return err
+		}
+		effect.Owner = uint32(p.resolveSite(cmp.Or(p.getObjective(node, p.now).Owner, p.origin)))
+	}
+	if err := p.planAttributes(node, request.Attributes); err != nil {
+		return err
+	}
+	p.planNewName(node, target.link)
+	return nil
+}
+
+// planCreation returns the inode as it will be once it has the name link.
+func (p *planner) planCreation(id uint64, link *pb.Link, effect *pb.CreateEffect) (*inode, error) {
+	switch {
+	case p.lease == nil:
+		return nil, errLeaseRequired
+	case id-p.lease.FirstInode >= p.lease.InodeCount:
+		return nil, core.Errorf(core.KindInvalid, "inode ID %d is outside the range of lease %d", id, p.lease.Id)
+	case p.findInode(id) != nil:
+		return nil, core.Errorf(core.KindInvalid, "inode ID %d is already in use", id)
+	}
+	p.addEffect(&pb.Effect{Inode: id, Change: &pb.Effect_Create{Create: effect}})
+	return &inode{id: id, StoredInode: &pb.StoredInode{Type: effect.Type, Parent: link.Parent, Name: link.Name, ModifyTime: p.now}}, nil
+}
+
+func (p *planner) checkDepth(parent *inode) error {
+	if depth := len(p.listAncestry(parent)); depth > core.MaxDirectoryDepth {
+		return core.Errorf(core.KindNameTooLong, "directory would be at depth %d, the limit is %d", depth, core.MaxDirectoryDepth)
+	}
+	return nil
+}
+
+func (p *planner) planAddLink(node *inode, link *pb.Link) {
+	p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_AddLink{AddLink: link}})
+}
+
+func (p *planner) planRemoveLink(node *inode, link *pb.Link) {
+	p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_RemoveLink{RemoveLink: link}})
+}
+
+// planNewName gives node the name link and makes it the mutation's result.
+func (p *planner) planNewName(node *inode, link *pb.Link) {
+	p.planAddLink(node, link)
+	p.addEvent(pb.WatchEventType_WATCH_EVENT_TYPE_SAVED, node, link)
+	p.outcome.Inode = node.id
+}
+
+func (p *planner) planLinkEntry(request *pb.LinkEntry) error {
+	node := p.findInode(request.GetInode())
+	if node == nil {
+		return newInodeNotFoundError(request.GetInode())
+	}
+	if node.isDirectory() {
+		return core.Errorf(core.KindNotPermitted, "inode %d is a directory and cannot be hard-linked", node.id)
+	}
+	target, err := p.requireFreeEntry(request.Link, node)
+	if err := cmp.Or(err, checkLinked(node)); err != nil {
+		return err
+	}
+	if node.getLinkCount() >= core.MaxLinkCount {
+		return core.Errorf(core.KindTooManyLinks, "inode %d has reached the limit of %d links", node.id, core.MaxLinkCount)
+	}
+	if err := p.checkMove(node, p.getPath(node.getLink()), p.getPath(target.link)); err != nil {
+		return err
+	}
+	if !node.HardLinked {
+		owner := &pb.OwnerEffect{Owner: uint32(p.getObject(node).Home)}
+		p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_MarkHardLinked{MarkHardLinked: owner}})
+	}
+	p.planNewName(node, target.link)
+	return nil
+}
+
+func (p *planner) planRemoveEntry(request *pb.RemoveEntry) error {
+	target, err := p.findEntry(request.GetLink())
+	if err != nil {
+		return err
+	}
+	// A subdirectory is required too: only its owner knows that it is empty.
+	if err := p.requireOwnership(target.parent, target.child); err != nil {
+		return err
+	}
+	if target.child == nil {
+		return newEntryNotFoundError(target.link)
+	}
+	p.addEvent(pb.WatchEventType_WATCH_EVENT_TYPE_REMOVED, target.child, target.link)
+	p.outcome.Inode = target.child.id
+	return p.planRemoval(target, request.Directory)
+}
+
+// planRemoval removes an existing name, and deletes its inode if it has no other.
+func (p *planner) planRemoval(target entry, expectDirectory bool) error {
+	node := target.child
+	switch {
+	case node.isDirectory() && !expectDirectory:
+		return newEntryError(core.KindIsDirectory, target.link, "is a directory")
+	case !node.isDirectory() && expectDirectory:
+		return newEntryError(core.KindNotDirectory, target.link, "is not a directory")
+	case node.isDirectory() && (p.hasPrefix(tableEntry.makeKey(node.id)) || p.hasPrefix(tableReservation.makeKey(node.id))):
+		return newEntryError(core.KindNotEmpty, target.link, "is not empty")
+	}
+	p.planRemoveLink(node, target.link)
+	if node.HardLinkCount <= 1 {
+		p.planDeletion(node)
+	}
+	return nil
+}
+
+func (t *transaction) modifyParent(link *pb.Link) *inode {
+	parent := t.modifyInode(link.GetParent())
+	parent.ModifyTime = t.record.Time
+	parent.advanceChangeTime(t.record.Time)
+	return parent
+}
+
+func (t *transaction) addLink(node *inode, link *pb.Link) {
+	t.writeBytes(makeEntryKey(link), encodeEntry(node))
+	if parent := t.modifyParent(link); node.isDirectory() {
+		parent.SubdirectoryCount++
+	}
+	node.Parent, node.Name = link.GetParent(), link.GetName()
+	node.advanceChangeTime(t.record.Time)
+	if node.HardLinked {
+		node.HardLinkCount++
+		t.writeBytes(makeHardLinkKey(node.id, link), nil)
+	}
+}
+
+func (t *transaction) removeLink(node *inode, link *pb.Link) {
+	t.deleteKey(makeEntryKey(link))
+	if parent := t.modifyParent(link); node.isDirectory() {
+		parent.SubdirectoryCount--
+		t.result.ChangedDirectories = append(t.result.ChangedDirectories, core.InodeID(node.id))
+	}
+	node.advanceChangeTime(t.record.Time)
+	if node.HardLinked {
+		node.HardLinkCount--
+		t.deleteKey(makeHardLinkKey(node.id, link))
+		for _, remaining := range t.listLinks(node, 1) {
+			node.Parent, node.Name = remaining.Parent, remaining.Name
+		}
+	}
+}
+
+func (t *transaction) markHardLinked(node *inode, effect *pb.OwnerEffect) {
+	node.HardLinked, node.HardLinkCount, node.Owner = true, 1, effect.GetOwner()
+	t.writeBytes(makeHardLinkKey(node.id, node.getLink()), nil)
+}

@@ -1,0 +1,122 @@
+package namespace
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/policy"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// Expiry is an entry of the expiry queue: a retained version, or a deleted inode
+// under the number of its last version (zero unless it is a regular file).
+type Expiry struct {
+	// Time is the end of retention, by the policy in force when the entry was written.
+	Time          int64
+	Inode         core.InodeID
+	VersionNumber uint64
+	// Owner is the only site that can expire the entry.
+	Owner core.SiteID
+}
+
+// ListExpiries returns up to limit entries, of every owner, that follow after and whose
+// Time is at most dueTime, in order of Time. The zero Expiry precedes all entries.
+func (v *View) ListExpiries(after Expiry, dueTime int64, limit int) ([]Expiry, error) {
+	start := getNextKey(makeExpiryKey(after.Time, uint64(after.Inode), after.VersionNumber))
+	pairs := v.scanRange(start, makeExpiryKey(dueTime, math.MaxUint64, 0))
+	return finishRead(v, collectPage(pairs, limit, func(key, _ []byte) Expiry {
+		id := getKeyNumber(key, 1)
+		return Expiry{
+			Time: int64(getKeyNumber(key, 0)), Inode: core.InodeID(id), VersionNumber: getKeyNumber(key, 2),
+			Owner: v.getObject(v.loadInode(id)).Owner,
+		}
+	}), nil)
+}
+
+// getExpiryTime saturates instead of overflowing.
+func getExpiryTime(startTime int64, objective policy.Objective) int64 {
+	startTime = max(startTime, 0)
+	return startTime + min(int64(objective.KeepVersions), math.MaxInt64-startTime)
+}
+
+// isDeletionEntry reports whether an expiry entry with versionNumber stands for the whole inode.
+func (n *inode) isDeletionEntry(versionNumber uint64) bool {
+	return !n.isLinked() && versionNumber == n.VersionNumber
+}
+
+// findRetention returns when the retention of an expiry entry started and is scheduled to end.
+func (v *View) findRetention(node *inode, versionNumber uint64) (startTime, expiryTime int64, exists bool) {
+	if node.isDeletionEntry(versionNumber) {
+		return node.Deletion.Time, node.Deletion.ExpiryTime, true
+	}
+	stored := v.findRetainedVersion(node, versionNumber)
+	return stored.GetSupersedeTime(), stored.GetExpiryTime(), stored != nil
+}
+
+// planExpireVersions takes each inode's versions newest first, because expiring one expires all earlier ones.
+func (p *planner) planExpireVersions(request *pb.ExpireVersions) {
+	versions := slices.SortedFunc(slices.Values(request.GetVersions()), func(a, b *pb.Pin) int {
+		return cmp.Or(cmp.Compare(a.GetInode(), b.GetInode()), cmp.Compare(b.GetVersionNumber(), a.GetVersionNumber()))
+	})
+	var expiredInode uint64
+	for _, version := range versions {
+		node := p.findInode(version.GetInode())
+		if node == nil || node.id == expiredInode || !p.isOwned(node) {
+			continue
+		}
+		startTime, scheduledTime, exists := p.findRetention(node, version.VersionNumber)
+		if !exists {
+			continue
+		}
+		effect := &pb.ExpiryEffect{VersionNumber: version.VersionNumber}
+		if expiryTime := getExpiryTime(startTime, p.getObjective(node, p.now)); expiryTime <= p.now {
+			p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_Expire{Expire: effect}})
+			expiredInode = node.id
+		} else if expiryTime != scheduledTime {
+			effect.ExpiryTime = expiryTime
+			p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_Reschedule{Reschedule: effect}})
+		}
+	}
+}
+
+func (t *transaction) expireVersions(node *inode, lastNumber uint64) {
+	// Starting above the versions expired earlier avoids scanning their tombstones.
+	firstNumber := node.ExpiredVersionNumber + 1
+	node.ExpiredVersionNumber = lastNumber
+	for key, value := range t.scanRange(tableVersion.makeKey(node.id, firstNumber), tableVersion.makeKey(node.id, lastNumber+1)) {
+		t.deleteKey(makeExpiryKey(decodeMessage[pb.StoredVersion](t.View, value).ExpiryTime, node.id, getKeyNumber(key, 1)))
+		t.deleteKey(key)
+	}
+	for _, expired := range t.listSupersededExtents(node, firstNumber, lastNumber) {
+		t.expireExtent(node, expired)
+	}
+	if node.isDeletionEntry(lastNumber) {
+		t.expireInode(node)
+	}
+}
+
+func (t *transaction) expireInode(node *inode) {
+	for _, expired := range t.listCurrentExtents(node) {
+		t.expireExtent(node, expired)
+	}
+	for key := range t.scanPrefix(tableLock.makeKey(node.id)) {
+		t.deleteLeasedKey(getKeyNumber(key, 1), key)
+	}
+	t.setDeletionKeys(node, false)
+	t.setOwner(node, nil)
+	t.removeInode(node)
+}
+
+func (t *transaction) rescheduleExpiry(node *inode, effect *pb.ExpiryEffect) {
+	if node.isDeletionEntry(effect.GetVersionNumber()) {
+		t.setDeletionKeys(node, false)
+		node.Deletion.ExpiryTime = effect.GetExpiryTime()
+		t.setDeletionKeys(node, true)
+	} else if stored := t.findRetainedVersion(node, effect.GetVersionNumber()); stored != nil {
+		t.deleteKey(makeExpiryKey(stored.ExpiryTime, node.id, effect.GetVersionNumber()))
+		stored.ExpiryTime = effect.GetExpiryTime()
+		t.writeRetainedVersion(node, stored)
+	}
+}

@@ -1,0 +1,135 @@
+package namespace
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	// maxCollectionCount bounds the garbage entries, and the records, that one
+	// StabilityCommand processes in each stream.
+	maxCollectionCount = 1024
+	// everyLocation stands for the location of a release, which concerns all copies.
+	everyLocation core.Location = 0
+	// pinnedStream is the queue of garbage that is stable but was pinned. It is
+	// scanned cyclically, so that the real streams' queues are scanned only once.
+	pinnedStream core.SiteID = 0
+)
+
+// A subject identifies what a garbage entry waits to dispose of. Its length tells its type.
+func makeChunkSubject(chunkID []byte, location core.Location) []byte {
+	return append(slices.Clip(chunkID), byte(location))
+}
+
+func makeLeaseSubject(lease uint64) []byte { return binary.BigEndian.AppendUint64(nil, lease) }
+
+func makeSubjectKey(subject []byte) []byte { return append(tableGarbageSubject.makeKey(), subject...) }
+
+// isGarbagePending reports whether the release, drop or lease end of subject is unstable or pinned.
+func (v *View) isGarbagePending(subject []byte) bool { return v.hasKey(makeSubjectKey(subject)) }
+
+// addGarbage queues subject until the current record is stable.
+func (t *transaction) addGarbage(subject []byte, garbage *pb.StoredGarbage) {
+	garbage.Site = t.record.Site
+	prefix := tableGarbage.makeKey(uint64(garbage.Site), t.record.Position)
+	t.writeBytes(makeSubjectKey(subject), prefix)
+	t.writeMessage(append(prefix, subject...), garbage)
+}
+
+func (t *transaction) advanceStability(command *pb.StabilityCommand) error {
+	if err := t.checkActive(); err != nil {
+		return err
+	}
+	local := t.loadLocalState()
+	stable := core.Vector(local.StableVector).Max(command.GetStableVector()).Min(t.machine.vector)
+	local.StableVector = stable
+	if local.GarbageCursors == nil {
+		local.GarbageCursors = map[uint32][]byte{}
+	}
+	pins := pinSet{}
+	for _, pin := range command.GetPins() {
+		pins[pin.GetInode()] = append(pins[pin.GetInode()], pin.GetVersionNumber())
+	}
+	collector := garbageCollector{transaction: t, pins: pins, bound: stable.Min(command.GetPinVector())}
+	if collector.collectStream(pinnedStream, tableGarbage.makeKey(uint64(pinnedStream)+1)) {
+		delete(local.GarbageCursors, uint32(pinnedStream))
+	}
+	for _, stored := range t.loadSettings().Sites {
+		site := core.SiteID(stored.Info.Id)
+		isCollected := collector.collectStream(site, tableGarbage.makeKey(uint64(site), collector.bound.Get(site)+1))
+		isTrimmed := t.trimStream(site, stable.Get(site), command.GetTrimBeforeTime())
+		t.result.MoreGarbage = t.result.MoreGarbage || !isCollected || !isTrimmed
+	}
+	t.writeLocalState()
+	return nil
+}
+
+// pinSet has the pinned version numbers of each inode.
+type pinSet map[uint64][]uint64
+
+// garbageCollector disposes of the garbage of records within bound that no pin names.
+type garbageCollector struct {
+	*transaction
+	pins  pinSet
+	bound core.Vector
+}
+
+// collectStream processes a queue from its cursor, and reports whether it reached end.
+func (c garbageCollector) collectStream(stream core.SiteID, end []byte) bool {
+	cursors := c.loadLocalState().GarbageCursors
+	start, hasCursor := cursors[uint32(stream)]
+	if !hasCursor {
+		start = tableGarbage.makeKey(uint64(stream))
+	}
+	count := 0
+	for key, value := range c.scanRange(start, end) {
+		if count++; count > maxCollectionCount {
+			return false
+		}
+		cursors[uint32(stream)] = getNextKey(key)
+		originalKey := key
+		if stream == pinnedStream {
+			originalKey = getKeySuffix(key, 1)
+		}
+		if garbage := decodeMessage[pb.StoredGarbage](c.View, value); c.isCollectable(garbage, getKeyNumber(originalKey, 1)) {
+			c.deleteKey(key)
+			c.disposeGarbage(originalKey, garbage)
+		} else if stream != pinnedStream {
+			c.deleteKey(key)
+			c.writeBytes(append(tableGarbage.makeKey(uint64(pinnedStream)), key...), value)
+		}
+	}
+	return true
+}
+
+// isCollectable checks position too, because a later pin report can be older than the one that found the pin.
+func (c garbageCollector) isCollectable(garbage *pb.StoredGarbage, position uint64) bool {
+	return position <= c.bound.Get(core.SiteID(garbage.Site)) && !slices.ContainsFunc(c.pins[garbage.Inode], func(number uint64) bool {
+		return garbage.FirstVersion <= number && number <= garbage.LastVersion
+	})
+}
+
+// disposeGarbage deletes this site's share of the copies: its inline bytes, its volumes'
+// copies and, if it emitted the record or inherited from the site that did, the bucket's.
+func (c garbageCollector) disposeGarbage(key []byte, garbage *pb.StoredGarbage) {
+	if subjectKey := makeSubjectKey(getKeySuffix(key, 2)); bytes.HasPrefix(key, c.readBytes(subjectKey)) {
+		c.deleteKey(subjectKey)
+	}
+	if garbage.Deletion == nil {
+		return
+	}
+	site, locations := c.machine.site, core.LocationSet(garbage.Locations)
+	if locations.Contains(core.LocationInline) {
+		c.deleteKey(makeInlineKey(garbage.Inode, garbage.Deletion.Id))
+	}
+	isCacheable := garbage.Deletion.BelowGeneration == 0 && locations.Without(core.LocationInline) != 0
+	c.enqueueDeletion(&pb.StoredQueuedDeletion{
+		Deletion:    garbage.Deletion,
+		FromVolumes: isCacheable || locations.Contains(site.Location()),
+		FromBucket:  locations.Contains(core.LocationBucket) && c.resolveSite(core.SiteID(garbage.Site)) == site,
+	})
+}

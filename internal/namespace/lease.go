@@ -1,0 +1,105 @@
+package namespace
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// An inode ID is the site, the lease's number at that site, and leaseInodeBits that the client chooses.
+const (
+	leaseInodeBits = 26
+	maxLeaseNumber = 1<<(core.SiteShift-leaseInodeBits) - 1
+)
+
+var errLeaseRequired = core.Errorf(core.KindInvalid, "this mutation requires a request ID with a lease")
+
+// getLeaseBase returns the ID that the site's lease number 0, which is never granted, would have.
+func getLeaseBase(site core.SiteID) uint64 { return uint64(site) << core.SiteShift }
+
+func getLeaseNumber(lease uint64) uint64 { return lease - getLeaseBase(core.LeaseID(lease).Site()) }
+
+// findLease returns nil for a lease that has ended.
+func (v *View) findLease(lease uint64) *pb.StoredLease {
+	return readMessage[pb.StoredLease](v, tableLease.makeKey(lease))
+}
+
+func newLeaseEndedError(lease uint64) error {
+	return core.Errorf(core.KindLeaseEnded, "lease %d has ended", lease)
+}
+
+// GetLease returns an active lease, or KindLeaseEnded.
+func (v *View) GetLease(id core.LeaseID) (*pb.Lease, error) {
+	stored := v.findLease(uint64(id))
+	if stored == nil {
+		return finishRead[*pb.Lease](v, nil, newLeaseEndedError(uint64(id)))
+	}
+	return finishRead(v, stored.Lease, nil)
+}
+
+// ListLeases returns the active leases that site granted.
+func (v *View) ListLeases(site core.SiteID) ([]*pb.Lease, error) {
+	return finishRead(v, v.listLeases(site), nil)
+}
+
+func (v *View) listLeases(site core.SiteID) []*pb.Lease {
+	pairs := v.scanRange(tableLease.makeKey(getLeaseBase(site)), tableLease.makeKey(getLeaseBase(site+1)))
+	return collectPage(pairs, math.MaxInt, func(_, value []byte) *pb.Lease { return decodeMessage[pb.StoredLease](v, value).Lease })
+}
+
+func (p *planner) planGrantLease(request *pb.GrantLease) error {
+	number := max(p.findSite(p.site).GetLastLeaseNumber()+1, p.loadLocalState().MinimumLeaseNumber)
+	if number > maxLeaseNumber {
+		return core.Errorf(core.KindNoSpace, "site %d has granted its limit of %d leases", p.site, maxLeaseNumber)
+	}
+	base := getLeaseBase(p.site)
+	p.outcome.Lease = &pb.Lease{
+		Id: base | number, FirstInode: base | number<<leaseInodeBits, InodeCount: 1 << leaseInodeBits, ClientName: request.GetClientName(),
+	}
+	p.addEffect(&pb.Effect{Change: &pb.Effect_GrantLease{GrantLease: p.outcome.Lease}})
+	return nil
+}
+
+func (t *transaction) grantLease(lease *pb.Lease) {
+	t.writeMessage(tableLease.makeKey(lease.GetId()), &pb.StoredLease{Lease: lease})
+	t.loadSite(t.record.Site).LastLeaseNumber = getLeaseNumber(lease.GetId())
+	t.writeSettings()
+}
+
+func (p *planner) planEndLease(request *pb.EndLease) error {
+	for _, lease := range slices.Compact(slices.Sorted(slices.Values(request.GetLeases()))) {
+		if site := core.LeaseID(lease).Site(); site != p.site {
+			return core.Errorf(core.KindInvalid, "lease %d was granted by site %d, not by site %d", lease, site, p.site)
+		}
+		if p.findLease(lease) != nil {
+			p.addEffect(&pb.Effect{Change: &pb.Effect_EndLease{EndLease: lease}})
+		}
+	}
+	return nil
+}
+
+// endLease removes the lease's locks, reservations and requests at every owner. It
+// commutes with a concurrent record that adds one, which is ignored if it arrives later.
+func (t *transaction) endLease(lease uint64) {
+	for key := range t.scanPrefix(tableLeasedKey.makeKey(lease)) {
+		t.deleteLeasedKey(lease, getKeySuffix(key, 1))
+	}
+	t.deleteKeys(tableRequest.makeKey(lease), tableRequest.makeKey(lease+1))
+	t.deleteKey(tableLease.makeKey(lease))
+	t.addGarbage(makeLeaseSubject(lease), &pb.StoredGarbage{})
+}
+
+// writeLeasedKey writes a pair that exists only while lease does.
+func (t *transaction) writeLeasedKey(lease uint64, key, value []byte) {
+	if t.findLease(lease) != nil {
+		t.writeBytes(key, value)
+		t.writeBytes(append(tableLeasedKey.makeKey(lease), key...), nil)
+	}
+}
+
+func (t *transaction) deleteLeasedKey(lease uint64, key []byte) {
+	t.deleteKey(key)
+	t.deleteKey(append(tableLeasedKey.makeKey(lease), key...))
+}

@@ -1,0 +1,88 @@
+package namespace
+
+import (
+	"maps"
+
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// maxDeletionTrimCount bounds the queue entries that one AcknowledgeDeletions removes.
+const maxDeletionTrimCount = 1 << 16
+
+func (v *View) loadLocalState() *pb.StoredLocalState {
+	if v.local == nil {
+		v.local = decodeMessage[pb.StoredLocalState](v, v.readBytes(tableLocalState.makeKey()))
+	}
+	return v.local
+}
+
+func (t *transaction) writeLocalState() {
+	t.writeMessage(tableLocalState.makeKey(), t.loadLocalState())
+}
+
+// Deletion is an entry of the site's deletion queue. Its record is stable and no client pins its chunk.
+type Deletion struct {
+	// Sequence starts at 1 and has no gaps.
+	Sequence uint64
+	Chunk    *pb.ChunkDeletion
+	// FromVolumes orders the deletion at every volume of this site, and FromBucket at the bucket.
+	FromVolumes, FromBucket bool
+}
+
+// DeletionQueue is the progress of the consumers of the deletion queue.
+type DeletionQueue struct {
+	// The queue has the sequences above TrimmedSequence, up to LastSequence.
+	TrimmedSequence, LastSequence uint64
+	// Cursors has the last sequence that each consumer acknowledged.
+	Cursors map[string]uint64
+}
+
+// GetDeletionQueue returns the bounds and cursors of the deletion queue.
+func (v *View) GetDeletionQueue() (DeletionQueue, error) {
+	local := v.loadLocalState()
+	return finishRead(v, DeletionQueue{local.TrimmedDeletionSequence, local.LastDeletionSequence, local.DeletionCursors}, nil)
+}
+
+// ListDeletions returns up to limit entries of the deletion queue with sequences above after.
+func (v *View) ListDeletions(after uint64, limit int) ([]Deletion, error) {
+	pairs := v.scanAfter(tableDeletion.makeKey(), tableDeletion.makeKey(max(after, v.loadLocalState().TrimmedDeletionSequence)))
+	return finishRead(v, collectPage(pairs, limit, func(key, value []byte) Deletion {
+		stored := decodeMessage[pb.StoredQueuedDeletion](v, value)
+		return Deletion{Sequence: getKeyNumber(key, 0), Chunk: stored.Deletion, FromVolumes: stored.FromVolumes, FromBucket: stored.FromBucket}
+	}), nil)
+}
+
+// enqueueDeletion ignores a deletion without a target. The caller writes the local state.
+func (t *transaction) enqueueDeletion(deletion *pb.StoredQueuedDeletion) {
+	if local := t.loadLocalState(); deletion.FromVolumes || deletion.FromBucket {
+		local.LastDeletionSequence++
+		t.writeMessage(tableDeletion.makeKey(local.LastDeletionSequence), deletion)
+	}
+}
+
+func (t *transaction) acknowledgeDeletions(request *pb.AcknowledgeDeletions) {
+	local := t.loadLocalState()
+	if local.DeletionCursors == nil {
+		local.DeletionCursors = map[string]uint64{}
+	}
+	maps.Copy(local.DeletionCursors, request.GetCursors())
+	last := min(request.GetTrimThrough(), local.LastDeletionSequence, local.TrimmedDeletionSequence+maxDeletionTrimCount)
+	for local.TrimmedDeletionSequence < last {
+		local.TrimmedDeletionSequence++
+		t.deleteKey(tableDeletion.makeKey(local.TrimmedDeletionSequence))
+	}
+	t.writeLocalState()
+}
+
+// GetLocalValue returns what SetLocalValue stored under key, or nil.
+func (v *View) GetLocalValue(key string) ([]byte, error) {
+	return finishRead(v, v.readBytes(makeLocalValueKey(key)), nil)
+}
+
+func (t *transaction) setLocalValue(request *pb.SetLocalValue) {
+	if key := makeLocalValueKey(request.GetKey()); len(request.GetValue()) > 0 {
+		t.writeBytes(key, request.GetValue())
+	} else {
+		t.deleteKey(key)
+	}
+}

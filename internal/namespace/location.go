@@ -1,0 +1,158 @@
+package namespace
+
+import (
+	"cmp"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+func validateLocationChanges(changes []*pb.LocationChange, highest core.Location) error {
+	for _, change := range changes {
+		if location := core.Location(change.GetLocation()); location == 0 || location > highest {
+			return core.Errorf(core.KindInvalid, "location is %d, expected 1 to %d", location, highest)
+		}
+	}
+	return nil
+}
+
+// filterLocationChange returns the part of change whose chunks are retained, still have
+// the stamped generation and are accepted by isApplicable, or nil if that part is empty.
+func (p *planner) filterLocationChange(node *inode, change *pb.LocationChange, isApplicable func(*pb.Chunk) bool) *pb.LocationChange {
+	filtered := &pb.LocationChange{Location: change.Location}
+	for _, stamp := range change.Chunks {
+		indexed := p.findChunk(stamp.GetId())
+		if indexed.GetInode() != node.id {
+			continue
+		}
+		if chunk := p.loadChunk(indexed); chunk.Generation == stamp.Generation && isApplicable(chunk) {
+			filtered.Chunks = append(filtered.Chunks, &pb.ChunkStamp{Id: stamp.Id})
+		}
+	}
+	if len(filtered.Chunks) == 0 {
+		return nil
+	}
+	return filtered
+}
+
+func (p *planner) planAddLocations(request *pb.AddLocations) error {
+	owned, others, err := splitByOwner(p, request.GetChanges(), (*pb.LocationChange).GetInode)
+	if err := cmp.Or(validateLocationChanges(request.GetChanges(), core.LocationBucket), err); err != nil {
+		return err
+	}
+	if len(others) > 0 {
+		rest := &pb.AddLocations{Changes: others}
+		p.remainder = &pb.Mutation{Origin: uint32(p.origin), Operation: &pb.Mutation_AddLocations{AddLocations: rest}}
+	}
+	for _, change := range owned {
+		node, location := p.loadInode(change.Inode), core.Location(change.Location)
+		if !(p.getObjective(node, p.now).Allowed & p.getActiveLocations()).Contains(location) {
+			continue
+		}
+		added := p.filterLocationChange(node, change, func(chunk *pb.Chunk) bool { return !getLocations(chunk).Contains(location) })
+		if added != nil {
+			p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_AddLocation{AddLocation: added}})
+		}
+	}
+	return nil
+}
+
+// planDropLocations never forwards: a confirmation is fresh only at the owner that obtained it.
+func (p *planner) planDropLocations(request *pb.DropLocations) error {
+	if err := validateLocationChanges(request.GetChanges(), core.LocationInline); err != nil {
+		return err
+	}
+	// A drop increments the generation, which voids the other drops of that chunk in this request.
+	droppedIDs := map[string]bool{}
+	for _, change := range request.GetChanges() {
+		node, location := p.findInode(change.Inode), core.Location(change.Location)
+		if node == nil || !p.isOwned(node) {
+			continue
+		}
+		confirmed := core.LocationSet(change.ConfirmedLocations).Without(location) & p.getActiveLocations()
+		dropped := p.filterLocationChange(node, change, func(chunk *pb.Chunk) bool {
+			locations := getLocations(chunk)
+			if droppedIDs[string(chunk.Id)] || !locations.Contains(location) || !(locations & confirmed).SurvivesSiteLoss() {
+				return false
+			}
+			droppedIDs[string(chunk.Id)] = true
+			return true
+		})
+		if dropped != nil {
+			p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_DropLocation{DropLocation: dropped}})
+		}
+	}
+	return nil
+}
+
+// updateChunk applies update to the chunk in each extent that names it, and returns those extents.
+func (t *transaction) updateChunk(node *inode, chunkID []byte, update func(*pb.Chunk)) []extent {
+	extents := t.listChunkExtents(node, chunkID)
+	for _, updated := range extents {
+		node.countExtent(updated, -1)
+		update(updated.Chunk)
+		t.writeExtent(node, updated)
+	}
+	return extents
+}
+
+func (t *transaction) addLocation(node *inode, change *pb.LocationChange) {
+	location := core.Location(change.GetLocation())
+	for _, stamp := range change.GetChunks() {
+		t.updateChunk(node, stamp.GetId(), func(chunk *pb.Chunk) {
+			chunk.Locations = uint64(getLocations(chunk).With(location))
+			if location == core.LocationBucket {
+				chunk.BucketGeneration = chunk.Generation
+			}
+		})
+	}
+}
+
+func (t *transaction) dropLocation(node *inode, change *pb.LocationChange) {
+	location := core.Location(change.GetLocation())
+	for _, stamp := range change.GetChunks() {
+		garbage := &pb.StoredGarbage{Locations: uint64(core.NewLocationSet(location)), Inode: node.id}
+		for _, updated := range t.updateChunk(node, stamp.GetId(), func(chunk *pb.Chunk) {
+			chunk.Locations = uint64(getLocations(chunk).Without(location))
+			chunk.Generation++
+			garbage.Deletion = &pb.ChunkDeletion{Id: chunk.Id, BelowGeneration: chunk.Generation, BucketGeneration: chunk.BucketGeneration}
+		}) {
+			garbage.FirstVersion = updated.getBirthVersion()
+			garbage.LastVersion = max(garbage.LastVersion, cmp.Or(updated.lastVersion, node.VersionNumber))
+		}
+		t.addGarbage(makeChunkSubject(stamp.GetId(), location), garbage)
+	}
+}
+
+// ListUnprotectedInodes returns up to limit linked files, with IDs above after, whose current
+// version has a chunk that was stored in one failure domain only, under `durability: site`.
+func (v *View) ListUnprotectedInodes(after core.InodeID, limit int) ([]core.InodeID, error) {
+	pairs := v.scanAfter(tableUnprotected.makeKey(), tableUnprotected.makeKey(uint64(after)))
+	return finishRead(v, collectPage(pairs, limit, func(key, _ []byte) core.InodeID { return core.InodeID(getKeyNumber(key, 0)) }), nil)
+}
+
+// ListInlineInodes returns up to limit inodes, with IDs above after, for which this site
+// stores inline bytes. Bytes that await deletion count, so an inode may have expired.
+func (v *View) ListInlineInodes(after core.InodeID, limit int) ([]core.InodeID, error) {
+	var ids []core.InodeID
+	for len(ids) < limit {
+		key := v.findFirstKey(tableInline.makeKey(), getPrefixEnd(tableInline.makeKey(uint64(after))))
+		if key == nil {
+			break
+		}
+		after = core.InodeID(getKeyNumber(key, 0))
+		ids = append(ids, after)
+	}
+	return finishRead(v, ids, nil)
+}
+
+// FindChunk returns a chunk that some retained version names, without inline bytes,
+// and its inode. For any other chunk it returns KindChunkReleased.
+func (v *View) FindChunk(id core.ChunkID) (*pb.Chunk, core.InodeID, error) {
+	indexed := v.findChunk(id[:])
+	if indexed == nil {
+		return nil, 0, cmp.Or(v.err, core.Errorf(core.KindChunkReleased, "no retained version names chunk %v", id))
+	}
+	chunk, err := finishRead(v, v.exportChunk(v.loadChunk(indexed)), nil)
+	return chunk, core.InodeID(indexed.Inode), err
+}

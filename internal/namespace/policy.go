@@ -1,0 +1,121 @@
+package namespace
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"sync/atomic"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/policy"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+type compiledPolicy struct {
+	digest []byte
+	rules  *policy.Policy
+}
+
+// lastCompiledPolicy memoizes policy.Parse, a pure function, across short-lived Views.
+var lastCompiledPolicy atomic.Pointer[compiledPolicy]
+
+// GetPolicy returns the compiled active policy. It is nil, which is valid, until one is applied.
+func (v *View) GetPolicy() (*policy.Policy, error) { return finishRead(v, v.loadPolicy(), nil) }
+
+func (v *View) readPolicy() *pb.PolicyEffect {
+	return cmp.Or(readMessage[pb.PolicyEffect](v, tablePolicy.makeKey()), &pb.PolicyEffect{Document: &pb.PolicyDocument{}})
+}
+
+func (v *View) loadPolicy() *policy.Policy {
+	digest := v.loadSettings().PolicyDigest
+	if v.policy != nil || len(digest) == 0 {
+		return v.policy
+	}
+	compiled := lastCompiledPolicy.Load()
+	if compiled == nil || !bytes.Equal(compiled.digest, digest) {
+		stored := v.readPolicy()
+		rules, err := policy.Parse(stored.Document.GetSource(), stored.Sites)
+		if v.recordError(err); v.err != nil {
+			return nil
+		}
+		compiled = &compiledPolicy{digest: digest, rules: rules}
+		lastCompiledPolicy.Store(compiled)
+	}
+	v.policy = compiled.rules
+	return v.policy
+}
+
+func (v *View) selectDurabilityRules() *policy.Policy {
+	return v.loadPolicy().SelectRules((*policy.Rule).HasDurability)
+}
+
+func (n *inode) getPolicyAttributes() policy.Attributes {
+	if n == nil {
+		return policy.Attributes{}
+	}
+	return policy.Attributes{Size: n.Size, ModifyTime: n.ModifyTime, IsDirectory: n.isDirectory()}
+}
+
+// evaluatePath returns the objective that node, or a new file if it is nil, has at path.
+func (v *View) evaluatePath(path string, node *inode, now int64) policy.Objective {
+	return v.loadPolicy().Evaluate(path, node.getPolicyAttributes(), now)
+}
+
+func (v *View) getObjective(node *inode, now int64) policy.Objective {
+	if v.loadPolicy() == nil {
+		return v.evaluatePath("/", node, now) // Without rules, every path has the defaults.
+	}
+	return v.loadPolicy().EvaluateLinks(v.listPaths(node), node.getPolicyAttributes(), now)
+}
+
+// GetObjective evaluates the active policy for all names of an inode, at time now.
+func (v *View) GetObjective(id core.InodeID, now int64) (policy.Objective, error) {
+	return readFromInode(v, id, func(node *inode) policy.Objective { return v.getObjective(node, now) })
+}
+
+// HasSiteDurability reports whether everything that mutation changes is under
+// `durability: site`, so that it need not wait for a second site.
+func (v *View) HasSiteDurability(mutation *pb.Mutation) (bool, error) {
+	var result bool
+	switch rename, commit := mutation.GetRenameEntry(), mutation.GetCommitFile(); {
+	case v.loadPolicy() == nil:
+	case rename != nil:
+		result = v.isSiteDurableLink(rename.Source) && v.isSiteDurableLink(rename.Destination)
+	case commit.GetLink() != nil:
+		result = v.isSiteDurableLink(commit.Link)
+	default:
+		node := v.findInode(cmp.Or(commit.GetInode(), mutation.GetFlush().GetInode(), mutation.GetRestoreVersion().GetInode()))
+		result = node != nil && v.getObjective(node, 0).SiteDurability
+	}
+	return finishRead(v, result, nil)
+}
+
+func (v *View) isSiteDurableLink(link *pb.Link) bool {
+	if node := v.findChild(link); node != nil {
+		return v.getObjective(node, 0).SiteDurability
+	}
+	return v.findInode(link.GetParent()).isLinked() && v.evaluatePath(v.getPath(link), nil, 0).SiteDurability
+}
+
+func (p *planner) planApplyPolicy(request *pb.ApplyPolicy) error {
+	if err := p.requireOwnership(p.findInode(rootInode)); err != nil {
+		return err
+	}
+	sites := p.listSites()
+	if _, err := policy.Parse(request.GetSource(), sites); err != nil {
+		return err
+	}
+	active := p.readPolicy().Document
+	p.outcome.PolicyRevision = active.GetRevision() + 1
+	document := &pb.PolicyDocument{Revision: p.outcome.PolicyRevision, Source: request.GetSource()}
+	p.addEffect(&pb.Effect{Change: &pb.Effect_SetPolicy{SetPolicy: &pb.PolicyEffect{Document: document, Sites: sites}}})
+	return nil
+}
+
+func (t *transaction) setPolicy(effect *pb.PolicyEffect) {
+	value := t.encodeMessage(effect)
+	digest := sha256.Sum256(value)
+	t.writeBytes(tablePolicy.makeKey(), value)
+	t.loadSettings().PolicyDigest, t.policy = digest[:], nil
+	t.publishSettings()
+}

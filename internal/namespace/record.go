@@ -1,0 +1,123 @@
+package namespace
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// A stored record is the time at which this site applied it, its hash, and its hashed fields.
+const recordHeaderSize = numberSize + sha256.Size
+
+// inlineChunk is a chunk whose bytes, after those of mergedTail if any, are an element of Record.InlineData.
+type inlineChunk struct {
+	*pb.Chunk
+	inode      uint64
+	mergedTail *pb.Chunk
+}
+
+func listInlineChunks(record *pb.Record) []inlineChunk {
+	var chunks []inlineChunk
+	for _, effect := range record.Effects {
+		for _, chunk := range effect.GetAddVersion().GetVersion().GetChunks() {
+			if chunk.GetNew() && isInline(chunk) {
+				chunks = append(chunks, inlineChunk{chunk, effect.Inode, effect.GetAddVersion().MergedTail})
+			}
+		}
+	}
+	return chunks
+}
+
+// assembleInlineData returns the whole content of chunk, or nil if a part of it was withheld.
+func (v *View) assembleInlineData(chunk inlineChunk, recordData []byte) []byte {
+	if chunk.mergedTail == nil || len(recordData) == 0 {
+		return recordData
+	}
+	if tailData := v.readBytes(makeInlineKey(chunk.inode, chunk.mergedTail.Id)); tailData != nil {
+		return append(tailData, recordData...)
+	}
+	return nil
+}
+
+// encodeRecord returns the stored form of record, and its hash. Inline bytes are stored
+// once, in tableInline, so deleting them there also removes them from the retained stream.
+func (t *transaction) encodeRecord(record *pb.Record) (value, hash []byte) {
+	body := t.encodeMessage(&pb.Record{
+		Format: record.Format, Site: record.Site, Position: record.Position, Dependencies: record.Dependencies, Time: record.Time,
+		PreviousHash: record.PreviousHash, Effects: record.Effects, Events: record.Events, Origin: record.Origin,
+	})
+	digest := sha256.Sum256(body)
+	return slices.Concat(binary.BigEndian.AppendUint64(nil, uint64(t.now)), digest[:], body), digest[:]
+}
+
+// emitRecord appends record, which has only its effects so far, to this site's stream.
+func (t *transaction) emitRecord(record *pb.Record) {
+	site, vector := t.machine.site, t.machine.vector
+	record.Format, record.Site, record.Position = recordFormat, uint32(site), vector.Get(site)+1
+	record.Dependencies, record.Time, record.PreviousHash = vector, t.now, t.getHeadHash(site)
+	value, hash := t.encodeRecord(record)
+	record.Hash = hash
+	t.applyRecord(record, value)
+}
+
+func (t *transaction) getHeadHash(site core.SiteID) []byte {
+	if hash, isCached := t.machine.headHashes[site]; isCached {
+		return hash
+	}
+	hash, err := t.GetRecordHash(site, t.machine.vector.Get(site))
+	t.recordError(err)
+	return hash
+}
+
+// importRecords stops at a record that fails verification. Those before it stay applied.
+func (t *transaction) importRecords(records []*pb.Record) error {
+	for _, record := range records {
+		if !t.isImportable(record) {
+			continue
+		}
+		if err := checkFormat("a record", record.Format, recordFormat); err != nil {
+			return err
+		}
+		value, hash := t.encodeRecord(record)
+		if !bytes.Equal(hash, record.Hash) || !t.hasValidInlineData(record) {
+			return core.Errorf(core.KindCorrupt, "record %d of site %d does not match its hash", record.Position, record.Site)
+		}
+		t.applyRecord(record, value)
+	}
+	return nil
+}
+
+func (t *transaction) isImportable(record *pb.Record) bool {
+	site, vector := core.SiteID(record.GetSite()), t.machine.vector
+	// A retirement depends on the last adopted record of its site, so any further one is void.
+	acceptsStream := t.getActiveSites().Contains(site.Location()) && (site != t.machine.site || t.loadLocalState().Recovering)
+	return t.err == nil && t.isBootstrapped() && acceptsStream && record.Position == vector.Get(site)+1 &&
+		vector.Covers(record.Dependencies) && bytes.Equal(record.PreviousHash, t.getHeadHash(site))
+}
+
+func (t *transaction) hasValidInlineData(record *pb.Record) bool {
+	return slices.EqualFunc(listInlineChunks(record), record.InlineData, func(chunk inlineChunk, recordData []byte) bool {
+		data := t.assembleInlineData(chunk, recordData)
+		return len(data) == 0 || isChunkData(chunk.Chunk, data)
+	})
+}
+
+func (t *transaction) applyRecord(record *pb.Record, value []byte) {
+	site := core.SiteID(record.Site)
+	t.record = record
+	for index, chunk := range listInlineChunks(record) {
+		if data := t.assembleInlineData(chunk, record.InlineData[index]); len(data) > 0 {
+			t.writeBytes(makeInlineKey(chunk.inode, chunk.Id), data)
+		}
+	}
+	for _, effect := range record.Effects {
+		t.applyEffect(effect)
+	}
+	t.writeBytes(tableRecord.makeKey(uint64(site), record.Position), value)
+	t.machine.vector, t.machine.headHashes[site] = t.machine.vector.With(site, record.Position), record.Hash
+	t.result.Records = append(t.result.Records, record)
+}

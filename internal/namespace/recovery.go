@@ -1,0 +1,94 @@
+package namespace
+
+import (
+	"bytes"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// recoveryLeaseGap is the count of lease numbers that a recovered site skips. Clients
+// may still hold leases whose records were lost, and those IDs must not be granted again.
+const recoveryLeaseGap = 1 << 20
+
+func (t *transaction) setRecovering(recovering bool) error {
+	local := t.loadLocalState()
+	if local.Recovering == recovering {
+		return nil
+	}
+	if local.Installing {
+		return core.Errorf(core.KindInvalid, "recovery cannot end before the last page of the state is installed")
+	}
+	if local.Recovering = recovering; !recovering {
+		local.MinimumLeaseNumber = max(local.MinimumLeaseNumber, t.findSite(t.machine.site).GetLastLeaseNumber()) + recoveryLeaseGap
+	}
+	t.writeLocalState()
+	t.result.ControlChanged = true
+	return nil
+}
+
+// ExportState returns the next page of the state that site recipient installs, and whether
+// it is the last. afterKey is empty at first, and then the last key of the previous page.
+// All pages must come from one snapshot. A page ends with the pair that reaches maxBytes.
+func (v *View) ExportState(afterKey []byte, maxBytes int, recipient core.SiteID) (pairs []*pb.StatePair, isLast bool, err error) {
+	start := tableSettings.makeKey()
+	if bytes.Compare(afterKey, start) >= 0 {
+		start = getNextKey(afterKey)
+	}
+	isLast = true
+	for key, value := range v.scanRange(start, endSharedTables.makeKey()) {
+		if table(key[0]) == tableInline && v.isWithheld(getKeyNumber(key, 0), getKeySuffix(key, 1), recipient) {
+			continue
+		}
+		if isLast = maxBytes > 0 || len(pairs) == 0; !isLast {
+			break
+		}
+		pairs = append(pairs, &pb.StatePair{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		maxBytes -= len(key) + len(value)
+	}
+	pairs, err = finishRead(v, pairs, nil)
+	return pairs, isLast && err == nil, err
+}
+
+func validateStatePair(pair *pb.StatePair) error {
+	key := pair.GetKey()
+	if len(key) == 0 || table(key[0]) < tableSettings || table(key[0]) >= endSharedTables {
+		return core.Errorf(core.KindInvalid, "key %x is not part of the shared state", key)
+	}
+	if table(key[0]) != tableSettings {
+		return nil
+	}
+	settings := &pb.StoredSettings{}
+	if err := proto.Unmarshal(pair.GetValue(), settings); err != nil {
+		return core.Errorf(core.KindCorrupt, "decode the exported settings: %w", err)
+	}
+	return checkFormat("the exported namespace", settings.Format, storageFormat)
+}
+
+func (t *transaction) installState(command *pb.InstallCommand) error {
+	local := t.loadLocalState()
+	if !command.GetFirst() && !local.Installing {
+		return core.Errorf(core.KindInvalid, "no installation is in progress, expected a page with first set")
+	}
+	for _, pair := range command.GetPairs() {
+		if err := validateStatePair(pair); err != nil {
+			return err
+		}
+	}
+	if command.GetFirst() {
+		t.recordError(t.batch.DeleteRange(tableSettings.makeKey(), endSharedTables.makeKey(), nil))
+		local.Recovering, local.StableVector, local.GarbageCursors = true, nil, nil
+	}
+	for _, pair := range command.GetPairs() {
+		t.writeBytes(pair.Key, pair.Value)
+	}
+	local.Installing = !command.GetLast()
+	t.writeLocalState()
+	t.result.ControlChanged, t.result.StateReplaced = true, true
+	if t.err == nil {
+		t.recordError(t.machine.Reset(t.batch))
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package namespace
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// maxMoveScanCount bounds the inodes that one directory move checks for unprotected chunks.
+const maxMoveScanCount = 20000
+
+// move is one inode's change of name. An exchange has two.
+type move struct{ from, to entry }
+
+func (m move) changesParent() bool { return m.from.parent.id != m.to.parent.id }
+
+func (p *planner) planRenameEntry(request *pb.RenameEntry) error {
+	source, sourceErr := p.findEntry(request.GetSource())
+	destination, destinationErr := p.findEntry(request.GetDestination())
+	if err := cmp.Or(sourceErr, destinationErr); err != nil {
+		return err
+	}
+	moves, required := []move{{source, destination}}, []*inode{source.parent, destination.parent}
+	if request.Exchange {
+		moves = append(moves, move{destination, source})
+	} else if !request.NoReplace {
+		required = append(required, destination.child)
+	}
+	for _, m := range moves {
+		required = append(required, p.listMoveRequirements(m)...)
+	}
+	if err := p.requireOwnership(required...); err != nil {
+		return err
+	}
+	if err := p.checkRenameEntries(request, source, destination); err != nil {
+		return err
+	}
+	p.outcome.Inode = source.child.id
+	if destination.child != nil && destination.child.id == source.child.id {
+		return nil // POSIX: two names of one file stay as they are.
+	}
+	for _, m := range moves {
+		if err := p.checkRenameMove(m); err != nil {
+			return err
+		}
+	}
+	if destination.child != nil && !request.Exchange {
+		if err := p.planRemoval(destination, source.child.isDirectory()); err != nil {
+			return err
+		}
+	}
+	p.planMoves(moves)
+	return nil
+}
+
+// listMoveRequirements returns what a move needs besides the two parents.
+//
+// A directory's name belongs to its parent's owner, but its parent changes only at
+// its own owner. Owning the destination's ancestors below the common ancestor
+// therefore keeps them in place, so that no concurrent move can close a cycle.
+func (p *planner) listMoveRequirements(m move) []*inode {
+	if !m.from.child.isDirectory() {
+		return []*inode{m.from.child}
+	}
+	if !m.changesParent() || !m.to.parent.isLinked() {
+		return nil
+	}
+	sourceAncestry, ancestry := p.listAncestry(m.from.parent), p.listAncestry(m.to.parent)
+	for _, shared := range slices.Backward(sourceAncestry) {
+		if len(ancestry) == 0 || ancestry[len(ancestry)-1].id != shared.id {
+			break
+		}
+		ancestry = ancestry[:len(ancestry)-1]
+	}
+	return append(ancestry, m.from.child)
+}
+
+func (p *planner) checkRenameEntries(request *pb.RenameEntry, source, destination entry) error {
+	switch {
+	case request.Exchange && request.NoReplace:
+		return core.Errorf(core.KindInvalid, "exchange and no_replace are mutually exclusive")
+	case source.child == nil:
+		return newEntryNotFoundError(source.link)
+	case request.Exchange && destination.child == nil:
+		return newEntryNotFoundError(destination.link)
+	case request.NoReplace:
+		return cmp.Or(checkLinked(destination.parent), p.checkNameIsFree(destination))
+	}
+	return checkLinked(destination.parent)
+}
+
+func (p *planner) checkRenameMove(m move) error {
+	node := m.from.child
+	if node.isDirectory() && m.changesParent() {
+		if slices.ContainsFunc(p.listAncestry(m.to.parent), func(ancestor *inode) bool { return ancestor.id == node.id }) {
+			return newEntryError(core.KindInvalid, m.from.link, "cannot be moved into itself")
+		}
+		if err := p.checkDepth(m.to.parent); err != nil {
+			return err
+		}
+	}
+	return p.checkMove(node, p.getPath(m.from.link), p.getPath(m.to.link))
+}
+
+// planMoves removes every old name before it adds a new one, as an exchange requires.
+func (p *planner) planMoves(moves []move) {
+	for _, m := range moves {
+		p.planRemoveLink(m.from.child, m.from.link)
+	}
+	for _, m := range moves {
+		p.planAddLink(m.from.child, m.to.link)
+		p.addEvent(pb.WatchEventType_WATCH_EVENT_TYPE_RENAMED, m.from.child, m.to.link).PreviousLink = m.from.link
+	}
+}
+
+// checkMove checks that the policy lets node, at sourcePath, get the name destinationPath.
+func (p *planner) checkMove(node *inode, sourcePath, destinationPath string) error {
+	rules := p.loadPolicy()
+	if rules.CrossesResidency(sourcePath, destinationPath, node.isDirectory()) {
+		return core.Errorf(core.KindCrossResidency, "%q and %q have different residency", sourcePath, destinationPath)
+	}
+	if p.needsUpgrade(node, sourcePath, destinationPath) {
+		return core.Errorf(core.KindUnprotected, "%q is stored at one site only, and %q requires two failure domains", sourcePath, destinationPath)
+	}
+	if !node.isDirectory() || rules == nil || !p.hasPrefix(tableUnprotected.makeKey()) {
+		return nil
+	}
+	return p.checkSubtreeProtection(node, sourcePath, destinationPath)
+}
+
+// needsUpgrade reports whether the move takes an unprotected file out of `durability: site`.
+func (p *planner) needsUpgrade(node *inode, sourcePath, destinationPath string) bool {
+	return node.UnprotectedExtentCount > 0 &&
+		p.evaluatePath(sourcePath, node, p.now).SiteDurability && !p.evaluatePath(destinationPath, node, p.now).SiteDurability
+}
+
+// checkSubtreeProtection refuses with EXDEV, on which mv copies the tree and so protects each file.
+func (p *planner) checkSubtreeProtection(directory *inode, sourcePath, destinationPath string) error {
+	rules := p.selectDurabilityRules()
+	if source := rules.GetScope(sourcePath); !source.CanMatchBelow() || source.IsEquivalent(rules.GetScope(destinationPath)) {
+		return nil
+	}
+	scanCount := 0
+	for path, node := range p.walkSubtree(directory.id) {
+		if scanCount++; scanCount > maxMoveScanCount || p.needsUpgrade(node, sourcePath+path, destinationPath+path) {
+			return core.Errorf(core.KindCrossResidency,
+				"%q may contain files stored at one site only, and %q requires two failure domains: copy it instead", sourcePath, destinationPath)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,272 @@
+package namespace
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// rootMode lets any user create the first directories; an administrator can restrict it with chmod.
+const rootMode = 0o777
+
+// Status is the state that the replication protocol acts on.
+type Status struct {
+	// Bootstrapped is false until a BootstrapCommand or a complete InstallCommand.
+	Bootstrapped, Recovering, Installing bool
+	// Sites are ordered by ID, and include the retired ones.
+	Sites                []*pb.SiteInfo
+	FencedSites          core.LocationSet
+	Vector, StableVector core.Vector
+}
+
+// GetStatus returns the Status of this site.
+func (v *View) GetStatus() (Status, error) {
+	local := v.loadLocalState()
+	return finishRead(v, Status{
+		Bootstrapped: v.isBootstrapped(), Recovering: local.Recovering, Installing: local.Installing,
+		Sites: v.listSites(), FencedSites: core.LocationSet(local.FencedSites),
+		Vector: v.readVector(), StableVector: local.StableVector,
+	}, nil)
+}
+
+// GetSiteStateRevision returns the Revision of GetSiteState, with one small read.
+func (v *View) GetSiteStateRevision() (uint64, error) {
+	return finishRead(v, v.loadSettings().Revision, nil)
+}
+
+// GetSiteState returns the policy text, the sites, and the node states of all sites.
+func (v *View) GetSiteState() (*pb.SiteState, error) {
+	state := &pb.SiteState{
+		Revision: v.loadSettings().Revision, Policy: v.readPolicy().Document, Sites: v.listSites(), NodeStates: map[string]pb.NodeState{},
+	}
+	for _, site := range v.loadSettings().Sites {
+		maps.Copy(state.NodeStates, site.NodeStates)
+	}
+	return finishRead(v, state, nil)
+}
+
+func (v *View) loadSettings() *pb.StoredSettings {
+	if v.settings == nil {
+		v.settings = decodeMessage[pb.StoredSettings](v, v.readBytes(tableSettings.makeKey()))
+		v.recordError(checkFormat("the namespace", v.settings.Format, storageFormat))
+	}
+	return v.settings
+}
+
+func checkFormat(subject string, format, supportedFormat uint32) error {
+	if format > supportedFormat {
+		return core.Errorf(core.KindUnsupported, "%s has format %d, but this build supports up to %d: upgrade shotfs", subject, format, supportedFormat)
+	}
+	return nil
+}
+
+func (t *transaction) writeSettings() { t.writeMessage(tableSettings.makeKey(), t.loadSettings()) }
+
+// publishSettings writes a change that clients must learn of.
+func (t *transaction) publishSettings() {
+	t.loadSettings().Revision++
+	t.writeSettings()
+	t.result.ControlChanged = true
+}
+
+func (v *View) isBootstrapped() bool {
+	return v.loadSettings().Format != 0 && !v.loadLocalState().Installing
+}
+
+// checkActive refuses while the state may lack records that this site has applied before.
+func (v *View) checkActive() error {
+	if !v.isBootstrapped() || v.loadLocalState().Recovering {
+		return core.Errorf(core.KindUnavailable, "the site has no namespace yet, or is recovering it from its peers")
+	}
+	return nil
+}
+
+func (v *View) listSites() []*pb.SiteInfo {
+	var sites []*pb.SiteInfo
+	for _, site := range v.loadSettings().Sites {
+		sites = append(sites, site.Info)
+	}
+	return sites
+}
+
+func (v *View) findSite(id core.SiteID) *pb.StoredSite {
+	for _, site := range v.loadSettings().Sites {
+		if core.SiteID(site.Info.GetId()) == id {
+			return site
+		}
+	}
+	return nil
+}
+
+// loadSite returns a site that a record refers to. Its absence is a storage error.
+func (v *View) loadSite(id uint32) *pb.StoredSite {
+	if site := v.findSite(core.SiteID(id)); site != nil {
+		return site
+	}
+	v.recordError(fmt.Errorf("referenced site %d is missing", id))
+	return &pb.StoredSite{}
+}
+
+// resolveSite returns id, or the last of its chain of heirs if it is retired.
+func (v *View) resolveSite(id core.SiteID) core.SiteID {
+	for range core.MaxSiteID {
+		heir := v.findSite(id).GetHeir()
+		if heir == 0 {
+			break
+		}
+		id = core.SiteID(heir)
+	}
+	return id
+}
+
+func (v *View) getActiveSites() core.LocationSet {
+	var active core.LocationSet
+	for _, site := range v.loadSettings().Sites {
+		if !site.Info.GetRetired() {
+			active = active.With(core.Location(site.Info.GetId()))
+		}
+	}
+	return active
+}
+
+func (v *View) getActiveLocations() core.LocationSet {
+	return v.getActiveSites().With(core.LocationBucket).With(core.LocationInline)
+}
+
+func (v *View) checkActiveSite(id uint32) error {
+	if !v.getActiveSites().Contains(core.Location(id)) {
+		return core.Errorf(core.KindInvalid, "site %d is unknown or retired", id)
+	}
+	return nil
+}
+
+// checkNewSite requires ascending IDs, so that none is ever reused.
+func checkNewSite(sites []*pb.SiteInfo, id uint32, name string) error {
+	if !core.Location(id).IsSite() || name == "" {
+		return core.Errorf(core.KindInvalid, "site %q has ID %d, expected a name and an ID from 1 to %d", name, id, core.MaxSiteID)
+	}
+	for _, site := range sites {
+		if site.Id >= id {
+			return core.Errorf(core.KindInvalid, "site %q has ID %d, expected an ID above %d of site %q", name, id, site.Id, site.Name)
+		}
+		if !site.Retired && strings.EqualFold(site.Name, name) {
+			return core.Errorf(core.KindExists, "site name %q is in use by site %d", name, site.Id)
+		}
+	}
+	return nil
+}
+
+// bootstrapSite writes no time, so that all founding sites start from the same state without communicating.
+func (t *transaction) bootstrapSite(command *pb.BootstrapCommand) error {
+	if t.isBootstrapped() || t.loadLocalState().Installing {
+		return nil
+	}
+	sites := slices.SortedFunc(slices.Values(command.GetSites()), func(a, b *pb.SiteInfo) int { return cmp.Compare(a.GetId(), b.GetId()) })
+	if !slices.ContainsFunc(sites, func(site *pb.SiteInfo) bool { return core.SiteID(site.GetId()) == t.machine.site }) {
+		return core.Errorf(core.KindInvalid, "site %d is not one of the %d founding sites", t.machine.site, len(sites))
+	}
+	for index, site := range sites {
+		if err := checkNewSite(sites[:index], site.GetId(), site.GetName()); err != nil {
+			return err
+		}
+	}
+	t.loadSettings().Format = storageFormat
+	for _, site := range sites {
+		t.addSite(&pb.AddSite{Site: site.Id, Name: site.Name})
+	}
+	t.insertInode(rootInode, &pb.StoredInode{Type: pb.FileType_FILE_TYPE_DIRECTORY, Mode: rootMode, Parent: rootInode, Owner: sites[0].Id})
+	return nil
+}
+
+// planAddSite runs at the root's owner, which orders all changes to cluster-wide settings.
+func (p *planner) planAddSite(request *pb.AddSite) error {
+	if err := p.requireOwnership(p.findInode(rootInode)); err != nil {
+		return err
+	}
+	if site := p.findSite(core.SiteID(request.GetSite())).GetInfo(); site != nil && !site.Retired && site.Name == request.GetName() {
+		return nil
+	}
+	p.addEffect(&pb.Effect{Change: &pb.Effect_AddSite{AddSite: request}})
+	return checkNewSite(p.listSites(), request.GetSite(), request.GetName())
+}
+
+func (t *transaction) addSite(effect *pb.AddSite) {
+	settings := t.loadSettings()
+	settings.Sites = append(settings.Sites, &pb.StoredSite{Info: &pb.SiteInfo{Id: effect.GetSite(), Name: effect.GetName()}})
+	t.publishSettings()
+}
+
+func (t *transaction) fenceSites(ids []uint32) error {
+	var fenced core.LocationSet
+	for _, id := range ids {
+		if !core.Location(id).IsSite() || core.SiteID(id) == t.machine.site {
+			return core.Errorf(core.KindInvalid, "site %d cannot fence site %d", t.machine.site, id)
+		}
+		fenced = fenced.With(core.Location(id))
+	}
+	t.loadLocalState().FencedSites |= uint64(fenced)
+	t.writeLocalState()
+	t.result.ControlChanged = true
+	return nil
+}
+
+func (p *planner) planRetireSite(request *pb.RetireSite) error {
+	if p.findSite(core.SiteID(request.GetSite())).GetInfo().GetRetired() {
+		return nil
+	}
+	if err := cmp.Or(p.checkActiveSite(request.GetSite()), p.checkActiveSite(request.GetHeir())); err != nil {
+		return err
+	}
+	if request.Site == request.Heir {
+		return core.Errorf(core.KindInvalid, "site %d cannot be its own heir", request.Site)
+	}
+	if !core.LocationSet(p.loadLocalState().FencedSites).Contains(core.Location(request.Site)) {
+		return core.Errorf(core.KindInvalid, "site %d must be fenced before it is retired", request.Site)
+	}
+	p.addEffect(&pb.Effect{Change: &pb.Effect_RetireSite{RetireSite: request}})
+	return nil
+}
+
+// retireSite touches no inode: getObject and exportChunk consult the site table.
+func (t *transaction) retireSite(effect *pb.RetireSite) {
+	id, site := core.SiteID(effect.GetSite()), t.loadSite(effect.GetSite())
+	if site.Info.GetRetired() {
+		return
+	}
+	// Info is replaced, not modified, because policy records share it.
+	site.Info = &pb.SiteInfo{Id: effect.GetSite(), Name: site.Info.GetName(), Retired: true}
+	site.Heir, site.NodeStates = effect.GetHeir(), nil
+	t.publishSettings()
+	for _, lease := range t.listLeases(id) {
+		t.endLease(lease.GetId())
+	}
+	// This entry also stands for the leases whose grant never reached a survivor.
+	t.addGarbage(makeLeaseSubject(getLeaseBase(id)), &pb.StoredGarbage{})
+}
+
+func (p *planner) planSetNodeState(request *pb.SetNodeState) error {
+	if _, isKnown := pb.NodeState_name[int32(request.GetState())]; !isKnown || request.GetNode() == "" {
+		return core.Errorf(core.KindInvalid, "invalid state %d for node %q", request.GetState(), request.GetNode())
+	}
+	if p.findSite(p.site).GetNodeStates()[request.Node] != request.State {
+		p.addEffect(&pb.Effect{Change: &pb.Effect_SetNodeState{SetNodeState: request}})
+	}
+	return nil
+}
+
+func (t *transaction) setNodeState(effect *pb.SetNodeState) {
+	site := t.loadSite(t.record.Site)
+	if site.NodeStates == nil {
+		site.NodeStates = map[string]pb.NodeState{}
+	}
+	site.NodeStates[effect.GetNode()] = effect.GetState()
+	if effect.GetState() == pb.NodeState_NODE_STATE_ACTIVE {
+		delete(site.NodeStates, effect.GetNode())
+	}
+	t.publishSettings()
+}

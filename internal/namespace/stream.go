@@ -1,0 +1,178 @@
+package namespace
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// GetVector returns the applied vector.
+func (v *View) GetVector() (core.Vector, error) { return finishRead(v, v.readVector(), nil) }
+
+func (v *View) readVector() (vector core.Vector) {
+	v.readValue(tableVector.makeKey(), func(value []byte) {
+		vector = make(core.Vector, len(value)/numberSize)
+		for index := range vector {
+			vector[index] = binary.BigEndian.Uint64(value[index*numberSize:])
+		}
+	})
+	return vector
+}
+
+func (t *transaction) writeVector() {
+	encoded := tableVector.makeKey(t.machine.vector...)
+	t.writeBytes(encoded[:1], encoded[1:])
+}
+
+func (v *View) readTrimMark(site core.SiteID) *pb.StoredTrimMark {
+	return decodeMessage[pb.StoredTrimMark](v, v.readBytes(tableTrimMark.makeKey(uint64(site))))
+}
+
+func newTrimmedError(site core.SiteID, position uint64) error {
+	return core.Errorf(core.KindCursorExpired, "record %d of site %d has been trimmed", position, site)
+}
+
+func getStoredRecordHash(value []byte) []byte { return bytes.Clone(value[numberSize:recordHeaderSize]) }
+
+// GetRecordHash returns the hash of a retained record or of the last trimmed one, and nil for
+// position 0. Earlier positions give KindCursorExpired, and those not yet applied KindNotFound.
+func (v *View) GetRecordHash(site core.SiteID, position uint64) (hash []byte, err error) {
+	if position == 0 || v.readValue(tableRecord.makeKey(uint64(site), position), func(value []byte) { hash = getStoredRecordHash(value) }) {
+		return finishRead(v, hash, nil)
+	}
+	mark := v.readTrimMark(site)
+	if position < mark.Position {
+		err = newTrimmedError(site, position)
+	} else if position > mark.Position {
+		err = core.Errorf(core.KindNotFound, "record %d of site %d has not been applied", position, site)
+	}
+	return finishRead(v, mark.Hash, err)
+}
+
+func (v *View) decodeRecord(value []byte) *pb.Record {
+	record := decodeMessage[pb.Record](v, value[recordHeaderSize:])
+	record.Hash = getStoredRecordHash(value)
+	return record
+}
+
+// GetRecords returns the records of one stream that follow position after, for site
+// recipient to import. It stops after the record that reaches maxBytes. If the first
+// has been trimmed, it returns KindCursorExpired.
+func (v *View) GetRecords(site core.SiteID, after uint64, maxBytes int, recipient core.SiteID) ([]*pb.Record, error) {
+	if after < v.readTrimMark(site).Position {
+		return nil, newTrimmedError(site, after+1)
+	}
+	var records []*pb.Record
+	for _, value := range v.scanAfter(tableRecord.makeKey(uint64(site)), tableRecord.makeKey(uint64(site), after)) {
+		record := v.decodeRecord(value)
+		records = append(records, record)
+		if maxBytes -= len(value) + v.attachInlineData(record, recipient); maxBytes <= 0 {
+			break
+		}
+	}
+	return finishRead(v, records, nil)
+}
+
+// streamHead is the next unread record of a stream.
+type streamHead struct {
+	*pb.Record
+	size int
+	// dependencyCount is the number of records that precede it causally. Sorting by it gives a causal order.
+	dependencyCount uint64
+}
+
+// GetRecordsAfter is like GetRecords for all streams: it returns records that the
+// vector after does not cover, in a causal order. With recipient 0 they have no inline bytes.
+func (v *View) GetRecordsAfter(after core.Vector, maxBytes int, recipient core.SiteID) ([]*pb.Record, error) {
+	var heads []streamHead
+	vector := v.readVector()
+	for index, position := range vector {
+		if site := core.SiteID(index); position > after.Get(site) {
+			if after.Get(site) < v.readTrimMark(site).Position {
+				return nil, newTrimmedError(site, after.Get(site)+1)
+			}
+			heads = append(heads, v.readStreamHead(site, after.Get(site)+1))
+		}
+	}
+	var records []*pb.Record
+	for len(heads) > 0 && v.err == nil && (maxBytes > 0 || len(records) == 0) {
+		slices.SortFunc(heads, func(a, b streamHead) int {
+			return cmp.Or(cmp.Compare(a.dependencyCount, b.dependencyCount), cmp.Compare(a.Site, b.Site))
+		})
+		next, site := heads[0], core.SiteID(heads[0].Site)
+		records = append(records, next.Record)
+		maxBytes -= next.size + v.attachInlineData(next.Record, recipient)
+		if next.Position < vector.Get(site) {
+			heads[0] = v.readStreamHead(site, next.Position+1)
+		} else {
+			heads = heads[1:]
+		}
+	}
+	return finishRead(v, records, nil)
+}
+
+func (v *View) readStreamHead(site core.SiteID, position uint64) (head streamHead) {
+	if !v.readValue(tableRecord.makeKey(uint64(site), position), func(value []byte) { head.Record, head.size = v.decodeRecord(value), len(value) }) {
+		v.recordError(fmt.Errorf("record %d of site %d is missing", position, site))
+	}
+	for _, dependency := range head.GetDependencies() {
+		head.dependencyCount += dependency
+	}
+	return head
+}
+
+// attachInlineData fills in record.InlineData for recipient, and returns its size.
+func (v *View) attachInlineData(record *pb.Record, recipient core.SiteID) (size int) {
+	if recipient == 0 {
+		return 0
+	}
+	for _, chunk := range listInlineChunks(record) {
+		var data []byte
+		if !v.isWithheld(chunk.inode, chunk.Id, recipient) {
+			data = v.readBytes(makeInlineKey(chunk.inode, chunk.Id))
+			data = data[min(len(data), int(chunk.mergedTail.GetLength())):]
+		}
+		record.InlineData = append(record.InlineData, data)
+		size += len(data)
+	}
+	return size
+}
+
+// isWithheld reports whether a residency rule keeps a chunk's inline bytes from recipient.
+// They are sent for as long as the chunk lists the inline location: until placement has
+// moved it, they may be its only copy, and recipient may be the only relay.
+func (v *View) isWithheld(id uint64, chunkID []byte, recipient core.SiteID) bool {
+	if v.loadPolicy() == nil {
+		return false
+	}
+	indexed := v.findChunk(chunkID)
+	if indexed == nil || isInline(v.loadChunk(indexed)) {
+		return false
+	}
+	return !v.getObjective(v.loadInode(id), 0).Allowed.Contains(recipient.Location())
+}
+
+// trimStream removes records up to stablePosition that were applied before
+// beforeTime, and reports whether none is left.
+func (t *transaction) trimStream(site core.SiteID, stablePosition uint64, beforeTime int64) bool {
+	mark := t.readTrimMark(site)
+	limitPosition := mark.Position + maxCollectionCount
+	start, end := tableRecord.makeKey(uint64(site), mark.Position+1), tableRecord.makeKey(uint64(site), min(stablePosition, limitPosition)+1)
+	hasAdvanced := false
+	for key, value := range t.scanRange(start, end) {
+		if applyTime := int64(binary.BigEndian.Uint64(value)); applyTime >= beforeTime {
+			break
+		}
+		mark.Position, mark.Hash, hasAdvanced = getKeyNumber(key, 1), getStoredRecordHash(value), true
+		t.deleteKey(key)
+	}
+	if hasAdvanced {
+		t.writeMessage(tableTrimMark.makeKey(uint64(site)), mark)
+	}
+	return mark.Position < limitPosition
+}

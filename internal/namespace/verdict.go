@@ -1,0 +1,67 @@
+package namespace
+
+import (
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// CheckChunks returns a verdict for each copy stored at location, which must be this
+// site or the bucket. After a storage error, or while the site is recovering, it returns none.
+func (v *View) CheckChunks(location core.Location, stamps []*pb.ChunkStamp) ([]pb.ChunkVerdict, error) {
+	if err := v.checkActive(); err != nil {
+		return finishRead[[]pb.ChunkVerdict](v, nil, err)
+	}
+	verdicts := make([]pb.ChunkVerdict, len(stamps))
+	for index, stamp := range stamps {
+		if _, err := core.ParseChunkID(stamp.GetId()); err != nil {
+			return nil, err
+		}
+		if indexed := v.findChunk(stamp.Id); indexed != nil {
+			verdicts[index] = v.checkRetainedChunk(location, stamp, indexed)
+		} else if v.isOrphan(location, stamp) {
+			verdicts[index] = pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE
+		}
+	}
+	return finishRead(v, verdicts, nil)
+}
+
+func (v *View) checkRetainedChunk(location core.Location, stamp *pb.ChunkStamp, indexed *pb.StoredChunk) pb.ChunkVerdict {
+	chunk := v.loadChunk(indexed)
+	switch {
+	case getLocations(chunk).Contains(location) && (location != core.LocationBucket || stamp.Generation == chunk.BucketGeneration):
+		return pb.ChunkVerdict_CHUNK_VERDICT_NEEDED
+	case stamp.Generation > chunk.Generation || v.isGarbagePending(makeChunkSubject(stamp.Id, location)):
+		return pb.ChunkVerdict_CHUNK_VERDICT_PENDING
+	case !v.getObjective(v.loadInode(indexed.Inode), 0).Allowed.Contains(location):
+		return pb.ChunkVerdict_CHUNK_VERDICT_FORBIDDEN
+	case stamp.Generation < chunk.Generation:
+		return pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE // AddLocations can no longer list this copy.
+	case stamp.Lease != 0 && v.isLeaseEndStable(stamp.Lease):
+		return pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE // The writer stored a copy that it did not commit.
+	}
+	return pb.ChunkVerdict_CHUNK_VERDICT_PENDING
+}
+
+// isOrphan reports whether a chunk that no retained version names will never be named or read again.
+func (v *View) isOrphan(location core.Location, stamp *pb.ChunkStamp) bool {
+	if v.isGarbagePending(makeChunkSubject(stamp.Id, everyLocation)) {
+		return false
+	}
+	if stamp.Lease != 0 {
+		return v.isLeaseEndStable(stamp.Lease)
+	}
+	// This site copied the chunk after applying its commit, so it was released since.
+	// The bucket's copy may instead come from a site that is ahead of this one.
+	return location != core.LocationBucket
+}
+
+// isLeaseEndStable reports whether this site has applied every commit that any owner will ever accept under lease.
+func (v *View) isLeaseEndStable(lease uint64) bool {
+	siteID := core.LeaseID(lease).Site()
+	site := v.findSite(siteID)
+	if site.GetInfo().GetRetired() {
+		return !v.isGarbagePending(makeLeaseSubject(getLeaseBase(siteID)))
+	}
+	wasGranted := getLeaseNumber(lease) <= site.GetLastLeaseNumber()
+	return wasGranted && v.findLease(lease) == nil && !v.isGarbagePending(makeLeaseSubject(lease))
+}
