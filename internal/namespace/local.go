@@ -1,7 +1,9 @@
 package namespace
 
 import (
+	"bytes"
 	"maps"
+	"slices"
 
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -79,10 +81,26 @@ func (v *View) GetLocalValue(key string) ([]byte, error) {
 	return finishRead(v, v.readBytes(makeLocalValueKey(key)), nil)
 }
 
+// LocalValue is a pair that SetLocalValue stored.
+type LocalValue struct {
+	Key   string
+	Value []byte
+}
+
+// ListLocalValues returns, in order, up to limit pairs whose keys start with prefix and are above afterKey.
+func (v *View) ListLocalValues(prefix, afterKey string, limit int) ([]LocalValue, error) {
+	pairs := v.scanRange(makeLocalValueKey(max(prefix, afterKey+"\x00")), getPrefixEnd(makeLocalValueKey(prefix)))
+	return finishRead(v, collectPage(pairs, limit, func(key, value []byte) LocalValue {
+		return LocalValue{Key: string(key[1:]), Value: bytes.Clone(value)}
+	}), nil)
+}
+
 func (t *transaction) setLocalValue(request *pb.SetLocalValue) {
-	if key := makeLocalValueKey(request.GetKey()); len(request.GetValue()) > 0 {
-		t.writeBytes(key, request.GetValue())
-	} else {
-		t.deleteKey(key)
+	for _, key := range slices.Sorted(maps.Keys(request.GetValues())) {
+		if value := request.Values[key]; len(value) > 0 {
+			t.writeBytes(makeLocalValueKey(key), value)
+		} else {
+			t.deleteKey(makeLocalValueKey(key))
+		}
 	}
 }

@@ -102,7 +102,11 @@ func (p *planner) planApplyPolicy(request *pb.ApplyPolicy) error {
 		return err
 	}
 	sites := p.listSites()
-	if _, err := policy.Parse(request.GetSource(), sites); err != nil {
+	rules, err := policy.Parse(request.GetSource(), sites)
+	if err != nil {
+		return err
+	}
+	if err := rules.CheckLocations(p.getActiveSites().With(core.LocationBucket)); err != nil {
 		return err
 	}
 	active := p.readPolicy().Document

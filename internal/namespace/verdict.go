@@ -18,8 +18,8 @@ func (v *View) CheckChunks(location core.Location, stamps []*pb.ChunkStamp) ([]p
 		}
 		if indexed := v.findChunk(stamp.Id); indexed != nil {
 			verdicts[index] = v.checkRetainedChunk(location, stamp, indexed)
-		} else if v.isOrphan(location, stamp) {
-			verdicts[index] = pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE
+		} else {
+			verdicts[index] = v.checkUnreferencedChunk(location, stamp)
 		}
 	}
 	return finishRead(v, verdicts, nil)
@@ -42,17 +42,18 @@ func (v *View) checkRetainedChunk(location core.Location, stamp *pb.ChunkStamp, 
 	return pb.ChunkVerdict_CHUNK_VERDICT_PENDING
 }
 
-// isOrphan reports whether a chunk that no retained version names will never be named or read again.
-func (v *View) isOrphan(location core.Location, stamp *pb.ChunkStamp) bool {
-	if v.isGarbagePending(makeChunkSubject(stamp.Id, everyLocation)) {
-		return false
+func (v *View) checkUnreferencedChunk(location core.Location, stamp *pb.ChunkStamp) pb.ChunkVerdict {
+	switch {
+	case v.isGarbagePending(makeChunkSubject(stamp.Id, everyLocation)):
+		return pb.ChunkVerdict_CHUNK_VERDICT_PENDING
+	case stamp.Lease != 0 && !v.isLeaseEndStable(stamp.Lease):
+		return pb.ChunkVerdict_CHUNK_VERDICT_UNCOMMITTED
+	case stamp.Lease == 0 && location == core.LocationBucket:
+		// A site copies a chunk only after applying its commit, so its own unreferenced
+		// copy was released. The bucket's may instead come from a site that is further ahead.
+		return pb.ChunkVerdict_CHUNK_VERDICT_PENDING
 	}
-	if stamp.Lease != 0 {
-		return v.isLeaseEndStable(stamp.Lease)
-	}
-	// This site copied the chunk after applying its commit, so it was released since.
-	// The bucket's copy may instead come from a site that is ahead of this one.
-	return location != core.LocationBucket
+	return pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE
 }
 
 // isLeaseEndStable reports whether this site has applied every commit that any owner will ever accept under lease.

@@ -46,6 +46,12 @@ func (s Scope) CanMatchBelow() bool {
 	return slices.ContainsFunc(s.states, (*node).canConsumeSegment)
 }
 
+// IsEquivalent reports that the same rules match each relative path below both
+// directories, which must be scopes of one Policy. A false result is conservative.
+func (s Scope) IsEquivalent(other Scope) bool {
+	return haveSameStates(s.states, other.states, (*node).canConsumeSegment)
+}
+
 func haveSameStates(left, right []*node, isRelevant func(*node) bool) bool {
 	isSubset := func(subset, superset []*node) bool {
 		return !slices.ContainsFunc(subset, func(state *node) bool { return isRelevant(state) && !slices.Contains(superset, state) })

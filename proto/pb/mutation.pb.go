@@ -2167,8 +2167,7 @@ func (x *AcknowledgeDeletions) GetTrimThrough() uint64 {
 // group. It is not replicated to other sites. An empty value deletes the key.
 type SetLocalValue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Values        map[string][]byte      `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2203,16 +2202,9 @@ func (*SetLocalValue) Descriptor() ([]byte, []int) {
 	return file_mutation_proto_rawDescGZIP(), []int{28}
 }
 
-func (x *SetLocalValue) GetKey() string {
+func (x *SetLocalValue) GetValues() map[string][]byte {
 	if x != nil {
-		return x.Key
-	}
-	return ""
-}
-
-func (x *SetLocalValue) GetValue() []byte {
-	if x != nil {
-		return x.Value
+		return x.Values
 	}
 	return nil
 }
@@ -2381,10 +2373,12 @@ const file_mutation_proto_rawDesc = "" +
 	"\ftrim_through\x18\x02 \x01(\x04R\vtrimThrough\x1a:\n" +
 	"\fCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"7\n" +
-	"\rSetLocalValue\x12\x10\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x88\x01\n" +
+	"\rSetLocalValue\x12<\n" +
+	"\x06values\x18\x01 \x03(\v2$.shotfs.v1.SetLocalValue.ValuesEntryR\x06values\x1a9\n" +
+	"\vValuesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value*x\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01*x\n" +
 	"\n" +
 	"CommitMode\x12\x17\n" +
 	"\x13COMMIT_MODE_REPLACE\x10\x00\x12\x16\n" +
@@ -2409,7 +2403,7 @@ func file_mutation_proto_rawDescGZIP() []byte {
 }
 
 var file_mutation_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_mutation_proto_goTypes = []any{
 	(CommitMode)(0),              // 0: shotfs.v1.CommitMode
 	(XattrCondition)(0),          // 1: shotfs.v1.XattrCondition
@@ -2443,15 +2437,16 @@ var file_mutation_proto_goTypes = []any{
 	(*AcknowledgeDeletions)(nil), // 29: shotfs.v1.AcknowledgeDeletions
 	(*SetLocalValue)(nil),        // 30: shotfs.v1.SetLocalValue
 	nil,                          // 31: shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	(*Inode)(nil),                // 32: shotfs.v1.Inode
-	(*Lock)(nil),                 // 33: shotfs.v1.Lock
-	(*Link)(nil),                 // 34: shotfs.v1.Link
-	(*Version)(nil),              // 35: shotfs.v1.Version
-	(*Xattr)(nil),                // 36: shotfs.v1.Xattr
-	(FileType)(0),                // 37: shotfs.v1.FileType
-	(NodeState)(0),               // 38: shotfs.v1.NodeState
-	(*ChunkStamp)(nil),           // 39: shotfs.v1.ChunkStamp
-	(*Pin)(nil),                  // 40: shotfs.v1.Pin
+	nil,                          // 32: shotfs.v1.SetLocalValue.ValuesEntry
+	(*Inode)(nil),                // 33: shotfs.v1.Inode
+	(*Lock)(nil),                 // 34: shotfs.v1.Lock
+	(*Link)(nil),                 // 35: shotfs.v1.Link
+	(*Version)(nil),              // 36: shotfs.v1.Version
+	(*Xattr)(nil),                // 37: shotfs.v1.Xattr
+	(FileType)(0),                // 38: shotfs.v1.FileType
+	(NodeState)(0),               // 39: shotfs.v1.NodeState
+	(*ChunkStamp)(nil),           // 40: shotfs.v1.ChunkStamp
+	(*Pin)(nil),                  // 41: shotfs.v1.Pin
 }
 var file_mutation_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Mutation.request_id:type_name -> shotfs.v1.RequestId
@@ -2478,38 +2473,39 @@ var file_mutation_proto_depIdxs = []int32{
 	28, // 21: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
 	29, // 22: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
 	30, // 23: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
-	32, // 24: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
+	33, // 24: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
 	18, // 25: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
-	33, // 26: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
-	34, // 27: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
+	34, // 26: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
+	35, // 27: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
 	0,  // 28: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
-	35, // 29: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
+	36, // 29: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
 	6,  // 30: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
 	6,  // 31: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
-	36, // 32: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
+	37, // 32: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
 	1,  // 33: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
-	34, // 34: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
-	37, // 35: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
+	35, // 34: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
+	38, // 35: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
 	6,  // 36: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
-	34, // 37: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
-	34, // 38: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
-	34, // 39: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
-	34, // 40: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
-	34, // 41: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
+	35, // 37: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
+	35, // 38: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
+	35, // 39: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
+	35, // 40: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
+	35, // 41: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
 	6,  // 42: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
-	33, // 43: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
-	34, // 44: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
-	38, // 45: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
-	39, // 46: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
+	34, // 43: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
+	35, // 44: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
+	39, // 45: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
+	40, // 46: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
 	25, // 47: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
 	25, // 48: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
-	40, // 49: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
+	41, // 49: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
 	31, // 50: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	32, // 51: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_mutation_proto_init() }
@@ -2550,7 +2546,7 @@ func file_mutation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mutation_proto_rawDesc), len(file_mutation_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
