@@ -1,0 +1,26 @@
+package cli
+
+import (
+	"errors"
+	"io/fs"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/shotfs/internal/mountcontrol"
+	"github.com/tallowmere/shotfs/internal/transport"
+)
+
+// openMountPath finds the cluster, site and namespace path of localPath through
+// its mount. The endpoint has the administrator's certificate if the user can read
+// it, and otherwise the mount's. The caller closes the endpoint.
+func openMountPath(command *cobra.Command, localPath string) (*mountcontrol.Path, *transport.Endpoint, error) {
+	located, err := mountcontrol.Locate(command.Context(), localPath)
+	if err != nil {
+		return nil, nil, err
+	}
+	endpoint, err := transport.OpenEndpoint(located.ConfigPath, "")
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		endpoint, err = transport.OpenEndpoint(located.ConfigPath, located.CertificateName)
+	}
+	return located, endpoint, err
+}

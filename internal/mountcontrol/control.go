@@ -1,0 +1,118 @@
+// Package mountcontrol sends requests to a running mount. They travel by ioctl on
+// a directory of the mount, so they need neither a socket nor credentials, and
+// they work through bind mounts and from containers.
+package mountcontrol
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// BufferSize is the size of the argument of both ioctl commands.
+const BufferSize = 4096
+
+// The ioctl commands. An incompatible protocol must use new numbers.
+const (
+	// CommandExecute takes a length-prefixed pb.MountRequest and returns the size of the pb.MountResponse.
+	CommandExecute = 1<<30 | BufferSize<<16 | 0xF5<<8 | 1
+	// CommandRead fills its argument with the next part of the response and returns that part's size.
+	CommandRead = 2<<30 | BufferSize<<16 | 0xF5<<8 | 2
+)
+
+// DecodeRequest decodes the argument of CommandExecute.
+func DecodeRequest(buffer []byte) (*pb.MountRequest, error) {
+	encoded, length := protowire.ConsumeBytes(buffer)
+	if length < 0 {
+		return nil, protowire.ParseError(length)
+	}
+	request := &pb.MountRequest{}
+	return request, proto.Unmarshal(encoded, request)
+}
+
+// Directory is an open directory of a mount. It serves one call at a time.
+type Directory struct{ file *os.File }
+
+// OpenDirectory opens the directory at path.
+func OpenDirectory(path string) (*Directory, error) {
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return nil, err
+	}
+	return &Directory{file}, nil
+}
+
+// Close closes the directory, which ends its task.
+func (d *Directory) Close() error { return d.file.Close() }
+
+// Call sends one request about the directory at directoryPath.
+func Call(ctx context.Context, directoryPath string, request *pb.MountRequest) (*pb.MountResponse, error) {
+	directory, err := OpenDirectory(directoryPath)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	return directory.Call(ctx, request)
+}
+
+// Call sends request and returns the response, or the response's error. If ctx
+// ends first, the directory can only be closed.
+func (d *Directory) Call(ctx context.Context, request *pb.MountRequest) (*pb.MountResponse, error) {
+	response := &pb.MountResponse{}
+	result := make(chan error, 1)
+	go func() { result <- d.exchangeMessages(request, response) }()
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case err := <-result:
+		if err != nil {
+			return nil, err
+		}
+		return response, core.DecodeError(response.GetError())
+	}
+}
+
+func (d *Directory) exchangeMessages(request *pb.MountRequest, response *pb.MountResponse) error {
+	encodedRequest, err := proto.Marshal(request)
+	if err != nil {
+		return err
+	}
+	var buffer [BufferSize]byte
+	if copy(buffer[:], protowire.AppendBytes(nil, encodedRequest)) == BufferSize {
+		return core.Errorf(core.KindInvalid, "request has %d bytes, the limit is %d", len(encodedRequest), BufferSize)
+	}
+	responseSize, err := d.sendIoctl(CommandExecute, &buffer)
+	var encodedResponse []byte
+	for err == nil && len(encodedResponse) < responseSize {
+		var partSize int
+		partSize, err = d.sendIoctl(CommandRead, &buffer)
+		encodedResponse = append(encodedResponse, buffer[:partSize]...)
+	}
+	if err != nil {
+		return err
+	}
+	return proto.Unmarshal(encodedResponse, response)
+}
+
+func (d *Directory) sendIoctl(command uintptr, buffer *[BufferSize]byte) (int, error) {
+	for {
+		result, _, errno := unix.Syscall(unix.SYS_IOCTL, d.file.Fd(), command, uintptr(unsafe.Pointer(buffer)))
+		switch errno {
+		case 0:
+			return int(result), nil
+		case unix.EINTR:
+		case unix.ENOTTY, unix.ENOSYS, unix.EINVAL, unix.ENOTSUP:
+			return 0, core.Errorf(core.KindInvalid, "%s is not inside a shotfs mount", d.file.Name())
+		default:
+			return 0, fmt.Errorf("send a request to the mount of %s: %w", d.file.Name(), errno)
+		}
+	}
+}
