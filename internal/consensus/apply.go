@@ -1,0 +1,114 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// maxBatchEntryCount bounds how long the first entry of a batch waits for the last.
+const maxBatchEntryCount = 256
+
+// appendMessages is the group commit: one fsync covers all of messages.
+func (g *Group) appendMessages(messages []*raftpb.Message) error {
+	g.disk.writeStartTime.Store(new(time.Now()))
+	err := g.log.appendMessages(messages)
+	g.disk.writeStartTime.Store(nil)
+	if err == nil {
+		g.deliverResponses(messages)
+	}
+	return err
+}
+
+// applyMessages applies committed entries. Raft passes only entries that are
+// durable in the local log, so the state itself needs no fsync.
+func (g *Group) applyMessages(messages []*raftpb.Message) error {
+	for entries := range slices.Chunk(collectEntries(messages), maxBatchEntryCount) {
+		if err := g.applyEntries(entries); err != nil {
+			return err
+		}
+	}
+	g.deliverResponses(messages)
+	return nil
+}
+
+func (g *Group) deliverResponses(messages []*raftpb.Message) {
+	g.updateReplica(func(r *replica) {
+		for _, message := range messages {
+			for _, response := range message.GetResponses() {
+				r.routeMessage(response)
+			}
+		}
+	})
+}
+
+// applyEntries commits one batch. Its effects become visible in this order: to
+// StateMachine.Publish, to readers, to proposers, and to the Raft node.
+func (g *Group) applyEntries(entries []*raftpb.Entry) error {
+	previous := g.snapshot.Load()
+	update := stateUpdate{
+		machine:    g.options.StateMachine,
+		batch:      previous.store.database.NewIndexedBatch(),
+		position:   previous.position,
+		membership: previous.membership,
+	}
+	if err := errors.Join(update.commitEntries(entries), update.batch.Close()); err != nil {
+		return err
+	}
+	g.unflushedBytes.Add(update.entryBytes)
+	appliedEntriesCounter.Add(float64(len(entries)))
+	g.options.StateMachine.Publish(update.position.GetIndex(), update.results)
+	g.replaceSnapshot(newStateSnapshot(previous.store, update.position, update.membership))
+	for resultIndex, entry := range update.commands {
+		g.proposals.completeProposal(entry, update.results[resultIndex])
+	}
+	g.updateReplica(func(r *replica) { r.observeAppliedState(update.position, update.membership) })
+	return nil
+}
+
+// stateUpdate accumulates the effects of consecutive entries.
+type stateUpdate struct {
+	machine    StateMachine
+	batch      *pebble.Batch
+	position   *pb.RaftPosition
+	membership *pb.RaftMembership
+	commands   []*raftpb.Entry
+	results    []any // One for each of commands.
+	entryBytes uint64
+}
+
+func (u *stateUpdate) commitEntries(entries []*raftpb.Entry) error {
+	for _, entry := range entries {
+		if err := u.applyEntry(entry); err != nil {
+			return fmt.Errorf("apply Raft entry %d: %w", entry.GetIndex(), err)
+		}
+	}
+	if err := writeMessage(u.batch, []byte(appliedStateKey), &pb.RaftAppliedState{FormatVersion: formatVersion, Position: u.position}); err != nil {
+		return err
+	}
+	return u.batch.Commit(pebble.NoSync)
+}
+
+func (u *stateUpdate) applyEntry(entry *raftpb.Entry) (err error) {
+	startsTerm := entry.GetTerm() != u.position.GetTerm()
+	u.position = getEntryPosition(entry)
+	u.entryBytes += getEntrySize(entry)
+	switch {
+	case startsTerm: // A term starts with its leader's empty entry.
+		return writeMessage(u.batch, encodeIndexKey(termKeyPrefix, entry.GetIndex()), u.position)
+	case entry.GetType() == raftpb.EntryConfChangeV2:
+		if u.membership, err = decodeMembershipEntry(entry); err != nil {
+			return err
+		}
+		return writeMessage(u.batch, []byte(membershipKey), u.membership)
+	}
+	result, err := u.machine.Apply(u.batch, entry.GetIndex(), entry.GetData())
+	u.commands, u.results = append(u.commands, entry), append(u.results, result)
+	return err
+}

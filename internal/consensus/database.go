@@ -1,0 +1,126 @@
+package consensus
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	// formatVersion covers the log and this package's keys in the state.
+	formatVersion = 1
+	// pebbleFormat is explicit so that a library upgrade never changes the stored format.
+	pebbleFormat  = pebble.FormatTableFormatV6
+	directoryMode = 0o700
+)
+
+// newLogOptions tunes Pebble for entries that are appended in order and rarely read.
+func newLogOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
+	options := &pebble.Options{
+		FS:                    fileSystem,
+		Logger:                libraryLogger{logger},
+		FormatMajorVersion:    pebbleFormat,
+		CacheSize:             32 << 20,
+		MemTableSize:          8 << 20,
+		L0StopWritesThreshold: 1000,
+
+		MemTableStopWritesThreshold: 8,
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	return options
+}
+
+// newStateOptions tunes Pebble for point reads in tens of gigabytes. The cache
+// and the memtables grow on demand, so an empty replica stays small.
+func newStateOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
+	options := &pebble.Options{
+		FS:                    fileSystem,
+		Logger:                libraryLogger{logger},
+		FormatMajorVersion:    pebbleFormat,
+		DisableWAL:            true, // The Raft log is the write-ahead log.
+		CacheSize:             2 << 30,
+		MemTableSize:          64 << 20,
+		L0CompactionThreshold: 2,
+		L0StopWritesThreshold: 64,
+		LBaseMaxBytes:         256 << 20,
+		MaxOpenFiles:          8192,
+
+		MemTableStopWritesThreshold: 4,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 8) },
+	}
+	options.TargetFileSizes[0] = 4 << 20
+	for level := range options.Levels {
+		options.Levels[level] = pebble.LevelOptions{BlockSize: 16 << 10, IndexBlockSize: 128 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	}
+	// Pebble's point reads do not consult the filters of the last level.
+	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionBalanced })
+	return options
+}
+
+func checkFormatVersion(directory string, version uint32) error {
+	if version > formatVersion {
+		return core.Errorf(core.KindUnsupported, "%s has format version %d, but this shotfs reads versions up to %d: upgrade shotfs",
+			directory, version, formatVersion)
+	}
+	return nil
+}
+
+func encodeIndexKey(prefix string, index uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(prefix), index)
+}
+
+// readMessage decodes the value of key into message. A missing key leaves message unchanged.
+func readMessage(reader pebble.Reader, key string, message proto.Message) error {
+	value, closer, err := reader.Get([]byte(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("read key %q: %w", key, err)
+	}
+	return errors.Join(proto.Unmarshal(value, message), closer.Close())
+}
+
+func writeMessage(batch *pebble.Batch, key []byte, message proto.Message) error {
+	value, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
+	if err != nil {
+		return fmt.Errorf("encode key %q: %w", key, err)
+	}
+	return batch.Set(key, value, nil)
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// removeEntries removes the entries of directory whose names satisfy isObsolete.
+func removeEntries(fileSystem vfs.FS, directory string, isObsolete func(name string) bool) error {
+	names, err := fileSystem.List(directory)
+	for _, name := range names {
+		if isObsolete(name) {
+			err = errors.Join(err, fileSystem.RemoveAll(fileSystem.PathJoin(directory, name)))
+		}
+	}
+	return err
+}
+
+// comparePositions orders logs by Raft's up-to-date rule.
+func comparePositions(a, b *pb.RaftPosition) int {
+	return cmp.Or(cmp.Compare(a.GetTerm(), b.GetTerm()), cmp.Compare(a.GetIndex(), b.GetIndex()))
+}

@@ -1,0 +1,163 @@
+package consensus
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const shutdownTransferTimeout = electionTicks * tickInterval
+
+// leadership is the state of one term in which this node leads.
+type leadership struct {
+	ctx    context.Context // Ends with the term.
+	cancel context.CancelFunc
+
+	joinRequests   map[string]uint64 // The Raft IDs that wait to become learners, by name.
+	changePending  bool              // A membership is proposed and not yet applied.
+	promotionIndex uint64            // A learner has caught up once its log reaches this index.
+}
+
+// GetLeader returns the leader's name, or "" if it is unknown.
+func (g *Group) GetLeader() string {
+	if name := g.leaderName.Load(); name != nil {
+		return *name
+	}
+	return ""
+}
+
+// RunWhileLeader calls task once per term in which this node leads, after all entries
+// of earlier terms are applied. The task's context ends with the term. RunWhileLeader
+// returns when ctx ends and task has returned.
+func (g *Group) RunWhileLeader(ctx context.Context, task func(ctx context.Context)) {
+	var current *leadership
+	isLeading := func() bool {
+		current = nil
+		g.updateReplica(func(r *replica) { current = r.leadership })
+		return current != nil
+	}
+	for ctx.Err() == nil && g.leaderChanged.WaitUntil(ctx, isLeading) == nil {
+		termContext, cancel := context.WithCancel(ctx)
+		stop := context.AfterFunc(current.ctx, cancel)
+		task(termContext)
+		<-termContext.Done()
+		stop()
+		cancel()
+	}
+}
+
+func (r *replica) isLeader() bool { return r.leaderID == r.id }
+
+func (r *replica) setLeader(id uint64) {
+	if r.isLeader() {
+		r.group.proposals.failAppendedProposals()
+	}
+	if r.leadership != nil {
+		r.leadership.cancel()
+		r.leadership = nil
+	}
+	r.leaderID, r.ticksSinceLeaderContact = id, 0
+	r.group.leaderName.Store(new(r.findNodeName(id)))
+	r.group.leaderChanged.Broadcast()
+	r.group.proposals.wakeup.wakeWorker()
+	if id != raft.None {
+		r.ticksUntilCampaign = 0
+		r.group.forceRecovery.Store(false)
+		leaderChangesCounter.Inc()
+		r.group.logger.Info("the Raft leader changed", "leader", r.group.GetLeader(), "term", r.term)
+	}
+}
+
+// observeAppliedState runs after each applied batch.
+func (r *replica) observeAppliedState(position *pb.RaftPosition, membership *pb.RaftMembership) {
+	// A provisional membership overrides those of earlier terms that are still being applied.
+	if membership.GetRevision() != r.membership.GetRevision() && membership.GetTerm() >= r.membership.GetTerm() {
+		r.adoptMembership(membership)
+	}
+	if r.isLeader() && r.leadership == nil && position.GetTerm() == r.term {
+		r.leadership = &leadership{joinRequests: map[string]uint64{}, promotionIndex: r.commitIndex}
+		r.leadership.ctx, r.leadership.cancel = context.WithCancel(r.group.lifetime)
+		r.group.leaderChanged.Broadcast()
+		r.group.membershipWakeup.wakeWorker()
+	}
+}
+
+// mayCampaign is false during a recovery for every node but the coordinator, because
+// a majority that includes a rolled-back disk could elect an incomplete log.
+func (r *replica) mayCampaign() bool {
+	return !r.membership.GetProvisional() || r.coordinatesRecovery
+}
+
+func (r *replica) startCampaign() {
+	if r.mayCampaign() && r.membership.GetVoters()[r.id] != "" {
+		_ = r.node.Campaign() // Raft logs a refusal and returns nil.
+	}
+}
+
+func (r *replica) forgetLeader() {
+	_ = r.node.ForgetLeader() // It returns nil in every state.
+}
+
+// detectLeaderFailure runs on each tick of a node that does not lead. Without it,
+// a node that cannot campaign would remember a failed leader indefinitely.
+func (r *replica) detectLeaderFailure() {
+	if r.ticksSinceLeaderContact++; r.ticksSinceLeaderContact == electionTicks {
+		r.forgetLeader()
+	}
+	if r.ticksUntilCampaign > 0 {
+		if r.ticksUntilCampaign--; r.ticksUntilCampaign == 0 {
+			r.startCampaign()
+		}
+	}
+}
+
+// observeDisconnection skips the election timeout when the leader's stream closes,
+// as it does when its process dies. Voters campaign in turn to avoid a split vote.
+// If the leader is alive, the other voters ignore the PreVote.
+func (r *replica) observeDisconnection(id uint64) {
+	if id != raft.None && id == r.leaderID {
+		r.forgetLeader()
+		rank := slices.Index(slices.Sorted(maps.Keys(r.membership.GetVoters())), r.id)
+		r.ticksUntilCampaign = rank*heartbeatTicks + 1
+	}
+}
+
+// transferLeadership starts a transfer to the healthy voter with the longest log.
+// It reports whether a transfer is in progress.
+func (r *replica) transferLeadership() bool {
+	if r.node.BasicStatus().LeadTransferee != raft.None {
+		return true
+	}
+	targetID, targetMatch := raft.None, r.commitIndex
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		name := r.membership.GetVoters()[id]
+		if r.senderIDs[name] == id && progress.Match >= targetMatch && r.group.peers.isHealthy(name) {
+			targetID, targetMatch = id, progress.Match
+		}
+	})
+	if targetID == raft.None || r.membership.GetProvisional() {
+		return false
+	}
+	r.node.TransferLeader(targetID)
+	return true
+}
+
+// resignLeadership waits until another node leads, for at most timeout.
+func (g *Group) resignLeadership(timeout time.Duration) {
+	transferring := false
+	g.updateReplica(func(r *replica) { transferring = r.isLeader() && r.transferLeadership() })
+	if !transferring {
+		return
+	}
+	ctx, cancel := context.WithTimeout(g.lifetime, timeout)
+	defer cancel()
+	if err := g.leaderChanged.WaitUntil(ctx, func() bool { return g.GetLeader() != "" && g.GetLeader() != g.options.Name }); err != nil {
+		g.logger.Info("no other node took over Raft leadership", "timeout", timeout)
+	}
+}

@@ -1,0 +1,142 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	appliedStateKey = "\x00a"
+	membershipKey   = "\x00m"
+	// termKeyPrefix, followed by an index, holds the position of a term's first entry.
+	termKeyPrefix = "\x00t"
+
+	// A state directory's name ends in the index of the checkpoint that it came from.
+	// The highest is current, so that one rename installs a checkpoint.
+	stateDirectoryPrefix = "state-"
+)
+
+func formatStateDirectory(index uint64) string {
+	return fmt.Sprintf("%s%020d", stateDirectoryPrefix, index)
+}
+
+// stateStore is one open database of the state machine.
+type stateStore struct {
+	database  *pebble.DB
+	directory string
+	sourceID  uint64         // See pb.RaftCheckpoint.
+	snapshots sync.WaitGroup // Counts the open stateSnapshots.
+}
+
+// closeWhenUnused waits for the readers of a store that is no longer current.
+func (s *stateStore) closeWhenUnused() error {
+	s.snapshots.Wait()
+	return s.database.Close()
+}
+
+// stateSnapshot is the state after one batch. All readers of that state share it.
+type stateSnapshot struct {
+	store          *stateStore
+	reader         *pebble.Snapshot
+	position       *pb.RaftPosition
+	membership     *pb.RaftMembership
+	referenceCount atomic.Int64
+}
+
+func newStateSnapshot(store *stateStore, position *pb.RaftPosition, membership *pb.RaftMembership) *stateSnapshot {
+	store.snapshots.Add(1)
+	snapshot := &stateSnapshot{store: store, reader: store.database.NewSnapshot(), position: position, membership: membership}
+	snapshot.referenceCount.Store(1)
+	return snapshot
+}
+
+func (s *stateSnapshot) releaseReference() {
+	if s.referenceCount.Add(-1) == 0 {
+		_ = s.reader.Close() // Closing a Pebble snapshot cannot fail.
+		s.store.snapshots.Done()
+	}
+}
+
+// findTerm returns the term of the applied entry at index, which may have left the log.
+func (s *stateSnapshot) findTerm(index uint64) (uint64, error) {
+	iterator, err := s.reader.NewIter(&pebble.IterOptions{LowerBound: []byte(termKeyPrefix), UpperBound: encodeIndexKey(termKeyPrefix, index+1)})
+	if err != nil {
+		return 0, err
+	}
+	first := &pb.RaftPosition{}
+	if iterator.Last() {
+		err = proto.Unmarshal(iterator.Value(), first)
+	}
+	return first.GetTerm(), errors.Join(err, iterator.Close())
+}
+
+// openState opens the newest state directory, resets the state machine to it and
+// makes it current. The caller closes the previous store.
+func (g *Group) openState() error {
+	names, err := g.options.FileSystem.List(g.options.Directory)
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, stateDirectoryPrefix) })
+	directory := g.joinPath(slices.Max(append(names, formatStateDirectory(0))))
+	database, err := pebble.Open(directory, newStateOptions(g.options.FileSystem, g.logger))
+	if err != nil {
+		return fmt.Errorf("open state %s: %w", directory, err)
+	}
+	applied, membership := &pb.RaftAppliedState{}, &pb.RaftMembership{}
+	err = errors.Join(readMessage(database, appliedStateKey, applied), readMessage(database, membershipKey, membership))
+	if err = errors.Join(err, checkFormatVersion(directory, applied.GetFormatVersion())); err == nil {
+		err = errors.Join(g.log.alignWithState(applied.GetPosition()), g.options.StateMachine.Reset(database, applied.GetPosition().GetIndex()))
+	}
+	if err != nil {
+		return errors.Join(err, database.Close())
+	}
+	store := &stateStore{database: database, directory: directory, sourceID: generateID()}
+	g.replaceSnapshot(newStateSnapshot(store, applied.GetPosition(), membership))
+	return nil
+}
+
+// replaceSnapshot makes snapshot current. nil makes every later read fail.
+func (g *Group) replaceSnapshot(snapshot *stateSnapshot) {
+	if previous := g.snapshot.Swap(snapshot); previous != nil {
+		previous.releaseReference()
+	}
+	g.snapshotReplaced.Broadcast()
+}
+
+// useSnapshot keeps the current snapshot, and its store, open while use runs.
+func (g *Group) useSnapshot(use func(*stateSnapshot) error) error {
+	snapshot := g.acquireSnapshot()
+	if snapshot == nil {
+		return errStopped
+	}
+	defer snapshot.releaseReference()
+	return use(snapshot)
+}
+
+func (g *Group) acquireSnapshot() *stateSnapshot {
+	for {
+		snapshot := g.snapshot.Load()
+		if snapshot == nil {
+			return nil
+		}
+		if count := snapshot.referenceCount.Load(); count > 0 && snapshot.referenceCount.CompareAndSwap(count, count+1) {
+			return snapshot
+		}
+	}
+}
+
+// View calls read with a snapshot of the state at appliedIndex. It takes no lock and
+// passes no barrier. reader is valid only during the call.
+func (g *Group) View(read func(reader pebble.Reader, appliedIndex uint64) error) error {
+	return g.useSnapshot(func(snapshot *stateSnapshot) error { return read(snapshot.reader, snapshot.position.GetIndex()) })
+}
