@@ -1,0 +1,152 @@
+package replication
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// Limits of the queue of one link. Past either, envelopes are dropped and the protocol recovers them.
+const (
+	linkQueueLength = 4096
+	linkQueueSize   = 32 << 20
+)
+
+// linkSet has the outgoing streams of one term. Only the engine's goroutine uses it.
+type linkSet struct {
+	endpoint  *transport.Endpoint
+	links     map[linkKey]*link
+	startLink func(*link)
+	wait      func() // Returns once every link has stopped.
+}
+
+type linkKey struct {
+	node string
+	bulk bool
+}
+
+// link is a queue and a stream to one node, so a slow node delays no other.
+type link struct {
+	linkKey
+
+	queue      chan queuedEnvelope
+	queuedSize atomic.Int64
+}
+
+type queuedEnvelope struct {
+	envelope *pb.Envelope
+	size     int64
+}
+
+// newLinkSet returns links that run until ctx ends.
+func newLinkSet(ctx context.Context, endpoint *transport.Endpoint) *linkSet {
+	var running sync.WaitGroup
+	startLink := func(l *link) { running.Go(func() { l.run(ctx, endpoint) }) }
+	return &linkSet{endpoint: endpoint, links: map[linkKey]*link{}, startLink: startLink, wait: running.Wait}
+}
+
+// Send implements protocol.Environment.
+func (s *linkSet) Send(site core.SiteID, node string, envelope *pb.Envelope) {
+	if node != "" {
+		s.getLink(node, envelope.GetBulk()).enqueue(envelope)
+		return
+	}
+	for _, voter := range listVoters(s.endpoint.Config(), site) {
+		s.getLink(voter.Name, envelope.GetBulk()).enqueue(envelope)
+	}
+}
+
+func (s *linkSet) getLink(node string, bulk bool) *link {
+	key := linkKey{node, bulk}
+	if s.links[key] == nil {
+		s.links[key] = &link{linkKey: key, queue: make(chan queuedEnvelope, linkQueueLength)}
+		s.startLink(s.links[key])
+	}
+	return s.links[key]
+}
+
+func (l *link) enqueue(envelope *pb.Envelope) {
+	if len(l.queue) == cap(l.queue) || l.queuedSize.Load() >= linkQueueSize {
+		droppedEnvelopes.Inc()
+		return
+	}
+	size := int64(proto.Size(envelope))
+	l.queuedSize.Add(size)
+	l.queue <- queuedEnvelope{envelope, size}
+}
+
+func (l *link) run(ctx context.Context, endpoint *transport.Endpoint) {
+	core.RunPeriodically(ctx, retryInterval, func() {
+		err := l.sendUntilError(ctx, endpoint)
+		slog.Debug("the stream to a peer ended", "node", l.node, "error", err)
+		for range len(l.queue) {
+			l.queuedSize.Add(-(<-l.queue).size)
+			droppedEnvelopes.Inc()
+		}
+	})
+}
+
+func (l *link) sendUntilError(ctx context.Context, endpoint *transport.Endpoint) error {
+	node, err := endpoint.Config().FindNode(l.node)
+	if err != nil {
+		return err
+	}
+	connect := endpoint.GetConnection
+	if l.bulk {
+		connect = func(node config.Node) (*grpc.ClientConn, error) { return endpoint.Connect(node) }
+	}
+	connection, err := connect(node)
+	if err != nil {
+		return err
+	}
+	if l.bulk {
+		defer connection.Close()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := pb.NewPeerClient(connection).Deliver(ctx)
+	for err == nil {
+		select {
+		case queued := <-l.queue:
+			err = stream.Send(queued.envelope)
+			l.queuedSize.Add(-queued.size)
+			sentBytes.Add(float64(queued.size))
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+func listVoters(cluster *config.Cluster, site core.SiteID) []config.Node {
+	return slices.DeleteFunc(cluster.ListNodes(site, config.RoleMeta), func(node config.Node) bool { return node.ReadReplica })
+}
+
+// warmConnections connects every voter to every remote voter, so that a new leader pays for no handshake.
+func (r *Replicator) warmConnections() {
+	endpoint := r.options.Endpoint
+	if self, err := endpoint.GetNode(); err != nil || self.ReadReplica {
+		return
+	}
+	cluster := endpoint.Config()
+	for _, site := range cluster.Sites {
+		if site.ID == r.site {
+			continue
+		}
+		for _, voter := range listVoters(cluster, site.ID) {
+			if connection, err := endpoint.GetConnection(voter); err == nil {
+				connection.Connect()
+			}
+		}
+	}
+}

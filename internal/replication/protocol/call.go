@@ -1,0 +1,168 @@
+package protocol
+
+import (
+	"maps"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// retransmitMargin is added to two round trips to give the first retransmission timeout.
+const retransmitMargin = 300 * time.Millisecond
+
+type pendingCall struct {
+	site     core.SiteID
+	response *pb.PeerResponse
+}
+
+type requestKey struct {
+	source          core.SiteID
+	incarnation, id uint64
+}
+
+// servedRequest suppresses the duplicates of a request until they have expired.
+type servedRequest struct {
+	expiry   time.Duration
+	response *pb.PeerResponse // Nil while the request executes.
+}
+
+// call sends request to the leader of site and returns the response, whose own error it
+// leaves to the caller. It retransmits across lost messages, route changes and leader
+// changes. One leader executes a request at most once, but its successor may do so again.
+func (t *task) call(site core.SiteID, request *pb.PeerRequest) (*pb.PeerResponse, error) {
+	t.lastRequestID++
+	id, pending, p := t.lastRequestID, &pendingCall{site: site}, &t.peers[site]
+	t.pendingCalls[id] = pending
+	defer delete(t.pendingCalls, id)
+
+	deadline := min(t.deadline, t.uptime+core.RemoteTimeout)
+	isSettled := func() bool { return pending.response != nil || !t.isReachable(site) || t.uptime >= deadline }
+	var attempt *pb.PeerRequest
+	for timeout := 2*p.roundTrip + retransmitMargin; !isSettled(); timeout += timeout / 2 {
+		incarnation, relay := p.incarnation, p.relay
+		if incarnation != attempt.GetDestinationIncarnation() {
+			attempt = &pb.PeerRequest{
+				Id:                     id,
+				DestinationIncarnation: incarnation,
+				ExpiryUptime:           int64(p.convertUptime(deadline)),
+				Vector:                 request.GetVector(),
+				FencedSites:            uint64(t.state.fenced),
+				Body:                   request.GetBody(),
+			}
+		}
+		if attempt != nil && t.checkActive() == nil {
+			t.sendEnvelope(site, &pb.Envelope{Body: &pb.Envelope_Request{Request: attempt}})
+		}
+		err := t.waitAtMost(timeout, func() bool { return isSettled() || p.incarnation != incarnation || p.relay != relay })
+		if err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case pending.response != nil:
+		return pending.response, nil
+	case t.isReachable(site):
+		return nil, core.Errorf(core.KindTimeout, "site %s did not answer before the deadline", t.getSiteName(site))
+	}
+	return nil, t.newUnreachableError(site)
+}
+
+// callAndCatchUp is call that also applies everything that site had applied when it
+// answered, so that even a refusal is consistent with what this site shows afterwards.
+func (t *task) callAndCatchUp(site core.SiteID, request *pb.PeerRequest) (*pb.PeerResponse, error) {
+	response, err := t.call(site, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := t.catchUp(site, response.GetVector()); err != nil {
+		return nil, err
+	}
+	return response, core.DecodeError(response.GetError())
+}
+
+// catchUp waits until this site has applied vector, which site has applied.
+func (t *task) catchUp(site core.SiteID, vector core.Vector) error {
+	if err := t.waitUntil(func() bool { return t.state.applied.Covers(vector) || !t.isReachable(site) }); err != nil {
+		return err
+	}
+	if !t.state.applied.Covers(vector) {
+		return t.newUnreachableError(site)
+	}
+	return nil
+}
+
+func (e *Engine) receiveResponse(source core.SiteID, response *pb.PeerResponse) {
+	pending := e.pendingCalls[response.GetId()]
+	if pending != nil && pending.site == source && response.GetDestinationIncarnation() == e.Incarnation {
+		pending.response = response
+		e.adoptFences(parseSiteSet(response.GetFencedSites()))
+	}
+}
+
+func (e *Engine) receiveRequest(envelope *pb.Envelope) {
+	source, request := core.SiteID(envelope.GetSource()), envelope.GetRequest()
+	expiry := time.Duration(request.GetExpiryUptime())
+	if request.GetDestinationIncarnation() != e.Incarnation || expiry <= e.uptime || expiry > e.uptime+2*core.RemoteTimeout {
+		return
+	}
+	e.peers[source].contactTime = e.uptime // The source must have heard this incarnation.
+	key := requestKey{source, envelope.GetIncarnation(), request.GetId()}
+	if served, isDuplicate := e.servedRequests[key]; isDuplicate {
+		if served.response != nil {
+			e.sendResponse(source, request, served.response)
+		}
+		return
+	}
+	served := &servedRequest{expiry: expiry}
+	e.servedRequests[key] = served
+	e.adoptFences(parseSiteSet(request.GetFencedSites()))
+	e.startTask(expiry, func(t *task) {
+		response := &pb.PeerResponse{Id: key.id, DestinationIncarnation: key.incarnation}
+		err := t.serveRequest(source, request, response)
+		if kind := core.GetKind(err); kind == core.KindUnavailable || kind == core.KindNotLeader {
+			delete(e.servedRequests, key) // The source retransmits, to the next leader if there is one.
+			return
+		}
+		response.Error, response.Vector, response.FencedSites = core.EncodeError(err), e.state.applied, uint64(e.state.fenced)
+		if response.GetStatePage() == nil { // A page is too large to retain; its caller repeats the call.
+			served.response = response
+		}
+		e.sendResponse(source, request, response)
+	})
+}
+
+func (e *Engine) sendResponse(site core.SiteID, request *pb.PeerRequest, response *pb.PeerResponse) {
+	isBulk := request.GetFetchAfter() != nil || request.GetStatePageQuery() != nil
+	e.sendEnvelope(site, &pb.Envelope{Bulk: isBulk, Body: &pb.Envelope_Response{Response: response}})
+}
+
+// serveRequest first applies what the source had applied, so that the records that the
+// request causes depend on everything that the source's clients could have seen.
+func (t *task) serveRequest(source core.SiteID, request *pb.PeerRequest, response *pb.PeerResponse) error {
+	err := t.catchUp(source, request.GetVector())
+	if err != nil {
+		return err
+	}
+	switch body := request.GetBody().(type) {
+	case *pb.PeerRequest_Mutation:
+		var served outcome
+		served, err = t.executeMutation(body.Mutation)
+		response.Result, response.Remainder = served.result, served.remainder
+	case *pb.PeerRequest_BorrowInode:
+		err = t.lendObject(source, core.InodeID(body.BorrowInode))
+	case *pb.PeerRequest_PositionQuery:
+		err = t.servePositionQuery(source, body.PositionQuery)
+	case *pb.PeerRequest_FetchAfter:
+		err = t.serveFetch(source, body.FetchAfter)
+	case *pb.PeerRequest_StatePageQuery:
+		response.StatePage, err = t.exportStatePage(source, body.StatePageQuery)
+	default:
+		err = core.Errorf(core.KindUnsupported, "site %s does not know the type of the request", t.getSiteName(t.Site))
+	}
+	return err
+}
+
+func (e *Engine) expireServedRequests() {
+	maps.DeleteFunc(e.servedRequests, func(_ requestKey, served *servedRequest) bool { return served.expiry <= e.uptime })
+}

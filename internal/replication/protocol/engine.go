@@ -1,0 +1,179 @@
+// Package protocol is the replication protocol between sites: streams, routing,
+// forwarding, ownership, stability, retirement and recovery.
+//
+// An Engine runs on a site's leader for one Raft term. It is deterministic: time,
+// messages and Raft results go in through its methods, and every effect leaves
+// through its Environment. All its memory is soft state that the next leader rebuilds.
+package protocol
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	heartbeatInterval = 100 * time.Millisecond
+	// linkTimeout is the silence after which traffic avoids a link.
+	linkTimeout = 700 * time.Millisecond
+	// outageTimeout is the silence after which a site is unreachable. It outlasts an election.
+	outageTimeout = 5 * time.Second
+	// retryInterval separates the attempts of a background task.
+	retryInterval = 200 * time.Millisecond
+)
+
+// Environment performs the I/O of an Engine. No method blocks on the network or calls the Engine.
+type Environment interface {
+	// Send transmits envelope to the named meta node of site, or to all its voters if node
+	// is empty. It may lose the envelope, and must not modify it.
+	Send(site core.SiteID, node string, envelope *pb.Envelope)
+	// Propose appends command to the site's Raft log, in call order. The caller of the
+	// Engine's methods later calls done, in the same order, once View shows the result.
+	Propose(command *pb.Command, done func(*namespace.Result, error))
+	// View calls read with the applied state.
+	View(read func(*namespace.View) error) error
+	// OpenSnapshot returns the applied state, which stays valid until release is called.
+	OpenSnapshot() (view *namespace.View, release func(), err error)
+	// GetTime returns the wall-clock time. It stamps commands; no timeout depends on it.
+	GetTime() time.Time
+	// GetPinReport returns the superseded versions that clients hold as of the vector.
+	GetPinReport() (core.Vector, []*pb.Pin)
+}
+
+// Options configures an Engine.
+type Options struct {
+	Environment Environment
+	Site        core.SiteID
+	Node        string // The leader's name.
+	Term        uint64 // Its Raft term.
+	Incarnation uint64 // Random and nonzero: a restored site repeats terms.
+	// RecordRetention is how long a stable record remains, for watchers that resume from a cursor.
+	RecordRetention time.Duration
+	Logger          *slog.Logger
+}
+
+// Engine is one site's side of the protocol. Its methods must not be called
+// concurrently. Inputs take effect in the next Advance.
+type Engine struct {
+	Options
+
+	uptime        time.Duration
+	nextHeartbeat time.Duration
+	state         siteState
+	peers         [core.MaxSiteID + 1]peer
+	knownSites    siteSet // Sites with a heartbeat in peers.
+	tasks         []*task
+	failure       error // A storage error that ends the term.
+
+	inboxes          [core.MaxSiteID + 1]inbox
+	streams          siteSet // Streams whose inbox has been used.
+	importsInFlight  int
+	unsentRecords    []*pb.Record
+	unsentHeads      map[core.SiteID]*pb.StreamHead
+	replicatedPrefix uint64 // A second site has applied the own stream up to here.
+
+	lastRequestID  uint64
+	pendingCalls   map[uint64]*pendingCall
+	servedRequests map[requestKey]*servedRequest
+
+	heldObjects     map[core.InodeID]struct{}
+	borrowedScanDue bool
+
+	exports  map[core.SiteID]*stateExport
+	recovery recoveryState
+}
+
+// NewEngine starts a term. Every earlier Raft entry must have been applied.
+func NewEngine(options Options) (*Engine, error) {
+	e := &Engine{
+		Options:         options,
+		borrowedScanDue: true,
+		unsentHeads:     map[core.SiteID]*pb.StreamHead{},
+		pendingCalls:    map[uint64]*pendingCall{},
+		servedRequests:  map[requestKey]*servedRequest{},
+		heldObjects:     map[core.InodeID]struct{}{},
+		exports:         map[core.SiteID]*stateExport{},
+	}
+	if err := e.loadState(); err != nil {
+		return nil, err
+	}
+	e.recovery.importsPaused = e.state.recovering
+	e.startLoop("return borrowed objects", (*task).returnBorrowedObjects)
+	e.startLoop("advance stability", new(stabilityTracker).advanceStability)
+	e.startLoop("recover site", (*task).recoverSite)
+	return e, nil
+}
+
+// Advance does all the work that is ready at uptime, the monotonic time since
+// NewEngine. Call it after each group of inputs, and at least every 50 ms.
+// After an error, Close the engine.
+func (e *Engine) Advance(uptime time.Duration) error {
+	e.SetUptime(uptime)
+	// Records leave before the responses and heartbeats whose vectors include them.
+	e.pushRecords()
+	e.sendAcknowledgements()
+	e.proposeImports()
+	if uptime >= e.nextHeartbeat {
+		e.nextHeartbeat = uptime + heartbeatInterval
+		e.computeRoutes()
+		if err := e.sendHeartbeats(); err != nil {
+			return err
+		}
+		e.startFetches()
+		e.expireServedRequests()
+		e.expireExports()
+	}
+	e.resumeTasks()
+	return e.failure
+}
+
+// SetUptime sets the time of the inputs that follow.
+func (e *Engine) SetUptime(uptime time.Duration) { e.uptime = uptime }
+
+// Receive handles an envelope that arrived directly from the site sender.
+func (e *Engine) Receive(sender core.SiteID, envelope *pb.Envelope) {
+	source, destination := core.SiteID(envelope.GetSource()), core.SiteID(envelope.GetDestination())
+	if !e.acceptsMessagesFrom(sender) || !e.acceptsMessagesFrom(source) || !destination.Location().IsSite() {
+		return
+	}
+	e.peers[sender].directUntil = e.uptime + linkTimeout
+	if destination != e.Site {
+		e.relayEnvelope(envelope)
+		return
+	}
+	switch body := envelope.GetBody().(type) {
+	case *pb.Envelope_Heartbeat:
+		e.receiveHeartbeat(sender, envelope)
+	case *pb.Envelope_Segment:
+		e.receiveSegment(envelope)
+	case *pb.Envelope_Acknowledgement:
+		e.receiveAcknowledgement(body.Acknowledgement)
+	case *pb.Envelope_Request:
+		e.receiveRequest(envelope)
+	case *pb.Envelope_Response:
+		e.receiveResponse(source, body.Response)
+	case *pb.Envelope_StabilityReport:
+		e.receiveStabilityReport(source, body.StabilityReport)
+	}
+}
+
+// acceptsMessagesFrom is the fence: nothing that a fenced site sends or relays has any effect.
+func (e *Engine) acceptsMessagesFrom(site core.SiteID) bool {
+	return site.Location().IsSite() && site != e.Site && !e.state.fenced.contains(site) && !e.isRetired()
+}
+
+// Close ends the term. Unfinished operations fail with core.KindUnavailable.
+func (e *Engine) Close() {
+	for len(e.tasks) > 0 {
+		stopped := e.tasks[0]
+		e.tasks = e.tasks[1:]
+		stopped.stop()
+	}
+	for _, export := range e.exports {
+		export.release()
+	}
+	clear(e.exports)
+}

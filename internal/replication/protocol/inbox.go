@@ -1,0 +1,68 @@
+package protocol
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// Limits on the bytes in one inbox. Their order guarantees room for the fetch that fills a gap.
+const (
+	outOfOrderLimit = 8 << 20
+	fetchLimit      = outOfOrderLimit + fetchSize
+	inboxLimit      = fetchLimit + 2*fetchSize
+)
+
+// inbox holds the records of one stream between their arrival and their import.
+//
+// Invariant: records has every position in (proposed, received], and none at or below proposed.
+type inbox struct {
+	records            map[uint64]sizedRecord
+	size               int
+	proposed, received uint64
+
+	fetching     bool
+	failedSource core.SiteID   // The source of the last fetch, if it brought nothing.
+	expected     uint64        // A position that some peer has applied.
+	expectedTime time.Duration // When this site learned of expected.
+}
+
+type sizedRecord struct {
+	record *pb.Record
+	size   int
+}
+
+// resetTo discards all records. The next import follows position.
+func (b *inbox) resetTo(position uint64) {
+	b.records, b.size, b.proposed, b.received = map[uint64]sizedRecord{}, 0, position, position
+}
+
+// addRecord discards duplicates, and records for which there is no room.
+func (b *inbox) addRecord(record *pb.Record) {
+	position, size := record.GetPosition(), proto.Size(record)
+	if position <= b.received || b.records[position].record != nil {
+		return
+	}
+	if b.size >= inboxLimit || position > b.received+1 && b.size+size > outOfOrderLimit {
+		return
+	}
+	b.records[position] = sizedRecord{record, size}
+	b.size += size
+	for b.records[b.received+1].record != nil {
+		b.received++
+	}
+}
+
+// peekRecord and takeRecord require proposed < received.
+func (b *inbox) peekRecord() *pb.Record { return b.records[b.proposed+1].record }
+
+func (b *inbox) takeRecord() sizedRecord {
+	b.proposed++
+	next := b.records[b.proposed]
+	delete(b.records, b.proposed)
+	b.size -= next.size
+	return next
+}

@@ -1,0 +1,126 @@
+package protocol
+
+import (
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// holdList has the objects that one task holds, in inode order.
+//
+// A hold only keeps this leader from lending or returning an object: a held object still
+// accepts changes. Safety never rests on a hold, because the namespace checks ownership as
+// it applies each mutation. So holds can live in memory, and end with their task's deadline.
+type holdList []core.InodeID
+
+func (e *Engine) isHeld(inode core.InodeID) bool {
+	_, held := e.heldObjects[inode]
+	return held
+}
+
+func (t *task) acquireHold(inode core.InodeID, holds *holdList) error {
+	if slices.Contains(*holds, inode) {
+		return nil
+	}
+	if err := t.waitUntil(func() bool { return !t.isHeld(inode) }); err != nil {
+		return err
+	}
+	t.heldObjects[inode] = struct{}{}
+	*holds = append(*holds, inode)
+	return nil
+}
+
+func (e *Engine) releaseHolds(holds *holdList) {
+	for _, inode := range *holds {
+		delete(e.heldObjects, inode)
+		e.borrowedScanDue = true
+	}
+	*holds = nil
+}
+
+// collectObjects holds objects and brings them to this site, in inode order. A task
+// therefore waits only for an object above all that it holds, which excludes deadlock.
+func (t *task) collectObjects(objects []namespace.Object, holds *holdList) error {
+	if !slices.EqualFunc(objects, *holds, func(object namespace.Object, held core.InodeID) bool { return object.Inode == held }) {
+		t.releaseHolds(holds)
+	}
+	for _, object := range objects {
+		if object.Owner != t.Site && !t.isReachable(object.Owner) {
+			return t.newUnreachableError(object.Owner)
+		}
+	}
+	for _, object := range objects {
+		if err := t.acquireHold(object.Inode, holds); err != nil {
+			return err
+		}
+		if err := t.borrowObject(object.Inode); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *task) borrowObject(inode core.InodeID) error {
+	for {
+		object, err := readView(t.Engine, func(view *namespace.View) (namespace.Object, error) { return view.GetObject(inode) })
+		if core.GetKind(err) == core.KindNotFound {
+			return nil // The next attempt of the mutation no longer requires it.
+		}
+		if err != nil || object.Owner == t.Site || object.Inode != inode {
+			return err
+		}
+		request := &pb.PeerRequest{Vector: t.state.applied, Body: &pb.PeerRequest_BorrowInode{BorrowInode: uint64(inode)}}
+		if _, err := t.callAndCatchUp(object.Owner, request); err != nil {
+			return err
+		}
+	}
+}
+
+// lendObject does nothing if this site no longer owns the object. The response then shows site who does.
+func (t *task) lendObject(site core.SiteID, inode core.InodeID) error {
+	// A local task that holds the object but does not have it yet may be waiting for site.
+	for t.isHeld(inode) {
+		object, err := readView(t.Engine, func(view *namespace.View) (namespace.Object, error) { return view.GetObject(inode) })
+		if core.GetKind(err) == core.KindNotFound || err == nil && object.Owner != t.Site {
+			return nil
+		}
+		if err := t.waitAtMost(retryInterval, func() bool { return !t.isHeld(inode) }); err != nil {
+			return err
+		}
+	}
+	if err := t.checkServing(); err != nil {
+		return err
+	}
+	_, err := t.commitCommand(newTransferCommand(inode, site))
+	return err
+}
+
+func newTransferCommand(inode core.InodeID, site core.SiteID) *pb.Command {
+	transfer := &pb.TransferCommand{Inodes: []uint64{uint64(inode)}, Site: uint32(site), Borrow: true}
+	return &pb.Command{Step: &pb.Command_Transfer{Transfer: transfer}}
+}
+
+// returnBorrowedObjects sends home every borrowed object that no task holds. That ends
+// the loans of finished and aborted operations, and those of an earlier leader.
+func (t *task) returnBorrowedObjects() error {
+	if err := t.waitUntil(func() bool { return t.borrowedScanDue && t.checkServing() == nil }); err != nil {
+		return err
+	}
+	objects, err := readView(t.Engine, func(view *namespace.View) ([]namespace.Object, error) { return view.ListBorrowed(t.Site) })
+	t.borrowedScanDue = false
+	var transfers []func() (*namespace.Result, error)
+	for _, object := range objects {
+		if !t.isHeld(object.Inode) {
+			transfers = append(transfers, t.startCommand(newTransferCommand(object.Inode, object.Home)))
+		}
+	}
+	for _, waitForTransfer := range transfers {
+		if _, transferError := waitForTransfer(); transferError != nil {
+			err = transferError
+		}
+	}
+	t.borrowedScanDue = t.borrowedScanDue || err != nil
+	return err
+}

@@ -1,0 +1,177 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// peer is what this leader knows of another site. Times are uptimes of this engine.
+type peer struct {
+	incarnation   uint64
+	heartbeat     *pb.SiteHeartbeat // The latest, or nil.
+	heartbeatTime time.Duration
+	applied       core.Vector   // The positions of heartbeat's heads.
+	directUntil   time.Duration // The link from the peer counts as working until then.
+	// contactTime is the arrival of the last heartbeat which showed that the peer hears
+	// this site. Its zero value gives every site the benefit of one outageTimeout.
+	contactTime time.Duration
+	roundTrip   time.Duration
+	relay       core.SiteID // The first hop toward the peer; zero for the direct link.
+	forked      bool        // The peer has a different record at a position of the own stream.
+
+	pendingReport, coveredReport *pb.StabilityReport
+}
+
+// isReachable reports whether messages recently passed both ways, over any route.
+func (e *Engine) isReachable(site core.SiteID) bool {
+	return e.uptime-e.peers[site].contactTime < outageTimeout && !e.state.fenced.contains(site)
+}
+
+// wasHeardWithin reports whether a heartbeat of site arrived during the last duration.
+func (e *Engine) wasHeardWithin(site core.SiteID, duration time.Duration) bool {
+	p := &e.peers[site]
+	return p.heartbeat != nil && e.uptime-p.heartbeatTime < duration && !e.state.fenced.contains(site)
+}
+
+// getActivePeers returns the other sites that are neither retired nor fenced.
+func (e *Engine) getActivePeers() siteSet { return e.state.members.without(e.Site) &^ e.state.fenced }
+
+// IsIsolated reports whether other sites exist and none is reachable.
+func (e *Engine) IsIsolated() bool {
+	for site := range e.getActivePeers().all() {
+		if e.isReachable(site) {
+			return false
+		}
+	}
+	return !e.isOnlySite()
+}
+
+func (e *Engine) isOnlySite() bool { return e.state.members.without(e.Site) == 0 }
+
+// GetPeerStatus describes every other site that is not retired.
+func (e *Engine) GetPeerStatus() []*pb.PeerStatus {
+	var statuses []*pb.PeerStatus
+	position := e.state.applied.Get(e.Site)
+	for site := range e.state.members.without(e.Site).all() {
+		p := &e.peers[site]
+		status := &pb.PeerStatus{
+			Site:                 uint32(site),
+			Reachable:            p.contactTime > 0 && e.isReachable(site),
+			RelaySite:            uint32(p.relay),
+			RoundTripNanoseconds: int64(p.roundTrip),
+			LagRecords:           position - min(position, p.applied.Get(e.Site)),
+		}
+		if p.contactTime > 0 {
+			status.LastContactTime = e.Environment.GetTime().Add(p.contactTime - e.uptime).UnixNano()
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+func (e *Engine) newUnreachableError(site core.SiteID) error {
+	return core.Errorf(core.KindUnreachable, "site %s is unreachable from site %s", e.getSiteName(site), e.getSiteName(e.Site))
+}
+
+// sendHeartbeats also addresses fenced sites, so that one that returns learns of its retirement.
+func (e *Engine) sendHeartbeats() error {
+	if e.isRetired() {
+		return nil
+	}
+	heads, err := e.readHeads()
+	if err != nil {
+		return err
+	}
+	heartbeat := &pb.SiteHeartbeat{
+		Leader:      e.Node,
+		Term:        e.Term,
+		Uptime:      int64(e.uptime),
+		Heads:       heads,
+		HeardSites:  e.listHeardSites(),
+		MemberSites: uint64(e.state.members),
+		FencedSites: uint64(e.state.fenced),
+		Recovering:  e.state.recovering,
+	}
+	for site := range (e.state.members | e.state.fenced | e.knownSites).without(e.Site).all() {
+		e.transmitEnvelope(site, e.addressEnvelope(site, &pb.Envelope{Body: &pb.Envelope_Heartbeat{Heartbeat: heartbeat}}))
+	}
+	return nil
+}
+
+func (e *Engine) listHeardSites() []*pb.HeardSite {
+	var heardSites []*pb.HeardSite
+	for site := range e.knownSites.all() {
+		if p := &e.peers[site]; e.wasHeardWithin(site, 2*linkTimeout) {
+			heardSites = append(heardSites, &pb.HeardSite{
+				Site:         uint32(site),
+				Direct:       e.uptime < p.directUntil,
+				Incarnation:  p.incarnation,
+				EchoedUptime: int64(p.convertUptime(e.uptime)),
+				RoundTrip:    int64(p.roundTrip),
+			})
+		}
+	}
+	return heardSites
+}
+
+// convertUptime returns a lower bound of the peer's uptime at the given uptime of this engine.
+func (p *peer) convertUptime(uptime time.Duration) time.Duration {
+	return time.Duration(p.heartbeat.GetUptime()) + uptime - p.heartbeatTime
+}
+
+// findHeardSite returns the peer's report on site, or nil if the peer does not hear it.
+func (p *peer) findHeardSite(site core.SiteID) *pb.HeardSite {
+	for _, heard := range p.heartbeat.GetHeardSites() {
+		if core.SiteID(heard.GetSite()) == site {
+			return heard
+		}
+	}
+	return nil
+}
+
+// isNewHeartbeat rejects duplicates and the heartbeats of a deposed leader. A lower
+// term is accepted after a silence, because a restored site's term goes back.
+func (e *Engine) isNewHeartbeat(envelope *pb.Envelope) bool {
+	source, heartbeat := core.SiteID(envelope.GetSource()), envelope.GetHeartbeat()
+	p := &e.peers[source]
+	if envelope.GetIncarnation() == p.incarnation {
+		return heartbeat.GetUptime() > p.heartbeat.GetUptime()
+	}
+	return heartbeat.GetTerm() > p.heartbeat.GetTerm() || !e.wasHeardWithin(source, 2*linkTimeout)
+}
+
+func (e *Engine) receiveHeartbeat(sender core.SiteID, envelope *pb.Envelope) {
+	if !e.isNewHeartbeat(envelope) {
+		return
+	}
+	source, heartbeat := core.SiteID(envelope.GetSource()), envelope.GetHeartbeat()
+	p := &e.peers[source]
+	if p.incarnation != envelope.GetIncarnation() {
+		e.nextHeartbeat = 0 // A new leader can send no request before it has a heartbeat.
+	}
+	e.knownSites = e.knownSites.with(source)
+	p.incarnation, p.heartbeat, p.heartbeatTime = envelope.GetIncarnation(), heartbeat, e.uptime
+	if heard := p.findHeardSite(e.Site); heard != nil {
+		p.contactTime = e.uptime
+		if heard.GetIncarnation() == e.Incarnation {
+			p.roundTrip = max(e.uptime-time.Duration(heard.GetEchoedUptime()), 0)
+		}
+	}
+	p.applied, p.forked = nil, false
+	for _, head := range heartbeat.GetHeads() {
+		stream := core.SiteID(head.GetSite())
+		if stream.Location().IsSite() {
+			p.applied = p.applied.With(stream, head.GetPosition())
+		}
+		if stream == e.Site {
+			e.compareOwnStream(source, head)
+		}
+	}
+	if heartbeat.GetRecovering() {
+		p.pendingReport, p.coveredReport = nil, nil
+	}
+	e.adoptFences(parseSiteSet(heartbeat.GetFencedSites()))
+	e.floodHeartbeat(sender, envelope)
+}

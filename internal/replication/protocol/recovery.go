@@ -1,0 +1,157 @@
+package protocol
+
+import (
+	"bytes"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+var (
+	errRecovering = core.Errorf(core.KindUnavailable, "this site does not serve: it is recovering its state from the other sites, or has been retired")
+	errRetired    = core.Errorf(core.KindUnreachable, "this site has been retired; it can return only as a new, empty site")
+)
+
+// recoveryState is the part of a recovery that the next leader can rediscover.
+type recoveryState struct {
+	requested     bool // The durable flag is not set yet.
+	needsState    bool // Streams cannot bring this site up to date.
+	brokenChain   bool // The peers' records of the own stream do not continue this site's.
+	installing    bool // Pages of a state transfer may be in the Raft log.
+	blockedByFork bool
+	importsPaused bool
+}
+
+func (e *Engine) isRecovering() bool { return e.state.recovering || e.recovery.requested }
+
+// checkServing fails while this site may neither read nor write.
+func (e *Engine) checkServing() error {
+	switch {
+	case e.isRetired():
+		return errRetired
+	case e.isRecovering():
+		return errRecovering
+	}
+	return nil
+}
+
+func (t *task) setRecovering(recovering bool) error {
+	_, err := t.commitCommand(&pb.Command{Step: &pb.Command_Recovery{Recovery: &pb.RecoveryCommand{Recovering: recovering}}})
+	return err
+}
+
+// BeginRecovery durably stops the site from serving until it has recovered from all
+// peers. Call it when the site has been restored from a backup.
+func (e *Engine) BeginRecovery(done func(error)) {
+	e.requireRecovery("the site was restored from a backup", e.Site)
+	e.startTask(noDeadline, func(t *task) { done(t.waitUntil(func() bool { return !t.recovery.requested })) })
+}
+
+// requireRecovery also cancels the operations in progress, which rest on the outdated state.
+func (e *Engine) requireRecovery(reason string, witness core.SiteID) {
+	if e.isRecovering() {
+		return
+	}
+	e.Logger.Warn("the site stops serving and recovers from its peers", "reason", reason, "reported_by", e.getSiteName(witness))
+	e.recovery.requested, e.recovery.importsPaused = true, true
+	for _, t := range e.tasks {
+		if t.deadline != noDeadline {
+			t.cancel()
+		}
+	}
+}
+
+// compareOwnStream checks a peer's head of this site's stream against the local records.
+func (e *Engine) compareOwnStream(site core.SiteID, head *pb.StreamHead) {
+	if e.state.incomplete || e.recovery.installing {
+		return
+	}
+	hash, err := e.readOwnHash(head.GetPosition())
+	switch {
+	case core.GetKind(err) == core.KindNotFound:
+		e.requireRecovery("a peer has more of this site's stream than this site", site)
+	case err != nil: // The position is trimmed, so the peer is the one that was restored.
+	case bytes.Equal(hash, head.GetHash()):
+		e.replicatedPrefix = max(e.replicatedPrefix, head.GetPosition())
+	default:
+		e.peers[site].forked = true
+		e.requireRecovery("this site's stream has forked", site)
+	}
+}
+
+func (e *Engine) reportBrokenChain(record *pb.Record) {
+	stream := core.SiteID(record.GetSite())
+	e.Logger.Error("a record does not continue the hash chain of its stream", "stream", e.getSiteName(stream), "position", record.GetPosition())
+	if stream == e.Site {
+		e.recovery.brokenChain = true
+	}
+}
+
+// recoverSite waits for a recovery to be due and performs it. A new site recovers from nothing.
+func (t *task) recoverSite() error {
+	if err := t.waitUntil(func() bool { return t.isRecovering() && !t.isRetired() }); err != nil {
+		return err
+	}
+	if t.recovery.requested {
+		if err := t.setRecovering(true); err != nil {
+			return err
+		}
+		t.recovery.requested = false
+	}
+	if t.needsStateTransfer() {
+		if err := t.installState(); err != nil {
+			return err
+		}
+	}
+	// The backup may predate a fence, so import nothing until every peer has announced its fences.
+	if err := t.waitAtMost(outageTimeout, t.hearsAllPeers); err != nil {
+		return err
+	}
+	if !t.hearsAllPeers() {
+		return core.Errorf(core.KindUnreachable, "recovery needs every site that is not retired")
+	}
+	t.recovery.importsPaused = false
+	if err := t.recoverStreams(); err != nil {
+		return err
+	}
+	t.resetInboxes()
+	if err := t.setRecovering(false); err != nil {
+		return err
+	}
+	t.Logger.Info("the site has recovered and serves again", "applied_vector", t.state.applied)
+	return nil
+}
+
+func (e *Engine) hearsAllPeers() bool { return e.getActivePeers()&^e.knownSites == 0 }
+
+// hasDivergentRecords reports whether this site must give up records that it emitted after an unannounced restore.
+func (e *Engine) hasDivergentRecords() bool {
+	return e.recovery.brokenChain || e.peers[e.chooseStateSource()].forked
+}
+
+func (e *Engine) needsStateTransfer() bool {
+	return e.state.incomplete || e.recovery.needsState || e.hasDivergentRecords()
+}
+
+// recoverStreams applies everything that any peer has applied, the own stream included.
+func (t *task) recoverStreams() error {
+	surveyError := core.Errorf(core.KindCursorExpired, "the streams cannot repair this site, so it copies the state of a peer")
+	survey := t.startTask(t.uptime+2*core.RemoteTimeout, func(t *task) {
+		surveyError = t.surveyAllSites(&pb.PositionQuery{ForRecovery: true})
+	})
+	defer survey.cancel()
+	if err := t.waitUntil(func() bool { return survey.finished || t.needsStateTransfer() }); err != nil {
+		return err
+	}
+	t.recovery.blockedByFork = false
+	for site := range t.getActivePeers().all() {
+		if t.peers[site].forked && !t.needsStateTransfer() {
+			t.recovery.blockedByFork = true
+			return core.Errorf(core.KindCorrupt, "site %s has another branch of this site's stream than the other sites; retire it", t.getSiteName(site))
+		}
+	}
+	if surveyError != nil {
+		return surveyError
+	}
+	return t.commitFences()
+}

@@ -1,0 +1,155 @@
+package protocol
+
+import (
+	"bytes"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	// segmentSize bounds a segment and an import command, unless one record is larger.
+	segmentSize = 256 << 10
+	// maxImportsInFlight bounds how long a local commit queues behind a catch-up.
+	maxImportsInFlight = 4
+)
+
+// pushRecords sends newly committed records to every reachable site. The sender keeps
+// no state per peer, so a slow peer delays nobody: one that misses a segment fetches it.
+func (e *Engine) pushRecords() {
+	for records := e.unsentRecords; len(records) > 0; {
+		count := 0
+		for size := 0; count < len(records) && size < segmentSize; count++ {
+			size += proto.Size(records[count])
+		}
+		for site := range e.getActivePeers().all() {
+			if e.isReachable(site) {
+				e.sendEnvelope(site, newSegmentEnvelope(records[:count]))
+			}
+		}
+		records = records[count:]
+	}
+	e.unsentRecords = nil
+}
+
+func newSegmentEnvelope(records []*pb.Record) *pb.Envelope {
+	return &pb.Envelope{Body: &pb.Envelope_Segment{Segment: &pb.StreamSegment{Records: records}}}
+}
+
+// receiveSegment ignores all but the source's current leader: after a restore, a
+// segment of an earlier one could fork the stream.
+func (e *Engine) receiveSegment(envelope *pb.Envelope) {
+	if e.recovery.importsPaused || envelope.GetIncarnation() != e.peers[envelope.GetSource()].incarnation {
+		return
+	}
+	for _, record := range envelope.GetSegment().GetRecords() {
+		if stream := core.SiteID(record.GetSite()); e.canImport(stream) {
+			e.getInbox(stream).addRecord(record)
+		}
+	}
+}
+
+func (e *Engine) canImport(stream core.SiteID) bool {
+	return stream.Location().IsSite() && (stream != e.Site || e.state.recovering)
+}
+
+func (e *Engine) getInbox(stream core.SiteID) *inbox {
+	if !e.streams.contains(stream) {
+		e.streams = e.streams.with(stream)
+		e.inboxes[stream].resetTo(e.state.applied.Get(stream))
+	}
+	return &e.inboxes[stream]
+}
+
+// resetInboxes discards every record that has not been applied.
+func (e *Engine) resetInboxes() {
+	for stream := range e.streams.all() {
+		e.inboxes[stream].resetTo(0)
+	}
+	e.streams = 0
+}
+
+// proposeImports moves records whose dependencies are applied or proposed into the Raft log.
+func (e *Engine) proposeImports() {
+	for e.importsInFlight < maxImportsInFlight {
+		records := e.takeImportableRecords()
+		if len(records) == 0 {
+			return
+		}
+		e.importsInFlight++
+		command := &pb.Command{Step: &pb.Command_Import{Import: &pb.ImportCommand{Records: records}}}
+		e.proposeCommand(command, func(_ *namespace.Result, err error) {
+			e.importsInFlight--
+			e.finishImport(records, err)
+		})
+	}
+}
+
+// takeImportableRecords returns up to segmentSize of records, in causal order.
+func (e *Engine) takeImportableRecords() []*pb.Record {
+	var records []*pb.Record
+	for size, progressed := 0, true; progressed; {
+		progressed = false
+		for stream := range e.streams.all() {
+			queue := &e.inboxes[stream]
+			for size < segmentSize && queue.proposed < queue.received && e.areDependenciesProposed(queue.peekRecord()) {
+				next := queue.takeRecord()
+				records, size, progressed = append(records, next.record), size+next.size, true
+			}
+		}
+	}
+	return records
+}
+
+func (e *Engine) areDependenciesProposed(record *pb.Record) bool {
+	for stream, position := range record.GetDependencies() {
+		if position > e.state.applied.Get(core.SiteID(stream)) && (stream >= len(e.inboxes) || position > e.inboxes[stream].proposed) {
+			return false
+		}
+	}
+	return true
+}
+
+func (e *Engine) finishImport(records []*pb.Record, err error) {
+	if err != nil {
+		e.Logger.Warn("an import failed; its records will be fetched again", "error", err)
+	}
+	for _, record := range records {
+		stream := core.SiteID(record.GetSite())
+		if applied := e.state.applied; record.GetPosition() > applied.Get(stream) {
+			wasApplicable := err == nil && record.GetPosition() == applied.Get(stream)+1 && applied.Covers(record.GetDependencies())
+			if wasApplicable {
+				e.reportBrokenChain(record)
+			}
+			e.resetInboxes()
+			return
+		}
+		e.unsentHeads[stream] = &pb.StreamHead{Site: record.GetSite(), Position: record.GetPosition(), Hash: record.GetHash()}
+	}
+}
+
+// sendAcknowledgements tells each stream's site what was just imported: its durable commits wait for that.
+func (e *Engine) sendAcknowledgements() {
+	if len(e.unsentHeads) == 0 {
+		return
+	}
+	for site := range e.getActivePeers().all() {
+		if head := e.unsentHeads[site]; head != nil {
+			e.sendEnvelope(site, &pb.Envelope{Body: &pb.Envelope_Acknowledgement{Acknowledgement: head}})
+		}
+	}
+	clear(e.unsentHeads)
+}
+
+// receiveAcknowledgement compares the hash, because a peer on another branch of a forked stream protects nothing.
+func (e *Engine) receiveAcknowledgement(head *pb.StreamHead) {
+	if head.GetPosition() <= e.replicatedPrefix {
+		return
+	}
+	if hash, err := e.readOwnHash(head.GetPosition()); err == nil && bytes.Equal(hash, head.GetHash()) {
+		e.replicatedPrefix = head.GetPosition()
+	}
+}

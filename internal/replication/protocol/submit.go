@@ -1,0 +1,130 @@
+package protocol
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// outcome is the result of a mutation or, if result is nil, the site that must execute it.
+type outcome struct {
+	result    *pb.MutationResult
+	remainder *pb.Mutation // The independent parts that other sites own.
+	executor  core.SiteID
+}
+
+// Submit executes mutation wherever its objects are owned, and calls done once this site
+// has applied it and, if it is durable, a second site has too. Only a durable CommitFile
+// waits for an outage to end, or for longer than core.RemoteTimeout. After cancel the
+// mutation is not proposed or forwarded again.
+//
+// required is an optional, possibly outdated View.GetRequiredObjects. It saves a forwarded mutation one Raft commit.
+func (e *Engine) Submit(mutation *pb.Mutation, required []namespace.Object, timeout time.Duration, done func(*pb.MutationResult, error)) (cancel func()) {
+	if !waitsForOutage(mutation) {
+		timeout = min(timeout, core.RemoteTimeout)
+	}
+	return e.startTask(e.uptime+timeout, func(t *task) { done(t.submitMutation(mutation, required)) }).cancel
+}
+
+func waitsForOutage(mutation *pb.Mutation) bool {
+	return mutation.GetDurable() && mutation.GetCommitFile() != nil
+}
+
+func (t *task) submitMutation(mutation *pb.Mutation, required []namespace.Object) (*pb.MutationResult, error) {
+	if mutation.GetDurable() && mutation.GetFlush() == nil {
+		if err := t.requireSecondSite(mutation, func() bool { return !t.IsIsolated() }); err != nil {
+			return nil, err
+		}
+	}
+	for step := (outcome{executor: t.chooseExecutor(required)}); ; {
+		err := t.checkServing()
+		if err == nil {
+			step, err = t.executeAt(cmp.Or(step.executor, t.Site), mutation)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if step.result != nil && step.remainder == nil {
+			return step.result, nil
+		}
+		mutation = cmp.Or(step.remainder, mutation)
+	}
+}
+
+// executeAt returns no result if site does not own the objects. This site then knows their owner.
+func (t *task) executeAt(site core.SiteID, mutation *pb.Mutation) (outcome, error) {
+	if site == t.Site {
+		local, err := t.executeMutation(mutation)
+		if err != nil || local.result == nil {
+			return local, err
+		}
+		return local, t.waitUntilDurable(mutation)
+	}
+	// A forwarded change is durable on return: its executor and this site have applied it.
+	response, err := t.callAndCatchUp(site, &pb.PeerRequest{Vector: t.state.applied, Body: &pb.PeerRequest_Mutation{Mutation: mutation}})
+	return outcome{result: response.GetResult(), remainder: response.GetRemainder()}, err
+}
+
+func (t *task) waitUntilDurable(mutation *pb.Mutation) error {
+	if !mutation.GetDurable() {
+		return nil
+	}
+	position := t.state.applied.Get(t.Site)
+	return t.requireSecondSite(mutation, func() bool { return t.replicatedPrefix >= position || t.isOnlySite() })
+}
+
+// requireSecondSite waits for a condition that only another site can make true.
+func (t *task) requireSecondSite(mutation *pb.Mutation, condition func() bool) error {
+	failsAtOnce := !waitsForOutage(mutation)
+	err := t.waitUntil(func() bool { return condition() || failsAtOnce && t.IsIsolated() })
+	if !condition() && t.IsIsolated() && !t.stopped {
+		return core.Errorf(core.KindUnreachable, "no other site is reachable from site %s, so the change cannot be made durable", t.getSiteName(t.Site))
+	}
+	return err
+}
+
+// executeMutation commits mutation here, borrowing objects as needed, unless another site owns more of them.
+func (t *task) executeMutation(mutation *pb.Mutation) (outcome, error) {
+	var holds holdList
+	defer t.releaseHolds(&holds)
+	for {
+		if err := t.checkServing(); err != nil {
+			return outcome{}, err
+		}
+		if retirement := mutation.GetRetireSite(); retirement != nil {
+			return t.retireSite(retirement)
+		}
+		result, err := t.commitCommand(&pb.Command{Step: &pb.Command_Mutation{Mutation: mutation}})
+		if err != nil {
+			return outcome{}, err
+		}
+		objects := result.Required
+		if len(objects) == 0 {
+			return outcome{result: result.Outcome, remainder: result.Remainder}, nil
+		}
+		if executor := t.chooseExecutor(objects); executor != t.Site && len(holds) == 0 {
+			return outcome{executor: executor}, nil
+		}
+		if err := t.collectObjects(objects, &holds); err != nil {
+			return outcome{}, err
+		}
+	}
+}
+
+// chooseExecutor returns the site that has to borrow the fewest objects, preferring this one.
+func (e *Engine) chooseExecutor(objects []namespace.Object) core.SiteID {
+	var objectCounts [core.MaxSiteID + 1]int
+	for _, required := range objects {
+		objectCounts[required.Owner]++
+	}
+	executor := e.Site
+	for _, required := range objects {
+		if objectCounts[required.Owner] > objectCounts[executor] {
+			executor = required.Owner
+		}
+	}
+	return executor
+}

@@ -1,0 +1,236 @@
+package replication
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/internal/replication/protocol"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	// tickInterval drives the engine's timeouts. Messages and commits never wait for a tick.
+	tickInterval    = 10 * time.Millisecond
+	summaryInterval = 100 * time.Millisecond
+	// recordRetention is how long a watch cursor stays valid.
+	recordRetention = 10 * time.Minute
+	// deliveryQueueLength bounds the envelopes that await the engine. Past it, flow control slows the senders.
+	deliveryQueueLength = 256
+)
+
+// runner owns the engine of one term, on one goroutine, and is its protocol.Environment.
+type runner struct {
+	*linkSet
+
+	replicator *Replicator
+	engine     *protocol.Engine
+	summary    atomic.Pointer[summary]
+	deliveries chan delivery
+	stopping   <-chan struct{}
+	wakeup     chan struct{}
+
+	mutex  sync.Mutex
+	events []func()
+	closed bool
+}
+
+type delivery struct {
+	sender   core.SiteID
+	envelope *pb.Envelope
+}
+
+// summary is an immutable copy of the engine's view of the other sites.
+type summary struct {
+	peers    []*pb.PeerStatus
+	isolated bool
+}
+
+// bootstrapNamespace creates the namespace of a founding site. A site that joins later copies a peer's instead.
+func (r *Replicator) bootstrapNamespace(ctx context.Context) error {
+	bootstrap := &pb.BootstrapCommand{}
+	for _, site := range r.options.Endpoint.Config().Sites {
+		if !site.Joined {
+			bootstrap.Sites = append(bootstrap.Sites, &pb.SiteInfo{Id: uint32(site.ID), Name: site.Name})
+		} else if site.ID == r.site {
+			return nil
+		}
+	}
+	encoded, err := proto.Marshal(&pb.Command{Step: &pb.Command_Bootstrap{Bootstrap: bootstrap}})
+	if err != nil {
+		return err
+	}
+	value, err := r.options.Group.Propose(ctx, encoded)
+	if result, ok := value.(*namespace.Result); ok && err == nil {
+		return result.Refusal
+	}
+	return err
+}
+
+func (r *Replicator) runTerm(ctx context.Context) error {
+	if err := r.bootstrapNamespace(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	links := newLinkSet(ctx, r.options.Endpoint)
+	defer links.wait()
+	defer cancel()
+	current := &runner{
+		linkSet:    links,
+		replicator: r,
+		deliveries: make(chan delivery, deliveryQueueLength),
+		stopping:   ctx.Done(),
+		wakeup:     make(chan struct{}, 1),
+	}
+	current.summary.Store(&summary{})
+	var err error
+	current.engine, err = protocol.NewEngine(protocol.Options{
+		Environment:     current,
+		Site:            r.site,
+		Node:            r.options.Endpoint.Identity().Name,
+		Term:            r.options.Group.GetStatus().Term,
+		Incarnation:     max(rand.Uint64(), 1),
+		RecordRetention: recordRetention,
+		Logger:          slog.Default(),
+	})
+	if err != nil {
+		return err
+	}
+	if r.restorePending.Load() {
+		current.engine.BeginRecovery(func(error) {}) // announceRestore learns the outcome.
+	}
+	r.runner.Store(current)
+	defer current.close()
+	return current.runEventLoop(ctx)
+}
+
+// runEventLoop advances the engine once per group of inputs, so batches form under load without a timer.
+func (r *runner) runEventLoop(ctx context.Context) error {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	start := time.Now()
+	for nextSummary := time.Duration(0); ; {
+		uptime := time.Since(start)
+		r.engine.SetUptime(uptime)
+		r.runEvents()
+		for range len(r.deliveries) {
+			received := <-r.deliveries
+			r.engine.Receive(received.sender, received.envelope)
+		}
+		if err := r.engine.Advance(uptime); err != nil {
+			return err
+		}
+		if uptime >= nextSummary {
+			nextSummary = uptime + summaryInterval
+			r.publishSummary()
+		}
+		select {
+		case <-r.wakeup:
+		case <-ticker.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (r *runner) publishSummary() {
+	peers := r.engine.GetPeerStatus()
+	r.summary.Store(&summary{peers: peers, isolated: r.engine.IsIsolated()})
+	recordPeerMetrics(r.endpoint.Config(), peers)
+}
+
+func (r *runner) wake() {
+	select {
+	case r.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// enqueue never blocks. If it returns true, event runs before the engine closes.
+func (r *runner) enqueue(event func()) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.closed {
+		r.events = append(r.events, event)
+		r.wake()
+	}
+	return !r.closed
+}
+
+func (r *runner) runEvents() {
+	r.mutex.Lock()
+	events := r.events
+	r.events = nil
+	r.mutex.Unlock()
+	for _, event := range events {
+		event()
+	}
+}
+
+func (r *runner) deliver(sender core.SiteID, envelope *pb.Envelope) {
+	select {
+	case r.deliveries <- delivery{sender, envelope}:
+		r.wake()
+	case <-r.stopping:
+	}
+}
+
+func (r *runner) close() {
+	r.replicator.runner.Store(nil)
+	r.mutex.Lock()
+	r.closed = true
+	r.mutex.Unlock()
+	r.runEvents()
+	r.engine.Close()
+	recordPeerMetrics(r.endpoint.Config(), nil)
+}
+
+// Propose implements protocol.Environment.
+func (r *runner) Propose(command *pb.Command, done func(*namespace.Result, error)) {
+	finish := func(value any, err error) {
+		result, _ := value.(*namespace.Result) // value is nil with an error.
+		r.enqueue(func() { done(result, err) })
+	}
+	encoded, err := proto.Marshal(command)
+	if err != nil {
+		finish(nil, err)
+		return
+	}
+	r.replicator.options.Group.ProposeAsync(encoded, finish)
+}
+
+// GetTime implements protocol.Environment.
+func (*runner) GetTime() time.Time { return time.Now() }
+
+// View implements protocol.Environment.
+func (r *runner) View(read func(*namespace.View) error) error {
+	return r.replicator.viewNamespace(read)
+}
+
+// OpenSnapshot implements protocol.Environment with a goroutine that stays inside a View.
+func (r *runner) OpenSnapshot() (*namespace.View, func(), error) {
+	opened, failed, released := make(chan *namespace.View), make(chan error, 1), make(chan struct{})
+	go func() {
+		failed <- r.View(func(view *namespace.View) error {
+			opened <- view
+			<-released
+			return nil
+		})
+	}()
+	select {
+	case view := <-opened:
+		return view, func() { close(released) }, nil
+	case err := <-failed:
+		return nil, nil, err
+	}
+}
+
+// GetPinReport implements protocol.Environment.
+func (r *runner) GetPinReport() (core.Vector, []*pb.Pin) { return r.replicator.options.GetPinReport() }
