@@ -125,13 +125,20 @@ func ReadFile(path string, sizeLimit int) ([]byte, error) {
 	return content, nil
 }
 
-// WriteYAML atomically replaces the file at path with value.
-func WriteYAML(path string, value any, mode os.FileMode) error {
+// EncodeYAML returns value as a YAML document.
+func EncodeYAML(value any) ([]byte, error) {
 	var content bytes.Buffer
 	encoder := yaml.NewEncoder(&content)
 	encoder.SetIndent(2)
-	if err := errors.Join(encoder.Encode(value), encoder.Close()); err != nil {
+	err := errors.Join(encoder.Encode(value), encoder.Close())
+	return content.Bytes(), err
+}
+
+// WriteYAML atomically replaces the file at path with value.
+func WriteYAML(path string, value any, mode os.FileMode) error {
+	content, err := EncodeYAML(value)
+	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return renameio.WriteFile(path, content.Bytes(), mode)
+	return renameio.WriteFile(path, content, mode)
 }

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
-	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
@@ -133,14 +132,11 @@ func (a *Authority) Revoke(name string) error {
 		return err
 	}
 	// The lock keeps concurrent calls from overwriting each other's entries.
-	lockFile, err := os.Open(filepath.Join(a.directory, authorityKeyFileName))
+	unlock, err := core.LockPath(a.directory)
 	if err != nil {
 		return err
 	}
-	defer lockFile.Close()
-	if err := unix.Flock(int(lockFile.Fd()), unix.LOCK_EX); err != nil {
-		return fmt.Errorf("lock %s: %w", lockFile.Name(), err)
-	}
+	defer unlock()
 	list, err := readRevocationList(a.directory, a.certificate)
 	if err != nil {
 		return err

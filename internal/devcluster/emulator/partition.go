@@ -1,0 +1,66 @@
+package emulator
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+// Others, as one side of a Partition, is everything that is not on the other side.
+const Others = "*"
+
+// Partition silently drops what From sends to To. Each side is the name of a
+// site, a node, a mount or the bucket, or Others. A new connection needs both
+// directions; an established one keeps delivering in the unaffected direction.
+type Partition struct {
+	From string `json:"from"`
+	To   string `json:"to"`
+}
+
+func (p Partition) blocks(from, to host) bool {
+	return from.isOnSide(p.From, p.To) && to.isOnSide(p.To, p.From)
+}
+
+func (h host) isOnSide(side, oppositeSide string) bool {
+	if side == Others {
+		return h.name != oppositeSide && h.locationName != oppositeSide
+	}
+	return h.name == side || h.locationName == side
+}
+
+type partitionTable struct {
+	mutex      sync.RWMutex
+	partitions []Partition // Elements are never modified, so a copy of the slice header is a snapshot.
+	healed     core.Signal
+}
+
+func (t *partitionTable) list() []Partition {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.Clip(t.partitions)
+}
+
+func (t *partitionTable) add(partitions []Partition) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, partition := range partitions {
+		if !slices.Contains(t.partitions, partition) {
+			t.partitions = append(t.partitions, partition)
+		}
+	}
+}
+
+func (t *partitionTable) clear() {
+	t.mutex.Lock()
+	t.partitions = nil
+	t.mutex.Unlock()
+	t.healed.Broadcast()
+}
+
+func (t *partitionTable) waitUntilConnected(ctx context.Context, from, to host) error {
+	return t.healed.WaitUntil(ctx, func() bool {
+		return !slices.ContainsFunc(t.list(), func(partition Partition) bool { return partition.blocks(from, to) })
+	})
+}

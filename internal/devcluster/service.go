@@ -1,0 +1,43 @@
+package devcluster
+
+import (
+	"context"
+	"net"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/devcluster/bucket"
+	"github.com/tallowmere/shotfs/internal/devcluster/emulator"
+	"github.com/tallowmere/shotfs/internal/monitor"
+)
+
+// RunService runs "emulator" or "bucket" in the calling process until ctx ends.
+// It implements `shotfs dev serve`, which Start executes.
+func (c *Cluster) RunService(ctx context.Context, name string) error {
+	switch {
+	case name == emulatorName:
+		return c.runEmulator(ctx)
+	case name == config.BucketName && c.Config().Bucket != nil:
+		return bucket.Run(ctx, c.Config(), c.getPath("data", name))
+	}
+	return core.Errorf(core.KindInvalid, "unknown service %q", name)
+}
+
+func (c *Cluster) runEmulator(ctx context.Context) error {
+	source, err := config.Watch(ctx, c.ConfigPath())
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", c.formatAddress(proxyPort))
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	server := emulator.New(source)
+	mux := monitor.NewMetricsHandler()
+	mux.Handle("/{$}", server)
+	if err := monitor.StartHTTPServer(ctx, c.formatAddress(controlPort), mux); err != nil {
+		return err
+	}
+	return server.Serve(ctx, listener)
+}

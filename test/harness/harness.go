@@ -1,0 +1,124 @@
+// Package harness gives a test the shotfs binary and a dev cluster of real processes.
+package harness
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/shotfs/internal/devcluster"
+	"github.com/tallowmere/shotfs/internal/mountpoint"
+)
+
+const (
+	// DefaultRoundTrip is the round trip of every link unless a test chooses a topology.
+	DefaultRoundTrip = 10 * time.Millisecond
+	// WaitTimeout is the timeout of WaitUntil. It is far above any expected wait, for loaded machines.
+	WaitTimeout = 90 * time.Second
+
+	pollInterval     = 20 * time.Millisecond
+	logTailLineCount = 15
+)
+
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*(\n.*){0,40}`)
+
+// Cluster is a running dev cluster that belongs to one test.
+type Cluster struct {
+	*devcluster.Cluster
+}
+
+// StartCluster starts a cluster and removes it when the test ends. The default
+// topology has the sites lon, van and mum, DefaultRoundTrip apart. The test fails
+// if a process panics, and a failed test prints the end of every log. A test that
+// needs mounts is skipped, as by RequirePrograms, where FUSE is unavailable.
+//
+// With SHOTFS_TEST_KEEP set, a failed test's directory is kept.
+func StartCluster(t testing.TB, options devcluster.Options) *Cluster {
+	t.Helper()
+	if options.MountCount != devcluster.NoMounts {
+		RequireFUSE(t)
+	}
+	if len(options.Topology.Sites) == 0 {
+		defaults := devcluster.NewUniformTopology(DefaultRoundTrip, "lon", "van", "mum")
+		options.Topology.Sites, options.Topology.RoundTripMilliseconds = defaults.Sites, defaults.RoundTripMilliseconds
+	}
+	options.Binary = BuildBinary(t)
+	options.Directory = CreateClusterDirectory(t)
+	cluster, err := devcluster.Up(t.Context(), options)
+	require.NoError(t, err)
+	return &Cluster{cluster}
+}
+
+// CreateClusterDirectory returns an empty directory. When the test ends, a dev
+// cluster in it is checked and removed as StartCluster describes.
+func CreateClusterDirectory(t testing.TB) string {
+	t.Helper()
+	// Unlike t.TempDir, this path is short, and other users can reach the mounts in it.
+	directory, err := os.MkdirTemp("", "shotfs-test-")
+	require.NoError(t, err)
+	require.NoError(t, os.Chmod(directory, 0o755))
+	t.Cleanup(func() {
+		if cluster, err := devcluster.Open(devcluster.Options{Directory: directory}); err == nil {
+			inspectLogs(t, cluster)
+			require.NoError(t, cluster.Down(context.Background()))
+		}
+		if t.Failed() && os.Getenv("SHOTFS_TEST_KEEP") != "" {
+			t.Logf("kept %s", directory)
+			return
+		}
+		assert.NoError(t, os.RemoveAll(directory))
+	})
+	return directory
+}
+
+func inspectLogs(t testing.TB, cluster *devcluster.Cluster) {
+	processes := cluster.ListProcesses()
+	for _, process := range processes {
+		content, _ := os.ReadFile(process.LogPath)
+		if crash := crashPattern.Find(content); crash != nil {
+			t.Errorf("%s crashed:\n%s", process.Name, crash)
+		}
+	}
+	for _, process := range processes {
+		if tail := process.ReadLogTail(logTailLineCount); t.Failed() && tail != "" {
+			t.Logf("log of %s (%s):\n%s", process.Name, process.State, tail)
+		}
+	}
+}
+
+// GetPath returns a path inside the first mount of site.
+func (c *Cluster) GetPath(site string, elements ...string) string {
+	return filepath.Join(c.GetMountPoint(site, 1), filepath.Join(elements...))
+}
+
+// WaitUntil polls check until it returns nil. After WaitTimeout it fails the test with check's last error.
+func WaitUntil(t testing.TB, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(WaitTimeout)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			t.Fatalf("condition not met within %v: %v", WaitTimeout, err)
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
+// RequireFUSE skips the test, as by RequirePrograms, if this user cannot mount FUSE file systems.
+func RequireFUSE(t testing.TB) {
+	t.Helper()
+	skipIfMissing(t, mountpoint.CheckAvailable())
+}
+
+func skipIfMissing(t testing.TB, err error) {
+	t.Helper()
+	if err != nil && os.Getenv("SHOTFS_TEST_NO_SKIP") == "" {
+		t.Skipf("missing prerequisite: %v", err)
+	}
+	require.NoError(t, err)
+}
