@@ -25,6 +25,9 @@ func New(endpoint *transport.Endpoint, site core.SiteID) *Client {
 	return &Client{site: site, directory: peers.NewDirectory(endpoint, site)}
 }
 
+// GetDirectory returns the client's view of the volumes of all sites.
+func (c *Client) GetDirectory() *peers.Directory { return c.directory }
+
 // Close releases the connections that the endpoint does not own.
 func (c *Client) Close() { c.directory.Close() }
 

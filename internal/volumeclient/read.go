@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -29,61 +31,68 @@ func (c *Client) Read(ctx context.Context, chunk *pb.Chunk, allowed core.Locatio
 	}
 	start := offset / core.BlockSize * core.BlockSize
 	end := min((offset+length+core.BlockSize-1)/core.BlockSize*core.BlockSize, chunkLength)
-	description := DescribeChunk(chunk, core.LocationSet(chunk.GetLocations()))
-	readFromPrimary := func(key []byte, acceptRedirect bool) ([]byte, error) {
-		return callPrimary(ctx, c, key, func(ctx context.Context, volume pb.VolumeClient) ([]byte, error) {
-			_, data, err := ReadBlocks(ctx, volume, &pb.ReadChunkRequest{
-				Chunk: description, AllowedLocations: uint64(allowed), Offset: uint32(start), Length: uint32(end - start), AcceptRedirect: acceptRedirect,
-			})
-			return data, err
-		})
+	request := &pb.ReadChunkRequest{
+		Chunk:            DescribeChunk(chunk, core.LocationSet(chunk.GetLocations())),
+		AllowedLocations: uint64(allowed),
+		Offset:           uint32(start),
+		Length:           uint32(end - start),
+		AcceptRedirect:   true,
 	}
-	data, err := readFromPrimary(chunk.GetId(), true)
+	blocks, err := c.ReadFromPrimary(ctx, chunk.GetId(), request)
 	if errors.Is(err, errRedirected) {
+		request = proto.CloneOf(request)
+		request.AcceptRedirect = false
 		randomKey := core.NewChunkID()
-		data, err = readFromPrimary(randomKey[:], false)
+		blocks, err = c.ReadFromPrimary(ctx, randomKey[:], request)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return data[offset-start:][:length], nil
+	return blocks.Data[offset-start:][:length], nil
 }
 
-// ReadBlocks sends request to one volume and returns the verified range with the chunk's table.
-func ReadBlocks(ctx context.Context, volume pb.VolumeClient, request *pb.ReadChunkRequest) (table core.ChecksumTable, data []byte, err error) {
+// ReadFromPrimary sends request to the first responsive volume in the rendezvous order of key.
+func (c *Client) ReadFromPrimary(ctx context.Context, key []byte, request *pb.ReadChunkRequest) (core.Blocks, error) {
+	return callPrimary(ctx, c, key, func(ctx context.Context, volume pb.VolumeClient) (core.Blocks, error) {
+		return ReadBlocks(ctx, volume, request)
+	})
+}
+
+// ReadBlocks sends request to one volume and returns the verified range.
+func ReadBlocks(ctx context.Context, volume pb.VolumeClient, request *pb.ReadChunkRequest) (core.Blocks, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := volume.ReadChunk(ctx, request)
 	if err != nil {
-		return nil, nil, err
+		return core.Blocks{}, err
 	}
+	var blocks core.Blocks
 	length := int(request.GetLength())
-	for len(data) <= length {
+	for len(blocks.Data) <= length {
 		response, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
 			break
-		} else if err != nil {
-			return nil, nil, err
+		}
+		if err != nil {
+			return core.Blocks{}, err
 		}
 		if response.GetRedirect() {
-			return nil, nil, errRedirected
+			return core.Blocks{}, errRedirected
 		}
-		if data == nil {
-			table, data = response.GetChecksumTable(), response.GetData()
-		} else {
-			data = append(slices.Grow(data, length-len(data)), response.GetData()...)
-		}
+		blocks = core.Blocks{Table: response.GetChecksumTable(), Data: AppendPiece(blocks.Data, response.GetData(), length)}
 	}
 	if length == 0 || request.GetPrefetch() {
-		return nil, nil, nil
+		return core.Blocks{}, nil
 	}
-	if len(data) != length {
-		return nil, nil, core.Errorf(core.KindCorrupt, "the volume sent %d bytes, expected %d", len(data), length)
+	return blocks, blocks.Verify(request.GetChunk(), int(request.GetOffset()), length)
+}
+
+// AppendPiece appends piece to data, which will grow to totalLength. A sole piece is not copied.
+func AppendPiece(data, piece []byte, totalLength int) []byte {
+	if len(data) == 0 {
+		return slices.Clip(piece)
 	}
-	if err := table.Verify(int(request.GetChunk().GetLength()), request.GetChunk().GetChecksum()); err != nil {
-		return nil, nil, err
-	}
-	return table, data, table.VerifyBlocks(int(request.GetOffset()), data)
+	return append(slices.Grow(data, max(totalLength-len(data), 0)), piece...)
 }
 
 // Prefetch returns once the site holds all of chunk, at least in its cache. For
@@ -95,9 +104,6 @@ func (c *Client) Prefetch(ctx context.Context, chunk *pb.Chunk, allowed core.Loc
 	request := &pb.ReadChunkRequest{
 		Chunk: chunk, AllowedLocations: uint64(allowed), Length: chunk.GetLength(), TrafficClass: class, Prefetch: true, PinNanoseconds: int64(pinDuration),
 	}
-	_, err := callPrimary(ctx, c, chunk.GetId(), func(ctx context.Context, volume pb.VolumeClient) ([]byte, error) {
-		_, data, err := ReadBlocks(ctx, volume, request)
-		return data, err
-	})
+	_, err := c.ReadFromPrimary(ctx, chunk.GetId(), request)
 	return err
 }

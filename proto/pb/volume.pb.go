@@ -582,9 +582,8 @@ func (x *ConfirmChunksRequest) GetScope() VolumeScope {
 
 type ConfirmChunksResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Locations     []uint64               `protobuf:"varint,1,rep,packed,name=locations,proto3" json:"locations,omitempty"`           // One core.LocationSet for each chunk.
-	Stamps        []*ChunkStamp          `protobuf:"bytes,2,rep,name=stamps,proto3" json:"stamps,omitempty"`                         // With VOLUME_SCOPE_NODE: one for each chunk.
-	State         NodeState              `protobuf:"varint,3,opt,name=state,proto3,enum=shotfs.v1.NodeState" json:"state,omitempty"` // With VOLUME_SCOPE_NODE.
+	Locations     []uint64               `protobuf:"varint,1,rep,packed,name=locations,proto3" json:"locations,omitempty"` // One core.LocationSet for each chunk.
+	Stamps        []*ChunkStamp          `protobuf:"bytes,2,rep,name=stamps,proto3" json:"stamps,omitempty"`               // With VOLUME_SCOPE_NODE: one for each chunk.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,13 +630,6 @@ func (x *ConfirmChunksResponse) GetStamps() []*ChunkStamp {
 		return x.Stamps
 	}
 	return nil
-}
-
-func (x *ConfirmChunksResponse) GetState() NodeState {
-	if x != nil {
-		return x.State
-	}
-	return NodeState_NODE_STATE_ACTIVE
 }
 
 type DiscardChunksRequest struct {
@@ -890,8 +882,8 @@ func (x *StoreChunkRequest) GetData() []byte {
 
 type AcquireBandwidthRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"` // A core.Location, like to.
-	To            uint32                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Location      uint32                 `protobuf:"varint,1,opt,name=location,proto3" json:"location,omitempty"` // The far end of the link.
+	Inbound       bool                   `protobuf:"varint,2,opt,name=inbound,proto3" json:"inbound,omitempty"`
 	ByteCount     uint32                 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	TrafficClass  TrafficClass           `protobuf:"varint,4,opt,name=traffic_class,json=trafficClass,proto3,enum=shotfs.v1.TrafficClass" json:"traffic_class,omitempty"`
 	ChunkId       []byte                 `protobuf:"bytes,5,opt,name=chunk_id,json=chunkId,proto3" json:"chunk_id,omitempty"`
@@ -929,18 +921,18 @@ func (*AcquireBandwidthRequest) Descriptor() ([]byte, []int) {
 	return file_volume_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *AcquireBandwidthRequest) GetFrom() uint32 {
+func (x *AcquireBandwidthRequest) GetLocation() uint32 {
 	if x != nil {
-		return x.From
+		return x.Location
 	}
 	return 0
 }
 
-func (x *AcquireBandwidthRequest) GetTo() uint32 {
+func (x *AcquireBandwidthRequest) GetInbound() bool {
 	if x != nil {
-		return x.To
+		return x.Inbound
 	}
-	return 0
+	return false
 }
 
 func (x *AcquireBandwidthRequest) GetByteCount() uint32 {
@@ -1023,6 +1015,7 @@ type VolumeStatus struct {
 	DamagedChunkCount   uint64                 `protobuf:"varint,11,opt,name=damaged_chunk_count,json=damagedChunkCount,proto3" json:"damaged_chunk_count,omitempty"`       // Corrupt copies that are not yet repaired.
 	SweptPolicyRevision uint64                 `protobuf:"varint,12,opt,name=swept_policy_revision,json=sweptPolicyRevision,proto3" json:"swept_policy_revision,omitempty"` // The revision under which the last complete sweep started.
 	Links               []*VolumeLinkStatus    `protobuf:"bytes,13,rep,name=links,proto3" json:"links,omitempty"`
+	DiskStalled         bool                   `protobuf:"varint,14,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"` // A write is overdue: prefer another volume.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1148,6 +1141,13 @@ func (x *VolumeStatus) GetLinks() []*VolumeLinkStatus {
 	return nil
 }
 
+func (x *VolumeStatus) GetDiskStalled() bool {
+	if x != nil {
+		return x.DiskStalled
+	}
+	return false
+}
+
 // VolumeLinkStatus counts the chunk bytes that one volume has moved since its start.
 type VolumeLinkStatus struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -1257,11 +1257,10 @@ const file_volume_proto_rawDesc = "" +
 	"\x14ConfirmChunksRequest\x12(\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x10.shotfs.v1.ChunkR\x06chunks\x12\x16\n" +
 	"\x06verify\x18\x02 \x01(\bR\x06verify\x12,\n" +
-	"\x05scope\x18\x03 \x01(\x0e2\x16.shotfs.v1.VolumeScopeR\x05scope\"\x90\x01\n" +
+	"\x05scope\x18\x03 \x01(\x0e2\x16.shotfs.v1.VolumeScopeR\x05scope\"d\n" +
 	"\x15ConfirmChunksResponse\x12\x1c\n" +
 	"\tlocations\x18\x01 \x03(\x04R\tlocations\x12-\n" +
-	"\x06stamps\x18\x02 \x03(\v2\x15.shotfs.v1.ChunkStampR\x06stamps\x12*\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05state\"\x84\x01\n" +
+	"\x06stamps\x18\x02 \x03(\v2\x15.shotfs.v1.ChunkStampR\x06stamps\"\x84\x01\n" +
 	"\x14DiscardChunksRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12(\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x10.shotfs.v1.ChunkR\x06chunks\x12,\n" +
@@ -1278,17 +1277,17 @@ const file_volume_proto_rawDesc = "" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12,\n" +
 	"\x05scope\x18\x03 \x01(\x0e2\x16.shotfs.v1.VolumeScopeR\x05scope\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xb5\x01\n" +
-	"\x17AcquireBandwidthRequest\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\rR\x02to\x12\x1d\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xc7\x01\n" +
+	"\x17AcquireBandwidthRequest\x12\x1a\n" +
+	"\blocation\x18\x01 \x01(\rR\blocation\x12\x18\n" +
+	"\ainbound\x18\x02 \x01(\bR\ainbound\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x03 \x01(\rR\tbyteCount\x12<\n" +
 	"\rtraffic_class\x18\x04 \x01(\x0e2\x17.shotfs.v1.TrafficClassR\ftrafficClass\x12\x19\n" +
 	"\bchunk_id\x18\x05 \x01(\fR\achunkId\"4\n" +
 	"\x13VolumeStatusRequest\x12\x1d\n" +
 	"\n" +
-	"with_links\x18\x01 \x01(\bR\twithLinks\"\x9a\x04\n" +
+	"with_links\x18\x01 \x01(\bR\twithLinks\"\xbd\x04\n" +
 	"\fVolumeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05state\x12 \n" +
@@ -1305,7 +1304,8 @@ const file_volume_proto_rawDesc = "" +
 	" \x01(\bR\x10inventoryChecked\x12.\n" +
 	"\x13damaged_chunk_count\x18\v \x01(\x04R\x11damagedChunkCount\x122\n" +
 	"\x15swept_policy_revision\x18\f \x01(\x04R\x13sweptPolicyRevision\x121\n" +
-	"\x05links\x18\r \x03(\v2\x1b.shotfs.v1.VolumeLinkStatusR\x05links\"\xc8\x01\n" +
+	"\x05links\x18\r \x03(\v2\x1b.shotfs.v1.VolumeLinkStatusR\x05links\x12!\n" +
+	"\fdisk_stalled\x18\x0e \x01(\bR\vdiskStalled\"\xc8\x01\n" +
 	"\x10VolumeLinkStatus\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\rR\blocation\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x124\n" +
@@ -1376,8 +1376,8 @@ var file_volume_proto_goTypes = []any{
 	(*VolumeLinkStatus)(nil),        // 17: shotfs.v1.VolumeLinkStatus
 	(*Chunk)(nil),                   // 18: shotfs.v1.Chunk
 	(*ChunkStamp)(nil),              // 19: shotfs.v1.ChunkStamp
-	(NodeState)(0),                  // 20: shotfs.v1.NodeState
-	(*ChunkDeletion)(nil),           // 21: shotfs.v1.ChunkDeletion
+	(*ChunkDeletion)(nil),           // 20: shotfs.v1.ChunkDeletion
+	(NodeState)(0),                  // 21: shotfs.v1.NodeState
 }
 var file_volume_proto_depIdxs = []int32{
 	18, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
@@ -1387,41 +1387,40 @@ var file_volume_proto_depIdxs = []int32{
 	18, // 4: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
 	1,  // 5: shotfs.v1.ConfirmChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
 	19, // 6: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
-	20, // 7: shotfs.v1.ConfirmChunksResponse.state:type_name -> shotfs.v1.NodeState
-	18, // 8: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
-	1,  // 9: shotfs.v1.DiscardChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	18, // 10: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	0,  // 11: shotfs.v1.ReplicateChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	2,  // 12: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
-	21, // 13: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
-	18, // 14: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	1,  // 15: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	0,  // 16: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	20, // 17: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
-	17, // 18: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
-	4,  // 19: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
-	6,  // 20: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
-	8,  // 21: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
-	10, // 22: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
-	15, // 23: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
-	11, // 24: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
-	12, // 25: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
-	13, // 26: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
-	14, // 27: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
-	5,  // 28: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
-	7,  // 29: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
-	9,  // 30: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
-	3,  // 31: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	16, // 32: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
-	3,  // 33: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 34: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 35: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 36: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
-	28, // [28:37] is the sub-list for method output_type
-	19, // [19:28] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // 7: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	1,  // 8: shotfs.v1.DiscardChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
+	18, // 9: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	0,  // 10: shotfs.v1.ReplicateChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	2,  // 11: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
+	20, // 12: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
+	18, // 13: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	1,  // 14: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
+	0,  // 15: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	21, // 16: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
+	17, // 17: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
+	4,  // 18: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
+	6,  // 19: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
+	8,  // 20: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
+	10, // 21: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
+	15, // 22: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
+	11, // 23: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
+	12, // 24: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
+	13, // 25: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
+	14, // 26: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
+	5,  // 27: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
+	7,  // 28: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
+	9,  // 29: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
+	3,  // 30: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	16, // 31: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
+	3,  // 32: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	3,  // 33: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	3,  // 34: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	3,  // 35: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
+	27, // [27:36] is the sub-list for method output_type
+	18, // [18:27] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_volume_proto_init() }

@@ -16,7 +16,7 @@ import (
 )
 
 type benchmarkStore interface {
-	Put(Info, Blocks) error
+	Put(Info, core.Blocks) error
 	Delete([]Deletion) error
 	List(after []byte, limit int) ([]Info, error)
 	Close() error
@@ -48,7 +48,7 @@ func measurePuts(b *testing.B, s benchmarkStore, length, writerCount int) {
 	b.Helper()
 	data := make([]byte, length)
 	_, _ = rand.Read(data)
-	content := Blocks{Table: core.ComputeChecksumTable(data), Data: data}
+	content := core.Blocks{Table: core.ComputeChecksumTable(data), Data: data}
 	latencies := make([]time.Duration, b.N)
 	var startedCount atomic.Int64
 	var writers sync.WaitGroup

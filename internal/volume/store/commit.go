@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,7 +20,7 @@ const (
 // request is one call of Delete if deletions is set, and of Put otherwise.
 type request struct {
 	info      Info
-	content   Blocks
+	content   core.Blocks
 	deletions []Deletion
 
 	freedExtents []extent
@@ -30,6 +31,10 @@ type request struct {
 // submitRequest waits for the commit of r. It erases the freed extents on the
 // caller's goroutine, so that a large deletion does not delay other commits.
 func (s *Store) submitRequest(r *request) error {
+	if !s.closeMutex.TryRLock() {
+		return errClosed
+	}
+	defer s.closeMutex.RUnlock()
 	r.done = make(chan struct{})
 	s.requests <- r
 	<-r.done
@@ -43,12 +48,14 @@ func (s *Store) submitRequest(r *request) error {
 func (s *Store) runCommitter() {
 	defer close(s.stopped)
 	for first := range s.requests {
+		s.groupStart.Store(new(time.Now()))
 		g := &group{store: s, batch: s.index.NewIndexedBatch(), state: *s.state.Load()}
 		err := g.addRequest(first)
 		for err == nil && len(s.requests) > 0 && len(g.requests) < maxGroupRequestCount && g.size < maxGroupSize {
 			err = g.addRequest(<-s.requests)
 		}
 		err = g.finishCommit(err)
+		s.groupStart.Store(nil)
 		for _, r := range g.requests {
 			r.err = cmp.Or(r.err, err)
 			close(r.done)

@@ -71,19 +71,19 @@ func (s *FileStore) lockChunk(id core.ChunkID) (unlock func()) {
 	return mutex.Unlock
 }
 
-func (s *FileStore) readFile(path string, offset, length int) (Info, Blocks, error) {
+func (s *FileStore) readFile(path string, offset, length int) (Info, core.Blocks, error) {
 	file, err := s.fileSystem.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return Info{}, Blocks{}, core.Errorf(core.KindChunkMissing, "no copy at %s", path)
+		return Info{}, core.Blocks{}, core.Errorf(core.KindChunkMissing, "no copy at %s", path)
 	} else if err != nil {
-		return Info{}, Blocks{}, err
+		return Info{}, core.Blocks{}, err
 	}
 	defer file.Close()
 	encoded := make([]byte, recordHeaderSize)
 	byteCount, _ := file.ReadAt(encoded, 0)
 	var header recordHeader
 	if err := decodeFixed(encoded[:byteCount], &header); err != nil || length == 0 {
-		return header.Info, Blocks{}, err
+		return header.Info, core.Blocks{}, err
 	}
 	blocks, err := readRecord(file, 0, header.Info, offset, length)
 	return header.Info, blocks, err
@@ -96,13 +96,13 @@ func (s *FileStore) GetInfo(id core.ChunkID) (Info, error) {
 }
 
 // Read is like Store.Read.
-func (s *FileStore) Read(id core.ChunkID, offset, length int) (Blocks, error) {
+func (s *FileStore) Read(id core.ChunkID, offset, length int) (core.Blocks, error) {
 	_, blocks, err := s.readFile(s.getPath(id), offset, length)
 	return blocks, err
 }
 
 // Put is like Store.Put.
-func (s *FileStore) Put(info Info, content Blocks) error {
+func (s *FileStore) Put(info Info, content core.Blocks) error {
 	defer s.lockChunk(info.ID)()
 	existing, err := s.GetInfo(info.ID)
 	isNew := err != nil

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // Stamp says under which authority a copy was stored. See pb.ChunkStamp.
@@ -31,10 +32,14 @@ type Info struct {
 	Stamp    Stamp
 }
 
-// Blocks is a run of whole blocks of a chunk, with the table that verifies it.
-type Blocks struct {
-	Table core.ChecksumTable
-	Data  []byte
+// DescribeChunk returns the chunk with the generation of the copy's stamp, and without locations.
+func (i Info) DescribeChunk() *pb.Chunk {
+	return &pb.Chunk{Id: i.ID[:], Length: i.Length, Checksum: i.Checksum, Generation: i.Stamp.Generation}
+}
+
+// EncodeStamp returns the wire form of the copy's ID and stamp.
+func (i Info) EncodeStamp() *pb.ChunkStamp {
+	return &pb.ChunkStamp{Id: i.ID[:], Lease: uint64(i.Stamp.Lease), Generation: i.Stamp.Generation}
 }
 
 // Deletion removes the copy of ID if Condition holds for its stamp. Evaluating
@@ -101,7 +106,7 @@ func decodeFixed(encoded []byte, value any) error {
 	return nil
 }
 
-func writeRecord(file io.WriterAt, position int64, info Info, content Blocks) error {
+func writeRecord(file io.WriterAt, position int64, info Info, content core.Blocks) error {
 	prefix := append(encodeFixed(nil, recordHeader{Magic: recordMagic, Info: info}), content.Table...)
 	if _, err := file.WriteAt(prefix, position); err != nil {
 		return err
@@ -112,24 +117,21 @@ func writeRecord(file io.WriterAt, position int64, info Info, content Blocks) er
 
 // readRecord returns a verified range of the record at position. An I/O error has
 // KindCorrupt too: an unreadable sector needs the same repair as a flipped bit.
-func readRecord(file io.ReaderAt, position int64, info Info, offset, length int) (Blocks, error) {
+func readRecord(file io.ReaderAt, position int64, info Info, offset, length int) (core.Blocks, error) {
 	if offset < 0 || length < 0 || offset+length > int(info.Length) {
-		return Blocks{}, core.Errorf(core.KindInvalid, "offset %d and length %d exceed chunk %v of %d bytes", offset, length, info.ID, info.Length)
+		return core.Blocks{}, core.Errorf(core.KindInvalid, "offset %d and length %d exceed chunk %v of %d bytes", offset, length, info.ID, info.Length)
 	}
-	blocks := Blocks{Table: make([]byte, core.GetChecksumTableSize(int(info.Length))), Data: make([]byte, length)}
+	blocks := core.Blocks{Table: make([]byte, core.GetChecksumTableSize(int(info.Length))), Data: make([]byte, length)}
 	position += int64(recordHeaderSize)
 	_, err := file.ReadAt(blocks.Table, position)
 	if err == nil {
 		_, err = file.ReadAt(blocks.Data, position+int64(len(blocks.Table)+offset))
 	}
 	if err == nil {
-		err = blocks.Table.Verify(int(info.Length), info.Checksum)
-	}
-	if err == nil {
-		err = blocks.Table.VerifyBlocks(offset, blocks.Data)
+		err = blocks.Verify(info.DescribeChunk(), offset, length)
 	}
 	if err != nil {
-		return Blocks{}, core.Errorf(core.KindCorrupt, "copy of chunk %v: %w", info.ID, err)
+		return core.Blocks{}, core.Errorf(core.KindCorrupt, "copy of chunk %v: %w", info.ID, err)
 	}
 	return blocks, nil
 }

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -60,9 +62,13 @@ type Store struct {
 	segmentSize int64
 	index       *pebble.DB
 	state       atomic.Pointer[storeState]
+	groupStart  atomic.Pointer[time.Time] // Nil between groups.
 	requests    chan *request
 	stopped     chan struct{}
+	closeMutex  sync.RWMutex // Shared by running operations. Close takes it and never releases it.
 }
+
+var errClosed = core.Errorf(core.KindUnavailable, "the chunk store is closed")
 
 // indexLogger demotes Pebble's informational messages.
 type indexLogger struct{ pebble.Logger }
@@ -116,8 +122,9 @@ func (s *Store) recoverState() error {
 	return errors.Join(syncDirectory(s.fileSystem, s.fileSystem.PathDir(s.directory)), s.eraseUncommitted(), s.resumeErasure())
 }
 
-// Close releases the store. No other method may be running, or be called later.
+// Close waits for running operations. Later ones fail with KindUnavailable.
 func (s *Store) Close() error {
+	s.closeMutex.Lock()
 	close(s.requests)
 	<-s.stopped
 	return s.index.Close()
@@ -126,7 +133,7 @@ func (s *Store) Close() error {
 // Put durably stores a whole chunk that the caller has verified. Over an existing
 // copy it replaces the bytes and keeps the stamp that covers the other one; it
 // fails with KindExists if that copy has another length or checksum.
-func (s *Store) Put(info Info, content Blocks) error {
+func (s *Store) Put(info Info, content core.Blocks) error {
 	return s.submitRequest(&request{info: info, content: content})
 }
 
@@ -141,24 +148,40 @@ func (s *Store) Delete(deletions []Deletion) error {
 // GetUsage returns the totals of all copies.
 func (s *Store) GetUsage() Usage { return s.state.Load().Usage }
 
+// GetCommitDelay returns for how long the running commit, if any, has been waiting for the disk.
+func (s *Store) GetCommitDelay() time.Duration {
+	if start := s.groupStart.Load(); start != nil {
+		return time.Since(*start)
+	}
+	return 0
+}
+
 // GetInfo describes the copy of id, or fails with KindChunkMissing.
 func (s *Store) GetInfo(id core.ChunkID) (Info, error) {
+	if !s.closeMutex.TryRLock() {
+		return Info{}, errClosed
+	}
+	defer s.closeMutex.RUnlock()
 	entry, err := getEntry(s.index, id)
 	return entry.Info, err
 }
 
 // Read returns a verified run of whole blocks. It fails with KindChunkMissing or KindCorrupt.
-func (s *Store) Read(id core.ChunkID, offset, length int) (Blocks, error) {
+func (s *Store) Read(id core.ChunkID, offset, length int) (core.Blocks, error) {
+	if !s.closeMutex.TryRLock() {
+		return core.Blocks{}, errClosed
+	}
+	defer s.closeMutex.RUnlock()
 	var failedExtent extent
 	var readErr error
 	for {
 		entry, err := getEntry(s.index, id)
 		if err != nil {
-			return Blocks{}, err
+			return core.Blocks{}, err
 		}
 		// A concurrent Delete or Put erases the extent, which is not corruption.
 		if entry.Extent == failedExtent {
-			return Blocks{}, readErr
+			return core.Blocks{}, readErr
 		}
 		blocks, err := s.readEntry(entry, offset, length)
 		if err == nil {
@@ -168,10 +191,10 @@ func (s *Store) Read(id core.ChunkID, offset, length int) (Blocks, error) {
 	}
 }
 
-func (s *Store) readEntry(entry indexEntry, offset, length int) (Blocks, error) {
+func (s *Store) readEntry(entry indexEntry, offset, length int) (core.Blocks, error) {
 	file, err := s.fileSystem.Open(s.getSegmentPath(entry.Extent.Segment))
 	if err != nil {
-		return Blocks{}, core.Errorf(core.KindCorrupt, "copy of chunk %v: %s", entry.Info.ID, err.Error())
+		return core.Blocks{}, core.Errorf(core.KindCorrupt, "copy of chunk %v: %s", entry.Info.ID, err.Error())
 	}
 	defer file.Close()
 	return readRecord(file, entry.Extent.Position, entry.Info, offset, length)
@@ -179,6 +202,10 @@ func (s *Store) readEntry(entry indexEntry, offset, length int) (Blocks, error) 
 
 // List returns the first limit copies whose IDs sort after the given bytes, in order.
 func (s *Store) List(after []byte, limit int) ([]Info, error) {
+	if !s.closeMutex.TryRLock() {
+		return nil, errClosed
+	}
+	defer s.closeMutex.RUnlock()
 	iterator, err := s.index.NewIter(&pebble.IterOptions{
 		LowerBound: slices.Concat([]byte{prefixChunk}, after, []byte{0}),
 		UpperBound: []byte{prefixChunk + 1},

@@ -150,10 +150,14 @@ func (d *Directory) newPeer(node config.Node) (*Peer, error) {
 	roundTrip := d.endpoint.Config().GetLink(d.site.Location(), node.Site.Location()).RoundTrip
 	peer.Monitor = NewMonitor("volume "+node.Name, time.Duration(roundTrip), func(ctx context.Context) error {
 		status, err := peer.Control.GetVolumeStatus(ctx, &pb.VolumeStatusRequest{})
-		if err == nil {
-			peer.status.Store(status)
+		if err != nil {
+			return err
 		}
-		return err
+		peer.status.Store(status)
+		if status.GetDiskStalled() {
+			return errDegraded
+		}
+		return nil
 	})
 	return peer, nil
 }

@@ -84,28 +84,26 @@ type hedger[Result any] struct {
 	nextAttempt func() (Attempt[Result], bool)
 	finished    chan *execution[Result]
 	running     []*execution[Result]
+	deferred    []Attempt[Result] // Skipped because their peers were suspected.
 	results     []Result
 	err         error
 }
 
 // startAttempts starts attempts until neededCount unsuspected ones are running.
 func (h *hedger[Result]) startAttempts(ctx context.Context, neededCount int) {
+	unsuspectedCount := 0
 	for _, running := range h.running {
 		if !running.isSuspected {
-			neededCount--
+			unsuspectedCount++
 		}
 	}
-	for neededCount > 0 {
-		attempt, ok := h.nextAttempt()
+	for ; unsuspectedCount < neededCount; unsuspectedCount++ {
+		attempt, ok := h.takeAttempt(len(h.running) < neededCount)
 		if !ok {
 			return
 		}
-		if h.recordIfDown(attempt.Monitor) {
-			continue
-		}
 		started := &execution[Result]{monitor: attempt.Monitor}
 		h.running = append(h.running, started)
-		neededCount--
 		go func() {
 			started.result, started.err = attempt.Run(ctx)
 			select {
@@ -114,6 +112,32 @@ func (h *hedger[Result]) startAttempts(ctx context.Context, neededCount int) {
 			}
 		}()
 	}
+}
+
+// takeAttempt returns the first attempt whose peer is not suspected. Only as a last
+// resort does it return a suspected one: when overload makes every peer late,
+// hedging to all of them would multiply the load.
+func (h *hedger[Result]) takeAttempt(acceptSuspected bool) (attempt Attempt[Result], ok bool) {
+	isUnsuspected := func(attempt Attempt[Result]) bool { return attempt.Monitor == nil || !attempt.Monitor.IsSuspected() }
+	index := slices.IndexFunc(h.deferred, isUnsuspected)
+	for index < 0 {
+		if attempt, ok = h.nextAttempt(); !ok {
+			break
+		} else if isUnsuspected(attempt) {
+			return attempt, true
+		}
+		h.deferred = append(h.deferred, attempt)
+	}
+	if index < 0 {
+		h.deferred = slices.DeleteFunc(h.deferred, func(attempt Attempt[Result]) bool { return h.recordIfDown(attempt.Monitor) })
+		if !acceptSuspected || len(h.deferred) == 0 {
+			return attempt, false
+		}
+		index = 0
+	}
+	attempt = h.deferred[index]
+	h.deferred = slices.Delete(h.deferred, index, index+1)
+	return attempt, true
 }
 
 func (h *hedger[Result]) recordOutcome(finished *execution[Result]) {
@@ -131,6 +155,9 @@ func (h *hedger[Result]) checkPeers() {
 			running.monitor.StartProbe()
 			running.isSuspected = running.monitor.IsSuspected()
 		}
+	}
+	for _, attempt := range h.deferred {
+		attempt.Monitor.StartProbe()
 	}
 }
 

@@ -5,8 +5,11 @@ package peers
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
 )
 
 const (
@@ -19,6 +22,9 @@ const (
 	downFailureCount = 2
 )
 
+// errDegraded is the result of a probe whose peer answers but should be avoided.
+var errDegraded = errors.New("the peer is degraded")
+
 // Monitor is the failure detector of one peer. It probes only when StartProbe is
 // called, so an idle client sends nothing. It is safe for concurrent use.
 type Monitor struct {
@@ -27,10 +33,12 @@ type Monitor struct {
 
 	mutex        sync.Mutex
 	isProbing    bool
+	isDegraded   bool
 	probeTime    time.Time // The start of the latest probe.
 	silentSince  time.Time // The start of the first probe after the latest answer, or zero.
 	failureCount int       // Since the latest answer.
 	roundTrip    time.Duration
+	sampleCount  int
 }
 
 // NewMonitor returns a Monitor that calls probe. roundTrip is a first estimate, or zero.
@@ -59,12 +67,13 @@ func (m *Monitor) StartProbe() {
 func (m *Monitor) finishProbe(err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.isProbing = false
-	if err != nil {
+	m.isProbing, m.isDegraded = false, errors.Is(err, errDegraded)
+	if err != nil && !m.isDegraded {
 		m.failureCount++
 		return
 	}
 	m.silentSince, m.failureCount = time.Time{}, 0
+	m.sampleCount++
 	// Handshakes and queues only add delay, so the estimate falls at once and rises slowly.
 	if sample := time.Since(m.probeTime); m.roundTrip == 0 || sample < m.roundTrip {
 		m.roundTrip = sample
@@ -80,8 +89,35 @@ func (m *Monitor) GetRoundTrip() time.Duration {
 	return m.roundTrip
 }
 
-// IsSuspected reports whether the latest probe has failed or is overdue.
+// HasRoundTripSamples reports whether a probe on an established connection has measured the round trip.
+func (m *Monitor) HasRoundTripSamples() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.sampleCount > 1
+}
+
+// CancelOnSilence returns a context that also ends when the peer is found silent.
+func (m *Monitor) CancelOnSilence(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for core.Sleep(ctx, hedgeInterval) == nil && !m.IsSilent() {
+			m.StartProbe()
+		}
+	}()
+	return ctx, cancel
+}
+
+// IsSuspected reports whether the peer is silent or degraded.
 func (m *Monitor) IsSuspected() bool {
+	isSilent := m.IsSilent()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return isSilent || m.isDegraded
+}
+
+// IsSilent reports whether the latest probe has failed or is overdue.
+func (m *Monitor) IsSilent() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.failureCount > 0 || m.isProbing && time.Since(m.probeTime) > m.roundTrip+suspicionDelay

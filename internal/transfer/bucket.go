@@ -1,0 +1,216 @@
+package transfer
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// An object is the plain bytes of one chunk. Its checksum table is in the user
+// metadata (684 of the 2,048 bytes that S3 allows), so one request returns a
+// verifiable range. The key's prefix is the format version.
+const (
+	keyPrefix     = "chunks-v1/"
+	metadataTable = "X-Amz-Meta-Checksum-Table"
+	metadataLease = "X-Amz-Meta-Lease"
+	metadataSite  = "X-Amz-Meta-Site"
+)
+
+// MaxConcurrentRequests bounds the S3 requests of one batch operation.
+const MaxConcurrentRequests = 64
+
+// ObjectKey names one copy of a chunk in the bucket.
+type ObjectKey struct {
+	ID         core.ChunkID
+	Generation uint32
+}
+
+func (k ObjectKey) String() string {
+	return fmt.Sprintf("%s%02x/%s.%d", keyPrefix, k.ID[0], k.ID, k.Generation)
+}
+
+func parseObjectKey(name string) (key ObjectKey, ok bool) {
+	var firstByte, id []byte
+	_, err := fmt.Sscanf(name, keyPrefix+"%x/%x.%d", &firstByte, &id, &key.Generation)
+	copy(key.ID[:], id)
+	return key, err == nil && key.String() == name
+}
+
+// GetObjectKey returns the key of the copy that chunk lists. chunk must have a valid ID.
+func GetObjectKey(chunk *pb.Chunk) ObjectKey {
+	return ObjectKey{ID: core.ChunkID(chunk.GetId()), Generation: chunk.GetBucketGeneration()}
+}
+
+// ObjectInfo is the metadata of an object.
+type ObjectInfo struct {
+	Table core.ChecksumTable
+	Lease core.LeaseID // Zero for a copy of a committed chunk.
+	Site  core.SiteID  // The site that wrote the object.
+}
+
+// Bucket stores chunks in S3. It does not retry. It is safe for concurrent use.
+type Bucket struct {
+	name          string
+	client        *minio.Core
+	httpTransport *http.Transport
+}
+
+// OpenBucket returns a client of the bucket in endpoint's configuration. It does no network I/O.
+func OpenBucket(endpoint *transport.Endpoint) (*Bucket, error) {
+	configured := endpoint.Config().Bucket
+	keys, err := configured.LoadCredentials()
+	if err != nil {
+		return nil, err
+	}
+	address, err := url.Parse(configured.Endpoint)
+	if err != nil {
+		return nil, err
+	}
+	bucket := &Bucket{name: configured.Name, httpTransport: endpoint.NewBucketTransport()}
+	bucket.client, err = minio.NewCore(address.Host, &minio.Options{
+		Creds:      credentials.NewStaticV4(keys.AccessKey, keys.SecretKey, ""),
+		Secure:     address.Scheme == "https",
+		Region:     configured.Region,
+		Transport:  bucket.httpTransport,
+		MaxRetries: 1,
+	})
+	return bucket, err
+}
+
+// Close closes the idle connections.
+func (b *Bucket) Close() { b.httpTransport.CloseIdleConnections() }
+
+// Probe checks that the bucket answers.
+func (b *Bucket) Probe(ctx context.Context) error {
+	exists, err := b.client.BucketExists(ctx, b.name)
+	if err == nil && !exists {
+		return core.Errorf(core.KindUnreachable, "bucket %q does not exist", b.name)
+	}
+	return b.convertError(err)
+}
+
+// Put stores data, which body must yield; body exists so that the caller can pace
+// the upload. An object with a lease never replaces another: its writer is not trusted.
+func (b *Bucket) Put(ctx context.Context, key ObjectKey, info ObjectInfo, data []byte, body io.Reader) error {
+	options := minio.PutObjectOptions{DisableContentSha256: true, UserMetadata: map[string]string{
+		metadataTable:              base64.StdEncoding.EncodeToString(info.Table),
+		metadataLease:              strconv.FormatUint(uint64(info.Lease), 10),
+		metadataSite:               strconv.FormatUint(uint64(info.Site), 10),
+		minio.ChecksumCRC32C.Key(): minio.ChecksumCRC32C.ChecksumBytes(data).Encoded(),
+	}}
+	if info.Lease != 0 {
+		options.SetMatchETagExcept("*")
+	}
+	_, err := b.client.PutObject(ctx, b.name, key.String(), body, int64(len(data)), "", "", options)
+	if minio.ToErrorResponse(err).StatusCode != http.StatusPreconditionFailed {
+		return b.convertError(err)
+	}
+	existing, err := b.GetInfo(ctx, key)
+	if err == nil && existing.Table.Verify(len(data), info.Table.Digest()) != nil {
+		return core.Errorf(core.KindExists, "chunk %v is already in the bucket with different content", key.ID)
+	}
+	return err
+}
+
+// GetInfo returns the metadata of an object, or fails with KindChunkMissing.
+func (b *Bucket) GetInfo(ctx context.Context, key ObjectKey) (ObjectInfo, error) {
+	object, err := b.client.StatObject(ctx, b.name, key.String(), minio.StatObjectOptions{})
+	if err != nil {
+		return ObjectInfo{}, b.convertError(err)
+	}
+	return decodeObjectInfo(key, object.Metadata)
+}
+
+func decodeObjectInfo(key ObjectKey, header http.Header) (ObjectInfo, error) {
+	table, tableErr := base64.StdEncoding.DecodeString(header.Get(metadataTable))
+	lease, leaseErr := strconv.ParseUint(header.Get(metadataLease), 10, 64)
+	site, siteErr := strconv.ParseUint(header.Get(metadataSite), 10, 32)
+	if err := errors.Join(tableErr, leaseErr, siteErr); err != nil {
+		return ObjectInfo{}, core.Errorf(core.KindCorrupt, "metadata of object %v: %w", key, err)
+	}
+	return ObjectInfo{Table: table, Lease: core.LeaseID(lease), Site: core.SiteID(site)}, nil
+}
+
+// Read returns a verified, non-empty run of whole blocks of chunk.
+func (b *Bucket) Read(ctx context.Context, chunk *pb.Chunk, offset, length int) (core.Blocks, error) {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(int64(offset), int64(offset+length-1)); err != nil {
+		return core.Blocks{}, err
+	}
+	key := GetObjectKey(chunk)
+	body, _, header, err := b.client.GetObject(ctx, b.name, key.String(), options)
+	if err != nil {
+		return core.Blocks{}, b.convertError(err)
+	}
+	defer body.Close()
+	info, err := decodeObjectInfo(key, header)
+	if err != nil {
+		return core.Blocks{}, err
+	}
+	blocks := core.Blocks{Table: info.Table, Data: make([]byte, length)}
+	if _, err := io.ReadFull(body, blocks.Data); err != nil {
+		return core.Blocks{}, b.convertError(err)
+	}
+	return blocks, blocks.Verify(chunk, offset, length)
+}
+
+// Delete removes objects. Absent ones are skipped.
+func (b *Bucket) Delete(ctx context.Context, keys []ObjectKey) error {
+	requests, ctx := errgroup.WithContext(ctx)
+	requests.SetLimit(MaxConcurrentRequests)
+	for _, key := range keys {
+		requests.Go(func() error {
+			return b.convertError(b.client.RemoveObject(ctx, b.name, key.String(), minio.RemoveObjectOptions{}))
+		})
+	}
+	return requests.Wait()
+}
+
+// List yields the chunks whose ID starts with firstByte, holding one page in memory.
+// An error ends the sequence.
+func (b *Bucket) List(ctx context.Context, firstByte byte) iter.Seq2[ObjectKey, error] {
+	return func(yield func(ObjectKey, error) bool) {
+		options := minio.ListObjectsOptions{Prefix: fmt.Sprintf("%s%02x/", keyPrefix, firstByte), Recursive: true}
+		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
+			if object.Err != nil {
+				yield(ObjectKey{}, b.convertError(object.Err))
+				return
+			}
+			if key, ok := parseObjectKey(object.Key); ok && !yield(key, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (b *Bucket) convertError(err error) error {
+	if err == nil {
+		return nil
+	}
+	kind := core.KindUnavailable
+	switch response := minio.ToErrorResponse(err); {
+	case response.Code == minio.NoSuchKey:
+		kind = core.KindChunkMissing
+	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
+		kind = core.KindCorrupt
+	case response.StatusCode == http.StatusInsufficientStorage || response.Code == "QuotaExceeded":
+		kind = core.KindNoSpace
+	case response.StatusCode == http.StatusForbidden || response.StatusCode == http.StatusNotFound:
+		kind = core.KindUnreachable
+	}
+	return core.Errorf(kind, "bucket %q: %w", b.name, err)
+}

@@ -1,0 +1,204 @@
+// Package cache keeps the blocks that a volume has fetched, in one sparse file per
+// chunk. Files are never synced: every read is verified, and a failure is a miss.
+package cache
+
+import (
+	"math"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// maxEntryCount bounds the index to about 200 MB of memory. It covers 4 TiB of full chunks.
+const maxEntryCount = 1 << 20
+
+// entry describes a cached chunk. It is also the header of the chunk's file.
+type entry struct {
+	Magic    [8]byte
+	Checksum uint64
+	Length   uint32
+	Blocks   BlockMask
+	PinEnd   int64 // Unix nanoseconds; zero if the entry is not pinned.
+}
+
+type entryList = simplelru.LRU[core.ChunkID, entry]
+
+// Cache evicts the least recently used chunks, pinned ones last. It is safe for concurrent use.
+type Cache struct {
+	directory string
+	// chunkMutexes order the changes to a chunk's file and entry. They are taken before mutex.
+	chunkMutexes [256]sync.Mutex
+
+	mutex       sync.Mutex
+	unpinned    *entryList
+	pinned      *entryList
+	totalBytes  int64
+	pinnedBytes int64
+}
+
+// Open opens or creates the cache in directory, keeping its content.
+func Open(directory string) (*Cache, error) {
+	c := &Cache{directory: directory}
+	c.unpinned, _ = simplelru.NewLRU[core.ChunkID, entry](math.MaxInt, nil) // It fails only for a size below 1.
+	c.pinned, _ = simplelru.NewLRU[core.ChunkID, entry](math.MaxInt, nil)
+	return c, c.loadEntries()
+}
+
+// GetSize returns the disk space that the cache occupies.
+func (c *Cache) GetSize() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.totalBytes
+}
+
+// ListChunks returns the IDs of the cached chunks: at most maxEntryCount.
+func (c *Cache) ListChunks() []core.ChunkID {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return append(c.unpinned.Keys(), c.pinned.Keys()...)
+}
+
+// GetBlocks returns the cached blocks of chunk and marks it as recently used.
+func (c *Cache) GetBlocks(chunk *pb.Chunk) BlockMask { return c.getEntry(chunk).Blocks }
+
+// getEntry returns the entry of chunk, or an empty one.
+func (c *Cache) getEntry(chunk *pb.Chunk) entry {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, list := range []*entryList{c.unpinned, c.pinned} {
+		if e, ok := list.Get(core.ChunkID(chunk.GetId())); ok && e.Checksum == chunk.GetChecksum() && e.Length == chunk.GetLength() {
+			return e
+		}
+	}
+	return entry{Magic: fileMagic, Checksum: chunk.GetChecksum(), Length: chunk.GetLength()}
+}
+
+// setEntry replaces the entry of id. An entry without blocks removes it.
+func (c *Cache) setEntry(id core.ChunkID, e entry) (existed bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	addSize := func(e entry, sign int64) {
+		c.totalBytes += sign * e.getFileSize()
+		if e.PinEnd != 0 {
+			c.pinnedBytes += sign * e.getFileSize()
+		}
+	}
+	for _, list := range []*entryList{c.unpinned, c.pinned} {
+		if previous, ok := list.Peek(id); ok {
+			existed = list.Remove(id)
+			addSize(previous, -1)
+		}
+	}
+	switch {
+	case e.Blocks == 0:
+		return existed
+	case e.PinEnd != 0:
+		c.pinned.Add(id, e)
+	default:
+		c.unpinned.Add(id, e)
+	}
+	addSize(e, 1)
+	return existed
+}
+
+func (c *Cache) lockChunk(id core.ChunkID) (unlock func()) {
+	c.chunkMutexes[id[0]].Lock()
+	return c.chunkMutexes[id[0]].Unlock
+}
+
+// Read returns the longest verified prefix of a range, or false if its first block is not cached.
+func (c *Cache) Read(chunk *pb.Chunk, offset, length int) (core.Blocks, bool) {
+	length = min(length, c.GetBlocks(chunk).GetRunLength(offset))
+	if length == 0 {
+		return core.Blocks{}, false
+	}
+	blocks, err := c.readFile(chunk, offset, length)
+	if err != nil {
+		_ = c.Remove(core.ChunkID(chunk.GetId())) // The entry is gone even if the file is not.
+	}
+	return blocks, err == nil
+}
+
+// Write adds verified blocks of chunk. The caller bounds the size with Trim.
+func (c *Cache) Write(chunk *pb.Chunk, offset int, blocks core.Blocks) error {
+	id := core.ChunkID(chunk.GetId())
+	defer c.lockChunk(id)()
+	e := c.getEntry(chunk)
+	isNew := e.Blocks == 0
+	e.Blocks |= NewBlockMask(offset, len(blocks.Data))
+	return c.updateChunk(id, e, isNew, offset, blocks)
+}
+
+// updateChunk writes to the chunk's file and then publishes e. On failure it removes the chunk.
+func (c *Cache) updateChunk(id core.ChunkID, e entry, isNew bool, offset int, blocks core.Blocks) error {
+	err := c.writeFile(id, e, isNew, offset, blocks)
+	if err != nil {
+		e = entry{}
+		_ = os.Remove(c.getPath(id)) // The file may not have been created.
+	}
+	c.setEntry(id, e)
+	return err
+}
+
+// Pin protects a cached chunk from Trim until end, as long as anything else can be
+// evicted. It fails with KindNoSpace if the pinned chunks would exceed sizeLimit.
+func (c *Cache) Pin(chunk *pb.Chunk, end time.Time, sizeLimit int64) error {
+	id := core.ChunkID(chunk.GetId())
+	defer c.lockChunk(id)()
+	e := c.getEntry(chunk)
+	c.mutex.Lock()
+	pinnedBytes := c.pinnedBytes
+	c.mutex.Unlock()
+	if e.Blocks == 0 || e.PinEnd == 0 && pinnedBytes+e.getFileSize() > sizeLimit {
+		return core.Errorf(core.KindNoSpace, "cannot pin chunk %v: %d of the cache's %d bytes are pinned", id, pinnedBytes, sizeLimit)
+	}
+	e.PinEnd = max(e.PinEnd, end.UnixNano())
+	return c.updateChunk(id, e, false, 0, core.Blocks{})
+}
+
+// ExpirePins ends the pins whose time has passed.
+func (c *Cache) ExpirePins(now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, id := range c.pinned.Keys() {
+		if e, _ := c.pinned.Peek(id); e.PinEnd <= now.UnixNano() {
+			e.PinEnd = 0
+			c.pinned.Remove(id)
+			c.unpinned.Add(id, e)
+			c.pinnedBytes -= e.getFileSize()
+		}
+	}
+}
+
+// Remove evicts a chunk, pinned or not.
+func (c *Cache) Remove(id core.ChunkID) error {
+	defer c.lockChunk(id)()
+	if !c.setEntry(id, entry{}) {
+		return nil
+	}
+	return os.RemoveAll(c.getPath(id))
+}
+
+// Trim evicts chunks until the cache occupies at most sizeLimit bytes.
+func (c *Cache) Trim(sizeLimit int64) error {
+	for {
+		c.mutex.Lock()
+		isWithinLimits := c.totalBytes <= sizeLimit && c.unpinned.Len()+c.pinned.Len() <= maxEntryCount
+		id, _, ok := c.unpinned.GetOldest()
+		if !ok {
+			id, _, ok = c.pinned.GetOldest()
+		}
+		c.mutex.Unlock()
+		if isWithinLimits || !ok {
+			return nil
+		}
+		if err := c.Remove(id); err != nil {
+			return err
+		}
+	}
+}

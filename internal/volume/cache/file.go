@@ -1,0 +1,107 @@
+package cache
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math/bits"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// A file has its entry at position 0, the checksum table at tablePosition and the chunk at dataPosition.
+const (
+	tablePosition = 64
+	dataPosition  = 4096
+)
+
+const (
+	directoryCount     = 256
+	maxConcurrentLoads = 16
+)
+
+var fileMagic = [8]byte{'s', 'h', 'o', 't', 'c', 'c', 'h', 1}
+
+func (e entry) getFileSize() int64 {
+	return dataPosition + min(int64(bits.OnesCount64(uint64(e.Blocks)))*core.BlockSize, int64(e.Length))
+}
+
+func (c *Cache) getPath(id core.ChunkID) string {
+	return filepath.Join(c.directory, fmt.Sprintf("%02x", id[0]), id.String())
+}
+
+func (c *Cache) loadEntries() error {
+	var loads errgroup.Group
+	loads.SetLimit(maxConcurrentLoads)
+	for index := range directoryCount {
+		loads.Go(func() error {
+			directory := filepath.Dir(c.getPath(core.ChunkID{byte(index)}))
+			files, err := os.ReadDir(directory)
+			if errors.Is(err, os.ErrNotExist) {
+				return nil
+			}
+			for _, file := range files {
+				if path := filepath.Join(directory, file.Name()); !c.loadEntry(path) {
+					err = errors.Join(err, os.Remove(path))
+				}
+			}
+			return err
+		})
+	}
+	return loads.Wait()
+}
+
+// loadEntry indexes the file at path, unless it is torn or has another format.
+func (c *Cache) loadEntry(path string) bool {
+	decoded, _ := hex.DecodeString(filepath.Base(path))
+	id, err := core.ParseChunkID(decoded)
+	if err != nil || c.getPath(id) != path {
+		return false
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var e entry
+	if binary.Read(file, binary.BigEndian, &e) != nil || e.Magic != fileMagic || e.Blocks == 0 {
+		return false
+	}
+	c.setEntry(id, e)
+	return true
+}
+
+func (c *Cache) readFile(chunk *pb.Chunk, offset, length int) (core.Blocks, error) {
+	file, err := os.Open(c.getPath(core.ChunkID(chunk.GetId())))
+	if err != nil {
+		return core.Blocks{}, err
+	}
+	defer file.Close()
+	blocks := core.Blocks{Table: make([]byte, core.GetChecksumTableSize(int(chunk.GetLength()))), Data: make([]byte, length)}
+	_, tableErr := file.ReadAt(blocks.Table, tablePosition)
+	_, dataErr := file.ReadAt(blocks.Data, int64(dataPosition+offset))
+	return blocks, errors.Join(tableErr, dataErr, blocks.Verify(chunk, offset, length))
+}
+
+func (c *Cache) writeFile(id core.ChunkID, e entry, isNew bool, offset int, blocks core.Blocks) error {
+	path, flags := c.getPath(id), os.O_WRONLY
+	if isNew {
+		flags |= os.O_CREATE | os.O_TRUNC
+		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+			return err
+		}
+	}
+	file, err := os.OpenFile(path, flags, 0o600)
+	if err != nil {
+		return err
+	}
+	_, dataErr := file.WriteAt(blocks.Data, int64(dataPosition+offset))
+	_, tableErr := file.WriteAt(blocks.Table, tablePosition)
+	return errors.Join(dataErr, tableErr, binary.Write(file, binary.BigEndian, e), file.Close())
+}

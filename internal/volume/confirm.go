@@ -1,0 +1,184 @@
+package volume
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/transfer"
+	"github.com/tallowmere/shotfs/internal/volumeclient"
+	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// confirmation collects, from concurrent calls, the locations that hold each of chunks.
+type confirmation struct {
+	chunks []*pb.Chunk
+	verify bool
+
+	mutex     sync.Mutex
+	locations []uint64
+}
+
+// newRequest returns the request for the chunks at indexes, listing only location.
+func (c *confirmation) newRequest(indexes []int, location core.Location, scope pb.VolumeScope) *pb.ConfirmChunksRequest {
+	request := &pb.ConfirmChunksRequest{Verify: c.verify, Scope: scope}
+	for _, index := range indexes {
+		request.Chunks = append(request.Chunks, volumeclient.DescribeChunk(c.chunks[index], core.NewLocationSet(location)))
+	}
+	return request
+}
+
+// addResponse merges the response to newRequest(indexes). A failed call has a nil one, and confirms nothing.
+func (c *confirmation) addResponse(indexes []int, response *pb.ConfirmChunksResponse) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for position, locations := range response.GetLocations() {
+		c.locations[indexes[position]] |= locations
+	}
+}
+
+// ConfirmChunks implements pb.VolumeServer.
+func (s *server) ConfirmChunks(ctx context.Context, request *pb.ConfirmChunksRequest) (*pb.ConfirmChunksResponse, error) {
+	if err := validateRequest(ctx, request.GetScope(), request.GetChunks()...); err != nil {
+		return nil, err
+	}
+	if request.GetScope() == scopeNode {
+		return s.confirmOnDisk(ctx, request)
+	}
+	c := &confirmation{chunks: request.GetChunks(), verify: request.GetVerify(), locations: make([]uint64, len(request.GetChunks()))}
+	inScope := core.NewLocationSet(s.location)
+	if request.GetScope() < scopeSite {
+		inScope |= s.network.getRemoteLocations()
+	}
+	indexesByLocation := map[core.Location][]int{}
+	for index, chunk := range c.chunks {
+		c.locations[index] = chunk.GetLocations() & uint64(core.NewLocationSet(core.LocationInline))
+		for location := range (core.LocationSet(chunk.GetLocations()) & inScope).All() {
+			indexesByLocation[location] = append(indexesByLocation[location], index)
+		}
+	}
+	var calls sync.WaitGroup
+	for location, indexes := range indexesByLocation {
+		if location == s.location {
+			calls.Go(func() { s.confirmInSite(ctx, c, indexes) })
+		} else {
+			calls.Go(func() { s.confirmRemotely(ctx, c, indexes, location, request.GetScope()) })
+		}
+	}
+	calls.Wait()
+	return &pb.ConfirmChunksResponse{Locations: c.locations}, ctx.Err()
+}
+
+func (s *server) confirmRemotely(ctx context.Context, c *confirmation, indexes []int, location core.Location, scope pb.VolumeScope) {
+	relaySites := core.AllLocations // No chunk byte passes through them.
+	if scope == scopeRelay {
+		relaySites = 0
+	}
+	if c.verify && location == core.LocationBucket {
+		relaySites = 0 // Verifying an object downloads it.
+	}
+	routes := s.network.listRoutes([]core.Location{location}, c.chunks[indexes[0]].GetId(), relaySites)
+	response, _ := hedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r route) (*pb.ConfirmChunksResponse, error) {
+		if r.peer == nil {
+			return s.confirmInBucket(ctx, c.newRequest(indexes, location, r.scope))
+		}
+		return volumeclient.ConfirmChunks(ctx, r.peer.Control, c.newRequest(indexes, location, r.scope))
+	})
+	c.addResponse(indexes, response)
+}
+
+func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksRequest) (*pb.ConfirmChunksResponse, error) {
+	response := &pb.ConfirmChunksResponse{Locations: make([]uint64, len(request.GetChunks()))}
+	var requests errgroup.Group
+	requests.SetLimit(transfer.MaxConcurrentRequests)
+	for index, chunk := range request.GetChunks() {
+		requests.Go(func() error {
+			if s.checkObject(ctx, chunk, request.GetVerify()) == nil {
+				response.Locations[index] = chunk.GetLocations()
+			}
+			return ctx.Err()
+		})
+	}
+	return response, requests.Wait()
+}
+
+func (s *server) checkObject(ctx context.Context, chunk *pb.Chunk, verify bool) error {
+	info, err := s.network.bucket.GetInfo(ctx, transfer.GetObjectKey(chunk))
+	if err == nil {
+		err = info.Table.Verify(int(chunk.GetLength()), chunk.GetChecksum())
+	}
+	for r := newChunkRange(chunk, 0, classRepair); verify && err == nil && r.length > 0; r = r.skipBytes(volumeclient.PieceSize) {
+		_, err = s.network.readPiece(ctx, route{location: core.LocationBucket}, r.limitLength(volumeclient.PieceSize))
+	}
+	return err
+}
+
+// confirmInSite asks, in round n, the nth volume in the rendezvous order of each
+// chunk that is still unconfirmed. The first round normally confirms them all.
+func (s *server) confirmInSite(ctx context.Context, c *confirmation, indexes []int) {
+	remainingVolumes := map[int][]*peers.Peer{}
+	for _, index := range indexes {
+		remainingVolumes[index] = s.network.RankByHealth(s.node.Site, c.chunks[index].GetId())
+	}
+	for len(remainingVolumes) > 0 && ctx.Err() == nil {
+		indexesByPeer := map[*peers.Peer][]int{}
+		c.mutex.Lock()
+		for index, volumes := range remainingVolumes {
+			if len(volumes) == 0 || core.LocationSet(c.locations[index]).Contains(s.location) {
+				delete(remainingVolumes, index)
+			} else {
+				indexesByPeer[volumes[0]], remainingVolumes[index] = append(indexesByPeer[volumes[0]], index), volumes[1:]
+			}
+		}
+		c.mutex.Unlock()
+		var calls sync.WaitGroup
+		for peer, peerIndexes := range indexesByPeer {
+			calls.Go(func() {
+				response, _ := confirmOnSibling(ctx, peer, c.newRequest(peerIndexes, s.location, scopeNode))
+				c.addResponse(peerIndexes, response)
+			})
+		}
+		calls.Wait()
+	}
+}
+
+// confirmOnSibling sends request to a volume of this site, and gives up as soon as that volume is silent.
+func confirmOnSibling(ctx context.Context, peer *peers.Peer, request *pb.ConfirmChunksRequest) (*pb.ConfirmChunksResponse, error) {
+	ctx, cancel := peer.CancelOnSilence(ctx)
+	defer cancel()
+	return volumeclient.ConfirmChunks(ctx, peer.Control, request)
+}
+
+func (s *server) confirmOnDisk(ctx context.Context, request *pb.ConfirmChunksRequest) (*pb.ConfirmChunksResponse, error) {
+	response := &pb.ConfirmChunksResponse{}
+	for _, chunk := range request.GetChunks() {
+		// The mark is read before the copy: see deleteIfSurplus.
+		_, isSurplus := s.surplusCopies.Load(core.ChunkID(chunk.GetId()))
+		info, err := s.disk.findCopy(chunk)
+		if err == nil && request.GetVerify() && ctx.Err() == nil {
+			_, err = s.readDurableCopy(newChunkRange(chunk, 0, classRepair))
+		}
+		var locations core.LocationSet
+		if err == nil && !isSurplus && !s.repairs.isCorrupt(info.ID) {
+			locations = locations.With(s.location)
+		}
+		response.Locations = append(response.Locations, uint64(locations))
+		response.Stamps = append(response.Stamps, info.EncodeStamp())
+	}
+	if s.isInventoryChecked.Load() || !slices.ContainsFunc(response.Locations, func(locations uint64) bool { return locations != 0 }) {
+		return response, ctx.Err()
+	}
+	// A returning volume may have missed deletions. Until its first sweep has
+	// completed, a copy counts only if the namespace does not declare it garbage.
+	verdicts, err := s.checkChunks(ctx, s.location, response.Stamps)
+	for index, verdict := range verdicts {
+		if isGarbage(verdict) {
+			response.Locations[index] = 0
+		}
+	}
+	return response, err
+}

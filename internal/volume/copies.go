@@ -1,0 +1,225 @@
+package volume
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/transfer"
+	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volumeclient"
+	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// siteCopyCount is the number of machines on which a site keeps each chunk.
+const siteCopyCount = 2
+
+// chunkCopy is a whole, verified chunk in memory, with the stamp to store it under.
+type chunkCopy struct {
+	store.Info
+	core.Blocks
+}
+
+func newChunkCopy(chunk *pb.Chunk, stamp store.Stamp, data []byte) (chunkCopy, error) {
+	content := chunkCopy{
+		store.Info{ID: core.ChunkID(chunk.GetId()), Length: chunk.GetLength(), Checksum: chunk.GetChecksum(), Stamp: stamp},
+		core.Blocks{Table: core.ComputeChecksumTable(data), Data: data},
+	}
+	if len(data) != int(content.Length) {
+		return chunkCopy{}, core.Errorf(core.KindInvalid, "got %d bytes for chunk %v, expected %d", len(data), content.ID, content.Length)
+	}
+	return content, content.Table.Verify(len(data), content.Checksum)
+}
+
+// receiveCopy reads the data of chunk from a stream.
+func receiveCopy[Message interface{ GetData() []byte }](chunk *pb.Chunk, stamp store.Stamp, receive func() (Message, error)) (chunkCopy, error) {
+	var data []byte
+	for length := int(chunk.GetLength()); len(data) < length; {
+		message, err := receive()
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return chunkCopy{}, err
+		}
+		data = volumeclient.AppendPiece(data, message.GetData(), length)
+	}
+	return newChunkCopy(chunk, stamp, data)
+}
+
+// StoreChunk implements pb.VolumeServer.
+func (s *server) StoreChunk(stream pb.Volume_StoreChunkServer) error {
+	ctx := stream.Context()
+	header, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	chunk, memory := header.GetChunk(), s.siteStoreMemory
+	if err := validateRequest(ctx, header.GetScope(), chunk); err != nil {
+		return err
+	}
+	storeCopy := s.storeInSite
+	if header.GetScope() == scopeNode {
+		memory, storeCopy = s.nodeStoreMemory, func(_ context.Context, content chunkCopy) error { return s.disk.putCopy(content) }
+	}
+	if err := memory.Acquire(ctx, int64(chunk.GetLength())); err != nil {
+		return err
+	}
+	defer memory.Release(int64(chunk.GetLength()))
+	content, err := receiveCopy(chunk, store.Stamp{Lease: core.LeaseID(header.GetLease()), Generation: chunk.GetGeneration()}, stream.Recv)
+	if err != nil {
+		return err
+	}
+	if err := storeCopy(ctx, content); err != nil {
+		return err
+	}
+	return stream.SendAndClose(&pb.VolumeAcknowledgement{})
+}
+
+// selectMachines returns the first of volumes on each machine.
+func selectMachines(volumes []*peers.Peer) []*peers.Peer {
+	isSelected := map[string]bool{}
+	return slices.DeleteFunc(slices.Clone(volumes), func(peer *peers.Peer) bool {
+		isDuplicate := isSelected[peer.Node.Machine]
+		isSelected[peer.Node.Machine] = true
+		return isDuplicate
+	})
+}
+
+// getCopyCount returns siteCopyCount, or fewer if volumes span fewer machines.
+func getCopyCount(volumes []*peers.Peer) int { return min(len(selectMachines(volumes)), siteCopyCount) }
+
+// storeInSite stores content on the first machines in its rendezvous order that can take it.
+func (s *server) storeInSite(ctx context.Context, content chunkCopy) error {
+	volumes := slices.DeleteFunc(s.network.Rank(s.node.Site, content.ID[:]), s.network.isInactive)
+	if len(volumes) == 0 {
+		return core.Errorf(core.KindNoSpace, "every volume of site %d is draining or removed", s.node.Site)
+	}
+	volumes = selectMachines(peers.MoveToEnd(volumes, isUnableToStore))
+	_, err := peers.HedgeQuorum(ctx, getCopyCount(volumes), peers.NewAttempts(volumes, func(ctx context.Context, peer *peers.Peer) (struct{}, error) {
+		if s.network.isSelf(peer) {
+			return struct{}{}, s.disk.putCopy(content)
+		}
+		return struct{}{}, s.network.sendCopy(ctx, route{s.location, peer, scopeNode}, content, classDemand)
+	}))
+	return err
+}
+
+// sendCopy uploads content over r, paced piece by piece, and returns once it is durable there.
+func (n *network) sendCopy(ctx context.Context, r route, content chunkCopy, class pb.TrafficClass) error {
+	defer n.beginTransfer(r.location, outbound, len(content.Data))()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	acquire := func(byteCount int) error {
+		return n.acquireBandwidth(ctx, r.location, outbound, class, content.ID, byteCount)
+	}
+	// The receiver holds memory or a connection from the start of the request, so
+	// the request starts only when its first piece may follow.
+	firstPieceSize := min(len(content.Data), volumeclient.PieceSize)
+	if err := acquire(firstPieceSize); err != nil {
+		return err
+	}
+	if r.peer == nil {
+		key := transfer.ObjectKey{ID: content.ID, Generation: content.Stamp.Generation}
+		info := transfer.ObjectInfo{Table: content.Table, Lease: content.Stamp.Lease, Site: n.node.Site}
+		return n.bucket.Put(ctx, key, info, content.Data, &pacedReader{bytes.NewReader(content.Data), firstPieceSize, acquire})
+	}
+	client, release := r.peer.Bulk.Acquire(len(content.Data))
+	defer release()
+	stream, err := client.StoreChunk(ctx)
+	if err != nil {
+		return err
+	}
+	// A failed Send aborts the stream, and CloseAndRecv returns the cause.
+	sendErr := stream.Send(&pb.StoreChunkRequest{Chunk: content.DescribeChunk(), Lease: uint64(content.Stamp.Lease), Scope: r.scope})
+	for offset := 0; sendErr == nil && offset < len(content.Data); offset += volumeclient.PieceSize {
+		piece := content.Data[offset:min(offset+volumeclient.PieceSize, len(content.Data))]
+		if offset > 0 {
+			if err := acquire(len(piece)); err != nil {
+				return err
+			}
+		}
+		sendErr = stream.Send(&pb.StoreChunkRequest{Data: piece})
+	}
+	_, err = stream.CloseAndRecv()
+	return err
+}
+
+// pacedReader calls acquire before it returns the first byte of each further piece.
+type pacedReader struct {
+	source       *bytes.Reader
+	grantedBytes int
+	acquire      func(byteCount int) error
+}
+
+func (r *pacedReader) Read(buffer []byte) (int, error) {
+	if pieceSize := min(r.source.Len(), volumeclient.PieceSize); r.grantedBytes == 0 && pieceSize > 0 {
+		if err := r.acquire(pieceSize); err != nil {
+			return 0, err
+		}
+		r.grantedBytes = pieceSize
+	}
+	byteCount, err := r.source.Read(buffer[:min(len(buffer), r.grantedBytes)])
+	r.grantedBytes -= byteCount
+	return byteCount, err
+}
+
+// ReplicateChunk implements pb.VolumeServer.
+func (s *server) ReplicateChunk(ctx context.Context, request *pb.ReplicateChunkRequest) (*pb.VolumeAcknowledgement, error) {
+	source := newChunkRange(request.GetChunk(), core.LocationSet(request.GetAllowedLocations()), request.GetTrafficClass())
+	target := core.Location(request.GetTarget())
+	if target != s.location && (target != core.LocationBucket || s.network.bucket == nil) {
+		return nil, core.Errorf(core.KindInvalid, "target %d is neither site %d nor a configured bucket", target, s.node.Site)
+	}
+	err := cmp.Or(validateRequest(ctx, scopeGlobal, source.chunk), validateClass(source.class), s.validateResidency(source.allowed, target))
+	// An excluded site may move out what it holds, but nothing may pass through it.
+	if err == nil && source.getLocations()&core.NewLocationSet(s.location, core.LocationInline) == 0 {
+		err = s.validateResidency(source.allowed, s.location)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &pb.VolumeAcknowledgement{}, s.replicateChunk(ctx, source, target)
+}
+
+func (s *server) replicateChunk(ctx context.Context, source chunkRange, target core.Location) error {
+	if err := s.replicateMemory.Acquire(ctx, int64(source.length)); err != nil {
+		return err
+	}
+	defer s.replicateMemory.Release(int64(source.length))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	source.retainUntil = ctx.Done()
+	content, err := s.readCopy(ctx, source, store.Stamp{Generation: source.chunk.GetGeneration()})
+	if err != nil {
+		return err
+	}
+	if target == s.location {
+		return s.storeInSite(ctx, content)
+	}
+	return s.network.sendCopyUnlessDown(ctx, route{location: target}, content, source.class)
+}
+
+// sendCopyUnlessDown is sendCopy that fails once the far end of r is down.
+func (n *network) sendCopyUnlessDown(ctx context.Context, r route, content chunkCopy, class pb.TrafficClass) error {
+	return n.callUnlessDown(ctx, r, func(ctx context.Context) error { return n.sendCopy(ctx, r, content, class) })
+}
+
+// readCopy loads a whole chunk from wherever it is.
+func (s *server) readCopy(ctx context.Context, source chunkRange, stamp store.Stamp) (chunkCopy, error) {
+	data := source.chunk.GetInlineData()
+	if len(data) == 0 {
+		err := s.readRange(ctx, source, func(blocks core.Blocks) error {
+			data = volumeclient.AppendPiece(data, blocks.Data, source.length)
+			return nil
+		})
+		if err != nil {
+			return chunkCopy{}, err
+		}
+	}
+	return newChunkCopy(source.chunk, stamp, data)
+}

@@ -1,0 +1,102 @@
+package volume
+
+import (
+	"cmp"
+	"log/slog"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volume/cache"
+	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	// The index needs space to record deletions, so chunks leave the smaller of
+	// maxReservedBytes and reservedPercent of the file system free.
+	maxReservedBytes = 1 << 30
+	reservedPercent  = 5
+	// defaultCachePercent of the capacity is the cache's limit unless cache_size is set.
+	defaultCachePercent = 25
+)
+
+// disk divides a volume's capacity between durable copies and the cache, which yields to them.
+type disk struct {
+	node         config.Node
+	store        *store.Store
+	cache        *cache.Cache
+	pendingBytes atomic.Int64 // Of the durable copies that are being written.
+}
+
+func openDisk(node config.Node) (*disk, error) {
+	d := &disk{node: node}
+	var err error
+	// The store is first: its lock keeps a second process out of the directory.
+	if d.store, err = store.Open(vfs.Default, filepath.Join(node.DataDirectory, "chunks")); err != nil {
+		return nil, err
+	}
+	if d.cache, err = cache.Open(filepath.Join(node.DataDirectory, "cache")); err != nil {
+		return nil, cmp.Or(err, d.store.Close())
+	}
+	d.trimCache()
+	return d, nil
+}
+
+type diskSpace struct {
+	capacity   int64
+	available  int64 // For durable copies, after evicting the cache. Negative if overcommitted.
+	cacheLimit int64
+}
+
+func (d *disk) getSpace() diskSpace {
+	usage, err := vfs.Default.GetDiskUsage(d.node.DataDirectory)
+	if err != nil {
+		return diskSpace{available: -1}
+	}
+	space := diskSpace{capacity: int64(cmp.Or(uint64(d.node.Capacity), usage.TotalBytes))}
+	reservedBytes := int64(min(maxReservedBytes, usage.TotalBytes*reservedPercent/100))
+	space.available = min(space.capacity-d.store.GetUsage().Bytes, int64(usage.AvailBytes)+d.cache.GetSize()-reservedBytes) - d.pendingBytes.Load()
+	space.cacheLimit = min(cmp.Or(int64(d.node.CacheSize), space.capacity/100*defaultCachePercent), space.available)
+	return space
+}
+
+func (d *disk) trimCache() {
+	if err := d.cache.Trim(d.getSpace().cacheLimit); err != nil {
+		slog.Warn("cannot evict from the cache", "error", err)
+	}
+}
+
+// putCopy stores a durable copy, or fails with KindNoSpace. It does not refuse
+// to replace a copy, so a full volume can still repair and restamp.
+func (d *disk) putCopy(content chunkCopy) error {
+	d.pendingBytes.Add(int64(content.Length))
+	defer d.pendingBytes.Add(-int64(content.Length))
+	if d.getSpace().available < 0 {
+		if _, err := d.store.GetInfo(content.ID); err != nil {
+			return core.Errorf(core.KindNoSpace, "volume %s has no space for %d bytes", d.node.Name, content.Length)
+		}
+	}
+	d.trimCache()
+	return d.store.Put(content.Info, content.Blocks)
+}
+
+// findCopy returns the durable copy that has chunk's content, or fails with KindChunkMissing.
+func (d *disk) findCopy(chunk *pb.Chunk) (store.Info, error) {
+	info, err := d.store.GetInfo(core.ChunkID(chunk.GetId()))
+	if err == nil && (info.Length != chunk.GetLength() || info.Checksum != chunk.GetChecksum()) {
+		err = core.Errorf(core.KindChunkMissing, "the copy of chunk %v has another length or checksum", info.ID)
+	}
+	return info, err
+}
+
+// cacheBlocks is best effort: readers already have the blocks in memory.
+func (d *disk) cacheBlocks(chunk *pb.Chunk, offset int, blocks core.Blocks) {
+	if err := d.cache.Write(chunk, offset, blocks); err != nil {
+		cacheWriteErrors.Inc()
+	}
+	d.trimCache()
+}

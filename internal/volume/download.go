@@ -1,0 +1,118 @@
+package volume
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volumeclient"
+	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// transientRetryDuration is how long a fetch retries sources that refuse connections
+// or fail transiently. It leaves a margin within core.RemoteTimeout.
+const transientRetryDuration = core.RemoteTimeout * 2 / 3
+
+// downloadPiece gets the blocks of f from another volume, another site or the bucket.
+// Its error is never transient: callers would repeat the whole wait at the next volume.
+func (s *server) downloadPiece(ctx context.Context, f *fetch) (core.Blocks, error) {
+	if f.viaPrimary {
+		return s.network.siteClient.ReadFromPrimary(ctx, f.chunk.GetId(), f.encodeRequest(scopePrimary, f.getLocations()))
+	}
+	deadline := time.Now().Add(transientRetryDuration)
+	shouldRetry := func(err error) bool { return peers.IsTransient(err) && time.Now().Before(deadline) }
+	blocks, err := peers.Retry(ctx, shouldRetry, func() (core.Blocks, error) { return s.readFromLocations(ctx, f) })
+	switch {
+	case err == nil:
+		return blocks, nil
+	case s.fetcher.lifetime.Err() != nil:
+		return blocks, core.Errorf(core.KindUnavailable, "volume %s is stopping", s.node.Name)
+	case peers.IsTransient(err):
+		return blocks, core.Errorf(core.KindUnreachable, "fetch chunk %v: %w", f.getID(), err)
+	}
+	return blocks, core.Errorf(core.GetKind(err), "fetch chunk %v: %w", f.getID(), err)
+}
+
+// readFromLocations tries the listed locations, this site first, and then the
+// others: the reader may have opened the file before placement moved the chunk.
+func (s *server) readFromLocations(ctx context.Context, f *fetch) (core.Blocks, error) {
+	listed := f.getLocations()
+	blocks, err := s.readFromLocationSet(ctx, f, listed)
+	if core.GetKind(err) != core.KindChunkMissing && core.GetKind(err) != core.KindCorrupt {
+		return blocks, err
+	}
+	others := s.network.getReachableLocations().With(s.location)
+	if blocks, otherErr := s.readFromLocationSet(ctx, f, others&^listed); otherErr == nil {
+		return blocks, nil
+	}
+	return core.Blocks{}, err
+}
+
+func (s *server) readFromLocationSet(ctx context.Context, f *fetch, locations core.LocationSet) (blocks core.Blocks, err error) {
+	siteErr := core.Errorf(core.KindChunkMissing, "no location has a copy")
+	if locations.Contains(s.location) {
+		if blocks, siteErr = s.readFromSiblings(ctx, f.chunkRange, siteErr); siteErr == nil {
+			return blocks, nil
+		}
+	}
+	sorted := s.network.sortByDelay(locations&s.network.getRemoteLocations(), 0, inbound)
+	blocks, err = hedgeRoutes(ctx, s.network, s.network.listRoutes(sorted, f.chunk.GetId(), f.allowed), func(ctx context.Context, r route) (core.Blocks, error) {
+		piece := f.getPromotedRange()
+		if piece.class != classDemand {
+			go s.network.forwardPromotions(ctx, r, f, piece.class)
+		}
+		return s.network.readPiece(ctx, r, piece)
+	})
+	if err != nil {
+		return core.Blocks{}, peers.SelectError(siteErr, err)
+	}
+	if (locations & f.getLocations()).Contains(s.location) && core.GetKind(siteErr) == core.KindChunkMissing && f.retainUntil == nil {
+		s.repairs.addChunk(f.chunk, f.allowed, siteErr)
+	}
+	return blocks, nil
+}
+
+// forwardPromotions tells the pacer on r, until ctx ends, when a more urgent request joins f.
+func (n *network) forwardPromotions(ctx context.Context, r route, f *fetch, class pb.TrafficClass) {
+	for f.classChanged.WaitUntil(ctx, func() bool { return f.getPromotedRange().class < class }) == nil {
+		promotion := f.getPromotedRange().limitLength(0)
+		class = promotion.class
+		_, _ = n.readPiece(ctx, r, promotion) // Without it the transfer only stays in its class.
+	}
+}
+
+// readFromSiblings reads piece from the site's other volumes. localErr is why this volume could not.
+func (s *server) readFromSiblings(ctx context.Context, piece chunkRange, localErr error) (core.Blocks, error) {
+	siblings := slices.DeleteFunc(s.network.Rank(s.node.Site, piece.chunk.GetId()), s.network.isSelf)
+	blocks, err := peers.Hedge(ctx, peers.NewAttempts(siblings, func(ctx context.Context, peer *peers.Peer) (core.Blocks, error) {
+		return s.network.readPiece(ctx, route{s.location, peer, scopeNode}, piece)
+	}))
+	if err != nil {
+		return core.Blocks{}, peers.SelectError(localErr, err)
+	}
+	return blocks, nil
+}
+
+// relayPiece reads piece from its locations for a volume that cannot reach them.
+func (s *server) relayPiece(ctx context.Context, piece chunkRange) (core.Blocks, error) {
+	locations := slices.Collect((piece.getLocations() & s.network.getRemoteLocations()).All())
+	return hedgeRoutes(ctx, s.network, s.network.listDirectRoutes(locations, piece.chunk.GetId()), func(ctx context.Context, r route) (core.Blocks, error) {
+		return s.network.readPiece(ctx, r, piece)
+	})
+}
+
+// readPiece reads piece over r. An empty piece promotes the chunk's queued transfers.
+func (n *network) readPiece(ctx context.Context, r route, piece chunkRange) (blocks core.Blocks, err error) {
+	defer n.beginTransfer(r.getFirstHop(), inbound, piece.length)()
+	if r.peer != nil {
+		client, release := r.peer.Bulk.Acquire(piece.length)
+		defer release()
+		blocks, err = volumeclient.ReadBlocks(ctx, client, piece.encodeRequest(r.scope, core.NewLocationSet(r.location)))
+	} else if err = n.acquireBandwidth(ctx, r.location, inbound, piece.class, piece.getID(), piece.length); err == nil && piece.length > 0 {
+		blocks, err = n.bucket.Read(ctx, piece.chunk, piece.offset, piece.length)
+	}
+	n.countBytes(r.getFirstHop(), inbound, piece.class, len(blocks.Data))
+	return blocks, err
+}

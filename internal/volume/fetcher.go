@@ -1,0 +1,217 @@
+package volume
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volume/cache"
+	"github.com/tallowmere/shotfs/internal/volumeclient"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// fetchTimeout ends a fetch whose sources answer heartbeats but never deliver.
+// It is long because a fetch may legitimately queue for a saturated link.
+const fetchTimeout = 5 * time.Minute
+
+// fetchKind selects the memory budget of a fetch.
+type fetchKind int
+
+const (
+	fetchOnDemand fetchKind = iota
+	fetchInBackground
+	fetchViaPrimary
+	fetchKindCount
+)
+
+func (r chunkRange) getFetchKind() fetchKind {
+	switch {
+	case r.viaPrimary:
+		return fetchViaPrimary
+	case r.class == classDemand:
+		return fetchOnDemand
+	}
+	return fetchInBackground
+}
+
+// fetchKey identifies the fetches that a request may join. A request that was
+// forwarded here never joins a fetch that this volume forwards: two volumes that
+// each consider the other the primary would wait for each other.
+type fetchKey struct {
+	id         core.ChunkID
+	length     uint32
+	checksum   uint64
+	viaPrimary bool
+}
+
+func (r chunkRange) getFetchKey() fetchKey {
+	return fetchKey{r.getID(), r.chunk.GetLength(), r.chunk.GetChecksum(), r.viaPrimary}
+}
+
+// fetch is the transfer of at most one piece, shared by all who need it. It
+// outlives the request that started it.
+type fetch struct {
+	chunkRange
+	done      chan struct{} // Closed once blocks and err are set.
+	blocks    core.Blocks
+	err       error
+	cacheOnce sync.Once
+
+	classMutex   sync.Mutex
+	urgentClass  pb.TrafficClass // The most urgent class of any request that has joined.
+	classChanged core.Signal
+}
+
+// promoteTo makes the fetch at least as urgent as class.
+func (f *fetch) promoteTo(class pb.TrafficClass) {
+	f.classMutex.Lock()
+	defer f.classMutex.Unlock()
+	if class < f.urgentClass {
+		f.urgentClass = class
+		f.classChanged.Broadcast()
+	}
+}
+
+// getPromotedRange returns the fetch's range with its current class.
+func (f *fetch) getPromotedRange() chunkRange {
+	f.classMutex.Lock()
+	defer f.classMutex.Unlock()
+	r := f.chunkRange
+	r.class = f.urgentClass
+	return r
+}
+
+// waitForPrefix returns the part of r that f covers. r must start within f.
+func (f *fetch) waitForPrefix(ctx context.Context, r chunkRange) (core.Blocks, error) {
+	select {
+	case <-f.done:
+	case <-ctx.Done():
+		return core.Blocks{}, ctx.Err()
+	}
+	if f.err != nil {
+		return core.Blocks{}, f.err
+	}
+	data := f.blocks.Data[r.offset-f.offset:]
+	data = data[:min(len(data), r.length)]
+	readBytes.WithLabelValues("fetch").Add(float64(len(data)))
+	return core.Blocks{Table: f.blocks.Table, Data: data}, nil
+}
+
+// fetcher coalesces requests so that each block is transferred once.
+//
+// Invariant: a fetch leaves fetchesByKey only after its blocks are on disk, so
+// under mutex a block that has been fetched is always found in one or the other.
+type fetcher struct {
+	lifetime   context.Context
+	disk       *disk
+	download   func(context.Context, *fetch) (core.Blocks, error)
+	memory     [fetchKindCount]*semaphore.Weighted
+	goroutines sync.WaitGroup
+
+	mutex        sync.Mutex
+	fetchesByKey map[fetchKey][]*fetch
+}
+
+func newFetcher(d *disk, download func(context.Context, *fetch) (core.Blocks, error)) *fetcher {
+	f := &fetcher{disk: d, download: download, fetchesByKey: map[fetchKey][]*fetch{}}
+	for kind := range f.memory {
+		f.memory[kind] = semaphore.NewWeighted(fetchMemoryLimit)
+	}
+	return f
+}
+
+// startFetches returns fetches, joined or new, for all the blocks of r that are not cached.
+// Only new fetches reserve memory, so many readers of one chunk do not limit the link.
+func (f *fetcher) startFetches(ctx context.Context, r chunkRange) ([]*fetch, error) {
+	var fetches []*fetch
+	memory, reservedBytes := f.memory[r.getFetchKind()], 0
+	for missing := r.getBlocks(); ctx.Err() == nil; {
+		f.mutex.Lock()
+		fetches, missing = f.joinFetches(r, fetches, missing)
+		piece := r.getFirstPiece(missing)
+		if piece.length > 0 && piece.length <= reservedBytes {
+			fetches = append(fetches, f.startFetch(piece))
+			reservedBytes -= piece.length
+			missing &^= piece.getBlocks()
+			piece = r.getFirstPiece(missing)
+		}
+		f.mutex.Unlock()
+		memory.Release(int64(reservedBytes))
+		if missing == 0 {
+			return fetches, nil
+		}
+		if memory.Acquire(ctx, int64(piece.length)) != nil {
+			return nil, ctx.Err()
+		}
+		reservedBytes = piece.length
+	}
+	memory.Release(int64(reservedBytes))
+	return nil, ctx.Err()
+}
+
+// getFirstPiece returns the first run of blocks, a subset of r's, cut to one piece.
+func (r chunkRange) getFirstPiece(blocks cache.BlockMask) chunkRange {
+	if blocks == 0 {
+		return r.limitLength(0)
+	}
+	offset := blocks.GetFirstOffset()
+	return r.skipBytes(offset - r.offset).limitLength(min(blocks.GetRunLength(offset), volumeclient.PieceSize))
+}
+
+// joinFetches appends the running fetches that overlap missing, and returns the
+// blocks that are neither in those nor in the cache.
+func (f *fetcher) joinFetches(r chunkRange, fetches []*fetch, missing cache.BlockMask) ([]*fetch, cache.BlockMask) {
+	for _, running := range f.fetchesByKey[r.getFetchKey()] {
+		if running.getBlocks()&missing != 0 {
+			running.promoteTo(r.class)
+			fetches = append(fetches, running)
+			missing &^= running.getBlocks()
+		}
+	}
+	return fetches, missing &^ f.disk.cache.GetBlocks(r.chunk)
+}
+
+func (f *fetcher) startFetch(piece chunkRange) *fetch {
+	started := &fetch{chunkRange: piece, done: make(chan struct{}), urgentClass: piece.class}
+	f.fetchesByKey[piece.getFetchKey()] = append(f.fetchesByKey[piece.getFetchKey()], started)
+	f.goroutines.Go(func() { f.runFetch(started) })
+	return started
+}
+
+func (f *fetcher) runFetch(running *fetch) {
+	ctx, cancel := context.WithTimeout(f.lifetime, fetchTimeout)
+	defer cancel()
+	if running.blocks, running.err = f.download(ctx, running); running.err != nil {
+		failedFetches.Inc()
+		f.removeFetch(running) // Before the waiters wake: their retry must not join this fetch.
+		close(running.done)
+		return
+	}
+	close(running.done)
+	if running.retainUntil == nil {
+		f.cacheResult(running)
+	} else {
+		<-running.retainUntil
+	}
+	f.removeFetch(running)
+}
+
+// cacheResult returns once the blocks of a successful fetch have been written to the cache.
+func (f *fetcher) cacheResult(finished *fetch) {
+	finished.cacheOnce.Do(func() { f.disk.cacheBlocks(finished.chunk, finished.offset, finished.blocks) })
+}
+
+func (f *fetcher) removeFetch(finished *fetch) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	key := finished.getFetchKey()
+	f.fetchesByKey[key] = slices.DeleteFunc(f.fetchesByKey[key], func(other *fetch) bool { return other == finished })
+	if len(f.fetchesByKey[key]) == 0 {
+		delete(f.fetchesByKey, key)
+	}
+	f.memory[finished.getFetchKind()].Release(int64(finished.length))
+}

@@ -1,0 +1,57 @@
+package volume
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// Label values, indexed by direction and by pb.TrafficClass.
+var (
+	directionLabels = [...]string{"sent", "received"}
+	classLabels     = [...]string{"demand", "presync_high", "presync_normal", "presync_low", "repair"}
+)
+
+var (
+	diskBytes = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "shotfs_volume_disk_bytes", Help: "Disk space: capacity, available, stored or cached.",
+	}, []string{"kind"})
+	storedChunks = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "shotfs_volume_chunks", Help: "Durable copies on this volume.",
+	})
+	damagedChunks = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "shotfs_volume_damaged_chunks", Help: "Corrupt or lost copies that wait for repair.",
+	})
+	linkUp = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "shotfs_volume_link_up", Help: "1 if the location answers over the direct link.",
+	}, []string{"location"})
+	linkBytes = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "shotfs_volume_link_bytes_total", Help: "Chunk bytes that this volume moved over the WAN.",
+	}, []string{"location", "direction", "class"})
+	linkWaitSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "shotfs_volume_link_wait_seconds", Help: "Time that a piece waited for its link.",
+	}, []string{"class"})
+	saveSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "shotfs_volume_save_seconds", Help: "Duration of chunk saves, including admission.",
+	})
+	readBytes = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "shotfs_volume_read_bytes_total", Help: "Bytes served from the store, the cache or a fetch.",
+	}, []string{"source"})
+	failedFetches = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shotfs_volume_failed_fetches_total", Help: "Pieces that no location delivered.",
+	})
+	redirectedReads = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shotfs_volume_redirected_reads_total", Help: "Reads of hot chunks that were sent to other volumes.",
+	})
+	cacheWriteErrors = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shotfs_volume_cache_write_errors_total", Help: "Fetched pieces that could not be cached.",
+	})
+	maintainedChunks = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "shotfs_volume_maintained_chunks_total", Help: "Copies collected, copied, moved or repaired by background tasks.",
+	}, []string{"action"})
+	failedPasses = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "shotfs_volume_failed_passes_total", Help: "Passes of a background task that did not complete.",
+	}, []string{"task"})
+	lastCompletePass = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "shotfs_volume_last_complete_pass_timestamp_seconds", Help: "End of the latest complete pass of a background task.",
+	}, []string{"task"})
+)

@@ -1,0 +1,273 @@
+package volume
+
+import (
+	"context"
+	"iter"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/transfer"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/internal/volumeclient"
+	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	heartbeatInterval = time.Second
+	// connectionWindow is what one TCP connection is assumed to carry per round trip.
+	// Linux's default send buffer allows about 2.7 MB.
+	connectionWindow = 2 << 20
+	minPoolSize      = 2
+	maxPoolSize      = 32
+	// maxRelayCount is the number of relays that one request tries for a location.
+	maxRelayCount = 2
+)
+
+// network is a volume's view of the other volumes, the bucket and the links to them.
+type network struct {
+	*peers.Directory
+	endpoint      *transport.Endpoint
+	node          config.Node
+	siteClient    *volumeclient.Client
+	bucket        *transfer.Bucket // Nil if none was configured at the start, like the next two.
+	bucketProber  *transfer.Bucket // Has its own connection, so probes never wait for a handshake.
+	bucketMonitor *peers.Monitor
+	links         [core.LocationBucket + 1]link
+	siteState     atomic.Pointer[pb.SiteState] // Nil until a meta node has answered.
+}
+
+func newNetwork(endpoint *transport.Endpoint, node config.Node) (*network, error) {
+	n := &network{endpoint: endpoint, node: node, siteClient: volumeclient.New(endpoint, node.Site)}
+	n.Directory = n.siteClient.GetDirectory()
+	for location := range n.links {
+		getBandwidth := func() float64 { return n.getBandwidth(core.Location(location)) }
+		for direction := range n.links[location] {
+			n.links[location][direction].pacer = transfer.NewPacer(getBandwidth)
+		}
+	}
+	if endpoint.Config().Bucket == nil {
+		return n, nil
+	}
+	var err error
+	if n.bucket, err = transfer.OpenBucket(endpoint); err != nil {
+		return nil, err
+	}
+	if n.bucketProber, err = transfer.OpenBucket(endpoint); err != nil {
+		return nil, err
+	}
+	roundTrip := endpoint.Config().GetLink(node.Site.Location(), core.LocationBucket).RoundTrip
+	n.bucketMonitor = peers.NewMonitor("the bucket", time.Duration(roundTrip), n.bucketProber.Probe)
+	return n, nil
+}
+
+func (n *network) closeConnections() {
+	n.siteClient.Close()
+	if n.bucket != nil {
+		n.bucket.Close()
+		n.bucketProber.Close()
+	}
+}
+
+func (n *network) setSiteState(state *pb.SiteState) {
+	n.SetNodeStates(state.GetNodeStates())
+	n.siteState.Store(state)
+}
+
+func (n *network) isSelf(peer *peers.Peer) bool { return peer.Node.Name == n.node.Name }
+
+func (n *network) isInactive(peer *peers.Peer) bool {
+	return n.GetState(peer) != pb.NodeState_NODE_STATE_ACTIVE
+}
+
+// getRemoteLocations returns the bucket and the other configured sites that are not retired.
+func (n *network) getRemoteLocations() core.LocationSet {
+	locations := n.endpoint.Config().GetLocations().Without(n.node.Site.Location())
+	if n.bucket == nil {
+		locations = locations.Without(core.LocationBucket)
+	}
+	for _, site := range n.siteState.Load().GetSites() {
+		if site.GetRetired() {
+			locations = locations.Without(core.Location(site.GetId()))
+		}
+	}
+	return locations
+}
+
+// getSaveLocations is getRemoteLocations without the sites that `site add` has not yet admitted.
+func (n *network) getSaveLocations() core.LocationSet {
+	locations := n.getRemoteLocations()
+	for _, site := range n.endpoint.Config().Sites {
+		isSite := func(member *pb.SiteInfo) bool { return core.SiteID(member.GetId()) == site.ID }
+		if site.Joined && !slices.ContainsFunc(n.siteState.Load().GetSites(), isSite) {
+			locations = locations.Without(site.ID.Location())
+		}
+	}
+	return locations
+}
+
+// runHeartbeats probes every peer, so that outages are known before a request
+// needs them, and keeps the bulk connections open.
+func (n *network) runHeartbeats(ctx context.Context) {
+	core.RunPeriodically(ctx, heartbeatInterval, func() {
+		for location := range n.getRemoteLocations().With(n.node.Site.Location()).All() {
+			for _, monitor := range n.listMonitors(location) {
+				monitor.StartProbe()
+			}
+			if location.IsSite() {
+				n.warmPools(core.SiteID(location))
+			}
+		}
+	})
+}
+
+// warmPools opens enough connections to site for this volume alone to fill the link.
+func (n *network) warmPools(site core.SiteID) {
+	volumes := n.List(site)
+	bandwidthDelayProduct := n.getBandwidth(site.Location()) * n.getRoundTrip(site.Location()).Seconds()
+	for _, peer := range volumes {
+		poolSize := min(int(bandwidthDelayProduct)/connectionWindow/len(volumes)+minPoolSize, maxPoolSize)
+		// The first probe includes the handshakes, so its round trip would oversize the pool.
+		if !peer.HasRoundTripSamples() {
+			poolSize = minPoolSize
+		}
+		if !n.isSelf(peer) {
+			if err := peer.Bulk.Warm(poolSize); err != nil {
+				slog.Warn("cannot create a bulk connection", "volume", peer.Node.Name, "error", err)
+			}
+		}
+	}
+}
+
+func (n *network) listMonitors(location core.Location) []*peers.Monitor {
+	if location == core.LocationBucket {
+		return []*peers.Monitor{n.bucketMonitor}
+	}
+	var monitors []*peers.Monitor
+	for _, peer := range n.List(core.SiteID(location)) {
+		monitors = append(monitors, peer.Monitor)
+	}
+	return monitors
+}
+
+// isReachable reports whether anything at location answers over the direct link.
+func (n *network) isReachable(location core.Location) bool {
+	return slices.ContainsFunc(n.listMonitors(location), func(monitor *peers.Monitor) bool { return !monitor.IsSilent() })
+}
+
+func (n *network) getReachableLocations() (reachable core.LocationSet) {
+	for location := range n.getRemoteLocations().All() {
+		if n.isReachable(location) {
+			reachable = reachable.With(location)
+		}
+	}
+	return reachable
+}
+
+// getRoundTrip returns the shortest known round trip to location, or zero.
+func (n *network) getRoundTrip(location core.Location) (shortest time.Duration) {
+	for _, monitor := range n.listMonitors(location) {
+		if roundTrip := monitor.GetRoundTrip(); roundTrip > 0 && (shortest == 0 || roundTrip < shortest) {
+			shortest = roundTrip
+		}
+	}
+	return shortest
+}
+
+// route is one way to send a request to a remote location.
+type route struct {
+	location core.Location
+	peer     *peers.Peer // The volume to call; nil for direct access to the bucket.
+	scope    pb.VolumeScope
+}
+
+// getFirstHop returns the far end of the link that r starts with. It is this site for a local relay.
+func (r route) getFirstHop() core.Location {
+	if r.peer == nil {
+		return r.location
+	}
+	return r.peer.Node.Site.Location()
+}
+
+// listDirectRoutes yields the best volume of each location, then the second best
+// of each, and so on: a silent volume may mean that its whole site is cut off.
+func (n *network) listDirectRoutes(locations []core.Location, key []byte) iter.Seq[route] {
+	return func(yield func(route) bool) {
+		rankings := make([][]*peers.Peer, len(locations))
+		for rank, hasMore := 0, true; hasMore; rank++ {
+			hasMore = false
+			for index, location := range locations {
+				if rank == 0 && location.IsSite() {
+					rankings[index] = n.RankByHealth(core.SiteID(location), key)
+				} else if rank == 0 {
+					rankings[index] = []*peers.Peer{nil}
+				}
+				if rank < len(rankings[index]) && !yield(route{location, rankings[index][rank], scopeSite}) {
+					return
+				}
+				hasMore = hasMore || rank+1 < len(rankings[index])
+			}
+		}
+	}
+}
+
+// listRelayRoutes returns routes through the nearest sites in allowed, this one
+// included, that report a working link to a location that this volume cannot reach.
+func (n *network) listRelayRoutes(location core.Location, key []byte, allowed core.LocationSet) []route {
+	var routes []route
+	sites := n.getRemoteLocations().With(n.node.Site.Location()).Without(location).Without(core.LocationBucket)
+	for site := range (sites & allowed).All() {
+		volumes := n.Rank(core.SiteID(site), key)
+		index := slices.IndexFunc(volumes, func(peer *peers.Peer) bool {
+			return !n.isSelf(peer) && !peer.IsSilent() && core.LocationSet(peer.GetStatus().GetReachableLocations()).Contains(location)
+		})
+		if index >= 0 {
+			routes = append(routes, route{location, volumes[index], scopeRelay})
+		}
+	}
+	peers.SortByCost(routes, func(r route) time.Duration { return r.peer.GetRoundTrip() })
+	return routes[:min(len(routes), maxRelayCount)]
+}
+
+// listRoutes yields the direct routes, and then relays for the locations that are unreachable by then.
+func (n *network) listRoutes(locations []core.Location, key []byte, allowed core.LocationSet) iter.Seq[route] {
+	return func(yield func(route) bool) {
+		for r := range n.listDirectRoutes(locations, key) {
+			if !yield(r) {
+				return
+			}
+		}
+		for _, location := range slices.DeleteFunc(slices.Clone(locations), n.isReachable) {
+			for _, r := range n.listRelayRoutes(location, key, allowed) {
+				if !yield(r) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// hedgeRoutes returns the result of call on the first route that succeeds.
+func hedgeRoutes[Result any](ctx context.Context, n *network, routes iter.Seq[route], call func(context.Context, route) (Result, error)) (Result, error) {
+	return peers.Hedge(ctx, func(yield func(peers.Attempt[Result]) bool) {
+		for r := range routes {
+			attempt := peers.Attempt[Result]{Monitor: n.bucketMonitor, Run: func(ctx context.Context) (Result, error) { return call(ctx, r) }}
+			if r.peer != nil {
+				attempt.Monitor = r.peer.Monitor
+			}
+			if !yield(attempt) {
+				return
+			}
+		}
+	})
+}
+
+// callUnlessDown returns the error of call, or KindUnreachable once the far end of r is down.
+func (n *network) callUnlessDown(ctx context.Context, r route, call func(context.Context) error) error {
+	_, err := hedgeRoutes(ctx, n, slices.Values([]route{r}), func(ctx context.Context, _ route) (struct{}, error) { return struct{}{}, call(ctx) })
+	return err
+}

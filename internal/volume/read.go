@@ -1,0 +1,230 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/internal/volume/cache"
+	"github.com/tallowmere/shotfs/internal/volumeclient"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// maxReaderCount is the number of concurrent readers of one chunk beyond which its
+// primary redirects new ones to the other volumes, which then cache it too.
+const maxReaderCount = 16
+
+// chunkRange is a request for a run of whole blocks.
+type chunkRange struct {
+	chunk          *pb.Chunk
+	offset, length int
+	allowed        core.LocationSet
+	class          pb.TrafficClass
+	// viaPrimary means that another volume is the chunk's primary, and fetches for this one.
+	viaPrimary bool
+	// retainUntil, if set, keeps fetched blocks in memory for other readers until
+	// it is closed, and out of the cache. The caller is about to store them durably.
+	retainUntil <-chan struct{}
+}
+
+// newChunkRange returns the request for all of chunk.
+func newChunkRange(chunk *pb.Chunk, allowed core.LocationSet, class pb.TrafficClass) chunkRange {
+	return chunkRange{chunk: chunk, length: int(chunk.GetLength()), allowed: allowed, class: class}
+}
+
+func (r chunkRange) getID() core.ChunkID            { return core.ChunkID(r.chunk.GetId()) }
+func (r chunkRange) getLocations() core.LocationSet { return core.LocationSet(r.chunk.GetLocations()) }
+func (r chunkRange) getBlocks() cache.BlockMask     { return cache.NewBlockMask(r.offset, r.length) }
+
+// skipBytes returns r without its first byteCount bytes.
+func (r chunkRange) skipBytes(byteCount int) chunkRange {
+	r.offset, r.length = r.offset+byteCount, r.length-byteCount
+	return r
+}
+
+// limitLength returns the first maxLength bytes of r, at most.
+func (r chunkRange) limitLength(maxLength int) chunkRange {
+	r.length = min(r.length, maxLength)
+	return r
+}
+
+func (r chunkRange) encodeRequest(scope pb.VolumeScope, locations core.LocationSet) *pb.ReadChunkRequest {
+	return &pb.ReadChunkRequest{
+		Chunk:            volumeclient.DescribeChunk(r.chunk, locations),
+		AllowedLocations: uint64(r.allowed),
+		Offset:           uint32(r.offset),
+		Length:           uint32(r.length),
+		TrafficClass:     r.class,
+		Scope:            scope,
+	}
+}
+
+func decodeRange(ctx context.Context, request *pb.ReadChunkRequest) (chunkRange, error) {
+	r := newChunkRange(request.GetChunk(), core.LocationSet(request.GetAllowedLocations()), request.GetTrafficClass())
+	chunkLength := r.length
+	r.offset, r.length = int(request.GetOffset()), int(request.GetLength())
+	if end := r.offset + r.length; r.offset%core.BlockSize != 0 || end > chunkLength || end%core.BlockSize != 0 && end != chunkLength {
+		return r, core.Errorf(core.KindInvalid, "offset %d and length %d are not a run of the blocks of a chunk of %d bytes", r.offset, r.length, chunkLength)
+	}
+	return r, cmp.Or(validateRequest(ctx, request.GetScope(), r.chunk), validateClass(r.class))
+}
+
+// ReadChunk implements pb.VolumeServer.
+func (s *server) ReadChunk(request *pb.ReadChunkRequest, stream pb.Volume_ReadChunkServer) error {
+	ctx, scope := stream.Context(), request.GetScope()
+	r, err := decodeRange(ctx, request)
+	if err == nil && scope < scopeSite {
+		err = s.validateResidency(r.allowed, s.location)
+	}
+	if err != nil {
+		return err
+	}
+	send := func(blocks core.Blocks) error {
+		return stream.Send(&pb.ReadChunkResponse{ChecksumTable: blocks.Table, Data: blocks.Data})
+	}
+	if scope >= scopeRelay {
+		return s.servePiece(ctx, r, scope, send)
+	}
+	if request.GetPrefetch() {
+		return s.prefetchRange(ctx, r, time.Duration(request.GetPinNanoseconds()))
+	}
+	readerCount := s.readers.addReaders(r.getID(), 1)
+	defer s.readers.addReaders(r.getID(), -1)
+	if readerCount > maxReaderCount && request.GetAcceptRedirect() {
+		redirectedReads.Inc()
+		return stream.Send(&pb.ReadChunkResponse{Redirect: true})
+	}
+	r.viaPrimary = scope == scopeGlobal && slices.IndexFunc(s.network.RankByHealth(s.node.Site, r.chunk.GetId()), s.network.isSelf) != 0
+	return s.readRange(ctx, r, send)
+}
+
+// servePiece answers another volume's fetch. It neither coalesces nor caches, since the caller does both.
+func (s *server) servePiece(ctx context.Context, r chunkRange, scope pb.VolumeScope, send func(core.Blocks) error) error {
+	if r.length > volumeclient.PieceSize {
+		return core.Errorf(core.KindInvalid, "length %d exceeds the piece size %d", r.length, volumeclient.PieceSize)
+	}
+	// The grant comes before the read, so that a queued request holds no memory.
+	caller := transport.GetPeerIdentity(ctx).Site.Location()
+	err := s.network.acquireBandwidth(ctx, caller, outbound, r.class, r.getID(), r.length)
+	if err != nil || r.length == 0 && scope != scopeRelay {
+		return err
+	}
+	var blocks core.Blocks
+	if scope == scopeRelay {
+		blocks, err = s.relayPiece(ctx, r)
+	} else if blocks, err = s.readPieceFromDisk(r); err != nil && scope == scopeSite {
+		blocks, err = s.readFromSiblings(ctx, r, err)
+	}
+	if err != nil {
+		return err
+	}
+	return send(blocks)
+}
+
+// readFromDisk returns a non-empty prefix of r from the durable copy or the cache.
+func (s *server) readFromDisk(r chunkRange) (core.Blocks, error) {
+	blocks, err := s.readDurableCopy(r)
+	if err == nil {
+		readBytes.WithLabelValues("store").Add(float64(len(blocks.Data)))
+		return blocks, nil
+	}
+	if blocks, ok := s.disk.cache.Read(r.chunk, r.offset, r.length); ok {
+		readBytes.WithLabelValues("cache").Add(float64(len(blocks.Data)))
+		return blocks, nil
+	}
+	return core.Blocks{}, err
+}
+
+// readPieceFromDisk is readFromDisk for all of r.
+func (s *server) readPieceFromDisk(r chunkRange) (core.Blocks, error) {
+	blocks, err := s.readFromDisk(r)
+	if err == nil && len(blocks.Data) < r.length {
+		err = core.Errorf(core.KindChunkMissing, "chunk %v is only partly cached", r.getID())
+	}
+	return blocks, err
+}
+
+// readDurableCopy reads all of r, and schedules the repair of a corrupt copy.
+func (s *server) readDurableCopy(r chunkRange) (core.Blocks, error) {
+	if _, err := s.disk.findCopy(r.chunk); err != nil {
+		return core.Blocks{}, err
+	}
+	blocks, err := s.disk.store.Read(r.getID(), r.offset, r.length)
+	if core.GetKind(err) == core.KindCorrupt {
+		s.repairs.addChunk(r.chunk, r.allowed, err)
+	}
+	return blocks, err
+}
+
+// readRange passes r to consume in order, each run as soon as it has been verified.
+// At the first block that is not on disk it starts fetching all the missing ones.
+func (s *server) readRange(ctx context.Context, r chunkRange, consume func(core.Blocks) error) error {
+	var fetches []*fetch
+	for r.length > 0 {
+		var blocks core.Blocks
+		var err error
+		if index := slices.IndexFunc(fetches, func(f *fetch) bool { return f.getBlocks().GetRunLength(r.offset) > 0 }); index >= 0 {
+			blocks, err = fetches[index].waitForPrefix(ctx, r)
+			fetches = slices.Delete(fetches, index, index+1)
+		} else if blocks, err = s.readFromDisk(r.limitLength(volumeclient.PieceSize)); err != nil {
+			if fetches, err = s.fetcher.startFetches(ctx, r); err == nil {
+				continue
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if err := consume(blocks); err != nil {
+			return err
+		}
+		r = r.skipBytes(len(blocks.Data))
+	}
+	return nil
+}
+
+func (s *server) prefetchRange(ctx context.Context, r chunkRange, pinDuration time.Duration) error {
+	if _, err := s.disk.findCopy(r.chunk); err == nil {
+		return nil
+	}
+	fetches, err := s.fetcher.startFetches(ctx, r)
+	if err != nil {
+		return err
+	}
+	for _, f := range fetches {
+		if _, err := f.waitForPrefix(ctx, f.chunkRange); err != nil {
+			return err
+		}
+		s.fetcher.cacheResult(f)
+	}
+	cacheLimit := s.disk.getSpace().cacheLimit
+	if r.getBlocks()&^s.disk.cache.GetBlocks(r.chunk) != 0 {
+		return core.Errorf(core.KindNoSpace, "chunk %v does not fit in the %d bytes of cache of volume %s", r.getID(), max(cacheLimit, 0), s.node.Name)
+	}
+	if pinDuration <= 0 {
+		return nil
+	}
+	return s.disk.cache.Pin(r.chunk, time.Now().Add(pinDuration), cacheLimit)
+}
+
+// readerCounter counts the running reads of each chunk.
+type readerCounter struct {
+	mutex     sync.Mutex
+	countByID map[core.ChunkID]int
+}
+
+// addReaders changes the count of id by delta and returns the new count.
+func (c *readerCounter) addReaders(id core.ChunkID, delta int) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.countByID == nil {
+		c.countByID = map[core.ChunkID]int{}
+	}
+	if c.countByID[id] += delta; c.countByID[id] == 0 {
+		delete(c.countByID, id)
+	}
+	return c.countByID[id]
+}

@@ -1,0 +1,147 @@
+package volume
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	// repairDelay is how long a volume may be silent, for a reboot, before the others replace its copies.
+	repairDelay = 10 * time.Minute
+	// maxConcurrentMoves bounds the share of the disk and the LAN that rebalancing takes.
+	maxConcurrentMoves = 8
+)
+
+// holding is the fact that a volume has a copy of a chunk.
+type holding struct {
+	peer *peers.Peer
+	id   core.ChunkID
+}
+
+// listCandidates returns, in rendezvous order, the volumes that may hold id.
+func (s *server) listCandidates(id core.ChunkID) []*peers.Peer {
+	return slices.DeleteFunc(s.network.Rank(s.node.Site, id[:]), func(peer *peers.Peer) bool {
+		return s.network.isInactive(peer) || peer.IsSilentFor(repairDelay)
+	})
+}
+
+// selectHolders returns the candidates that should have a copy.
+func selectHolders(candidates []*peers.Peer) []*peers.Peer {
+	return selectMachines(candidates)[:getCopyCount(candidates)]
+}
+
+// rebalanceCopies sends each copy to the volumes that should hold it and do not,
+// and deletes it if this volume should not. Every volume does so for its own
+// copies, which is repair, rebalancing and drain in one, at the speed of all disks.
+func (s *server) rebalanceCopies(ctx context.Context, infos []store.Info) error {
+	infosByPeer := map[*peers.Peer][]store.Info{}
+	for _, info := range infos {
+		for _, peer := range slices.DeleteFunc(selectHolders(s.listCandidates(info.ID)), s.network.isSelf) {
+			infosByPeer[peer] = append(infosByPeer[peer], info)
+		}
+	}
+	isHeld := map[holding]bool{}
+	for peer, peerInfos := range infosByPeer {
+		for index, hasCopy := range queryHoldings(ctx, peer, peerInfos, false) {
+			isHeld[holding{peer, peerInfos[index].ID}] = hasCopy
+		}
+	}
+	var moves errgroup.Group
+	moves.SetLimit(maxConcurrentMoves)
+	for _, info := range infos {
+		moves.Go(func() error { return s.rebalanceCopy(ctx, info, isHeld) })
+	}
+	return moves.Wait()
+}
+
+// queryHoldings reports for each of infos whether peer has a copy whose stamp
+// covers this volume's. It returns nil if peer does not answer.
+func queryHoldings(ctx context.Context, peer *peers.Peer, infos []store.Info, verify bool) []bool {
+	request := &pb.ConfirmChunksRequest{Scope: scopeNode, Verify: verify}
+	for _, info := range infos {
+		request.Chunks = append(request.Chunks, info.DescribeChunk())
+	}
+	response, _ := confirmOnSibling(ctx, peer, request)
+	var hasCopy []bool
+	for index, encoded := range response.GetStamps() {
+		stamp := store.Stamp{Lease: core.LeaseID(encoded.GetLease()), Generation: encoded.GetGeneration()}
+		hasCopy = append(hasCopy, response.GetLocations()[index] != 0 && stamp.Covers(infos[index].Stamp))
+	}
+	return hasCopy
+}
+
+// rebalanceCopy walks the candidates until enough machines have the chunk, skipping full volumes.
+func (s *server) rebalanceCopy(ctx context.Context, info store.Info, isHeld map[holding]bool) error {
+	candidates := s.listCandidates(info.ID)
+	requiredCount := getCopyCount(candidates)
+	var holders []*peers.Peer
+	for _, peer := range candidates {
+		if len(holders) == requiredCount || slices.ContainsFunc(holders, func(holder *peers.Peer) bool { return holder.Node.Machine == peer.Node.Machine }) {
+			continue
+		}
+		if peer.IsSilent() {
+			return nil // Its return, or the end of repairDelay, starts another sweep.
+		}
+		switch err := s.ensureCopy(ctx, peer, info, isHeld); {
+		case err == nil:
+			holders = append(holders, peer)
+		case core.GetKind(err) == core.KindChunkMissing:
+			return nil // It was deleted after the batch was listed.
+		case core.GetKind(err) != core.KindNoSpace:
+			return err
+		}
+	}
+	if len(holders) < requiredCount {
+		return core.Errorf(core.KindNoSpace, "only %d of %d machines have space for chunk %v", len(holders), requiredCount, info.ID)
+	}
+	// Lost volumes are not candidates, but they must not lower the number of copies to keep.
+	activeVolumes := slices.DeleteFunc(s.network.List(s.node.Site), s.network.isInactive)
+	if slices.ContainsFunc(holders, s.network.isSelf) || len(holders) < max(getCopyCount(activeVolumes), 1) {
+		return nil
+	}
+	return s.deleteIfSurplus(ctx, info, holders)
+}
+
+// ensureCopy sends this volume's copy to peer unless peer has one.
+func (s *server) ensureCopy(ctx context.Context, peer *peers.Peer, info store.Info, isHeld map[holding]bool) error {
+	hasCopy, isKnown := isHeld[holding{peer, info.ID}]
+	if hasCopy || s.network.isSelf(peer) || !isKnown && slices.Contains(queryHoldings(ctx, peer, []store.Info{info}, false), true) {
+		return nil
+	}
+	if status := peer.GetStatus(); status != nil && status.GetAvailableBytes() < uint64(info.Length) {
+		return core.Errorf(core.KindNoSpace, "volume %s is full", peer.Node.Name)
+	}
+	blocks, err := s.readDurableCopy(newChunkRange(info.DescribeChunk(), 0, classRepair))
+	if err == nil {
+		err = s.network.sendCopyUnlessDown(ctx, route{s.location, peer, scopeNode}, chunkCopy{info, blocks}, classRepair)
+	}
+	if err == nil {
+		maintainedChunks.WithLabelValues("copied").Inc()
+	}
+	return err
+}
+
+// deleteIfSurplus deletes this volume's copy once every holder has verified its own.
+//
+// The copy is marked before the holders are asked, and a marked copy confirms
+// nothing. So of several volumes that rely on each other, under different views of
+// the site, the last to mark its copy sees that it must keep it.
+func (s *server) deleteIfSurplus(ctx context.Context, info store.Info, holders []*peers.Peer) error {
+	s.surplusCopies.Store(info.ID, nil)
+	defer s.surplusCopies.Delete(info.ID)
+	for _, holder := range holders {
+		if !slices.Contains(queryHoldings(ctx, holder, []store.Info{info}, true), true) {
+			return core.Errorf(core.KindUnavailable, "volume %s did not confirm chunk %v", holder.Node.Name, info.ID)
+		}
+	}
+	maintainedChunks.WithLabelValues("moved").Inc()
+	return s.disk.store.Delete([]store.Deletion{newExactDeletion(info.ID, info.Stamp)})
+}

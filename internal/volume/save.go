@@ -1,0 +1,102 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// SaveChunk implements pb.VolumeServer. The data is requested only once memory is
+// reserved for it, which is the backpressure on writers.
+func (s *server) SaveChunk(stream pb.Volume_SaveChunkServer) error {
+	defer prometheus.NewTimer(saveSeconds).ObserveDuration()
+	ctx := stream.Context()
+	header, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	chunk, lease, allowed := header.GetChunk(), core.LeaseID(header.GetLease()), core.LocationSet(header.GetAllowedLocations())
+	if err := cmp.Or(validateRequest(ctx, scopeGlobal, chunk), s.validateLease(lease), s.validateResidency(allowed, s.location)); err != nil {
+		return err
+	}
+	var candidates core.LocationSet
+	if !header.GetSiteOnly() {
+		candidates = s.network.getSaveLocations() & allowed
+		if err := s.checkOffSiteCandidates(candidates); err != nil {
+			return err
+		}
+	}
+	if err := s.saveMemory.Acquire(ctx, int64(chunk.GetLength())); err != nil {
+		return err
+	}
+	defer s.saveMemory.Release(int64(chunk.GetLength()))
+	if err := stream.Send(&pb.SaveChunkResponse{}); err != nil {
+		return err
+	}
+	content, err := receiveCopy(chunk, store.Stamp{Lease: lease}, stream.Recv)
+	if err != nil {
+		return err
+	}
+	locations, err := s.saveCopy(ctx, content, candidates, core.LocationSet(header.GetPreferredLocations()))
+	if err != nil {
+		return err
+	}
+	return stream.Send(&pb.SaveChunkResponse{Locations: uint64(locations)})
+}
+
+// checkOffSiteCandidates fails before admission, so that the saves that wait out an
+// outage occupy no memory here and those under `durability: site` proceed.
+func (s *server) checkOffSiteCandidates(candidates core.LocationSet) error {
+	if candidates == 0 {
+		return core.Errorf(core.KindUnprotected, "no other site or bucket may hold a second copy; add one, or use `durability: site`")
+	}
+	if !slices.ContainsFunc(slices.Collect(candidates.All()), s.network.isReachable) {
+		return core.Errorf(core.KindUnreachable, "no other site or bucket is reachable for the off-site copy")
+	}
+	return nil
+}
+
+// saveCopy stores content in this site and, in parallel, at one of candidates if there are any.
+func (s *server) saveCopy(ctx context.Context, content chunkCopy, candidates, preferred core.LocationSet) (core.LocationSet, error) {
+	locations := core.NewLocationSet(s.location)
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.Go(func() error { return s.storeInSite(ctx, content) })
+	if candidates != 0 {
+		copies.Go(func() error {
+			routes := s.network.listDirectRoutes(s.sortSaveLocations(candidates, preferred), content.ID[:])
+			location, err := hedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r route) (core.Location, error) {
+				return r.location, s.network.sendCopy(ctx, r, content, classDemand)
+			})
+			locations = locations.With(location)
+			return err
+		})
+	}
+	err := copies.Wait()
+	return locations, err
+}
+
+// sortSaveLocations orders candidates by delay, except that a site whose heartbeats
+// show that it cannot store its copies goes last.
+func (s *server) sortSaveLocations(candidates, preferred core.LocationSet) []core.Location {
+	var unable core.LocationSet
+	for location := range candidates.Without(core.LocationBucket).All() {
+		volumes := slices.DeleteFunc(s.network.List(core.SiteID(location)), s.network.isInactive)
+		if requiredCount := getCopyCount(volumes); getCopyCount(slices.DeleteFunc(volumes, isUnableToStore)) < requiredCount {
+			unable = unable.With(location)
+		}
+	}
+	return slices.AppendSeq(s.network.sortByDelay(candidates&^unable, preferred, outbound), unable.All())
+}
+
+func isUnableToStore(peer *peers.Peer) bool {
+	status := peer.GetStatus()
+	return peer.IsSuspected() || status != nil && status.GetAvailableBytes() < core.MaxChunkSize
+}

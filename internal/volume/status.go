@@ -1,0 +1,67 @@
+package volume
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// diskStallDelay is the duration of one commit after which callers are told to prefer other volumes.
+const diskStallDelay = time.Second
+
+// GetVolumeStatus implements pb.VolumeServer. It never waits for the disk.
+func (s *server) GetVolumeStatus(_ context.Context, request *pb.VolumeStatusRequest) (*pb.VolumeStatus, error) {
+	return s.getStatus(request.GetWithLinks()), nil
+}
+
+func (s *server) getStatus(withLinks bool) *pb.VolumeStatus {
+	space, usage, reachable := s.disk.getSpace(), s.disk.store.GetUsage(), s.network.getReachableLocations()
+	status := &pb.VolumeStatus{
+		Node:                s.node.Name,
+		State:               s.network.siteState.Load().GetNodeStates()[s.node.Name],
+		Incarnation:         s.incarnation,
+		CapacityBytes:       uint64(space.capacity),
+		AvailableBytes:      uint64(max(space.available, 0)),
+		StoredBytes:         uint64(usage.Bytes),
+		ChunkCount:          uint64(usage.ChunkCount),
+		CacheBytes:          uint64(s.disk.cache.GetSize()),
+		ReachableLocations:  uint64(reachable),
+		InventoryChecked:    s.isInventoryChecked.Load(),
+		DamagedChunkCount:   uint64(s.repairs.getLength()),
+		SweptPolicyRevision: s.sweptPolicyRevision.Load(),
+		DiskStalled:         s.disk.store.GetCommitDelay() > diskStallDelay,
+	}
+	if !withLinks {
+		return status
+	}
+	for location := range s.network.getRemoteLocations().All() {
+		status.Links = append(status.Links, &pb.VolumeLinkStatus{
+			Location:             uint32(location),
+			Reachable:            reachable.Contains(location),
+			RoundTripNanoseconds: int64(s.network.getRoundTrip(location)),
+			SentBytes:            s.network.links[location][outbound].byteCount.Load(),
+			ReceivedBytes:        s.network.links[location][inbound].byteCount.Load(),
+		})
+	}
+	return status
+}
+
+func (s *server) updateGauges() {
+	status := s.getStatus(true)
+	diskBytes.WithLabelValues("capacity").Set(float64(status.GetCapacityBytes()))
+	diskBytes.WithLabelValues("available").Set(float64(status.GetAvailableBytes()))
+	diskBytes.WithLabelValues("stored").Set(float64(status.GetStoredBytes()))
+	diskBytes.WithLabelValues("cached").Set(float64(status.GetCacheBytes()))
+	storedChunks.Set(float64(status.GetChunkCount()))
+	damagedChunks.Set(float64(status.GetDamagedChunkCount()))
+	for _, link := range status.GetLinks() {
+		gauge := linkUp.WithLabelValues(s.endpoint.Config().GetLocationName(core.Location(link.GetLocation())))
+		if link.GetReachable() {
+			gauge.Set(1)
+		} else {
+			gauge.Set(0)
+		}
+	}
+}

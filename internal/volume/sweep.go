@@ -1,0 +1,168 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	// sweepBatchSize is the number of copies that a periodic task holds in memory.
+	sweepBatchSize = 1024
+	// A complete sweep is followed by a pause of sweepPauseFactor times its duration,
+	// within these bounds, unless the site changes. A failed one is retried sooner.
+	sweepPauseFactor = 50
+	minSweepPause    = 15 * time.Second
+	maxSweepPause    = 6 * time.Hour
+	sweepRetryPause  = 2 * time.Second
+)
+
+func isGarbage(verdict pb.ChunkVerdict) bool {
+	return verdict == pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE || verdict == pb.ChunkVerdict_CHUNK_VERDICT_FORBIDDEN
+}
+
+// checkChunks returns one verdict for each stamp, or an error and none.
+func (s *server) checkChunks(ctx context.Context, location core.Location, stamps []*pb.ChunkStamp) ([]pb.ChunkVerdict, error) {
+	if len(stamps) == 0 {
+		return nil, nil
+	}
+	verdicts, err := s.meta.CheckChunks(ctx, location, stamps)
+	if err != nil {
+		return nil, fmt.Errorf("check %d chunks: %w", len(stamps), err)
+	}
+	if len(verdicts) != len(stamps) {
+		return nil, core.Errorf(core.KindInternal, "got %d verdicts for %d chunks", len(verdicts), len(stamps))
+	}
+	return verdicts, nil
+}
+
+// runSweeps sweeps at the start, whenever getSiteFingerprint changes, and periodically.
+func (s *server) runSweeps(ctx context.Context) {
+	var sweptFingerprint uint64
+	var nextSweepTime time.Time
+	core.RunPeriodically(ctx, heartbeatInterval/2, func() {
+		start, fingerprint := time.Now(), s.getSiteFingerprint()
+		if s.network.siteState.Load() == nil || fingerprint == sweptFingerprint && start.Before(nextSweepTime) {
+			return
+		}
+		err := s.sweepDisk(ctx)
+		pause := min(max(sweepPauseFactor*time.Since(start), minSweepPause), maxSweepPause)
+		if err != nil {
+			pause = max(time.Since(start), sweepRetryPause)
+		}
+		reportPass(ctx, "sweep", err)
+		sweptFingerprint, nextSweepTime = fingerprint, time.Now().Add(pause)
+	})
+}
+
+// reportPass records the outcome of one pass of a periodic task.
+func reportPass(ctx context.Context, task string, err error) {
+	if err == nil {
+		lastCompletePass.WithLabelValues(task).SetToCurrentTime()
+	} else if ctx.Err() == nil {
+		failedPasses.WithLabelValues(task).Inc()
+		slog.Warn("a maintenance pass is incomplete", "task", task, "error", err)
+	}
+}
+
+// getSiteFingerprint changes with the policy, a node's state, the set of volumes,
+// and when a volume restarts, which may be with another disk, or is considered lost.
+func (s *server) getSiteFingerprint() uint64 {
+	hash := xxhash.New()
+	fmt.Fprintln(hash, s.network.siteState.Load().GetRevision())
+	for _, peer := range s.network.List(s.node.Site) {
+		fmt.Fprintln(hash, peer.Node, peer.GetStatus().GetIncarnation(), peer.IsDown(), peer.IsSilentFor(repairDelay))
+	}
+	return hash.Sum64()
+}
+
+// scanInventory passes every durable copy to visit, in batches. It stops at the first error.
+func (s *server) scanInventory(ctx context.Context, after []byte, visit func([]store.Info) error) error {
+	for ctx.Err() == nil {
+		infos, err := s.disk.store.List(after, sweepBatchSize)
+		if err != nil || len(infos) == 0 {
+			return err
+		}
+		after = slices.Clone(infos[len(infos)-1].ID[:])
+		if err := visit(infos); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// sweepDisk deletes the copies that the namespace declares garbage, and restores the
+// redundancy and placement of the others within the site. A deletion needs an
+// explicit verdict on that copy, so a failed or partial check deletes nothing.
+func (s *server) sweepDisk(ctx context.Context) error {
+	policyRevision := s.network.siteState.Load().GetPolicy().GetRevision()
+	if err := s.sweepCache(ctx); err != nil {
+		return err
+	}
+	var rebalanceErr error
+	err := s.scanInventory(ctx, nil, func(infos []store.Info) error {
+		kept, err := s.collectGarbage(ctx, infos)
+		rebalanceErr = cmp.Or(rebalanceErr, s.rebalanceCopies(ctx, kept))
+		return err
+	})
+	if err == nil {
+		s.isInventoryChecked.Store(true)
+		s.sweptPolicyRevision.Store(policyRevision)
+	}
+	return errors.Join(err, rebalanceErr)
+}
+
+// collectGarbage deletes the garbage among infos and returns the rest.
+func (s *server) collectGarbage(ctx context.Context, infos []store.Info) ([]store.Info, error) {
+	stamps := make([]*pb.ChunkStamp, len(infos))
+	for index, info := range infos {
+		stamps[index] = info.EncodeStamp()
+	}
+	verdicts, err := s.checkChunks(ctx, s.location, stamps)
+	if err != nil {
+		return nil, err
+	}
+	var kept []store.Info
+	var deletions []store.Deletion
+	for index, info := range infos {
+		if isGarbage(verdicts[index]) {
+			deletions = append(deletions, newExactDeletion(info.ID, info.Stamp))
+		} else {
+			kept = append(kept, info)
+		}
+	}
+	maintainedChunks.WithLabelValues("collected").Add(float64(len(deletions)))
+	return kept, s.disk.store.Delete(deletions)
+}
+
+// sweepCache evicts the chunks that a residency rule excludes from this site.
+func (s *server) sweepCache(ctx context.Context) error {
+	s.disk.cache.ExpirePins(time.Now())
+	s.disk.trimCache()
+	for ids := range slices.Chunk(s.disk.cache.ListChunks(), sweepBatchSize) {
+		stamps := make([]*pb.ChunkStamp, len(ids))
+		for index, id := range ids {
+			stamps[index] = &pb.ChunkStamp{Id: id[:]}
+		}
+		verdicts, err := s.checkChunks(ctx, s.location, stamps)
+		for index, verdict := range verdicts {
+			if verdict == pb.ChunkVerdict_CHUNK_VERDICT_FORBIDDEN {
+				err = errors.Join(err, s.disk.cache.Remove(ids[index]))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

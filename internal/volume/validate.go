@@ -1,0 +1,74 @@
+package volume
+
+import (
+	"context"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	scopeGlobal  = pb.VolumeScope_VOLUME_SCOPE_GLOBAL
+	scopePrimary = pb.VolumeScope_VOLUME_SCOPE_PRIMARY
+	scopeRelay   = pb.VolumeScope_VOLUME_SCOPE_RELAY
+	scopeSite    = pb.VolumeScope_VOLUME_SCOPE_SITE
+	scopeNode    = pb.VolumeScope_VOLUME_SCOPE_NODE
+
+	classDemand = pb.TrafficClass_TRAFFIC_CLASS_DEMAND
+	classRepair = pb.TrafficClass_TRAFFIC_CLASS_REPAIR
+)
+
+// validateRequest checks the fields that all requests share. Code behind it
+// converts chunk IDs without checking their length.
+func validateRequest(ctx context.Context, scope pb.VolumeScope, chunks ...*pb.Chunk) error {
+	if scope < scopeGlobal || scope > scopeNode {
+		return core.Errorf(core.KindInvalid, "unknown scope %d", scope)
+	}
+	if caller := transport.GetPeerIdentity(ctx); scope != scopeGlobal && caller.Role != config.RoleVolume {
+		return core.Errorf(core.KindPermission, "role %s may not use %v", caller.Role, scope)
+	}
+	if err := validateCount(len(chunks)); err != nil {
+		return err
+	}
+	for _, chunk := range chunks {
+		if _, err := core.ParseChunkID(chunk.GetId()); err != nil {
+			return err
+		}
+		if chunk.GetLength() == 0 || chunk.GetLength() > core.MaxChunkSize {
+			return core.Errorf(core.KindInvalid, "chunk %x has length %d, expected 1 to %d", chunk.GetId(), chunk.GetLength(), core.MaxChunkSize)
+		}
+	}
+	return nil
+}
+
+func validateCount(chunkCount int) error {
+	if chunkCount > core.MaxListCount {
+		return core.Errorf(core.KindInvalid, "the request names %d chunks, the limit is %d", chunkCount, core.MaxListCount)
+	}
+	return nil
+}
+
+func validateClass(class pb.TrafficClass) error {
+	if class < classDemand || class > classRepair {
+		return core.Errorf(core.KindInvalid, "unknown traffic class %d", class)
+	}
+	return nil
+}
+
+// validateLease checks that a client's lease is of this site. Zero would stamp a copy as committed.
+func (s *server) validateLease(lease core.LeaseID) error {
+	if lease.Site() != s.node.Site {
+		return core.Errorf(core.KindInvalid, "lease %#x was not granted by site %d", uint64(lease), s.node.Site)
+	}
+	return nil
+}
+
+// validateResidency refuses to bring bytes to a location outside allowed.
+func (s *server) validateResidency(allowed core.LocationSet, location core.Location) error {
+	if !allowed.Contains(location) {
+		return core.Errorf(core.KindPermission, "a residency rule excludes the chunk from %s", s.endpoint.Config().GetLocationName(location))
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+// Package volume is the server that stores chunks, moves them between sites and
+// the bucket, caches fetched ones and keeps its site's copies redundant.
+//
+// A volume knows nothing of files. Callers describe each chunk, and the namespace
+// is consulted only to decide whether a copy may be deleted.
+package volume
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/metaclient"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// Limits of the chunk bytes in memory. Each stage has its own, because a stage
+// waits for later stages on other volumes: sharing one could deadlock.
+const (
+	saveMemoryLimit      = 256 << 20
+	siteStoreMemoryLimit = 256 << 20
+	nodeStoreMemoryLimit = 128 << 20
+	replicateMemoryLimit = 96 << 20  // Below fetchMemoryLimit: replication retains its fetches.
+	fetchMemoryLimit     = 128 << 20 // For each fetchKind.
+)
+
+// metadata is the part of metaclient.Client that a volume uses.
+type metadata interface {
+	GetSiteState(context.Context) (*pb.SiteState, error)
+	CheckChunks(context.Context, core.Location, []*pb.ChunkStamp) ([]pb.ChunkVerdict, error)
+}
+
+type server struct {
+	pb.UnimplementedVolumeServer
+	endpoint    *transport.Endpoint
+	node        config.Node
+	location    core.Location // Of node's site.
+	incarnation uint64
+	meta        metadata
+	disk        *disk
+	network     *network
+	fetcher     *fetcher
+	repairs     repairQueue
+	readers     readerCounter
+
+	saveMemory, siteStoreMemory, nodeStoreMemory, replicateMemory *semaphore.Weighted
+
+	isInventoryChecked  atomic.Bool
+	sweptPolicyRevision atomic.Uint64
+	surplusCopies       sync.Map // The core.ChunkIDs that rebalancing may be about to delete.
+}
+
+// Run serves the volume node that endpoint identifies until ctx ends.
+func Run(ctx context.Context, endpoint *transport.Endpoint) error {
+	meta := metaclient.New(endpoint, endpoint.Identity().Site, metaclient.Options{})
+	defer meta.Close()
+	s, err := openServer(endpoint, meta)
+	if err != nil {
+		return err
+	}
+	return s.serveRequests(ctx, s.runSweeps, s.runScrubs, s.runBucketSweeps)
+}
+
+func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
+	node, err := endpoint.GetNode()
+	if err != nil {
+		return nil, err
+	}
+	s := &server{
+		endpoint:        endpoint,
+		node:            node,
+		location:        node.Site.Location(),
+		incarnation:     rand.Uint64(),
+		meta:            meta,
+		saveMemory:      semaphore.NewWeighted(saveMemoryLimit),
+		siteStoreMemory: semaphore.NewWeighted(siteStoreMemoryLimit),
+		nodeStoreMemory: semaphore.NewWeighted(nodeStoreMemoryLimit),
+		replicateMemory: semaphore.NewWeighted(replicateMemoryLimit),
+	}
+	if s.network, err = newNetwork(endpoint, node); err != nil {
+		return nil, err
+	}
+	if s.disk, err = openDisk(node); err != nil {
+		return nil, err
+	}
+	s.fetcher = newFetcher(s.disk, s.downloadPiece)
+	return s, nil
+}
+
+// serveRequests serves and runs periodicTasks until ctx ends, and then closes s.
+func (s *server) serveRequests(ctx context.Context, periodicTasks ...func(context.Context)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	s.fetcher.lifetime = ctx
+	var tasks sync.WaitGroup
+	for _, task := range append(periodicTasks, s.network.runHeartbeats, s.followSiteState, s.runRepairs) {
+		tasks.Go(func() { task(ctx) })
+	}
+	grpcServer := s.endpoint.NewServer(newAccessRules())
+	pb.RegisterVolumeServer(grpcServer, s)
+	err := s.endpoint.Serve(ctx, grpcServer)
+	cancel()
+	tasks.Wait()
+	s.fetcher.goroutines.Wait()
+	s.network.closeConnections()
+	return errors.Join(err, s.disk.store.Close())
+}
+
+func newAccessRules() transport.Rules {
+	volumes := []config.Role{config.RoleVolume}
+	managers := []config.Role{config.RoleMeta, config.RoleAdmin}
+	clients := transport.Rule{SameSite: []config.Role{config.RoleMeta, config.RoleAdmin, config.RoleMount}, AnySite: volumes}
+	return transport.Rules{
+		pb.Volume_SaveChunk_FullMethodName:        {SameSite: clients.SameSite},
+		pb.Volume_ReadChunk_FullMethodName:        clients,
+		pb.Volume_ConfirmChunks_FullMethodName:    clients,
+		pb.Volume_DiscardChunks_FullMethodName:    clients,
+		pb.Volume_GetVolumeStatus_FullMethodName:  clients,
+		pb.Volume_ReplicateChunk_FullMethodName:   {SameSite: managers},
+		pb.Volume_DeleteChunks_FullMethodName:     {SameSite: managers},
+		pb.Volume_StoreChunk_FullMethodName:       {AnySite: volumes},
+		pb.Volume_AcquireBandwidth_FullMethodName: {SameSite: volumes},
+	}
+}
+
+const siteStateInterval = time.Second
+
+// followSiteState keeps the previous state while the meta nodes are unavailable.
+func (s *server) followSiteState(ctx context.Context) {
+	core.RunPeriodically(ctx, siteStateInterval, func() {
+		s.updateGauges()
+		if state, err := s.meta.GetSiteState(ctx); err == nil {
+			s.network.setSiteState(state)
+		}
+	})
+}
