@@ -14,9 +14,13 @@ import (
 // under the number of its last version (zero unless it is a regular file).
 type Expiry struct {
 	// Time is the end of retention, by the policy in force when the entry was written.
-	Time          int64
+	Time int64
+	// StartTime is when the version was superseded or the inode deleted.
+	StartTime     int64
 	Inode         core.InodeID
 	VersionNumber uint64
+	// IsDeletion reports that the entry stands for a deleted inode.
+	IsDeletion bool
 	// Owner is the only site that can expire the entry.
 	Owner core.SiteID
 }
@@ -27,10 +31,11 @@ func (v *View) ListExpiries(after Expiry, dueTime int64, limit int) ([]Expiry, e
 	start := getNextKey(makeExpiryKey(after.Time, uint64(after.Inode), after.VersionNumber))
 	pairs := v.scanRange(start, makeExpiryKey(dueTime, math.MaxUint64, 0))
 	return finishRead(v, collectPage(pairs, limit, func(key, _ []byte) Expiry {
-		id := getKeyNumber(key, 1)
+		node, versionNumber := v.loadInode(getKeyNumber(key, 1)), getKeyNumber(key, 2)
+		startTime, _, _ := v.findRetention(node, versionNumber)
 		return Expiry{
-			Time: int64(getKeyNumber(key, 0)), Inode: core.InodeID(id), VersionNumber: getKeyNumber(key, 2),
-			Owner: v.getObject(v.loadInode(id)).Owner,
+			Time: int64(getKeyNumber(key, 0)), StartTime: startTime, Inode: core.InodeID(node.id), VersionNumber: versionNumber,
+			IsDeletion: node.isDeletionEntry(versionNumber), Owner: v.getObject(node).Owner,
 		}
 	}), nil)
 }

@@ -32,6 +32,23 @@ func makeSubjectKey(subject []byte) []byte { return append(tableGarbageSubject.m
 // isGarbagePending reports whether the release, drop or lease end of subject is unstable or pinned.
 func (v *View) isGarbagePending(subject []byte) bool { return v.hasKey(makeSubjectKey(subject)) }
 
+// MayHaveForbiddenGarbage reports whether a copy that a residency rule forbids, and that
+// a record within vector dropped or released, may not have reached the deletion queue yet.
+func (v *View) MayHaveForbiddenGarbage(vector core.Vector) (bool, error) {
+	for site, position := range vector {
+		for range v.scanRange(tableGarbage.makeKey(uint64(site), 1), tableGarbage.makeKey(uint64(site), position+1)) {
+			return true, nil
+		}
+	}
+	for _, value := range v.scanPrefix(tableGarbage.makeKey(uint64(pinnedStream))) {
+		garbage := decodeMessage[pb.StoredGarbage](v, value)
+		if node := v.findInode(garbage.Inode); node == nil || core.LocationSet(garbage.Locations)&^v.getObjective(node, 0).Allowed != 0 {
+			return finishRead(v, true, nil)
+		}
+	}
+	return finishRead(v, false, nil)
+}
+
 // addGarbage queues subject until the current record is stable.
 func (t *transaction) addGarbage(subject []byte, garbage *pb.StoredGarbage) {
 	garbage.Site = t.record.Site

@@ -59,6 +59,29 @@ func Parse(source []byte, sites []*pb.SiteInfo) (*Policy, error) {
 	return compileRules(p.rules), nil
 }
 
+// ParseCandidate is Parse followed by CheckLocations, for a policy that is about to be applied.
+func ParseCandidate(source []byte, sites []*pb.SiteInfo, hasBucket bool) (*Policy, error) {
+	candidate, err := Parse(source, sites)
+	if err != nil {
+		return nil, err
+	}
+	return candidate, candidate.CheckLocations(GetAvailableLocations(sites, hasBucket))
+}
+
+// GetAvailableLocations returns the unretired sites and, with hasBucket, the bucket.
+func GetAvailableLocations(sites []*pb.SiteInfo, hasBucket bool) core.LocationSet {
+	var available core.LocationSet
+	for _, site := range sites {
+		if !site.GetRetired() {
+			available = available.With(core.Location(site.GetId()))
+		}
+	}
+	if hasBucket {
+		available = available.With(core.LocationBucket)
+	}
+	return available
+}
+
 func newParser(sites []*pb.SiteInfo) *parser {
 	p := &parser{
 		locationByName: map[string]core.Location{"bucket": core.LocationBucket},

@@ -191,8 +191,8 @@ func (r *Rule) getStartTime(attributes Attributes) int64 {
 
 func (r *Rule) hasCondition() bool { return r.olderThan.isSet || r.largerThan.isSet }
 
-// HasAgeCondition reports whether the rule has an older_than condition.
-func (r *Rule) HasAgeCondition() bool { return r.olderThan.isSet }
+// HasRetention reports whether the rule has a keep_versions key.
+func (r *Rule) HasRetention() bool { return r.keepVersions.isSet }
 
 // HasResidency reports whether the rule has confine_to or exclude_from.
 func (r *Rule) HasResidency() bool { return r.allowed != core.AllLocations }

@@ -82,3 +82,9 @@ func (p *Policy) CrossesResidency(source, destination string, isDirectory bool) 
 	canNarrow := func(state *node) bool { return state.forbiddenBelow&allowed != 0 }
 	return isDirectory && !haveSameStates(p.GetScope(source).states, p.GetScope(destination).states, canNarrow)
 }
+
+// MatchesEntry reports whether a rule's pattern matches the directory's entry called name.
+func (s Scope) MatchesEntry(name string, isDirectory bool) bool {
+	var buffer [typicalMatchCount]*node
+	return slices.ContainsFunc(advanceStates(buffer[:0], s.states, name, isDirectory), func(state *node) bool { return len(state.ruleIndexes) > 0 })
+}

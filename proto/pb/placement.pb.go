@@ -373,6 +373,7 @@ type SurveyRequest struct {
 	// A candidate policy, for administrators. The survey then covers the files that
 	// a changed rule can match, and evaluates them under the candidate.
 	PolicySource  []byte `protobuf:"bytes,2,opt,name=policy_source,json=policySource,proto3,oneof" json:"policy_source,omitempty"`
+	WithDeleted   bool   `protobuf:"varint,3,opt,name=with_deleted,json=withDeleted,proto3" json:"with_deleted,omitempty"` // Include deleted files, at the cost of a scan of all retained versions.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,20 +422,27 @@ func (x *SurveyRequest) GetPolicySource() []byte {
 	return nil
 }
 
+func (x *SurveyRequest) GetWithDeleted() bool {
+	if x != nil {
+		return x.WithDeleted
+	}
+	return false
+}
+
 type Survey struct {
-	state             protoimpl.MessageState    `protogen:"open.v1"`
-	PolicyRevision    uint64                    `protobuf:"varint,1,opt,name=policy_revision,json=policyRevision,proto3" json:"policy_revision,omitempty"`
-	Total             *FileUsage                `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"`             // Current versions.
-	Misaligned        *FileUsage                `protobuf:"bytes,3,opt,name=misaligned,proto3" json:"misaligned,omitempty"`   // Files with a copy to add or drop, in any retained version.
-	Unprotected       *FileUsage                `protobuf:"bytes,4,opt,name=unprotected,proto3" json:"unprotected,omitempty"` // Files, and bytes of chunks, in fewer than two failure domains.
-	ConfinedFileCount uint64                    `protobuf:"varint,5,opt,name=confined_file_count,json=confinedFileCount,proto3" json:"confined_file_count,omitempty"`
-	OwnerChangeCount  uint64                    `protobuf:"varint,6,opt,name=owner_change_count,json=ownerChangeCount,proto3" json:"owner_change_count,omitempty"` // Directories whose owner differs from their rule's.
-	Locations         map[uint32]*LocationUsage `protobuf:"bytes,7,rep,name=locations,proto3" json:"locations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Rules             []*RuleAlignment          `protobuf:"bytes,8,rep,name=rules,proto3" json:"rules,omitempty"`                                             // In document order.
-	Links             []*LinkUsage              `protobuf:"bytes,9,rep,name=links,proto3" json:"links,omitempty"`                                             // The transfers that alignment still needs.
-	MisalignedPaths   [][]byte                  `protobuf:"bytes,10,rep,name=misaligned_paths,json=misalignedPaths,proto3" json:"misaligned_paths,omitempty"` // The first few.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state            protoimpl.MessageState    `protogen:"open.v1"`
+	PolicyRevision   uint64                    `protobuf:"varint,1,opt,name=policy_revision,json=policyRevision,proto3" json:"policy_revision,omitempty"`
+	Total            *FileUsage                `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"`                                                  // Current versions.
+	Misaligned       *FileUsage                `protobuf:"bytes,3,opt,name=misaligned,proto3" json:"misaligned,omitempty"`                                        // Files with a copy to add or drop, in any retained version.
+	Unprotected      *FileUsage                `protobuf:"bytes,4,opt,name=unprotected,proto3" json:"unprotected,omitempty"`                                      // Files, and bytes of chunks, in fewer than two failure domains.
+	HasResidency     bool                      `protobuf:"varint,5,opt,name=has_residency,json=hasResidency,proto3" json:"has_residency,omitempty"`               // A residency rule matches something in the tree.
+	OwnerChangeCount uint64                    `protobuf:"varint,6,opt,name=owner_change_count,json=ownerChangeCount,proto3" json:"owner_change_count,omitempty"` // Directories whose owner differs from their rule's.
+	Locations        map[uint32]*LocationUsage `protobuf:"bytes,7,rep,name=locations,proto3" json:"locations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Rules            []*RuleAlignment          `protobuf:"bytes,8,rep,name=rules,proto3" json:"rules,omitempty"`                                             // In document order.
+	Links            []*LinkUsage              `protobuf:"bytes,9,rep,name=links,proto3" json:"links,omitempty"`                                             // The transfers that alignment still needs.
+	MisalignedPaths  [][]byte                  `protobuf:"bytes,10,rep,name=misaligned_paths,json=misalignedPaths,proto3" json:"misaligned_paths,omitempty"` // The first few.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Survey) Reset() {
@@ -495,11 +503,11 @@ func (x *Survey) GetUnprotected() *FileUsage {
 	return nil
 }
 
-func (x *Survey) GetConfinedFileCount() uint64 {
+func (x *Survey) GetHasResidency() bool {
 	if x != nil {
-		return x.ConfinedFileCount
+		return x.HasResidency
 	}
-	return 0
+	return false
 }
 
 func (x *Survey) GetOwnerChangeCount() uint64 {
@@ -1075,6 +1083,7 @@ type SitePlacementStatus struct {
 	Full              bool           `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`        // The volumes have no space for more instances.
 	Problems          []*FileProblem `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"` // Some objectives that the site cannot meet.
 	Pins              []*PrefetchPin `protobuf:"bytes,9,rep,name=pins,proto3" json:"pins,omitempty"`
+	ResidencyBlocker  string         `protobuf:"bytes,10,opt,name=residency_blocker,json=residencyBlocker,proto3" json:"residency_blocker,omitempty"` // Why residency_revision is behind policy_revision.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1172,6 +1181,13 @@ func (x *SitePlacementStatus) GetPins() []*PrefetchPin {
 	return nil
 }
 
+func (x *SitePlacementStatus) GetResidencyBlocker() string {
+	if x != nil {
+		return x.ResidencyBlocker
+	}
+	return ""
+}
+
 type PrefetchPin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -1231,7 +1247,7 @@ type PlacementTask struct {
 	Recursive     bool                   `protobuf:"varint,2,opt,name=recursive,proto3" json:"recursive,omitempty"`
 	Patterns      []string               `protobuf:"bytes,3,rep,name=patterns,proto3" json:"patterns,omitempty"` // If present, the walk enters only directories below which one can match.
 	FailureCount  uint32                 `protobuf:"varint,4,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
-	WithBucket    bool                   `protobuf:"varint,5,opt,name=with_bucket,json=withBucket,proto3" json:"with_bucket,omitempty"` // For an audit: also check the bucket's copies.
+	Verify        bool                   `protobuf:"varint,5,opt,name=verify,proto3" json:"verify,omitempty"` // For an audit: read each copy, the bucket's too.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1294,18 +1310,18 @@ func (x *PlacementTask) GetFailureCount() uint32 {
 	return 0
 }
 
-func (x *PlacementTask) GetWithBucket() bool {
+func (x *PlacementTask) GetVerify() bool {
 	if x != nil {
-		return x.WithBucket
+		return x.Verify
 	}
 	return false
 }
 
 type WalkPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Directory     uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	After         []byte                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`      // The listing continues after this key.
-	Deleted       bool                   `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"` // The live entries are done, and the deleted ones are being listed.
+	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"` // A directory, or a single file.
+	AfterName     []byte                 `protobuf:"bytes,2,opt,name=after_name,json=afterName,proto3" json:"after_name,omitempty"`
+	AfterExpiry   *ExpiryPosition        `protobuf:"bytes,3,opt,name=after_expiry,json=afterExpiry,proto3" json:"after_expiry,omitempty"` // If present, the position is among the deleted files that were below inode.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1340,43 +1356,104 @@ func (*WalkPosition) Descriptor() ([]byte, []int) {
 	return file_placement_proto_rawDescGZIP(), []int{20}
 }
 
-func (x *WalkPosition) GetDirectory() uint64 {
+func (x *WalkPosition) GetInode() uint64 {
 	if x != nil {
-		return x.Directory
+		return x.Inode
 	}
 	return 0
 }
 
-func (x *WalkPosition) GetAfter() []byte {
+func (x *WalkPosition) GetAfterName() []byte {
 	if x != nil {
-		return x.After
+		return x.AfterName
 	}
 	return nil
 }
 
-func (x *WalkPosition) GetDeleted() bool {
+func (x *WalkPosition) GetAfterExpiry() *ExpiryPosition {
 	if x != nil {
-		return x.Deleted
+		return x.AfterExpiry
 	}
-	return false
+	return nil
+}
+
+type ExpiryPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	Inode         uint64                 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
+	VersionNumber uint64                 `protobuf:"varint,3,opt,name=version_number,json=versionNumber,proto3" json:"version_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryPosition) Reset() {
+	*x = ExpiryPosition{}
+	mi := &file_placement_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryPosition) ProtoMessage() {}
+
+func (x *ExpiryPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryPosition.ProtoReflect.Descriptor instead.
+func (*ExpiryPosition) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ExpiryPosition) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *ExpiryPosition) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *ExpiryPosition) GetVersionNumber() uint64 {
+	if x != nil {
+		return x.VersionNumber
+	}
+	return 0
 }
 
 // PlacementCheckpoint is written atomically with the changes to the task tables.
 type PlacementCheckpoint struct {
 	state              protoimpl.MessageState    `protogen:"open.v1"`
 	FormatVersion      uint32                    `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	FeedCursor         []byte                    `protobuf:"bytes,2,opt,name=feed_cursor,json=feedCursor,proto3" json:"feed_cursor,omitempty"`
-	ActiveTasks        map[string]*PlacementTask `protobuf:"bytes,3,rep,name=active_tasks,json=activeTasks,proto3" json:"active_tasks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // By table.
-	PendingDirectories []uint64                  `protobuf:"varint,4,rep,packed,name=pending_directories,json=pendingDirectories,proto3" json:"pending_directories,omitempty"`                                              // The parents of the files that were queued in memory.
-	TopologyDigest     uint64                    `protobuf:"fixed64,5,opt,name=topology_digest,json=topologyDigest,proto3" json:"topology_digest,omitempty"`
-	VolumeIncarnations map[string]uint64         `protobuf:"bytes,6,rep,name=volume_incarnations,json=volumeIncarnations,proto3" json:"volume_incarnations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // When the last audit was scheduled.
+	FeedVector         []uint64                  `protobuf:"varint,2,rep,packed,name=feed_vector,json=feedVector,proto3" json:"feed_vector,omitempty"`                                                                                             // The records that have been processed.
+	ActiveTasks        map[string]*PlacementTask `protobuf:"bytes,3,rep,name=active_tasks,json=activeTasks,proto3" json:"active_tasks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                        // By table.
+	PendingDirectories []uint64                  `protobuf:"varint,4,rep,packed,name=pending_directories,json=pendingDirectories,proto3" json:"pending_directories,omitempty"`                                                                     // The parents of the files that were queued in memory.
+	Topology           *PlacementTopology        `protobuf:"bytes,5,opt,name=topology,proto3" json:"topology,omitempty"`                                                                                                                           // When the last repair was scheduled.
+	AuditTime          int64                     `protobuf:"varint,6,opt,name=audit_time,json=auditTime,proto3" json:"audit_time,omitempty"`                                                                                                       // When the last audit was scheduled.
+	VolumeIncarnations map[string]uint64         `protobuf:"bytes,7,rep,name=volume_incarnations,json=volumeIncarnations,proto3" json:"volume_incarnations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // At audit_time.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PlacementCheckpoint) Reset() {
 	*x = PlacementCheckpoint{}
-	mi := &file_placement_proto_msgTypes[21]
+	mi := &file_placement_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1465,7 @@ func (x *PlacementCheckpoint) String() string {
 func (*PlacementCheckpoint) ProtoMessage() {}
 
 func (x *PlacementCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[21]
+	mi := &file_placement_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1478,7 @@ func (x *PlacementCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementCheckpoint.ProtoReflect.Descriptor instead.
 func (*PlacementCheckpoint) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{21}
+	return file_placement_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PlacementCheckpoint) GetFormatVersion() uint32 {
@@ -1411,9 +1488,9 @@ func (x *PlacementCheckpoint) GetFormatVersion() uint32 {
 	return 0
 }
 
-func (x *PlacementCheckpoint) GetFeedCursor() []byte {
+func (x *PlacementCheckpoint) GetFeedVector() []uint64 {
 	if x != nil {
-		return x.FeedCursor
+		return x.FeedVector
 	}
 	return nil
 }
@@ -1432,9 +1509,16 @@ func (x *PlacementCheckpoint) GetPendingDirectories() []uint64 {
 	return nil
 }
 
-func (x *PlacementCheckpoint) GetTopologyDigest() uint64 {
+func (x *PlacementCheckpoint) GetTopology() *PlacementTopology {
 	if x != nil {
-		return x.TopologyDigest
+		return x.Topology
+	}
+	return nil
+}
+
+func (x *PlacementCheckpoint) GetAuditTime() int64 {
+	if x != nil {
+		return x.AuditTime
 	}
 	return 0
 }
@@ -1446,6 +1530,67 @@ func (x *PlacementCheckpoint) GetVolumeIncarnations() map[string]uint64 {
 	return nil
 }
 
+// PlacementTopology has the core.LocationSet values that desired locations depend on.
+type PlacementTopology struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Existing      uint64                 `protobuf:"varint,1,opt,name=existing,proto3" json:"existing,omitempty"`
+	Lost          uint64                 `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
+	Full          uint64                 `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlacementTopology) Reset() {
+	*x = PlacementTopology{}
+	mi := &file_placement_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacementTopology) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacementTopology) ProtoMessage() {}
+
+func (x *PlacementTopology) ProtoReflect() protoreflect.Message {
+	mi := &file_placement_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacementTopology.ProtoReflect.Descriptor instead.
+func (*PlacementTopology) Descriptor() ([]byte, []int) {
+	return file_placement_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *PlacementTopology) GetExisting() uint64 {
+	if x != nil {
+		return x.Existing
+	}
+	return 0
+}
+
+func (x *PlacementTopology) GetLost() uint64 {
+	if x != nil {
+		return x.Lost
+	}
+	return 0
+}
+
+func (x *PlacementTopology) GetFull() uint64 {
+	if x != nil {
+		return x.Full
+	}
+	return 0
+}
+
 type PrefetchPins struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pins          []*PrefetchPin         `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`
@@ -1455,7 +1600,7 @@ type PrefetchPins struct {
 
 func (x *PrefetchPins) Reset() {
 	*x = PrefetchPins{}
-	mi := &file_placement_proto_msgTypes[22]
+	mi := &file_placement_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1612,7 @@ func (x *PrefetchPins) String() string {
 func (*PrefetchPins) ProtoMessage() {}
 
 func (x *PrefetchPins) ProtoReflect() protoreflect.Message {
-	mi := &file_placement_proto_msgTypes[22]
+	mi := &file_placement_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1625,7 @@ func (x *PrefetchPins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchPins.ProtoReflect.Descriptor instead.
 func (*PrefetchPins) Descriptor() ([]byte, []int) {
-	return file_placement_proto_rawDescGZIP(), []int{22}
+	return file_placement_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PrefetchPins) GetPins() []*PrefetchPin {
@@ -1522,19 +1667,20 @@ const file_placement_proto_rawDesc = "" +
 	"\aproblem\x18\f \x01(\tR\aproblem\x1aB\n" +
 	"\x14BytesByLocationEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"a\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x84\x01\n" +
 	"\rSurveyRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12(\n" +
-	"\rpolicy_source\x18\x02 \x01(\fH\x00R\fpolicySource\x88\x01\x01B\x10\n" +
-	"\x0e_policy_source\"\xc8\x04\n" +
+	"\rpolicy_source\x18\x02 \x01(\fH\x00R\fpolicySource\x88\x01\x01\x12!\n" +
+	"\fwith_deleted\x18\x03 \x01(\bR\vwithDeletedB\x10\n" +
+	"\x0e_policy_source\"\xbd\x04\n" +
 	"\x06Survey\x12'\n" +
 	"\x0fpolicy_revision\x18\x01 \x01(\x04R\x0epolicyRevision\x12*\n" +
 	"\x05total\x18\x02 \x01(\v2\x14.shotfs.v1.FileUsageR\x05total\x124\n" +
 	"\n" +
 	"misaligned\x18\x03 \x01(\v2\x14.shotfs.v1.FileUsageR\n" +
 	"misaligned\x126\n" +
-	"\vunprotected\x18\x04 \x01(\v2\x14.shotfs.v1.FileUsageR\vunprotected\x12.\n" +
-	"\x13confined_file_count\x18\x05 \x01(\x04R\x11confinedFileCount\x12,\n" +
+	"\vunprotected\x18\x04 \x01(\v2\x14.shotfs.v1.FileUsageR\vunprotected\x12#\n" +
+	"\rhas_residency\x18\x05 \x01(\bR\fhasResidency\x12,\n" +
 	"\x12owner_change_count\x18\x06 \x01(\x04R\x10ownerChangeCount\x12>\n" +
 	"\tlocations\x18\a \x03(\v2 .shotfs.v1.Survey.LocationsEntryR\tlocations\x12.\n" +
 	"\x05rules\x18\b \x03(\v2\x18.shotfs.v1.RuleAlignmentR\x05rules\x12*\n" +
@@ -1582,7 +1728,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x05sites\x18\x01 \x03(\v2\x1e.shotfs.v1.SitePlacementStatusR\x05sites\x12)\n" +
 	"\x06survey\x18\x02 \x01(\v2\x11.shotfs.v1.SurveyR\x06survey\x12\x1f\n" +
 	"\vsurvey_time\x18\x03 \x01(\x03R\n" +
-	"surveyTime\"\xd3\x02\n" +
+	"surveyTime\"\x80\x03\n" +
 	"\x13SitePlacementStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12'\n" +
@@ -1592,35 +1738,47 @@ const file_placement_proto_rawDesc = "" +
 	"\x11queued_file_count\x18\x06 \x01(\x04R\x0fqueuedFileCount\x12\x12\n" +
 	"\x04full\x18\a \x01(\bR\x04full\x122\n" +
 	"\bproblems\x18\b \x03(\v2\x16.shotfs.v1.FileProblemR\bproblems\x12*\n" +
-	"\x04pins\x18\t \x03(\v2\x16.shotfs.v1.PrefetchPinR\x04pins\"<\n" +
+	"\x04pins\x18\t \x03(\v2\x16.shotfs.v1.PrefetchPinR\x04pins\x12+\n" +
+	"\x11residency_blocker\x18\n" +
+	" \x01(\tR\x10residencyBlocker\"<\n" +
 	"\vPrefetchPin\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x19\n" +
-	"\bend_time\x18\x02 \x01(\x03R\aendTime\"\xbe\x01\n" +
+	"\bend_time\x18\x02 \x01(\x03R\aendTime\"\xb5\x01\n" +
 	"\rPlacementTask\x12-\n" +
 	"\x05stack\x18\x01 \x03(\v2\x17.shotfs.v1.WalkPositionR\x05stack\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x1a\n" +
 	"\bpatterns\x18\x03 \x03(\tR\bpatterns\x12#\n" +
-	"\rfailure_count\x18\x04 \x01(\rR\ffailureCount\x12\x1f\n" +
-	"\vwith_bucket\x18\x05 \x01(\bR\n" +
-	"withBucket\"\\\n" +
-	"\fWalkPosition\x12\x1c\n" +
-	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\fR\x05after\x12\x18\n" +
-	"\adeleted\x18\x03 \x01(\bR\adeleted\"\x95\x04\n" +
+	"\rfailure_count\x18\x04 \x01(\rR\ffailureCount\x12\x16\n" +
+	"\x06verify\x18\x05 \x01(\bR\x06verify\"\x81\x01\n" +
+	"\fWalkPosition\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1d\n" +
+	"\n" +
+	"after_name\x18\x02 \x01(\fR\tafterName\x12<\n" +
+	"\fafter_expiry\x18\x03 \x01(\v2\x19.shotfs.v1.ExpiryPositionR\vafterExpiry\"a\n" +
+	"\x0eExpiryPosition\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
+	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12%\n" +
+	"\x0eversion_number\x18\x03 \x01(\x04R\rversionNumber\"\xc5\x04\n" +
 	"\x13PlacementCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
-	"\vfeed_cursor\x18\x02 \x01(\fR\n" +
-	"feedCursor\x12R\n" +
+	"\vfeed_vector\x18\x02 \x03(\x04R\n" +
+	"feedVector\x12R\n" +
 	"\factive_tasks\x18\x03 \x03(\v2/.shotfs.v1.PlacementCheckpoint.ActiveTasksEntryR\vactiveTasks\x12/\n" +
-	"\x13pending_directories\x18\x04 \x03(\x04R\x12pendingDirectories\x12'\n" +
-	"\x0ftopology_digest\x18\x05 \x01(\x06R\x0etopologyDigest\x12g\n" +
-	"\x13volume_incarnations\x18\x06 \x03(\v26.shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntryR\x12volumeIncarnations\x1aX\n" +
+	"\x13pending_directories\x18\x04 \x03(\x04R\x12pendingDirectories\x128\n" +
+	"\btopology\x18\x05 \x01(\v2\x1c.shotfs.v1.PlacementTopologyR\btopology\x12\x1d\n" +
+	"\n" +
+	"audit_time\x18\x06 \x01(\x03R\tauditTime\x12g\n" +
+	"\x13volume_incarnations\x18\a \x03(\v26.shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntryR\x12volumeIncarnations\x1aX\n" +
 	"\x10ActiveTasksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.shotfs.v1.PlacementTaskR\x05value:\x028\x01\x1aE\n" +
 	"\x17VolumeIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\":\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"W\n" +
+	"\x11PlacementTopology\x12\x1a\n" +
+	"\bexisting\x18\x01 \x01(\x04R\bexisting\x12\x12\n" +
+	"\x04lost\x18\x02 \x01(\x04R\x04lost\x12\x12\n" +
+	"\x04full\x18\x03 \x01(\x04R\x04full\":\n" +
 	"\fPrefetchPins\x12*\n" +
 	"\x04pins\x18\x01 \x03(\v2\x16.shotfs.v1.PrefetchPinR\x04pins2\xac\x04\n" +
 	"\tPlacement\x12C\n" +
@@ -1646,7 +1804,7 @@ func file_placement_proto_rawDescGZIP() []byte {
 	return file_placement_proto_rawDescData
 }
 
-var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_placement_proto_goTypes = []any{
 	(*PlacementAcknowledgement)(nil), // 0: shotfs.v1.PlacementAcknowledgement
 	(*EraseDeletedDataRequest)(nil),  // 1: shotfs.v1.EraseDeletedDataRequest
@@ -1669,19 +1827,21 @@ var file_placement_proto_goTypes = []any{
 	(*PrefetchPin)(nil),              // 18: shotfs.v1.PrefetchPin
 	(*PlacementTask)(nil),            // 19: shotfs.v1.PlacementTask
 	(*WalkPosition)(nil),             // 20: shotfs.v1.WalkPosition
-	(*PlacementCheckpoint)(nil),      // 21: shotfs.v1.PlacementCheckpoint
-	(*PrefetchPins)(nil),             // 22: shotfs.v1.PrefetchPins
-	nil,                              // 23: shotfs.v1.FileLocation.BytesByLocationEntry
-	nil,                              // 24: shotfs.v1.Survey.LocationsEntry
-	nil,                              // 25: shotfs.v1.PlacementCheckpoint.ActiveTasksEntry
-	nil,                              // 26: shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntry
+	(*ExpiryPosition)(nil),           // 21: shotfs.v1.ExpiryPosition
+	(*PlacementCheckpoint)(nil),      // 22: shotfs.v1.PlacementCheckpoint
+	(*PlacementTopology)(nil),        // 23: shotfs.v1.PlacementTopology
+	(*PrefetchPins)(nil),             // 24: shotfs.v1.PrefetchPins
+	nil,                              // 25: shotfs.v1.FileLocation.BytesByLocationEntry
+	nil,                              // 26: shotfs.v1.Survey.LocationsEntry
+	nil,                              // 27: shotfs.v1.PlacementCheckpoint.ActiveTasksEntry
+	nil,                              // 28: shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntry
 }
 var file_placement_proto_depIdxs = []int32{
-	23, // 0: shotfs.v1.FileLocation.bytes_by_location:type_name -> shotfs.v1.FileLocation.BytesByLocationEntry
+	25, // 0: shotfs.v1.FileLocation.bytes_by_location:type_name -> shotfs.v1.FileLocation.BytesByLocationEntry
 	3,  // 1: shotfs.v1.Survey.total:type_name -> shotfs.v1.FileUsage
 	3,  // 2: shotfs.v1.Survey.misaligned:type_name -> shotfs.v1.FileUsage
 	3,  // 3: shotfs.v1.Survey.unprotected:type_name -> shotfs.v1.FileUsage
-	24, // 4: shotfs.v1.Survey.locations:type_name -> shotfs.v1.Survey.LocationsEntry
+	26, // 4: shotfs.v1.Survey.locations:type_name -> shotfs.v1.Survey.LocationsEntry
 	9,  // 5: shotfs.v1.Survey.rules:type_name -> shotfs.v1.RuleAlignment
 	10, // 6: shotfs.v1.Survey.links:type_name -> shotfs.v1.LinkUsage
 	3,  // 7: shotfs.v1.LocationUsage.current:type_name -> shotfs.v1.FileUsage
@@ -1698,30 +1858,32 @@ var file_placement_proto_depIdxs = []int32{
 	14, // 18: shotfs.v1.SitePlacementStatus.problems:type_name -> shotfs.v1.FileProblem
 	18, // 19: shotfs.v1.SitePlacementStatus.pins:type_name -> shotfs.v1.PrefetchPin
 	20, // 20: shotfs.v1.PlacementTask.stack:type_name -> shotfs.v1.WalkPosition
-	25, // 21: shotfs.v1.PlacementCheckpoint.active_tasks:type_name -> shotfs.v1.PlacementCheckpoint.ActiveTasksEntry
-	26, // 22: shotfs.v1.PlacementCheckpoint.volume_incarnations:type_name -> shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntry
-	18, // 23: shotfs.v1.PrefetchPins.pins:type_name -> shotfs.v1.PrefetchPin
-	8,  // 24: shotfs.v1.Survey.LocationsEntry.value:type_name -> shotfs.v1.LocationUsage
-	19, // 25: shotfs.v1.PlacementCheckpoint.ActiveTasksEntry.value:type_name -> shotfs.v1.PlacementTask
-	4,  // 26: shotfs.v1.Placement.LocateFile:input_type -> shotfs.v1.LocateFileRequest
-	6,  // 27: shotfs.v1.Placement.SurveyTree:input_type -> shotfs.v1.SurveyRequest
-	11, // 28: shotfs.v1.Placement.CheckTree:input_type -> shotfs.v1.CheckTreeRequest
-	12, // 29: shotfs.v1.Placement.PrefetchTree:input_type -> shotfs.v1.PrefetchTreeRequest
-	15, // 30: shotfs.v1.Placement.GetPlacementStatus:input_type -> shotfs.v1.PlacementStatusRequest
-	2,  // 31: shotfs.v1.Placement.AuditDirectories:input_type -> shotfs.v1.AuditDirectoriesRequest
-	1,  // 32: shotfs.v1.Placement.EraseDeletedData:input_type -> shotfs.v1.EraseDeletedDataRequest
-	5,  // 33: shotfs.v1.Placement.LocateFile:output_type -> shotfs.v1.FileLocation
-	7,  // 34: shotfs.v1.Placement.SurveyTree:output_type -> shotfs.v1.Survey
-	13, // 35: shotfs.v1.Placement.CheckTree:output_type -> shotfs.v1.TreeProgress
-	13, // 36: shotfs.v1.Placement.PrefetchTree:output_type -> shotfs.v1.TreeProgress
-	16, // 37: shotfs.v1.Placement.GetPlacementStatus:output_type -> shotfs.v1.PlacementStatus
-	0,  // 38: shotfs.v1.Placement.AuditDirectories:output_type -> shotfs.v1.PlacementAcknowledgement
-	0,  // 39: shotfs.v1.Placement.EraseDeletedData:output_type -> shotfs.v1.PlacementAcknowledgement
-	33, // [33:40] is the sub-list for method output_type
-	26, // [26:33] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	21, // 21: shotfs.v1.WalkPosition.after_expiry:type_name -> shotfs.v1.ExpiryPosition
+	27, // 22: shotfs.v1.PlacementCheckpoint.active_tasks:type_name -> shotfs.v1.PlacementCheckpoint.ActiveTasksEntry
+	23, // 23: shotfs.v1.PlacementCheckpoint.topology:type_name -> shotfs.v1.PlacementTopology
+	28, // 24: shotfs.v1.PlacementCheckpoint.volume_incarnations:type_name -> shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntry
+	18, // 25: shotfs.v1.PrefetchPins.pins:type_name -> shotfs.v1.PrefetchPin
+	8,  // 26: shotfs.v1.Survey.LocationsEntry.value:type_name -> shotfs.v1.LocationUsage
+	19, // 27: shotfs.v1.PlacementCheckpoint.ActiveTasksEntry.value:type_name -> shotfs.v1.PlacementTask
+	4,  // 28: shotfs.v1.Placement.LocateFile:input_type -> shotfs.v1.LocateFileRequest
+	6,  // 29: shotfs.v1.Placement.SurveyTree:input_type -> shotfs.v1.SurveyRequest
+	11, // 30: shotfs.v1.Placement.CheckTree:input_type -> shotfs.v1.CheckTreeRequest
+	12, // 31: shotfs.v1.Placement.PrefetchTree:input_type -> shotfs.v1.PrefetchTreeRequest
+	15, // 32: shotfs.v1.Placement.GetPlacementStatus:input_type -> shotfs.v1.PlacementStatusRequest
+	2,  // 33: shotfs.v1.Placement.AuditDirectories:input_type -> shotfs.v1.AuditDirectoriesRequest
+	1,  // 34: shotfs.v1.Placement.EraseDeletedData:input_type -> shotfs.v1.EraseDeletedDataRequest
+	5,  // 35: shotfs.v1.Placement.LocateFile:output_type -> shotfs.v1.FileLocation
+	7,  // 36: shotfs.v1.Placement.SurveyTree:output_type -> shotfs.v1.Survey
+	13, // 37: shotfs.v1.Placement.CheckTree:output_type -> shotfs.v1.TreeProgress
+	13, // 38: shotfs.v1.Placement.PrefetchTree:output_type -> shotfs.v1.TreeProgress
+	16, // 39: shotfs.v1.Placement.GetPlacementStatus:output_type -> shotfs.v1.PlacementStatus
+	0,  // 40: shotfs.v1.Placement.AuditDirectories:output_type -> shotfs.v1.PlacementAcknowledgement
+	0,  // 41: shotfs.v1.Placement.EraseDeletedData:output_type -> shotfs.v1.PlacementAcknowledgement
+	35, // [35:42] is the sub-list for method output_type
+	28, // [28:35] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -1737,7 +1899,7 @@ func file_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_placement_proto_rawDesc), len(file_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

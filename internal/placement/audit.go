@@ -1,0 +1,128 @@
+package placement
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volumeclient"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	// auditInterval is the time between audits when no volume has failed.
+	auditInterval = 7 * 24 * time.Hour
+	// auditDelay lets restarted volumes check their inventory before an audit asks them.
+	auditDelay = 5 * time.Second
+)
+
+// observeVolumes schedules an audit once as many volumes have restarted or
+// stopped as hold one instance. Volumes restore a single lost copy from the
+// other; only the namespace knows of a chunk that has lost both.
+func (r *reconciler) observeVolumes(volumes []volumeclient.NodeStatus) {
+	incarnations := map[string]uint64{}
+	for _, volume := range volumes {
+		incarnations[volume.Node] = volume.Status.GetIncarnation()
+	}
+	now := time.Now().UnixNano()
+	var isAuditDue bool
+	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) {
+		changedCount := 0
+		for name, incarnation := range checkpoint.GetVolumeIncarnations() {
+			if incarnations[name] != incarnation {
+				changedCount++
+			}
+		}
+		addedCount := max(len(incarnations)-len(checkpoint.GetVolumeIncarnations()), 0)
+		isAuditDue = changedCount+addedCount >= copiesPerSite || now-checkpoint.GetAuditTime() > int64(auditInterval)
+	})
+	if isAuditDue {
+		r.isRetryDue.Store(true)
+		r.store.scheduleTask(tableAudit, roundDueTime(now+int64(auditDelay), now), includeDeleted(newTreeTask(core.RootInode, nil)))
+		r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) {
+			checkpoint.VolumeIncarnations, checkpoint.AuditTime = incarnations, now
+		})
+	}
+}
+
+// listedCopies are copies of one chunk that the namespace lists.
+type listedCopies struct {
+	file      *file
+	plan      chunkPlan
+	locations core.LocationSet
+}
+
+// findLostCopies asks the volumes about copies, and returns those that were not confirmed.
+func (r *reconciler) findLostCopies(ctx context.Context, copies []listedCopies, verify bool) ([]listedCopies, error) {
+	chunks := make([]*pb.Chunk, len(copies))
+	for index, listed := range copies {
+		chunks[index] = volumeclient.DescribeChunk(listed.plan.chunk, listed.locations)
+	}
+	confirm := r.volumes.Confirm
+	if verify {
+		confirm = r.volumes.Verify
+	}
+	confirmations, err := confirm(ctx, chunks)
+	if err != nil {
+		return nil, err
+	}
+	for index, confirmed := range confirmations {
+		copies[index].locations &^= confirmed
+	}
+	return slices.DeleteFunc(copies, func(listed listedCopies) bool { return listed.locations == 0 }), nil
+}
+
+// auditFiles replaces the listed copies that this site is responsible for and has lost.
+func (r *reconciler) auditFiles(ctx context.Context, task *pb.PlacementTask, files []*file) error {
+	topology := r.getTopology()
+	var copies []listedCopies
+	for _, f := range files {
+		for plan := range topology.planChunks(f) {
+			locations := core.NewLocationSet(topology.self)
+			if task.GetVerify() && topology.chooseUploader(f, plan) == topology.self {
+				locations |= bucketSet
+			}
+			if locations &= plan.held & plan.desired; locations != 0 {
+				copies = append(copies, listedCopies{f, plan, locations})
+			}
+		}
+	}
+	lostCopies, err := r.findLostCopies(ctx, copies, task.GetVerify())
+	if err != nil {
+		r.recordAuditOutcome(task, copies[0].file, err) // All files of a page are in one directory.
+	}
+	var transfers errgroup.Group
+	transfers.SetLimit(transferWindow / core.MaxChunkSize)
+	for _, lost := range lostCopies {
+		for target := range lost.locations.All() {
+			transfers.Go(func() error {
+				r.recordAuditOutcome(task, lost.file, r.replaceCopy(ctx, lost, target))
+				return ctx.Err()
+			})
+		}
+	}
+	return transfers.Wait()
+}
+
+// replaceCopy restores a copy that the namespace already lists, so there is nothing to report.
+func (r *reconciler) replaceCopy(ctx context.Context, lost listedCopies, target core.Location) error {
+	chunk := volumeclient.DescribeChunk(lost.plan.chunk, lost.plan.held)
+	chunk.InlineData = lost.plan.chunk.GetInlineData()
+	if target == core.LocationBucket {
+		chunk.Locations, chunk.Generation = uint64(lost.plan.held&^bucketSet), chunk.GetBucketGeneration()
+	}
+	return r.volumes.Replicate(ctx, chunk, lost.file.objective.Allowed, target, pb.TrafficClass_TRAFFIC_CLASS_REPAIR)
+}
+
+// recordAuditOutcome is recordOutcome for an audit.
+func (r *reconciler) recordAuditOutcome(task *pb.PlacementTask, f *file, err error) {
+	r.problems.setProblem(f, err)
+	if err != nil {
+		retry := newDirectoryTask(f.getTaskDirectory())
+		retry.FailureCount, retry.Verify = task.GetFailureCount()+1, task.GetVerify()
+		r.store.scheduleTask(tableAudit, getRetrySecond(task.GetFailureCount()), retry)
+	}
+}

@@ -1,0 +1,106 @@
+package placement
+
+import (
+	"context"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	maxPinCount    = 4096
+	maxPinDuration = 90 * 24 * time.Hour
+	// Volumes hold a pin for at most pinLeaseDuration, so a shortened pin takes
+	// effect, and one that a restarted volume forgot returns with the next renewal.
+	pinRenewInterval = 10 * time.Minute
+	pinLeaseDuration = 3 * pinRenewInterval
+)
+
+// pinSet holds the site's prefetch pins. A pin keeps a tree in the site's cache
+// and creates no instance, so it needs neither the owner nor a record.
+type pinSet struct {
+	store         *taskStore
+	mutex         sync.RWMutex
+	endTimeByPath map[string]int64
+}
+
+func newPinSet(store *taskStore, stored *pb.PrefetchPins) *pinSet {
+	s := &pinSet{store: store, endTimeByPath: map[string]int64{}}
+	for _, pin := range stored.GetPins() {
+		s.endTimeByPath[string(pin.GetPath())] = pin.GetEndTime()
+	}
+	return s
+}
+
+// setPin durably replaces the pin of treePath. A duration of zero ends it.
+func (s *pinSet) setPin(ctx context.Context, treePath string, duration time.Duration) error {
+	if duration < 0 || duration > maxPinDuration {
+		return core.Errorf(core.KindInvalid, "pin duration %v is outside the range 0 to %v; use a place_on rule instead", duration, maxPinDuration)
+	}
+	if err := s.stagePin(treePath, duration); err != nil {
+		return err
+	}
+	return s.store.waitForFlush(ctx)
+}
+
+func (s *pinSet) stagePin(treePath string, duration time.Duration) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now().UnixNano()
+	maps.DeleteFunc(s.endTimeByPath, func(pinnedPath string, endTime int64) bool { return endTime <= now || pinnedPath == treePath })
+	if len(s.endTimeByPath) >= maxPinCount {
+		return core.Errorf(core.KindTooLarge, "the site already has %d pins, which is the limit", maxPinCount)
+	}
+	s.endTimeByPath[treePath] = now + int64(duration)
+	s.store.stageValue(pinsKey, &pb.PrefetchPins{Pins: s.listPinsLocked()})
+	return nil
+}
+
+func (s *pinSet) listPins() []*pb.PrefetchPin {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.listPinsLocked()
+}
+
+func (s *pinSet) listPinsLocked() []*pb.PrefetchPin {
+	var pins []*pb.PrefetchPin
+	for _, pinnedPath := range slices.Sorted(maps.Keys(s.endTimeByPath)) {
+		if endTime := s.endTimeByPath[pinnedPath]; endTime > time.Now().UnixNano() {
+			pins = append(pins, &pb.PrefetchPin{Path: []byte(pinnedPath), EndTime: endTime})
+		}
+	}
+	return pins
+}
+
+// getPinDuration returns how long the volumes should keep the file at filePath cached, or zero.
+func (s *pinSet) getPinDuration(filePath string, now int64) time.Duration {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	endTime := max(now, s.endTimeByPath["/"])
+	for ; len(s.endTimeByPath) > 0 && len(filePath) > 1; filePath = path.Dir(filePath) {
+		endTime = max(endTime, s.endTimeByPath[filePath])
+	}
+	return min(time.Duration(endTime-now), pinLeaseDuration)
+}
+
+func (r *reconciler) renewPins(ctx context.Context) error {
+	for {
+		for _, pin := range r.pins.listPins() {
+			inode, err := r.resolvePath(string(pin.GetPath()))
+			if err != nil {
+				return err
+			}
+			if inode != 0 {
+				r.store.scheduleTask(tableSubtree, 0, newTreeTask(inode, nil))
+			}
+		}
+		if err := core.Sleep(ctx, pinRenewInterval); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package placement
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/metaclient"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+func (s server) GetPlacementStatus(ctx context.Context, request *pb.PlacementStatusRequest) (*pb.PlacementStatus, error) {
+	r, err := s.getReconciler(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.PlacementStatus{}
+	if request.GetWithSurvey() {
+		if err := requireAdministrator(ctx, "survey the whole namespace"); err != nil {
+			return nil, err
+		}
+		latest := r.getLatestSurvey(ctx)
+		response.Survey, response.SurveyTime = latest.GetSurvey(), latest.GetSurveyTime()
+	}
+	status, err := r.getSiteStatus()
+	if err != nil {
+		return nil, err
+	}
+	response.Sites = append(response.Sites, status)
+	if request.GetAllSites() {
+		response.Sites = append(response.Sites, r.queryPeers(ctx)...)
+	}
+	subtree := transport.GetPeerIdentity(ctx).Subtree
+	for _, site := range response.Sites {
+		site.Problems, site.Pins = keepWithinSubtree(site.Problems, subtree), keepWithinSubtree(site.Pins, subtree)
+	}
+	return response, nil
+}
+
+func keepWithinSubtree[T interface{ GetPath() []byte }](items []T, subtree string) []T {
+	return slices.DeleteFunc(items, func(item T) bool { return !isWithinSubtree(string(item.GetPath()), subtree) })
+}
+
+func (r *reconciler) getSiteStatus() (*pb.SitePlacementStatus, error) {
+	state, err := r.readState()
+	if err != nil {
+		return nil, err
+	}
+	status := &pb.SitePlacementStatus{
+		Site: uint32(r.site), PolicyRevision: state.document.GetRevision(), ResidencyRevision: r.residencyRevision.Load(),
+		Scanning: r.hasTreeTask(), Full: r.getTopology().full.Contains(r.site.Location()),
+		Problems: r.problems.listProblems(), Pins: r.pins.listPins(),
+	}
+	if blocker := r.residencyBlocker.Load(); blocker != nil && *blocker != nil {
+		status.ResidencyBlocker = (*blocker).Error()
+	}
+	for _, queue := range r.queues {
+		status.QueuedFileCount += uint64(queue.getLength())
+	}
+	return status, nil
+}
+
+// queryPeers returns the status of every other site, or the error of asking for it.
+func (r *reconciler) queryPeers(ctx context.Context) []*pb.SitePlacementStatus {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	sites := slices.Collect((r.getTopology().existing &^ bucketSet).Without(r.site.Location()).All())
+	statuses := make([]*pb.SitePlacementStatus, len(sites))
+	var calls sync.WaitGroup
+	for index, site := range sites {
+		calls.Go(func() {
+			var err error
+			if statuses[index], err = r.queryPeer(ctx, site); err != nil {
+				statuses[index] = &pb.SitePlacementStatus{Site: uint32(site), Error: err.Error()}
+			}
+		})
+	}
+	calls.Wait()
+	return statuses
+}
+
+func (r *reconciler) queryPeer(ctx context.Context, site core.Location) (*pb.SitePlacementStatus, error) {
+	peer, err := r.getPeer(site)
+	if err != nil {
+		return nil, err
+	}
+	response, err := peer.GetStatus(ctx, &pb.PlacementStatusRequest{})
+	if len(response.GetSites()) != 1 {
+		return nil, cmp.Or(err, core.Errorf(core.KindInternal, "response has %d sites, expected 1", len(response.GetSites())))
+	}
+	return response.GetSites()[0], nil
+}
+
+// peerClients are the clients of other sites' meta nodes, created on first use.
+type peerClients struct {
+	mutex        sync.Mutex
+	clientBySite map[core.SiteID]*metaclient.Client
+}
+
+func (p *peerClients) getClient(endpoint *transport.Endpoint, site core.SiteID) *metaclient.Client {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.clientBySite[site] == nil {
+		p.clientBySite[site] = metaclient.New(endpoint, site, metaclient.Options{})
+	}
+	return p.clientBySite[site]
+}
+
+func (p *peerClients) closeClients() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, client := range p.clientBySite {
+		client.Close()
+	}
+}
+
+// getPeer returns a client of another site, unless that site is known to be unreachable.
+func (r *reconciler) getPeer(site core.Location) (Client, error) {
+	if !site.IsSite() || !r.getTopology().reachable.Contains(site) {
+		return Client{}, core.Errorf(core.KindUnreachable, "site %s is unreachable", r.options.Endpoint.Config().GetLocationName(site))
+	}
+	return NewClient(r.peers.getClient(r.options.Endpoint, core.SiteID(site))), nil
+}

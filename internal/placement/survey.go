@@ -1,0 +1,208 @@
+package placement
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/policy"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	// The survey of the whole namespace runs every surveyInterval, and on request,
+	// but for at most 1/surveyIdleFactor of the time.
+	surveyInterval   = 10 * time.Minute
+	surveyIdleFactor = 20
+)
+
+// surveyBuilder sums the plans of files.
+type surveyBuilder struct {
+	survey     *pb.Survey
+	topology   topology
+	ruleByName map[string]*pb.RuleAlignment
+	// counted are the usages whose file count already includes the file being added.
+	counted []*pb.FileUsage
+}
+
+func newSurveyBuilder(topology topology, rules *policy.Policy, revision uint64) *surveyBuilder {
+	b := &surveyBuilder{topology: topology, ruleByName: map[string]*pb.RuleAlignment{}, survey: &pb.Survey{
+		PolicyRevision: revision, Locations: map[uint32]*pb.LocationUsage{},
+		Total: &pb.FileUsage{}, Misaligned: &pb.FileUsage{}, Unprotected: &pb.FileUsage{},
+	}}
+	for _, rule := range rules.Rules() {
+		alignment := &pb.RuleAlignment{Name: rule.Name, Matched: &pb.FileUsage{}, Misaligned: &pb.FileUsage{}}
+		b.survey.Rules, b.ruleByName[rule.Name] = append(b.survey.Rules, alignment), alignment
+	}
+	return b
+}
+
+func (b *surveyBuilder) addFiles(files []*file) {
+	for _, f := range files {
+		b.survey.HasResidency = b.survey.HasResidency || f.objective.Confined
+		if f.needsOwnerChange() {
+			b.survey.OwnerChangeCount++
+			b.addMisalignedPath(f)
+		} else if !f.isDirectory() {
+			b.addFile(f)
+		}
+	}
+}
+
+func (b *surveyBuilder) addFile(f *file) {
+	b.counted = b.counted[:0]
+	isAligned := true
+	for plan := range b.topology.planChunks(f) {
+		isAligned = isAligned && plan.held == plan.desired
+		b.addChunk(f, plan)
+	}
+	size := f.current.GetSize()
+	if !isAligned {
+		b.addBytes(b.survey.Misaligned, size)
+		b.addMisalignedPath(f)
+	}
+	if f.current == nil {
+		return
+	}
+	b.addBytes(b.survey.Total, size)
+	for _, name := range f.objective.Rules {
+		// The rule is unknown if the policy changed during the walk.
+		if rule := b.ruleByName[name]; rule != nil {
+			b.addBytes(rule.Matched, size)
+			if !isAligned {
+				b.addBytes(rule.Misaligned, size)
+			}
+		}
+	}
+}
+
+func (b *surveyBuilder) addChunk(f *file, plan chunkPlan) {
+	length := uint64(plan.chunk.GetLength())
+	if !b.topology.isProtected(plan) {
+		b.addBytes(b.survey.Unprotected, length)
+	}
+	for location := range plan.held.All() {
+		usage := b.getLocationUsage(location)
+		if plan.isCurrent {
+			b.addBytes(usage.Current, length)
+		} else {
+			b.addBytes(usage.Retained, length)
+		}
+		if !plan.desired.Contains(location) {
+			b.addBytes(usage.ToDrop, length)
+		}
+	}
+	for target := range plan.getMissing().All() {
+		b.addBytes(b.getLocationUsage(target).ToAdd, length)
+		if target == core.LocationBucket {
+			b.addBytes(b.getLinkUsage(b.topology.chooseUploader(f, plan), target), length)
+		} else if sources := plan.held & b.topology.counting; sources != 0 && !plan.held.Contains(core.LocationInline) {
+			// Volumes spread fetches over the sources, as the hash does.
+			b.addBytes(b.getLinkUsage(chooseLocation(sources, plan.chunk.GetChecksum()), target), length)
+		}
+	}
+}
+
+func (b *surveyBuilder) addBytes(usage *pb.FileUsage, byteCount uint64) {
+	usage.ByteCount += byteCount
+	if !slices.Contains(b.counted, usage) {
+		usage.FileCount++
+		b.counted = append(b.counted, usage)
+	}
+}
+
+func (b *surveyBuilder) addMisalignedPath(f *file) {
+	if len(b.survey.MisalignedPaths) < maxListedCount {
+		b.survey.MisalignedPaths = append(b.survey.MisalignedPaths, []byte(f.path))
+	}
+}
+
+func (b *surveyBuilder) getLocationUsage(location core.Location) *pb.LocationUsage {
+	usage := b.survey.Locations[uint32(location)]
+	if usage == nil {
+		usage = &pb.LocationUsage{Current: &pb.FileUsage{}, Retained: &pb.FileUsage{}, ToAdd: &pb.FileUsage{}, ToDrop: &pb.FileUsage{}}
+		b.survey.Locations[uint32(location)] = usage
+	}
+	return usage
+}
+
+func (b *surveyBuilder) getLinkUsage(from, to core.Location) *pb.FileUsage {
+	for _, link := range b.survey.Links {
+		if link.GetFrom() == uint32(from) && link.GetTo() == uint32(to) {
+			return link.GetUsage()
+		}
+	}
+	link := &pb.LinkUsage{From: uint32(from), To: uint32(to), Usage: &pb.FileUsage{}}
+	b.survey.Links = append(b.survey.Links, link)
+	return link.GetUsage()
+}
+
+// surveyTree passes the totals so far to report after each page.
+func (r *reconciler) surveyTree(ctx context.Context, request *pb.SurveyRequest, report func(*pb.Survey) error) (*pb.Survey, error) {
+	state, err := r.readState()
+	if err != nil {
+		return nil, err
+	}
+	walk := treeWalk{task: newTreeTask(core.InodeID(request.GetInode()), nil), policy: state.policy}
+	if request.GetWithDeleted() {
+		includeDeleted(walk.task)
+	}
+	if request.PolicySource != nil {
+		if walk.policy, err = policy.ParseCandidate(request.PolicySource, state.sites, state.locations.Contains(core.LocationBucket)); err != nil {
+			return nil, err
+		}
+		if walk.task.Patterns = policy.Diff(state.policy, walk.policy).EncodePatterns(); walk.task.Patterns == nil {
+			walk.task = nil
+		}
+	}
+	builder := newSurveyBuilder(r.getTopology(), walk.policy, state.document.GetRevision())
+	return builder.survey, r.walkTree(ctx, walk, func(files []*file) error {
+		builder.addFiles(files)
+		return report(builder.survey)
+	})
+}
+
+// runSurveys keeps a survey of the whole namespace for status requests and metrics.
+func (r *reconciler) runSurveys(ctx context.Context) error {
+	defer misalignedBytes.Set(0)
+	defer unprotectedBytes.Set(0)
+	for {
+		select {
+		case <-r.surveyRequests:
+		case <-time.After(surveyInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		startTime := time.Now()
+		survey, err := r.surveyTree(ctx, &pb.SurveyRequest{Inode: uint64(core.RootInode)}, func(*pb.Survey) error { return nil })
+		if err != nil {
+			return err
+		}
+		misalignedBytes.Set(float64(survey.GetMisaligned().GetByteCount()))
+		unprotectedBytes.Set(float64(survey.GetUnprotected().GetByteCount()))
+		r.latestSurvey.Store(&pb.PlacementStatus{Survey: survey, SurveyTime: startTime.UnixNano()})
+		r.surveyed.Broadcast()
+		if err := core.Sleep(ctx, surveyIdleFactor*time.Since(startTime)); err != nil {
+			return err
+		}
+	}
+}
+
+// getLatestSurvey requests a new survey. It returns the previous one, or nil, if that takes longer than statusTimeout.
+func (r *reconciler) getLatestSurvey(ctx context.Context) *pb.PlacementStatus {
+	requestTime := time.Now().UnixNano()
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	_ = r.surveyed.WaitUntil(ctx, func() bool {
+		if r.latestSurvey.Load().GetSurveyTime() >= requestTime {
+			return true
+		}
+		select {
+		case r.surveyRequests <- struct{}{}:
+		default:
+		}
+		return false
+	})
+	return r.latestSurvey.Load()
+}

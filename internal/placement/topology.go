@@ -1,0 +1,137 @@
+package placement
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volumeclient"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	// locationTimeout is the time after which an unreachable location stops counting as a failure domain.
+	locationTimeout      = 10 * time.Minute
+	topologyPollInterval = 500 * time.Millisecond
+	capacityPollInterval = 10 * time.Second
+	statusTimeout        = 3 * time.Second
+
+	// Placement leaves 1/reserveDivisor of each volume, at most maxReserve bytes, for saves.
+	reserveDivisor = 50
+	maxReserve     = 64 << 30
+	// copiesPerSite is the number of volumes that hold an instance.
+	copiesPerSite = 2
+)
+
+// topology is one site's view of the locations.
+type topology struct {
+	self      core.Location
+	existing  core.LocationSet // The unretired sites, and the bucket if there is one.
+	reachable core.LocationSet
+	counting  core.LocationSet // Reachable within locationTimeout.
+	full      core.LocationSet
+}
+
+// newTopology returns the view with which a leader starts, before it has polled anything.
+func newTopology(self core.Location, existing core.LocationSet, stored *pb.PlacementTopology) *topology {
+	counting := existing &^ core.LocationSet(stored.GetLost())
+	return &topology{self: self, existing: existing, reachable: counting, counting: counting, full: core.LocationSet(stored.GetFull())}
+}
+
+func (r *reconciler) getTopology() topology { return *r.topology.Load() }
+
+// watchTopology keeps r.topology current, and schedules the scans that its changes require.
+func (r *reconciler) watchTopology(ctx context.Context) error {
+	outageStartTimes := map[core.Location]time.Time{}
+	for core.Sleep(ctx, topologyPollInterval) == nil {
+		state, err := r.readState()
+		if err != nil {
+			return err
+		}
+		r.volumes.SetNodeStates(state.nodeStates)
+		volumes := r.volumes.GetStatus(ctx)
+		previous := r.getTopology()
+		next := topology{self: r.site.Location(), existing: state.locations, reachable: r.getReachable(volumes) & state.locations}
+		next.counting = (previous.counting | next.reachable) & next.existing
+		for location := range next.counting.All() {
+			if startTime, isKnown := outageStartTimes[location]; !isKnown || next.reachable.Contains(location) {
+				outageStartTimes[location] = time.Now()
+			} else if time.Since(startTime) > locationTimeout {
+				next.counting = next.counting.Without(location)
+			}
+		}
+		next.full = core.LocationSet(r.fullPeers.Load())
+		if isSiteFull(volumes, previous.full.Contains(next.self)) {
+			next.full = next.full.With(next.self)
+		}
+		r.setTopology(previous, next)
+		r.observeVolumes(volumes)
+		for class, queue := range r.queues {
+			queuedFiles.WithLabelValues(string(class)).Set(float64(queue.getLength()))
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *reconciler) getReachable(volumes []volumeclient.NodeStatus) core.LocationSet {
+	reachable := core.NewLocationSet(r.site.Location())
+	for _, peer := range r.options.GetPeerStatus() {
+		if peer.GetReachable() {
+			reachable = reachable.With(core.Location(peer.GetSite()))
+		}
+	}
+	for _, volume := range volumes {
+		reachable |= core.LocationSet(volume.Status.GetReachableLocations()) & bucketSet
+	}
+	return reachable
+}
+
+// isSiteFull reports whether too few volumes have space for an instance. A full
+// site needs twice the reserve to recover, so that it does not oscillate.
+func isSiteFull(volumes []volumeclient.NodeStatus, wasFull bool) bool {
+	fullCount := 0
+	for _, volume := range volumes {
+		reserve := min(volume.Status.GetCapacityBytes()/reserveDivisor, maxReserve)
+		if wasFull {
+			reserve *= 2
+		}
+		if volume.Status.GetAvailableBytes() < reserve {
+			fullCount++
+		}
+	}
+	return fullCount > 0 && len(volumes)-fullCount < copiesPerSite
+}
+
+func (r *reconciler) setTopology(previous, next topology) {
+	r.topology.Store(&next)
+	if next.reachable&^previous.reachable != 0 {
+		r.isRetryDue.Store(true)
+	}
+	encoded := &pb.PlacementTopology{Existing: uint64(next.existing), Lost: uint64(next.existing &^ next.counting), Full: uint64(next.full)}
+	var isChanged bool
+	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { isChanged = !proto.Equal(checkpoint.GetTopology(), encoded) })
+	if isChanged {
+		slog.Info("locations changed; scanning for files to repair", "existing_count", next.existing.Len(), "counting_count", next.counting.Len(), "full_count", next.full.Len())
+		r.store.scheduleTask(tableRepair, 0, includeDeleted(newTreeTask(core.RootInode, nil)))
+		r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { checkpoint.Topology = encoded })
+	}
+}
+
+// watchPeerCapacity learns which other sites are full, so that padding avoids them.
+func (r *reconciler) watchPeerCapacity(ctx context.Context) error {
+	for core.Sleep(ctx, capacityPollInterval) == nil {
+		full := core.LocationSet(r.fullPeers.Load())
+		for _, status := range r.queryPeers(ctx) {
+			if location := core.Location(status.GetSite()); status.GetFull() {
+				full = full.With(location)
+			} else if status.GetError() == "" {
+				full = full.Without(location)
+			}
+		}
+		r.fullPeers.Store(uint64(full))
+	}
+	return ctx.Err()
+}
