@@ -790,9 +790,11 @@ type RenewLeaseRequest struct {
 	Pins  []*Pin                 `protobuf:"bytes,2,rep,name=pins,proto3" json:"pins,omitempty"`
 	// Every version that the client opens from now on, other than those in pins,
 	// was current at this Raft index or a later one.
-	PinsIndex     uint64 `protobuf:"varint,3,opt,name=pins_index,json=pinsIndex,proto3" json:"pins_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PinsIndex uint64 `protobuf:"varint,3,opt,name=pins_index,json=pinsIndex,proto3" json:"pins_index,omitempty"`
+	// The client caches no byte that this revision of the policy forbids at its site.
+	PurgedPolicyRevision uint64 `protobuf:"varint,4,opt,name=purged_policy_revision,json=purgedPolicyRevision,proto3" json:"purged_policy_revision,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RenewLeaseRequest) Reset() {
@@ -846,12 +848,20 @@ func (x *RenewLeaseRequest) GetPinsIndex() uint64 {
 	return 0
 }
 
+func (x *RenewLeaseRequest) GetPurgedPolicyRevision() uint64 {
+	if x != nil {
+		return x.PurgedPolicyRevision
+	}
+	return 0
+}
+
 type RenewLeaseResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`       // The leader's applied index: a candidate for the next pins_index.
-	Isolated      bool                   `protobuf:"varint,2,opt,name=isolated,proto3" json:"isolated,omitempty"` // No other site is reachable.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Index          uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`       // The leader's applied index: a candidate for the next pins_index.
+	Isolated       bool                   `protobuf:"varint,2,opt,name=isolated,proto3" json:"isolated,omitempty"` // No other site is reachable.
+	PolicyRevision uint64                 `protobuf:"varint,3,opt,name=policy_revision,json=policyRevision,proto3" json:"policy_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RenewLeaseResponse) Reset() {
@@ -896,6 +906,13 @@ func (x *RenewLeaseResponse) GetIsolated() bool {
 		return x.Isolated
 	}
 	return false
+}
+
+func (x *RenewLeaseResponse) GetPolicyRevision() uint64 {
+	if x != nil {
+		return x.PolicyRevision
+	}
+	return 0
 }
 
 type SyncRequest struct {
@@ -1615,15 +1632,17 @@ const file_meta_proto_rawDesc = "" +
 	"\fmore_entries\x18\x04 \x01(\bR\vmoreEntries\x12.\n" +
 	"\bversions\x18\x05 \x03(\v2\x12.shotfs.v1.VersionR\bversions\x12\x14\n" +
 	"\x05paths\x18\x06 \x03(\fR\x05paths\x12+\n" +
-	"\x11allowed_locations\x18\a \x01(\x04R\x10allowedLocations\"l\n" +
+	"\x11allowed_locations\x18\a \x01(\x04R\x10allowedLocations\"\xa2\x01\n" +
 	"\x11RenewLeaseRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\"\n" +
 	"\x04pins\x18\x02 \x03(\v2\x0e.shotfs.v1.PinR\x04pins\x12\x1d\n" +
 	"\n" +
-	"pins_index\x18\x03 \x01(\x04R\tpinsIndex\"F\n" +
+	"pins_index\x18\x03 \x01(\x04R\tpinsIndex\x124\n" +
+	"\x16purged_policy_revision\x18\x04 \x01(\x04R\x14purgedPolicyRevision\"o\n" +
 	"\x12RenewLeaseResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bisolated\x18\x02 \x01(\bR\bisolated\"#\n" +
+	"\bisolated\x18\x02 \x01(\bR\bisolated\x12'\n" +
+	"\x0fpolicy_revision\x18\x03 \x01(\x04R\x0epolicyRevision\"#\n" +
 	"\vSyncRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\"\x0e\n" +
 	"\fSyncResponse\"P\n" +

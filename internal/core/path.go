@@ -1,0 +1,10 @@
+package core
+
+import "strings"
+
+// IsWithin reports whether path is directory or lies below it. It is false unless
+// both are absolute. Neither may have redundant elements or slashes.
+func IsWithin(path, directory string) bool {
+	rest, hasPrefix := strings.CutPrefix(path, directory)
+	return hasPrefix && strings.HasPrefix(directory, "/") && (rest == "" || rest[0] == '/' || directory == "/")
+}

@@ -1,0 +1,104 @@
+package meta
+
+import (
+	"path"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// authorizer enforces the role, subtree and read-only flag of a caller's
+// certificate. Users and groups are the mount's job, as with NFS.
+type authorizer struct {
+	view     *namespace.View
+	identity transport.Identity
+}
+
+func (a authorizer) isInSubtree(absolutePath string) bool {
+	return a.identity.Subtree == "" || core.IsWithin(absolutePath, a.identity.Subtree)
+}
+
+func (a authorizer) newSubtreeError() error {
+	return core.Errorf(core.KindPermission, "certificate %q is confined to %q", a.identity.Name, a.identity.Subtree)
+}
+
+func (a authorizer) checkAnyPath(inode uint64, isAllowed func(absolutePath string) bool) error {
+	if a.identity.Subtree == "" {
+		return nil
+	}
+	paths, err := a.view.GetPaths(core.InodeID(inode))
+	if err == nil && !slices.ContainsFunc(paths, isAllowed) {
+		return a.newSubtreeError()
+	}
+	return err
+}
+
+// checkInodes requires each inode to have a name in the subtree.
+func (a authorizer) checkInodes(inodes ...uint64) error {
+	for _, inode := range inodes {
+		if err := a.checkAnyPath(inode, a.isInSubtree); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkTraversal requires the entry name of inode, or inode itself if name is
+// empty, to be in the subtree or one of its ancestors.
+func (a authorizer) checkTraversal(inode uint64, name []byte) error {
+	return a.checkAnyPath(inode, func(inodePath string) bool {
+		target := path.Join(inodePath, string(name))
+		return a.isInSubtree(target) || core.IsWithin(a.identity.Subtree, target)
+	})
+}
+
+// checkQuery covers all but lookups, which are checked name by name.
+func (a authorizer) checkQuery(query *pb.Query) error {
+	if a.identity.Role == config.RoleVolume {
+		return core.Errorf(core.KindPermission, "certificate %q of role %s may not read the namespace", a.identity.Name, a.identity.Role)
+	}
+	switch request := query.GetQuery().(type) {
+	case *pb.Query_GetInode:
+		return a.checkTraversal(request.GetInode, nil)
+	case *pb.Query_List:
+		return a.checkInodes(request.List.GetDirectory())
+	case *pb.Query_ListDeleted:
+		return a.checkInodes(request.ListDeleted.GetDirectory())
+	case *pb.Query_ListVersions:
+		return a.checkInodes(request.ListVersions)
+	case *pb.Query_GetPaths:
+		return a.checkInodes(request.GetPaths)
+	default:
+		return nil
+	}
+}
+
+func (a authorizer) checkMutation(mutation *pb.Mutation, operation operationInfo) error {
+	switch {
+	case operation.class == classInternal, operation.class == classAdministrative && a.identity.Role != config.RoleAdmin:
+		return core.Errorf(core.KindPermission, "certificate %q of role %s may not call %s", a.identity.Name, a.identity.Role, operation.name)
+	case operation.class == classWrite && a.identity.ReadOnly:
+		return core.Errorf(core.KindReadOnly, "certificate %q is read-only", a.identity.Name)
+	}
+	for _, lease := range append([]uint64{mutation.GetRequestId().GetLease()}, mutation.GetEndLease().GetLeases()...) {
+		// The namespace decides about an ended lease: the request may be the retry of a completed one.
+		if err := a.checkLease(core.LeaseID(lease)); err != nil && core.GetKind(err) != core.KindLeaseEnded {
+			return err
+		}
+	}
+	return a.checkInodes(operation.inodes...)
+}
+
+// checkLease requires an active lease that was granted to the caller's certificate.
+func (a authorizer) checkLease(id core.LeaseID) error {
+	lease, err := a.view.GetLease(id)
+	isFromOtherSite := id != 0 && a.identity.Site != 0 && id.Site() != a.identity.Site
+	if isFromOtherSite || (err == nil && lease.GetClientName() != a.identity.Name) {
+		return core.Errorf(core.KindPermission, "lease %#x does not belong to certificate %q", uint64(id), a.identity.Name)
+	}
+	return err
+}

@@ -1,0 +1,113 @@
+package meta
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	leaseTickInterval = time.Second
+	// Expiry counts ticks, not time, so neither a paused site nor a clock step ends leases.
+	leaseTimeoutTicks = int(core.LeaseTimeout / leaseTickInterval)
+)
+
+// leaseTable is what one leader has heard from the site's clients during its term.
+// A new leader starts with an empty one, which gives every lease a full timeout.
+type leaseTable struct {
+	mutex  sync.Mutex
+	leases map[core.LeaseID]leaseState
+	// positions has the state at each tick, back to the newest one that every lease has passed.
+	positions []position
+
+	report atomic.Pointer[leaseReport]
+}
+
+type leaseState struct {
+	renewal         *pb.RenewLeaseRequest
+	silentTickCount int
+}
+
+// position is the applied vector at a Raft index.
+type position struct {
+	index  uint64
+	vector core.Vector
+}
+
+// leaseReport holds for all active leases of the site.
+type leaseReport struct {
+	leaseCount int
+	// No client will read a version that was superseded within pinVector, unless
+	// pins has it. pinVector is nil until every lease has renewed with this leader.
+	pinVector            core.Vector
+	pins                 []*pb.Pin
+	purgedPolicyRevision uint64
+	expiredLeases        []uint64
+}
+
+func newLeaseTable() *leaseTable {
+	table := &leaseTable{leases: map[core.LeaseID]leaseState{}}
+	table.report.Store(&leaseReport{})
+	return table
+}
+
+func (t *leaseTable) recordRenewal(renewal *pb.RenewLeaseRequest) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.leases[core.LeaseID(renewal.GetLease())] = leaseState{renewal: renewal}
+}
+
+// tick ages activeLeases, which are the site's leases at current, and forgets all others.
+func (t *leaseTable) tick(activeLeases []*pb.Lease, current position) *leaseReport {
+	states := t.ageLeases(activeLeases)
+	report := &leaseReport{leaseCount: len(states), purgedPolicyRevision: math.MaxUint64}
+	pinsIndex := current.index
+	pins := map[[2]uint64]*pb.Pin{}
+	for _, state := range states {
+		if state.silentTickCount > leaseTimeoutTicks {
+			report.expiredLeases = append(report.expiredLeases, state.renewal.GetLease())
+		}
+		report.purgedPolicyRevision = min(report.purgedPolicyRevision, state.renewal.GetPurgedPolicyRevision())
+		pinsIndex = min(pinsIndex, state.renewal.GetPinsIndex())
+		for _, pin := range state.renewal.GetPins() {
+			pins[[2]uint64{pin.GetInode(), pin.GetVersionNumber()}] = pin
+		}
+	}
+	report.pins = slices.Collect(maps.Values(pins))
+
+	t.positions = append(t.positions, current)
+	for len(t.positions) > 1 && t.positions[1].index <= pinsIndex {
+		t.positions = t.positions[1:]
+	}
+	if t.positions[0].index <= pinsIndex {
+		report.pinVector = t.positions[0].vector
+	}
+	return report
+}
+
+func (t *leaseTable) ageLeases(activeLeases []*pb.Lease) []leaseState {
+	// A lease that the previous tick did not list was granted after it, and has opened nothing older.
+	var previousIndex uint64
+	if len(t.positions) > 0 {
+		previousIndex = t.positions[len(t.positions)-1].index
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	leases := make(map[core.LeaseID]leaseState, len(activeLeases))
+	for _, lease := range activeLeases {
+		state, isKnown := t.leases[core.LeaseID(lease.GetId())]
+		if !isKnown {
+			state.renewal = &pb.RenewLeaseRequest{Lease: lease.GetId(), PinsIndex: previousIndex}
+		}
+		state.silentTickCount++
+		leases[core.LeaseID(lease.GetId())] = state
+	}
+	t.leases = leases
+	return slices.Collect(maps.Values(leases))
+}

@@ -1,0 +1,102 @@
+package meta
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// maxPinCount bounds the open versions of one client. It equals Linux's default fs.nr_open.
+const maxPinCount = 1 << 20
+
+func (s *server) RenewLease(ctx context.Context, request *pb.RenewLeaseRequest) (*pb.RenewLeaseResponse, error) {
+	table, err := s.getLeaseTable()
+	if err != nil {
+		return nil, err
+	}
+	if len(request.GetPins()) > maxPinCount {
+		return nil, core.Errorf(core.KindTooLarge, "renewal has %d pins, the limit is %d", len(request.GetPins()), maxPinCount)
+	}
+	response := &pb.RenewLeaseResponse{
+		Isolated:       s.replicator.IsIsolated(),
+		PolicyRevision: s.state.siteState.Load().GetPolicy().GetRevision(),
+	}
+	err = s.checkState(ctx, func(view *namespace.View, index uint64) error {
+		response.Index = index
+		return authorizer{view: view, identity: transport.GetPeerIdentity(ctx)}.checkLease(core.LeaseID(request.GetLease()))
+	})
+	if err != nil {
+		return nil, err
+	}
+	table.recordRenewal(request)
+	return response, nil
+}
+
+// maintainLeases ends silent leases and publishes the lease report, for one term of leadership.
+func (s *server) maintainLeases(ctx context.Context) {
+	table := newLeaseTable()
+	s.leases.Store(table)
+	defer s.leases.Store(nil)
+	defer activeLeaseCount.Set(0)
+	core.RunPeriodically(ctx, leaseTickInterval, func() {
+		report, err := s.buildLeaseReport(table)
+		if err == nil {
+			table.report.Store(report)
+			activeLeaseCount.Set(float64(report.leaseCount))
+			err = s.endLeases(ctx, report.expiredLeases)
+		}
+		if err != nil && ctx.Err() == nil && core.GetKind(err) != core.KindUnavailable {
+			slog.Warn("lease maintenance failed", "error", err)
+		}
+	})
+}
+
+func (s *server) buildLeaseReport(table *leaseTable) (report *leaseReport, err error) {
+	err = s.readLocal(func(view *namespace.View, index uint64) error {
+		leases, err := view.ListLeases(s.node.Site)
+		if err != nil {
+			return err
+		}
+		vector, err := view.GetVector()
+		if err != nil {
+			return err
+		}
+		report = table.tick(leases, position{index: index, vector: vector})
+		// A version that is current now was not released within pinVector, so other sites need not hear of it.
+		report.pins = slices.DeleteFunc(report.pins, func(pin *pb.Pin) bool {
+			inode, err := view.GetInode(core.InodeID(pin.GetInode()), false)
+			return err == nil && inode.GetLinkCount() > 0 && inode.GetVersion().GetNumber() == pin.GetVersionNumber()
+		})
+		return nil
+	})
+	return report, err
+}
+
+func (s *server) endLeases(ctx context.Context, leases []uint64) error {
+	for batch := range slices.Chunk(leases, core.MaxQueryCount) {
+		slog.Info("ending expired leases", "count", len(batch))
+		mutation := &pb.Mutation{Origin: uint32(s.node.Site), Operation: &pb.Mutation_EndLease{EndLease: &pb.EndLease{Leases: batch}}}
+		if _, err := s.replicator.Submit(ctx, mutation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getLeaseReport returns an empty report, which permits nothing, unless this node leads.
+func (s *server) getLeaseReport() *leaseReport {
+	if table := s.leases.Load(); table != nil {
+		return table.report.Load()
+	}
+	return &leaseReport{}
+}
+
+func (s *server) getPinReport() (core.Vector, []*pb.Pin) {
+	report := s.getLeaseReport()
+	return report.pinVector, report.pins
+}

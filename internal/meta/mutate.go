@@ -1,0 +1,100 @@
+package meta
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/internal/policy"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+func (s *server) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.MutationResult, error) {
+	if _, err := s.getLeaseTable(); err != nil {
+		return nil, err
+	}
+	startTime := time.Now()
+	identity, operation := transport.GetPeerIdentity(ctx), describeOperation(mutation)
+	result, err := s.executeMutation(ctx, identity, mutation, operation)
+	observeMutation(operation.name, time.Since(startTime), err)
+	return result, err
+}
+
+func (s *server) executeMutation(ctx context.Context, identity transport.Identity, mutation *pb.Mutation, operation operationInfo) (*pb.MutationResult, error) {
+	err := s.checkState(ctx, func(view *namespace.View, _ uint64) error {
+		if err := (authorizer{view: view, identity: identity}).checkMutation(mutation, operation); err != nil {
+			return err
+		}
+		return s.prepareMutation(view, identity, mutation)
+	})
+	if operation.class == classAdministrative {
+		return s.submitAudited(ctx, identity, mutation, err)
+	} else if err != nil {
+		return nil, err
+	}
+
+	mutationFlow := flow{lease: mutation.GetRequestId().GetLease()}
+	if len(operation.inodes) > 0 {
+		mutationFlow.inode = operation.inodes[0]
+	}
+	// The client keeps the request ID after this refusal, so refusing a retry cannot commit twice.
+	if err := s.inlineBudget.spend(time.Now(), mutationFlow, countInlineBytes(mutation.GetCommitFile())); err != nil {
+		return nil, err
+	}
+	queue := &s.localAdmission
+	if mutation.GetDurable() {
+		queue = &s.durableAdmission
+	}
+	release, err := queue.admit(ctx, mutationFlow)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	result, err := s.replicator.Submit(ctx, mutation)
+	if err != nil {
+		return nil, err
+	}
+	return result, s.loadResultInode(result)
+}
+
+// prepareMutation sets the fields that a client may not choose, and checks a
+// policy against the configuration, which the namespace does not know.
+func (s *server) prepareMutation(view *namespace.View, identity transport.Identity, mutation *pb.Mutation) error {
+	mutation.Origin = uint32(s.node.Site)
+	switch operation := mutation.GetOperation().(type) {
+	case *pb.Mutation_GrantLease:
+		operation.GrantLease = &pb.GrantLease{ClientName: identity.Name}
+	case *pb.Mutation_ApplyPolicy:
+		newPolicy, err := policy.Parse(operation.ApplyPolicy.GetSource(), s.state.siteState.Load().GetSites())
+		if err != nil {
+			return err
+		}
+		return newPolicy.CheckLocations(s.endpoint.Config().GetLocations())
+	}
+	if !mutation.GetDurable() {
+		return nil
+	}
+	hasSiteDurability, err := view.HasSiteDurability(mutation)
+	mutation.Durable = !hasSiteDurability
+	return err
+}
+
+// loadResultInode replaces a result's regular file, which has no chunks, with its
+// current state. A file that is already deleted and expired keeps no chunks.
+func (s *server) loadResultInode(result *pb.MutationResult) error {
+	if result.GetInode().GetType() != pb.FileType_FILE_TYPE_REGULAR {
+		return nil
+	}
+	return s.readLocal(func(view *namespace.View, index uint64) error {
+		inode, err := view.GetInode(core.InodeID(result.GetInode().GetId()), true)
+		if core.GetKind(err) == core.KindNotFound {
+			// Without this, the missing chunks would read as a hole.
+			result.Inode.Version, result.Inode.LinkCount = nil, 0
+			return nil
+		}
+		result.Inode, result.Index = inode, index
+		return err
+	})
+}

@@ -1,0 +1,128 @@
+package meta
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/internal/policy"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// queryExecutor answers the queries of one caller from one snapshot.
+type queryExecutor struct {
+	authorizer
+
+	site core.SiteID
+}
+
+func (e queryExecutor) executeQuery(query *pb.Query) (*pb.Answer, error) {
+	if err := e.checkQuery(query); err != nil {
+		return nil, err
+	}
+	withChunks := !query.GetOmitChunks()
+	switch request := query.GetQuery().(type) {
+	case *pb.Query_Lookup:
+		return e.answerWithInode(e.lookUp(request.Lookup.GetParent(), request.Lookup.GetName(), withChunks))
+	case *pb.Query_GetInode:
+		return e.answerWithInode(e.view.GetInode(core.InodeID(request.GetInode), withChunks))
+	case *pb.Query_List:
+		return listEntries(e.view.ListEntries, request.List, withChunks)
+	case *pb.Query_ListDeleted:
+		return listEntries(e.view.ListDeletedEntries, request.ListDeleted, withChunks)
+	case *pb.Query_ListVersions:
+		versions, err := e.view.ListVersions(core.InodeID(request.ListVersions), withChunks)
+		return &pb.Answer{Versions: versions}, err
+	case *pb.Query_GetPaths:
+		return e.listPaths(request.GetPaths)
+	case *pb.Query_Resolve:
+		return e.resolveNames(request.Resolve, withChunks)
+	default:
+		return nil, core.Errorf(core.KindUnsupported, "unknown query type")
+	}
+}
+
+func (e queryExecutor) lookUp(parent uint64, name []byte, withChunks bool) (*pb.Inode, error) {
+	if err := e.checkTraversal(parent, name); err != nil {
+		return nil, err
+	}
+	return e.view.Lookup(core.InodeID(parent), name, withChunks)
+}
+
+func (e queryExecutor) answerWithInode(inode *pb.Inode, err error) (*pb.Answer, error) {
+	if err != nil {
+		return nil, err
+	}
+	allowed, err := e.applyResidency(inode)
+	return &pb.Answer{Inode: inode, AllowedLocations: uint64(allowed)}, err
+}
+
+// applyResidency returns the locations that may hold the bytes of inode. If this
+// site is not one, it removes inline bytes that placement has yet to withdraw.
+func (e queryExecutor) applyResidency(inode *pb.Inode) (core.LocationSet, error) {
+	if inode.GetType() != pb.FileType_FILE_TYPE_REGULAR {
+		return core.AllLocations, nil
+	}
+	activePolicy, err := e.view.GetPolicy()
+	if err != nil || !slices.ContainsFunc(activePolicy.Rules(), (*policy.Rule).HasResidency) {
+		return core.AllLocations, err
+	}
+	objective, err := e.view.GetObjective(core.InodeID(inode.GetId()), 0)
+	if !objective.Allowed.Contains(e.site.Location()) {
+		for _, chunk := range inode.GetVersion().GetChunks() {
+			chunk.InlineData = nil
+		}
+	}
+	return objective.Allowed, err
+}
+
+type listFunc func(core.InodeID, []byte, int, namespace.Detail) ([]*pb.DirectoryEntry, bool, error)
+
+func listEntries(list listFunc, query *pb.ListQuery, withChunks bool) (*pb.Answer, error) {
+	limit := int(cmp.Or(query.GetLimit(), core.MaxListCount))
+	if limit > core.MaxListCount {
+		return nil, core.Errorf(core.KindTooLarge, "listing asks for %d entries, the limit is %d", limit, core.MaxListCount)
+	}
+	detail := namespace.DetailType
+	if query.GetWithAttributes() {
+		detail = namespace.DetailAttributes
+		if withChunks {
+			detail = namespace.DetailChunks
+		}
+	}
+	entries, hasMore, err := list(core.InodeID(query.GetDirectory()), query.GetAfterName(), limit, detail)
+	return &pb.Answer{Entries: entries, MoreEntries: hasMore}, err
+}
+
+func (e queryExecutor) listPaths(inode uint64) (*pb.Answer, error) {
+	paths, err := e.view.GetPaths(core.InodeID(inode))
+	answer := &pb.Answer{}
+	for _, path := range paths {
+		if e.isInSubtree(path) {
+			answer.Paths = append(answer.Paths, []byte(path))
+		}
+	}
+	return answer, err
+}
+
+func (e queryExecutor) resolveNames(query *pb.ResolveQuery, withChunks bool) (*pb.Answer, error) {
+	answer := &pb.Answer{}
+	parent := query.GetStart()
+	for _, name := range query.GetNames() {
+		inode, err := e.lookUp(parent, name, withChunks)
+		if core.GetKind(err) == core.KindNotFound {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		answer.Entries = append(answer.Entries, &pb.DirectoryEntry{Name: name, Inode: inode})
+		if inode.GetType() != pb.FileType_FILE_TYPE_DIRECTORY {
+			allowed, err := e.applyResidency(inode)
+			answer.AllowedLocations = uint64(allowed)
+			return answer, err
+		}
+		parent = inode.GetId()
+	}
+	return answer, nil
+}

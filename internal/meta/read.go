@@ -1,0 +1,93 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// responseSizeLimit is the size after which a response takes no further answer.
+const responseSizeLimit = 4 << 20
+
+func (s *server) Read(stream pb.Meta_ReadServer) error {
+	identity := transport.GetPeerIdentity(stream.Context())
+	for {
+		request, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		response, err := s.answerRequest(stream.Context(), identity, request)
+		if err != nil {
+			response = &pb.ReadResponse{Error: core.EncodeError(err)}
+		}
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *server) answerRequest(ctx context.Context, identity transport.Identity, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+	if len(request.GetQueries()) > core.MaxQueryCount {
+		return nil, core.Errorf(core.KindTooLarge, "request has %d queries, the limit is %d", len(request.GetQueries()), core.MaxQueryCount)
+	}
+	startTime := time.Now()
+	response := &pb.ReadResponse{}
+	err := s.readAfterBarrier(ctx, func(view *namespace.View, index uint64) error {
+		directories, isComplete := s.state.directoryLog.listChanges(request.GetSinceIndex(), index)
+		response.Index, response.ChangedDirectories, response.AllDirectoriesChanged = index, directories, !isComplete
+
+		executor := queryExecutor{authorizer: authorizer{view: view, identity: identity}, site: s.node.Site}
+		responseSize := 0
+		for _, query := range request.GetQueries() {
+			answer, err := executor.executeQuery(query)
+			if err != nil {
+				answer = &pb.Answer{Error: core.EncodeError(err)}
+			}
+			response.Answers = append(response.Answers, answer)
+			if responseSize += proto.Size(answer); responseSize >= responseSizeLimit {
+				break
+			}
+		}
+
+		revision, err := view.GetSiteStateRevision()
+		if err == nil && revision != request.GetSiteStateRevision() {
+			response.SiteState, err = view.GetSiteState()
+		}
+		return err
+	})
+	queryCount.Add(float64(len(response.GetAnswers())))
+	readDuration.Observe(time.Since(startTime).Seconds())
+	return response, err
+}
+
+func (s *server) CheckChunks(ctx context.Context, request *pb.CheckChunksRequest) (*pb.CheckChunksResponse, error) {
+	if len(request.GetChunks()) > core.MaxListCount {
+		return nil, core.Errorf(core.KindTooLarge, "request has %d chunks, the limit is %d", len(request.GetChunks()), core.MaxListCount)
+	}
+	response := &pb.CheckChunksResponse{}
+	err := s.readAfterBarrier(ctx, func(view *namespace.View, _ uint64) (err error) {
+		response.Verdicts, err = view.CheckChunks(core.Location(request.GetLocation()), request.GetChunks())
+		return err
+	})
+	return response, err
+}
+
+func (s *server) Sync(ctx context.Context, request *pb.SyncRequest) (*pb.SyncResponse, error) {
+	err := s.checkState(ctx, func(view *namespace.View, _ uint64) error {
+		return authorizer{view: view, identity: transport.GetPeerIdentity(ctx)}.checkInodes(request.GetInode())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.SyncResponse{}, s.replicator.Sync(ctx, core.InodeID(request.GetInode()))
+}

@@ -1,0 +1,196 @@
+// Package meta is the metadata server. It runs the namespace on the site's Raft
+// group, starts replication and placement, and serves clients.
+package meta
+
+import (
+	"context"
+	"maps"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/consensus"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/internal/replication"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// barrierTimeout outlasts an election. After it the client tries another node.
+const barrierTimeout = 3 * time.Second
+
+// Options are the operator's statements about a node's disk. The zero value is a normal start.
+type Options struct {
+	// Restored means that the whole site was restored from a backup.
+	Restored bool
+	// ForceRecovery restarts the Raft group from too few voters. Committed changes may be lost.
+	ForceRecovery bool
+}
+
+type server struct {
+	pb.UnimplementedMetaServer
+
+	endpoint   *transport.Endpoint
+	node       config.Node
+	state      *stateMachine
+	group      *consensus.Group
+	replicator *replication.Replicator
+	auditLog   *auditLog
+
+	inlineBudget *inlineBudget
+	// Mutations that wait for a second site have their own queue, so that they
+	// cannot fill the slots of those that a cut-off site can still complete.
+	durableAdmission, localAdmission admissionQueue
+	// leases is nil unless this node leads.
+	leases atomic.Pointer[leaseTable]
+}
+
+// Run runs the meta node of endpoint, after a normal start, until ctx ends.
+func Run(ctx context.Context, endpoint *transport.Endpoint) error {
+	return RunWithOptions(ctx, endpoint, Options{})
+}
+
+// RunWithOptions runs the meta node of endpoint until ctx ends.
+func RunWithOptions(ctx context.Context, endpoint *transport.Endpoint, options Options) error {
+	s, err := openServer(endpoint, options)
+	if err != nil {
+		return err
+	}
+	grpcServer := endpoint.NewServer(buildAccessRules())
+	pb.RegisterMetaServer(grpcServer, s)
+	s.group.Register(grpcServer)
+	s.replicator.Register(grpcServer)
+
+	// The listener outlives ctx, because the group needs it to transfer leadership.
+	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return endpoint.Serve(serveContext, grpcServer) })
+	tasks.Go(func() error {
+		defer stopServing()
+		return s.group.Run(ctx)
+	})
+	for _, task := range []func(){
+		func() { s.replicator.Run(ctx) },
+		func() { s.group.RunWhileLeader(ctx, s.maintainLeases) },
+	} {
+		tasks.Go(func() error {
+			task()
+			return nil
+		})
+	}
+	return tasks.Wait()
+}
+
+func openServer(endpoint *transport.Endpoint, options Options) (*server, error) {
+	node, err := endpoint.GetNode()
+	if err != nil {
+		return nil, err
+	}
+	s := &server{
+		endpoint:     endpoint,
+		node:         node,
+		state:        &stateMachine{machine: namespace.NewMachine(node.Site)},
+		auditLog:     &auditLog{path: filepath.Join(node.DataDirectory, "audit.log")},
+		inlineBudget: newInlineBudget(),
+	}
+	s.group, err = consensus.Open(consensus.Options{
+		Name:          node.Name,
+		Directory:     filepath.Join(node.DataDirectory, "group"),
+		StateMachine:  s.state,
+		GetMembers:    s.listMembers,
+		Connect:       s.connectToMember,
+		ForceRecovery: options.ForceRecovery,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.replicator = replication.New(replication.Options{
+		Endpoint: endpoint, Group: s.group, GetPinReport: s.getPinReport, Restored: options.Restored,
+	})
+	return s, nil
+}
+
+func buildAccessRules(others ...transport.Rules) transport.Rules {
+	clients := transport.Rule{SameSite: []config.Role{config.RoleMount, config.RoleAdmin}}
+	readers := transport.Rule{SameSite: []config.Role{config.RoleMount, config.RoleAdmin, config.RoleVolume, config.RoleMeta}}
+	rules := transport.Rules{
+		consensus.ServiceName:              {SameSite: []config.Role{config.RoleMeta}},
+		replication.ServiceName:            {AnySite: []config.Role{config.RoleMeta}},
+		pb.Meta_ServiceDesc.ServiceName:    clients,
+		pb.Meta_Read_FullMethodName:        readers,
+		pb.Meta_CheckChunks_FullMethodName: readers,
+		pb.Meta_GetStatus_FullMethodName:   readers,
+	}
+	for _, other := range others {
+		maps.Copy(rules, other)
+	}
+	return rules
+}
+
+func (s *server) listMembers() []consensus.Member {
+	nodeStates := s.state.siteState.Load().GetNodeStates()
+	var members []consensus.Member
+	for _, node := range s.endpoint.Config().ListNodes(s.node.Site, config.RoleMeta) {
+		if state := nodeStates[node.Name]; state != pb.NodeState_NODE_STATE_REMOVED {
+			isDraining := state == pb.NodeState_NODE_STATE_DRAINING
+			members = append(members, consensus.Member{Name: node.Name, ReadReplica: node.ReadReplica || isDraining})
+		}
+	}
+	return members
+}
+
+func (s *server) connectToMember(name string) (*grpc.ClientConn, error) {
+	node, err := s.endpoint.Config().FindNode(name)
+	if err != nil {
+		return nil, err
+	}
+	return s.endpoint.Connect(node)
+}
+
+// viewFunc reads the namespace as of a Raft index.
+type viewFunc func(view *namespace.View, index uint64) error
+
+// readLocal calls read with this replica's state, which may lag the site's.
+func (s *server) readLocal(read viewFunc) error {
+	return s.group.View(func(reader pebble.Reader, index uint64) error {
+		view := namespace.NewView(reader)
+		if err := s.replicator.CheckServing(view); err != nil {
+			return err
+		}
+		return read(view, index)
+	})
+}
+
+// readAfterBarrier calls read with a state that includes everything that any
+// client of this site saw before the call.
+func (s *server) readAfterBarrier(ctx context.Context, read viewFunc) error {
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	if _, err := s.group.WaitForBarrier(ctx); err != nil {
+		return core.Errorf(core.KindUnavailable, "read barrier at %s: %w", s.node.Name, err)
+	}
+	return s.readLocal(read)
+}
+
+// checkState runs check on the local state. It reports a failure only if the check
+// also fails after a barrier, so that a deposed leader never refuses from stale state.
+func (s *server) checkState(ctx context.Context, check viewFunc) error {
+	if s.readLocal(check) == nil {
+		return nil
+	}
+	return s.readAfterBarrier(ctx, check)
+}
+
+// getLeaseTable fails with KindNotLeader unless this node leads.
+func (s *server) getLeaseTable() (*leaseTable, error) {
+	if table := s.leases.Load(); table != nil {
+		return table, nil
+	}
+	return nil, &core.Error{Kind: core.KindNotLeader, Message: s.node.Name + " is not the leader", Leader: s.group.GetLeader()}
+}

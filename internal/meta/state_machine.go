@@ -1,0 +1,66 @@
+package meta
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// stateMachine is the namespace as a consensus.StateMachine, with the in-memory
+// state that follows it on every replica.
+type stateMachine struct {
+	machine      *namespace.Machine
+	directoryLog directoryLog
+	siteState    atomic.Pointer[pb.SiteState]
+	// recordsApplied fires just before the records become readable: pass a barrier after it.
+	recordsApplied core.Signal
+}
+
+func (m *stateMachine) Apply(batch *pebble.Batch, index uint64, encodedCommand []byte) (any, error) {
+	command := &pb.Command{}
+	if err := proto.Unmarshal(encodedCommand, command); err != nil {
+		return nil, fmt.Errorf("decode the command at index %d: %w", index, err)
+	}
+	result, err := m.machine.Apply(batch, index, command)
+	if err == nil && (result.ControlChanged || result.StateReplaced) {
+		err = m.loadSiteState(batch)
+	}
+	return result, err
+}
+
+func (m *stateMachine) Publish(index uint64, untypedResults []any) {
+	hasRecords := false
+	for _, untypedResult := range untypedResults {
+		result, _ := untypedResult.(*namespace.Result)
+		if result.StateReplaced {
+			m.directoryLog.reset(index)
+		}
+		m.directoryLog.append(index, result.ChangedDirectories)
+		hasRecords = hasRecords || len(result.Records) > 0
+	}
+	if hasRecords {
+		m.recordsApplied.Broadcast()
+	}
+}
+
+func (m *stateMachine) Reset(reader pebble.Reader, index uint64) error {
+	m.directoryLog.reset(index)
+	if err := m.machine.Reset(reader); err != nil {
+		return err
+	}
+	return m.loadSiteState(reader)
+}
+
+func (m *stateMachine) loadSiteState(reader pebble.Reader) error {
+	siteState, err := namespace.NewView(reader).GetSiteState()
+	if err == nil {
+		m.siteState.Store(siteState)
+	}
+	return err
+}

@@ -1,0 +1,33 @@
+package meta
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+func (s *server) GetStatus(context.Context, *pb.MetaStatusRequest) (*pb.MetaStatus, error) {
+	groupStatus := s.group.GetStatus()
+	status := &pb.MetaStatus{
+		Node:         s.node.Name,
+		Leader:       groupStatus.Leader,
+		Voter:        groupStatus.Voter,
+		AppliedIndex: groupStatus.AppliedIndex,
+		DiskBytes:    groupStatus.DiskBytes,
+		Peers:        s.replicator.GetPeerStatus(),
+		SiteState:    s.state.siteState.Load(),
+		LeaseCount:   uint32(s.getLeaseReport().leaseCount),
+	}
+	err := s.group.View(func(reader pebble.Reader, _ uint64) error {
+		view := namespace.NewView(reader)
+		namespaceStatus, err := view.GetStatus()
+		status.AppliedVector, status.StableVector = namespaceStatus.Vector, namespaceStatus.StableVector
+		status.Recovering = namespaceStatus.Recovering
+		status.Ready = groupStatus.Ready && s.replicator.CheckServing(view) == nil
+		return err
+	})
+	return status, err
+}
