@@ -39,6 +39,7 @@ type Store interface {
 type segment struct {
 	offset, length int64
 	data           []byte
+	isShared       bool // An upload may read data, so a write copies it first.
 	isSpilled      bool
 	upload         *upload
 	committed      *pb.Chunk
@@ -281,7 +282,6 @@ func (b *Buffer) Truncate(ctx context.Context, size int64) error {
 		if err := b.loadSegment(ctx, last); err != nil {
 			return err
 		}
-		b.local.unshare(last)
 		b.detachChunks(last)
 		last.length = size - last.offset
 		index++

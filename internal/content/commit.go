@@ -75,7 +75,6 @@ func (b *Buffer) BuildInlineVersion(ctx context.Context) (*pb.Version, error) {
 		if err := b.loadSegment(ctx, source); err != nil {
 			return nil, err
 		}
-		b.local.unshare(source)
 		b.detachChunks(source)
 		data, err := b.getSegmentData(ctx, source)
 		chunk := core.NewChunk(0, data)
@@ -116,7 +115,6 @@ func (b *Buffer) ReplaceChunks(ctx context.Context, isSelected func(*pb.Chunk) b
 			if err := b.loadSegment(ctx, current); err != nil {
 				return count, err
 			}
-			b.local.unshare(current)
 			b.detachChunks(current)
 			count++
 		}
@@ -149,14 +147,20 @@ func (b *Buffer) MarkCommitted(version *pb.Version) {
 	b.hasUploadFailed.Store(false)
 }
 
-// MarkInDoubt records that the last built version may or may not be committed. A
-// later commit names none of its new chunks, and does not repeat its suffix.
-func (b *Buffer) MarkInDoubt() {
+// RetainUploads leaves the uploaded chunks to the garbage collector, because a
+// commit may name them. Later commits do not.
+func (b *Buffer) RetainUploads() {
 	for _, current := range b.getCommitSegments() {
 		if current.upload != nil {
 			current.upload.isInDoubt = true
 		}
 	}
+}
+
+// MarkInDoubt records that the last built version may or may not be committed. A
+// later commit names none of its new chunks, and does not repeat its suffix.
+func (b *Buffer) MarkInDoubt() {
+	b.RetainUploads()
 	b.suffixOffset = b.size
 }
 

@@ -67,7 +67,9 @@ func (l *localStorage) write(target *segment, data []byte, offset int64) error {
 	}
 	gapStart := min(target.length, offset)
 	if target.data != nil {
-		l.unshare(target)
+		if target.isShared {
+			target.data, target.isShared = slices.Clone(target.data), false
+		}
 		clear(target.data[gapStart:offset])
 		copy(target.data[offset:], data)
 	} else {
@@ -78,13 +80,6 @@ func (l *localStorage) write(target *segment, data []byte, offset int64) error {
 	}
 	target.length = max(target.length, end)
 	return nil
-}
-
-// unshare gives target memory of its own if an upload may still be reading it.
-func (l *localStorage) unshare(target *segment) {
-	if target.upload != nil {
-		target.data = slices.Clone(target.data)
-	}
 }
 
 // grow gives target at least size bytes of memory or, if the pool has none, no memory at all.

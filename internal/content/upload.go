@@ -72,9 +72,9 @@ func (b *Buffer) startUpload(ctx context.Context, source *segment, target Target
 		return err
 	}
 	b.detachChunks(source)
-	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	ctx, cancel := context.WithCancel(context.Background()) // The upload outlives the call.
 	started := &upload{target: target, cancel: cancel, done: make(chan struct{})}
-	source.upload = started
+	source.upload, source.isShared = started, true
 	go func() {
 		defer cancel()
 		defer budget.Release(length)

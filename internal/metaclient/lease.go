@@ -15,6 +15,7 @@ import (
 type Lease struct {
 	client      *Client
 	grant       *pb.Lease
+	renewal     context.Context
 	stopRenewal context.CancelFunc
 	hasEnded    atomic.Bool
 	inodeCount  atomic.Uint64
@@ -32,7 +33,7 @@ func (c *Client) AcquireLease(ctx context.Context, pins *PinSet) (*Lease, error)
 		return nil, err
 	}
 	renewalContext, stopRenewal := context.WithCancel(c.lifetime)
-	lease := &Lease{client: c, grant: result.GetLease(), stopRenewal: stopRenewal, completedBelow: 1, outstanding: map[uint64]struct{}{}}
+	lease := &Lease{client: c, grant: result.GetLease(), renewal: renewalContext, stopRenewal: stopRenewal, completedBelow: 1, outstanding: map[uint64]struct{}{}}
 	go lease.renewPeriodically(renewalContext, pins, result.GetIndex())
 	return lease, nil
 }
@@ -44,6 +45,9 @@ func (l *Lease) ID() core.LeaseID { return core.LeaseID(l.grant.GetId()) }
 // reservations and uncommitted chunks are then lost.
 func (l *Lease) HasEnded() bool { return l.hasEnded.Load() }
 
+// RunAfterEnd runs callback in its own goroutine once the lease ends or its Client is closed.
+func (l *Lease) RunAfterEnd(callback func()) { context.AfterFunc(l.renewal, callback) }
+
 // End gives the lease up.
 func (l *Lease) End(ctx context.Context) error {
 	l.stopRenewal()
@@ -54,10 +58,18 @@ func (l *Lease) End(ctx context.Context) error {
 	return err
 }
 
-// AllocateInode returns an unused inode ID, or false once the lease's range is exhausted.
-func (l *Lease) AllocateInode() (core.InodeID, bool) {
-	count := l.inodeCount.Add(1)
-	return core.InodeID(l.grant.GetFirstInode() + count - 1), count <= l.grant.GetInodeCount()
+// AllocateInode returns an unused inode ID. Only this lease may create the inode.
+func (l *Lease) AllocateInode() (core.InodeID, error) {
+	id := core.InodeID(l.grant.GetFirstInode() + l.inodeCount.Add(1) - 1)
+	if !l.OwnsInode(id) {
+		return 0, core.Errorf(core.KindNoSpace, "the client has used all %d inode IDs of its lease; restart it", l.grant.GetInodeCount())
+	}
+	return id, nil
+}
+
+// OwnsInode reports whether id is in the lease's range.
+func (l *Lease) OwnsInode(id core.InodeID) bool {
+	return uint64(id)-l.grant.GetFirstInode() < l.grant.GetInodeCount()
 }
 
 // BeginRequest returns a new request ID. Owners deduplicate it until CompleteRequest.
@@ -89,7 +101,9 @@ func (l *Lease) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.Mutation
 		defer l.CompleteRequest(mutation.GetRequestId())
 	}
 	result, err := l.client.Mutate(ctx, mutation)
-	l.observeError(err)
+	if mutation.GetRequestId().GetLease() == l.grant.GetId() {
+		l.observeError(err)
+	}
 	return result, err
 }
 

@@ -31,14 +31,26 @@ func (s *PinSet) TryAdd(pin Pin, index uint64) bool {
 	if index < s.reportedIndex && s.counts[pin] == 0 {
 		return false
 	}
+	s.increment(pin)
+	return true
+}
+
+// Add pins a version that the client has just committed. If another client
+// superseded it before the last report, the pin may come too late.
+func (s *PinSet) Add(pin Pin) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.increment(pin)
+}
+
+func (s *PinSet) increment(pin Pin) {
 	if s.counts == nil {
 		s.counts = map[Pin]int{}
 	}
 	s.counts[pin]++
-	return true
 }
 
-// Remove undoes one successful TryAdd.
+// Remove undoes one Add or successful TryAdd.
 func (s *PinSet) Remove(pin Pin) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -1,0 +1,218 @@
+// Package fsclient is the file system client at the level of inodes: lookups,
+// open files, commits, locks and failed saves. The FUSE mount and the public Go
+// API are thin layers over it. It checks no POSIX permissions.
+package fsclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/chunkcache"
+	"github.com/tallowmere/shotfs/internal/content"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/metaclient"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/internal/volumeclient"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// Defaults of Options.
+const (
+	DefaultDiskCacheSize   = 10 << 30
+	DefaultMemoryCacheSize = 256 << 20
+	DefaultWriteBufferSize = 256 << 20
+)
+
+// endLeaseTimeout bounds Close. A lease that cannot be ended expires by itself.
+const endLeaseTimeout = 2 * time.Second
+
+// Options configure a Client. A zero size selects the default.
+type Options struct {
+	Endpoint *transport.Endpoint
+	// Site defaults to the site of the endpoint's certificate.
+	Site core.SiteID
+	// CacheDirectory holds the disk cache, spilled writes and failed saves of one
+	// client at a time. Without it, writes spill to os.TempDir and nothing is kept.
+	CacheDirectory                                  string
+	DiskCacheSize, MemoryCacheSize, WriteBufferSize int64
+	// OnDirectoriesChanged is described in metaclient.Options.
+	OnDirectoriesChanged func(directories []uint64, all bool)
+}
+
+// Client is one lease holder's access to the file system. It is safe for concurrent use.
+type Client struct {
+	options Options
+	meta    *metaclient.Client
+	volumes *volumeclient.Client
+
+	cacheLock   *os.File
+	cache       *chunkcache.Cache
+	buffers     *content.Pool
+	failedSaves failedSaveStore
+	pins        metaclient.PinSet
+	drafts      draftTable
+	locks       lockTable
+	sequences   sequenceTable
+	policy      atomic.Pointer[activePolicy]
+
+	// lifetime bounds background work: read-ahead, discards and delayed unlocks.
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	leaseMutex sync.Mutex // Serializes the acquisition of leases.
+	lease      atomic.Pointer[metaclient.Lease]
+}
+
+// Connect opens the cache directory and acquires a lease.
+func Connect(ctx context.Context, options Options) (*Client, error) {
+	options.Site = cmp.Or(options.Site, options.Endpoint.Identity().Site)
+	options.DiskCacheSize = cmp.Or(options.DiskCacheSize, DefaultDiskCacheSize)
+	options.MemoryCacheSize = cmp.Or(options.MemoryCacheSize, DefaultMemoryCacheSize)
+	if options.Site == 0 {
+		return nil, core.Errorf(core.KindInvalid, "certificate %q belongs to no site, so a site must be named", options.Endpoint.Identity().Name)
+	}
+	c := &Client{
+		options: options,
+		volumes: volumeclient.New(options.Endpoint, options.Site),
+		buffers: content.NewPool(options.CacheDirectory, cmp.Or(options.WriteBufferSize, DefaultWriteBufferSize)),
+	}
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.meta = metaclient.New(options.Endpoint, options.Site, metaclient.Options{
+		OnDirectoriesChanged: options.OnDirectoriesChanged, OnSiteState: c.applySiteState,
+	})
+	err := c.openStorage()
+	if err == nil {
+		_, err = c.getLease(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+func (c *Client) openStorage() (err error) {
+	cacheOptions := chunkcache.Options{MemorySize: c.options.MemoryCacheSize, DiskSize: c.options.DiskCacheSize}
+	if directory := c.options.CacheDirectory; directory != "" {
+		if c.cacheLock, err = lockDirectory(directory); err != nil {
+			return err
+		}
+		if err := c.failedSaves.load(filepath.Join(directory, "failed-saves")); err != nil {
+			return err
+		}
+		cacheOptions.Directory = filepath.Join(directory, "chunks-v1")
+	}
+	c.cache, err = chunkcache.Open(c.volumes, cacheOptions)
+	return err
+}
+
+func lockDirectory(directory string) (*os.File, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		file.Close()
+		return nil, core.Errorf(core.KindInvalid, "cache directory %q is in use by another client: %w", directory, err)
+	}
+	return file, nil
+}
+
+// Close ends the lease. Uncommitted writes of files that are still open are lost.
+func (c *Client) Close() (err error) {
+	c.cancel()
+	if lease := c.lease.Load(); lease != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), endLeaseTimeout)
+		defer cancel()
+		err = lease.End(ctx)
+	}
+	if c.cache != nil {
+		c.cache.Close()
+	}
+	if c.cacheLock != nil {
+		c.cacheLock.Close()
+	}
+	c.meta.Close()
+	c.volumes.Close()
+	return err
+}
+
+// Meta returns the client of the site's meta nodes.
+func (c *Client) Meta() *metaclient.Client { return c.meta }
+
+// Volumes returns the client of the site's volumes.
+func (c *Client) Volumes() *volumeclient.Client { return c.volumes }
+
+// getLease returns the current lease, replacing one that has ended.
+func (c *Client) getLease(ctx context.Context) (*metaclient.Lease, error) {
+	if lease := c.lease.Load(); lease != nil && !lease.HasEnded() {
+		return lease, nil
+	}
+	c.leaseMutex.Lock()
+	defer c.leaseMutex.Unlock()
+	if lease := c.lease.Load(); lease != nil && !lease.HasEnded() {
+		return lease, nil
+	}
+	if err := c.lifetime.Err(); err != nil {
+		return nil, core.Errorf(core.KindCanceled, "the client is closed")
+	}
+	lease, err := c.meta.AcquireLease(ctx, &c.pins)
+	if err != nil {
+		return nil, err
+	}
+	c.lease.Store(lease)
+	lease.RunAfterEnd(c.replaceLease)
+	return lease, nil
+}
+
+// replaceLease acquires a lease without waiting for a caller to need one,
+// because only renewals keep the versions of open files pinned.
+func (c *Client) replaceLease() {
+	for {
+		if _, err := c.getLease(c.lifetime); err == nil || core.Sleep(c.lifetime, core.LeaseRenewInterval) != nil {
+			return
+		}
+	}
+}
+
+func (c *Client) allocateInode(ctx context.Context) (core.InodeID, error) {
+	lease, err := c.getLease(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return lease.AllocateInode()
+}
+
+// mutate applies a mutation that depends on nothing that the lease holds.
+func (c *Client) mutate(ctx context.Context, mutation *pb.Mutation) (*pb.MutationResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, metaclient.DefaultTimeout)
+	defer cancel()
+	for {
+		lease, err := c.getLease(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if mutation.GetCreateInode() != nil { // Its ID must come from the lease that sends it.
+			id, err := lease.AllocateInode()
+			if err != nil {
+				return nil, err
+			}
+			mutation = proto.CloneOf(mutation)
+			mutation.GetCreateInode().Inode = uint64(id)
+		}
+		if result, err := lease.Mutate(ctx, mutation); core.GetKind(err) != core.KindLeaseEnded {
+			return result, err
+		}
+	}
+}

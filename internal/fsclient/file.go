@@ -1,0 +1,234 @@
+package fsclient
+
+import (
+	"context"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/content"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/metaclient"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// File is an open regular file, safe for concurrent use. Its content starts as
+// one version, which stays pinned, and changes only by its own writes and by SetLock.
+type File struct {
+	client    *Client
+	options   OpenOptions
+	draftID   uint64 // Zero for a read-only file.
+	store     *chunkStore
+	state     atomic.Pointer[draftState]
+	readAhead readAhead
+
+	// mutex guards the fields below. Reads share it; a commit holds it throughout.
+	mutex   sync.RWMutex
+	content *content.Buffer
+	link    Link
+	inode   *pb.Inode // The attributes as this client shows them; no version.
+	// base is the last version that was opened or committed; nil while the name is uncommitted.
+	base             *Entry
+	pin              metaclient.Pin
+	contentVersionID uint64
+	tableKey         draftKey
+
+	initialAttributes *pb.AttributeChange
+	pendingAttributes *pb.AttributeChange // Nil if there are none.
+	hasReservation    bool
+	isCreationInDoubt bool // A commit with an unknown outcome may have used the inode ID.
+
+	isUnlinked, isAbandoned, isClosed bool
+	// writeError means that the content lacks bytes that the application wrote.
+	writeError error
+	// commitError is the result of every commit until the next write.
+	commitError error
+	// failedSaveID is the failed save that the next commit supersedes.
+	failedSaveID string
+}
+
+func (c *Client) newFile(link Link, options OpenOptions) *File {
+	file := &File{client: c, options: options, link: link}
+	file.store = newChunkStore(c, file.observe)
+	file.store.isUncached = options.Uncached
+	if options.Write {
+		file.draftID = c.drafts.lastDraftID.Add(1)
+	}
+	return file
+}
+
+// adoptVersion replaces the content with the version of entry, and takes over its pin.
+func (f *File) adoptVersion(entry *Entry) {
+	if f.content != nil {
+		f.content.Close()
+	}
+	f.content = f.client.buffers.NewBuffer(f.store, entry.Inode.GetVersion())
+	f.contentVersionID = entry.Inode.GetVersion().GetId()
+	f.pendingAttributes, f.writeError, f.commitError, f.failedSaveID = nil, nil, nil, ""
+	f.setBase(entry)
+	f.setPin(getPin(entry.Inode))
+}
+
+func (f *File) setBase(entry *Entry) {
+	f.base, f.inode = entry, copyAttributes(entry.Inode)
+	f.store.inode, f.store.allowed = entry.ID(), entry.allowed
+}
+
+func (f *File) setPin(pin metaclient.Pin) {
+	if f.pin.Inode != 0 {
+		f.client.pins.Remove(f.pin)
+	}
+	f.pin = pin
+}
+
+func (f *File) isDirty() bool {
+	return !f.isAbandoned && !f.isClosed && (f.base == nil || f.pendingAttributes != nil || f.content.IsChanged())
+}
+
+// publishAndUnlock makes the changes made under the exclusive lock visible to lookups.
+func (f *File) publishAndUnlock() {
+	defer f.mutex.Unlock()
+	entry := &Entry{Link: f.link, Inode: proto.CloneOf(f.inode), DraftID: f.draftID}
+	if f.base != nil {
+		entry.Inode.Version, entry.allowed, entry.index = f.base.Inode.GetVersion(), f.base.allowed, f.base.index
+	}
+	if version := entry.Inode.GetVersion(); f.base == nil || f.content.IsChanged() || version.GetId() != f.contentVersionID {
+		entry.Inode.Version = &pb.Version{Id: version.GetId(), Number: version.GetNumber(), Size: uint64(f.content.Size())}
+	}
+	var key draftKey
+	if f.options.Write {
+		entry.Committed = f.base
+		if !f.options.Hidden && !f.isAbandoned && !f.isClosed {
+			if key.inode = entry.ID(); f.base == nil && !f.isUnlinked {
+				key.unnamedLink = f.link
+			}
+		}
+	}
+	f.state.Store(&draftState{
+		entry: entry, isNamed: f.base != nil, isDirty: f.isDirty(), replacesContent: f.content.IsChanged(), contentVersionID: f.contentVersionID,
+	})
+	if key != f.tableKey {
+		f.client.drafts.move(f, f.tableKey, key)
+		f.tableKey = key
+	}
+}
+
+// GetEntry returns the file as its own writes have left it, without a round trip.
+func (f *File) GetEntry() *Entry { return f.state.Load().entry }
+
+// IsDirty reports whether Sync has anything to commit.
+func (f *File) IsDirty() bool { return f.state.Load().isDirty }
+
+// ReadAt returns fewer bytes than len(buffer) only at the end of the file, with a nil error.
+func (f *File) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	if f.isClosed {
+		return 0, fs.ErrClosed
+	}
+	if f.base != nil && !f.options.Uncached && !f.content.IsRewritten() && offset >= 0 {
+		f.readAhead.observeRead(f.client, f.base, offset, int64(len(buffer)))
+	}
+	return f.content.ReadAt(ctx, buffer, offset)
+}
+
+// FindData implements SEEK_DATA. It returns false if no data is at or after offset.
+func (f *File) FindData(offset int64) (int64, bool) {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	return f.content.FindData(offset)
+}
+
+// FindHole implements SEEK_HOLE. It returns false if offset is outside the file.
+func (f *File) FindHole(offset int64) (int64, bool) {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	return f.content.FindHole(offset)
+}
+
+// WriteAt writes data at offset. It blocks while uploads lag behind.
+func (f *File) WriteAt(ctx context.Context, data []byte, offset int64) error {
+	return f.changeContent(func() error { return f.content.WriteAt(ctx, data, offset) })
+}
+
+// Append writes data at the end of the file. If appends are the only writes since
+// the last commit, the owner appends them to whichever version is current then.
+func (f *File) Append(ctx context.Context, data []byte) error {
+	return f.changeContent(func() error { return f.content.Append(ctx, data) })
+}
+
+// Truncate sets the size of the file.
+func (f *File) Truncate(ctx context.Context, size int64) error {
+	return f.changeContent(func() error { return f.content.Truncate(ctx, size) })
+}
+
+// PunchHole zeroes a range without changing the size.
+func (f *File) PunchHole(ctx context.Context, offset, length int64) error {
+	return f.changeContent(func() error { return f.content.PunchHole(ctx, offset, length) })
+}
+
+// changeContent applies change. A failure other than a refusal of its arguments
+// also fails every later commit: applications ignore write errors, and their
+// incomplete file must not replace a complete one.
+func (f *File) changeContent(change func() error) error {
+	f.mutex.Lock()
+	defer f.publishAndUnlock()
+	switch {
+	case f.isClosed:
+		return fs.ErrClosed
+	case !f.options.Write:
+		return core.Errorf(core.KindPermission, "%q is not open for writing", f.link.Name)
+	case f.writeError != nil:
+		return f.writeError
+	}
+	err := change()
+	if kind := core.GetKind(err); kind == core.KindInvalid || kind == core.KindTooLarge {
+		return err
+	}
+	f.writeError, f.commitError = err, nil
+	if f.pendingAttributes == nil {
+		f.pendingAttributes = &pb.AttributeChange{}
+	}
+	now := time.Now().UnixNano()
+	f.pendingAttributes.ModifyTime, f.inode.ModifyTime, f.inode.ChangeTime = &now, now, now
+	return err
+}
+
+// Sync commits the file if it is dirty, and returns once the version is durable.
+// It fails after save_timeout without progress. The client then keeps the bytes
+// as a failed save, and Sync returns the same error until the next write.
+func (f *File) Sync(ctx context.Context) error {
+	f.mutex.Lock()
+	defer f.publishAndUnlock()
+	return f.commit(ctx)
+}
+
+// Abandon prevents every further commit, as when the writer was killed.
+func (f *File) Abandon() {
+	f.mutex.Lock()
+	defer f.publishAndUnlock()
+	f.isAbandoned = true
+}
+
+// Close commits the file like Sync, and frees it even if that fails.
+func (f *File) Close(ctx context.Context) error {
+	f.mutex.Lock()
+	defer f.publishAndUnlock()
+	if f.isClosed {
+		return fs.ErrClosed
+	}
+	err := f.commit(ctx)
+	f.cancelReservation(ctx)
+	f.release()
+	return err
+}
+
+func (f *File) release() {
+	f.isClosed = true
+	f.readAhead.stop()
+	f.content.Close()
+	f.setPin(metaclient.Pin{})
+}

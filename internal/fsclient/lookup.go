@@ -1,0 +1,139 @@
+package fsclient
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/metaclient"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// Link is a name in a directory.
+type Link struct {
+	Parent core.InodeID
+	Name   string
+}
+
+func (l Link) encode() *pb.Link { return &pb.Link{Parent: uint64(l.Parent), Name: []byte(l.Name)} }
+
+func decodeLink(link *pb.Link) Link {
+	return Link{Parent: core.InodeID(link.GetParent()), Name: string(link.GetName())}
+}
+
+func (l Link) newLookupQuery() *pb.Query { return metaclient.NewLookupQuery(l.Parent, l.Name) }
+
+// Entry is the immutable result of a lookup.
+type Entry struct {
+	Link  Link // Zero if the inode was not found by name.
+	Inode *pb.Inode
+	// DraftID, if nonzero, identifies the File open for writing on this client
+	// whose content Inode describes. If it is dirty, Inode lists no chunks.
+	DraftID uint64
+	// Committed is, with DraftID, what other clients see. It is nil for an uncommitted name.
+	Committed *Entry
+
+	allowed core.LocationSet // Zero if unknown.
+	index   uint64           // A Raft index at or after which Inode was current.
+}
+
+// ID returns the ID of the entry's inode.
+func (e *Entry) ID() core.InodeID { return core.InodeID(e.Inode.GetId()) }
+
+// decodeEntry converts the answer to a lookup of link or to an inode query.
+func decodeEntry(link Link, answer *pb.Answer, index uint64) (*Entry, error) {
+	if err := core.DecodeError(answer.GetError()); err != nil {
+		return nil, err
+	}
+	return &Entry{Link: link, Inode: answer.GetInode(), allowed: core.LocationSet(answer.GetAllowedLocations()), index: index}, nil
+}
+
+func (c *Client) queryEntry(ctx context.Context, link Link, query *pb.Query) (*Entry, error) {
+	answers, index, err := c.meta.Query(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	return decodeEntry(link, answers[0], index)
+}
+
+func isNotFound(err error) bool { return core.GetKind(err) == core.KindNotFound }
+
+// Barrier returns once Options.OnDirectoriesChanged has been told of every earlier change.
+func (c *Client) Barrier(ctx context.Context) error {
+	_, _, err := c.meta.Query(ctx)
+	return err
+}
+
+// Lookup returns the entry with the given name, as of a new barrier.
+func (c *Client) Lookup(ctx context.Context, link Link) (*Entry, error) {
+	if err := core.ValidateName([]byte(link.Name)); err != nil {
+		return nil, err
+	}
+	// Read before the barrier: a name committed during it is in neither source afterwards.
+	unnamed := c.drafts.findUnnamed(link)
+	committed, err := c.queryEntry(ctx, link, link.newLookupQuery())
+	switch {
+	case err == nil:
+		return overlayDrafts(slices.Concat(c.drafts.findByInode(committed.ID()), unnamed), committed), nil
+	case isNotFound(err) && len(unnamed) > 0:
+		return overlayDrafts(unnamed, nil), nil
+	}
+	return nil, err
+}
+
+// GetEntry returns an inode by its ID, as of a new barrier.
+func (c *Client) GetEntry(ctx context.Context, id core.InodeID) (*Entry, error) {
+	drafts := c.drafts.findByInode(id)
+	committed, err := c.queryEntry(ctx, Link{}, metaclient.NewInodeQuery(id))
+	if err == nil || (isNotFound(err) && len(drafts) > 0) {
+		return overlayDrafts(drafts, committed), nil
+	}
+	return nil, err
+}
+
+// Resolve returns the committed entry at a path. See metaclient.Client.ResolvePath.
+func (c *Client) Resolve(ctx context.Context, path string, followLast bool) (*Entry, error) {
+	return convertResolved(c.meta.ResolvePath(ctx, path, followLast))
+}
+
+// ResolveName is Resolve for a path whose last element need not exist. If it does not, Inode is nil.
+func (c *Client) ResolveName(ctx context.Context, path string, followLast bool) (*Entry, error) {
+	return convertResolved(c.meta.ResolveName(ctx, path, followLast))
+}
+
+func convertResolved(resolved *metaclient.Resolved, err error) (*Entry, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &Entry{Link: Link{resolved.Parent, resolved.Name}, Inode: resolved.Inode, allowed: resolved.Allowed, index: resolved.Index}, nil
+}
+
+// List returns, in bytewise order, up to limit entries of directory that follow
+// afterName, this client's uncommitted names included. Versions have no chunks.
+func (c *Client) List(
+	ctx context.Context, directory core.InodeID, afterName string, limit int, withAttributes bool,
+) (entries []*pb.DirectoryEntry, hasMore bool, err error) {
+	unnamed := c.drafts.listUnnamed(directory)
+	list := &pb.ListQuery{Directory: uint64(directory), AfterName: []byte(afterName), Limit: uint32(limit), WithAttributes: withAttributes}
+	answer, err := c.meta.QueryOne(ctx, &pb.Query{Query: &pb.Query_List{List: list}, OmitChunks: true})
+	if err != nil {
+		return nil, false, err
+	}
+	entries, hasMore = answer.GetEntries(), answer.GetMoreEntries()
+	if withAttributes && !c.drafts.isEmpty() {
+		for _, entry := range entries {
+			committed := &Entry{Inode: entry.GetInode()}
+			entry.Inode = overlayDrafts(c.drafts.findByInode(committed.ID()), committed).Inode
+		}
+	}
+	for name, drafts := range unnamed {
+		index, isListed := slices.BinarySearchFunc(entries, []byte(name), func(entry *pb.DirectoryEntry, name []byte) int {
+			return bytes.Compare(entry.GetName(), name)
+		})
+		if isInPage := name > afterName && (index < len(entries) || !hasMore); isInPage && !isListed {
+			entries = slices.Insert(entries, index, &pb.DirectoryEntry{Name: []byte(name), Inode: overlayDrafts(drafts, nil).Inode})
+		}
+	}
+	return entries[:min(len(entries), limit)], hasMore || len(entries) > limit, nil
+}

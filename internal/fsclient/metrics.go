@@ -1,0 +1,21 @@
+package fsclient
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	savedBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shotfs_client_saved_bytes_total", Help: "Bytes of chunks saved to volumes.",
+	})
+	commitDuration = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "shotfs_client_commit_duration_seconds", Help: "Time from the start of a close or fsync to its successful return.",
+	})
+	failedSaveCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shotfs_client_failed_saves_total", Help: "Commits that failed.",
+	})
+	prefetchedFileCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shotfs_client_prefetched_files_total", Help: "Files fetched ahead of a reader that follows a sequence.",
+	})
+)

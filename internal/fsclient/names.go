@@ -1,0 +1,227 @@
+package fsclient
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/metaclient"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// CreateInode creates anything but a regular file.
+func (c *Client) CreateInode(ctx context.Context, link Link, fileType pb.FileType, attributes *pb.AttributeChange, symlinkTarget string) (*Entry, error) {
+	create := &pb.CreateInode{Link: link.encode(), Type: fileType, Attributes: attributes, SymlinkTarget: []byte(symlinkTarget)}
+	return c.createName(ctx, link, &pb.Mutation{Operation: &pb.Mutation_CreateInode{CreateInode: create}})
+}
+
+// CreateLink commits this client's writes to a file and gives it another name.
+func (c *Client) CreateLink(ctx context.Context, id core.InodeID, link Link) (*Entry, error) {
+	drafts := c.drafts.findByInode(id)
+	if err := syncFiles(ctx, drafts); err != nil {
+		return nil, err
+	}
+	if len(drafts) > 0 {
+		id = drafts[0].GetEntry().ID() // The commit may have joined an existing file.
+	}
+	operation := &pb.Mutation_LinkEntry{LinkEntry: &pb.LinkEntry{Inode: uint64(id), Link: link.encode()}}
+	entry, err := c.createName(ctx, link, &pb.Mutation{Operation: operation})
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range drafts {
+		file.refreshAttributes(entry.Inode)
+	}
+	return overlayDrafts(drafts, entry), nil
+}
+
+func (c *Client) createName(ctx context.Context, link Link, mutation *pb.Mutation) (*Entry, error) {
+	if len(c.drafts.findUnnamed(link)) > 0 {
+		return nil, newExistsError(link)
+	}
+	result, err := c.mutate(ctx, mutation)
+	if err != nil {
+		return nil, err
+	}
+	c.failedSaves.supersede("", link)
+	return &Entry{Link: link, Inode: result.GetInode()}, nil
+}
+
+// SyncDirectory returns once every change that this site has applied survives the loss of the site.
+func (c *Client) SyncDirectory(ctx context.Context, id core.InodeID) error {
+	_, err := c.mutate(ctx, &pb.Mutation{Durable: true, Operation: &pb.Mutation_Flush{Flush: &pb.Flush{Inode: uint64(id)}}})
+	return err
+}
+
+func syncFiles(ctx context.Context, files []*File) error {
+	for _, file := range files {
+		if err := file.Sync(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lockFiles keeps files from committing until the returned function is called.
+func lockFiles(files []*File) (unlock func()) {
+	files = sortFiles(slices.Clone(files))
+	for _, file := range files {
+		file.mutex.Lock()
+	}
+	return func() {
+		for _, file := range files {
+			file.publishAndUnlock()
+		}
+	}
+}
+
+// nameState is what a name refers to, for other clients and for this one.
+type nameState struct {
+	link      Link
+	path      string
+	committed *Entry // Nil if other clients see no such name.
+	drafts    []*File
+}
+
+func (c *Client) readNameStates(ctx context.Context, links ...Link) ([]nameState, error) {
+	states := make([]nameState, len(links))
+	var queries []*pb.Query
+	for position, link := range links {
+		states[position] = nameState{link: link, drafts: c.drafts.findUnnamed(link)}
+		queries = append(queries, link.newLookupQuery(), metaclient.NewPathsQuery(link.Parent))
+	}
+	answers, index, err := c.meta.Query(ctx, queries...)
+	if err != nil {
+		return nil, err
+	}
+	for position, link := range links {
+		state := &states[position]
+		if state.committed, err = decodeEntry(link, answers[2*position], index); err == nil {
+			state.drafts = sortFiles(slices.Concat(state.drafts, c.drafts.findByInode(state.committed.ID())))
+		} else if !isNotFound(err) {
+			return nil, err
+		}
+		if state.path, err = link.joinPath(answers[2*position+1]); err != nil {
+			return nil, err
+		}
+	}
+	return states, nil
+}
+
+// checkNoUnnamedChildren fails for a directory that only other clients see as empty.
+func (c *Client) checkNoUnnamedChildren(state nameState) error {
+	if state.committed != nil && len(c.drafts.listUnnamed(state.committed.ID())) > 0 {
+		return core.Errorf(core.KindNotEmpty, "%q contains files that are being written", state.path)
+	}
+	return nil
+}
+
+// Remove implements unlink or, with isDirectory, rmdir.
+func (c *Client) Remove(ctx context.Context, link Link, isDirectory bool) error {
+	state := nameState{link: link}
+	if !c.drafts.isEmpty() {
+		states, err := c.readNameStates(ctx, link)
+		if err != nil {
+			return err
+		}
+		state = states[0]
+	}
+	if err := c.checkNoUnnamedChildren(state); err != nil && isDirectory {
+		return err
+	}
+	if isDirectory && len(state.drafts) > 0 {
+		return core.Errorf(core.KindNotDirectory, "%q is not a directory", state.path)
+	}
+	defer lockFiles(state.drafts)()
+	isLocalName := state.committed == nil && len(state.drafts) > 0 && !slices.ContainsFunc(state.drafts, func(file *File) bool { return file.base != nil })
+	if !isLocalName {
+		operation := &pb.Mutation_RemoveEntry{RemoveEntry: &pb.RemoveEntry{Link: link.encode(), Directory: isDirectory}}
+		if _, err := c.mutate(ctx, &pb.Mutation{Operation: operation}); err != nil {
+			return err
+		}
+	}
+	c.markUnlinked(ctx, state)
+	return nil
+}
+
+// markUnlinked records that a name no longer refers to its drafts, which must be locked.
+func (c *Client) markUnlinked(ctx context.Context, state nameState) {
+	c.failedSaves.supersede("", state.link)
+	for _, file := range state.drafts {
+		file.cancelReservation(ctx)
+		file.isUnlinked, file.inode.LinkCount = true, max(file.inode.GetLinkCount(), 1)-1
+	}
+}
+
+// RenameOptions are the flags of renameat2.
+type RenameOptions struct {
+	NoReplace, Exchange bool
+}
+
+// Rename commits this client's writes to source, moves it atomically, and returns
+// once that is durable. It fails if the last save of source failed.
+func (c *Client) Rename(ctx context.Context, source, destination Link, options RenameOptions) error {
+	states, err := c.readNameStates(ctx, source, destination)
+	if err != nil {
+		return err
+	}
+	from, to := states[0], states[1]
+	if options.NoReplace && len(to.drafts) > 0 {
+		return newExistsError(destination)
+	}
+	if options.Exchange {
+		err = c.prepareMove(ctx, to, from.path)
+	} else if source != destination {
+		err = c.checkNoUnnamedChildren(to)
+	}
+	if err == nil {
+		err = c.prepareMove(ctx, from, to.path)
+	}
+	if err != nil {
+		return err
+	}
+	return c.commitRename(ctx, from, to, options)
+}
+
+// prepareMove makes what moved refers to fit to be published at destinationPath.
+func (c *Client) prepareMove(ctx context.Context, moved nameState, destinationPath string) error {
+	if err := syncFiles(ctx, moved.drafts); err != nil {
+		return err
+	}
+	if err := c.failedSaves.checkRename(moved.link); err != nil {
+		return err
+	}
+	return c.upgradeDurability(ctx, moved, destinationPath)
+}
+
+func (c *Client) commitRename(ctx context.Context, from, to nameState, options RenameOptions) error {
+	isDurable := false
+	for _, path := range []string{from.path, to.path} {
+		objective, err := c.evaluatePolicy([]string{path}, 0)
+		if err != nil {
+			return err
+		}
+		isDurable = isDurable || !objective.SiteDurability
+	}
+	defer lockFiles(slices.Concat(from.drafts, to.drafts))()
+	rename := &pb.RenameEntry{Source: from.link.encode(), Destination: to.link.encode(), NoReplace: options.NoReplace, Exchange: options.Exchange}
+	if _, err := c.mutate(ctx, &pb.Mutation{Durable: isDurable, Operation: &pb.Mutation_RenameEntry{RenameEntry: rename}}); err != nil {
+		return err
+	}
+	if from.link == to.link || (from.committed != nil && to.committed != nil && from.committed.ID() == to.committed.ID()) {
+		return nil // A rename between two names of one file changes nothing.
+	}
+	if options.Exchange {
+		setLinks(to.drafts, from.link)
+	} else {
+		c.markUnlinked(ctx, to)
+	}
+	setLinks(from.drafts, to.link)
+	return nil
+}
+
+func setLinks(lockedFiles []*File, link Link) {
+	for _, file := range lockedFiles {
+		file.link, file.store.observed = link, nil
+	}
+}

@@ -1,0 +1,152 @@
+package fsclient
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/metaclient"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// OpenOptions are the flags of Open and Create.
+type OpenOptions struct {
+	// Write starts a draft, which shares nothing with other drafts of the file: the last commit wins.
+	Write    bool
+	Truncate bool
+	// Exclusive makes Create reserve the name at its owner, or fail with core.KindExists.
+	Exclusive bool
+	// Hidden hides the draft from this client's lookups and renames, as from another client's.
+	Hidden bool
+	// Uncached reads from the volumes, past the client's caches and without read-ahead.
+	Uncached bool
+}
+
+// Open opens a regular file at the version in entry, or in entry.Committed if
+// entry shows a draft. It needs no round trip for an entry that is younger than
+// core.LeaseRenewInterval; for an older one it may open a newer version.
+func (c *Client) Open(ctx context.Context, entry *Entry, options OpenOptions) (*File, error) {
+	if entry.DraftID != 0 && entry.Committed == nil {
+		return c.openUnnamed(ctx, entry, options)
+	}
+	if entry.DraftID != 0 {
+		entry = entry.Committed
+	}
+	if err := checkRegularFile(entry); err != nil {
+		return nil, err
+	}
+	entry, err := c.pinEntry(ctx, entry)
+	if err != nil {
+		return nil, err
+	}
+	file := c.newFile(entry.Link, options)
+	file.adoptVersion(entry)
+	if err := c.checkResidency(entry.allowed, entry.Link.Name); err != nil {
+		file.release()
+		return nil, err
+	}
+	return file, file.finishOpen(ctx)
+}
+
+func checkRegularFile(entry *Entry) error {
+	switch entry.Inode.GetType() {
+	case pb.FileType_FILE_TYPE_REGULAR:
+		return nil
+	case pb.FileType_FILE_TYPE_DIRECTORY:
+		return core.Errorf(core.KindIsDirectory, "%q is a directory", entry.Link.Name)
+	default:
+		return core.Errorf(core.KindInvalid, "%q is not a regular file", entry.Link.Name)
+	}
+}
+
+// openUnnamed opens a file that had only an uncommitted name when entry was looked up.
+func (c *Client) openUnnamed(ctx context.Context, entry *Entry, options OpenOptions) (*File, error) {
+	committed, err := c.queryEntry(ctx, entry.Link, metaclient.NewInodeQuery(entry.ID()))
+	if err == nil {
+		return c.Open(ctx, committed, options)
+	}
+	if !isNotFound(err) || !options.Write {
+		return nil, err
+	}
+	return c.Create(ctx, entry.Link, getCreationAttributes(entry.Inode), options)
+}
+
+// pinEntry pins the version of entry or, if that is no longer possible, the current version.
+func (c *Client) pinEntry(ctx context.Context, entry *Entry) (pinned *Entry, err error) {
+	for entry.index == 0 || !c.pins.TryAdd(getPin(entry.Inode), entry.index) {
+		if entry, err = c.queryEntry(ctx, entry.Link, metaclient.NewInodeQuery(entry.ID())); err != nil {
+			return nil, err
+		}
+	}
+	return entry, nil
+}
+
+func getPin(inode *pb.Inode) metaclient.Pin {
+	return metaclient.Pin{Inode: core.InodeID(inode.GetId()), VersionNumber: inode.GetVersion().GetNumber()}
+}
+
+// Create starts a draft of a new file. Other clients see the name once it is
+// committed. If a file has that name by then, a draft with neither Truncate nor
+// writes leaves it as it is, and any other draft becomes its next version.
+func (c *Client) Create(ctx context.Context, link Link, attributes *pb.AttributeChange, options OpenOptions) (*File, error) {
+	if err := core.ValidateName([]byte(link.Name)); err != nil {
+		return nil, err
+	}
+	id, err := c.allocateInode(ctx)
+	if err != nil {
+		return nil, err
+	}
+	options.Write = true
+	file, now := c.newFile(link, options), time.Now().UnixNano()
+	file.inode = &pb.Inode{
+		Id: uint64(id), Type: pb.FileType_FILE_TYPE_REGULAR, Parent: uint64(link.Parent), LinkCount: 1,
+		AccessTime: now, ModifyTime: now, ChangeTime: now,
+	}
+	if err := core.ApplyAttributes(file.inode, attributes); err != nil {
+		return nil, err
+	}
+	if options.Exclusive {
+		if len(c.drafts.findUnnamed(link)) > 0 {
+			return nil, newExistsError(link)
+		}
+		if err := c.reserveName(ctx, link); err != nil {
+			return nil, err
+		}
+	}
+	file.initialAttributes, file.hasReservation = attributes, options.Exclusive
+	file.content = c.buffers.NewBuffer(file.store, nil)
+	return file, file.finishOpen(ctx)
+}
+
+func newExistsError(link Link) error { return core.Errorf(core.KindExists, "%q exists", link.Name) }
+
+func newReservation(link Link, cancel bool) *pb.Mutation {
+	return &pb.Mutation{Operation: &pb.Mutation_ReserveName{ReserveName: &pb.ReserveName{Link: link.encode(), Cancel: cancel}}}
+}
+
+func (c *Client) reserveName(ctx context.Context, link Link) error {
+	_, err := c.mutate(ctx, newReservation(link, false))
+	return err
+}
+
+// cancelReservation frees the name of an exclusive create that will not be
+// committed. If that fails, the name stays reserved until the lease ends.
+func (f *File) cancelReservation(ctx context.Context) {
+	if !f.hasReservation {
+		return
+	}
+	f.hasReservation = false
+	if _, err := f.client.mutate(ctx, newReservation(f.link, true)); err != nil {
+		slog.Warn("cannot cancel the reservation of a name", "name", f.link.Name, "error", err)
+	}
+}
+
+func (f *File) finishOpen(ctx context.Context) error {
+	if f.options.Write && f.options.Truncate {
+		return f.Truncate(ctx, 0)
+	}
+	f.mutex.Lock()
+	defer f.publishAndUnlock()
+	return nil
+}

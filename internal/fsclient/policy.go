@@ -1,0 +1,68 @@
+package fsclient
+
+import (
+	"context"
+	"path"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/metaclient"
+	"github.com/tallowmere/shotfs/internal/policy"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// activePolicy is the policy as of the last barrier. It is parsed on first use,
+// so that clients which only read never pay for that.
+type activePolicy struct {
+	parse func() (*policy.Policy, error)
+}
+
+func (c *Client) applySiteState(state *pb.SiteState) {
+	c.volumes.SetNodeStates(state.GetNodeStates())
+	c.policy.Store(&activePolicy{parse: sync.OnceValues(func() (*policy.Policy, error) {
+		return policy.Parse(state.GetPolicy().GetSource(), state.GetSites())
+	})})
+}
+
+func (c *Client) getPolicy() (*policy.Policy, error) {
+	if active := c.policy.Load(); active != nil {
+		return active.parse()
+	}
+	return nil, nil
+}
+
+// evaluatePolicy returns the objective of a file of the given size that is saved now.
+func (c *Client) evaluatePolicy(paths []string, size int64) (policy.Objective, error) {
+	rules, err := c.getPolicy()
+	now := time.Now().UnixNano()
+	return rules.EvaluateLinks(paths, policy.Attributes{Size: uint64(size), ModifyTime: now}, now), err
+}
+
+// checkResidency fails if this site may hold no byte of the file called name.
+func (c *Client) checkResidency(allowed core.LocationSet, name string) error {
+	if location := c.options.Site.Location(); !allowed.Contains(location) {
+		return core.Errorf(core.KindPermission, "a residency rule excludes %q from site %s", name, c.options.Endpoint.Config().GetLocationName(location))
+	}
+	return nil
+}
+
+// GetPath returns the absolute path of link.
+func (c *Client) GetPath(ctx context.Context, link Link) (string, error) {
+	answer, err := c.meta.QueryOne(ctx, metaclient.NewPathsQuery(link.Parent))
+	if err != nil {
+		return "", err
+	}
+	return link.joinPath(answer)
+}
+
+// joinPath returns the path of l, given the answer to a paths query of its parent.
+func (l Link) joinPath(parentAnswer *pb.Answer) (string, error) {
+	if err := core.DecodeError(parentAnswer.GetError()); err != nil {
+		return "", err
+	}
+	if len(parentAnswer.GetPaths()) == 0 {
+		return "", core.Errorf(core.KindNotFound, "the directory of %q was removed", l.Name)
+	}
+	return path.Join(string(parentAnswer.GetPaths()[0]), l.Name), nil
+}

@@ -1,0 +1,157 @@
+package fsclient
+
+import (
+	"context"
+	"iter"
+	"log/slog"
+	"sort"
+	"sync"
+
+	"github.com/tallowmere/shotfs/internal/chunkcache"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	// A run of adjacent reads becomes sequential at this length: sooner from the
+	// start of the file, where a tile reader reads only its header.
+	minRunLengthFromStart = 256 << 10
+	minRunLength          = 2 << 20
+	// The window is this many times the length of the run so far.
+	windowFactorFromStart = 64
+	windowFactor          = 2
+	// maxReorderDistance is how far the kernel's concurrent read-ahead requests
+	// may be from the end of a sequential run and still continue it.
+	maxReorderDistance = 4 << 20
+
+	// maxSiteWindow is how far ahead chunks are brought to the site. It is several
+	// times the bandwidth-delay product of two links of 1 Gbit/s and 250 ms.
+	maxSiteWindow = 256 << 20
+	// maxMemoryWindow is how far ahead they are brought into the client's memory.
+	maxMemoryWindow = 32 << 20
+)
+
+// readAhead follows the reads of one open file. Until they form a long enough
+// run it fetches nothing, so that a tile reader moves only the blocks that it reads.
+type readAhead struct {
+	mutex              sync.Mutex
+	runStart, runEnd   int64
+	memoryEnd, siteEnd int64 // Where the requested windows end.
+	readBytes          int64
+	// isInSequence means that the reader is expected to read this whole file, like its predecessors.
+	isInSequence bool
+	ctx          context.Context // Bounds the fetches; created by the first.
+	cancel       context.CancelFunc
+}
+
+// observeRead is called before each read of entry's version.
+func (r *readAhead) observeRead(client *Client, entry *Entry, offset, length int64) {
+	size := int64(entry.Inode.GetVersion().GetSize())
+	end := min(offset+length, size)
+	if offset >= end {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.readBytes == 0 {
+		r.isInSequence = client.beginSequenceFile(entry)
+	}
+	if threshold := size - size/4; r.readBytes < threshold && r.readBytes+end-offset >= threshold {
+		client.finishSequenceFile(entry)
+	}
+	r.readBytes += end - offset
+	if window := r.extendRun(offset, end); window > 0 && end < size {
+		r.requestWindows(client, entry, window)
+	}
+}
+
+// extendRun records a read and returns how many bytes to fetch beyond the run.
+func (r *readAhead) extendRun(offset, end int64) (window int64) {
+	tolerance := min(r.runEnd-r.runStart, maxReorderDistance)
+	if tolerance < minRunLengthFromStart/2 {
+		tolerance = 0
+	}
+	if offset < r.runStart || offset > r.runEnd+tolerance {
+		r.runStart, r.runEnd = offset, offset
+		if isRequested := offset <= r.memoryEnd && offset >= r.memoryEnd-maxMemoryWindow; !isRequested {
+			r.memoryEnd, r.siteEnd = 0, 0
+		}
+	}
+	r.runEnd = max(r.runEnd, end)
+	switch length := r.runEnd - r.runStart; {
+	case r.isInSequence:
+		return maxSiteWindow
+	case r.runStart == 0 && length >= minRunLengthFromStart:
+		return min(windowFactorFromStart*length, maxSiteWindow)
+	case length >= minRunLength:
+		return min(windowFactor*length, maxSiteWindow)
+	}
+	return 0
+}
+
+func (r *readAhead) requestWindows(client *Client, entry *Entry, window int64) {
+	if r.ctx == nil {
+		r.ctx, r.cancel = context.WithCancel(client.lifetime)
+	}
+	roundUp := func(offset int64) int64 {
+		return (offset + core.MaxChunkSize - 1) / core.MaxChunkSize * core.MaxChunkSize
+	}
+	memoryEnd, siteEnd := roundUp(r.runEnd+min(window, maxMemoryWindow, client.getMemoryWindow())), roundUp(r.runEnd+window)
+	client.fetchToMemory(r.ctx, entry, max(r.memoryEnd, r.runEnd), memoryEnd)
+	client.fetchToSite(r.ctx, entry, max(r.siteEnd, memoryEnd), siteEnd)
+	r.memoryEnd, r.siteEnd = max(r.memoryEnd, memoryEnd), max(r.siteEnd, siteEnd)
+}
+
+// stop cancels the fetches that have not finished.
+func (r *readAhead) stop() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.cancel != nil {
+		r.cancel()
+	}
+}
+
+// getMemoryWindow returns how many unread bytes the memory cache can hold without evicting them.
+func (c *Client) getMemoryWindow() int64 { return c.options.MemoryCacheSize / 4 }
+
+// listRanges yields the parts of stored chunks between two offsets of entry's version.
+func listRanges(entry *Entry, start, end int64) iter.Seq[chunkcache.Range] {
+	return func(yield func(chunkcache.Range) bool) {
+		chunks := entry.Inode.GetVersion().GetChunks()
+		first := sort.Search(len(chunks), func(index int) bool { return int64(chunks[index].GetOffset()) > start })
+		for _, chunk := range chunks[max(first-1, 0):] {
+			offset, stop := max(start-int64(chunk.GetOffset()), 0), min(end-int64(chunk.GetOffset()), int64(chunk.GetLength()))
+			if stop <= 0 {
+				return
+			}
+			if offset < stop && !isInline(chunk) && !yield(chunkcache.Range{Chunk: chunk, Allowed: entry.allowed, Offset: int(offset), Length: int(stop - offset)}) {
+				return
+			}
+		}
+	}
+}
+
+// fetchToMemory starts loading a range of a file into the memory cache.
+func (c *Client) fetchToMemory(ctx context.Context, entry *Entry, start, end int64) {
+	for byteRange := range listRanges(entry, start, end) {
+		go func() { logFetchError(c.cache.Preload(ctx, byteRange)) }()
+	}
+}
+
+// fetchToSite starts bringing a range of a file over the WAN into the volumes' cache.
+func (c *Client) fetchToSite(ctx context.Context, entry *Entry, start, end int64) {
+	for byteRange := range listRanges(entry, start, end) {
+		if !core.LocationSet(byteRange.Chunk.GetLocations()).Contains(c.options.Site.Location()) {
+			go func() {
+				logFetchError(c.volumes.Prefetch(ctx, byteRange.Chunk, entry.allowed, pb.TrafficClass_TRAFFIC_CLASS_DEMAND, 0))
+			}()
+		}
+	}
+}
+
+// logFetchError only logs: the read that needs the bytes fetches them again and reports its own error.
+func logFetchError(err error) {
+	if err != nil {
+		slog.Debug("read-ahead failed", "error", err)
+	}
+}

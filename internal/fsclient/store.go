@@ -1,0 +1,129 @@
+package fsclient
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/chunkcache"
+	"github.com/tallowmere/shotfs/internal/content"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volumeclient"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// chunkStore implements content.Store for one file. Its plain fields change only
+// under the exclusive access that the content.Buffer needs.
+type chunkStore struct {
+	client     *Client
+	observe    func(context.Context) (*observation, error)
+	inode      core.InodeID
+	allowed    core.LocationSet
+	isUncached bool
+	// observed decides where early uploads go. The commit repeats those that it made wrongly.
+	observed *observation
+
+	// relocatedChunks maps a chunk ID, as a string, to a newer *pb.Chunk than the pinned version has.
+	relocatedChunks sync.Map
+	lastSaveTime    atomic.Pointer[time.Time]
+}
+
+func newChunkStore(client *Client, observe func(context.Context) (*observation, error)) *chunkStore {
+	return &chunkStore{client: client, observe: observe}
+}
+
+// refreshObservation reads the file's current state.
+func (s *chunkStore) refreshObservation(ctx context.Context) (*observation, error) {
+	observed, err := s.observe(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.observed, s.allowed = observed, observed.objective.Allowed
+	return observed, s.client.checkResidency(s.allowed, observed.path)
+}
+
+// GetTarget implements content.Store.
+func (s *chunkStore) GetTarget(ctx context.Context) (content.Target, error) {
+	if s.observed == nil {
+		if _, err := s.refreshObservation(ctx); err != nil {
+			return content.Target{}, err
+		}
+	}
+	lease, err := s.client.getLease(ctx)
+	if err != nil {
+		return content.Target{}, err
+	}
+	return s.observed.getTarget(lease.ID()), nil
+}
+
+// SaveChunk implements content.Store.
+func (s *chunkStore) SaveChunk(ctx context.Context, target content.Target, chunk *pb.Chunk, data []byte) (core.LocationSet, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.client.getSaveTimeout())
+	defer cancel()
+	locations, err := s.client.volumes.Save(ctx, volumeclient.SaveRequest{
+		Chunk: chunk, Data: data, Lease: target.Lease, Allowed: target.Allowed, Preferred: target.Preferred, SiteOnly: target.SiteOnly,
+	})
+	if err == nil {
+		s.lastSaveTime.Store(new(time.Now()))
+		savedBytes.Add(float64(len(data)))
+	}
+	return locations, err
+}
+
+// DiscardChunks implements content.Store.
+func (s *chunkStore) DiscardChunks(lease core.LeaseID, chunks []*pb.Chunk) {
+	go func() {
+		ctx, cancel := context.WithTimeout(s.client.lifetime, core.RemoteTimeout)
+		defer cancel()
+		if err := s.client.volumes.Discard(ctx, lease, chunks); err != nil {
+			slog.Debug("unused chunks remain until the lease ends", "count", len(chunks), "error", err)
+		}
+	}()
+}
+
+func isInline(chunk *pb.Chunk) bool { return len(chunk.GetInlineData()) == int(chunk.GetLength()) }
+
+// ReadChunk implements content.Store. Placement may have moved the chunk since
+// the file was opened, so a failed read is repeated if its locations changed.
+func (s *chunkStore) ReadChunk(ctx context.Context, chunk *pb.Chunk, buffer []byte, offset int) error {
+	if relocated, ok := s.relocatedChunks.Load(string(chunk.GetId())); ok {
+		chunk = relocated.(*pb.Chunk)
+	}
+	err := s.readFromLocations(ctx, chunk, buffer, offset)
+	if err == nil {
+		return nil
+	}
+	relocated := s.findRelocatedChunk(ctx, chunk)
+	if relocated == nil {
+		return err
+	}
+	s.relocatedChunks.Store(string(chunk.GetId()), relocated)
+	return s.readFromLocations(ctx, relocated, buffer, offset)
+}
+
+func (s *chunkStore) readFromLocations(ctx context.Context, chunk *pb.Chunk, buffer []byte, offset int) error {
+	if s.isUncached || isInline(chunk) {
+		data, err := s.client.volumes.Read(ctx, chunk, s.allowed, offset, len(buffer))
+		copy(buffer, data)
+		return err
+	}
+	return s.client.cache.Read(ctx, chunkcache.Range{Chunk: chunk, Allowed: s.allowed, Offset: offset, Length: len(buffer)}, buffer)
+}
+
+// findRelocatedChunk returns the namespace's description of chunk if it is known to differ.
+func (s *chunkStore) findRelocatedChunk(ctx context.Context, chunk *pb.Chunk) *pb.Chunk {
+	versions, _ := s.client.meta.ListVersions(ctx, s.inode) // On failure the read's own error stands.
+	for _, version := range versions {
+		for _, current := range version.GetChunks() {
+			if bytes.Equal(current.GetId(), chunk.GetId()) && !proto.Equal(current, chunk) {
+				return current
+			}
+		}
+	}
+	return nil
+}

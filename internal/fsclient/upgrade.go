@@ -1,0 +1,105 @@
+package fsclient
+
+import (
+	"context"
+	"path"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/policy"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// upgradeConcurrency is the number of files of a moved tree that are upgraded at once.
+const upgradeConcurrency = 32
+
+// durabilityUpgrade gives files saved under `durability: site` an off-site copy
+// before a rename puts them at a path that promises one.
+type durabilityUpgrade struct {
+	client          *Client
+	durabilityRules *policy.Policy
+	tasks           *errgroup.Group
+}
+
+func (c *Client) upgradeDurability(ctx context.Context, moved nameState, destinationPath string) error {
+	rules, err := c.getPolicy()
+	if err != nil {
+		return err
+	}
+	entry := moved.committed
+	if len(moved.drafts) > 0 { // They were committed after moved was read.
+		if entry, err = c.queryEntry(ctx, moved.link, moved.link.newLookupQuery()); err != nil {
+			return err
+		}
+	}
+	if entry == nil {
+		return nil
+	}
+	if entry.Inode.GetType() != pb.FileType_FILE_TYPE_DIRECTORY {
+		return c.upgradeFile(ctx, entry.Inode, destinationPath)
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(upgradeConcurrency + 1)
+	upgrade := durabilityUpgrade{client: c, durabilityRules: rules.SelectRules((*policy.Rule).HasDurability), tasks: tasks}
+	tasks.Go(func() error { return upgrade.walkDirectory(ctx, entry.ID(), moved.path, destinationPath) })
+	return tasks.Wait()
+}
+
+func (u durabilityUpgrade) walkDirectory(ctx context.Context, directory core.InodeID, sourcePath, destinationPath string) error {
+	if !u.durabilityRules.CanMatchBelow(sourcePath) {
+		return nil
+	}
+	for entry, err := range u.client.meta.ListAll(ctx, directory, false) {
+		if err != nil {
+			return err
+		}
+		inode, name := entry.GetInode(), string(entry.GetName())
+		if inode.GetType() != pb.FileType_FILE_TYPE_DIRECTORY {
+			u.tasks.Go(func() error { return u.client.upgradeFile(ctx, inode, path.Join(destinationPath, name)) })
+		} else if err := u.walkDirectory(ctx, core.InodeID(inode.GetId()), path.Join(sourcePath, name), path.Join(destinationPath, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func hasSingleLocation(chunk *pb.Chunk) bool {
+	return !core.LocationSet(chunk.GetLocations()).SurvivesSiteLoss()
+}
+
+// upgradeFile commits the same content with the durability of destinationPath, if it has less.
+func (c *Client) upgradeFile(ctx context.Context, inode *pb.Inode, destinationPath string) error {
+	version := inode.GetVersion()
+	if !slices.ContainsFunc(version.GetChunks(), hasSingleLocation) {
+		return nil
+	}
+	objective, err := c.evaluatePolicy([]string{destinationPath}, int64(version.GetSize()))
+	if err != nil || objective.SiteDurability {
+		return err
+	}
+	store := newChunkStore(c, func(ctx context.Context) (*observation, error) {
+		observed, err := c.observeInode(ctx, core.InodeID(inode.GetId()), Link{}, int64(version.GetSize()))
+		if err == nil {
+			observed.objective.SiteDurability, observed.objective.PlaceOn = false, objective.PlaceOn&observed.objective.Allowed
+		}
+		return observed, err
+	})
+	ctx, cancel := store.withSaveTimeout(ctx)
+	defer cancel()
+	if _, err := store.refreshObservation(ctx); err != nil {
+		return err
+	}
+	attempt := &save{store: store, content: c.buffers.NewBuffer(store, version), request: &pb.CommitFile{
+		Inode: inode.GetId(), BaseVersionId: version.GetId(), Version: &pb.Version{Id: core.NewVersionID()},
+		Attributes: &pb.AttributeChange{ModifyTime: new(inode.GetModifyTime())},
+	}}
+	defer attempt.content.Close()
+	// The commit of a rewritten file confirms every chunk, and uploads the unprotected ones again.
+	if err := attempt.content.Truncate(ctx, int64(version.GetSize())); err != nil {
+		return err
+	}
+	_, err = attempt.run(ctx)
+	return err
+}
