@@ -3,6 +3,7 @@ package fsclient
 import (
 	"context"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -129,10 +130,18 @@ func (f *File) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, er
 	if f.isClosed {
 		return 0, fs.ErrClosed
 	}
-	if f.base != nil && !f.options.Uncached && !f.content.IsRewritten() && offset >= 0 {
-		f.readAhead.observeRead(f.client, f.base, offset, int64(len(buffer)))
+	total := 0
+	for piece := range slices.Chunk(buffer, core.MaxChunkSize) { // Read-ahead overlaps the pieces of a large read.
+		if f.base != nil && !f.options.Uncached && !f.content.IsRewritten() && offset >= 0 {
+			f.readAhead.observeRead(f.client, f.base, offset+int64(total), int64(len(piece)))
+		}
+		count, err := f.content.ReadAt(ctx, piece, offset+int64(total))
+		if err != nil {
+			return 0, err
+		}
+		total += count
 	}
-	return f.content.ReadAt(ctx, buffer, offset)
+	return total, nil
 }
 
 // FindData implements SEEK_DATA. It returns false if no data is at or after offset.

@@ -63,6 +63,9 @@ func New(endpoint Endpoint, site core.SiteID, options Options) *Client {
 // Close ends the barrier stream. The connections belong to the endpoint.
 func (c *Client) Close() { c.cancel() }
 
+// Config returns the current configuration of the cluster.
+func (c *Client) Config() *config.Cluster { return c.endpoint.Config() }
+
 // Site returns the site that c talks to.
 func (c *Client) Site() core.SiteID { return c.site }
 

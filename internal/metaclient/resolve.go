@@ -110,3 +110,18 @@ func newResolveQuery(names []string) (*pb.Query, error) {
 func newNotFoundError(absolutePath string) error {
 	return core.Errorf(core.KindNotFound, "%q does not exist", absolutePath)
 }
+
+// SyncPath is Sync for a path that this site may not have heard of yet.
+func (c *Client) SyncPath(ctx context.Context, absolutePath string) error {
+	resolved, err := c.ResolvePath(ctx, absolutePath, true)
+	if parent := path.Dir(path.Join("/", absolutePath)); core.GetKind(err) == core.KindNotFound && parent != absolutePath {
+		if err := c.SyncPath(ctx, parent); err != nil {
+			return err
+		}
+		resolved, err = c.ResolvePath(ctx, absolutePath, true)
+	}
+	if err != nil {
+		return err
+	}
+	return c.Sync(ctx, core.InodeID(resolved.Inode.GetId()))
+}

@@ -1,0 +1,42 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"github.com/tallowmere/shotfs/internal/changefeed"
+)
+
+// Event is one change of the namespace, or a checkpoint.
+type Event = changefeed.Event
+
+// EventType is the kind of an Event.
+type EventType = changefeed.EventType
+
+// The types of events.
+const (
+	EventSaved      = changefeed.Saved   // Path was created, or got a new version.
+	EventRenamed    = changefeed.Renamed // PreviousPath became Path.
+	EventRemoved    = changefeed.Removed
+	EventCheckpoint = changefeed.Checkpoint // Only Cursor is set.
+)
+
+// ErrCursorExpired means that the changes after a cursor are no longer retained.
+// Start a watch without a cursor, and then rescan the tree.
+var ErrCursorExpired = changefeed.ErrCursorExpired
+
+// WatchOptions select the events of a watch.
+type WatchOptions struct {
+	// Match is an optional glob, such as "**/*.json", for paths relative to the watched directory.
+	Match string
+	// Cursor resumes after the event that had it, at the same site. Empty starts at the present.
+	Cursor string
+}
+
+// Watch yields the changes at or below name in causal order, each once it is
+// readable at this site, with no gap when a node fails. The first event is a
+// checkpoint, and so is any later progress that has no matching change: store
+// every cursor. The sequence ends with an error, at the latest when ctx ends.
+func (c *Client) Watch(ctx context.Context, name string, options WatchOptions) iter.Seq2[Event, error] {
+	return changefeed.Follow(ctx, c.inodes.Meta(), changefeed.Request{Path: name, Match: options.Match, Cursor: options.Cursor})
+}

@@ -1,0 +1,110 @@
+package treecopy
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+var fileTypeByFormat = map[uint32]pb.FileType{
+	unix.S_IFREG:  pb.FileType_FILE_TYPE_REGULAR,
+	unix.S_IFDIR:  pb.FileType_FILE_TYPE_DIRECTORY,
+	unix.S_IFLNK:  pb.FileType_FILE_TYPE_SYMLINK,
+	unix.S_IFIFO:  pb.FileType_FILE_TYPE_FIFO,
+	unix.S_IFSOCK: pb.FileType_FILE_TYPE_SOCKET,
+}
+
+// localID identifies an inode of a local file system.
+type localID struct{ device, inode uint64 }
+
+// readLocalInode describes a local file without following a symbolic link. A device has no type.
+func readLocalInode(path string) (*pb.Inode, localID, error) {
+	var status unix.Stat_t
+	if err := unix.Lstat(path, &status); err != nil {
+		return nil, localID{}, &os.PathError{Op: "lstat", Path: path, Err: err}
+	}
+	inode := &pb.Inode{
+		Type: fileTypeByFormat[status.Mode&unix.S_IFMT], Mode: status.Mode & core.ModeMask, Uid: status.Uid, Gid: status.Gid,
+		LinkCount: uint32(status.Nlink), AccessTime: status.Atim.Nano(), ModifyTime: status.Mtim.Nano(),
+	}
+	if inode.GetType() == pb.FileType_FILE_TYPE_REGULAR {
+		inode.Version = &pb.Version{Size: uint64(status.Size)}
+	}
+	if inode.GetType() == pb.FileType_FILE_TYPE_SYMLINK {
+		target, err := os.Readlink(path)
+		if err != nil {
+			return nil, localID{}, err
+		}
+		inode.SymlinkTarget = []byte(target)
+	}
+	var err error
+	inode.Xattrs, err = readLocalXattrs(path)
+	return inode, localID{status.Dev, status.Ino}, err
+}
+
+// readSized calls an xattr system call twice: for the size, and for the value.
+func readSized(read func(buffer []byte) (int, error)) ([]byte, error) {
+	size, err := read(nil)
+	if err != nil || size == 0 {
+		return nil, err
+	}
+	buffer := make([]byte, size)
+	size, err = read(buffer)
+	return buffer[:max(size, 0)], err
+}
+
+func readLocalXattrs(path string) (xattrs []*pb.Xattr, err error) {
+	list, err := readSized(func(buffer []byte) (int, error) { return unix.Llistxattr(path, buffer) })
+	if err != nil && !errors.Is(err, unix.ENOTSUP) {
+		return nil, fmt.Errorf("list xattrs: %w", err)
+	}
+	for _, name := range slices.Sorted(strings.FieldsFuncSeq(string(list), func(character rune) bool { return character == 0 })) {
+		value, err := readSized(func(buffer []byte) (int, error) { return unix.Lgetxattr(path, name, buffer) })
+		if err != nil {
+			return nil, fmt.Errorf("read xattr %q: %w", name, err)
+		}
+		xattrs = append(xattrs, &pb.Xattr{Name: []byte(name), Value: value})
+	}
+	return xattrs, nil
+}
+
+// writeLocalAttributes gives a local file the attributes of inode. Like cp -a, it
+// accepts that only root can change owners. The mode follows the owner, whose
+// change clears setuid, and the xattrs, which need write permission.
+func writeLocalAttributes(path string, inode *pb.Inode) error {
+	if err := os.Lchown(path, int(inode.GetUid()), int(inode.GetGid())); err != nil && (os.Geteuid() == 0 || !errors.Is(err, unix.EPERM)) {
+		return err
+	}
+	for _, xattr := range inode.GetXattrs() {
+		if err := unix.Lsetxattr(path, string(xattr.GetName()), xattr.GetValue(), 0); err != nil {
+			return fmt.Errorf("set xattr %q: %w", xattr.GetName(), err)
+		}
+	}
+	if inode.GetType() != pb.FileType_FILE_TYPE_SYMLINK {
+		if err := unix.Chmod(path, inode.GetMode()); err != nil {
+			return fmt.Errorf("set mode %04o: %w", inode.GetMode(), err)
+		}
+	}
+	times := []unix.Timespec{unix.NsecToTimespec(inode.GetAccessTime()), unix.NsecToTimespec(inode.GetModifyTime())}
+	return unix.UtimesNanoAt(unix.AT_FDCWD, path, times, unix.AT_SYMLINK_NOFOLLOW)
+}
+
+// isUpToDate reports whether destination, which may be nil, is a finished copy of source.
+func isUpToDate(source, destination *pb.Inode, compareOwners bool) bool {
+	return destination != nil && source.GetType() == destination.GetType() && source.GetMode() == destination.GetMode() &&
+		(!compareOwners || (source.GetUid() == destination.GetUid() && source.GetGid() == destination.GetGid())) &&
+		source.GetModifyTime() == destination.GetModifyTime() && source.GetVersion().GetSize() == destination.GetVersion().GetSize() &&
+		bytes.Equal(source.GetSymlinkTarget(), destination.GetSymlinkTarget()) &&
+		slices.EqualFunc(source.GetXattrs(), destination.GetXattrs(), func(a, b *pb.Xattr) bool { return proto.Equal(a, b) })
+}
+
+func isDirectory(inode *pb.Inode) bool { return inode.GetType() == pb.FileType_FILE_TYPE_DIRECTORY }

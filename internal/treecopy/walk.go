@@ -1,0 +1,173 @@
+// Package treecopy copies directory trees between a local file system and shotfs,
+// in parallel, with owners, modes, times, links, holes and xattrs.
+//
+// A file gets its name, content and modification time in one atomic step. So a
+// file with the source's size and modification time is complete, and a copy that
+// was interrupted resumes by skipping those.
+package treecopy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// fileConcurrency keeps a link busy with small files, each of which waits for two round trips.
+	fileConcurrency      = 768
+	directoryConcurrency = 256
+	// maxFailureCount stops a copy whose failures have a common cause, such as an outage.
+	maxFailureCount = 100
+	copyBufferSize  = 256 << 10
+)
+
+// Statistics are the counters of a copy, readable while it runs. Files include
+// everything but directories.
+type Statistics struct {
+	CopiedFiles, SkippedFiles, Directories, CopiedBytes atomic.Int64
+}
+
+// task copies one entry of a tree.
+type task interface {
+	getSourcePath() string
+	isDirectory() bool
+	// copyFile copies anything but a directory, unless the destination is up to date.
+	copyFile(ctx context.Context) (isCopied bool, err error)
+	createDirectory(ctx context.Context) error
+	listChildren(ctx context.Context) iter.Seq2[task, error]
+	// finishDirectory sets the attributes, which creating the children changes.
+	finishDirectory(ctx context.Context) error
+}
+
+// walker runs the tasks of a tree. A failed entry does not stop the others.
+type walker struct {
+	statistics                *Statistics
+	fileSlots, directorySlots *semaphore.Weighted
+	cancel                    context.CancelFunc
+
+	mutex    sync.Mutex
+	failures []error
+}
+
+func copyTree(ctx context.Context, root task, statistics *Statistics) error {
+	walkContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	w := &walker{
+		statistics: statistics, cancel: cancel,
+		fileSlots: semaphore.NewWeighted(fileConcurrency), directorySlots: semaphore.NewWeighted(directoryConcurrency),
+	}
+	w.runTask(walkContext, root)
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return errors.Join(w.failures...)
+}
+
+func (w *walker) runTask(ctx context.Context, current task) {
+	copyEntry := w.copyFile
+	if current.isDirectory() {
+		copyEntry = w.copyDirectory
+	}
+	err := copyEntry(ctx, current)
+	if err == nil || ctx.Err() != nil {
+		return
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.failures = append(w.failures, fmt.Errorf("copy %q: %w", current.getSourcePath(), err)); len(w.failures) == maxFailureCount {
+		w.failures = append(w.failures, fmt.Errorf("stopped after %d failures", maxFailureCount))
+		w.cancel()
+	}
+}
+
+func (w *walker) copyFile(ctx context.Context, file task) error {
+	isCopied, err := file.copyFile(ctx)
+	if err == nil && isCopied {
+		w.statistics.CopiedFiles.Add(1)
+	} else if err == nil {
+		w.statistics.SkippedFiles.Add(1)
+	}
+	return err
+}
+
+func (w *walker) copyDirectory(ctx context.Context, directory task) error {
+	if err := directory.createDirectory(ctx); err != nil {
+		return err
+	}
+	if err := w.copyChildren(ctx, directory); err != nil {
+		return err
+	}
+	w.statistics.Directories.Add(1)
+	return directory.finishDirectory(ctx)
+}
+
+func (w *walker) copyChildren(ctx context.Context, directory task) error {
+	var children sync.WaitGroup
+	defer children.Wait()
+	for child, err := range directory.listChildren(ctx) {
+		if err != nil {
+			return err
+		}
+		slots := w.fileSlots
+		if child.isDirectory() {
+			// A directory holds its slot until its children finish, so waiting for one could deadlock.
+			if slots = w.directorySlots; !slots.TryAcquire(1) {
+				w.runTask(ctx, child)
+				continue
+			}
+		} else if err := slots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		children.Go(func() {
+			defer slots.Release(1)
+			w.runTask(ctx, child)
+		})
+	}
+	return nil
+}
+
+// linkTable copies each hard-linked file once, under the first of its names.
+type linkTable[Source comparable, Destination any] struct {
+	copies sync.Map // Source to func() (Destination, error)
+}
+
+// copyOnce returns the result of the first copyFile that was passed for source.
+func (t *linkTable[Source, Destination]) copyOnce(source Source, copyFile func() (Destination, error)) (Destination, error) {
+	getCopy, _ := t.copies.LoadOrStore(source, sync.OnceValues(copyFile))
+	return getCopy.(func() (Destination, error))()
+}
+
+// sparseCopy copies the data of a file and skips its holes.
+type sparseCopy struct {
+	size int64
+	// findExtent returns the first run of data at or after offset. It is empty if there is none.
+	findExtent      func(offset int64) (start, end int64, err error)
+	readAt, writeAt func(buffer []byte, offset int64) error
+}
+
+func (c sparseCopy) run(statistics *Statistics) error {
+	buffer := make([]byte, min(c.size, copyBufferSize))
+	for offset := int64(0); offset < c.size; {
+		start, end, err := c.findExtent(offset)
+		if end = min(end, c.size); err != nil || start >= end {
+			return err
+		}
+		for offset = start; offset < end; {
+			block := buffer[:min(int64(len(buffer)), end-offset)]
+			if err := c.readAt(block, offset); err != nil {
+				return err
+			}
+			if err := c.writeAt(block, offset); err != nil {
+				return err
+			}
+			offset += int64(len(block))
+			statistics.CopiedBytes.Add(int64(len(block)))
+		}
+	}
+	return nil
+}
