@@ -67,6 +67,7 @@ linters:
             - github.com/tallowmere/shotfs/internal/policy
             - github.com/tallowmere/shotfs/internal/transport
             - github.com/tallowmere/shotfs/internal/transfer
+            - github.com/tallowmere/shotfs/internal/volumeclient/peers
         clients-and-volumes:
           list-mode: lax
           files: ["${base-path}/client/*.go", "**/internal/mount/*.go", "**/internal/volume/*.go", "!$test"]

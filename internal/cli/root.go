@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,9 @@ const (
 type exitCodeError int
 
 func (e exitCodeError) Error() string { return fmt.Sprintf("exit code %d", int(e)) }
+
+// releaseVersion is set by the linker in a release build.
+var releaseVersion string
 
 var commandConstructors []func() *cobra.Command
 
@@ -85,7 +89,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	if info, ok := debug.ReadBuildInfo(); ok {
-		root.Version = info.Main.Version
+		root.Version = cmp.Or(releaseVersion, info.Main.Version)
 	}
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())

@@ -35,7 +35,7 @@ func (b *Bucket) LoadCredentials() (BucketCredentials, error) {
 	}
 	var credentials BucketCredentials
 	if _, err := DecodeYAML(content, &credentials); err != nil || credentials.AccessKey == "" || credentials.SecretKey == "" {
-		return BucketCredentials{}, core.Errorf(core.KindInvalid, "%s must be YAML with exactly the keys access_key and secret_key", b.CredentialsFile)
+		return BucketCredentials{}, core.Errorf(core.KindInvalid, "%s must be YAML with values for exactly access_key and secret_key", b.CredentialsFile)
 	}
 	return credentials, nil
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -66,7 +67,7 @@ type Path []any
 
 // Append returns a new Path that continues p with elements.
 func (p Path) Append(elements ...any) Path {
-	return append(p[:len(p):len(p)], elements...)
+	return append(slices.Clip(p), elements...)
 }
 
 // FindLine returns the line of the value at path, or of its closest existing ancestor.

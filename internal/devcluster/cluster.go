@@ -32,7 +32,7 @@ const (
 	manifestVersion  = 1
 )
 
-// NoMounts, as Options.MountCount, starts a cluster without kernel mounts.
+// NoMounts is the Options.MountCount of a cluster without kernel mounts.
 const NoMounts = -1
 
 // Options configures Up. Open uses only the first three fields.

@@ -8,7 +8,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/devcluster/emulator"
 )
 
-// Others, as one side of a partition, is everything that is not on the other side.
+// Others is the side of a partition that has everything not on the other side.
 const Others = emulator.Others
 
 // Partition silently drops all traffic between two sides until Heal. A side is a

@@ -96,6 +96,9 @@ func (a *Authority) Issue(identity Identity, validity time.Duration) error {
 	if err := identity.Validate(); err != nil {
 		return err
 	}
+	if validity <= 0 {
+		return core.Errorf(core.KindInvalid, "validity is %v, expected a positive duration", validity)
+	}
 	key, keyPEM, err := generateKey()
 	if err != nil {
 		return err
@@ -123,6 +126,17 @@ func (a *Authority) Issue(identity Identity, validity time.Duration) error {
 		return err
 	}
 	return writeSecretFile(GetCertificatePath(a.directory, identity.Name), append(encodeCertificate(certificate), keyPEM...))
+}
+
+// FindIdentity returns the identity in the latest certificate of name, even if that has expired or is revoked.
+func (a *Authority) FindIdentity(name string) (Identity, error) {
+	certificate, err := readPEM(GetCertificatePath(a.directory, name), x509.ParseCertificate)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Identity{}, core.Errorf(core.KindInvalid, "%s has no certificate named %q", a.directory, name)
+	} else if err != nil {
+		return Identity{}, err
+	}
+	return ParseIdentity(certificate)
 }
 
 // Revoke adds every certificate issued so far under name to the revocation list.

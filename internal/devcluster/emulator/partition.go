@@ -8,7 +8,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
-// Others, as one side of a Partition, is everything that is not on the other side.
+// Others is the side of a Partition that has everything not on the other side.
 const Others = "*"
 
 // Partition silently drops what From sends to To. Each side is the name of a
