@@ -41,9 +41,9 @@ func newLogOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	return options
 }
 
-// newStateOptions tunes Pebble for point reads in tens of gigabytes. The cache
+// NewStateOptions tunes Pebble for point reads in tens of gigabytes. The cache
 // and the memtables grow on demand, so an empty replica stays small.
-func newStateOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
+func NewStateOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
 		FS:                    fileSystem,
 		Logger:                libraryLogger{logger},

@@ -88,7 +88,7 @@ func (g *Group) openState() error {
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, stateDirectoryPrefix) })
 	directory := g.joinPath(slices.Max(append(names, formatStateDirectory(0))))
-	database, err := pebble.Open(directory, newStateOptions(g.options.FileSystem, g.logger))
+	database, err := pebble.Open(directory, NewStateOptions(g.options.FileSystem, g.logger))
 	if err != nil {
 		return fmt.Errorf("open state %s: %w", directory, err)
 	}

@@ -127,7 +127,7 @@ func (p *Policy) Evaluate(path string, attributes Attributes, now int64) Objecti
 }
 
 // EvaluateLinks returns the objective of an inode with several names: a rule
-// applies if it matches any of paths.
+// applies if it matches any of paths, but SiteDurability must hold for all of them.
 func (p *Policy) EvaluateLinks(paths []string, attributes Attributes, now int64) Objective {
 	var buffer [typicalMatchCount]int
 	ruleIndexes := buffer[:0]
@@ -136,7 +136,13 @@ func (p *Policy) EvaluateLinks(paths []string, attributes Attributes, now int64)
 			ruleIndexes = p.appendMatches(ruleIndexes, path, attributes.IsDirectory)
 		}
 	}
-	return p.combineRules(ruleIndexes, attributes, now)
+	objective := p.combineRules(ruleIndexes, attributes, now)
+	if objective.SiteDurability && len(paths) > 1 {
+		for _, path := range paths {
+			objective.SiteDurability = objective.SiteDurability && p.Evaluate(path, attributes, now).SiteDurability
+		}
+	}
+	return objective
 }
 
 // typicalMatchCount sizes the stack buffers of an evaluation. Larger sets spill to the heap.
