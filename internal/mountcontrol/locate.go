@@ -25,6 +25,12 @@ type Path struct {
 	Remainder string
 }
 
+// Contains reports whether namespacePath may be at or below p. A relative path
+// may: the mount reports one if it could not learn the directory.
+func (p *Path) Contains(namespacePath string) bool {
+	return !path.IsAbs(namespacePath) || strings.HasPrefix(namespacePath+"/", strings.TrimSuffix(p.NamespacePath, "/")+"/")
+}
+
 // Locate asks the mount that contains localPath about it. The path need not
 // exist. One outside every mount gives core.KindInvalid.
 func Locate(ctx context.Context, localPath string) (*Path, error) {

@@ -295,8 +295,9 @@ type MountFailure struct {
 	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"` // In the namespace.
 	Message       []byte                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	Time          int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
-	SaveId        string                 `protobuf:"bytes,5,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"` // Set if the mount kept the bytes.
+	SaveId        string                 `protobuf:"bytes,5,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"` // This and the next fields are set for a failed save.
 	Size          uint64                 `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
+	DataPath      []byte                 `protobuf:"bytes,7,opt,name=data_path,json=dataPath,proto3" json:"data_path,omitempty"` // The local file that has the kept bytes.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +374,13 @@ func (x *MountFailure) GetSize() uint64 {
 	return 0
 }
 
+func (x *MountFailure) GetDataPath() []byte {
+	if x != nil {
+		return x.DataPath
+	}
+	return nil
+}
+
 var File_mount_proto protoreflect.FileDescriptor
 
 const file_mount_proto_rawDesc = "" +
@@ -392,14 +400,15 @@ const file_mount_proto_rawDesc = "" +
 	"configPath\x12)\n" +
 	"\x10certificate_name\x18\x02 \x01(\tR\x0fcertificateName\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\rR\x04site\x12%\n" +
-	"\x0edirectory_path\x18\x04 \x01(\fR\rdirectoryPath\"\x9b\x01\n" +
+	"\x0edirectory_path\x18\x04 \x01(\fR\rdirectoryPath\"\xb8\x01\n" +
 	"\fMountFailure\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\tR\toperation\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\fR\amessage\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x17\n" +
 	"\asave_id\x18\x05 \x01(\tR\x06saveId\x12\x12\n" +
-	"\x04size\x18\x06 \x01(\x04R\x04size*\xaf\x02\n" +
+	"\x04size\x18\x06 \x01(\x04R\x04size\x12\x1b\n" +
+	"\tdata_path\x18\a \x01(\fR\bdataPath*\xaf\x02\n" +
 	"\x0eMountOperation\x12\x1f\n" +
 	"\x1bMOUNT_OPERATION_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18MOUNT_OPERATION_DESCRIBE\x10\x01\x12\x18\n" +

@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/shotfs/internal/mountcontrol"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// signalExitCodeBase plus a signal's number is the shell's exit code for death by that signal.
+const signalExitCodeBase = 128
+
+func init() { registerCommand(newExecCommand) }
+
+type execReport struct {
+	ExitCode            int                  `json:"exit_code"` // Of COMMAND.
+	Failures            []mountFailureReport `json:"failures"`
+	OmittedFailureCount uint64               `json:"omitted_failure_count,omitempty"`
+}
+
+func newExecCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "exec --mount PATH -- COMMAND [ARGUMENT...]",
+		Short: "Run a farm task, and fail if any of its reads or saves failed",
+		Long: `Run COMMAND, then list on standard error each operation on the mount that failed for
+it or its descendants. The exit code is that of COMMAND, or 1 if COMMAND ignored a failure.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	command.Flags().SetInterspersed(false)
+	mountPath := addRequiredFlag(command, "mount", "any `PATH` inside the mount")
+	addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		report, err := runFarmTask(command, *mountPath, arguments)
+		if err != nil {
+			return err
+		}
+		command.SetOut(command.ErrOrStderr()) // Standard output belongs to the task.
+		if err := printReport(command, report, report.printText); err != nil {
+			return err
+		}
+		if report.ExitCode != 0 || len(report.Failures) > 0 {
+			return exitCodeError(max(report.ExitCode, exitFailure))
+		}
+		return nil
+	}
+	return command
+}
+
+func runFarmTask(command *cobra.Command, mountPath string, arguments []string) (*execReport, error) {
+	ctx := command.Context()
+	located, err := mountcontrol.Locate(ctx, mountPath)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := mountcontrol.OpenDirectory(located.Directory)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	// The mount attributes a request by ancestry, so orphans must stay descendants.
+	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return nil, os.NewSyscallError("prctl", err)
+	}
+	if _, err := directory.Call(ctx, &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_START_TASK}); err != nil {
+		return nil, err
+	}
+	exitCode, err := runChildProcess(command, arguments)
+	if err != nil {
+		return nil, err
+	}
+	response, err := directory.Call(context.WithoutCancel(ctx), &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_FINISH_TASK})
+	if err != nil {
+		return nil, fmt.Errorf("cannot confirm the task's reads and saves: %w", err)
+	}
+	return &execReport{ExitCode: exitCode, Failures: convertMountFailures(response), OmittedFailureCount: response.GetOmittedFailureCount()}, nil
+}
+
+func runChildProcess(command *cobra.Command, arguments []string) (exitCode int, err error) {
+	child := exec.CommandContext(command.Context(), arguments[0], arguments[1:]...)
+	child.Stdin, child.Stdout, child.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
+	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
+	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := child.Run(); child.ProcessState == nil {
+		return 0, err
+	}
+	if status := child.ProcessState.Sys().(syscall.WaitStatus); status.Signaled() {
+		return signalExitCodeBase + int(status.Signal()), nil
+	}
+	return child.ProcessState.ExitCode(), nil
+}
+
+func (r *execReport) printText(writer io.Writer) {
+	for _, failure := range r.Failures {
+		fmt.Fprintf(writer, "shotfs: %s of %s failed: %s\n", failure.Operation, escapeText(failure.Path), escapeText(failure.Error))
+	}
+	if r.OmittedFailureCount > 0 {
+		fmt.Fprintf(writer, "shotfs: and %d more failures\n", r.OmittedFailureCount)
+	}
+}

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount"
+)
+
+func init() { registerCommand(newMountCommand) }
+
+func newMountCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "mount MOUNT_POINT",
+		Short: "Mount the file system, until SIGTERM or umount",
+		Long:  "Mount the file system, until SIGTERM or umount. The certificate selects the site, the subtree and whether the mount is read-only.",
+		Args:  cobra.ExactArgs(1),
+	}
+	addConfigFlag(command)
+	certificateName := addRequiredFlag(command, "name", "`NAME` of the mount's certificate")
+	cacheDirectory := command.Flags().String("cache-dir", "", "`DIRECTORY` for cached chunks and failed saves (default shotfs/NAME in /var/cache, or in the user's cache directory)")
+	cacheSize := config.Size(fsclient.DefaultDiskCacheSize)
+	command.Flags().Var(&cacheSize, "cache-size", "limit of the cached chunks")
+	metricsAddress := command.Flags().String("metrics-address", "", "serve Prometheus metrics at `HOST:PORT`")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		endpoint, err := openEndpoint(command, *certificateName)
+		if err != nil {
+			return err
+		}
+		defer endpoint.Close()
+		if *cacheDirectory == "" {
+			if *cacheDirectory, err = getDefaultCacheDirectory(endpoint.Identity().Name); err != nil {
+				return err
+			}
+		}
+		if err := startDaemon(command.Context(), *metricsAddress); err != nil {
+			return err
+		}
+		return mount.Run(command.Context(), mount.Options{
+			Endpoint: endpoint, MountPoint: arguments[0], CacheDirectory: *cacheDirectory, CacheSize: int64(cacheSize),
+		})
+	}
+	return command
+}
+
+func getDefaultCacheDirectory(certificateName string) (directory string, err error) {
+	directory = "/var/cache"
+	if os.Geteuid() != 0 {
+		directory, err = os.UserCacheDir()
+	}
+	return filepath.Join(directory, "shotfs", certificateName), err
+}

@@ -1,0 +1,281 @@
+package mount
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient"
+)
+
+const (
+	// cacheTimeout is how long the kernel keeps attributes and the entries of directories.
+	cacheTimeout = time.Second
+	// displacementDuration is how long a request may take from a cached entry to its handler.
+	displacementDuration = 2 * time.Second
+	// uncachedDuration is how long a directory's entries are not cached after another
+	// mount replaced one. It keeps repeated swaps from failing one walk twice.
+	uncachedDuration = time.Minute
+)
+
+// directoryState tracks whether the kernel's entry of a directory is still true.
+//
+// The kernel walks cached directories without a request, so a request may arrive
+// for a directory that its path no longer names. After its barrier each request
+// verifies those of its ancestors that a barrier reported as changed.
+type directoryState struct {
+	children      map[string]*node // Subdirectories only.
+	handleCount   int
+	changedEpoch  uint64
+	verifiedEpoch uint64
+	cachedUntil   time.Time // Zero if the current link was never cached.
+	uncachedUntil time.Time // Applies to children.
+	displacement  *displacement
+}
+
+// displacement records that a cached entry turned out to be false. A request does
+// not tell whether it came through that entry or from a descriptor or working
+// directory below it. So each thread gets ESTALE once: if it comes back, it did not
+// use the entry.
+type displacement struct {
+	endTime       time.Time
+	exemptThreads map[uint32]bool
+	entryDropped  <-chan struct{} // Closed once no new walk can use the entry.
+}
+
+func (d *directoryState) getDisplacement() *displacement {
+	if d.displacement != nil && time.Now().After(d.displacement.endTime) {
+		d.displacement = nil
+	}
+	return d.displacement
+}
+
+// markDirectoriesChanged runs before the answers of a barrier are delivered.
+func (fs *fileSystem) markDirectoriesChanged(inodes []uint64, all bool) {
+	if len(inodes) == 0 && !all {
+		return
+	}
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	epoch := fs.directoryEpoch.Add(1)
+	if all {
+		fs.allDirectoriesEpoch = epoch
+	}
+	for _, inode := range inodes {
+		n := fs.nodesByKey[nodeKey{inode: core.InodeID(inode)}]
+		if n == nil || n.directory == nil {
+			continue
+		}
+		n.directory.changedEpoch = epoch
+		if time.Now().Before(n.directory.cachedUntil) {
+			// stat and chdir of a cached directory send no request, so do not wait
+			// for one. After a failure the next request verifies again.
+			go func() { _, _ = fs.verifyDirectory(n) }()
+		}
+	}
+}
+
+// recordDirectoryLookup notes that request verified the link of n, and returns its entry timeout.
+func (n *node) recordDirectoryLookup(request entryRequest) time.Duration {
+	n.directory.verifiedEpoch = request.epoch
+	if displacement := n.directory.getDisplacement(); displacement != nil {
+		displacement.exemptThreads[request.thread] = true
+		return 0
+	}
+	if time.Now().Before(request.parent.directory.uncachedUntil) {
+		return 0
+	}
+	n.directory.cachedUntil = time.Now().Add(cacheTimeout)
+	return cacheTimeout
+}
+
+// setChildLocked records the reply that name in parent is child, or is missing if child is nil.
+func (fs *fileSystem) setChildLocked(parent *node, name string, child *node) {
+	previous := parent.directory.children[name]
+	if previous != nil && previous != child {
+		previous.displace()() // The reply itself makes the kernel drop the entry.
+	}
+	if child == nil {
+		return
+	}
+	if child.directory != nil && child.parent != nil && previous != child {
+		fs.dropEntryLocked(child)
+	}
+	child.setLink(parent, name)
+}
+
+func (n *node) setLink(parent *node, name string) {
+	n.parent, n.name = parent, name
+	if n.directory != nil {
+		parent.directory.children[name] = n
+	}
+}
+
+// removeChild unlinks and returns the subdirectory called name, if there is one.
+func (n *node) removeChild(name string) *node {
+	child := n.directory.children[name]
+	if child != nil {
+		delete(n.directory.children, name)
+		child.parent = nil
+	}
+	return child
+}
+
+// displace unlinks a directory whose link is false. The caller calls the returned
+// function once the kernel has dropped the entry.
+func (n *node) displace() (confirmDropped func()) {
+	n.parent.directory.uncachedUntil = time.Now().Add(uncachedDuration)
+	n.parent.removeChild(n.name)
+	ctx, cancel := context.WithDeadline(context.Background(), n.directory.cachedUntil)
+	if !n.directory.cachedUntil.IsZero() {
+		n.directory.cachedUntil = time.Time{}
+		n.directory.displacement = &displacement{
+			endTime:       time.Now().Add(displacementDuration),
+			exemptThreads: map[uint32]bool{},
+			entryDropped:  ctx.Done(),
+		}
+	}
+	return cancel
+}
+
+// dropEntryLocked displaces n and removes its entry from the kernel. That blocks
+// on the parent's lock, which a request may hold, so it runs in the background.
+func (fs *fileSystem) dropEntryLocked(n *node) {
+	parentID, name, isCached := n.parent.id, n.name, time.Now().Before(n.directory.cachedUntil)
+	confirmDropped := n.displace()
+	go func() {
+		if isCached {
+			fs.server.EntryNotify(parentID, name)
+		}
+		confirmDropped()
+	}()
+}
+
+func (fs *fileSystem) needsVerificationLocked(n *node) bool {
+	return max(n.directory.changedEpoch, fs.allDirectoriesEpoch) > n.directory.verifiedEpoch
+}
+
+// verifyDirectory compares the link and the permissions of n with the namespace,
+// and invalidates what the kernel has wrong.
+func (fs *fileSystem) verifyDirectory(n *node) (permissionsChanged bool, err error) {
+	fs.mutex.Lock()
+	epoch, parent, name := fs.directoryEpoch.Load(), n.parent, n.name
+	fs.mutex.Unlock()
+	var entry *fsclient.Entry
+	if parent == nil {
+		entry, err = fs.client.GetEntry(fs.ctx, n.inode)
+	} else {
+		entry, err = fs.client.Lookup(fs.ctx, parent.getChildLink(name))
+	}
+	if err != nil && core.GetKind(err) != core.KindNotFound {
+		return false, err
+	}
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if n.parent != parent || n.name != name {
+		return false, nil
+	}
+	n.directory.verifiedEpoch = epoch
+	if err == nil && core.InodeID(entry.Inode.GetId()) == n.inode {
+		if permissionsChanged = !haveEqualPermissions(n.attributes, entry.Inode); permissionsChanged {
+			n.setAttributes(entry.Inode)
+			fs.invalidateAttributes(n)
+		}
+	} else if parent != nil && parent.directory.children[name] == n {
+		fs.dropEntryLocked(n)
+	}
+	return permissionsChanged, nil
+}
+
+// validateAncestors returns ESTALE if thread may have reached directory through a
+// false entry or under outdated permissions. The caller has passed a barrier.
+func (fs *fileSystem) validateAncestors(thread uint32, directory *node) fuse.Status {
+	unverified, isRevalidated := fs.listUnverifiedAncestors(thread, directory)
+	if isRevalidated {
+		return fuse.OK
+	}
+	isStale := false
+	for _, ancestor := range unverified {
+		permissionsChanged, err := fs.verifyDirectory(ancestor)
+		if err != nil {
+			return fs.reportError(thread, "lookup", ancestor, err)
+		}
+		isStale = isStale || permissionsChanged
+	}
+	pendingDrops, status := fs.checkDisplacements(thread, append(unverified, directory), isStale)
+	// The thread is now exempt, so its next walk must not find the false entry.
+	for _, entryDropped := range pendingDrops {
+		<-entryDropped
+	}
+	return status
+}
+
+// listUnverifiedAncestors also reports whether thread is repeating the walk of an
+// open, in which case the kernel has just looked up every component.
+func (fs *fileSystem) listUnverifiedAncestors(thread uint32, directory *node) (unverified []*node, isRevalidated bool) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if r := fs.retriesByThread[thread]; r != nil && r.access != accessUnknown && thread != 0 {
+		return nil, true
+	}
+	for ancestor := range directory.walkToRoot() {
+		if fs.needsVerificationLocked(ancestor) && !slices.Contains(unverified, ancestor) {
+			unverified = append(unverified, ancestor)
+		}
+	}
+	return unverified, false
+}
+
+// checkDisplacements examines the given directories and their ancestors.
+func (fs *fileSystem) checkDisplacements(thread uint32, directories []*node, isStale bool) (pendingDrops []<-chan struct{}, status fuse.Status) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for _, directory := range directories {
+		for ancestor := range directory.walkToRoot() {
+			if displacement := ancestor.directory.getDisplacement(); displacement != nil {
+				isStale = isStale || !displacement.exemptThreads[thread]
+				displacement.exemptThreads[thread] = true
+				pendingDrops = append(pendingDrops, displacement.entryDropped)
+			}
+		}
+	}
+	if isStale {
+		return nil, fs.startRetryLocked(thread, accessUnknown)
+	}
+	return pendingDrops, fuse.OK
+}
+
+// validateDirectory is validateAncestors for a request that no LOOKUP precedes.
+func (fs *fileSystem) validateDirectory(thread uint32, directory *node) fuse.Status {
+	if err := fs.client.Barrier(fs.ctx); err != nil {
+		return fs.reportError(thread, "lookup", directory, err)
+	}
+	return fs.validateAncestors(thread, directory)
+}
+
+// refreshDirectories returns once the kernel caches nothing of a directory that
+// was already outdated at the time of the call.
+func (fs *fileSystem) refreshDirectories(ctx context.Context) error {
+	if err := fs.client.Barrier(ctx); err != nil {
+		return err
+	}
+	var expiryTime time.Time
+	fs.runLocked(func() {
+		for _, n := range fs.nodes {
+			if n.directory == nil {
+				continue
+			}
+			if time.Since(n.attributesTime) < cacheTimeout {
+				fs.invalidateAttributes(n)
+			}
+			mayBeFalse := fs.needsVerificationLocked(n) && time.Now().Before(n.directory.cachedUntil)
+			if mayBeFalse || n.directory.getDisplacement() != nil {
+				expiryTime = time.Now().Add(cacheTimeout)
+			}
+		}
+	})
+	return core.Sleep(ctx, time.Until(expiryTime))
+}

@@ -1,0 +1,226 @@
+package mount
+
+import (
+	"math"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	sectorSize = 512
+	// maxRequestSize is the largest READ or WRITE, and the st_blksize of files.
+	maxRequestSize = 1 << 20
+)
+
+var modeByFileType = map[pb.FileType]uint32{
+	pb.FileType_FILE_TYPE_REGULAR:   syscall.S_IFREG,
+	pb.FileType_FILE_TYPE_DIRECTORY: syscall.S_IFDIR,
+	pb.FileType_FILE_TYPE_SYMLINK:   syscall.S_IFLNK,
+	pb.FileType_FILE_TYPE_FIFO:      syscall.S_IFIFO,
+	pb.FileType_FILE_TYPE_SOCKET:    syscall.S_IFSOCK,
+}
+
+// getAttributes returns the latest attributes that the mount knows.
+func (n *node) getAttributes() *pb.Inode {
+	if draft := n.getDraft(); draft != nil {
+		return draft.file.GetEntry().Inode
+	}
+	return n.attributes
+}
+
+// fillAttributes sets out, and returns how long the kernel may cache it.
+func (n *node) fillAttributes(out *fuse.Attr) time.Duration {
+	inode := n.getAttributes()
+	*out = fuse.Attr{
+		Ino:   uint64(n.inode),
+		Size:  uint64(len(inode.GetSymlinkTarget())),
+		Mode:  modeByFileType[inode.GetType()] | inode.GetMode(),
+		Nlink: inode.GetLinkCount(),
+		Owner: fuse.Owner{Uid: inode.GetUid(), Gid: inode.GetGid()},
+	}
+	out.SetTimes(new(time.Unix(0, inode.GetAccessTime())), new(time.Unix(0, inode.GetModifyTime())), new(time.Unix(0, inode.GetChangeTime())))
+	if inode.GetType() != pb.FileType_FILE_TYPE_REGULAR {
+		return cacheTimeout
+	}
+	out.Blksize = maxRequestSize
+	if n.open != nil && n.open.shrinkingThread != 0 {
+		out.Uid, out.Mode = uint32(syscall.Geteuid()), out.Mode|syscall.S_IWUSR
+	}
+	if draft := n.getDraft(); draft != nil {
+		out.Size = inode.GetVersion().GetSize()
+		out.Blocks = countSectors(out.Size)
+		return draft.writers.getAttributeTimeout()
+	}
+	if !n.awaitsTruncation {
+		version := n.entry.Inode.GetVersion()
+		out.Size = version.GetSize()
+		for _, chunk := range version.GetChunks() {
+			out.Blocks += countSectors(uint64(chunk.GetLength()))
+		}
+	}
+	return cacheTimeout
+}
+
+func countSectors(size uint64) uint64 { return (size + sectorSize - 1) / sectorSize }
+
+// refreshAttributes returns the attributes of n, read again if they are older than maxAge.
+func (fs *fileSystem) refreshAttributes(n *node, maxAge time.Duration) (*pb.Inode, error) {
+	fs.mutex.Lock()
+	inode, isFresh := n.getAttributes(), n.getDraft() != nil || time.Since(n.attributesTime) < maxAge
+	fs.mutex.Unlock()
+	if isFresh {
+		return inode, nil
+	}
+	entry, err := fs.client.GetEntry(fs.ctx, core.InodeID(inode.GetId()))
+	switch {
+	case err == nil:
+		inode = entry.Inode
+	case core.GetKind(err) == core.KindNotFound:
+		inode = proto.CloneOf(inode)
+		inode.LinkCount = 0
+	default:
+		return nil, err
+	}
+	fs.runLocked(func() { n.setAttributes(inode) })
+	return inode, nil
+}
+
+// GetAttr never returns ESTALE, which fstat would pass to the application.
+func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	n := fs.getNode(input.NodeId)
+	// The kernel asks about a file after every read, but about a directory only
+	// when its attributes have expired or this mount has changed it.
+	maxAge := cacheTimeout
+	if n.directory != nil {
+		maxAge = 0
+	}
+	if _, err := fs.refreshAttributes(n, maxAge); err != nil {
+		return fs.reportError(input.Pid, "stat", n, err)
+	}
+	fs.runLocked(func() { out.SetTimeout(n.fillAttributes(&out.Attr)) })
+	return fuse.OK
+}
+
+func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	n := fs.getNode(input.NodeId)
+	if fs.answerKernelUpdate(n, input, out) {
+		return fuse.OK
+	}
+	change := func() fuse.Status {
+		return fs.changeAttributes(input.Pid, n, func(inode *pb.Inode) (*pb.AttributeChange, error) {
+			return newAttributeChange(inode, input)
+		})
+	}
+	var status fuse.Status
+	if input.Valid&fuse.FATTR_SIZE != 0 {
+		status = fs.truncateNode(n, input, change)
+	} else {
+		status = change()
+	}
+	fs.runLocked(func() { out.SetTimeout(n.fillAttributes(&out.Attr)) })
+	return status
+}
+
+// answerKernelUpdate answers a SETATTR that no application asked for, and reports
+// whether input is one. With the writeback cache the kernel sends a file's times
+// after writes, and also after unlink, rename, link and setxattr. Storing those
+// would cost a mutation, and could put an old version's time on a newer one.
+func (fs *fileSystem) answerKernelUpdate(n *node, input *fuse.SetAttrIn, out *fuse.AttrOut) bool {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if n.attributes.GetType() != pb.FileType_FILE_TYPE_REGULAR {
+		return false
+	}
+	previousTime := n.kernelModifyTime
+	if input.Valid&fuse.FATTR_MTIME != 0 {
+		n.kernelModifyTime = convertToNanoseconds(input.Mtime, input.Mtimensec)
+	}
+	if n.open != nil && n.open.shrinkingThread != 0 && n.open.shrinkingThread == input.Pid {
+		n.fillAttributes(&out.Attr)
+		out.Size = input.Size
+		return true
+	}
+	draft := n.getDraft()
+	if n.kernelModifyTime != previousTime && draft == nil {
+		fs.removeKeysLocked(n)
+	}
+	if input.Valid&^fuse.FATTR_FH != fuse.FATTR_MTIME|fuse.FATTR_CTIME {
+		return false
+	}
+	isAfterCommit := input.Valid&fuse.FATTR_FH != 0 && (draft == nil || draft.failure != nil || !draft.file.IsDirty())
+	if n.kernelModifyTime != previousTime && !isAfterCommit {
+		return false
+	}
+	n.expireAttributes() // The link count has probably changed.
+	n.fillAttributes(&out.Attr)
+	return true
+}
+
+// changeAttributes applies the change that makeChange derives from the current attributes.
+func (fs *fileSystem) changeAttributes(thread uint32, n *node, makeChange func(*pb.Inode) (*pb.AttributeChange, error)) fuse.Status {
+	if fs.readOnly {
+		return fuse.EROFS
+	}
+	var isCachedDirectory bool
+	// The kernel does not repeat a call on a descriptor, such as fchmod.
+	fs.runLocked(func() { isCachedDirectory = n.directory != nil && n.directory.handleCount == 0 })
+	if isCachedDirectory {
+		if status := fs.validateDirectory(thread, n); !status.Ok() {
+			return status
+		}
+	}
+	return fs.reportError(thread, "setattr", n, fs.applyAttributeChange(n, makeChange))
+}
+
+func (fs *fileSystem) applyAttributeChange(n *node, makeChange func(*pb.Inode) (*pb.AttributeChange, error)) error {
+	fs.mutex.Lock()
+	inode, draft := n.getAttributes(), n.getDraft()
+	fs.mutex.Unlock()
+	change, err := makeChange(inode)
+	if err != nil || proto.Size(change) == 0 {
+		return err
+	}
+	if draft != nil {
+		return draft.file.SetAttributes(fs.ctx, change)
+	}
+	entry, err := fs.client.SetAttributes(fs.ctx, core.InodeID(inode.GetId()), change)
+	if err == nil {
+		fs.runLocked(func() { n.setAttributes(entry.Inode) })
+	}
+	return err
+}
+
+func newAttributeChange(inode *pb.Inode, input *fuse.SetAttrIn) (*pb.AttributeChange, error) {
+	change := &pb.AttributeChange{}
+	if input.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
+		change = newPrivilegeRemoval(inode)
+	}
+	if uid, ok := input.GetUID(); ok {
+		change.Uid = &uid
+	}
+	if gid, ok := input.GetGID(); ok {
+		change.Gid = &gid
+	}
+	if input.Valid&fuse.FATTR_ATIME != 0 {
+		change.AccessTime = new(convertToNanoseconds(input.Atime, input.Atimensec))
+	}
+	if input.Valid&fuse.FATTR_MTIME != 0 {
+		change.ModifyTime = new(convertToNanoseconds(input.Mtime, input.Mtimensec))
+	}
+	if mode, ok := input.GetMode(); ok {
+		return change, addModeChange(change, inode, mode)
+	}
+	return change, nil
+}
+
+// convertToNanoseconds clamps a time to the range of int64 nanoseconds, the years 1678 to 2262.
+func convertToNanoseconds(seconds uint64, nanoseconds uint32) int64 {
+	const limit = math.MaxInt64/int64(time.Second) - 1
+	return min(max(int64(seconds), -limit), limit)*int64(time.Second) + int64(nanoseconds)
+}

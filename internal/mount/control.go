@@ -1,0 +1,137 @@
+package mount
+
+import (
+	"context"
+	"os"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/mountcontrol"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// Ioctl serves the protocol of package mountcontrol.
+func (fs *fileSystem) Ioctl(interrupted <-chan struct{}, input *fuse.IoctlIn, inputBuffer []byte, out *fuse.IoctlOut, outputBuffer []byte) fuse.Status {
+	handle := fs.getDirectoryHandle(input.Fh)
+	if handle == nil || input.Cmd != mountcontrol.CommandExecute && input.Cmd != mountcontrol.CommandRead {
+		return fuse.Status(syscall.ENOTTY)
+	}
+	handle.mutex.Lock()
+	defer handle.mutex.Unlock()
+	if input.Cmd == mountcontrol.CommandRead {
+		length := copy(outputBuffer, handle.controlResponse)
+		clear(outputBuffer[length:]) // The buffer is pooled, and holds data of other requests.
+		handle.controlResponse, out.Result = handle.controlResponse[length:], int32(length)
+		return fuse.OK
+	}
+	request, err := mountcontrol.DecodeRequest(inputBuffer)
+	if err != nil {
+		return fuse.EINVAL
+	}
+	ctx, cancel := context.WithCancel(&fuse.Context{Cancel: interrupted})
+	defer cancel()
+	response := &pb.MountResponse{}
+	response.Error = core.EncodeError(fs.executeControl(ctx, input.Caller, handle, request, response))
+	if response.Error != nil && ctx.Err() != nil {
+		return fuse.EINTR
+	}
+	if handle.controlResponse, err = proto.Marshal(response); err != nil {
+		return fuse.EIO
+	}
+	out.Result = int32(len(handle.controlResponse))
+	return fuse.OK
+}
+
+func (fs *fileSystem) executeControl(ctx context.Context, caller fuse.Caller, handle *directoryHandle, request *pb.MountRequest, response *pb.MountResponse) error {
+	switch request.GetOperation() {
+	case pb.MountOperation_MOUNT_OPERATION_DESCRIBE:
+		return fs.describeDirectory(ctx, handle.node, response)
+	case pb.MountOperation_MOUNT_OPERATION_SYNC:
+		return fs.syncEntry(ctx, handle.node, string(request.GetName()))
+	case pb.MountOperation_MOUNT_OPERATION_VERIFY:
+		return fs.verifyFile(ctx, handle.node, string(request.GetName()))
+	case pb.MountOperation_MOUNT_OPERATION_LIST_FAILED_SAVES:
+		response.Failures = fs.listFailedSaves()
+		return nil
+	case pb.MountOperation_MOUNT_OPERATION_RETRY_SAVE:
+		return fs.client.RetryFailedSave(fs.ctx, request.GetSaveId())
+	case pb.MountOperation_MOUNT_OPERATION_DISCARD_SAVE:
+		if caller.Uid != 0 && int(caller.Uid) != os.Geteuid() {
+			return core.Errorf(core.KindNotPermitted, "only root and the user who runs the mount may discard a failed save")
+		}
+		return fs.client.DiscardFailedSave(request.GetSaveId())
+	case pb.MountOperation_MOUNT_OPERATION_START_TASK:
+		return fs.startTask(handle, getProcessID(caller.Pid))
+	case pb.MountOperation_MOUNT_OPERATION_FINISH_TASK:
+		return fs.finishTask(ctx, handle.task, response)
+	default:
+		return core.Errorf(core.KindUnsupported, "the mount does not support operation %d: it is older than this command", request.GetOperation())
+	}
+}
+
+func (fs *fileSystem) describeDirectory(ctx context.Context, directory *node, response *pb.MountResponse) error {
+	paths, err := fs.client.Meta().GetPaths(ctx, directory.inode)
+	if err != nil {
+		return err
+	}
+	if len(paths) == 0 {
+		return core.Errorf(core.KindNotFound, "directory %d was removed", directory.inode)
+	}
+	response.Description = &pb.MountDescription{
+		ConfigPath:      []byte(fs.endpoint.Config().Path),
+		CertificateName: fs.endpoint.Identity().Name,
+		Site:            uint32(fs.endpoint.Identity().Site),
+		DirectoryPath:   []byte(paths[0]),
+	}
+	return nil
+}
+
+// syncEntry catches up on the entry name, or on all of directory if this site does not have that entry.
+func (fs *fileSystem) syncEntry(ctx context.Context, directory *node, name string) error {
+	inode := directory.inode
+	if name != "" {
+		entry, err := fs.client.Lookup(ctx, directory.getChildLink(name))
+		if err != nil && core.GetKind(err) != core.KindNotFound {
+			return err
+		}
+		if err == nil && entry.DraftID == 0 {
+			inode = core.InodeID(entry.Inode.GetId())
+		}
+	}
+	if err := fs.client.Meta().Sync(ctx, inode); err != nil && core.GetKind(err) != core.KindNotFound {
+		return err
+	}
+	return fs.refreshDirectories(ctx)
+}
+
+func (fs *fileSystem) verifyFile(ctx context.Context, directory *node, name string) error {
+	entry, err := fs.client.Lookup(ctx, directory.getChildLink(name))
+	if err != nil {
+		return err
+	}
+	if entry.DraftID != 0 {
+		if entry = entry.Committed; entry == nil {
+			return core.Errorf(core.KindNotFound, "the file is open for writing and has never been saved")
+		}
+	}
+	return fs.client.Verify(ctx, entry)
+}
+
+func (fs *fileSystem) listFailedSaves() []*pb.MountFailure {
+	var failures []*pb.MountFailure
+	for _, save := range fs.client.ListFailedSaves() {
+		failures = append(failures, &pb.MountFailure{
+			Operation: "save",
+			Path:      []byte(save.Path),
+			Message:   []byte(save.Error),
+			Time:      save.Time.UnixNano(),
+			SaveId:    save.ID,
+			Size:      save.Size,
+			DataPath:  []byte(save.DataPath),
+		})
+	}
+	return failures
+}

@@ -1,0 +1,119 @@
+package mount
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const listPageSize = 1024
+
+// directoryHandle is an open directory. It holds one page of the listing, and
+// the offset of an entry is its index in the whole listing.
+type directoryHandle struct {
+	node *node
+
+	mutex      sync.Mutex
+	page       []*pb.DirectoryEntry // Nil before the first READDIR.
+	pageOffset uint64
+	afterName  string // The last name of page.
+	hasMore    bool
+
+	controlResponse []byte // The part that the caller has yet to read.
+	task            *task
+}
+
+func (fs *fileSystem) getDirectoryHandle(id uint64) *directoryHandle {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return fs.directoryHandles[id]
+}
+
+func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	n := fs.getNode(input.NodeId)
+	if status := fs.validateDirectory(input.Pid, n); !status.Ok() {
+		return status
+	}
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	fs.endRetryLocked(input.Pid)
+	n.directory.handleCount++
+	out.Fh = fs.allocateIDLocked()
+	fs.directoryHandles[out.Fh] = &directoryHandle{node: n}
+	return fuse.OK
+}
+
+// ReadDir replies from one page only. The kernel asks again for the entries that
+// did not fit the application's buffer, and listing their page a second time
+// would shift the offsets if names had been added or removed.
+func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	handle := fs.getDirectoryHandle(input.Fh)
+	handle.mutex.Lock()
+	defer handle.mutex.Unlock()
+	if err := fs.seekDirectory(handle, input.Offset); err != nil {
+		return fs.reportError(input.Pid, "list", handle.node, err)
+	}
+	for _, entry := range handle.page[min(input.Offset-handle.pageOffset, uint64(len(handle.page))):] {
+		inode := entry.GetInode()
+		if !out.AddDirEntry(fuse.DirEntry{Name: string(entry.GetName()), Ino: inode.GetId(), Mode: modeByFileType[inode.GetType()]}) {
+			break
+		}
+	}
+	return fuse.OK
+}
+
+// seekDirectory loads the page that contains offset, or the last page.
+func (fs *fileSystem) seekDirectory(handle *directoryHandle, offset uint64) error {
+	var prefix []*pb.DirectoryEntry
+	if handle.page == nil || offset == 0 || offset < handle.pageOffset {
+		handle.page, handle.pageOffset, handle.afterName, handle.hasMore = nil, 0, "", true
+		prefix = fs.listDotEntries(handle.node)
+	}
+	for handle.hasMore && offset >= handle.pageOffset+uint64(len(handle.page)) {
+		entries, hasMore, err := fs.client.List(fs.ctx, handle.node.inode, handle.afterName, listPageSize, false)
+		if err != nil {
+			return err
+		}
+		if len(entries) > 0 {
+			handle.afterName = string(entries[len(entries)-1].GetName())
+		}
+		if page := slices.Concat(prefix, entries); len(page) > 0 {
+			handle.pageOffset += uint64(len(handle.page))
+			handle.page = page
+		}
+		handle.hasMore, prefix = hasMore, nil
+	}
+	return nil
+}
+
+func (fs *fileSystem) listDotEntries(n *node) []*pb.DirectoryEntry {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	parent := &pb.Inode{Id: cmp.Or(n.attributes.GetParent(), uint64(n.inode)), Type: pb.FileType_FILE_TYPE_DIRECTORY}
+	return []*pb.DirectoryEntry{{Name: []byte("."), Inode: n.attributes}, {Name: []byte(".."), Inode: parent}}
+}
+
+func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {
+	handle := fs.getDirectoryHandle(input.Fh)
+	handle.mutex.Lock()
+	defer handle.mutex.Unlock()
+	fs.runLocked(func() {
+		if handle.task != nil && fs.tasksByProcess[handle.task.process] == handle.task {
+			delete(fs.tasksByProcess, handle.task.process)
+		}
+		handle.node.directory.handleCount--
+		delete(fs.directoryHandles, input.Fh)
+	})
+}
+
+func (fs *fileSystem) FsyncDir(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
+	if fs.readOnly {
+		return fuse.OK
+	}
+	n := fs.getNode(input.NodeId)
+	return fs.reportError(input.Pid, "fsync", n, fs.client.SyncDirectory(fs.ctx, n.inode))
+}

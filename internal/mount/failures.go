@@ -1,0 +1,135 @@
+package mount
+
+import (
+	"context"
+	"log/slog"
+	"path"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/time/rate"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const maxTaskFailureCount = 1000
+
+// failureLogLimiter keeps an outage from flooding the log.
+var failureLogLimiter = rate.NewLimiter(10, 100)
+
+// task collects the failures of the descendants of one `shotfs exec` process,
+// because renderers ignore errors and exit with status 0.
+type task struct {
+	process             uint32
+	failures            []*pb.MountFailure // The first for each operation and path.
+	omittedFailureCount uint64
+}
+
+func (t *task) addFailure(failure *pb.MountFailure) {
+	isRepeated := slices.ContainsFunc(t.failures, func(other *pb.MountFailure) bool {
+		return other.GetOperation() == failure.GetOperation() && slices.Equal(other.GetPath(), failure.GetPath())
+	})
+	switch {
+	case isRepeated:
+	case len(t.failures) == maxTaskFailureCount:
+		t.omittedFailureCount++
+	default:
+		t.failures = append(t.failures, failure)
+	}
+}
+
+// findTasks returns the tasks that thread belongs to. Tasks may be nested.
+func (fs *fileSystem) findTasks(thread uint32) []*task {
+	var hasTasks bool
+	fs.runLocked(func() { hasTasks = len(fs.tasksByProcess) > 0 })
+	if !hasTasks {
+		return nil
+	}
+	var tasks []*task
+	for process := getProcessID(thread); process != 0; process = getParentProcessID(process) {
+		fs.runLocked(func() {
+			if found := fs.tasksByProcess[process]; found != nil {
+				tasks = append(tasks, found)
+			}
+		})
+	}
+	return tasks
+}
+
+// waitForReleases waits until every closed handle that satisfies predicate is
+// released, which may commit. A mapping or a descriptor that FLUSH did not find
+// can keep a handle for any length of time, so it gives up after the save timeout.
+func (fs *fileSystem) waitForReleases(ctx context.Context, predicate func(*fileHandle) bool) {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(fs.endpoint.Config().SaveTimeout)+time.Second)
+	defer cancel()
+	_ = fs.waitForHandles(ctx, func() bool {
+		for _, handle := range fs.fileHandles {
+			if handle.isWriter && handle.isClosed && predicate(handle) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// isFailure distinguishes a failure from an answer such as ENOENT or EEXIST.
+func isFailure(err error) bool {
+	return slices.Contains([]syscall.Errno{syscall.EIO, syscall.ENOSPC, syscall.EFBIG, syscall.EACCES, syscall.EROFS}, core.ConvertToErrno(err))
+}
+
+// reportError returns the status for the result of a request of thread on n.
+func (fs *fileSystem) reportError(thread uint32, operation string, n *node, err error) fuse.Status {
+	return fs.reportEntryError(entryRequest{thread: thread, parent: n}, operation, err)
+}
+
+func (fs *fileSystem) reportEntryError(request entryRequest, operation string, err error) fuse.Status {
+	if err != nil && (isFailure(err) || operation == "save" || operation == "read") {
+		fs.recordFailure(fs.findTasks(request.thread), operation, request.parent, request.name, err)
+	}
+	return fuse.Status(core.ConvertToErrno(err))
+}
+
+// recordFailure logs that operation failed on n, or on its entry name, and adds
+// that to tasks. It does nothing if err is nil.
+func (fs *fileSystem) recordFailure(tasks []*task, operation string, n *node, name string, err error) {
+	if err == nil {
+		return
+	}
+	failure := &pb.MountFailure{Operation: operation, Message: []byte(err.Error()), Time: time.Now().UnixNano()}
+	fs.runLocked(func() {
+		failure.Path = []byte(path.Join(n.getPath(), name))
+		for _, t := range tasks {
+			t.addFailure(failure)
+		}
+	})
+	failedOperations.WithLabelValues(operation).Inc()
+	if failureLogLimiter.Allow() {
+		slog.Warn("operation failed", "operation", operation, "path", string(failure.GetPath()), "error", err)
+	}
+}
+
+func (fs *fileSystem) startTask(handle *directoryHandle, process uint32) error {
+	if process == 0 {
+		return core.Errorf(core.KindUnsupported, "the mount cannot follow processes outside its PID namespace")
+	}
+	if handle.task != nil {
+		return core.Errorf(core.KindInvalid, "this descriptor already has a task")
+	}
+	handle.task = &task{process: process}
+	fs.runLocked(func() { fs.tasksByProcess[process] = handle.task })
+	return nil
+}
+
+func (fs *fileSystem) finishTask(ctx context.Context, finished *task, response *pb.MountResponse) error {
+	if finished == nil {
+		return core.Errorf(core.KindInvalid, "this descriptor has no task")
+	}
+	fs.waitForReleases(ctx, func(handle *fileHandle) bool { return slices.Contains(handle.tasks, finished) })
+	fs.runLocked(func() {
+		response.Failures, response.OmittedFailureCount = finished.failures, finished.omittedFailureCount
+	})
+	return ctx.Err()
+}

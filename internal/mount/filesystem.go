@@ -1,0 +1,112 @@
+// Package mount serves the namespace through FUSE. Package fsclient buffers,
+// commits, caches and locks; this package makes the kernel's caches and request
+// order keep the same promises.
+//
+// The kernel keeps one page cache and one size per node ID, and with the writeback
+// cache it never takes a file's size or times from the server again. So there is
+// one node for each version of a file, and another for each draft, which is a file
+// that is open for writing. Entries of files are never cached: every path walk
+// ends in a LOOKUP, which passes the read barrier and selects the node.
+package mount
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/transport"
+)
+
+const statusStale = fuse.Status(syscall.ESTALE)
+
+// fileSystem implements fuse.RawFileSystem.
+type fileSystem struct {
+	fuse.RawFileSystem // Answers ENOSYS.
+
+	// ctx is the context of every request. Handlers ignore interrupts, so that a
+	// signal never aborts a commit; the client bounds the duration of each call.
+	ctx        context.Context
+	endpoint   *transport.Endpoint
+	client     *fsclient.Client
+	server     *fuse.Server
+	mountPoint string
+	device     uint64 // The st_dev of the mount.
+	readOnly   bool
+	capacity   capacityCache
+
+	// directoryEpoch counts the barriers that reported changed directories.
+	directoryEpoch atomic.Uint64
+	// handleChanged is broadcast when a handle is released, locks or unlocks.
+	handleChanged core.Signal
+
+	// mutex guards the fields below and the mutable fields of all that they
+	// refer to. It is never held across I/O. Methods named ...Locked require it.
+	mutex               sync.Mutex
+	lastID              uint64 // Of nodes and handles. IDs are never reused.
+	nodes               map[uint64]*node
+	nodesByKey          map[nodeKey]*node
+	nodesByHiddenName   map[string]*node
+	drafts              map[*openFile]struct{}
+	fileHandles         map[uint64]*fileHandle
+	directoryHandles    map[uint64]*directoryHandle
+	retriesByThread     map[uint32]*retry
+	tasksByProcess      map[uint32]*task
+	unlockCounts        map[core.InodeID]int // RELEASE requests that are giving up locks.
+	allDirectoriesEpoch uint64               // The last epoch at which any directory may have changed.
+}
+
+func newFileSystem(ctx context.Context, endpoint *transport.Endpoint, mountPoint string) *fileSystem {
+	return &fileSystem{
+		RawFileSystem:     fuse.NewDefaultRawFileSystem(),
+		ctx:               ctx,
+		endpoint:          endpoint,
+		mountPoint:        mountPoint,
+		readOnly:          endpoint.Identity().ReadOnly,
+		nodes:             map[uint64]*node{},
+		nodesByKey:        map[nodeKey]*node{},
+		nodesByHiddenName: map[string]*node{},
+		drafts:            map[*openFile]struct{}{},
+		fileHandles:       map[uint64]*fileHandle{},
+		directoryHandles:  map[uint64]*directoryHandle{},
+		retriesByThread:   map[uint32]*retry{},
+		tasksByProcess:    map[uint32]*task{},
+		unlockCounts:      map[core.InodeID]int{},
+	}
+}
+
+func (fs *fileSystem) Init(server *fuse.Server) { fs.server = server }
+
+func (fs *fileSystem) allocateIDLocked() uint64 {
+	fs.lastID++
+	return fs.lastID
+}
+
+// runLocked calls action with the mutex held.
+func (fs *fileSystem) runLocked(action func()) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	action()
+}
+
+// waitForHandles evaluates condition with the mutex held, after each change of a
+// handle, until it is true or ctx ends.
+func (fs *fileSystem) waitForHandles(ctx context.Context, condition func() bool) error {
+	return fs.handleChanged.WaitUntil(ctx, func() bool {
+		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
+		return condition()
+	})
+}
+
+// invalidateAttributes makes the kernel forget the attributes and ACLs of n. It
+// takes no kernel lock, so any handler may call it.
+func (fs *fileSystem) invalidateAttributes(n *node) { fs.server.InodeNotify(n.id, -1, 0) }
+
+// invalidatePages makes the kernel write the dirty pages of n and drop all its
+// pages. It waits for WRITE and READ requests, so the caller must not block those.
+func (fs *fileSystem) invalidatePages(n *node) { fs.server.InodeNotify(n.id, 0, 0) }

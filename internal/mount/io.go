@@ -1,0 +1,134 @@
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/shotfs/internal/fsclient"
+)
+
+func getFileSize(file *fsclient.File) int64 {
+	return int64(file.GetEntry().Inode.GetVersion().GetSize())
+}
+
+func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	handle, file := fs.getFileHandle(input.Fh)
+	length, err := file.ReadAt(fs.ctx, buffer, int64(input.Offset))
+	if err != nil {
+		return nil, fs.reportError(input.Pid, "read", handle.open.node, err)
+	}
+	return fuse.ReadResultData(buffer[:length]), fuse.OK
+}
+
+func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	handle, file := fs.getFileHandle(input.Fh)
+	var err error
+	if input.WriteFlags&fuse.WRITE_CACHE == 0 {
+		err = fs.writeDirect(handle.open, input, data)
+	} else {
+		handle.open.sizeMutex.RLock()
+		err = file.WriteAt(fs.ctx, data, int64(input.Offset))
+		handle.open.sizeMutex.RUnlock()
+		// The kernel does not send the pages again, and write(2) has already succeeded.
+		fs.abandonDraft(handle, err)
+	}
+	return uint32(len(data)), fs.reportError(input.Pid, "save", handle.open.node, err)
+}
+
+// writeDirect handles a WRITE for which the application is waiting.
+func (fs *fileSystem) writeDirect(open *openFile, input *fuse.WriteIn, data []byte) error {
+	fs.recordWriter(open.node, input.Pid)
+	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+		if err := fs.removePrivileges(open.node); err != nil {
+			return err
+		}
+	}
+	offset := int64(input.Offset)
+	// The kernel's size is larger if it holds dirty pages of another handle.
+	if input.Flags&syscall.O_APPEND == 0 || offset != getFileSize(open.file) {
+		return open.file.WriteAt(fs.ctx, data, offset)
+	}
+	err := open.file.Append(fs.ctx, data)
+	var mayHavePages bool
+	fs.runLocked(func() { mayHavePages = fs.fileHandles[input.Fh].isAppender && open.hadCachedHandle })
+	if mayHavePages {
+		// Before Linux 6.6 a direct write leaves the cached last page as it was.
+		fs.server.InodeNotify(open.node.id, offset, int64(len(data)))
+	}
+	return err
+}
+
+// truncateNode sets the size of n and calls changeAttributes. Without a handle,
+// that is a whole save: it needs a private node like an open, and commits.
+func (fs *fileSystem) truncateNode(n *node, input *fuse.SetAttrIn, changeAttributes func() fuse.Status) fuse.Status {
+	truncate := func(file *fsclient.File) fuse.Status {
+		if err := file.Truncate(fs.ctx, int64(input.Size)); err != nil {
+			return fs.reportError(input.Pid, "truncate", n, err)
+		}
+		return changeAttributes()
+	}
+	if id, hasHandle := input.GetFh(); hasHandle {
+		fs.recordWriter(n, input.Pid)
+		_, file := fs.getFileHandle(id)
+		return truncate(file)
+	}
+	handle, status := fs.openNode(input.Pid, n, accessWrite)
+	if !status.Ok() {
+		return status
+	}
+	defer fs.releaseHandle(handle)
+	status = truncate(handle.open.file)
+	var hasOtherWriter bool
+	fs.runLocked(func() { hasOtherWriter = handle.open.hasOtherWriter(handle) })
+	if !status.Ok() || hasOtherWriter {
+		return status
+	}
+	return fs.commitDraft(input.Pid, handle.open)
+}
+
+// Fallocate reserves no space, since every write goes to new chunks.
+func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse.Status {
+	const zeroingModes = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
+	if input.Mode&^(zeroingModes|unix.FALLOC_FL_KEEP_SIZE) != 0 {
+		return fuse.ENOTSUP
+	}
+	handle, file := fs.getFileHandle(input.Fh)
+	fs.recordWriter(handle.open.node, input.Pid)
+	handle.open.sizeMutex.Lock()
+	defer handle.open.sizeMutex.Unlock()
+	var err error
+	if end := int64(input.Offset + input.Length); input.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 && end > getFileSize(file) {
+		err = file.Truncate(fs.ctx, end)
+	}
+	if err == nil && input.Mode&zeroingModes != 0 {
+		err = file.PunchHole(fs.ctx, int64(input.Offset), int64(input.Length))
+	}
+	return fs.reportError(input.Pid, "fallocate", handle.open.node, err)
+}
+
+// Lseek is sent for SEEK_DATA and SEEK_HOLE.
+func (fs *fileSystem) Lseek(_ <-chan struct{}, input *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	handle, file := fs.getFileHandle(input.Fh)
+	fs.writeDirtyPages(handle.open.node)
+	findOffset := file.FindData
+	if input.Whence == unix.SEEK_HOLE {
+		findOffset = file.FindHole
+	}
+	offset, found := findOffset(int64(input.Offset))
+	if !found || int64(input.Offset) < 0 {
+		return fuse.Status(syscall.ENXIO)
+	}
+	out.Offset = uint64(offset)
+	return fuse.OK
+}
+
+// writeDirtyPages returns once the client has all that applications wrote to n.
+func (fs *fileSystem) writeDirtyPages(n *node) {
+	var isDraft bool
+	fs.runLocked(func() { isDraft = n.getDraft() != nil })
+	if isDraft {
+		fs.invalidatePages(n)
+	}
+}

@@ -1,0 +1,159 @@
+package mount
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// The owner keeps no queue of waiters, so a blocking lock request polls it.
+const (
+	minLockPollInterval = 2 * time.Millisecond
+	maxLockPollInterval = 200 * time.Millisecond
+)
+
+// lockHolder is a process for fcntl locks, and an open file description for OFD and flock locks.
+type lockHolder struct {
+	owner   uint64
+	isFlock bool
+}
+
+var lockTypeByKernelType = map[uint32]pb.LockType{
+	syscall.F_RDLCK: pb.LockType_LOCK_TYPE_SHARED,
+	syscall.F_WRLCK: pb.LockType_LOCK_TYPE_EXCLUSIVE,
+	syscall.F_UNLCK: pb.LockType_LOCK_TYPE_UNLOCK,
+}
+
+func convertLock(input *fuse.LkIn) *pb.Lock {
+	return &pb.Lock{
+		Type:   lockTypeByKernelType[input.Lk.Typ],
+		Start:  input.Lk.Start,
+		End:    input.Lk.End,
+		Flock:  input.LkFlags&fuse.LK_FLOCK != 0,
+		Holder: input.Owner,
+		Pid:    input.Lk.Pid,
+	}
+}
+
+func (fs *fileSystem) GetLk(_ <-chan struct{}, input *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	handle, file := fs.getFileHandle(input.Fh)
+	conflict, err := file.TestLock(fs.ctx, convertLock(input))
+	out.Lk = fuse.FileLock{Start: conflict.GetStart(), End: conflict.GetEnd(), Pid: conflict.GetPid()}
+	for kernelType, lockType := range lockTypeByKernelType {
+		if lockType == conflict.GetType() {
+			out.Lk.Typ = kernelType
+		}
+	}
+	return fs.reportError(input.Pid, "lock", handle.open.node, err)
+}
+
+func (fs *fileSystem) SetLk(_ <-chan struct{}, input *fuse.LkIn) fuse.Status {
+	handle, _ := fs.getFileHandle(input.Fh)
+	n := handle.open.node
+	// close does not wait for RELEASE, but must appear to have released its locks.
+	err := fs.waitForHandles(fs.ctx, func() bool { return fs.unlockCounts[n.inode] == 0 })
+	if err == nil {
+		err = fs.setLock(handle, convertLock(input))
+	}
+	if errors.Is(err, errVersionInUse) {
+		fs.reportError(input.Pid, "lock", n, err)
+		return statusStale
+	}
+	return fs.reportError(input.Pid, "lock", n, err)
+}
+
+func (fs *fileSystem) SetLkw(interrupted <-chan struct{}, input *fuse.LkIn) fuse.Status {
+	for interval := minLockPollInterval; ; interval = min(2*interval, maxLockPollInterval) {
+		if status := fs.SetLk(interrupted, input); status != fuse.EAGAIN {
+			return status
+		}
+		select {
+		case <-interrupted:
+			return fuse.EINTR
+		case <-time.After(rand.N(interval)):
+		}
+	}
+}
+
+// setLock takes, changes or releases a lock without waiting. The client commits
+// before it unlocks, and moves the file to the current version after it locks.
+func (fs *fileSystem) setLock(handle *fileHandle, lock *pb.Lock) error {
+	open := handle.open
+	holder := lockHolder{owner: lock.GetHolder(), isFlock: lock.GetFlock()}
+	fs.runLocked(func() {
+		if handle.lockHolders == nil {
+			handle.lockHolders = map[lockHolder]struct{}{}
+		}
+		handle.lockHolders[holder] = struct{}{}
+	})
+	fs.handleChanged.Broadcast()
+	open.lockMutex.Lock()
+	defer open.lockMutex.Unlock()
+	contentFile, lockFile, err := fs.prepareLockFile(open)
+	if err != nil {
+		return err
+	}
+	fs.writeDirtyPages(open.node)
+	previous := contentFile.GetEntry().Inode.GetVersion()
+	moved, err := lockFile.SetLock(fs.ctx, lock, false)
+	if lockFile != contentFile && err == nil && lock.GetType() != pb.LockType_LOCK_TYPE_UNLOCK {
+		moved = lockFile.GetEntry().Inode.GetVersion().GetId() != previous.GetId()
+	}
+	if !moved {
+		return err
+	}
+	if err = errors.Join(err, fs.moveNode(open, int64(previous.GetSize()))); err != nil {
+		return errors.Join(err, lockFile.ReleaseLocks(fs.ctx, holder.owner, holder.isFlock))
+	}
+	return nil
+}
+
+// releaseLocks releases all locks that holder took through handles of open.
+func (fs *fileSystem) releaseLocks(open *openFile, holder lockHolder) error {
+	fs.mutex.Lock()
+	lockFile, mayHoldLocks := open.lockFile, false
+	for handle := range open.handles {
+		_, requested := handle.lockHolders[holder]
+		mayHoldLocks = mayHoldLocks || requested
+		delete(handle.lockHolders, holder)
+	}
+	fs.mutex.Unlock()
+	if lockFile == nil || !mayHoldLocks {
+		return nil
+	}
+	fs.writeDirtyPages(open.node)
+	return lockFile.ReleaseLocks(fs.ctx, holder.owner, holder.isFlock)
+}
+
+// releaseHandleLocks releases the locks that no FLUSH released: flock and OFD locks.
+func (fs *fileSystem) releaseHandleLocks(handle *fileHandle) error {
+	var holders []lockHolder
+	fs.runLocked(func() { holders = slices.Collect(maps.Keys(handle.lockHolders)) })
+	if len(holders) == 0 {
+		return nil
+	}
+	fs.addUnlockCount(handle.open.node.inode, 1)
+	defer fs.addUnlockCount(handle.open.node.inode, -1)
+	var err error
+	for _, holder := range holders {
+		err = errors.Join(err, fs.releaseLocks(handle.open, holder))
+	}
+	return err
+}
+
+func (fs *fileSystem) addUnlockCount(inode core.InodeID, delta int) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if fs.unlockCounts[inode] += delta; fs.unlockCounts[inode] == 0 {
+		delete(fs.unlockCounts, inode)
+		fs.handleChanged.Broadcast()
+	}
+}

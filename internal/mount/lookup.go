@@ -1,0 +1,119 @@
+package mount
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// entryRequest is a request that answers with a directory entry.
+type entryRequest struct {
+	thread uint32
+	parent *node
+	name   string
+	epoch  uint64 // The directory epoch before the client was called.
+	out    *fuse.EntryOut
+}
+
+func (fs *fileSystem) newEntryRequest(header *fuse.InHeader, name string, out *fuse.EntryOut) entryRequest {
+	return entryRequest{thread: header.Pid, parent: fs.getNode(header.NodeId), name: name, epoch: fs.directoryEpoch.Load(), out: out}
+}
+
+func (r entryRequest) getLink() fsclient.Link { return r.parent.getChildLink(r.name) }
+
+func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if header.NodeId == fuse.FUSE_ROOT_ID && fs.lookUpHiddenName(name, out) {
+		return fuse.OK
+	}
+	request := fs.newEntryRequest(header, name, out)
+	status, draftClosed := fs.lookUpEntry(request, false)
+	if draftClosed {
+		status, _ = fs.lookUpEntry(request, true)
+	}
+	return status
+}
+
+// lookUpEntry answers request. Unless isLastAttempt is set, it gives up if it finds
+// a draft that was closed meanwhile, whose commit the client's answer may lack.
+func (fs *fileSystem) lookUpEntry(request entryRequest, isLastAttempt bool) (status fuse.Status, draftClosed bool) {
+	entry, err := fs.client.Lookup(fs.ctx, request.getLink())
+	if err != nil && core.GetKind(err) != core.KindNotFound {
+		return fs.reportEntryError(request, "lookup", err), false
+	}
+	if status := fs.validateAncestors(request.thread, request.parent); !status.Ok() {
+		return status, false
+	}
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	var n *node
+	switch {
+	case err != nil:
+	case entry.Inode.GetType() != pb.FileType_FILE_TYPE_REGULAR:
+		n = fs.getOrAddNodeLocked(newNodeKey(entry.Inode), entry)
+	case entry.DraftID != 0 && fs.nodesByKey[nodeKey{draftID: entry.DraftID}] == nil && !isLastAttempt:
+		return fuse.OK, true
+	default:
+		n = fs.reserveFileNodeLocked(request, entry)
+	}
+	if n == nil {
+		fs.setChildLocked(request.parent, request.name, nil)
+		fs.endRetryLocked(request.thread)
+		return fuse.ENOENT, false
+	}
+	fs.fillEntryLocked(request, n)
+	return fuse.OK, false
+}
+
+// selectFileNodeLocked returns the node through which a thread may use entry in
+// the given way, or nil if the file does not exist.
+func (fs *fileSystem) selectFileNodeLocked(entry *fsclient.Entry, access accessMode) *node {
+	if entry.DraftID != 0 {
+		draft := fs.nodesByKey[nodeKey{draftID: entry.DraftID}]
+		if entry.Committed == nil || draft != nil && draft.open.allowsAccess(access) {
+			return draft
+		}
+		entry = entry.Committed
+	}
+	key := newNodeKey(entry.Inode)
+	switch access {
+	case accessRead:
+		return fs.getOrAddNodeLocked(key, entry)
+	case accessWrite:
+		key.forWriting = true
+		if n := fs.nodesByKey[key]; n != nil && n.open != nil && !n.open.allowsAccess(access) {
+			delete(fs.nodesByKey, key)
+		}
+		return fs.getOrAddNodeLocked(key, entry)
+	default:
+		n := fs.addNodeLocked(entry)
+		// Otherwise a reader could join the draft before the kernel has applied
+		// the truncation, and would read zeros up to the old size.
+		n.awaitsTruncation = access == accessTruncate
+		return n
+	}
+}
+
+// fillEntryLocked answers request with n, which gives the kernel a reference.
+func (fs *fileSystem) fillEntryLocked(request entryRequest, n *node) {
+	fs.setChildLocked(request.parent, request.name, n)
+	n.lookupCount++
+	request.out.NodeId = n.id
+	request.out.SetAttrTimeout(n.fillAttributes(&request.out.Attr))
+	if n.directory != nil {
+		request.out.SetEntryTimeout(n.recordDirectoryLookup(request))
+	}
+}
+
+// replyWithEntry answers a request that created the name of entry.
+func (fs *fileSystem) replyWithEntry(request entryRequest, operation string, entry *fsclient.Entry, err error) fuse.Status {
+	if err != nil {
+		return fs.reportEntryError(request, operation, err)
+	}
+	if entry.Committed != nil {
+		entry = entry.Committed
+	}
+	fs.runLocked(func() { fs.fillEntryLocked(request, fs.getOrAddNodeLocked(newNodeKey(entry.Inode), entry)) })
+	return fuse.OK
+}

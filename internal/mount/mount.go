@@ -1,0 +1,175 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mountpoint"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// maxBackgroundRequests bounds concurrent read-ahead, writeback and RELEASE requests.
+const maxBackgroundRequests = 64
+
+// Options configure a mount. The endpoint's certificate selects the site, the
+// subtree and whether the mount is read-only.
+type Options struct {
+	Endpoint       *transport.Endpoint
+	MountPoint     string
+	CacheDirectory string
+	CacheSize      int64 // Zero selects fsclient.DefaultDiskCacheSize.
+}
+
+// Run mounts the file system and serves it until ctx ends or it is unmounted.
+func Run(ctx context.Context, options Options) error {
+	mountPoint, err := prepareMountPoint(options.MountPoint)
+	if err != nil {
+		return err
+	}
+	fs := newFileSystem(context.WithoutCancel(ctx), options.Endpoint, mountPoint)
+	fs.client, err = fsclient.Connect(ctx, fsclient.Options{
+		Endpoint:             options.Endpoint,
+		CacheDirectory:       options.CacheDirectory,
+		DiskCacheSize:        options.CacheSize,
+		OnDirectoriesChanged: fs.markDirectoriesChanged,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err := fs.client.Close(); err != nil {
+			slog.Warn("cannot end the lease; it will expire", "error", err)
+		}
+	}()
+	if err := fs.addRoot(ctx); err != nil {
+		return err
+	}
+	return fs.serve(ctx)
+}
+
+// prepareMountPoint detaches a mount whose process has died, and returns the absolute path.
+func prepareMountPoint(path string) (string, error) {
+	// Unlike stat, statfs is never answered from the kernel's cache.
+	if errors.Is(unix.Statfs(path, &unix.Statfs_t{}), syscall.ENOTCONN) {
+		slog.Info("detaching a stale mount", "mount_point", path)
+		if err := mountpoint.Detach(path); err != nil {
+			return "", err
+		}
+	}
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		return "", core.Errorf(core.KindInvalid, "mount point %s: %w", path, cmp.Or(errors.Unwrap(err), error(syscall.ENOTDIR)))
+	}
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return "", err
+	}
+	if isMounted, err := mountpoint.IsMounted(path); isMounted || err != nil {
+		return "", cmp.Or(err, core.Errorf(core.KindExists, "shotfs is already mounted at %s", path))
+	}
+	return filepath.Abs(path)
+}
+
+func (fs *fileSystem) addRoot(ctx context.Context) error {
+	subtree := cmp.Or(fs.endpoint.Identity().Subtree, "/")
+	entry, err := fs.client.Resolve(ctx, subtree, false)
+	if err != nil {
+		return fmt.Errorf("open subtree %s: %w", subtree, err)
+	}
+	if entry.Inode.GetType() != pb.FileType_FILE_TYPE_DIRECTORY {
+		return core.Errorf(core.KindNotDirectory, "subtree %s is not a directory", subtree)
+	}
+	fs.runLocked(func() { // The first ID is fuse.FUSE_ROOT_ID.
+		fs.getOrAddNodeLocked(newNodeKey(entry.Inode), entry).name = subtree
+	})
+	return nil
+}
+
+func (fs *fileSystem) newMountOptions() *fuse.MountOptions {
+	isRoot := os.Geteuid() == 0
+	return &fuse.MountOptions{
+		Name:        strings.TrimPrefix(mountpoint.FileSystemType, "fuse."),
+		FsName:      fs.endpoint.Identity().Name,
+		Options:     []string{"default_permissions"},
+		DirectMount: isRoot,
+		// Only root can inspect the descriptors of other users' processes.
+		AllowOther:               isRoot,
+		MaxWrite:                 maxRequestSize,
+		MaxBackground:            maxBackgroundRequests,
+		EnableAcl:                true,
+		EnableLocks:              true,
+		EnableSymlinkCaching:     true,
+		ExplicitDataCacheControl: true,
+		DisableReadDirPlus:       true, // It would return entries that expire at once.
+		DisableSplice:            true, // Replies come from memory.
+		DisabledCapabilities:     fuse.CAP_PASSTHROUGH,
+		ExtraCapabilities: fuse.CAP_WRITEBACK_CACHE | fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 |
+			fuse.CAP_DONT_MASK | fuse.CAP_SETXATTR_EXT | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_IOCTL_DIR,
+		Logger: slog.NewLogLogger(slog.Default().Handler(), slog.LevelInfo),
+		Debug:  slog.Default().Enabled(fs.ctx, slog.LevelDebug),
+	}
+}
+
+func (fs *fileSystem) serve(ctx context.Context) error {
+	server, err := fuse.NewServer(fs, fs.mountPoint, fs.newMountOptions())
+	if err != nil {
+		return fmt.Errorf("mount %s: %w", fs.mountPoint, cmp.Or(mountpoint.CheckAvailable(), err))
+	}
+	root, err := getFileID(unix.AT_FDCWD, fs.mountPoint)
+	if err != nil {
+		return errors.Join(fmt.Errorf("statx %s: %w", fs.mountPoint, err), mountpoint.Detach(fs.mountPoint))
+	}
+	fs.device = root.device
+	unmounted := make(chan struct{})
+	go func() {
+		defer close(unmounted)
+		server.Serve()
+	}()
+	slog.Info("mounted", "mount_point", fs.mountPoint)
+	select {
+	case <-unmounted:
+		return fs.commitDrafts()
+	case <-ctx.Done():
+		return fs.shutDown()
+	}
+}
+
+// shutDown lets the commits in progress finish and detaches the mount, even if it
+// is in use. A file that is still open is half written, so it is not committed.
+func (fs *fileSystem) shutDown() error {
+	var pending []*fileHandle
+	fs.runLocked(func() { pending = slices.Collect(maps.Values(fs.fileHandles)) })
+	fs.waitForReleases(fs.ctx, func(handle *fileHandle) bool { return slices.Contains(pending, handle) })
+	return mountpoint.Detach(fs.mountPoint)
+}
+
+// commitDrafts commits the closed files whose RELEASE the kernel dropped when it unmounted.
+func (fs *fileSystem) commitDrafts() error {
+	var files []*fsclient.File
+	fs.runLocked(func() {
+		for draft := range fs.drafts {
+			if !draft.hasOtherWriter(nil) {
+				files = append(files, draft.file)
+			}
+		}
+	})
+	var err error
+	for _, file := range files {
+		err = errors.Join(err, file.Sync(fs.ctx))
+	}
+	return err
+}

@@ -1,0 +1,108 @@
+package mount
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tallowmere/shotfs/internal/fsclient"
+)
+
+// A lock moves its descriptor to the current version. The descriptor cannot leave
+// its node, so the node's size and pages move, for all its handles.
+
+// moveTimeout is how long a lock waits for the node's other readers to close or to lock too.
+const moveTimeout = 2 * time.Second
+
+var errVersionInUse = errors.New("the file has changed, and a descriptor without a lock shares the opened version; open the file again")
+
+// keepsVersion reports whether a handle of o is promised the version that it opened.
+func (o *openFile) keepsVersion() bool {
+	return !o.isDraft && o.countHandles(func(handle *fileHandle) bool { return handle.lockHolders == nil }) > 0
+}
+
+// prepareLockFile returns the file that serves the node's content and the file that
+// holds its locks. They differ while a lock must not move the content.
+func (fs *fileSystem) prepareLockFile(open *openFile) (contentFile, lockFile *fsclient.File, err error) {
+	open.node.openMutex.Lock()
+	defer open.node.openMutex.Unlock()
+	fs.mutex.Lock()
+	if !open.isDraft {
+		fs.removeKeysLocked(open.node) // Later readers get a node of their own.
+	}
+	if open.lockFile == nil && !open.keepsVersion() {
+		open.lockFile = open.file
+	}
+	contentFile, lockFile = open.file, open.lockFile
+	entry := open.node.entry
+	fs.mutex.Unlock()
+	if lockFile != nil {
+		return contentFile, lockFile, nil
+	}
+	if lockFile, err = fs.client.Open(fs.ctx, entry, fsclient.OpenOptions{}); err == nil {
+		fs.runLocked(func() { open.lockFile, open.ownedFiles = lockFile, append(open.ownedFiles, lockFile) })
+	}
+	return contentFile, lockFile, err
+}
+
+// moveNode gives the kernel the size and the pages of the version that open.lockFile has.
+func (fs *fileSystem) moveNode(open *openFile, kernelSize int64) error {
+	ctx, cancel := context.WithTimeout(fs.ctx, moveTimeout)
+	defer cancel()
+	if fs.waitForHandles(ctx, func() bool { return !open.keepsVersion() }) != nil {
+		return errVersionInUse
+	}
+	fs.runLocked(func() {
+		if !open.isDraft {
+			open.file, open.node.entry, open.node.diverged = open.lockFile, open.lockFile.GetEntry(), true
+		}
+	})
+	defer fs.invalidatePages(open.node)
+	// With the writeback cache the kernel ignores the size in a reply. Storing a
+	// byte extends its size, and only truncate(2) reduces it.
+	switch size := getFileSize(open.lockFile); {
+	case size < kernelSize:
+		return fs.shrinkKernelFile(open, size)
+	case size > kernelSize:
+		if status := fs.server.InodeNotifyStoreCache(open.node.id, size-1, []byte{0}); !status.Ok() {
+			return os.NewSyscallError("FUSE_NOTIFY_STORE", syscall.Errno(status))
+		}
+	}
+	return nil
+}
+
+// shrinkKernelFile calls truncate(2) on the node, which it reaches through an
+// unguessable name in the root. answerKernelUpdate recognizes the calling thread
+// and leaves the file unchanged. Meanwhile the node is writable for this process.
+func (fs *fileSystem) shrinkKernelFile(open *openFile, size int64) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	name := rand.Text()
+	fs.runLocked(func() { fs.nodesByHiddenName[name], open.shrinkingThread = open.node, uint32(syscall.Gettid()) })
+	err := os.Truncate(filepath.Join(fs.mountPoint, name), size)
+	fs.runLocked(func() {
+		delete(fs.nodesByHiddenName, name)
+		open.shrinkingThread = 0
+	})
+	go fs.server.EntryNotify(fuse.FUSE_ROOT_ID, name)
+	return err
+}
+
+func (fs *fileSystem) lookUpHiddenName(name string, out *fuse.EntryOut) bool {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	n := fs.nodesByHiddenName[name]
+	if n != nil {
+		n.lookupCount++
+		out.NodeId = n.id
+		n.fillAttributes(&out.Attr)
+	}
+	return n != nil
+}

@@ -1,0 +1,176 @@
+package mount
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// The kernel checks permissions, against every group of the caller. The file
+// system inherits groups and ACLs, and keeps the mode and the access ACL in step.
+
+const (
+	accessACLName  = "system.posix_acl_access"
+	defaultACLName = "system.posix_acl_default"
+
+	permissionBits = 0o777
+	modeBits       = 0o7777
+)
+
+// The layout of an ACL, from <linux/posix_acl_xattr.h>: a version, then entries
+// of a 16-bit tag, 16-bit permissions and a 32-bit ID, all little-endian.
+const (
+	aclVersion          = 2
+	aclHeaderSize       = 4
+	aclEntrySize        = 8
+	aclPermissionOffset = 2
+
+	aclTagOwner = 0x01
+	aclTagGroup = 0x04
+	aclTagMask  = 0x10
+	aclTagOther = 0x20
+)
+
+// acl is a POSIX ACL.
+type acl struct {
+	encoded []byte
+	// classes point into encoded, at the permissions that correspond to the
+	// other, group and owner bits of the mode, in that order.
+	classes [3]*byte
+	hasMask bool // Otherwise the mode alone expresses the ACL.
+}
+
+// parseACL decodes a copy of encoded.
+func parseACL(encoded []byte) (*acl, error) {
+	if len(encoded)%aclEntrySize != aclHeaderSize || binary.LittleEndian.Uint32(encoded) != aclVersion {
+		return nil, core.Errorf(core.KindInvalid, "value of %d bytes is not a version %d ACL", len(encoded), aclVersion)
+	}
+	parsed := &acl{encoded: bytes.Clone(encoded)}
+	for entry := range slices.Chunk(parsed.encoded[aclHeaderSize:], aclEntrySize) {
+		switch tag := binary.LittleEndian.Uint16(entry); {
+		case tag == aclTagOther:
+			parsed.classes[0] = &entry[aclPermissionOffset]
+		case tag == aclTagMask || tag == aclTagGroup && !parsed.hasMask:
+			parsed.classes[1], parsed.hasMask = &entry[aclPermissionOffset], tag == aclTagMask
+		case tag == aclTagOwner:
+			parsed.classes[2] = &entry[aclPermissionOffset]
+		}
+	}
+	if slices.Contains(parsed.classes[:], nil) {
+		return nil, core.Errorf(core.KindInvalid, "ACL lacks an entry for the owner, the group or others")
+	}
+	return parsed, nil
+}
+
+func (a *acl) getPermissions() uint32 {
+	var mode uint32
+	for index, class := range a.classes {
+		mode |= uint32(*class&7) << (3 * index)
+	}
+	return mode
+}
+
+// addToChange makes change set mode, and a as the access ACL with mode's permissions.
+func (a *acl) addToChange(change *pb.AttributeChange, mode uint32) {
+	change.Mode = &mode
+	for index, class := range a.classes {
+		*class = byte(mode >> (3 * index) & 7)
+	}
+	if a.hasMask {
+		change.SetXattrs = append(change.SetXattrs, &pb.Xattr{Name: []byte(accessACLName), Value: a.encoded})
+	}
+}
+
+// addModeChange makes change implement chmod on inode.
+func addModeChange(change *pb.AttributeChange, inode *pb.Inode, mode uint32) error {
+	change.Mode = &mode
+	encoded, exists := findXattr(inode, accessACLName)
+	if !exists {
+		return nil
+	}
+	accessACL, err := parseACL(encoded)
+	if err == nil {
+		accessACL.addToChange(change, mode)
+	}
+	return err
+}
+
+// newAccessACLChange returns the change that sets the access ACL of inode.
+func newAccessACLChange(inode *pb.Inode, encoded []byte, clearSetgid bool) (*pb.AttributeChange, error) {
+	accessACL, err := parseACL(encoded)
+	if err != nil {
+		return nil, err
+	}
+	mode := inode.GetMode()&^permissionBits | accessACL.getPermissions()
+	if clearSetgid {
+		mode &^= syscall.S_ISGID
+	}
+	change := &pb.AttributeChange{}
+	if !accessACL.hasMask {
+		change.RemoveXattrs = [][]byte{[]byte(accessACLName)}
+	}
+	accessACL.addToChange(change, mode)
+	return change, nil
+}
+
+// newInitialAttributes returns the attributes of an inode that creator makes in
+// parent. mode includes the file type.
+func newInitialAttributes(parent *pb.Inode, creator fuse.Owner, mode, umask uint32) (*pb.AttributeChange, error) {
+	fileType := mode & syscall.S_IFMT
+	mode &= modeBits
+	if parent.GetMode()&syscall.S_ISGID != 0 {
+		creator.Gid = parent.GetGid()
+		if fileType == syscall.S_IFDIR {
+			mode |= syscall.S_ISGID
+		}
+	}
+	change := &pb.AttributeChange{Uid: &creator.Uid, Gid: &creator.Gid, Mode: new(mode &^ umask)}
+	encoded, exists := findXattr(parent, defaultACLName)
+	if !exists || fileType == syscall.S_IFLNK {
+		return change, nil
+	}
+	inherited, err := parseACL(encoded)
+	if err != nil {
+		return nil, err
+	}
+	// A default ACL replaces the umask.
+	inherited.addToChange(change, mode&^permissionBits|mode&inherited.getPermissions())
+	if fileType == syscall.S_IFDIR {
+		change.SetXattrs = append(change.SetXattrs, &pb.Xattr{Name: []byte(defaultACLName), Value: encoded})
+	}
+	return change, nil
+}
+
+// newPrivilegeRemoval returns the change that clears setuid and setgid after a
+// write or a change of owner.
+func newPrivilegeRemoval(inode *pb.Inode) *pb.AttributeChange {
+	mode := inode.GetMode() &^ syscall.S_ISUID
+	if mode&syscall.S_IXGRP != 0 {
+		mode &^= syscall.S_ISGID
+	}
+	if mode == inode.GetMode() {
+		return &pb.AttributeChange{}
+	}
+	return &pb.AttributeChange{Mode: &mode}
+}
+
+func (fs *fileSystem) removePrivileges(n *node) error {
+	return fs.applyAttributeChange(n, func(inode *pb.Inode) (*pb.AttributeChange, error) { return newPrivilegeRemoval(inode), nil })
+}
+
+func haveEqualPermissions(a, b *pb.Inode) bool {
+	for _, name := range []string{accessACLName, defaultACLName} {
+		aclOfA, _ := findXattr(a, name)
+		aclOfB, _ := findXattr(b, name)
+		if !bytes.Equal(aclOfA, aclOfB) {
+			return false
+		}
+	}
+	return a.GetMode() == b.GetMode() && a.GetUid() == b.GetUid() && a.GetGid() == b.GetGid()
+}

@@ -1,0 +1,90 @@
+package mount
+
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tallowmere/shotfs/internal/fsclient"
+)
+
+// retryTimeout ends a retry whose system call never sent an OPEN.
+const retryTimeout = 10 * time.Second
+
+// accessMode is how a thread is going to use the file that it looks up.
+type accessMode int
+
+const (
+	accessUnknown accessMode = iota
+	accessRead
+	accessWrite
+	accessTruncate
+)
+
+// retry is the state of a thread that was given ESTALE. The kernel then repeats
+// the path walk without its caches, but only once: a second ESTALE reaches the
+// application. So the repeated LOOKUP selects a node that suits the OPEN which
+// follows, and keeps that node's file open until then.
+type retry struct {
+	access accessMode
+	timer  *time.Timer
+	name   string    // Of the first regular file that the thread looked up since.
+	node   *node     // The answer to its latest lookup of name.
+	held   *openFile // Has one reference for this retry.
+}
+
+// startRetryLocked returns ESTALE and prepares for the thread's repeated walk.
+func (fs *fileSystem) startRetryLocked(thread uint32, access accessMode) fuse.Status {
+	fs.endRetryLocked(thread)
+	if thread == 0 && access == accessTruncate {
+		// All threads outside the mount's PID namespace have ID 0. None of the
+		// others may see the size of a node that awaits truncation.
+		access = accessUnknown
+	}
+	r := &retry{access: access}
+	r.timer = time.AfterFunc(retryTimeout, func() {
+		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
+		if fs.retriesByThread[thread] == r {
+			fs.endRetryLocked(thread)
+		}
+	})
+	fs.retriesByThread[thread] = r
+	repeatedWalks.Inc()
+	return statusStale
+}
+
+func (fs *fileSystem) endRetryLocked(thread uint32) {
+	if r := fs.retriesByThread[thread]; r != nil {
+		r.timer.Stop()
+		fs.holdFileLocked(r, nil)
+		delete(fs.retriesByThread, thread)
+	}
+}
+
+// holdFileLocked moves the reference of r to open, which may be nil.
+func (fs *fileSystem) holdFileLocked(r *retry, open *openFile) {
+	if open != nil {
+		open.referenceCount++
+	}
+	if previous := r.held; previous != nil && fs.dropReferenceLocked(previous) {
+		go func() { fs.recordFailure(nil, "save", previous.node, "", previous.closeFiles(fs.ctx)) }()
+	}
+	r.held = open
+}
+
+// reserveFileNodeLocked returns the node that answers a lookup of a regular file.
+func (fs *fileSystem) reserveFileNodeLocked(request entryRequest, entry *fsclient.Entry) *node {
+	r := fs.retriesByThread[request.thread]
+	if r == nil || r.name != "" && r.name != request.name {
+		fs.endRetryLocked(request.thread)
+		return fs.selectFileNodeLocked(entry, accessRead)
+	}
+	r.name = request.name
+	n := fs.selectFileNodeLocked(entry, r.access)
+	r.node = n
+	if n != nil && r.access != accessUnknown {
+		fs.holdFileLocked(r, n.open)
+	}
+	return n
+}

@@ -1,0 +1,49 @@
+package mount
+
+import (
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+const (
+	capacityMaxAge  = 10 * time.Second
+	statfsBlockSize = 4096
+	copiesPerSite   = 2
+)
+
+// capacityCache keeps statfs, which some programs call for every file, away from the volumes.
+type capacityCache struct {
+	mutex                      sync.Mutex
+	updateTime                 time.Time
+	totalBytes, availableBytes uint64
+}
+
+// StatFs reports the usable space of this site's reachable volumes.
+func (fs *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	capacity := &fs.capacity
+	capacity.mutex.Lock()
+	defer capacity.mutex.Unlock()
+	if time.Since(capacity.updateTime) > capacityMaxAge {
+		capacity.totalBytes, capacity.availableBytes = 0, 0
+		for _, volume := range fs.client.Volumes().GetStatus(fs.ctx) {
+			capacity.totalBytes += volume.Status.GetCapacityBytes() / copiesPerSite
+			capacity.availableBytes += volume.Status.GetAvailableBytes() / copiesPerSite
+		}
+		capacity.updateTime = time.Now()
+	}
+	*out = fuse.StatfsOut{
+		Blocks:  capacity.totalBytes / statfsBlockSize,
+		Bfree:   capacity.availableBytes / statfsBlockSize,
+		Bavail:  capacity.availableBytes / statfsBlockSize,
+		Files:   1 << core.SiteShift,
+		Ffree:   1 << core.SiteShift,
+		Bsize:   statfsBlockSize,
+		Frsize:  statfsBlockSize,
+		NameLen: core.MaxNameLength,
+	}
+	return fuse.OK
+}

@@ -1,0 +1,93 @@
+package mount
+
+import (
+	"bytes"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const capabilityXattrName = "security.capability"
+
+func findXattr(inode *pb.Inode, name string) (value []byte, exists bool) {
+	for _, xattr := range inode.GetXattrs() {
+		if string(xattr.GetName()) == name {
+			return xattr.GetValue(), true
+		}
+	}
+	return nil, false
+}
+
+func isACLName(name string) bool { return name == accessACLName || name == defaultACLName }
+
+func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
+	n := fs.getNode(header.NodeId)
+	if name == capabilityXattrName {
+		fs.recordWriter(n, header.Pid)
+	}
+	maxAge := cacheTimeout
+	if n.directory != nil && name != accessACLName {
+		maxAge = 0 // No LOOKUP precedes a request on a cached directory.
+	}
+	inode, err := fs.refreshAttributes(n, maxAge)
+	if err != nil {
+		return 0, fs.reportError(header.Pid, "getxattr", n, err)
+	}
+	value, exists := findXattr(inode, name)
+	if !exists {
+		return 0, fuse.ENODATA
+	}
+	return copyXattrReply(destination, value)
+}
+
+func (fs *fileSystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, destination []byte) (uint32, fuse.Status) {
+	n := fs.getNode(header.NodeId)
+	inode, err := fs.refreshAttributes(n, cacheTimeout)
+	if err != nil {
+		return 0, fs.reportError(header.Pid, "listxattr", n, err)
+	}
+	var names []byte
+	for _, xattr := range inode.GetXattrs() {
+		if header.Uid == 0 || !bytes.HasPrefix(xattr.GetName(), []byte("trusted.")) {
+			names = append(append(names, xattr.GetName()...), 0)
+		}
+	}
+	return copyXattrReply(destination, names)
+}
+
+func copyXattrReply(destination, value []byte) (uint32, fuse.Status) {
+	if copy(destination, value) < len(value) {
+		return uint32(len(value)), fuse.ERANGE
+	}
+	return uint32(len(value)), fuse.OK
+}
+
+func (fs *fileSystem) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	return fs.changeAttributes(input.Pid, fs.getNode(input.NodeId), func(inode *pb.Inode) (*pb.AttributeChange, error) {
+		if name == accessACLName {
+			return newAccessACLChange(inode, value, input.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0)
+		}
+		change := &pb.AttributeChange{SetXattrs: []*pb.Xattr{{Name: []byte(name), Value: bytes.Clone(value)}}}
+		switch {
+		case input.Flags&unix.XATTR_CREATE != 0:
+			change.XattrCondition = pb.XattrCondition_XATTR_CONDITION_ABSENT
+		case input.Flags&unix.XATTR_REPLACE != 0:
+			change.XattrCondition = pb.XattrCondition_XATTR_CONDITION_PRESENT
+		}
+		return change, nil
+	})
+}
+
+func (fs *fileSystem) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return fs.changeAttributes(header.Pid, fs.getNode(header.NodeId), func(inode *pb.Inode) (*pb.AttributeChange, error) {
+		change := &pb.AttributeChange{RemoveXattrs: [][]byte{[]byte(name)}}
+		if !isACLName(name) {
+			change.XattrCondition = pb.XattrCondition_XATTR_CONDITION_PRESENT
+		} else if _, exists := findXattr(inode, name); !exists {
+			change.RemoveXattrs = nil
+		}
+		return change, nil
+	})
+}

@@ -1,0 +1,130 @@
+package verify
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"regexp"
+	"slices"
+	"strconv"
+)
+
+// maxListedGapLength is the longest run of missing frames that is reported frame by frame.
+const maxListedGapLength = 100
+
+var (
+	frameRangePattern = regexp.MustCompile(`^(\d{1,9})(?:-(\d{1,9})(?:x(\d{1,9}))?)?$`)
+	// frameNamePattern matches a number that only extensions follow, as in sim.1001.bgeo.sc.
+	frameNamePattern = regexp.MustCompile(`(?s)^(|[^.].*?\D|[^.\d])(\d{1,9})((?:\.[A-Za-z][A-Za-z0-9]{0,4}){1,2})$`)
+	// otherNumberPattern matches names whose number is a version or a UDIM tile.
+	otherNumberPattern = regexp.MustCompile(`(?i)(^|[^a-z])v\d+(\.[a-z][a-z0-9]*)+$|\.(tx|tex|rat)$`)
+)
+
+// FrameRange is the frames First, First+Step and so on, up to Last. The zero
+// value is unset. It implements pflag.Value.
+type FrameRange struct{ First, Last, Step int }
+
+func (r *FrameRange) isSet() bool { return r.Step != 0 }
+
+// Set parses FIRST, FIRST-LAST or FIRST-LASTxSTEP.
+func (r *FrameRange) Set(text string) error {
+	if match := frameRangePattern.FindStringSubmatch(text); match != nil {
+		*r = FrameRange{parseDigits(match[1]), parseDigits(cmp.Or(match[2], match[1])), parseDigits(cmp.Or(match[3], "1"))}
+		if r.First <= r.Last && r.isSet() {
+			return nil
+		}
+	}
+	return fmt.Errorf("%q is not an ascending frame range such as 1001-1240 or 1001-1240x2", text)
+}
+
+func (r *FrameRange) String() string {
+	switch r.Step {
+	case 0:
+		return ""
+	case 1:
+		return fmt.Sprintf("%d-%d", r.First, r.Last)
+	default:
+		return fmt.Sprintf("%d-%dx%d", r.First, r.Last, r.Step)
+	}
+}
+
+// Type names the value in usage messages.
+func (*FrameRange) Type() string { return "range" }
+
+// parseDigits converts at most nine decimal digits, which cannot fail.
+func parseDigits(digits string) int {
+	number, _ := strconv.Atoi(digits)
+	return number
+}
+
+type namePattern struct{ prefix, suffix string }
+
+// sequence is the files of one directory whose names differ only in a number.
+type sequence struct {
+	namePattern
+	digitCount int // Of the shortest number.
+	numbers    []int
+}
+
+type sequenceSet map[namePattern]*sequence
+
+// addFile reports whether name is that of a frame, and adds it if so.
+func (s sequenceSet) addFile(name string) bool {
+	match := frameNamePattern.FindStringSubmatch(name)
+	if match == nil || otherNumberPattern.MatchString(name) {
+		return false
+	}
+	pattern, digits := namePattern{prefix: match[1], suffix: match[3]}, match[2]
+	if s[pattern] == nil {
+		s[pattern] = &sequence{namePattern: pattern, digitCount: len(digits)}
+	}
+	s[pattern].digitCount = min(s[pattern].digitCount, len(digits))
+	s[pattern].numbers = append(s[pattern].numbers, parseDigits(digits))
+	return true
+}
+
+// getExpectedFrames returns the frames that s must have. A single file, such as
+// sh010.json, is a sequence only if its number is among the requested frames.
+func (s *sequence) getExpectedFrames(requested FrameRange) (expected FrameRange, isSequence bool) {
+	first, last := slices.Min(s.numbers), slices.Max(s.numbers)
+	if requested.isSet() {
+		return requested, first != last || requested.First <= first && first <= requested.Last
+	}
+	return FrameRange{first, last, 1}, first != last
+}
+
+// findGaps yields the runs of expected frames that s lacks, in time that does not depend on their length.
+func (s *sequence) findGaps(expected FrameRange) iter.Seq[FrameRange] {
+	return func(yield func(FrameRange) bool) {
+		end := expected.Last - (expected.Last-expected.First)%expected.Step + expected.Step
+		next := expected.First
+		for _, number := range append(slices.Sorted(slices.Values(s.numbers)), end) {
+			if number < next || number > end || (number-next)%expected.Step != 0 {
+				continue
+			}
+			if number > next && !yield(FrameRange{next, number - expected.Step, expected.Step}) {
+				return
+			}
+			next = number + expected.Step
+		}
+	}
+}
+
+// findMissingFrames yields the name of each missing frame. A long run yields only
+// its first name, with a description of the rest.
+func (s *sequence) findMissingFrames(expected FrameRange) iter.Seq2[string, string] {
+	return func(yield func(name, detail string) bool) {
+		for gap := range s.findGaps(expected) {
+			detail := ""
+			if (gap.Last-gap.First)/gap.Step >= maxListedGapLength {
+				detail = "as are all the frames " + gap.String()
+				gap.Last = gap.First
+			}
+			for number := gap.First; number <= gap.Last; number += gap.Step {
+				if !yield(fmt.Sprintf("%s%0*d%s", s.prefix, s.digitCount, number, s.suffix), detail) {
+					return
+				}
+			}
+		}
+	}
+}
