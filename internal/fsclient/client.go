@@ -64,6 +64,9 @@ type Client struct {
 	sequences   sequenceTable
 	policy      atomic.Pointer[activePolicy]
 
+	purgeMutex     sync.Mutex // Held while the cache is purged.
+	purgedRevision atomic.Uint64
+
 	// lifetime bounds background work: read-ahead, discards and delayed unlocks.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -74,6 +77,11 @@ type Client struct {
 
 // Connect opens the cache directory and acquires a lease.
 func Connect(ctx context.Context, options Options) (*Client, error) {
+	return connect(ctx, options, options.Endpoint)
+}
+
+// connect lets tests intercept the calls to meta nodes.
+func connect(ctx context.Context, options Options, metaEndpoint metaclient.Endpoint) (*Client, error) {
 	options.Site = cmp.Or(options.Site, options.Endpoint.Identity().Site)
 	options.DiskCacheSize = cmp.Or(options.DiskCacheSize, DefaultDiskCacheSize)
 	options.MemoryCacheSize = cmp.Or(options.MemoryCacheSize, DefaultMemoryCacheSize)
@@ -86,8 +94,8 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 		buffers: content.NewPool(options.CacheDirectory, cmp.Or(options.WriteBufferSize, DefaultWriteBufferSize)),
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	c.meta = metaclient.New(options.Endpoint, options.Site, metaclient.Options{
-		OnDirectoriesChanged: options.OnDirectoriesChanged, OnSiteState: c.applySiteState,
+	c.meta = metaclient.New(metaEndpoint, options.Site, metaclient.Options{
+		OnDirectoriesChanged: options.OnDirectoriesChanged, OnSiteState: c.applySiteState, GetPurgedRevision: c.getPurgedRevision,
 	})
 	err := c.openStorage()
 	if err == nil {

@@ -236,8 +236,9 @@ func (s *save) send(ctx context.Context, lease *metaclient.Lease, requestID *pb.
 		s.requestID = requestID
 		result, err := lease.Mutate(ctx, mutation)
 		kind := core.GetKind(err)
-		// The end of a lease erases the record of whether an earlier send took effect.
-		if err == nil || (isRefusal(err) && (kind != core.KindLeaseEnded || !wasSent)) {
+		// These two refusals precede deduplication, so an earlier send may have taken effect.
+		isInconclusive := kind == core.KindInlineRefused || (kind == core.KindLeaseEnded && wasSent)
+		if err == nil || (isRefusal(err) && !isInconclusive) {
 			s.requestID = nil
 			return result, err
 		}

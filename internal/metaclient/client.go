@@ -30,6 +30,9 @@ type Options struct {
 	OnDirectoriesChanged func(directories []uint64, all bool)
 	// OnSiteState receives each new revision of the site state.
 	OnSiteState func(state *pb.SiteState)
+	// GetPurgedRevision is instead called by lease renewals, with the revision of the
+	// policy. It returns pb.RenewLeaseRequest.PurgedPolicyRevision. Nil means that nothing is cached.
+	GetPurgedRevision func(policyRevision uint64) uint64
 }
 
 // Client is safe for concurrent use. While idle it runs no goroutine of its own.

@@ -117,12 +117,16 @@ func (l *Lease) observeError(err error) {
 // renewPeriodically reports as pins_index the index of the previous renewal, so
 // an inode that was read less than one interval ago can always be pinned.
 func (l *Lease) renewPeriodically(ctx context.Context, pins *PinSet, index uint64) {
+	var policyRevision uint64
 	// A random phase spreads the renewals of clients that started together.
 	for delay := rand.N(core.LeaseRenewInterval); core.Sleep(ctx, delay) == nil; delay = core.LeaseRenewInterval {
-		request := &pb.RenewLeaseRequest{Lease: l.grant.GetId(), Pins: pins.buildReport(index), PinsIndex: index}
+		request := &pb.RenewLeaseRequest{Lease: l.grant.GetId(), Pins: pins.buildReport(index), PinsIndex: index, PurgedPolicyRevision: policyRevision}
+		if getPurgedRevision := l.client.options.GetPurgedRevision; getPurgedRevision != nil {
+			request.PurgedPolicyRevision = getPurgedRevision(policyRevision)
+		}
 		response, err := CallLeader(ctx, l.client, bindRequest(pb.MetaClient.RenewLease, request))
 		if err == nil {
-			index = response.GetIndex()
+			index, policyRevision = response.GetIndex(), response.GetPolicyRevision()
 		}
 		l.observeError(err)
 	}

@@ -21,7 +21,7 @@ type watchStream struct {
 
 // Watch passes each response of the change feed to handle, heartbeats included,
 // until ctx ends, handle fails, or the site has not answered for DefaultTimeout.
-// When a node fails it resumes on another, with no gap and no duplicate.
+// When a node fails it resumes on another, from the last cursor.
 func (c *Client) Watch(ctx context.Context, request *pb.WatchRequest, handle func(*pb.WatchResponse) error) error {
 	cursor := request.GetCursor()
 	for {

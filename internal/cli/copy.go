@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/treecopy"
+)
+
+const copyProgressInterval = 200 * time.Millisecond
+
+func init() {
+	registerCommand(newImportCommand)
+	registerCommand(newExportCommand)
+}
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import SOURCE PATH",
+		Short: "Make PATH a copy of a local tree, in parallel; run it again to resume",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return runCopy(command, arguments[1], func(client *fsclient.Client, namespacePath string, statistics *treecopy.Statistics) error {
+				return treecopy.Import(command.Context(), client, arguments[0], namespacePath, statistics)
+			})
+		},
+	}
+	addJSONFlag(command)
+	return command
+}
+
+func newExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export PATH DESTINATION",
+		Short: "Make a local tree a copy of PATH, in parallel; run it again to resume",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return runCopy(command, arguments[0], func(client *fsclient.Client, namespacePath string, statistics *treecopy.Statistics) error {
+				return treecopy.Export(command.Context(), client, namespacePath, arguments[1], statistics)
+			})
+		},
+	}
+	addJSONFlag(command)
+	return command
+}
+
+type copyReport struct {
+	CopiedFiles  int64 `json:"copied_files"`
+	CopiedBytes  int64 `json:"copied_bytes"`
+	SkippedFiles int64 `json:"skipped_files"`
+	Directories  int64 `json:"directories"`
+}
+
+func newCopyReport(statistics *treecopy.Statistics) copyReport {
+	return copyReport{statistics.CopiedFiles.Load(), statistics.CopiedBytes.Load(), statistics.SkippedFiles.Load(), statistics.Directories.Load()}
+}
+
+func (r copyReport) String() string {
+	return fmt.Sprintf("%d files copied (%s), %d up to date, %d directories", r.CopiedFiles, humanize.Bytes(uint64(r.CopiedBytes)), r.SkippedFiles, r.Directories)
+}
+
+// runCopy runs copyTree with a client of its own, so that no byte passes through the kernel mount.
+func runCopy(command *cobra.Command, mountPath string, copyTree func(*fsclient.Client, string, *treecopy.Statistics) error) error {
+	located, endpoint, err := openMountPath(command, mountPath)
+	if err != nil {
+		return err
+	}
+	defer endpoint.Close()
+	client, err := fsclient.Connect(command.Context(), fsclient.Options{Endpoint: endpoint, Site: located.Site})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+
+	var statistics treecopy.Statistics
+	progress := startProgress(command, "Copying")
+	progressContext, stopUpdates := context.WithCancel(command.Context())
+	go core.RunPeriodically(progressContext, copyProgressInterval, func() { progress.update(0, 0, newCopyReport(&statistics).String()) })
+	err = copyTree(client, located.NamespacePath, &statistics)
+	stopUpdates()
+	progress.stop()
+
+	report := newCopyReport(&statistics)
+	return errors.Join(err, printReport(command, report, func(output io.Writer) { fmt.Fprintln(output, report) }))
+}

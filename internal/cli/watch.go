@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/shotfs/internal/changefeed"
+	"github.com/tallowmere/shotfs/internal/metaclient"
+)
+
+func init() { registerCommand(newWatchCommand) }
+
+func newWatchCommand() *cobra.Command {
+	var request changefeed.Request
+	command := &cobra.Command{
+		Use:   "watch PATH",
+		Short: "Print the changes under PATH in causal order, each once it is readable at this site",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return runWatch(command, arguments[0], request)
+		},
+	}
+	command.Flags().StringVar(&request.Match, "match", "", "print only paths, relative to PATH, that match `GLOB`")
+	command.Flags().StringVar(&request.Cursor, "cursor", "", "resume after the event that had `CURSOR`")
+	addJSONFlag(command)
+	return command
+}
+
+func runWatch(command *cobra.Command, localPath string, request changefeed.Request) error {
+	located, endpoint, err := openMountPath(command, localPath)
+	if err != nil {
+		return err
+	}
+	defer endpoint.Close()
+	meta := metaclient.New(endpoint, located.Site, metaclient.Options{})
+	defer meta.Close()
+	request.Path = located.NamespacePath
+	for event, err := range changefeed.Follow(command.Context(), meta, request) {
+		switch {
+		case command.Context().Err() != nil:
+			return nil // A signal is the normal end of a watch.
+		case errors.Is(err, changefeed.ErrCursorExpired):
+			return fmt.Errorf("%w; watch without --cursor, then rescan the tree", err)
+		case err != nil:
+			return err
+		}
+		if err := printReport(command, event, func(output io.Writer) { printWatchEvent(output, event) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func printWatchEvent(output io.Writer, event changefeed.Event) {
+	if event.Type != changefeed.Checkpoint {
+		fmt.Fprintf(output, "%s\t%s\t%s\n", event.Cursor, event.Type, escapeText(event.Path))
+	}
+}

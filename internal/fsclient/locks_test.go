@@ -1,0 +1,90 @@
+package fsclient
+
+import (
+	"context"
+	"encoding/binary"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const testHolder = 7
+
+func newWholeFileLock(lockType pb.LockType) *pb.Lock {
+	return &pb.Lock{Type: lockType, End: math.MaxInt64, Holder: testHolder}
+}
+
+func incrementUnderLock(ctx context.Context, file *File) error {
+	if _, err := file.SetLock(ctx, newWholeFileLock(pb.LockType_LOCK_TYPE_EXCLUSIVE), true); err != nil {
+		return err
+	}
+	counter := make([]byte, 8)
+	if _, err := file.ReadAt(ctx, counter, 0); err != nil {
+		return err
+	}
+	if err := file.WriteAt(ctx, binary.BigEndian.AppendUint64(nil, binary.BigEndian.Uint64(counter)+1), 0); err != nil {
+		return err
+	}
+	return file.ReleaseLocks(ctx, testHolder, false)
+}
+
+// Each client starts from its own uncommitted file, so the count is right only if
+// a lock joins the existing file and moves to its version, and an unlock commits.
+func TestLockedIncrementsAreNotLost(t *testing.T) {
+	const incrementCount = 10
+	f := newFixture(t)
+	var files []*File
+	for _, client := range []*testClient{f.writer, f.neighbor, f.remote} {
+		files = append(files, client.openFile("counter", OpenOptions{Write: true}))
+	}
+	var workers errgroup.Group
+	for _, file := range files {
+		workers.Go(func() (err error) {
+			for count := 0; count < incrementCount && err == nil; count++ {
+				err = incrementUnderLock(t.Context(), file)
+			}
+			return err
+		})
+	}
+	require.NoError(t, workers.Wait())
+	f.writer.requireContent("counter", binary.BigEndian.AppendUint64(nil, uint64(len(files)*incrementCount)))
+}
+
+func TestLockMovesAReadDescriptorAndExcludesWriters(t *testing.T) {
+	f := newFixture(t)
+	f.writer.writeFile("database", []byte("old"))
+	reader := f.remote.openFile("database", OpenOptions{})
+	f.writer.writeFile("database", []byte("newer"))
+	hasMoved, err := reader.SetLock(t.Context(), newWholeFileLock(pb.LockType_LOCK_TYPE_SHARED), false)
+	require.NoError(t, err)
+	require.True(t, hasMoved)
+	require.Equal(t, "newer", string(readAll(t, reader)))
+
+	writer, exclusive := f.writer.openFile("database", OpenOptions{Write: true}), newWholeFileLock(pb.LockType_LOCK_TYPE_EXCLUSIVE)
+	_, err = writer.SetLock(t.Context(), exclusive, false)
+	requireKind(t, core.KindWouldBlock, err)
+	conflict, err := writer.TestLock(t.Context(), exclusive)
+	require.NoError(t, err)
+	require.Equal(t, pb.LockType_LOCK_TYPE_SHARED, conflict.GetType())
+}
+
+func TestHolderThatLostItsLeaseCannotCommit(t *testing.T) {
+	f := newFixture(t)
+	paused := f.writer.openFile("counter", OpenOptions{Write: true})
+	_, err := paused.SetLock(t.Context(), newWholeFileLock(pb.LockType_LOCK_TYPE_EXCLUSIVE), false)
+	require.NoError(t, err)
+	require.NoError(t, paused.WriteAt(t.Context(), []byte("obsolete"), 0))
+	f.writer.expireLease()
+	require.NoError(t, incrementUnderLock(t.Context(), f.remote.openFile("counter", OpenOptions{Write: true})))
+
+	requireKind(t, core.KindLeaseEnded, paused.ReleaseLocks(t.Context(), testHolder, false))
+	require.Error(t, paused.Sync(t.Context()))
+	requireKind(t, core.KindConflict, f.writer.retryOnlyFailedSave())
+	require.NoError(t, incrementUnderLock(t.Context(), paused))
+	f.remote.requireContent("counter", binary.BigEndian.AppendUint64(nil, 2))
+}

@@ -1,0 +1,59 @@
+package fsclient
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/policy"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// getPurgedRevision returns the last policy revision that the disk cache complies
+// with, and starts a purge if that is not policyRevision.
+func (c *Client) getPurgedRevision(policyRevision uint64) uint64 {
+	if c.purgedRevision.Load() != policyRevision && c.purgeMutex.TryLock() {
+		go func() {
+			defer c.purgeMutex.Unlock()
+			if err := c.purgeForbiddenChunks(c.lifetime); err != nil {
+				slog.Warn("cannot check the disk cache against the residency rules", "error", err)
+				return
+			}
+			c.purgedRevision.Store(policyRevision)
+		}()
+	}
+	return c.purgedRevision.Load()
+}
+
+// purgeForbiddenChunks evicts the cached chunks that a residency rule excludes from this site.
+func (c *Client) purgeForbiddenChunks(ctx context.Context) error {
+	ids := c.cache.ListChunks()
+	if len(ids) == 0 {
+		return nil
+	}
+	if err := c.Barrier(ctx); err != nil {
+		return err
+	}
+	rules, err := c.getPolicy()
+	if err != nil || !slices.ContainsFunc(rules.Rules(), (*policy.Rule).HasResidency) {
+		return err
+	}
+	for batch := range slices.Chunk(ids, core.MaxListCount) {
+		stamps := make([]*pb.ChunkStamp, len(batch))
+		for index := range batch {
+			stamps[index] = &pb.ChunkStamp{Id: batch[index][:]}
+		}
+		verdicts, err := c.meta.CheckChunks(ctx, c.options.Site.Location(), stamps)
+		if err != nil {
+			return err
+		}
+		for index, verdict := range verdicts {
+			// A released chunk has no path any more, so it may have been confined too.
+			if verdict == pb.ChunkVerdict_CHUNK_VERDICT_FORBIDDEN || verdict == pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE {
+				c.cache.Evict(batch[index])
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+// Package inprocess runs the meta and volume nodes of a cluster inside a test's
+// process, where the race detector sees them. It has no bucket and no link emulator.
+package inprocess
+
+import (
+	"context"
+	"crypto/rand"
+	"testing"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/meta"
+	"github.com/tallowmere/shotfs/internal/metaclient"
+	"github.com/tallowmere/shotfs/internal/transport/transporttest"
+	"github.com/tallowmere/shotfs/internal/volume"
+	"github.com/tallowmere/shotfs/test/harness"
+)
+
+// Cluster is a running cluster that belongs to one test. Only that test's goroutine may start and stop nodes.
+type Cluster struct {
+	*transporttest.Cluster
+	stopByNode map[string]func()
+}
+
+// StartCluster returns once every site serves. Each has metaCount meta nodes and two volumes.
+func StartCluster(t testing.TB, metaCount int, sites ...string) *Cluster {
+	options := transporttest.Options{Sites: sites, MetaCount: metaCount, VolumeCount: 2}
+	cluster := &Cluster{Cluster: transporttest.NewCluster(t, options), stopByNode: map[string]func(){}}
+	for _, site := range cluster.Config().Sites {
+		for _, node := range site.Nodes {
+			cluster.StartNodes(node.Name)
+		}
+	}
+	administrator := cluster.NewEndpoint(config.AdminName)
+	for _, site := range cluster.Config().Sites {
+		client := metaclient.New(administrator, site.ID, metaclient.Options{})
+		harness.WaitUntil(t, func() error { return client.Sync(t.Context(), core.RootInode) })
+		client.Close()
+	}
+	return cluster
+}
+
+// StartNodes starts nodes that are not running, with the data that they had.
+func (c *Cluster) StartNodes(names ...string) {
+	for _, name := range names {
+		endpoint, run := c.NewEndpoint(name), volume.Run
+		if c.GetNode(name).Role == config.RoleMeta {
+			run = meta.Run
+		}
+		c.stopByNode[name] = c.Start(func(ctx context.Context) error { return run(ctx, endpoint) })
+	}
+}
+
+// StopNodes stops nodes and waits until they have ended.
+func (c *Cluster) StopNodes(names ...string) {
+	for _, name := range names {
+		c.stopByNode[name]()
+	}
+}
+
+// GenerateData returns size incompressible bytes.
+func GenerateData(size int) []byte {
+	data := make([]byte, size)
+	_, _ = rand.Read(data) // It never returns an error.
+	return data
+}
