@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/consensus"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/internal/placement"
 	"github.com/tallowmere/shotfs/internal/replication"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -41,6 +42,7 @@ type server struct {
 	state      *stateMachine
 	group      *consensus.Group
 	replicator *replication.Replicator
+	placement  *placement.Service
 	auditLog   *auditLog
 
 	inlineBudget *inlineBudget
@@ -62,10 +64,11 @@ func RunWithOptions(ctx context.Context, endpoint *transport.Endpoint, options O
 	if err != nil {
 		return err
 	}
-	grpcServer := endpoint.NewServer(buildAccessRules())
+	grpcServer := endpoint.NewServer(buildAccessRules(placement.AccessRules))
 	pb.RegisterMetaServer(grpcServer, s)
 	s.group.Register(grpcServer)
 	s.replicator.Register(grpcServer)
+	s.placement.Register(grpcServer)
 
 	// The listener outlives ctx, because the group needs it to transfer leadership.
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
@@ -78,6 +81,7 @@ func RunWithOptions(ctx context.Context, endpoint *transport.Endpoint, options O
 	for _, task := range []func(){
 		func() { s.replicator.Run(ctx) },
 		func() { s.group.RunWhileLeader(ctx, s.maintainLeases) },
+		func() { s.group.RunWhileLeader(ctx, s.placement.RunAsLeader) },
 	} {
 		tasks.Go(func() error {
 			task()
@@ -113,6 +117,8 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 	s.replicator = replication.New(replication.Options{
 		Endpoint: endpoint, Group: s.group, GetPinReport: s.getPinReport, Restored: options.Restored,
 	})
+	s.placement = s.newPlacement()
+	s.state.observeResults = s.placement.Observe
 	return s, nil
 }
 

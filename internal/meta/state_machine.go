@@ -20,6 +20,7 @@ type stateMachine struct {
 	siteState    atomic.Pointer[pb.SiteState]
 	// recordsApplied fires just before the records become readable: pass a barrier after it.
 	recordsApplied core.Signal
+	observeResults func([]*namespace.Result)
 }
 
 func (m *stateMachine) Apply(batch *pebble.Batch, index uint64, encodedCommand []byte) (any, error) {
@@ -36,14 +37,17 @@ func (m *stateMachine) Apply(batch *pebble.Batch, index uint64, encodedCommand [
 
 func (m *stateMachine) Publish(index uint64, untypedResults []any) {
 	hasRecords := false
+	results := make([]*namespace.Result, 0, len(untypedResults))
 	for _, untypedResult := range untypedResults {
 		result, _ := untypedResult.(*namespace.Result)
+		results = append(results, result)
 		if result.StateReplaced {
 			m.directoryLog.reset(index)
 		}
 		m.directoryLog.append(index, result.ChangedDirectories)
 		hasRecords = hasRecords || len(result.Records) > 0
 	}
+	m.observeResults(results)
 	if hasRecords {
 		m.recordsApplied.Broadcast()
 	}

@@ -10,10 +10,12 @@ import (
 
 // Background changes share each site's Raft log and stream with publishes. A
 // small batch bounds the delay of a publish queued behind one, and the interval
-// bounds the rate at maxBatchSize / batchInterval changes per second.
+// bounds the rate.
 const (
 	maxBatchSize  = 128
 	batchInterval = 25 * time.Millisecond
+	// MaxChangeRate is the number of files per second that a site reports to one owner.
+	MaxChangeRate = maxBatchSize * float64(time.Second/batchInterval)
 	// maxBatchesInFlight sustains that rate over a round trip of 800 ms.
 	maxBatchesInFlight = 32
 	// requestTimeout bounds a mutation or a request to the volumes that moves no chunk.

@@ -1,8 +1,8 @@
 package placement
 
 import (
+	"cmp"
 	"context"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -35,8 +35,8 @@ type server struct {
 	*Service
 }
 
-func isWithinSubtree(path, subtree string) bool {
-	return strings.HasPrefix(path+"/", strings.TrimSuffix(subtree, "/")+"/")
+func getCallerSubtree(ctx context.Context) string {
+	return cmp.Or(transport.GetPeerIdentity(ctx).Subtree, "/")
 }
 
 func requireAdministrator(ctx context.Context, action string) error {
@@ -59,9 +59,9 @@ func (s server) openInode(ctx context.Context, inode uint64) (*reconciler, *file
 	if f == nil {
 		return nil, nil, core.Errorf(core.KindNotFound, "inode %d does not exist", inode)
 	}
-	subtree := transport.GetPeerIdentity(ctx).Subtree
+	subtree := getCallerSubtree(ctx)
 	for _, path := range f.linkPaths {
-		if isWithinSubtree(path, subtree) {
+		if core.IsWithin(path, subtree) {
 			f.path = path
 			return r, f, nil
 		}
@@ -94,6 +94,9 @@ func (s server) LocateFile(ctx context.Context, request *pb.LocateFileRequest) (
 	}
 	if f.current != nil {
 		response.Instances = uint64(core.GetInstances(f.current) & (topology.existing | inlineSet))
+	}
+	for location := range core.LocationSet(response.Instances).All() {
+		response.BytesByLocation[uint32(location)] = 0 // An empty file has an instance but no chunk.
 	}
 	f.retained = nil
 	for plan := range topology.planChunks(f) {

@@ -5,7 +5,6 @@ package placement
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"runtime"
 	"slices"
@@ -114,7 +113,7 @@ func (s *Service) runReconcilers(ctx context.Context, volumes volumeClient) {
 		if err == nil {
 			err = r.runLoops(ctx)
 		}
-		if ctx.Err() == nil && !errors.Is(err, errNotRunning) {
+		if ctx.Err() == nil && core.GetKind(err) != core.KindUnavailable && core.GetKind(err) != core.KindNotLeader {
 			errorLogLimit.Do(func() { slog.Error("placement failed and will restart", "error", err) })
 		}
 	})

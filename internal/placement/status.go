@@ -33,7 +33,7 @@ func (s server) GetPlacementStatus(ctx context.Context, request *pb.PlacementSta
 	if request.GetAllSites() {
 		response.Sites = append(response.Sites, r.queryPeers(ctx)...)
 	}
-	subtree := transport.GetPeerIdentity(ctx).Subtree
+	subtree := getCallerSubtree(ctx)
 	for _, site := range response.Sites {
 		site.Problems, site.Pins = keepWithinSubtree(site.Problems, subtree), keepWithinSubtree(site.Pins, subtree)
 	}
@@ -41,7 +41,7 @@ func (s server) GetPlacementStatus(ctx context.Context, request *pb.PlacementSta
 }
 
 func keepWithinSubtree[T interface{ GetPath() []byte }](items []T, subtree string) []T {
-	return slices.DeleteFunc(items, func(item T) bool { return !isWithinSubtree(string(item.GetPath()), subtree) })
+	return slices.DeleteFunc(items, func(item T) bool { return !core.IsWithin(string(item.GetPath()), subtree) })
 }
 
 func (r *reconciler) getSiteStatus() (*pb.SitePlacementStatus, error) {

@@ -41,7 +41,7 @@ func newSurveyBuilder(topology topology, rules *policy.Policy, revision uint64) 
 func (b *surveyBuilder) addFiles(files []*file) {
 	for _, f := range files {
 		b.survey.HasResidency = b.survey.HasResidency || f.objective.Confined
-		if f.needsOwnerChange() {
+		if b.topology.needsOwnerChange(f) {
 			b.survey.OwnerChangeCount++
 			b.addMisalignedPath(f)
 		} else if !f.isDirectory() {

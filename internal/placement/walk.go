@@ -144,7 +144,7 @@ func (r pageReader) readDeletedPage(root *file, after *pb.ExpiryPosition) ([]*fi
 		if err != nil {
 			return nil, err
 		}
-		if len(f.retained) > 0 && isWithinSubtree(f.path, root.path) && r.isSelected(f) {
+		if len(f.retained) > 0 && core.IsWithin(f.path, root.path) && r.isSelected(f) {
 			files = append(files, f)
 		}
 	}

@@ -66,7 +66,7 @@ func (t topology) planWork(f *file, pinDuration time.Duration) work {
 	result := work{file: f, pinDuration: pinDuration}
 	// Only the owner drops: it alone orders the file's changes, so two drops cannot each count on the other's copy.
 	isOwner := core.Location(f.inode.GetOwnerSite()) == t.self
-	if isOwner && f.needsOwnerChange() {
+	if isOwner && t.needsOwnerChange(f) {
 		result.newOwner = f.objective.Owner
 		if !t.reachable.Contains(result.newOwner.Location()) {
 			return work{file: f, blocker: core.Errorf(core.KindUnreachable, "the site that a rule names as owner is unreachable")}
@@ -132,8 +132,8 @@ func (w *work) chooseClass() workClass {
 
 func (f *file) isDirectory() bool { return f.inode.GetType() == pb.FileType_FILE_TYPE_DIRECTORY }
 
-func (f *file) needsOwnerChange() bool {
-	return f.isDirectory() && f.inode.GetLinkCount() > 0 && f.objective.Owner != 0 && uint32(f.objective.Owner) != f.inode.GetOwnerSite()
+func (t topology) needsOwnerChange(f *file) bool {
+	return f.isDirectory() && f.inode.GetLinkCount() > 0 && t.existing.Contains(f.objective.Owner.Location()) && uint32(f.objective.Owner) != f.inode.GetOwnerSite()
 }
 
 // getTaskDirectory returns the inode whose task visits f. No directory lists a deleted file.

@@ -37,7 +37,7 @@ type parser struct {
 }
 
 // Parse compiles the YAML text of a policy. An error has core.KindInvalid and
-// names the line and the cause. An empty source has no rules.
+// names the line and the cause. A blank source gives a nil Policy.
 //
 // A stored policy must remain valid after a site is retired, so Parse accepts
 // retired sites and omits them from PlaceOn and Owner. A new policy must also
@@ -50,20 +50,25 @@ func Parse(source []byte, sites []*pb.SiteInfo) (*Policy, error) {
 	if _, err := config.DecodeYAML(source, &root); err != nil {
 		return nil, err
 	}
+	if len(root.Content) == 0 || isNull(root.Content[0]) {
+		return nil, nil
+	}
 	p := newParser(sites)
-	if len(root.Content) > 0 && !isNull(root.Content[0]) {
-		if err := visitMapping(root.Content[0], []string{"rules"}, p.parseRules); err != nil {
-			return nil, err
-		}
+	if err := visitMapping(root.Content[0], []string{"rules"}, p.parseRules); err != nil {
+		return nil, err
 	}
 	return compileRules(p.rules), nil
 }
 
 // ParseCandidate is Parse followed by CheckLocations, for a policy that is about to be applied.
+// It refuses a blank source, so that a truncated file cannot withdraw every rule.
 func ParseCandidate(source []byte, sites []*pb.SiteInfo, hasBucket bool) (*Policy, error) {
 	candidate, err := Parse(source, sites)
 	if err != nil {
 		return nil, err
+	}
+	if candidate == nil {
+		return nil, newLineError(1, `expected the key rules; write "rules: []" for a policy without rules`)
 	}
 	return candidate, candidate.CheckLocations(GetAvailableLocations(sites, hasBucket))
 }

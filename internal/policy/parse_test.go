@@ -37,6 +37,7 @@ func TestEmptyPolicyHasNoRules(t *testing.T) {
 
 func TestInvalidPolicyNamesLineAndCause(t *testing.T) {
 	for source, expected := range map[string]string{
+		"# comment":                     "line 1: expected the key rules",
 		"rule: []":                      `line 1: unknown key "rule"`,
 		"rules:\n  name: a":             "line 2: rules: expected a list",
 		"rules:\n\t- name: a":           "line 2: found character",
@@ -71,10 +72,7 @@ func TestInvalidPolicyNamesLineAndCause(t *testing.T) {
 
 		formatRules("match: /a/**, confine_to: [lon, mtl, van]", "match: /*/b/**, exclude_from: lon", "match: /**/c/**, exclude_from: van"): `line 4: rule "rule-3" overlaps rule "rule-1" (line 2) and rule "rule-2" (line 3)`,
 	} {
-		policy, err := Parse([]byte(source), testSites)
-		if err == nil {
-			err = policy.CheckLocations(testLocations)
-		}
+		_, err := ParseCandidate([]byte(source), testSites, true)
 		require.ErrorContains(t, err, expected)
 		require.Equal(t, core.KindInvalid, core.GetKind(err))
 	}

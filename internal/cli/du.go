@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+func init() { registerCommand(newDiskUsageCommand) }
+
+type diskUsageReport struct {
+	fileUsage
+	Unprotected fileUsage       `json:"unprotected"`
+	Locations   []locationUsage `json:"locations"`
+}
+
+type locationUsage struct {
+	Location string `json:"location"`
+	fileUsage
+	Retained fileUsage `json:"retained"`
+}
+
+func newDiskUsageCommand() *cobra.Command {
+	return makePathOptional(newPathCommand("du [PATH]", "Show a tree's usage by location", runDiskUsage))
+}
+
+func runDiskUsage(command *cobra.Command, client siteClient, path string) error {
+	inode, err := client.resolveInode(command.Context(), path)
+	if err != nil {
+		return err
+	}
+	survey, err := runSurvey(command, client, &pb.SurveyRequest{Inode: inode, WithDeleted: true})
+	if err != nil {
+		return err
+	}
+	report := diskUsageReport{newFileUsage(survey.GetTotal()), newFileUsage(survey.GetUnprotected()), []locationUsage{}}
+	for _, location := range slices.Sorted(maps.Keys(survey.GetLocations())) {
+		usage := survey.GetLocations()[location]
+		report.Locations = append(report.Locations, locationUsage{client.getLocationName(location), newFileUsage(usage.GetCurrent()), newFileUsage(usage.GetRetained())})
+	}
+	return printReport(command, report, func(output io.Writer) {
+		fmt.Fprintln(output, "LOCATION\tCURRENT VERSIONS\tRETAINED VERSIONS")
+		for _, usage := range report.Locations {
+			fmt.Fprintf(output, "%s\t%s\t%s\n", usage.Location, usage.fileUsage, usage.Retained)
+		}
+		fmt.Fprintf(output, "\ntotal: %s\nunprotected: %s\n", report.fileUsage, report.Unprotected)
+	})
+}

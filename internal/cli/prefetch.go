@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+func init() { registerCommand(newPrefetchCommand) }
+
+func newPrefetchCommand() *cobra.Command {
+	var siteName string
+	var pinDuration config.Duration
+	command := newPathCommand("prefetch PATH", "Bring a tree into a site's cache ahead of a job", func(command *cobra.Command, client siteClient, path string) error {
+		inode, err := client.resolveInode(command.Context(), path)
+		if err != nil {
+			return err
+		}
+		request := &pb.PrefetchTreeRequest{Inode: inode}
+		if siteName != "" {
+			site, err := client.cluster.FindSite(siteName)
+			if err != nil {
+				return err
+			}
+			request.Site = uint32(site.ID)
+		}
+		if command.Flags().Changed("pin") {
+			request.PinNanoseconds = new(int64(pinDuration))
+		}
+		return reportTreeOperation(command, func(onProgress func(*pb.TreeProgress)) (*pb.TreeProgress, error) {
+			return client.placement.PrefetchTree(command.Context(), request, onProgress)
+		})
+	})
+	command.Flags().StringVar(&siteName, "site", "", "the destination `SITE` (default: the mount's)")
+	command.Flags().Var(&pinDuration, "pin", "for this `DURATION`, keep the tree cached and fetch its new versions; 0 ends a pin")
+	return command
+}

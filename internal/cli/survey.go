@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+type fileUsage struct {
+	Files uint64 `json:"files"`
+	Bytes uint64 `json:"bytes"`
+}
+
+func newFileUsage(usage *pb.FileUsage) fileUsage {
+	return fileUsage{Files: usage.GetFileCount(), Bytes: usage.GetByteCount()}
+}
+
+func (u fileUsage) String() string {
+	return fmt.Sprintf("%s (%s)", english.Plural(int(u.Files), "file", ""), config.Size(u.Bytes))
+}
+
+type fileProblem struct {
+	Path   string `json:"path"`
+	Reason string `json:"reason"`
+}
+
+func convertFileProblems(problems []*pb.FileProblem) []fileProblem {
+	converted := make([]fileProblem, len(problems))
+	for index, problem := range problems {
+		converted[index] = fileProblem{Path: string(problem.GetPath()), Reason: problem.GetReason()}
+	}
+	return converted
+}
+
+func (p fileProblem) String() string { return escapeText(p.Path + ": " + p.Reason) }
+
+func runSurvey(command *cobra.Command, client siteClient, request *pb.SurveyRequest) (*pb.Survey, error) {
+	progress := startProgress(command, "scanning")
+	defer progress.stop()
+	return client.placement.SurveyTree(command.Context(), request, func(survey *pb.Survey) {
+		progress.update(0, 0, newFileUsage(survey.GetTotal()).String())
+	})
+}
+
+type treeReport struct {
+	fileUsage
+	ProblemCount uint64        `json:"problem_count"`
+	Problems     []fileProblem `json:"problems"`
+}
+
+// reportTreeOperation shows the progress and the result of run. Any problem gives exit code 1.
+func reportTreeOperation(command *cobra.Command, run func(onProgress func(*pb.TreeProgress)) (*pb.TreeProgress, error)) error {
+	progress := startProgress(command, command.Name())
+	result, err := run(func(partial *pb.TreeProgress) { progress.update(0, 0, newFileUsage(partial.GetDone()).String()) })
+	progress.stop()
+	if err != nil {
+		return err
+	}
+	report := treeReport{newFileUsage(result.GetDone()), result.GetProblemCount(), convertFileProblems(result.GetProblems())}
+	err = printReport(command, report, func(output io.Writer) {
+		for _, problem := range report.Problems {
+			fmt.Fprintln(output, problem)
+		}
+		fmt.Fprintf(output, "%s: %s, %d with problems\n", command.Name(), report.fileUsage, report.ProblemCount)
+	})
+	if err == nil && report.ProblemCount > 0 {
+		return exitCodeError(exitFailure)
+	}
+	return err
+}

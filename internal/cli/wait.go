@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/mountcontrol"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const alignmentPollInterval = 100 * time.Millisecond
+
+func init() { registerCommand(newWaitCommand) }
+
+func newWaitCommand() *cobra.Command {
+	var timeout config.Duration
+	command := newPathCommand("wait PATH", "Wait until a tree meets its placement objectives", func(command *cobra.Command, client siteClient, path string) error {
+		return runWait(command, client, path, time.Duration(timeout))
+	})
+	command.Flags().Var(&timeout, "timeout", "fail after this `DURATION` (default: no limit)")
+	return command
+}
+
+type alignmentWaiter struct {
+	client   siteClient
+	path     string
+	progress *progress
+	// remaining describes what the last poll was waiting for.
+	remaining string
+}
+
+func runWait(command *cobra.Command, client siteClient, path string, timeout time.Duration) error {
+	ctx := command.Context()
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	if err := mountcontrol.Sync(ctx, command.Flags().Arg(0)); err != nil {
+		return err
+	}
+	waiter := alignmentWaiter{client: client, path: path, progress: startProgress(command, "aligning"), remaining: "the first scan has not finished"}
+	survey, err := waiter.waitForAlignment(ctx)
+	waiter.progress.stop()
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("%s is not aligned after %v: %s%s", path, timeout, waiter.remaining, waiter.describeProblems(command.Context()))
+	}
+	if err != nil {
+		return err
+	}
+	total := newFileUsage(survey.GetTotal())
+	return printReport(command, total, func(output io.Writer) { fmt.Fprintln(output, "aligned:", total) })
+}
+
+func (w *alignmentWaiter) waitForAlignment(ctx context.Context) (*pb.Survey, error) {
+	inode, err := w.client.resolveInode(ctx, w.path)
+	for err == nil {
+		startTime := time.Now()
+		var survey *pb.Survey
+		if survey, err = w.pollAlignment(ctx, inode); err != nil || w.remaining == "" {
+			return survey, err
+		}
+		total := int64(survey.GetTotal().GetFileCount())
+		w.progress.update(total-int64(survey.GetMisaligned().GetFileCount()), total, w.remaining)
+		err = core.Sleep(ctx, max(alignmentPollInterval, 2*time.Since(startTime)))
+	}
+	return nil, err
+}
+
+// pollAlignment updates w.remaining, which becomes empty once the tree is aligned.
+func (w *alignmentWaiter) pollAlignment(ctx context.Context, inode uint64) (*pb.Survey, error) {
+	survey, err := w.client.placement.SurveyTree(ctx, &pb.SurveyRequest{Inode: inode}, func(*pb.Survey) {})
+	if err != nil {
+		return nil, err
+	}
+	var remaining []string
+	if misaligned := newFileUsage(survey.GetMisaligned()); misaligned.Files > 0 {
+		remaining = append(remaining, fmt.Sprintf("%s to copy or drop", misaligned))
+	}
+	if count := survey.GetOwnerChangeCount(); count > 0 {
+		remaining = append(remaining, fmt.Sprintf("%d directories to change owner", count))
+	}
+	if len(remaining) == 0 && survey.GetHasResidency() {
+		status, err := w.client.placement.GetStatus(ctx, &pb.PlacementStatusRequest{AllSites: true})
+		if err != nil {
+			return nil, err
+		}
+		for _, site := range status.GetSites() {
+			if site.GetResidencyRevision() < survey.GetPolicyRevision() {
+				remaining = append(remaining, fmt.Sprintf("residency at %s: %s", w.client.getLocationName(site.GetSite()), describeResidencyBlocker(site)))
+			}
+		}
+	}
+	w.remaining = strings.Join(remaining, "; ")
+	return survey, nil
+}
+
+func describeResidencyBlocker(site *pb.SitePlacementStatus) string {
+	return cmp.Or(site.GetError(), site.GetResidencyBlocker(), "in progress")
+}
+
+// describeProblems returns a line for the first failure below w.path that each site reports.
+func (w *alignmentWaiter) describeProblems(ctx context.Context) string {
+	status, _ := w.client.placement.GetStatus(ctx, &pb.PlacementStatusRequest{AllSites: true}) // The timeout is the error to report.
+	var lines strings.Builder
+	for _, site := range status.GetSites() {
+		for _, problem := range convertFileProblems(site.GetProblems()) {
+			if core.IsWithin(problem.Path, w.path) {
+				fmt.Fprintf(&lines, "\nat %s: %s", w.client.getLocationName(site.GetSite()), problem)
+				break
+			}
+		}
+	}
+	return lines.String()
+}
