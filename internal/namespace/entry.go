@@ -57,7 +57,7 @@ func (p *planner) checkNameIsFree(target entry) error {
 		return newEntryError(core.KindExists, target.link, "exists")
 	}
 	for key := range p.scanPrefix(tableReservation.makeLinkPrefix(target.link)) {
-		if getTrailingNumber(key) != p.lease.GetId() {
+		if getTrailingNumber(key) != p.getLeaseID() {
 			return newEntryError(core.KindExists, target.link, "is reserved by another client")
 		}
 	}
@@ -84,10 +84,10 @@ func (p *planner) planReserveName(request *pb.ReserveName) error {
 
 // planReservation sets whether the request's lease reserves link, and reports whether that is a change.
 func (p *planner) planReservation(link *pb.Link, reserved bool) bool {
-	if p.hasKey(makeReservationKey(link, p.lease.GetId())) == reserved {
+	if isReserved := p.lease.GetHadLeasedKeys() && p.hasKey(makeReservationKey(link, p.getLeaseID())); isReserved == reserved {
 		return false
 	}
-	effect := &pb.ReservationEffect{Link: link, Lease: p.lease.GetId(), Reserved: reserved}
+	effect := &pb.ReservationEffect{Link: link, Lease: p.getLeaseID(), Reserved: reserved}
 	p.addEffect(&pb.Effect{Change: &pb.Effect_SetReservation{SetReservation: effect}})
 	return true
 }
@@ -145,9 +145,9 @@ func (p *planner) planCreation(id uint64, link *pb.Link, effect *pb.CreateEffect
 	switch {
 	case p.lease == nil:
 		return nil, errLeaseRequired
-	case id-p.lease.FirstInode >= p.lease.InodeCount:
-		return nil, core.Errorf(core.KindInvalid, "inode ID %d is outside the range of lease %d", id, p.lease.Id)
-	case p.findInode(id) != nil:
+	case !isInLeaseRange(p.lease.Lease, id):
+		return nil, core.Errorf(core.KindInvalid, "inode ID %d is outside the range of lease %d", id, p.getLeaseID())
+	case id <= p.lease.HighestInode && p.findInode(id) != nil:
 		return nil, core.Errorf(core.KindInvalid, "inode ID %d is already in use", id)
 	}
 	p.addEffect(&pb.Effect{Inode: id, Change: &pb.Effect_Create{Create: effect}})

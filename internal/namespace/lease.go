@@ -23,7 +23,19 @@ func getLeaseNumber(lease uint64) uint64 { return lease - getLeaseBase(core.Leas
 
 // findLease returns nil for a lease that has ended.
 func (v *View) findLease(lease uint64) *pb.StoredLease {
+	if stored := v.writtenLeases[lease]; stored != nil {
+		return stored
+	}
 	return readMessage[pb.StoredLease](v, tableLease.makeKey(lease))
+}
+
+func (t *transaction) writeLease(stored *pb.StoredLease) {
+	t.writtenLeases[stored.Lease.GetId()] = stored
+	t.writeMessage(tableLease.makeKey(stored.Lease.GetId()), stored)
+}
+
+func isInLeaseRange(lease *pb.Lease, id uint64) bool {
+	return id-lease.GetFirstInode() < lease.GetInodeCount()
 }
 
 func newLeaseEndedError(lease uint64) error {
@@ -63,7 +75,7 @@ func (p *planner) planGrantLease(request *pb.GrantLease) error {
 }
 
 func (t *transaction) grantLease(lease *pb.Lease) {
-	t.writeMessage(tableLease.makeKey(lease.GetId()), &pb.StoredLease{Lease: lease})
+	t.writeLease(&pb.StoredLease{Lease: lease})
 	t.loadSite(t.record.Site).LastLeaseNumber = getLeaseNumber(lease.GetId())
 	t.writeSettings()
 }
@@ -88,12 +100,15 @@ func (t *transaction) endLease(lease uint64) {
 	}
 	t.deleteKeys(tableRequest.makeKey(lease), tableRequest.makeKey(lease+1))
 	t.deleteKey(tableLease.makeKey(lease))
+	delete(t.writtenLeases, lease)
 	t.addGarbage(makeLeaseSubject(lease), &pb.StoredGarbage{})
 }
 
 // writeLeasedKey writes a pair that exists only while lease does.
 func (t *transaction) writeLeasedKey(lease uint64, key, value []byte) {
-	if t.findLease(lease) != nil {
+	if stored := t.findLease(lease); stored != nil {
+		stored.HadLeasedKeys = true
+		t.writeLease(stored)
 		t.writeBytes(key, value)
 		t.writeBytes(append(tableLeasedKey.makeKey(lease), key...), nil)
 	}

@@ -53,7 +53,7 @@ func (p *planner) normalizeLock(requested *pb.Lock) (*pb.Lock, error) {
 		return nil, core.Errorf(core.KindInvalid, "invalid lock of type %d from %d to %d", requested.GetType(), requested.GetStart(), requested.GetEnd())
 	}
 	lock := proto.CloneOf(requested)
-	lock.Lease = p.lease.Id
+	lock.Lease = p.getLeaseID()
 	if lock.Flock {
 		lock.Start, lock.End = 0, math.MaxUint64
 	}

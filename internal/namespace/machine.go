@@ -78,13 +78,16 @@ func (m *Machine) Reset(reader pebble.Reader) error {
 }
 
 func (m *Machine) clearCaches(reader pebble.Reader) {
-	m.view = View{reader: reader, cache: newInodeCache()}
+	m.view = View{reader: reader, cache: newInodeCache(), writtenLeases: map[uint64]*pb.StoredLease{}}
 	m.headHashes = map[core.SiteID][]byte{}
 }
 
 // Apply applies command, the Raft entry at index, to batch, which must be indexed.
 // It does not modify command. An error is fatal: the batch must not be committed.
 func (m *Machine) Apply(batch *pebble.Batch, index uint64, command *pb.Command) (*Result, error) {
+	if err := checkFormat("a command in the Raft log", command.GetFormat(), storageFormat); err != nil {
+		return nil, err
+	}
 	m.view.reader = batch
 	t := &transaction{View: &m.view, machine: m, batch: batch, now: command.GetTime(), result: &Result{}}
 	t.result.Refusal = t.applyCommand(command)

@@ -18,7 +18,7 @@ type planner struct {
 	now    int64
 	origin core.SiteID
 	// lease is the request's lease, or nil.
-	lease *pb.Lease
+	lease *pb.StoredLease
 
 	required  []Object
 	remainder *pb.Mutation

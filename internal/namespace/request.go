@@ -30,11 +30,13 @@ func (p *planner) planRequest(mutation *pb.Mutation) error {
 	if completedBelow := max(stored.CompletedBelow, id.CompletedBelow); id.Sequence < completedBelow {
 		return core.Errorf(core.KindRequestExpired, "sequence %d of lease %d is below completed_below %d", id.Sequence, id.Lease, completedBelow)
 	}
-	if outcome := readMessage[pb.RequestOutcome](p.View, tableRequest.makeKey(id.Lease, id.Sequence)); outcome != nil {
-		p.outcome = outcome
-		return nil
+	if id.Sequence <= stored.HighestSequence {
+		if outcome := readMessage[pb.RequestOutcome](p.View, tableRequest.makeKey(id.Lease, id.Sequence)); outcome != nil {
+			p.outcome = outcome
+			return nil
+		}
 	}
-	p.lease = stored.Lease
+	p.lease = stored
 	err := p.planOperation(mutation)
 	if mutation.GetSetLock().GetTest() || (err != nil && !p.isFinalRefusal(err)) {
 		return err
@@ -45,6 +47,9 @@ func (p *planner) planRequest(mutation *pb.Mutation) error {
 	p.addEffect(&pb.Effect{Change: &pb.Effect_CompleteRequest{CompleteRequest: &pb.RequestEffect{Id: id, Outcome: p.outcome}}})
 	return nil
 }
+
+// getLeaseID returns zero for a request without a lease.
+func (p *planner) getLeaseID() uint64 { return p.lease.GetLease().GetId() }
 
 // isFinalRefusal reports whether err is the owner's decision. Such a refusal is recorded:
 // otherwise a delayed duplicate of a failed unlink could remove a file that was created later.
@@ -63,8 +68,12 @@ func (t *transaction) completeRequest(effect *pb.RequestEffect) {
 	if id.CompletedBelow > stored.CompletedBelow {
 		t.deleteRequests(id.Lease, stored.CompletedBelow, id.CompletedBelow)
 		stored.CompletedBelow = id.CompletedBelow
-		t.writeMessage(tableLease.makeKey(id.Lease), stored)
 	}
+	stored.HighestSequence = max(stored.HighestSequence, id.Sequence)
+	if created := effect.GetOutcome().GetInode(); isInLeaseRange(stored.Lease, created) {
+		stored.HighestInode = max(stored.HighestInode, created)
+	}
+	t.writeLease(stored)
 	if id.Sequence >= stored.CompletedBelow {
 		t.writeMessage(tableRequest.makeKey(id.Lease, id.Sequence), effect.GetOutcome())
 	}

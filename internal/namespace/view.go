@@ -28,8 +28,9 @@ type View struct {
 	local    *pb.StoredLocalState
 	policy   *policy.Policy
 
-	// cache is nil except in the Machine's own View.
-	cache *inodeCache
+	// cache and writtenLeases are nil except in the Machine's own View.
+	cache         *inodeCache
+	writtenLeases map[uint64]*pb.StoredLease
 	// recentDirectories is the direct-mapped cache of the other Views.
 	recentDirectories [31]*inode
 }

@@ -25,8 +25,9 @@ const (
 
 // Command is one entry of a site's Raft log.
 type Command struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Time  int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"` // The proposer's clock.
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Time   int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`      // The proposer's clock.
+	Format uint32                 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"` // The lowest storage format that can apply the command. Zero means 1.
 	// Types that are valid to be assigned to Step:
 	//
 	//	*Command_Bootstrap
@@ -76,6 +77,13 @@ func (*Command) Descriptor() ([]byte, []int) {
 func (x *Command) GetTime() int64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *Command) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
 	}
 	return 0
 }
@@ -1895,9 +1903,10 @@ var File_record_proto protoreflect.FileDescriptor
 const file_record_proto_rawDesc = "" +
 	"\n" +
 	"\frecord.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\n" +
-	"meta.proto\x1a\x0emutation.proto\"\x93\x04\n" +
+	"meta.proto\x1a\x0emutation.proto\"\xab\x04\n" +
 	"\aCommand\x12\x12\n" +
-	"\x04time\x18\x01 \x01(\x03R\x04time\x12;\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
+	"\x06format\x18\x0f \x01(\rR\x06format\x12;\n" +
 	"\tbootstrap\x18\x02 \x01(\v2\x1b.shotfs.v1.BootstrapCommandH\x00R\tbootstrap\x121\n" +
 	"\bmutation\x18\x03 \x01(\v2\x13.shotfs.v1.MutationH\x00R\bmutation\x122\n" +
 	"\x06import\x18\x04 \x01(\v2\x18.shotfs.v1.ImportCommandH\x00R\x06import\x128\n" +

@@ -564,12 +564,17 @@ func (x *StoredVersion) GetExpiryTime() int64 {
 	return 0
 }
 
+// StoredLease is written by every owner. Its other fields only increase, so the writes commute.
 type StoredLease struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Lease          *Lease                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
 	CompletedBelow uint64                 `protobuf:"varint,2,opt,name=completed_below,json=completedBelow,proto3" json:"completed_below,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// These spare most requests a read each, by proving that a key is absent.
+	HighestSequence uint64 `protobuf:"varint,3,opt,name=highest_sequence,json=highestSequence,proto3" json:"highest_sequence,omitempty"`
+	HighestInode    uint64 `protobuf:"varint,4,opt,name=highest_inode,json=highestInode,proto3" json:"highest_inode,omitempty"`
+	HadLeasedKeys   bool   `protobuf:"varint,5,opt,name=had_leased_keys,json=hadLeasedKeys,proto3" json:"had_leased_keys,omitempty"` // A lock or a reservation.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoredLease) Reset() {
@@ -614,6 +619,27 @@ func (x *StoredLease) GetCompletedBelow() uint64 {
 		return x.CompletedBelow
 	}
 	return 0
+}
+
+func (x *StoredLease) GetHighestSequence() uint64 {
+	if x != nil {
+		return x.HighestSequence
+	}
+	return 0
+}
+
+func (x *StoredLease) GetHighestInode() uint64 {
+	if x != nil {
+		return x.HighestInode
+	}
+	return 0
+}
+
+func (x *StoredLease) GetHadLeasedKeys() bool {
+	if x != nil {
+		return x.HadLeasedKeys
+	}
+	return false
 }
 
 type StoredSite struct {
@@ -1121,10 +1147,13 @@ const file_storage_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x12.shotfs.v1.VersionR\aversion\x12%\n" +
 	"\x0esupersede_time\x18\x02 \x01(\x03R\rsupersedeTime\x12\x1f\n" +
 	"\vexpiry_time\x18\x03 \x01(\x03R\n" +
-	"expiryTime\"^\n" +
+	"expiryTime\"\xd6\x01\n" +
 	"\vStoredLease\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.shotfs.v1.LeaseR\x05lease\x12'\n" +
-	"\x0fcompleted_below\x18\x02 \x01(\x04R\x0ecompletedBelow\"\x92\x02\n" +
+	"\x0fcompleted_below\x18\x02 \x01(\x04R\x0ecompletedBelow\x12)\n" +
+	"\x10highest_sequence\x18\x03 \x01(\x04R\x0fhighestSequence\x12#\n" +
+	"\rhighest_inode\x18\x04 \x01(\x04R\fhighestInode\x12&\n" +
+	"\x0fhad_leased_keys\x18\x05 \x01(\bR\rhadLeasedKeys\"\x92\x02\n" +
 	"\n" +
 	"StoredSite\x12'\n" +
 	"\x04info\x18\x01 \x01(\v2\x13.shotfs.v1.SiteInfoR\x04info\x12\x12\n" +
