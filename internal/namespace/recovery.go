@@ -26,7 +26,20 @@ func (t *transaction) setRecovering(recovering bool) error {
 	}
 	t.writeLocalState()
 	t.result.ControlChanged = true
-	return nil
+	if recovering {
+		return nil
+	}
+	return t.executePlan((*planner).planEndOwnLeases)
+}
+
+// planEndOwnLeases concludes a recovery. A lease that was granted before the site noticed
+// its restore can have the ID of a recovered one, and would get that lease's stored outcomes.
+func (p *planner) planEndOwnLeases() error {
+	request := &pb.EndLease{}
+	for _, lease := range p.listLeases(p.site) {
+		request.Leases = append(request.Leases, lease.GetId())
+	}
+	return p.planEndLease(request)
 }
 
 // ExportState returns the next page of the state that site recipient installs, and whether

@@ -5,6 +5,7 @@ package replication
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -79,11 +80,8 @@ func (r *Replicator) Run(ctx context.Context) {
 // pass through it. A durable CommitFile waits for another site until the deadline of ctx.
 func (r *Replicator) Submit(ctx context.Context, mutation *pb.Mutation) (*pb.MutationResult, error) {
 	timeout := limitTimeout(ctx, time.Duration(r.options.Endpoint.Config().SaveTimeout))
-	var required []namespace.Object
-	if err := r.viewNamespace(func(view *namespace.View) (err error) {
-		required, err = view.GetRequiredObjects(mutation)
-		return err
-	}); err != nil {
+	required, err := r.predictRemoteObjects(ctx, mutation)
+	if err != nil {
 		return nil, err
 	}
 	result, err := callEngine(ctx, r, func(engine *protocol.Engine, done func(*pb.MutationResult, error)) func() {
@@ -96,6 +94,19 @@ func (r *Replicator) Submit(ctx context.Context, mutation *pb.Mutation) (*pb.Mut
 		result.Index = appliedIndex
 		return nil
 	})
+}
+
+// predictRemoteObjects returns the objects that mutation requires, after a read barrier, if another site owns any.
+func (r *Replicator) predictRemoteObjects(ctx context.Context, mutation *pb.Mutation) (required []namespace.Object, err error) {
+	err = r.viewNamespace(func(view *namespace.View) (readError error) {
+		required, readError = view.GetRequiredObjects(mutation)
+		return readError
+	})
+	if err != nil || !slices.ContainsFunc(required, func(object namespace.Object) bool { return object.Owner != r.site }) {
+		return nil, err
+	}
+	_, err = r.options.Group.WaitForBarrier(ctx)
+	return required, err
 }
 
 // Sync returns once this site has every change at, above and below inode that any site made before the call.

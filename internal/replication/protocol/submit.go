@@ -21,7 +21,9 @@ type outcome struct {
 // waits for an outage to end, or for longer than core.RemoteTimeout. After cancel the
 // mutation is not proposed or forwarded again.
 //
-// required is an optional, possibly outdated View.GetRequiredObjects. It saves a forwarded mutation one Raft commit.
+// required is an optional, possibly outdated View.GetRequiredObjects. It saves a forwarded
+// mutation one Raft commit. The caller must then have passed a read barrier instead, because
+// the client may have read from a replica that is ahead of the leader.
 func (e *Engine) Submit(mutation *pb.Mutation, required []namespace.Object, timeout time.Duration, done func(*pb.MutationResult, error)) (cancel func()) {
 	if !waitsForOutage(mutation) {
 		timeout = min(timeout, core.RemoteTimeout)
@@ -63,8 +65,12 @@ func (t *task) executeAt(site core.SiteID, mutation *pb.Mutation) (outcome, erro
 		}
 		return local, t.waitUntilDurable(mutation)
 	}
+	vector, err := readView(t.Engine, (*namespace.View).GetVector) // Clients can see a commit before the engine does.
+	if err != nil {
+		return outcome{}, err
+	}
 	// A forwarded change is durable on return: its executor and this site have applied it.
-	response, err := t.callAndCatchUp(site, &pb.PeerRequest{Vector: t.state.applied, Body: &pb.PeerRequest_Mutation{Mutation: mutation}})
+	response, err := t.callAndCatchUp(site, &pb.PeerRequest{Vector: vector, Body: &pb.PeerRequest_Mutation{Mutation: mutation}})
 	return outcome{result: response.GetResult(), remainder: response.GetRemainder()}, err
 }
 
