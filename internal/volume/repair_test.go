@@ -1,0 +1,125 @@
+package volume
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+func (c *testCluster) waitForIntactCopy(name string, chunk testChunk) {
+	c.t.Helper()
+	c.waitUntil(name+" has an intact copy", func() bool {
+		_, err := c.servers[name].disk.store.Read(core.ChunkID(chunk.GetId()), 0, len(chunk.data))
+		return err == nil
+	})
+}
+
+func TestReadFailsOverFromFlippedBitsAndRepairsThem(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{siteCount: 2, volumeCount: 2})
+	chunk := c.saveChunk(1<<20, mtl)
+	for _, name := range c.listHolders(lon, chunk) {
+		flipBit(t, c.GetNode(name).DataDirectory, chunk, 700_000)
+	}
+	require.NoError(t, c.checkRead(lon, chunk))
+	for _, name := range c.rankVolumes(lon, chunk) {
+		c.waitForIntactCopy(name, chunk)
+	}
+}
+
+func TestScrubRepairsTwoCorruptCopiesFromEachOther(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2})
+	chunk := c.saveChunk(frameSize)
+	for index, name := range c.listHolders(lon, chunk) {
+		flipBit(t, c.GetNode(name).DataDirectory, chunk, index*core.BlockSize)
+	}
+	for name, s := range c.servers {
+		require.NoError(t, s.scrubDisk(t.Context()))
+		c.waitForIntactCopy(name, chunk)
+	}
+}
+
+func TestCorruptCopiesAreNeitherServedNorVerified(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 1, withBucket: true})
+	chunk := c.saveChunk(1<<20, core.LocationBucket)
+	verifyChunk := func() core.LocationSet {
+		verified, err := c.clients[lon].Verify(t.Context(), []*pb.Chunk{chunk.Chunk})
+		require.NoError(t, err)
+		return verified[0]
+	}
+	require.EqualValues(t, chunk.GetLocations(), verifyChunk())
+	flipBit(t, c.bucketDirectory, chunk, 700_000)
+	require.Equal(t, core.NewLocationSet(lon), verifyChunk())
+	flipBit(t, c.GetNode("lon-volume-1").DataDirectory, chunk, 700_000)
+	require.Zero(t, verifyChunk())
+	requireKind(t, core.KindCorrupt, c.checkRead(lon, chunk))
+	require.EqualValues(t, 1, c.servers["lon-volume-1"].getStatus(false).GetDamagedChunkCount())
+}
+
+func TestReadRestoresAChunkThatTheSiteLost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{siteCount: 2, volumeCount: 1})
+	chunk := c.saveChunk(frameSize, mtl)
+	c.wipeVolume("lon-volume-1")
+	require.NoError(t, c.checkRead(lon, chunk))
+	c.waitForIntactCopy("lon-volume-1", chunk)
+}
+
+func TestVolumeWithAnEmptyDiskIsRefilled(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2})
+	chunk, survivor := c.saveChunk(frameSize), c.servers["lon-volume-1"]
+	c.Start(func(ctx context.Context) error { survivor.runSweeps(ctx); return nil })
+	c.waitUntil("the first sweep", survivor.isInventoryChecked.Load)
+	c.wipeVolume("lon-volume-2")
+	c.waitForIntactCopy("lon-volume-2", chunk)
+}
+
+func TestCopiesFollowAddedDrainedAndRemovedVolumes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 3})
+	var chunks []testChunk
+	for range 40 {
+		chunks = append(chunks, c.saveChunk(1000))
+	}
+	applyStates := func(stateByNode map[string]pb.NodeState) {
+		c.setNodeStates(stateByNode)
+		c.clients[lon].SetNodeStates(stateByNode)
+		c.sweepUntil("each chunk is on exactly its first two volumes", func() bool {
+			return !slices.ContainsFunc(chunks, func(chunk testChunk) bool {
+				return !slices.Equal(c.listHolders(lon, chunk), c.rankVolumes(lon, chunk)[:2])
+			})
+		})
+	}
+	c.Update(func(cluster *config.Cluster) {
+		cluster.Sites[0].Nodes = append(cluster.Sites[0].Nodes, c.NewNode(core.SiteID(lon), config.RoleVolume, "lon-volume-4"))
+	})
+	c.startVolume("lon-volume-4")
+	for _, chunk := range chunks {
+		require.NoError(t, c.checkRead(lon, chunk), "before rebalancing")
+	}
+	applyStates(nil)
+	applyStates(map[string]pb.NodeState{"lon-volume-1": pb.NodeState_NODE_STATE_DRAINING})
+	require.Zero(t, c.servers["lon-volume-1"].getStatus(false).GetChunkCount())
+	c.stopVolume("lon-volume-2")
+	applyStates(map[string]pb.NodeState{"lon-volume-1": pb.NodeState_NODE_STATE_REMOVED, "lon-volume-2": pb.NodeState_NODE_STATE_REMOVED})
+}
+
+func TestVolumesThatRelyOnEachOtherKeepACopy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2})
+	chunk, first, second := c.saveChunk(1000), c.servers["lon-volume-1"], c.servers["lon-volume-2"]
+	info, err := first.disk.findCopy(chunk.Chunk)
+	require.NoError(t, err)
+	second.surplusCopies.Store(info.ID, nil) // second has been confirmed by first, and is about to delete.
+	require.Error(t, first.deleteIfSurplus(t.Context(), info, slices.DeleteFunc(first.listCandidates(info.ID), first.network.isSelf)))
+	require.Contains(t, c.listHolders(lon, chunk), first.node.Name)
+}
