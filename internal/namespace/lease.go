@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -104,12 +106,12 @@ func (t *transaction) endLease(lease uint64) {
 	t.addGarbage(makeLeaseSubject(lease), &pb.StoredGarbage{})
 }
 
-// writeLeasedKey writes a pair that exists only while lease does.
-func (t *transaction) writeLeasedKey(lease uint64, key, value []byte) {
+// writeLeasedKey writes a pair that exists only while lease does. value may be nil.
+func (t *transaction) writeLeasedKey(lease uint64, key []byte, value proto.Message) {
 	if stored := t.findLease(lease); stored != nil {
 		stored.HadLeasedKeys = true
 		t.writeLease(stored)
-		t.writeBytes(key, value)
+		t.writeMessage(key, value)
 		t.writeBytes(append(tableLeasedKey.makeKey(lease), key...), nil)
 	}
 }

@@ -116,7 +116,7 @@ func subtractRange(held, removed *pb.Lock) []*pb.Lock {
 func (t *transaction) setLocks(id uint64, effect *pb.LockEffect) {
 	key := tableLock.makeKey(id, effect.GetLease())
 	if len(effect.GetLocks()) > 0 {
-		t.writeLeasedKey(effect.GetLease(), key, t.encodeMessage(effect))
+		t.writeLeasedKey(effect.GetLease(), key, effect)
 	} else {
 		t.deleteLeasedKey(effect.GetLease(), key)
 	}
