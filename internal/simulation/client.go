@@ -169,6 +169,10 @@ func newRename(source, destination *pb.Link) *pb.Mutation {
 	return &pb.Mutation{Durable: true, Operation: &pb.Mutation_RenameEntry{RenameEntry: &pb.RenameEntry{Source: source, Destination: destination}}}
 }
 
+func newRemove(link *pb.Link, isDirectory bool) *pb.Mutation {
+	return &pb.Mutation{Operation: &pb.Mutation_RemoveEntry{RemoveEntry: &pb.RemoveEntry{Link: link, Directory: isDirectory}}}
+}
+
 func newSetOwner(owner *site, inodes ...core.InodeID) *pb.Mutation {
 	request := &pb.SetOwner{Site: uint32(owner.id)}
 	for _, inode := range inodes {

@@ -107,7 +107,7 @@ func (c *client) drawMutation() *pb.Mutation {
 	case existing == nil:
 		return c.newCommit(link, pb.CommitMode_COMMIT_MODE_EXCLUSIVE, nil, c.uploadChunk())
 	case choice < 25:
-		return &pb.Mutation{Operation: &pb.Mutation_RemoveEntry{RemoveEntry: &pb.RemoveEntry{Link: link, Directory: isDirectory}}}
+		return newRemove(link, isDirectory)
 	case choice < 45 || isDirectory:
 		rename := newRename(link, c.drawLink())
 		rename.GetRenameEntry().Exchange = c.drawChance(0.3)

@@ -1,0 +1,74 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+func TestOwnershipNeverMovesByTimeout(t *testing.T) {
+	s := newScenario(t)
+	s.isolateSite(s.van.site)
+	s.runFor(2 * time.Minute)
+	s.van.makeDirectory(s.van.directory, "shot")
+	s.lon.requireFailure(core.KindUnreachable, s.lon.newMakeDirectory(newLink(s.van.directory, "shot")))
+}
+
+func TestOpposedRenamesDoNotDeadlock(t *testing.T) {
+	s := newScenario(t)
+	s.lon.saveFile("a")
+	s.van.saveFile("b")
+	first := s.lon.startRequest(newRename(newLink(s.lon.directory, "a"), newLink(s.van.directory, "a")))
+	second := s.van.startRequest(newRename(newLink(s.van.directory, "b"), newLink(s.lon.directory, "b")))
+	s.runFor(6 * roundTrip)
+	require.Equal(t, &pendingRequest{finished: true}, first)
+	require.Equal(t, &pendingRequest{finished: true}, second)
+	require.Equal(t, s.lon.id, s.mum.getOwner(s.lon.directory))
+	require.Equal(t, s.van.id, s.mum.getOwner(s.van.directory))
+}
+
+func TestHeldObjectAcceptsChangesAndReturnsAfterAnAbort(t *testing.T) {
+	s := newScenario(t)
+	moved := s.mum.makeDirectory(s.van.directory, "moved")
+	s.dropsMessage = func(_ link, envelope *pb.Envelope) bool {
+		return envelope.GetRequest().GetBorrowInode() == uint64(moved)
+	}
+	rename := s.van.startRequest(newRename(newLink(s.van.directory, "moved"), newLink(s.lon.directory, "moved")))
+	s.runFor(time.Second)
+	require.Equal(t, s.van.id, s.lon.getOwner(s.lon.directory))
+	require.Less(t, s.measureDuration(func() { s.lon.saveFile("frame") }), roundTrip+commitAllowance)
+
+	s.runFor(core.RemoteTimeout - time.Second)
+	require.Equal(t, core.KindTimeout, core.GetKind(rename.err))
+	require.Equal(t, s.lon.id, s.lon.getOwner(s.lon.directory))
+}
+
+func TestNewLeaderReturnsBorrowedObjects(t *testing.T) {
+	s := newScenario(t)
+	s.van.saveFile("frame")
+	s.van.startRequest(newRename(newLink(s.van.directory, "frame"), newLink(s.lon.directory, "frame")))
+	s.runFor(roundTrip * 3 / 4)
+	s.van.stopLeaders()
+	s.runFor(saveTimeout)
+	require.Equal(t, s.van.id, s.lon.getOwner(s.lon.directory))
+	s.van.electLeader()
+	s.runFor(2 * time.Second)
+	require.Equal(t, s.lon.id, s.lon.getOwner(s.lon.directory))
+}
+
+func TestRenameCycleAcrossSites(t *testing.T) {
+	s := newScenario(t)
+	first, second := s.lon.makeDirectory(s.lon.directory, "first"), s.van.makeDirectory(s.van.directory, "second")
+	s.runFor(roundTrip)
+	// Each site owns both parents and the directory of its move.
+	insideSecond, insideFirst := s.lon.makeDirectory(second, "inside"), s.van.makeDirectory(first, "inside")
+	atLon := s.lon.startRequest(newRename(newLink(s.lon.directory, "first"), newLink(insideSecond, "first")))
+	atVan := s.van.startRequest(newRename(newLink(s.van.directory, "second"), newLink(insideFirst, "second")))
+	s.runFor(3 * time.Second)
+	require.True(t, atLon.finished && atVan.finished)
+	require.NotEqual(t, atLon.err == nil, atVan.err == nil, "errors: %v and %v", atLon.err, atVan.err)
+}
