@@ -1,0 +1,136 @@
+package bench
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	contentHeaderSize = 32
+	maxBlockSize      = 256 << 10
+)
+
+// The kinds of wrong read. One of them voids a run.
+var (
+	errStale    = errors.New("stale read")
+	errTorn     = errors.New("torn read")
+	errDangling = errors.New("dangling reference")
+)
+
+// contentHeader starts a file and seeds the incompressible bytes that follow it,
+// so a reader can verify every byte of whichever generation it finds.
+type contentHeader struct {
+	RunID, FileID, Generation uint64
+	Size                      int64 // At least contentHeaderSize.
+}
+
+func (h contentHeader) newReader() io.Reader {
+	var seed [contentHeaderSize]byte
+	_, _ = binary.Encode(seed[:], binary.BigEndian, h) // seed has exactly the encoded size.
+	return io.LimitReader(io.MultiReader(bytes.NewReader(seed[:]), rand.NewChaCha8(seed)), h.Size)
+}
+
+// writeContent overwrites path in place, as renderers do, and returns how long close took.
+func writeContent(path string, header contentHeader) (closeLatency time.Duration, err error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
+	if err != nil {
+		return 0, err
+	}
+	content, block := header.newReader(), make([]byte, min(header.Size, maxBlockSize))
+	for offset := int64(0); offset < header.Size && err == nil; offset += maxBlockSize {
+		length, _ := io.ReadFull(content, block) // The last block is short.
+		_, err = file.Write(block[:length])
+	}
+	closeTime := time.Now()
+	err = errors.Join(err, file.Close())
+	return time.Since(closeTime), err
+}
+
+// verifyContent reads path, which must hold one whole generation of the expected
+// file, no older than expected.Generation. It returns that generation.
+func verifyContent(path string, expected contentHeader) (generation uint64, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, convertToDangling(err)
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	blockSize := min(expected.Size+1, maxBlockSize) // The extra byte detects a longer file.
+	actualBlock, expectedBlock := make([]byte, blockSize), make([]byte, blockSize)
+	var content io.Reader
+	for offset := int64(0); offset <= expected.Size; offset += blockSize {
+		length, err := io.ReadFull(file, actualBlock)
+		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+			return 0, err
+		}
+		if content == nil {
+			generation = decodeGeneration(actualBlock)
+			content = contentHeader{RunID: expected.RunID, FileID: expected.FileID, Generation: generation, Size: expected.Size}.newReader()
+		}
+		if expectedLength, _ := io.ReadFull(content, expectedBlock); !bytes.Equal(actualBlock[:length], expectedBlock[:expectedLength]) {
+			return 0, fmt.Errorf("%w: %s differs from generation %d in the block at offset %d", errTorn, path, generation, offset)
+		}
+	}
+	if generation < expected.Generation {
+		return 0, fmt.Errorf("%w: %s has generation %d, expected at least %d", errStale, path, generation, expected.Generation)
+	}
+	return generation, nil
+}
+
+func decodeGeneration(block []byte) uint64 {
+	var header contentHeader
+	_, _ = binary.Decode(block, binary.BigEndian, &header) // A block is longer than a header.
+	return header.Generation
+}
+
+// convertToDangling classifies the error of an access to a name that must exist.
+func convertToDangling(err error) error {
+	if isNotExist(err) {
+		return fmt.Errorf("%w: %w", errDangling, err)
+	}
+	return err
+}
+
+func isWrongRead(err error) bool {
+	return errors.Is(err, errStale) || errors.Is(err, errTorn) || errors.Is(err, errDangling)
+}
+
+// WrongReads counts the answers that broke a promise.
+type WrongReads struct {
+	Stale    int    `json:"stale"`
+	Torn     int    `json:"torn"`
+	Dangling int    `json:"dangling"`
+	First    string `json:"first,omitempty"`
+}
+
+type wrongReadRecorder struct {
+	mutex  sync.Mutex
+	counts WrongReads
+}
+
+// recordResult counts err if it is a wrong read, and returns it.
+func (r *wrongReadRecorder) recordResult(err error) error {
+	if !isWrongRead(err) {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case errors.Is(err, errStale):
+		r.counts.Stale++
+	case errors.Is(err, errTorn):
+		r.counts.Torn++
+	default:
+		r.counts.Dangling++
+	}
+	if r.counts.First == "" {
+		r.counts.First = err.Error()
+	}
+	return err
+}

@@ -1,0 +1,156 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+// Limits of DeliverOptions. Every operation keeps a sample in memory.
+const (
+	maxOperationCount = 100_000_000
+	maxShotFrameCount = 100_000
+)
+
+// DeliverOptions describes the load of the main job. Rates are totals over all sites.
+type DeliverOptions struct {
+	Duration           time.Duration `json:"duration_nanoseconds"`
+	FramesPerMinute    float64       `json:"frames_per_minute"`
+	FrameSize          int64         `json:"frame_size"`
+	ShotFrameCount     int           `json:"shot_frame_count"`
+	PublishesPerSecond float64       `json:"publishes_per_second"`
+	LookupsPerSecond   float64       `json:"lookups_per_second"`
+	ListingsPerSecond  float64       `json:"listings_per_second"`
+	// DeliveryInterval is the time between the manifests of one site that name a whole
+	// shot. Its other manifests name the frame that it saved last.
+	DeliveryInterval time.Duration `json:"delivery_interval_nanoseconds"`
+	Timeout          time.Duration `json:"timeout_nanoseconds"` // Of each operation.
+	// ReportProgress, if set, is called concurrently with the frames saved or verified so far.
+	ReportProgress func(completed, total int64, phase string) `json:"-"`
+}
+
+// NewDeliverOptions returns the studio's peak load, with small frames.
+func NewDeliverOptions() DeliverOptions {
+	return DeliverOptions{
+		Duration: time.Minute, FramesPerMinute: 40_000, FrameSize: 100_000, ShotFrameCount: 48,
+		PublishesPerSecond: 20, LookupsPerSecond: 1000, ListingsPerSecond: 2,
+		DeliveryInterval: 5 * time.Second, Timeout: time.Minute,
+	}
+}
+
+// Validate returns an error of core.KindInvalid if an option is out of range.
+func (o DeliverOptions) Validate() error {
+	for _, perSecond := range []float64{o.FramesPerMinute / 60, o.PublishesPerSecond, o.LookupsPerSecond, o.ListingsPerSecond} {
+		if isInRange := perSecond >= 0 && perSecond*o.Duration.Seconds() <= maxOperationCount; !isInRange {
+			return core.Errorf(core.KindInvalid, "a rate of %g/s for %v is not between 0 and %d operations", perSecond, o.Duration, maxOperationCount)
+		}
+	}
+	switch {
+	case o.Duration <= 0 || o.Timeout <= 0:
+		return core.Errorf(core.KindInvalid, "duration %v and timeout %v must be positive", o.Duration, o.Timeout)
+	case o.FrameSize < contentHeaderSize:
+		return core.Errorf(core.KindInvalid, "frame size is %d bytes, the minimum is %d", o.FrameSize, contentHeaderSize)
+	case o.ShotFrameCount < 1 || o.ShotFrameCount > maxShotFrameCount:
+		return core.Errorf(core.KindInvalid, "a shot has %d frames, expected 1 to %d", o.ShotFrameCount, maxShotFrameCount)
+	}
+	return nil
+}
+
+// deliverRun is the state of one run of the deliver workload.
+type deliverRun struct {
+	target    Target
+	options   DeliverOptions
+	id        uint64
+	directory string // Holds every file of the run.
+	sites     []*siteState
+	// sequences has one sequence for each site, and last the one that receives 75% of the frames.
+	sequences []*sequence
+
+	publish, publishOverFloor, shotDelivery, rerenderDelivery    latencyRecorder
+	frameSave, frameClose, frameDelivery, lookup, listing, audit latencyRecorder
+	wrongReads                                                   wrongReadRecorder
+}
+
+// RunDeliver runs the main job on target: farms save and re-render frames, every site
+// publishes manifests, and all other sites read each manifest and the frames that it
+// names. Afterwards every frame is verified at another site. The files are left in place.
+func RunDeliver(ctx context.Context, target Target, options DeliverOptions) (*DeliverReport, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	if len(target.Sites) < 2 {
+		return nil, core.Errorf(core.KindInvalid, "the deliver workload needs at least 2 sites, got %d", len(target.Sites))
+	}
+	run := newDeliverRun(target, options)
+	if err := run.createDirectories(ctx); err != nil {
+		return nil, fmt.Errorf("create the benchmark's directories: %w", err)
+	}
+	renderDuration := run.generateLoad(ctx)
+	run.auditFrames(ctx)
+	return run.buildReport(renderDuration), ctx.Err()
+}
+
+func newDeliverRun(target Target, options DeliverOptions) *deliverRun {
+	r := &deliverRun{target: target, options: options, id: rand.Uint64()}
+	r.directory = fmt.Sprintf("bench-%016x", r.id)
+	for _, recorder := range []*latencyRecorder{
+		&r.publish, &r.publishOverFloor, &r.shotDelivery, &r.rerenderDelivery,
+		&r.frameSave, &r.frameClose, &r.frameDelivery, &r.lookup, &r.listing, &r.audit,
+	} {
+		recorder.timeout = options.Timeout
+	}
+	for index, site := range target.Sites {
+		r.sites = append(r.sites, &siteState{Site: site, index: index, savedGenerations: map[frameID]uint64{}, seenGenerations: map[frameID]uint64{}})
+		r.sequences = append(r.sequences, &sequence{site: r.sites[index], directory: filepath.Join(r.directory, fmt.Sprint("frames-", index))})
+	}
+	r.sequences = append(r.sequences, &sequence{site: r.sites[0], directory: filepath.Join(r.directory, "frames-hot")})
+	return r
+}
+
+func (r *deliverRun) createDirectories(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, r.options.Timeout)
+	defer cancel()
+	if err := r.target.createDirectories(ctx, map[string]int{r.directory: 0}); err != nil {
+		return err
+	}
+	ownersByPath := map[string]int{}
+	for _, sequence := range r.sequences {
+		ownersByPath[sequence.directory] = sequence.site.index
+	}
+	for publisher := range r.sites {
+		for _, owner := range []int{publisher, chooseRemoteOwner(publisher)} {
+			ownersByPath[r.getManifestDirectory(publisher, owner)] = owner
+		}
+	}
+	return r.target.createDirectories(ctx, ownersByPath)
+}
+
+// generateLoad returns the time from the start until the last frame was saved.
+func (r *deliverRun) generateLoad(ctx context.Context) (renderDuration time.Duration) {
+	load := schedule{startTime: time.Now(), duration: r.options.Duration, timeout: r.options.Timeout}
+	for _, site := range r.sites {
+		site.nextDeliveryTime = load.startTime.Add(r.options.DeliveryInterval * time.Duration(site.index) / time.Duration(len(r.sites)))
+	}
+	var generators sync.WaitGroup
+	defer generators.Wait()
+	generators.Go(func() { load.runOperations(ctx, r.options.PublishesPerSecond, r.publishManifest) })
+	generators.Go(func() {
+		load.runOperations(ctx, r.options.LookupsPerSecond, r.newBackgroundRead(&r.lookup, r.checkLookup))
+	})
+	generators.Go(func() {
+		load.runOperations(ctx, r.options.ListingsPerSecond, r.newBackgroundRead(&r.listing, checkListing))
+	})
+	load.runOperations(ctx, r.options.FramesPerMinute/60, r.saveFrame)
+	return max(time.Since(load.startTime), load.duration)
+}
+
+func (r *deliverRun) reportProgress(completed, total int, phase string) {
+	if r.options.ReportProgress != nil {
+		r.options.ReportProgress(int64(completed), int64(total), phase)
+	}
+}

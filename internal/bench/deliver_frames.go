@@ -1,0 +1,163 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// auditConcurrency is the number of frames that the final verification reads at once.
+const auditConcurrency = 256
+
+// frameID identifies a frame by the index of its sequence and its number there.
+type frameID struct {
+	Sequence int `json:"sequence"`
+	Number   int `json:"number"`
+}
+
+// frameRange is one generation of consecutive frames.
+type frameRange struct {
+	First      frameID `json:"first"`
+	Count      int     `json:"count"`
+	Generation uint64  `json:"generation"`
+}
+
+func (f frameRange) getFrame(offset int) frameID {
+	return frameID{Sequence: f.First.Sequence, Number: f.First.Number + offset}
+}
+
+// shotRender is the rendering of one generation of a shot.
+type shotRender struct {
+	frameRange
+	startedCount int // Guarded by sequence.mutex.
+	savedCount   int // Guarded by siteState.mutex.
+}
+
+// sequence is a directory into which one site renders shot after shot.
+type sequence struct {
+	site      *siteState
+	directory string
+
+	mutex      sync.Mutex
+	current    *shotRender
+	nextNumber int
+	rerenders  []frameRange // Shots that all other sites have cached, with their next generation.
+}
+
+// startFrame returns the next frame to render. Re-renders come before new shots.
+func (s *sequence) startFrame(sequenceIndex, shotFrameCount int) (*shotRender, frameID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case s.current != nil && s.current.startedCount < s.current.Count:
+	case len(s.rerenders) > 0:
+		s.current, s.rerenders = &shotRender{frameRange: s.rerenders[0]}, s.rerenders[1:]
+	default:
+		s.current = &shotRender{frameRange: frameRange{First: frameID{sequenceIndex, s.nextNumber}, Count: shotFrameCount, Generation: 1}}
+		s.nextNumber += shotFrameCount
+	}
+	s.current.startedCount++
+	return s.current, s.current.getFrame(s.current.startedCount - 1)
+}
+
+func (s *sequence) requestRerender(shot frameRange) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	shot.Generation++
+	s.rerenders = append(s.rerenders, shot)
+}
+
+func (r *deliverRun) getFramePath(frame frameID) string {
+	return filepath.Join(r.sequences[frame.Sequence].directory, fmt.Sprintf("beauty.%07d.exr", frame.Number))
+}
+
+func (r *deliverRun) newFrameHeader(frame frameID, generation uint64) contentHeader {
+	return contentHeader{RunID: r.id, FileID: uint64(frame.Sequence)<<32 | uint64(frame.Number), Generation: generation, Size: r.options.FrameSize}
+}
+
+// saveFrame renders every fourth frame into the sites' own sequences, in turn, and the rest into the last sequence.
+func (r *deliverRun) saveFrame(ctx context.Context, index int, scheduledTime time.Time) {
+	if err := ctx.Err(); err != nil {
+		r.frameSave.recordSample(time.Since(scheduledTime), err)
+		return
+	}
+	sequenceIndex := len(r.sites)
+	if index%4 == 0 {
+		sequenceIndex = index / 4 % len(r.sites)
+	}
+	sequence := r.sequences[sequenceIndex]
+	shot, frame := sequence.startFrame(sequenceIndex, r.options.ShotFrameCount)
+	closeLatency, err := writeContent(sequence.site.GetPath(frame.Number, r.getFramePath(frame)), r.newFrameHeader(frame, shot.Generation))
+	r.frameSave.recordSample(time.Since(scheduledTime), err)
+	r.frameClose.recordSample(closeLatency, err)
+	if err == nil {
+		sequence.site.recordSavedFrame(shot, frame)
+	}
+	r.reportProgress(index, int(r.options.FramesPerMinute*r.options.Duration.Minutes()), "rendering")
+}
+
+// readFrame verifies a frame at site. It must be at least as new as minGeneration,
+// and as whatever any client of that site saw before.
+func (r *deliverRun) readFrame(site *siteState, clientIndex int, frame frameID, minGeneration uint64) error {
+	expected := r.newFrameHeader(frame, max(minGeneration, site.getSeenGeneration(frame)))
+	generation, err := verifyContent(site.GetPath(clientIndex, r.getFramePath(frame)), expected)
+	if err == nil {
+		site.recordSeenFrame(frame, generation)
+	}
+	return err
+}
+
+// readFrames reads frames in order on one thread, as a player does. It counts a wrong
+// read and then waits for the right bytes, so that weaker systems get a delivery time too.
+func (r *deliverRun) readFrames(ctx context.Context, site *siteState, clientIndex int, frames frameRange) error {
+	for offset := range frames.Count {
+		readFrame := func() error { return r.readFrame(site, clientIndex, frames.getFrame(offset), frames.Generation) }
+		err := r.wrongReads.recordResult(readFrame())
+		if isWrongRead(err) {
+			err = retryWhile(ctx, isWrongRead, readFrame)
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// auditFrames verifies the last saved generation of every frame, each at one site other
+// than its writer's. No manifest names these frames, so they have until the timeout to arrive.
+func (r *deliverRun) auditFrames(ctx context.Context) {
+	arrivalContext, cancel := context.WithTimeout(ctx, r.options.Timeout)
+	defer cancel()
+	generations := map[frameID]uint64{}
+	for _, site := range r.sites {
+		maps.Copy(generations, site.savedGenerations)
+	}
+	var readers errgroup.Group
+	readers.SetLimit(auditConcurrency)
+	frames := slices.SortedFunc(maps.Keys(generations), func(a, b frameID) int { return cmp.Compare(a.Number, b.Number) })
+	for index, frame := range frames {
+		if ctx.Err() != nil {
+			break
+		}
+		shotIndex := frame.Number / r.options.ShotFrameCount
+		site := r.sites[(r.sequences[frame.Sequence].site.index+1+shotIndex%(len(r.sites)-1))%len(r.sites)]
+		readers.Go(func() error {
+			startTime := time.Now()
+			err := retryWhile(arrivalContext, isDelayed, func() error { return r.readFrame(site, shotIndex, frame, generations[frame]) })
+			r.audit.recordSample(time.Since(startTime), r.wrongReads.recordResult(err))
+			return nil
+		})
+		r.reportProgress(index, len(frames), "verifying")
+	}
+	_ = readers.Wait() // The readers record their errors.
+}
+
+func isDelayed(err error) bool { return errors.Is(err, errStale) || errors.Is(err, errDangling) }

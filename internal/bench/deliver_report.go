@@ -1,0 +1,67 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"time"
+)
+
+// DeliverReport is the result of RunDeliver. Unless noted, latencies run from the scheduled start.
+type DeliverReport struct {
+	Target    Target         `json:"target"`
+	Offered   DeliverOptions `json:"offered"`
+	Directory string         `json:"directory"` // Holds the run's files, relative to each client's directory.
+	// AchievedFramesPerMinute divides the saved frames by the time until the last was saved.
+	AchievedFramesPerMinute float64    `json:"achieved_frames_per_minute"`
+	WrongReads              WrongReads `json:"wrong_reads"`
+
+	Publish          LatencySummary `json:"publish"`            // Until the slowest site has read the manifest.
+	PublishOverFloor LatencySummary `json:"publish_over_floor"` // Publish minus each publish's floor.
+	FrameDelivery    LatencySummary `json:"frame_delivery"`     // Until the slowest site has read the manifest and its one frame.
+	ShotDelivery     LatencySummary `json:"shot_delivery"`      // The same for a manifest that names a new shot.
+	RerenderDelivery LatencySummary `json:"rerender_delivery"`  // The same for a shot whose previous generation is cached.
+	FrameSave        LatencySummary `json:"frame_save"`         // Until close returns.
+	FrameClose       LatencySummary `json:"frame_close"`        // The close call alone.
+	Lookup           LatencySummary `json:"lookup"`
+	Listing          LatencySummary `json:"listing"`
+	Audit            LatencySummary `json:"audit"` // Each read of the final verification, which is closed-loop.
+}
+
+func (r *deliverRun) buildReport(renderDuration time.Duration) *DeliverReport {
+	report := &DeliverReport{
+		Target: r.target, Offered: r.options, Directory: r.directory, WrongReads: r.wrongReads.counts,
+		Publish: r.publish.buildSummary(), PublishOverFloor: r.publishOverFloor.buildSummary(),
+		FrameDelivery: r.frameDelivery.buildSummary(), ShotDelivery: r.shotDelivery.buildSummary(), RerenderDelivery: r.rerenderDelivery.buildSummary(),
+		FrameSave: r.frameSave.buildSummary(), FrameClose: r.frameClose.buildSummary(),
+		Lookup: r.lookup.buildSummary(), Listing: r.listing.buildSummary(), Audit: r.audit.buildSummary(),
+	}
+	report.AchievedFramesPerMinute = float64(report.FrameSave.Count-report.FrameSave.MissCount) / renderDuration.Minutes()
+	return report
+}
+
+func (r *DeliverReport) listRows() []latencyRow {
+	return []latencyRow{
+		{"publish", r.Publish}, {"publish minus floor", r.PublishOverFloor},
+		{"frame delivery", r.FrameDelivery}, {"shot delivery", r.ShotDelivery}, {"re-render delivery", r.RerenderDelivery},
+		{"frame save", r.FrameSave}, {"frame close", r.FrameClose},
+		{"lookup", r.Lookup}, {"listing", r.Listing}, {"final verification", r.Audit},
+	}
+}
+
+// CheckResults returns an error if the run had a wrong read or a miss.
+func (r *DeliverReport) CheckResults() error {
+	if r.WrongReads != (WrongReads{}) {
+		return fmt.Errorf("the run is void: %s", r.WrongReads.First)
+	}
+	return checkMisses(r.listRows())
+}
+
+// WriteText prints the report, with tab-separated columns.
+func (r *DeliverReport) WriteText(writer io.Writer) {
+	fmt.Fprintf(writer, "%d sites, %d clients (%d kernel mounts), %v in %s\n",
+		len(r.Target.Sites), r.Target.ClientCount, r.Target.KernelMountCount, r.Offered.Duration, r.Directory)
+	fmt.Fprintf(writer, "Frames of %d bytes, %d per shot: %.0f/min achieved, %.0f/min offered\n",
+		r.Offered.FrameSize, r.Offered.ShotFrameCount, r.AchievedFramesPerMinute, r.Offered.FramesPerMinute)
+	fmt.Fprintf(writer, "Wrong reads: %d stale, %d torn, %d dangling\n\n", r.WrongReads.Stale, r.WrongReads.Torn, r.WrongReads.Dangling)
+	writeLatencyTable(writer, r.listRows())
+}

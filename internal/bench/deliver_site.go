@@ -1,0 +1,81 @@
+package bench
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const zipfExponent = 1.1
+
+// siteState is what the clients of one site have saved and seen.
+type siteState struct {
+	Site
+	index int
+
+	mutex            sync.Mutex
+	savedGenerations map[frameID]uint64
+	lastFrame        frameRange   // The frame saved last.
+	lastShot         frameRange   // The new shot completed last, until it is published.
+	rerenderedShots  []frameRange // Completed and not yet published.
+	nextDeliveryTime time.Time
+	seenGenerations  map[frameID]uint64
+	seenFrames       []frameID // In the order of their first read.
+}
+
+func (s *siteState) recordSavedFrame(shot *shotRender, frame frameID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.savedGenerations[frame] = shot.Generation
+	s.lastFrame = frameRange{First: frame, Count: 1, Generation: shot.Generation}
+	switch shot.savedCount++; {
+	case shot.savedCount < shot.Count:
+	case shot.Generation == 1:
+		s.lastShot = shot.frameRange
+	default:
+		s.rerenderedShots = append(s.rerenderedShots, shot.frameRange)
+	}
+}
+
+// chooseManifestFrames returns what the site's next manifest names: a whole shot if
+// one is complete and due, or else the last saved frame, if there is one.
+func (s *siteState) chooseManifestFrames(now time.Time, deliveryInterval time.Duration) (frames frameRange, isShot bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch isDue := !now.Before(s.nextDeliveryTime); {
+	case isDue && len(s.rerenderedShots) > 0:
+		frames, s.rerenderedShots = s.rerenderedShots[0], s.rerenderedShots[1:]
+	case isDue && s.lastShot.Count > 0:
+		frames, s.lastShot = s.lastShot, frameRange{}
+	default:
+		return s.lastFrame, false
+	}
+	s.nextDeliveryTime = now.Add(deliveryInterval)
+	return frames, true
+}
+
+func (s *siteState) getSeenGeneration(frame frameID) uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.seenGenerations[frame]
+}
+
+func (s *siteState) recordSeenFrame(frame frameID, generation uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.seenGenerations[frame] == 0 {
+		s.seenFrames = append(s.seenFrames, frame)
+	}
+	s.seenGenerations[frame] = max(s.seenGenerations[frame], generation)
+}
+
+// chooseSeenFrame draws a frame that the site has read, with Zipf popularity by recency.
+func (s *siteState) chooseSeenFrame(random *rand.Rand) (frame frameID, found bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.seenFrames) == 0 {
+		return frameID{}, false
+	}
+	lastIndex := uint64(len(s.seenFrames) - 1)
+	return s.seenFrames[lastIndex-rand.NewZipf(random, zipfExponent, 1, lastIndex).Uint64()], true
+}

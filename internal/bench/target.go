@@ -1,0 +1,111 @@
+// Package bench holds the benchmark workloads. They use only ordinary file
+// operations, so they run on kernel mounts and on other systems' directories alike.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+const (
+	directoryMode = 0o755
+	fileMode      = 0o644
+	// pollInterval is the resolution of a measurement that waits for a name to appear.
+	pollInterval = 5 * time.Millisecond
+)
+
+// Site is one site of the system under test.
+type Site struct {
+	Name string `json:"name"`
+	// Directories are the site's clients. All directories of all sites show the same tree.
+	Directories []string `json:"directories"`
+	// RoundTrips has the round trip to each other site, by name. It is nil if they are unknown.
+	RoundTrips map[string]time.Duration `json:"round_trip_nanoseconds,omitempty"`
+}
+
+// GetPath returns the path of relativePath at one of the site's clients. clientIndex wraps around.
+func (s Site) GetPath(clientIndex int, relativePath string) string {
+	return filepath.Join(s.Directories[clientIndex%len(s.Directories)], relativePath)
+}
+
+// Target is the system under test.
+type Target struct {
+	Sites            []Site `json:"sites"`
+	ClientCount      int    `json:"client_count"`
+	KernelMountCount int    `json:"kernel_mount_count"` // Clients whose directory is on FUSE.
+}
+
+// NewTarget checks that the directories of sites exist, and counts them.
+func NewTarget(sites []Site) (Target, error) {
+	target := Target{Sites: sites}
+	for _, site := range sites {
+		if len(site.Directories) == 0 {
+			return Target{}, core.Errorf(core.KindInvalid, "site %s has no directory", site.Name)
+		}
+		for _, directory := range site.Directories {
+			var status unix.Statfs_t
+			if err := unix.Statfs(directory, &status); err != nil {
+				return Target{}, core.Errorf(core.KindInvalid, "directory %q of site %s: %w", directory, site.Name, err)
+			}
+			target.ClientCount++
+			if status.Type == unix.FUSE_SUPER_MAGIC {
+				target.KernelMountCount++
+			}
+		}
+	}
+	return target, nil
+}
+
+// createDirectories creates each directory at the site with the given index, which
+// makes that site its owner, and waits until every client sees it.
+func (t Target) createDirectories(ctx context.Context, ownersByPath map[string]int) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for path, owner := range ownersByPath {
+		group.Go(func() error {
+			if err := os.Mkdir(t.Sites[owner].GetPath(0, path), directoryMode); err != nil {
+				return err
+			}
+			return t.waitUntilVisible(ctx, path)
+		})
+	}
+	return group.Wait()
+}
+
+func (t Target) waitUntilVisible(ctx context.Context, path string) error {
+	for _, site := range t.Sites {
+		for clientIndex := range site.Directories {
+			if err := retryWhile(ctx, isNotExist, func() error {
+				_, err := os.Stat(site.GetPath(clientIndex, path))
+				return err
+			}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func isNotExist(err error) bool { return errors.Is(err, fs.ErrNotExist) }
+
+// retryWhile calls attempt every pollInterval for as long as its error satisfies isRetryable.
+func retryWhile(ctx context.Context, isRetryable func(error) bool, attempt func() error) error {
+	for {
+		err := attempt()
+		if err == nil || !isRetryable(err) {
+			return err
+		}
+		if waitError := sleepUntil(ctx, time.Now().Add(pollInterval)); waitError != nil {
+			return fmt.Errorf("%w after: %s", waitError, err.Error())
+		}
+	}
+}
