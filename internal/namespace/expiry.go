@@ -10,6 +10,10 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
+// maxExpiryExtentCount bounds the duration of one apply step. Once an ExpireVersions
+// has removed this many extents, its other versions stay in the queue, due.
+const maxExpiryExtentCount = 2048
+
 // Expiry is an entry of the expiry queue: a retained version, or a deleted inode
 // under the number of its last version (zero unless it is a regular file).
 type Expiry struct {
@@ -66,6 +70,7 @@ func (p *planner) planExpireVersions(request *pb.ExpireVersions) {
 		return cmp.Or(cmp.Compare(a.GetInode(), b.GetInode()), cmp.Compare(b.GetVersionNumber(), a.GetVersionNumber()))
 	})
 	var expiredInode uint64
+	extentCount := 0
 	for _, version := range versions {
 		node := p.findInode(version.GetInode())
 		if node == nil || node.id == expiredInode || !p.isOwned(node) {
@@ -76,14 +81,25 @@ func (p *planner) planExpireVersions(request *pb.ExpireVersions) {
 			continue
 		}
 		effect := &pb.ExpiryEffect{VersionNumber: version.VersionNumber}
-		if expiryTime := getExpiryTime(startTime, p.getObjective(node, p.now)); expiryTime <= p.now {
+		if expiryTime := getExpiryTime(startTime, p.getObjective(node, p.now)); expiryTime <= p.now && extentCount < maxExpiryExtentCount {
 			p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_Expire{Expire: effect}})
 			expiredInode = node.id
+			extentCount += p.countExpiringExtents(node, version.VersionNumber)
 		} else if expiryTime != scheduledTime {
 			effect.ExpiryTime = expiryTime
 			p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_Reschedule{Reschedule: effect}})
 		}
 	}
+}
+
+func (v *View) countExpiringExtents(node *inode, lastNumber uint64) (count int) {
+	for range v.scanRange(tableExtent.makeKey(node.id, node.ExpiredVersionNumber+1), tableExtent.makeKey(node.id, lastNumber+1)) {
+		count++
+	}
+	if node.isDeletionEntry(lastNumber) {
+		count += 1 + int(node.OtherExtentCount)
+	}
+	return count
 }
 
 func (t *transaction) expireVersions(node *inode, lastNumber uint64) {

@@ -178,6 +178,19 @@ func TestExpiryFollowsTheCurrentPolicy(t *testing.T) {
 	require.Empty(t, s.newExpiry().Versions)
 }
 
+func TestExpiryOfLargeFilesTakesSeveralSteps(t *testing.T) {
+	s := newTestCluster(t).lon
+	for _, path := range []string{"/first", "/second"} {
+		s.saveLargeFile(path, maxExpiryExtentCount)
+		s.saveFrame(path)
+	}
+	s.applyPolicy(keepNothingRule)
+	for _, expectedDueCount := range []int{1, 0} {
+		s.requireSuccess(s.newExpiry())
+		require.Len(t, s.listExpiries(s.now), expectedDueCount)
+	}
+}
+
 func TestDeletedTreeIsRestored(t *testing.T) {
 	c := newTestCluster(t)
 	c.van.makeDirectories("/shot")

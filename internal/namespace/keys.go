@@ -133,9 +133,3 @@ func makeExpiryKey(expiryTime int64, id, versionNumber uint64) []byte {
 }
 
 func makeLocalValueKey(name string) []byte { return append(tableLocalValue.makeKey(), name...) }
-
-// GetInlineKeyRange returns the bounds of the keys that hold inline bytes.
-// Compacting that range erases deleted inline bytes from the disk.
-func GetInlineKeyRange() (start, end []byte) {
-	return tableInline.makeKey(), getPrefixEnd(tableInline.makeKey())
-}
