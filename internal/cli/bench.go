@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/shotfs/internal/bench"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/devcluster"
+)
+
+// workloadConstructors has one element for each bench_WORKLOAD.go file, added by its init function.
+var workloadConstructors []func() *cobra.Command
+
+func init() { registerCommand(newBenchCommand) }
+
+func newBenchCommand() *cobra.Command {
+	group := newGroupCommand("bench", "Run a benchmark on a dev cluster, a real cluster or plain directories")
+	for _, newWorkloadCommand := range workloadConstructors {
+		group.AddCommand(newWorkloadCommand())
+	}
+	return group
+}
+
+// benchTargetFlags selects what a workload runs on.
+type benchTargetFlags struct {
+	topologyPath, clusterDirectory string
+	mountCount                     uint16
+	siteDirectories                []string
+}
+
+func addBenchTargetFlags(command *cobra.Command) *benchTargetFlags {
+	f := &benchTargetFlags{}
+	command.Flags().StringVar(&f.topologyPath, "topology", "", "run on a temporary dev cluster under $TMPDIR with this topology `FILE` (default: three sites)")
+	command.Flags().Uint16Var(&f.mountCount, "mounts", 1, "`NUMBER` of mounts per site of the temporary cluster")
+	command.Flags().StringVar(&f.clusterDirectory, "dir", "", "run on the running dev cluster in `DIR`")
+	command.Flags().StringArrayVar(&f.siteDirectories, "site", nil, "run on this `NAME=DIRECTORY`; repeat it for each site and client")
+	command.MarkFlagsMutuallyExclusive("topology", "dir", "site")
+	command.MarkFlagsMutuallyExclusive("mounts", "dir", "site")
+	addJSONFlag(command)
+	return f
+}
+
+// runOnTarget calls workload with the selected target. A temporary cluster is removed afterwards.
+func (f *benchTargetFlags) runOnTarget(command *cobra.Command, workload func(bench.Target) error) error {
+	runOnSites := func(sites []bench.Site, err error) error {
+		if err != nil {
+			return err
+		}
+		target, err := bench.NewTarget(sites)
+		if err != nil {
+			return err
+		}
+		return workload(target)
+	}
+	if len(f.siteDirectories) > 0 {
+		return runOnSites(parseSiteDirectories(f.siteDirectories))
+	}
+	return f.runOnDevCluster(command, func(cluster *devcluster.Cluster) error { return runOnSites(bench.ListDevSites(cluster)) })
+}
+
+func (f *benchTargetFlags) runOnDevCluster(command *cobra.Command, workload func(*devcluster.Cluster) error) (err error) {
+	if f.clusterDirectory != "" {
+		cluster, err := devcluster.Open(devcluster.Options{Directory: f.clusterDirectory})
+		if err != nil {
+			return err
+		}
+		return workload(cluster)
+	}
+	options := devcluster.Options{MountCount: int(f.mountCount)}
+	if f.topologyPath != "" {
+		if options.Topology, err = devcluster.LoadTopology(f.topologyPath); err != nil {
+			return err
+		}
+	}
+	if options.Directory, err = os.MkdirTemp("", "shotfs-bench-"); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(options.Directory)) }()
+	progress := startProgress(command, "Starting the cluster")
+	cluster, err := devcluster.Up(command.Context(), options)
+	progress.stop()
+	if err != nil {
+		return err
+	}
+	return errors.Join(workload(cluster), cluster.Down(command.Context()))
+}
+
+func parseSiteDirectories(arguments []string) ([]bench.Site, error) {
+	var sites []bench.Site
+	for _, argument := range arguments {
+		name, directory, _ := strings.Cut(argument, "=")
+		if name == "" || directory == "" {
+			return nil, core.Errorf(core.KindInvalid, "--site %q: expected NAME=DIRECTORY", argument)
+		}
+		index := slices.IndexFunc(sites, func(site bench.Site) bool { return strings.EqualFold(site.Name, name) })
+		if index < 0 {
+			index, sites = len(sites), append(sites, bench.Site{Name: name})
+		}
+		sites[index].Directories = append(sites[index].Directories, directory)
+	}
+	return sites, nil
+}

@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/shotfs/internal/bench"
+	"github.com/tallowmere/shotfs/internal/config"
+)
+
+func init() { workloadConstructors = append(workloadConstructors, newBenchDeliverCommand) }
+
+func newBenchDeliverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "deliver",
+		Short: "Render, publish and read shots across sites, and verify every byte",
+		Long: `Render frames at a fixed rate, 75% of them into one directory of the first site,
+while every site publishes manifests and all others read them and the frames that
+they name. Delivered shots are re-rendered and delivered again. The exit code is 1
+after a stale, torn or dangling read, or an operation that failed or timed out.`,
+		Args: cobra.NoArgs,
+	}
+	targetFlags, options := addBenchTargetFlags(command), bench.NewDeliverOptions()
+	flags := command.Flags()
+	flags.Var((*config.Duration)(&options.Duration), "duration", "length of the load")
+	flags.Float64Var(&options.FramesPerMinute, "rate", options.FramesPerMinute, "`FRAMES` per minute")
+	flags.Var((*config.Size)(&options.FrameSize), "frame-size", "size of a frame")
+	flags.IntVar(&options.ShotFrameCount, "shot-frames", options.ShotFrameCount, "`FRAMES` per shot")
+	flags.Float64Var(&options.PublishesPerSecond, "publish-rate", options.PublishesPerSecond, "`MANIFESTS` per second")
+	flags.Float64Var(&options.LookupsPerSecond, "lookup-rate", options.LookupsPerSecond, "background `LOOKUPS` per second")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := options.Validate(); err != nil {
+			return err
+		}
+		return targetFlags.runOnTarget(command, func(target bench.Target) error {
+			progress := startProgress(command, "Delivering")
+			options.ReportProgress = progress.update
+			report, err := bench.RunDeliver(command.Context(), target, options)
+			progress.stop()
+			if err != nil {
+				return err
+			}
+			return errors.Join(printReport(command, report, report.WriteText), report.CheckResults())
+		})
+	}
+	return command
+}
