@@ -25,11 +25,13 @@ after a stale, torn or dangling read, or an operation that failed or timed out.`
 	flags := command.Flags()
 	flags.Var((*config.Duration)(&options.Duration), "duration", "length of the load")
 	flags.Float64Var(&options.FramesPerMinute, "rate", options.FramesPerMinute, "`FRAMES` per minute")
-	flags.Var((*config.Size)(&options.FrameSize), "frame-size", "size of a frame")
+	frameSize := config.Size(options.FrameSize)
+	flags.Var(&frameSize, "frame-size", "size of a frame")
 	flags.IntVar(&options.ShotFrameCount, "shot-frames", options.ShotFrameCount, "`FRAMES` per shot")
 	flags.Float64Var(&options.PublishesPerSecond, "publish-rate", options.PublishesPerSecond, "`MANIFESTS` per second")
 	flags.Float64Var(&options.LookupsPerSecond, "lookup-rate", options.LookupsPerSecond, "background `LOOKUPS` per second")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		options.FrameSize = int64(frameSize)
 		if err := options.Validate(); err != nil {
 			return err
 		}
