@@ -214,6 +214,9 @@ func (p *planner) planRemoveEntry(request *pb.RemoveEntry) error {
 	if target.child == nil {
 		return newEntryNotFoundError(target.link)
 	}
+	if expectedID := request.ExpectedVersionId; expectedID != 0 && expectedID != target.child.VersionId {
+		return newEntryError(core.KindConflict, target.link, "no longer has expected_version_id")
+	}
 	p.addEvent(pb.WatchEventType_WATCH_EVENT_TYPE_REMOVED, target.child, target.link)
 	p.outcome.Inode = target.child.id
 	return p.planRemoval(target, request.Directory)

@@ -1049,11 +1049,12 @@ func (x *ReserveName) GetCancel() bool {
 }
 
 type RemoveEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Link          *Link                  `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
-	Directory     bool                   `protobuf:"varint,2,opt,name=directory,proto3" json:"directory,omitempty"` // rmdir rather than unlink.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Link              *Link                  `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
+	Directory         bool                   `protobuf:"varint,2,opt,name=directory,proto3" json:"directory,omitempty"`                                             // rmdir rather than unlink.
+	ExpectedVersionId uint64                 `protobuf:"fixed64,3,opt,name=expected_version_id,json=expectedVersionId,proto3" json:"expected_version_id,omitempty"` // If nonzero and not the current version, fail with KindConflict.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RemoveEntry) Reset() {
@@ -1098,6 +1099,13 @@ func (x *RemoveEntry) GetDirectory() bool {
 		return x.Directory
 	}
 	return false
+}
+
+func (x *RemoveEntry) GetExpectedVersionId() uint64 {
+	if x != nil {
+		return x.ExpectedVersionId
+	}
+	return 0
 }
 
 type RenameEntry struct {
@@ -2297,10 +2305,11 @@ const file_mutation_proto_rawDesc = "" +
 	"\x0esymlink_target\x18\x05 \x01(\fR\rsymlinkTarget\"J\n" +
 	"\vReserveName\x12#\n" +
 	"\x04link\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkR\x04link\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"P\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x80\x01\n" +
 	"\vRemoveEntry\x12#\n" +
 	"\x04link\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkR\x04link\x12\x1c\n" +
-	"\tdirectory\x18\x02 \x01(\bR\tdirectory\"\xa4\x01\n" +
+	"\tdirectory\x18\x02 \x01(\bR\tdirectory\x12.\n" +
+	"\x13expected_version_id\x18\x03 \x01(\x06R\x11expectedVersionId\"\xa4\x01\n" +
 	"\vRenameEntry\x12'\n" +
 	"\x06source\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkR\x06source\x121\n" +
 	"\vdestination\x18\x02 \x01(\v2\x0f.shotfs.v1.LinkR\vdestination\x12\x1d\n" +
