@@ -881,6 +881,7 @@ type PeerResponse struct {
 	Result                 *MutationResult        `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`       // Absent if another site must execute the mutation.
 	Remainder              *Mutation              `protobuf:"bytes,7,opt,name=remainder,proto3" json:"remainder,omitempty"` // The independent parts of the mutation that other sites own.
 	StatePage              *InstallCommand        `protobuf:"bytes,8,opt,name=state_page,json=statePage,proto3" json:"state_page,omitempty"`
+	HeadHash               []byte                 `protobuf:"bytes,9,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"` // Of the source's own record in vector.
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -967,6 +968,13 @@ func (x *PeerResponse) GetRemainder() *Mutation {
 func (x *PeerResponse) GetStatePage() *InstallCommand {
 	if x != nil {
 		return x.StatePage
+	}
+	return nil
+}
+
+func (x *PeerResponse) GetHeadHash() []byte {
+	if x != nil {
+		return x.HeadHash
 	}
 	return nil
 }
@@ -1099,7 +1107,7 @@ const file_peer_proto_rawDesc = "" +
 	"\ffor_recovery\x18\x01 \x01(\bR\vforRecovery\"J\n" +
 	"\x0eStatePageQuery\x12\x1b\n" +
 	"\texport_id\x18\x01 \x01(\x06R\bexportId\x12\x1b\n" +
-	"\tafter_key\x18\x02 \x01(\fR\bafterKey\"\xda\x02\n" +
+	"\tafter_key\x18\x02 \x01(\fR\bafterKey\"\xf7\x02\n" +
 	"\fPeerResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x17destination_incarnation\x18\x02 \x01(\x06R\x16destinationIncarnation\x12&\n" +
@@ -1109,7 +1117,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x06result\x18\x06 \x01(\v2\x19.shotfs.v1.MutationResultR\x06result\x121\n" +
 	"\tremainder\x18\a \x01(\v2\x13.shotfs.v1.MutationR\tremainder\x128\n" +
 	"\n" +
-	"state_page\x18\b \x01(\v2\x19.shotfs.v1.InstallCommandR\tstatePage\"{\n" +
+	"state_page\x18\b \x01(\v2\x19.shotfs.v1.InstallCommandR\tstatePage\x12\x1b\n" +
+	"\thead_hash\x18\t \x01(\fR\bheadHash\"{\n" +
 	"\x0fStabilityReport\x12%\n" +
 	"\x0eapplied_vector\x18\x01 \x03(\x04R\rappliedVector\x12\x1d\n" +
 	"\n" +

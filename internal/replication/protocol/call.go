@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"maps"
 	"time"
 
@@ -78,6 +79,11 @@ func (t *task) callAndCatchUp(site core.SiteID, request *pb.PeerRequest) (*pb.Pe
 	if err := t.catchUp(site, response.GetVector()); err != nil {
 		return nil, err
 	}
+	// A site that is restored after answering gives the same positions to other records.
+	hash, err := t.readHash(site, core.Vector(response.GetVector()).Get(site))
+	if err != nil || !bytes.Equal(hash, response.GetHeadHash()) {
+		return nil, core.Errorf(core.KindUnavailable, "site %s answered from records that are not in its stream", t.getSiteName(site))
+	}
 	return response, core.DecodeError(response.GetError())
 }
 
@@ -125,7 +131,8 @@ func (e *Engine) receiveRequest(envelope *pb.Envelope) {
 			return
 		}
 		response.Error, response.Vector, response.FencedSites = core.EncodeError(err), e.state.applied, uint64(e.state.fenced)
-		if response.GetStatePage() == nil { // A page is too large to retain; its caller repeats the call.
+		response.HeadHash, _ = e.readHash(e.Site, e.state.applied.Get(e.Site)) // Without it the source retries.
+		if response.GetStatePage() == nil {                                    // A page is too large to retain; its caller repeats the call.
 			served.response = response
 		}
 		e.sendResponse(source, request, response)

@@ -66,7 +66,7 @@ func (e *Engine) compareOwnStream(site core.SiteID, head *pb.StreamHead) {
 	if e.state.incomplete || e.recovery.installing {
 		return
 	}
-	hash, err := e.readOwnHash(head.GetPosition())
+	hash, err := e.readHash(e.Site, head.GetPosition())
 	switch {
 	case core.GetKind(err) == core.KindNotFound:
 		e.requireRecovery("a peer has more of this site's stream than this site", site)

@@ -128,9 +128,9 @@ func (e *Engine) readHeads() ([]*pb.StreamHead, error) {
 	})
 }
 
-// readOwnHash fails with core.KindNotFound for a position that this site has not reached.
-func (e *Engine) readOwnHash(position uint64) ([]byte, error) {
-	return readView(e, func(view *namespace.View) ([]byte, error) { return view.GetRecordHash(e.Site, position) })
+// readHash fails with core.KindNotFound for a position that this site has not reached.
+func (e *Engine) readHash(stream core.SiteID, position uint64) ([]byte, error) {
+	return readView(e, func(view *namespace.View) ([]byte, error) { return view.GetRecordHash(stream, position) })
 }
 
 // CheckServing fails if the site must not answer from view.

@@ -149,7 +149,7 @@ func (e *Engine) receiveAcknowledgement(head *pb.StreamHead) {
 	if head.GetPosition() <= e.replicatedPrefix {
 		return
 	}
-	if hash, err := e.readOwnHash(head.GetPosition()); err == nil && bytes.Equal(hash, head.GetHash()) {
+	if hash, err := e.readHash(e.Site, head.GetPosition()); err == nil && bytes.Equal(hash, head.GetHash()) {
 		e.replicatedPrefix = head.GetPosition()
 	}
 }
