@@ -96,6 +96,7 @@ func connect(ctx context.Context, options Options, metaEndpoint metaclient.Endpo
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.meta = metaclient.New(metaEndpoint, options.Site, metaclient.Options{
 		OnDirectoriesChanged: options.OnDirectoriesChanged, OnSiteState: c.applySiteState, GetPurgedRevision: c.getPurgedRevision,
+		SummarizeFailedSaves: c.summarizeFailedSaves,
 	})
 	err := c.openStorage()
 	if err == nil {

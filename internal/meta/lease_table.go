@@ -49,6 +49,7 @@ type leaseReport struct {
 	pins                 []*pb.Pin
 	purgedPolicyRevision uint64
 	expiredLeases        []uint64
+	failedSaves          []*pb.FailedSaveSummary
 }
 
 func newLeaseTable() *leaseTable {
@@ -74,6 +75,9 @@ func (t *leaseTable) tick(activeLeases []*pb.Lease, current position) *leaseRepo
 			report.expiredLeases = append(report.expiredLeases, state.renewal.GetLease())
 		}
 		report.purgedPolicyRevision = min(report.purgedPolicyRevision, state.renewal.GetPurgedPolicyRevision())
+		if summary := state.renewal.GetFailedSaves(); summary != nil {
+			report.failedSaves = append(report.failedSaves, summary)
+		}
 		pinsIndex = min(pinsIndex, state.renewal.GetPinsIndex())
 		for _, pin := range state.renewal.GetPins() {
 			pins[[2]uint64{pin.GetInode(), pin.GetVersionNumber()}] = pin

@@ -33,8 +33,21 @@ func (s *server) RenewLease(ctx context.Context, request *pb.RenewLeaseRequest) 
 	if err != nil {
 		return nil, err
 	}
+	if summary := request.GetFailedSaves(); summary != nil {
+		request.FailedSaves = sanitizeFailedSaves(summary, transport.GetPeerIdentity(ctx).Name)
+	}
 	table.recordRenewal(request)
 	return response, nil
+}
+
+// sanitizeFailedSaves returns a copy of bounded size that names the verified certificate.
+func sanitizeFailedSaves(summary *pb.FailedSaveSummary, certificate string) *pb.FailedSaveSummary {
+	const maxTextSize = 1024
+	truncateText := func(text []byte) []byte { return slices.Clone(text[:min(len(text), maxTextSize)]) }
+	return &pb.FailedSaveSummary{
+		Certificate: certificate, Host: truncateText(summary.GetHost()), Count: summary.GetCount(),
+		LatestPath: truncateText(summary.GetLatestPath()), LatestError: truncateText(summary.GetLatestError()), LatestTime: summary.GetLatestTime(),
+	}
 }
 
 // maintainLeases ends silent leases and publishes the lease report, for one term of leadership.

@@ -5,11 +5,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-func (s *server) GetStatus(context.Context, *pb.MetaStatusRequest) (*pb.MetaStatus, error) {
+func (s *server) GetStatus(ctx context.Context, _ *pb.MetaStatusRequest) (*pb.MetaStatus, error) {
 	groupStatus := s.group.GetStatus()
 	status := &pb.MetaStatus{
 		Node:         s.node.Name,
@@ -20,6 +22,9 @@ func (s *server) GetStatus(context.Context, *pb.MetaStatusRequest) (*pb.MetaStat
 		Peers:        s.replicator.GetPeerStatus(),
 		SiteState:    s.state.siteState.Load(),
 		LeaseCount:   uint32(s.getLeaseReport().leaseCount),
+	}
+	if transport.GetPeerIdentity(ctx).Role == config.RoleAdmin { // Their paths may be outside a mount's subtree.
+		status.FailedSaves = s.getLeaseReport().failedSaves
 	}
 	err := s.group.View(func(reader pebble.Reader, _ uint64) error {
 		view := namespace.NewView(reader)

@@ -33,6 +33,8 @@ type Options struct {
 	// GetPurgedRevision is instead called by lease renewals, with the revision of the
 	// policy. It returns pb.RenewLeaseRequest.PurgedPolicyRevision. Nil means that nothing is cached.
 	GetPurgedRevision func(policyRevision uint64) uint64
+	// SummarizeFailedSaves is also called by lease renewals, and is optional.
+	SummarizeFailedSaves func() *pb.FailedSaveSummary
 }
 
 // Client is safe for concurrent use. While idle it runs no goroutine of its own.

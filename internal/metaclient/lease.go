@@ -124,6 +124,9 @@ func (l *Lease) renewPeriodically(ctx context.Context, pins *PinSet, index uint6
 		if getPurgedRevision := l.client.options.GetPurgedRevision; getPurgedRevision != nil {
 			request.PurgedPolicyRevision = getPurgedRevision(policyRevision)
 		}
+		if summarizeFailedSaves := l.client.options.SummarizeFailedSaves; summarizeFailedSaves != nil {
+			request.FailedSaves = summarizeFailedSaves()
+		}
 		response, err := CallLeader(ctx, l.client, bindRequest(pb.MetaClient.RenewLease, request))
 		if err == nil {
 			index, policyRevision = response.GetIndex(), response.GetPolicyRevision()

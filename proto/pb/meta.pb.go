@@ -792,7 +792,8 @@ type RenewLeaseRequest struct {
 	// was current at this Raft index or a later one.
 	PinsIndex uint64 `protobuf:"varint,3,opt,name=pins_index,json=pinsIndex,proto3" json:"pins_index,omitempty"`
 	// The client caches no byte that this revision of the policy forbids at its site.
-	PurgedPolicyRevision uint64 `protobuf:"varint,4,opt,name=purged_policy_revision,json=purgedPolicyRevision,proto3" json:"purged_policy_revision,omitempty"`
+	PurgedPolicyRevision uint64             `protobuf:"varint,4,opt,name=purged_policy_revision,json=purgedPolicyRevision,proto3" json:"purged_policy_revision,omitempty"`
+	FailedSaves          *FailedSaveSummary `protobuf:"bytes,5,opt,name=failed_saves,json=failedSaves,proto3" json:"failed_saves,omitempty"` // Absent if the client has none.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -855,6 +856,98 @@ func (x *RenewLeaseRequest) GetPurgedPolicyRevision() uint64 {
 	return 0
 }
 
+func (x *RenewLeaseRequest) GetFailedSaves() *FailedSaveSummary {
+	if x != nil {
+		return x.FailedSaves
+	}
+	return nil
+}
+
+// FailedSaveSummary describes the failed saves that one client keeps.
+type FailedSaveSummary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          []byte                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	LatestPath    []byte                 `protobuf:"bytes,3,opt,name=latest_path,json=latestPath,proto3" json:"latest_path,omitempty"`
+	LatestError   []byte                 `protobuf:"bytes,4,opt,name=latest_error,json=latestError,proto3" json:"latest_error,omitempty"`
+	LatestTime    int64                  `protobuf:"varint,5,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
+	Certificate   string                 `protobuf:"bytes,6,opt,name=certificate,proto3" json:"certificate,omitempty"` // Set by the meta node.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailedSaveSummary) Reset() {
+	*x = FailedSaveSummary{}
+	mi := &file_meta_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedSaveSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedSaveSummary) ProtoMessage() {}
+
+func (x *FailedSaveSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedSaveSummary.ProtoReflect.Descriptor instead.
+func (*FailedSaveSummary) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FailedSaveSummary) GetHost() []byte {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *FailedSaveSummary) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *FailedSaveSummary) GetLatestPath() []byte {
+	if x != nil {
+		return x.LatestPath
+	}
+	return nil
+}
+
+func (x *FailedSaveSummary) GetLatestError() []byte {
+	if x != nil {
+		return x.LatestError
+	}
+	return nil
+}
+
+func (x *FailedSaveSummary) GetLatestTime() int64 {
+	if x != nil {
+		return x.LatestTime
+	}
+	return 0
+}
+
+func (x *FailedSaveSummary) GetCertificate() string {
+	if x != nil {
+		return x.Certificate
+	}
+	return ""
+}
+
 type RenewLeaseResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Index          uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`       // The leader's applied index: a candidate for the next pins_index.
@@ -866,7 +959,7 @@ type RenewLeaseResponse struct {
 
 func (x *RenewLeaseResponse) Reset() {
 	*x = RenewLeaseResponse{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +971,7 @@ func (x *RenewLeaseResponse) String() string {
 func (*RenewLeaseResponse) ProtoMessage() {}
 
 func (x *RenewLeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +984,7 @@ func (x *RenewLeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLeaseResponse.ProtoReflect.Descriptor instead.
 func (*RenewLeaseResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RenewLeaseResponse) GetIndex() uint64 {
@@ -924,7 +1017,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1029,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1042,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SyncRequest) GetInode() uint64 {
@@ -967,7 +1060,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1072,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1085,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 type WatchRequest struct {
@@ -1006,7 +1099,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1111,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1124,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WatchRequest) GetPath() []byte {
@@ -1073,7 +1166,7 @@ type WatchEvent struct {
 
 func (x *WatchEvent) Reset() {
 	*x = WatchEvent{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1178,7 @@ func (x *WatchEvent) String() string {
 func (*WatchEvent) ProtoMessage() {}
 
 func (x *WatchEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1191,7 @@ func (x *WatchEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEvent.ProtoReflect.Descriptor instead.
 func (*WatchEvent) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchEvent) GetType() WatchEventType {
@@ -1182,7 +1275,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1287,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1300,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchResponse) GetEvents() []*WatchEvent {
@@ -1234,7 +1327,7 @@ type CheckChunksRequest struct {
 
 func (x *CheckChunksRequest) Reset() {
 	*x = CheckChunksRequest{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1339,7 @@ func (x *CheckChunksRequest) String() string {
 func (*CheckChunksRequest) ProtoMessage() {}
 
 func (x *CheckChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1352,7 @@ func (x *CheckChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckChunksRequest.ProtoReflect.Descriptor instead.
 func (*CheckChunksRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckChunksRequest) GetLocation() uint32 {
@@ -1285,7 +1378,7 @@ type CheckChunksResponse struct {
 
 func (x *CheckChunksResponse) Reset() {
 	*x = CheckChunksResponse{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1390,7 @@ func (x *CheckChunksResponse) String() string {
 func (*CheckChunksResponse) ProtoMessage() {}
 
 func (x *CheckChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1403,7 @@ func (x *CheckChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckChunksResponse.ProtoReflect.Descriptor instead.
 func (*CheckChunksResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckChunksResponse) GetVerdicts() []ChunkVerdict {
@@ -1328,7 +1421,7 @@ type MetaStatusRequest struct {
 
 func (x *MetaStatusRequest) Reset() {
 	*x = MetaStatusRequest{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1433,7 @@ func (x *MetaStatusRequest) String() string {
 func (*MetaStatusRequest) ProtoMessage() {}
 
 func (x *MetaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1446,7 @@ func (x *MetaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaStatusRequest.ProtoReflect.Descriptor instead.
 func (*MetaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 type MetaStatus struct {
@@ -1370,13 +1463,14 @@ type MetaStatus struct {
 	DiskBytes     uint64                 `protobuf:"varint,10,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	LeaseCount    uint32                 `protobuf:"varint,11,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"` // On the leader only.
 	Recovering    bool                   `protobuf:"varint,12,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	FailedSaves   []*FailedSaveSummary   `protobuf:"bytes,13,rep,name=failed_saves,json=failedSaves,proto3" json:"failed_saves,omitempty"` // On the leader only, for administrators.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetaStatus) Reset() {
 	*x = MetaStatus{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1482,7 @@ func (x *MetaStatus) String() string {
 func (*MetaStatus) ProtoMessage() {}
 
 func (x *MetaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1495,7 @@ func (x *MetaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaStatus.ProtoReflect.Descriptor instead.
 func (*MetaStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MetaStatus) GetNode() string {
@@ -1488,6 +1582,13 @@ func (x *MetaStatus) GetRecovering() bool {
 	return false
 }
 
+func (x *MetaStatus) GetFailedSaves() []*FailedSaveSummary {
+	if x != nil {
+		return x.FailedSaves
+	}
+	return nil
+}
+
 // PeerStatus is what a site's leader knows of another site.
 type PeerStatus struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -1503,7 +1604,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1616,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1629,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PeerStatus) GetSite() uint32 {
@@ -1632,13 +1733,23 @@ const file_meta_proto_rawDesc = "" +
 	"\fmore_entries\x18\x04 \x01(\bR\vmoreEntries\x12.\n" +
 	"\bversions\x18\x05 \x03(\v2\x12.shotfs.v1.VersionR\bversions\x12\x14\n" +
 	"\x05paths\x18\x06 \x03(\fR\x05paths\x12+\n" +
-	"\x11allowed_locations\x18\a \x01(\x04R\x10allowedLocations\"\xa2\x01\n" +
+	"\x11allowed_locations\x18\a \x01(\x04R\x10allowedLocations\"\xe3\x01\n" +
 	"\x11RenewLeaseRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\"\n" +
 	"\x04pins\x18\x02 \x03(\v2\x0e.shotfs.v1.PinR\x04pins\x12\x1d\n" +
 	"\n" +
 	"pins_index\x18\x03 \x01(\x04R\tpinsIndex\x124\n" +
-	"\x16purged_policy_revision\x18\x04 \x01(\x04R\x14purgedPolicyRevision\"o\n" +
+	"\x16purged_policy_revision\x18\x04 \x01(\x04R\x14purgedPolicyRevision\x12?\n" +
+	"\ffailed_saves\x18\x05 \x01(\v2\x1c.shotfs.v1.FailedSaveSummaryR\vfailedSaves\"\xc4\x01\n" +
+	"\x11FailedSaveSummary\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\fR\x04host\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x12\x1f\n" +
+	"\vlatest_path\x18\x03 \x01(\fR\n" +
+	"latestPath\x12!\n" +
+	"\flatest_error\x18\x04 \x01(\fR\vlatestError\x12\x1f\n" +
+	"\vlatest_time\x18\x05 \x01(\x03R\n" +
+	"latestTime\x12 \n" +
+	"\vcertificate\x18\x06 \x01(\tR\vcertificate\"o\n" +
 	"\x12RenewLeaseResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bisolated\x18\x02 \x01(\bR\bisolated\x12'\n" +
@@ -1671,7 +1782,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06chunks\x18\x02 \x03(\v2\x15.shotfs.v1.ChunkStampR\x06chunks\"J\n" +
 	"\x13CheckChunksResponse\x123\n" +
 	"\bverdicts\x18\x01 \x03(\x0e2\x17.shotfs.v1.ChunkVerdictR\bverdicts\"\x13\n" +
-	"\x11MetaStatusRequest\"\x97\x03\n" +
+	"\x11MetaStatusRequest\"\xd8\x03\n" +
 	"\n" +
 	"MetaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -1691,7 +1802,8 @@ const file_meta_proto_rawDesc = "" +
 	"leaseCount\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\f \x01(\bR\n" +
-	"recovering\"\xe0\x01\n" +
+	"recovering\x12?\n" +
+	"\ffailed_saves\x18\r \x03(\v2\x1c.shotfs.v1.FailedSaveSummaryR\vfailedSaves\"\xe0\x01\n" +
 	"\n" +
 	"PeerStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1c\n" +
@@ -1736,7 +1848,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_meta_proto_goTypes = []any{
 	(WatchEventType)(0),         // 0: shotfs.v1.WatchEventType
 	(ChunkVerdict)(0),           // 1: shotfs.v1.ChunkVerdict
@@ -1749,76 +1861,79 @@ var file_meta_proto_goTypes = []any{
 	(*DirectoryEntry)(nil),      // 8: shotfs.v1.DirectoryEntry
 	(*Answer)(nil),              // 9: shotfs.v1.Answer
 	(*RenewLeaseRequest)(nil),   // 10: shotfs.v1.RenewLeaseRequest
-	(*RenewLeaseResponse)(nil),  // 11: shotfs.v1.RenewLeaseResponse
-	(*SyncRequest)(nil),         // 12: shotfs.v1.SyncRequest
-	(*SyncResponse)(nil),        // 13: shotfs.v1.SyncResponse
-	(*WatchRequest)(nil),        // 14: shotfs.v1.WatchRequest
-	(*WatchEvent)(nil),          // 15: shotfs.v1.WatchEvent
-	(*WatchResponse)(nil),       // 16: shotfs.v1.WatchResponse
-	(*CheckChunksRequest)(nil),  // 17: shotfs.v1.CheckChunksRequest
-	(*CheckChunksResponse)(nil), // 18: shotfs.v1.CheckChunksResponse
-	(*MetaStatusRequest)(nil),   // 19: shotfs.v1.MetaStatusRequest
-	(*MetaStatus)(nil),          // 20: shotfs.v1.MetaStatus
-	(*PeerStatus)(nil),          // 21: shotfs.v1.PeerStatus
-	nil,                         // 22: shotfs.v1.SiteState.NodeStatesEntry
-	(*Error)(nil),               // 23: shotfs.v1.Error
-	(*PolicyDocument)(nil),      // 24: shotfs.v1.PolicyDocument
-	(*SiteInfo)(nil),            // 25: shotfs.v1.SiteInfo
-	(*Link)(nil),                // 26: shotfs.v1.Link
-	(*Inode)(nil),               // 27: shotfs.v1.Inode
-	(*Version)(nil),             // 28: shotfs.v1.Version
-	(*Pin)(nil),                 // 29: shotfs.v1.Pin
-	(FileType)(0),               // 30: shotfs.v1.FileType
-	(*ChunkStamp)(nil),          // 31: shotfs.v1.ChunkStamp
-	(NodeState)(0),              // 32: shotfs.v1.NodeState
-	(*Mutation)(nil),            // 33: shotfs.v1.Mutation
-	(*MutationResult)(nil),      // 34: shotfs.v1.MutationResult
+	(*FailedSaveSummary)(nil),   // 11: shotfs.v1.FailedSaveSummary
+	(*RenewLeaseResponse)(nil),  // 12: shotfs.v1.RenewLeaseResponse
+	(*SyncRequest)(nil),         // 13: shotfs.v1.SyncRequest
+	(*SyncResponse)(nil),        // 14: shotfs.v1.SyncResponse
+	(*WatchRequest)(nil),        // 15: shotfs.v1.WatchRequest
+	(*WatchEvent)(nil),          // 16: shotfs.v1.WatchEvent
+	(*WatchResponse)(nil),       // 17: shotfs.v1.WatchResponse
+	(*CheckChunksRequest)(nil),  // 18: shotfs.v1.CheckChunksRequest
+	(*CheckChunksResponse)(nil), // 19: shotfs.v1.CheckChunksResponse
+	(*MetaStatusRequest)(nil),   // 20: shotfs.v1.MetaStatusRequest
+	(*MetaStatus)(nil),          // 21: shotfs.v1.MetaStatus
+	(*PeerStatus)(nil),          // 22: shotfs.v1.PeerStatus
+	nil,                         // 23: shotfs.v1.SiteState.NodeStatesEntry
+	(*Error)(nil),               // 24: shotfs.v1.Error
+	(*PolicyDocument)(nil),      // 25: shotfs.v1.PolicyDocument
+	(*SiteInfo)(nil),            // 26: shotfs.v1.SiteInfo
+	(*Link)(nil),                // 27: shotfs.v1.Link
+	(*Inode)(nil),               // 28: shotfs.v1.Inode
+	(*Version)(nil),             // 29: shotfs.v1.Version
+	(*Pin)(nil),                 // 30: shotfs.v1.Pin
+	(FileType)(0),               // 31: shotfs.v1.FileType
+	(*ChunkStamp)(nil),          // 32: shotfs.v1.ChunkStamp
+	(NodeState)(0),              // 33: shotfs.v1.NodeState
+	(*Mutation)(nil),            // 34: shotfs.v1.Mutation
+	(*MutationResult)(nil),      // 35: shotfs.v1.MutationResult
 }
 var file_meta_proto_depIdxs = []int32{
 	5,  // 0: shotfs.v1.ReadRequest.queries:type_name -> shotfs.v1.Query
 	9,  // 1: shotfs.v1.ReadResponse.answers:type_name -> shotfs.v1.Answer
 	4,  // 2: shotfs.v1.ReadResponse.site_state:type_name -> shotfs.v1.SiteState
-	23, // 3: shotfs.v1.ReadResponse.error:type_name -> shotfs.v1.Error
-	24, // 4: shotfs.v1.SiteState.policy:type_name -> shotfs.v1.PolicyDocument
-	25, // 5: shotfs.v1.SiteState.sites:type_name -> shotfs.v1.SiteInfo
-	22, // 6: shotfs.v1.SiteState.node_states:type_name -> shotfs.v1.SiteState.NodeStatesEntry
-	26, // 7: shotfs.v1.Query.lookup:type_name -> shotfs.v1.Link
+	24, // 3: shotfs.v1.ReadResponse.error:type_name -> shotfs.v1.Error
+	25, // 4: shotfs.v1.SiteState.policy:type_name -> shotfs.v1.PolicyDocument
+	26, // 5: shotfs.v1.SiteState.sites:type_name -> shotfs.v1.SiteInfo
+	23, // 6: shotfs.v1.SiteState.node_states:type_name -> shotfs.v1.SiteState.NodeStatesEntry
+	27, // 7: shotfs.v1.Query.lookup:type_name -> shotfs.v1.Link
 	6,  // 8: shotfs.v1.Query.list:type_name -> shotfs.v1.ListQuery
 	6,  // 9: shotfs.v1.Query.list_deleted:type_name -> shotfs.v1.ListQuery
 	7,  // 10: shotfs.v1.Query.resolve:type_name -> shotfs.v1.ResolveQuery
-	27, // 11: shotfs.v1.DirectoryEntry.inode:type_name -> shotfs.v1.Inode
-	23, // 12: shotfs.v1.Answer.error:type_name -> shotfs.v1.Error
-	27, // 13: shotfs.v1.Answer.inode:type_name -> shotfs.v1.Inode
+	28, // 11: shotfs.v1.DirectoryEntry.inode:type_name -> shotfs.v1.Inode
+	24, // 12: shotfs.v1.Answer.error:type_name -> shotfs.v1.Error
+	28, // 13: shotfs.v1.Answer.inode:type_name -> shotfs.v1.Inode
 	8,  // 14: shotfs.v1.Answer.entries:type_name -> shotfs.v1.DirectoryEntry
-	28, // 15: shotfs.v1.Answer.versions:type_name -> shotfs.v1.Version
-	29, // 16: shotfs.v1.RenewLeaseRequest.pins:type_name -> shotfs.v1.Pin
-	0,  // 17: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
-	30, // 18: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
-	15, // 19: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
-	31, // 20: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
-	1,  // 21: shotfs.v1.CheckChunksResponse.verdicts:type_name -> shotfs.v1.ChunkVerdict
-	21, // 22: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
-	4,  // 23: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
-	32, // 24: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	2,  // 25: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
-	33, // 26: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
-	10, // 27: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
-	12, // 28: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
-	14, // 29: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
-	17, // 30: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
-	19, // 31: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
-	3,  // 32: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
-	34, // 33: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
-	11, // 34: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
-	13, // 35: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
-	16, // 36: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
-	18, // 37: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
-	20, // 38: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
-	32, // [32:39] is the sub-list for method output_type
-	25, // [25:32] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	29, // 15: shotfs.v1.Answer.versions:type_name -> shotfs.v1.Version
+	30, // 16: shotfs.v1.RenewLeaseRequest.pins:type_name -> shotfs.v1.Pin
+	11, // 17: shotfs.v1.RenewLeaseRequest.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
+	0,  // 18: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
+	31, // 19: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
+	16, // 20: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
+	32, // 21: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
+	1,  // 22: shotfs.v1.CheckChunksResponse.verdicts:type_name -> shotfs.v1.ChunkVerdict
+	22, // 23: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
+	4,  // 24: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
+	11, // 25: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
+	33, // 26: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	2,  // 27: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
+	34, // 28: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
+	10, // 29: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
+	13, // 30: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
+	15, // 31: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
+	18, // 32: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
+	20, // 33: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
+	3,  // 34: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
+	35, // 35: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
+	12, // 36: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
+	14, // 37: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
+	17, // 38: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
+	19, // 39: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
+	21, // 40: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
+	34, // [34:41] is the sub-list for method output_type
+	27, // [27:34] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -1843,7 +1958,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

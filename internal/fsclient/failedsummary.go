@@ -1,0 +1,21 @@
+package fsclient
+
+import (
+	"os"
+
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// summarizeFailedSaves returns what lease renewals report for the cluster's status, or nil.
+func (c *Client) summarizeFailedSaves() *pb.FailedSaveSummary {
+	failures := c.ListFailedSaves()
+	if len(failures) == 0 {
+		return nil
+	}
+	latest := failures[len(failures)-1]
+	host, _ := os.Hostname()
+	return &pb.FailedSaveSummary{
+		Host: []byte(host), Count: uint32(len(failures)),
+		LatestPath: []byte(latest.Path), LatestError: []byte(latest.Error), LatestTime: latest.Time.UnixNano(),
+	}
+}
