@@ -53,14 +53,20 @@ func (b *Buffer) BuildVersion(ctx context.Context, target Target) (*pb.Version, 
 			}
 		}
 	}
-	return b.buildVersion(func(source *segment, _ int64) (*pb.Chunk, error) {
+	hasEarlyFailure := false
+	version, err := b.buildVersion(func(source *segment, _ int64) (*pb.Chunk, error) {
 		select {
 		case <-source.upload.done:
+			hasEarlyFailure = source.upload.isEarly && source.upload.err != nil
 			return proto.CloneOf(source.upload.chunk), source.upload.err
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	})
+	if hasEarlyFailure {
+		return b.BuildVersion(ctx, target)
+	}
+	return version, err
 }
 
 // BuildInlineVersion is BuildVersion for a file of at most core.MaxInlineSize

@@ -20,6 +20,8 @@ type upload struct {
 	// isInDoubt means that a commit with an unknown outcome names the chunk, so it
 	// may be neither discarded nor committed as new.
 	isInDoubt bool
+	// isEarly means that the upload started before the commit, and so times out before it.
+	isEarly bool
 }
 
 func (u *upload) isDone() bool {
@@ -50,7 +52,9 @@ func (b *Buffer) uploadEarly(ctx context.Context, source *segment) {
 	target, err := b.store.GetTarget(ctx)
 	if err != nil || b.startUpload(ctx, source, target) != nil {
 		b.hasUploadFailed.Store(true)
+		return
 	}
+	source.upload.isEarly = true
 }
 
 // startUpload blocks while the pool's upload budget is exhausted, which slows a

@@ -15,6 +15,8 @@ import (
 // applied the change that made the owner refuse it.
 const reissueDelay = 10 * time.Millisecond
 
+const pathQueryTimeout = 500 * time.Millisecond
+
 // The methods in this file need the exclusive lock of File.mutex.
 
 func (f *File) observe(ctx context.Context) (*observation, error) {
@@ -154,15 +156,23 @@ func (f *File) adoptName(result *pb.MutationResult) {
 	f.setPin(pin)
 }
 
+// describePath returns the file's path or, if that cannot be read promptly, its name.
+func (f *File) describePath(ctx context.Context) string {
+	if f.store.observed != nil {
+		return f.store.observed.path
+	}
+	ctx, cancel := context.WithTimeout(ctx, pathQueryTimeout)
+	defer cancel()
+	path, _ := f.client.GetPath(ctx, f.link)
+	return cmp.Or(path, f.link.Name)
+}
+
 // recordFailure keeps the bytes of a commit that failed, and returns the error for the caller.
 func (f *File) recordFailure(ctx context.Context, attempt *save, cause error) error {
 	failedSaveCount.Inc()
 	record := &pb.FailedSaveRecord{
-		Path: []byte(f.link.Name), Link: f.link.encode(), Error: core.EncodeError(cause), Time: time.Now().UnixNano(),
+		Path: []byte(f.describePath(ctx)), Link: f.link.encode(), Error: core.EncodeError(cause), Time: time.Now().UnixNano(),
 		Commit: attempt.request, RequestId: attempt.requestID, BlocksRename: true,
-	}
-	if f.store.observed != nil {
-		record.Path = []byte(f.store.observed.path)
 	}
 	if core.GetKind(cause) == core.KindLeaseEnded && attempt.requestID == nil {
 		record.Commit.BaseVersionId = f.contentVersionID // A retry must not undo the work of the lock's next holder.

@@ -42,7 +42,7 @@ func (c *Client) purgeForbiddenChunks(ctx context.Context) error {
 	for batch := range slices.Chunk(ids, core.MaxListCount) {
 		stamps := make([]*pb.ChunkStamp, len(batch))
 		for index := range batch {
-			stamps[index] = &pb.ChunkStamp{Id: batch[index][:]}
+			stamps[index] = &pb.ChunkStamp{Id: batch[index][:], Cached: true}
 		}
 		verdicts, err := c.meta.CheckChunks(ctx, c.options.Site.Location(), stamps)
 		if err != nil {

@@ -18,6 +18,13 @@ import (
 // resendDelay separates the sends of a commit whose owner or second site is unreachable.
 const resendDelay = 200 * time.Millisecond
 
+// A chunk times out before its commit, because its error names the cause. The
+// commit leaves time to keep the bytes before save_timeout has passed.
+const (
+	chunkTimeoutPercentage  = 93
+	commitTimeoutPercentage = 95
+)
+
 // observation is the state of a file that is about to be saved, as of one barrier.
 type observation struct {
 	current   *Entry // Nil if the name does not exist or the inode was deleted.
@@ -74,16 +81,15 @@ func (c *Client) observeInode(ctx context.Context, id core.InodeID, link Link, s
 	return &observation{current: current, path: paths[0], objective: objective}, err
 }
 
-// getSaveTimeout leaves a twentieth of save_timeout for keeping the bytes of a failed save.
-func (c *Client) getSaveTimeout() time.Duration {
-	timeout := time.Duration(c.options.Endpoint.Config().SaveTimeout)
-	return timeout - timeout/20
+// getSaveTimeout returns the given percentage of save_timeout.
+func (c *Client) getSaveTimeout(percentage int64) time.Duration {
+	return time.Duration(int64(c.options.Endpoint.Config().SaveTimeout) / 100 * percentage)
 }
 
 // withSaveTimeout returns a context that ends once no chunk of store has been
 // saved for the save timeout, so that a large file on a slow link still succeeds.
 func (s *chunkStore) withSaveTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	timeout := s.client.getSaveTimeout()
+	timeout := s.client.getSaveTimeout(commitTimeoutPercentage)
 	ctx, cancel := context.WithCancelCause(ctx)
 	s.lastSaveTime.Store(new(time.Now()))
 	go func() {

@@ -27,12 +27,15 @@ func (v *View) CheckChunks(location core.Location, stamps []*pb.ChunkStamp) ([]p
 
 func (v *View) checkRetainedChunk(location core.Location, stamp *pb.ChunkStamp, indexed *pb.StoredChunk) pb.ChunkVerdict {
 	chunk := v.loadChunk(indexed)
+	isForbidden := func() bool { return !v.getObjective(v.loadInode(indexed.Inode), 0).Allowed.Contains(location) }
 	switch {
+	case stamp.Cached && isForbidden():
+		return pb.ChunkVerdict_CHUNK_VERDICT_FORBIDDEN
 	case getLocations(chunk).Contains(location) && (location != core.LocationBucket || stamp.Generation == chunk.BucketGeneration):
 		return pb.ChunkVerdict_CHUNK_VERDICT_NEEDED
 	case stamp.Generation > chunk.Generation || v.isGarbagePending(makeChunkSubject(stamp.Id, location)):
 		return pb.ChunkVerdict_CHUNK_VERDICT_PENDING
-	case !v.getObjective(v.loadInode(indexed.Inode), 0).Allowed.Contains(location):
+	case isForbidden():
 		return pb.ChunkVerdict_CHUNK_VERDICT_FORBIDDEN
 	case stamp.Generation < chunk.Generation:
 		return pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE // AddLocations can no longer list this copy.

@@ -950,10 +950,12 @@ func (x *SiteInfo) GetRetired() bool {
 
 // ChunkStamp identifies one stored copy of a chunk.
 type ChunkStamp struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Lease         uint64                 `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"` // The writer's lease; zero for a copy of a committed chunk.
-	Generation    uint32                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Lease      uint64                 `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"` // The writer's lease; zero for a copy of a committed chunk.
+	Generation uint32                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The copy is in a cache, so it is forbidden even while the site's durable copy is still needed.
+	Cached        bool `protobuf:"varint,4,opt,name=cached,proto3" json:"cached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1007,6 +1009,13 @@ func (x *ChunkStamp) GetGeneration() uint32 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *ChunkStamp) GetCached() bool {
+	if x != nil {
+		return x.Cached
+	}
+	return false
 }
 
 // ChunkDeletion orders the removal of copies of a chunk.
@@ -1146,14 +1155,15 @@ const file_common_proto_rawDesc = "" +
 	"\bSiteInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
-	"\aretired\x18\x03 \x01(\bR\aretired\"R\n" +
+	"\aretired\x18\x03 \x01(\bR\aretired\"j\n" +
 	"\n" +
 	"ChunkStamp\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\rR\n" +
-	"generation\"w\n" +
+	"generation\x12\x16\n" +
+	"\x06cached\x18\x04 \x01(\bR\x06cached\"w\n" +
 	"\rChunkDeletion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12)\n" +
 	"\x10below_generation\x18\x02 \x01(\rR\x0fbelowGeneration\x12+\n" +

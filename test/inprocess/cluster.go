@@ -5,7 +5,10 @@ package inprocess
 import (
 	"context"
 	"crypto/rand"
+	"path/filepath"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
@@ -56,6 +59,13 @@ func (c *Cluster) StopNodes(names ...string) {
 	for _, name := range names {
 		c.stopByNode[name]()
 	}
+}
+
+// WriteConfig writes the configuration to a temporary file and returns its path.
+func (c *Cluster) WriteConfig(t testing.TB) string {
+	path := filepath.Join(t.TempDir(), "shotfs.yaml")
+	require.NoError(t, config.WriteYAML(path, c.Config(), 0o600))
+	return path
 }
 
 // GenerateData returns size incompressible bytes.
