@@ -1,0 +1,113 @@
+package chunkcache
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"os"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const testChunkSize = 10*core.BlockSize + 1
+
+// countingSource serves the same bytes for every chunk.
+type countingSource struct {
+	data      []byte
+	readBytes atomic.Int64
+	err       error
+}
+
+func newCountingSource() *countingSource {
+	source := &countingSource{data: make([]byte, testChunkSize)}
+	_, _ = rand.Read(source.data)
+	return source
+}
+
+func (s *countingSource) Read(_ context.Context, _ *pb.Chunk, _ core.LocationSet, offset, length int) ([]byte, error) {
+	s.readBytes.Add(int64(length))
+	return s.data[offset:][:length], s.err
+}
+
+func (s *countingSource) openCache(t *testing.T, directory string, diskSize int64) *Cache {
+	cache, err := Open(s, Options{MemorySize: core.MaxChunkSize, Directory: directory, DiskSize: diskSize})
+	require.NoError(t, err)
+	t.Cleanup(cache.Close)
+	return cache
+}
+
+func (s *countingSource) checkRead(ctx context.Context, cache *Cache, chunk *pb.Chunk, offset, length int) error {
+	buffer := make([]byte, length)
+	err := cache.Read(ctx, Range{Chunk: chunk, Offset: offset, Length: length}, buffer)
+	if err == nil && !bytes.Equal(buffer, s.data[offset:][:length]) {
+		return errors.New("the read returned wrong bytes")
+	}
+	return err
+}
+
+func TestConcurrentReadersFetchOnlyTheirBlocksOnce(t *testing.T) {
+	source := newCountingSource()
+	cache, chunk := source.openCache(t, "", 0), core.NewChunk(0, source.data)
+	var readers errgroup.Group
+	for range 16 {
+		readers.Go(func() error { return source.checkRead(t.Context(), cache, chunk, 3*core.BlockSize-1, 2) })
+	}
+	require.NoError(t, readers.Wait())
+	require.EqualValues(t, 2*core.BlockSize, source.readBytes.Load())
+	require.NoError(t, source.checkRead(t.Context(), cache, chunk, 0, testChunkSize))
+	require.EqualValues(t, testChunkSize, source.readBytes.Load())
+}
+
+func TestFailureIsNotCached(t *testing.T) {
+	source := newCountingSource()
+	cache, chunk := source.openCache(t, "", 0), core.NewChunk(0, source.data)
+	source.err = errors.New("unreachable")
+	require.ErrorIs(t, source.checkRead(t.Context(), cache, chunk, 0, 1), source.err)
+	source.err = nil
+	require.NoError(t, source.checkRead(t.Context(), cache, chunk, 0, 1))
+}
+
+func TestDiskCacheSurvivesARestartAndDetectsCorruption(t *testing.T) {
+	source, directory := newCountingSource(), t.TempDir()
+	chunk := core.NewChunk(0, source.data)
+	countFetchedBytesAfterRestart := func() int64 {
+		cache := source.openCache(t, directory, 1<<30)
+		defer cache.Close()
+		require.NoError(t, source.checkRead(t.Context(), cache, chunk, 0, testChunkSize))
+		return source.readBytes.Swap(0)
+	}
+	require.EqualValues(t, testChunkSize, countFetchedBytesAfterRestart())
+	require.Zero(t, countFetchedBytesAfterRestart())
+
+	path := (&diskCache{directory: directory}).getPath(core.ChunkID(chunk.GetId()))
+	stored, err := os.ReadFile(path)
+	require.NoError(t, err)
+	stored[len(stored)/2] ^= 1
+	require.NoError(t, os.WriteFile(path, stored, 0o600))
+	require.NotZero(t, countFetchedBytesAfterRestart())
+	require.Zero(t, countFetchedBytesAfterRestart())
+}
+
+func TestDiskCacheStaysWithinItsSize(t *testing.T) {
+	source, directory := newCountingSource(), t.TempDir()
+	requireFileCount := func(expected int) {
+		entries, err := os.ReadDir(directory)
+		require.NoError(t, err)
+		require.Len(t, entries, expected)
+	}
+	cache := source.openCache(t, directory, 7*testChunkSize/2)
+	for range 10 {
+		require.NoError(t, source.checkRead(t.Context(), cache, core.NewChunk(0, source.data), 0, testChunkSize))
+	}
+	cache.Close()
+	requireFileCount(3)
+	source.openCache(t, directory, 3*testChunkSize/2)
+	requireFileCount(1)
+}
