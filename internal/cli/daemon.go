@@ -24,10 +24,14 @@ func configureCommandLogging() {
 	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, getLogOptions(slog.LevelError))))
 }
 
+func configureDaemonLogging() {
+	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, getLogOptions(slog.LevelInfo))))
+}
+
 // startDaemon prepares a long-running process: it enables informational logs and,
 // unless metricsAddress is empty, serves metrics and profiles until ctx ends.
 func startDaemon(ctx context.Context, metricsAddress string) error {
-	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, getLogOptions(slog.LevelInfo))))
+	configureDaemonLogging()
 	if metricsAddress == "" {
 		return nil
 	}

@@ -91,9 +91,7 @@ func newDevPartitionCommand() *cobra.Command {
 func newDevServeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "serve emulator|bucket", Hidden: true, Args: cobra.ExactArgs(1)}
 	return bindDevCluster(command, func(cluster *devcluster.Cluster, arguments []string) error {
-		if err := startDaemon(command.Context(), ""); err != nil {
-			return err
-		}
+		configureDaemonLogging()
 		return cluster.RunService(command.Context(), arguments[0])
 	})
 }

@@ -17,7 +17,7 @@ func newDevUpCommand() *cobra.Command {
 	mountCount := command.Flags().Uint16("mounts", 1, "`NUMBER` of mounts per site")
 	addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		options := devcluster.Options{Directory: *directory, Detached: true}
+		options := devcluster.Options{Directory: *directory, Detached: true, Monitor: true}
 		if command.Flags().Changed("mounts") {
 			options.MountCount = cmp.Or(int(*mountCount), devcluster.NoMounts)
 		}

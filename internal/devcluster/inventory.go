@@ -51,7 +51,8 @@ type Process struct {
 
 func (p Process) isMount() bool   { return p.Role == config.RoleMount }
 func (p Process) isNode() bool    { return p.Role == config.RoleMeta || p.Role == config.RoleVolume }
-func (p Process) isService() bool { return !p.isMount() && !p.isNode() }
+func (p Process) isService() bool { return p.Name == emulatorName || p.Name == config.BucketName }
+func (p Process) isMonitor() bool { return p.Name == monitorName }
 
 func filterProcesses(processes []Process, keep func(Process) bool) []Process {
 	return slices.DeleteFunc(slices.Clone(processes), func(process Process) bool { return !keep(process) })

@@ -88,7 +88,7 @@ func applyConcurrently(processes []Process, operation func(Process) error) error
 	return group.Wait()
 }
 
-// startProcesses starts services, then nodes, then mounts, so that none finds its dependency absent.
+// startProcesses starts services, then nodes, then their clients, so that none finds its dependency absent.
 func (c *Cluster) startProcesses(ctx context.Context, processes []Process) error {
 	startProcess := func(process Process) error {
 		if err := c.spawnProcess(process); err != nil {
@@ -105,7 +105,7 @@ func (c *Cluster) startProcesses(ctx context.Context, processes []Process) error
 	if err != nil {
 		return err
 	}
-	return applyConcurrently(mounts, startProcess)
+	return applyConcurrently(append(mounts, filterProcesses(processes, Process.isMonitor)...), startProcess)
 }
 
 func (p Process) checkStarted() error {
@@ -128,7 +128,7 @@ func (p Process) checkStarted() error {
 // stopProcesses uses the reverse order of startProcesses, so that mounts can finish their saves.
 func (c *Cluster) stopProcesses(ctx context.Context, processes []Process) error {
 	var err error
-	for _, isInPhase := range []func(Process) bool{Process.isMount, Process.isNode, Process.isService} {
+	for _, isInPhase := range []func(Process) bool{Process.isMonitor, Process.isMount, Process.isNode, Process.isService} {
 		err = errors.Join(err, applyConcurrently(filterProcesses(processes, isInPhase), func(process Process) error { return process.terminate(ctx) }))
 	}
 	return err

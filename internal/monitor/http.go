@@ -1,5 +1,5 @@
-// Package monitor makes a cluster observable: its status, a read-only web page,
-// a canary that measures publish latency, and each process's metrics listener.
+// Package monitor collects a cluster's status from its nodes, and serves each
+// process's metrics.
 package monitor
 
 import (

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -40,7 +41,8 @@ func NewEndpoint(source *config.Source, name string) (*Endpoint, error) {
 }
 
 // OpenEndpoint is NewEndpoint for the configuration file at configPath, whose
-// edits it follows until Close. An empty name selects the administrator.
+// edits it follows until Close. An empty name selects $SHOTFS_CERTIFICATE, or
+// else the configuration's administrator.
 func OpenEndpoint(configPath, name string) (*Endpoint, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	source, err := config.Watch(ctx, configPath)
@@ -48,7 +50,7 @@ func OpenEndpoint(configPath, name string) (*Endpoint, error) {
 		cancel()
 		return nil, err
 	}
-	return newEndpoint(ctx, cancel, source, cmp.Or(name, source.Get().Administrator))
+	return newEndpoint(ctx, cancel, source, cmp.Or(name, os.Getenv("SHOTFS_CERTIFICATE"), source.Get().Administrator))
 }
 
 func newEndpoint(ctx context.Context, cancel context.CancelFunc, source *config.Source, name string) (*Endpoint, error) {

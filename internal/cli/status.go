@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/shotfs/internal/monitor"
+)
+
+func init() { registerCommand(newStatusCommand) }
+
+type clusterStatusReport struct {
+	*monitor.Status
+	Alignment *monitor.Alignment `json:"alignment"`
+}
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show sites, nodes, links, replication lag, capacity and unprotected bytes",
+		Long:  "Show sites, nodes, links, replication lag, capacity and unprotected bytes. The exit code is 1 if no node answers.",
+		Args:  cobra.NoArgs,
+	}
+	addConfigFlag(command)
+	addJSONFlag(command)
+	check := command.Flags().Bool("check", false, "exit with 1 if there is any problem")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		endpoint, err := openEndpoint(command, "")
+		if err != nil {
+			return err
+		}
+		defer endpoint.Close()
+		var report clusterStatusReport
+		var group sync.WaitGroup
+		group.Go(func() { report.Alignment = monitor.CollectAlignment(command.Context(), endpoint) })
+		report.Status = monitor.CollectStatus(command.Context(), endpoint)
+		group.Wait()
+		if err := printReport(command, report, report.printText); err != nil {
+			return err
+		}
+		hasAnswer := slices.ContainsFunc(report.Nodes, func(node monitor.NodeStatus) bool { return node.State != monitor.StateUnreachable })
+		if !hasAnswer || *check && len(report.Problems) > 0 {
+			return exitCodeError(exitFailure)
+		}
+		return nil
+	}
+	return command
+}
+
+func (r clusterStatusReport) printText(output io.Writer) {
+	fmt.Fprintln(output, "NODE\tSTATE\tSTORED\tRAFT ROLE")
+	for _, node := range r.Nodes {
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", node.Name, node.State, node.Stored, node.RaftRole)
+	}
+	fmt.Fprintln(output, "\nFROM\tTO\tSTATE\tROUND TRIP\tLAG (RECORDS)\tSENT\tRECEIVED")
+	for _, link := range r.Links {
+		fmt.Fprintf(output, "%s\t%s\t%s\t%d ms\t%d\t%s\t%s\n",
+			link.From, link.To, link.State, link.RoundTrip.Milliseconds(), link.LagRecordCount, link.Sent, link.Received)
+	}
+	fmt.Fprintln(output, "\nSITE\tSTATE\tCLIENTS\tSTORED\tCACHED\tAVAILABLE\tCAPACITY\tFILES TO PLACE\tUNSTABLE RECORDS")
+	for _, site := range r.Sites {
+		fmt.Fprintf(output, "%s\t%s\t%d\t%s\t%s\t%s\t%s\t%d\t%d\n",
+			site.Name, site.State, site.ClientCount, site.Stored, site.Cached, site.Available, site.Capacity, site.QueuedFileCount, site.UnstableRecordCount)
+	}
+	if alignment := r.Alignment; alignment == nil {
+		fmt.Fprintln(output, "\nUnprotected: unknown until a survey of the namespace completes.")
+	} else {
+		fmt.Fprintf(output, "\nFiles: %d (%s). Not yet aligned: %d (%s). Unprotected: %d (%s). Surveyed at %s.\n",
+			alignment.Total.FileCount, alignment.Total.Size, alignment.Misaligned.FileCount, alignment.Misaligned.Size,
+			alignment.Unprotected.FileCount, alignment.Unprotected.Size, alignment.SurveyTime.Format(time.DateTime))
+	}
+	for _, failures := range r.FailedSaves {
+		fmt.Fprintln(output, escapeText(fmt.Sprintf("Failed saves on %s at %s: %d. The latest is %s: %s",
+			failures.Host, failures.Site, failures.Count, failures.LatestPath, failures.LatestError)))
+	}
+	for _, problem := range r.Problems {
+		fmt.Fprintln(output, "Problem:", escapeText(problem))
+	}
+	if len(r.Problems) == 0 {
+		fmt.Fprintln(output, "No problems.")
+	}
+}

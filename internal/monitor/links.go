@@ -1,0 +1,76 @@
+package monitor
+
+import (
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// LinkStatus describes the link from a site to another site or the bucket, as the former sees it.
+type LinkStatus struct {
+	From      string        `json:"from"`
+	To        string        `json:"to"`
+	State     State         `json:"state"`
+	Relay     string        `json:"relay,omitempty"`
+	RoundTrip time.Duration `json:"round_trip_nanoseconds"`
+	// LagRecordCount counts the records of From that To has not applied.
+	LagRecordCount uint64      `json:"lag_records"`
+	Bandwidth      config.Rate `json:"bytes_per_second"`
+	// Sent and Received count the chunk bytes of From's running volumes, since each started.
+	Sent     config.Size `json:"sent_bytes"`
+	Received config.Size `json:"received_bytes"`
+}
+
+func (s *Status) addLinks(cluster *config.Cluster, locations core.LocationSet, probes Probes) {
+	for from := range locations.Without(core.LocationBucket).All() {
+		leader, _ := probes.FindLeader(core.SiteID(from))
+		for to := range locations.Without(from).All() {
+			link := LinkStatus{
+				From: cluster.GetLocationName(from), To: cluster.GetLocationName(to),
+				State: StateUnknown, Bandwidth: cluster.GetLink(from, to).Bandwidth,
+			}
+			for _, probe := range probes {
+				if probe.Node.Site.Location() == from {
+					link.addVolumeReport(probe.Volume, to)
+				}
+			}
+			link.addLeaderReport(cluster, leader.Meta, to)
+			if link.State == StateUnreachable || link.State == StateRelayed {
+				s.addProblemf("link %s to %s is %s", link.From, link.To, link.State)
+			}
+			s.Links = append(s.Links, link)
+		}
+	}
+}
+
+func (l *LinkStatus) addVolumeReport(volume *pb.VolumeStatus, to core.Location) {
+	for _, report := range volume.GetLinks() {
+		if core.Location(report.GetLocation()) != to {
+			continue
+		}
+		l.Sent += config.Size(report.GetSentBytes())
+		l.Received += config.Size(report.GetReceivedBytes())
+		if report.GetReachable() {
+			l.State, l.RoundTrip = StateReady, time.Duration(report.GetRoundTripNanoseconds())
+		} else if l.State == StateUnknown {
+			l.State = StateUnreachable
+		}
+	}
+}
+
+// addLeaderReport overrides the volumes' state, because replication decides whether changes arrive.
+func (l *LinkStatus) addLeaderReport(cluster *config.Cluster, leader *pb.MetaStatus, to core.Location) {
+	for _, peer := range leader.GetPeers() {
+		if core.Location(peer.GetSite()) != to {
+			continue
+		}
+		l.State, l.LagRecordCount, l.RoundTrip = StateReady, peer.GetLagRecords(), time.Duration(peer.GetRoundTripNanoseconds())
+		if !peer.GetReachable() {
+			l.State = StateUnreachable
+		} else if relay := peer.GetRelaySite(); relay != 0 {
+			l.State, l.Relay = StateRelayed, cluster.GetLocationName(core.Location(relay))
+		}
+	}
+}

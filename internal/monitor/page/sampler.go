@@ -1,0 +1,113 @@
+// Package page is the read-only web page that shows a cluster's status.
+package page
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tallowmere/shotfs/client"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/monitor"
+	"github.com/tallowmere/shotfs/internal/monitor/canary"
+	"github.com/tallowmere/shotfs/internal/transport"
+)
+
+const (
+	sampleInterval = 2 * time.Second
+	detailInterval = 5 * time.Second
+)
+
+// Page samples a cluster and serves the result. It is also a prometheus.Collector.
+type Page struct {
+	endpoint *transport.Endpoint
+	sample   atomic.Pointer[sample]
+	details  atomic.Pointer[details]
+	viewed   chan struct{} // Has an element if the page was requested since the details were last collected.
+}
+
+// sample is an immutable status with the history of its links.
+type sample struct {
+	*monitor.Status
+	LinkHistories []linkHistory
+}
+
+// details cost a namespace survey and a lease, so they are collected only while someone views the page.
+type details struct {
+	Alignment    *monitor.Alignment
+	Measurements []canary.Measurement
+}
+
+// New returns a Page with a first sample. The endpoint needs the role admin.
+func New(ctx context.Context, endpoint *transport.Endpoint) *Page {
+	page := &Page{endpoint: endpoint, viewed: make(chan struct{}, 1)}
+	page.details.Store(&details{})
+	page.sample.Store(newSample(&sample{}, monitor.CollectStatus(ctx, endpoint)))
+	return page
+}
+
+// Run keeps the page current until ctx ends.
+func (p *Page) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	group.Go(func() {
+		for core.Sleep(ctx, sampleInterval) == nil {
+			p.sample.Store(newSample(p.sample.Load(), monitor.CollectStatus(ctx, p.endpoint)))
+		}
+	})
+	core.RunPeriodically(ctx, detailInterval, func() {
+		select {
+		case <-p.viewed:
+			p.collectDetails(ctx)
+		case <-ctx.Done():
+		}
+	})
+	group.Wait()
+}
+
+func (p *Page) collectDetails(ctx context.Context) {
+	measurements, err := p.readMeasurements(ctx)
+	if err != nil && ctx.Err() == nil {
+		slog.Warn("cannot read the canary's measurements", "error", err)
+	}
+	p.details.Store(&details{Alignment: monitor.CollectAlignment(ctx, p.endpoint), Measurements: measurements})
+}
+
+func (p *Page) readMeasurements(ctx context.Context) ([]canary.Measurement, error) {
+	ctx, cancel := context.WithTimeout(ctx, core.RemoteTimeout)
+	defer cancel()
+	readySite, err := p.findReadySite()
+	if err != nil {
+		return nil, err
+	}
+	reader, err := client.Connect(ctx, client.Options{ConfigPath: p.endpoint.Config().Path, Certificate: p.endpoint.Identity().Name, Site: readySite})
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	var siteNames []string
+	for _, site := range p.sample.Load().Sites {
+		if site.State != monitor.StateRetired {
+			siteNames = append(siteNames, site.Name)
+		}
+	}
+	return canary.ReadMeasurements(ctx, reader, siteNames)
+}
+
+func (p *Page) findReadySite() (string, error) {
+	for _, site := range p.sample.Load().Sites {
+		if site.State == monitor.StateReady {
+			return site.Name, nil
+		}
+	}
+	return "", core.Errorf(core.KindUnavailable, "no site is ready")
+}
+
+// Describe implements prometheus.Collector. It describes nothing, which makes the collector unchecked.
+func (*Page) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (p *Page) Collect(metrics chan<- prometheus.Metric) { p.sample.Load().CollectMetrics(metrics) }

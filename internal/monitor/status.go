@@ -1,0 +1,223 @@
+package monitor
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// State is the health of a site, a node or a link.
+type State string
+
+// States. Not each applies to all of sites, nodes and links.
+const (
+	StateReady       State = "ready"
+	StateNotReady    State = "not ready"
+	StateRecovering  State = "recovering"
+	StateNoLeader    State = "without leader"
+	StateRelayed     State = "relayed"
+	StateUnreachable State = "unreachable"
+	StateUnknown     State = "unknown"
+	StateDraining    State = "draining"
+	StateRemoved     State = "removed"
+	StateRetired     State = "retired"
+)
+
+// Status is the state of a cluster as its nodes report it.
+type Status struct {
+	Time        time.Time     `json:"time"`
+	Problems    []string      `json:"problems"` // Empty for a healthy cluster.
+	Sites       []SiteStatus  `json:"sites"`
+	Nodes       []NodeStatus  `json:"nodes"`
+	Links       []LinkStatus  `json:"links"`
+	FailedSaves []FailedSaves `json:"failed_saves"`
+}
+
+// SiteStatus describes one site. Sizes are sums over the volumes that answered.
+type SiteStatus struct {
+	Name           string `json:"name"`
+	State          State  `json:"state"`
+	Leader         string `json:"leader"`
+	ClientCount    uint32 `json:"client_count"`
+	PolicyRevision uint64 `json:"policy_revision"`
+	// UnstableRecordCount counts the records that some site has not confirmed. They hold back deletion.
+	UnstableRecordCount uint64      `json:"unstable_record_count"`
+	QueuedFileCount     uint64      `json:"queued_file_count"` // Files that wait for placement.
+	Capacity            config.Size `json:"capacity_bytes"`
+	Stored              config.Size `json:"stored_bytes"`
+	Cached              config.Size `json:"cached_bytes"`
+	Available           config.Size `json:"available_bytes"`
+}
+
+// NodeStatus describes one meta or volume node.
+type NodeStatus struct {
+	Name         string      `json:"name"`
+	Site         string      `json:"site"`
+	Role         config.Role `json:"role"`
+	State        State       `json:"state"`
+	Error        string      `json:"error,omitempty"`
+	RaftRole     string      `json:"raft_role,omitempty"` // "leader", "voter" or "learner".
+	AppliedIndex uint64      `json:"applied_index,omitempty"`
+	Stored       config.Size `json:"stored_bytes"`
+}
+
+// FailedSaves describes the saves that one mount could not complete and still keeps.
+type FailedSaves struct {
+	Site        string    `json:"site"`
+	Host        string    `json:"host"`
+	Certificate string    `json:"certificate"`
+	Count       uint32    `json:"count"`
+	LatestPath  string    `json:"latest_path"`
+	LatestError string    `json:"latest_error"`
+	LatestTime  time.Time `json:"latest_time"`
+}
+
+// CollectStatus asks every node. A node that does not answer is a problem in the result, not an error.
+func CollectStatus(ctx context.Context, endpoint *transport.Endpoint) *Status {
+	cluster := endpoint.Config()
+	status := &Status{Time: time.Now(), Problems: []string{}, Links: []LinkStatus{}, FailedSaves: []FailedSaves{}}
+	probes := ProbeNodes(ctx, endpoint)
+	placements := collectPlacementStatuses(ctx, endpoint, cluster.Sites, probes)
+	activeLocations := cluster.GetLocations()
+	for index, site := range cluster.Sites {
+		if probes.IsRetired(site.ID) {
+			activeLocations = activeLocations.Without(site.ID.Location())
+			status.Sites = append(status.Sites, SiteStatus{Name: site.Name, State: StateRetired})
+			continue
+		}
+		status.addSite(site, probes, placements[index])
+	}
+	status.addLinks(cluster, activeLocations, probes)
+	slices.SortFunc(status.FailedSaves, func(a, b FailedSaves) int { return b.LatestTime.Compare(a.LatestTime) })
+	if count := len(status.FailedSaves); count > 0 {
+		status.addProblemf("mounts with failed saves: %d; run `shotfs errors` on them", count)
+	}
+	return status
+}
+
+// collectPlacementStatuses returns one element per site: nil if its leader does not answer.
+func collectPlacementStatuses(ctx context.Context, endpoint *transport.Endpoint, sites []config.Site, probes Probes) []*pb.SitePlacementStatus {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	statuses := make([]*pb.SitePlacementStatus, len(sites))
+	var group sync.WaitGroup
+	for index, site := range sites {
+		group.Go(func() {
+			if response, _ := requestPlacementStatus(ctx, endpoint, probes, site, &pb.PlacementStatusRequest{}); len(response.GetSites()) > 0 {
+				statuses[index] = response.GetSites()[0]
+			}
+		})
+	}
+	group.Wait()
+	return statuses
+}
+
+func requestPlacementStatus(ctx context.Context, endpoint *transport.Endpoint, probes Probes, site config.Site, request *pb.PlacementStatusRequest) (*pb.PlacementStatus, error) {
+	leader, found := probes.FindLeader(site.ID)
+	if !found {
+		return nil, core.Errorf(core.KindUnavailable, "site %s has no leader", site.Name)
+	}
+	connection, err := endpoint.GetConnection(leader.Node)
+	if err != nil {
+		return nil, err
+	}
+	return pb.NewPlacementClient(connection).GetPlacementStatus(ctx, request)
+}
+
+func (s *Status) addProblemf(format string, arguments ...any) {
+	s.Problems = append(s.Problems, fmt.Sprintf(format, arguments...))
+}
+
+func (s *Status) addSite(site config.Site, probes Probes, placement *pb.SitePlacementStatus) {
+	leader, hasLeader := probes.FindLeader(site.ID)
+	summary := SiteStatus{
+		Name: site.Name, State: StateNoLeader, Leader: leader.Node.Name, ClientCount: leader.Meta.GetLeaseCount(),
+		PolicyRevision: leader.Meta.GetSiteState().GetPolicy().GetRevision(), QueuedFileCount: placement.GetQueuedFileCount(),
+	}
+	for origin, applied := range leader.Meta.GetAppliedVector() {
+		summary.UnstableRecordCount += applied - min(applied, core.Vector(leader.Meta.GetStableVector()).Get(core.SiteID(origin)))
+	}
+	if hasLeader {
+		summary.State = getMetaState(leader)
+	}
+	if summary.State != StateReady {
+		s.addProblemf("site %s is %s", site.Name, summary.State)
+	}
+	for _, probe := range probes {
+		if probe.Node.Site == site.ID {
+			s.addNode(site.Name, probe, probes.GetNodeState(probe.Node))
+			summary.Capacity += config.Size(probe.Volume.GetCapacityBytes())
+			summary.Stored += config.Size(probe.Volume.GetStoredBytes())
+			summary.Cached += config.Size(probe.Volume.GetCacheBytes())
+			summary.Available += config.Size(probe.Volume.GetAvailableBytes())
+		}
+	}
+	s.Sites = append(s.Sites, summary)
+
+	if placement.GetFull() {
+		s.addProblemf("site %s has no space for more instances", site.Name)
+	}
+	for _, problem := range placement.GetProblems() {
+		s.addProblemf("site %s cannot align %s: %s", site.Name, problem.GetPath(), problem.GetReason())
+	}
+	for _, failures := range leader.Meta.GetFailedSaves() {
+		s.FailedSaves = append(s.FailedSaves, FailedSaves{
+			Site: site.Name, Host: string(failures.GetHost()), Certificate: failures.GetCertificate(), Count: failures.GetCount(),
+			LatestPath: string(failures.GetLatestPath()), LatestError: string(failures.GetLatestError()), LatestTime: time.Unix(0, failures.GetLatestTime()),
+		})
+	}
+}
+
+func (s *Status) addNode(siteName string, probe Probe, membership pb.NodeState) {
+	node := NodeStatus{
+		Name: probe.Node.Name, Site: siteName, Role: probe.Node.Role, State: StateReady, RaftRole: getRaftRole(probe),
+		AppliedIndex: probe.Meta.GetAppliedIndex(), Stored: config.Size(cmp.Or(probe.Meta.GetDiskBytes(), probe.Volume.GetStoredBytes())),
+	}
+	switch {
+	case membership == pb.NodeState_NODE_STATE_REMOVED:
+		node.State = StateRemoved
+	case probe.Err != nil:
+		node.State, node.Error = StateUnreachable, probe.Err.Error()
+		s.addProblemf("%s is unreachable: %v", node.Name, probe.Err)
+	case membership == pb.NodeState_NODE_STATE_DRAINING:
+		node.State = StateDraining
+	case probe.Meta != nil && getMetaState(probe) != StateReady:
+		node.State = getMetaState(probe)
+		s.addProblemf("%s is %s", node.Name, node.State)
+	}
+	if count := probe.Volume.GetDamagedChunkCount(); count > 0 {
+		s.addProblemf("%s has damaged chunks that are not yet repaired: %d", node.Name, count)
+	}
+	s.Nodes = append(s.Nodes, node)
+}
+
+// getMetaState counts a restarted voter as ready only once it votes again, so that the next node may restart.
+func getMetaState(probe Probe) State {
+	switch {
+	case probe.Meta.GetRecovering():
+		return StateRecovering
+	case probe.Meta.GetReady() && (probe.Meta.GetVoter() || probe.Node.ReadReplica):
+		return StateReady
+	}
+	return StateNotReady
+}
+
+func getRaftRole(probe Probe) string {
+	switch {
+	case probe.Meta == nil:
+		return ""
+	case probe.Meta.GetLeader() == probe.Node.Name:
+		return "leader"
+	case probe.Meta.GetVoter():
+		return "voter"
+	}
+	return "learner"
+}
