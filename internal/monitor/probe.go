@@ -27,8 +27,6 @@ type Probes []Probe
 
 // ProbeNodes asks every node for its status, concurrently.
 func ProbeNodes(ctx context.Context, endpoint *transport.Endpoint) Probes {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
 	var probes Probes
 	for _, site := range endpoint.Config().Sites {
 		for _, node := range site.Nodes {
@@ -37,10 +35,19 @@ func ProbeNodes(ctx context.Context, endpoint *transport.Endpoint) Probes {
 	}
 	var group sync.WaitGroup
 	for index := range probes {
-		group.Go(func() { probes[index].Err = probes[index].requestStatus(ctx, endpoint) })
+		group.Go(func() { probes[index] = ProbeNode(ctx, endpoint, probes[index].Node) })
 	}
 	group.Wait()
 	return probes
+}
+
+// ProbeNode asks one node for its status.
+func ProbeNode(ctx context.Context, endpoint *transport.Endpoint, node config.Node) Probe {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	probe := Probe{Node: node}
+	probe.Err = probe.requestStatus(ctx, endpoint)
+	return probe
 }
 
 func (p *Probe) requestStatus(ctx context.Context, endpoint *transport.Endpoint) error {

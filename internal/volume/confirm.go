@@ -19,8 +19,9 @@ type confirmation struct {
 	chunks []*pb.Chunk
 	verify bool
 
-	mutex     sync.Mutex
-	locations []uint64
+	mutex            sync.Mutex
+	locations        []uint64
+	remainingVolumes map[int][]*peers.Peer // By chunk index: the volumes of this site still to ask.
 }
 
 // newRequest returns the request for the chunks at indexes, listing only location.
@@ -38,6 +39,30 @@ func (c *confirmation) addResponse(indexes []int, response *pb.ConfirmChunksResp
 	defer c.mutex.Unlock()
 	for position, locations := range response.GetLocations() {
 		c.locations[indexes[position]] |= locations
+	}
+}
+
+// planRound takes the next remaining volume of each chunk that site has not confirmed.
+func (c *confirmation) planRound(site core.Location) map[*peers.Peer][]int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	indexesByPeer := map[*peers.Peer][]int{}
+	for index, volumes := range c.remainingVolumes {
+		if len(volumes) == 0 || core.LocationSet(c.locations[index]).Contains(site) {
+			delete(c.remainingVolumes, index)
+		} else {
+			indexesByPeer[volumes[0]] = append(indexesByPeer[volumes[0]], index)
+			c.remainingVolumes[index] = volumes[1:]
+		}
+	}
+	return indexesByPeer
+}
+
+func (c *confirmation) requeueVolume(peer *peers.Peer, indexes []int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, index := range indexes {
+		c.remainingVolumes[index] = append(c.remainingVolumes[index], peer)
 	}
 }
 
@@ -120,26 +145,19 @@ func (s *server) checkObject(ctx context.Context, chunk *pb.Chunk, verify bool) 
 // confirmInSite asks, in round n, the nth volume in the rendezvous order of each
 // chunk that is still unconfirmed. The first round normally confirms them all.
 func (s *server) confirmInSite(ctx context.Context, c *confirmation, indexes []int) {
-	remainingVolumes := map[int][]*peers.Peer{}
+	c.remainingVolumes = map[int][]*peers.Peer{}
 	for _, index := range indexes {
-		remainingVolumes[index] = s.network.RankByHealth(s.node.Site, c.chunks[index].GetId())
+		c.remainingVolumes[index] = s.network.RankByHealth(s.node.Site, c.chunks[index].GetId())
 	}
-	for len(remainingVolumes) > 0 && ctx.Err() == nil {
-		indexesByPeer := map[*peers.Peer][]int{}
-		c.mutex.Lock()
-		for index, volumes := range remainingVolumes {
-			if len(volumes) == 0 || core.LocationSet(c.locations[index]).Contains(s.location) {
-				delete(remainingVolumes, index)
-			} else {
-				indexesByPeer[volumes[0]], remainingVolumes[index] = append(indexesByPeer[volumes[0]], index), volumes[1:]
-			}
-		}
-		c.mutex.Unlock()
+	for len(c.remainingVolumes) > 0 && ctx.Err() == nil {
 		var calls sync.WaitGroup
-		for peer, peerIndexes := range indexesByPeer {
+		for peer, peerIndexes := range c.planRound(s.location) {
 			calls.Go(func() {
-				response, _ := confirmOnSibling(ctx, peer, c.newRequest(peerIndexes, s.location, scopeNode))
+				response, err := confirmOnSibling(ctx, peer, c.newRequest(peerIndexes, s.location, scopeNode))
 				c.addResponse(peerIndexes, response)
+				if core.GetKind(err) == core.KindCanceled && !peer.IsDown() {
+					c.requeueVolume(peer, peerIndexes) // It may only be late.
+				}
 			})
 		}
 		calls.Wait()

@@ -24,8 +24,6 @@ const (
 	connectionWindow = 2 << 20
 	minPoolSize      = 2
 	maxPoolSize      = 32
-	// maxRelayCount is the number of relays that one request tries for a location.
-	maxRelayCount = 2
 )
 
 // network is a volume's view of the other volumes, the bucket and the links to them.
@@ -215,25 +213,27 @@ func (n *network) listDirectRoutes(locations []core.Location, key []byte) iter.S
 	}
 }
 
-// listRelayRoutes returns routes through the nearest sites in allowed, this one
-// included, that report a working link to a location that this volume cannot reach.
+// listRelayRoutes returns a route through each site in allowed, this one included,
+// that reports a working link to location, nearest first.
 func (n *network) listRelayRoutes(location core.Location, key []byte, allowed core.LocationSet) []route {
 	var routes []route
 	sites := n.getRemoteLocations().With(n.node.Site.Location()).Without(location).Without(core.LocationBucket)
 	for site := range (sites & allowed).All() {
 		volumes := n.Rank(core.SiteID(site), key)
-		index := slices.IndexFunc(volumes, func(peer *peers.Peer) bool {
-			return !n.isSelf(peer) && !peer.IsSilent() && core.LocationSet(peer.GetStatus().GetReachableLocations()).Contains(location)
-		})
+		index := slices.IndexFunc(volumes, func(peer *peers.Peer) bool { return !n.isSelf(peer) && canRelay(peer, location) })
 		if index >= 0 {
 			routes = append(routes, route{location, volumes[index], scopeRelay})
 		}
 	}
 	peers.SortByCost(routes, func(r route) time.Duration { return r.peer.GetRoundTrip() })
-	return routes[:min(len(routes), maxRelayCount)]
+	return routes
 }
 
-// listRoutes yields the direct routes, and then relays for the locations that are unreachable by then.
+func canRelay(peer *peers.Peer, location core.Location) bool {
+	return !peer.IsSilent() && core.LocationSet(peer.GetStatus().GetReachableLocations()).Contains(location)
+}
+
+// listRoutes yields the direct routes, and then the relays.
 func (n *network) listRoutes(locations []core.Location, key []byte, allowed core.LocationSet) iter.Seq[route] {
 	return func(yield func(route) bool) {
 		for r := range n.listDirectRoutes(locations, key) {
@@ -241,7 +241,7 @@ func (n *network) listRoutes(locations []core.Location, key []byte, allowed core
 				return
 			}
 		}
-		for _, location := range slices.DeleteFunc(slices.Clone(locations), n.isReachable) {
+		for _, location := range locations {
 			for _, r := range n.listRelayRoutes(location, key, allowed) {
 				if !yield(r) {
 					return
@@ -255,7 +255,12 @@ func (n *network) listRoutes(locations []core.Location, key []byte, allowed core
 func hedgeRoutes[Result any](ctx context.Context, n *network, routes iter.Seq[route], call func(context.Context, route) (Result, error)) (Result, error) {
 	return peers.Hedge(ctx, func(yield func(peers.Attempt[Result]) bool) {
 		for r := range routes {
-			attempt := peers.Attempt[Result]{Monitor: n.bucketMonitor, Run: func(ctx context.Context) (Result, error) { return call(ctx, r) }}
+			attempt := peers.Attempt[Result]{Monitor: n.bucketMonitor, Run: func(ctx context.Context) (result Result, err error) {
+				if r.scope == scopeRelay && (n.isReachable(r.location) || !canRelay(r.peer, r.location)) {
+					return result, core.Errorf(core.KindChunkMissing, "a relay through volume %s would not help", r.peer.Node.Name)
+				}
+				return call(ctx, r)
+			}}
 			if r.peer != nil {
 				attempt.Monitor = r.peer.Monitor
 			}

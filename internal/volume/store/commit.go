@@ -68,7 +68,7 @@ type group struct {
 	store    *Store
 	batch    *pebble.Batch
 	state    storeState
-	segment  vfs.File // The active segment; nil until the first record.
+	segment  *segmentWriter // Nil until the first record.
 	size     int64
 	requests []*request
 }
@@ -110,7 +110,7 @@ func (g *group) addPut(r *request) error {
 	g.state.ActiveSize += entry.Extent.Size
 	g.size += entry.Extent.Size
 	return errors.Join(
-		writeRecord(g.segment, entry.Extent.Position, r.info, r.content),
+		g.segment.appendRecord(r.info, r.content),
 		g.batch.Set(encodeKey(prefixChunk, r.info.ID[:]), encodeFixed(nil, entry), nil),
 		g.countRecord(entry.Extent, 1),
 	)
@@ -133,7 +133,7 @@ func (g *group) openSegment(r *request) error {
 	if err != nil {
 		return err
 	}
-	g.segment = segment
+	g.segment = newSegmentWriter(segment, g.state.ActiveSize, g.store.writeBuffer)
 	if g.state.ActiveSize == 0 {
 		return syncDirectory(g.store.fileSystem, g.store.directory)
 	}
@@ -172,7 +172,7 @@ func (g *group) countRecord(record extent, delta int64) error {
 func (g *group) finishCommit(stagingErr error) error {
 	defer g.batch.Close()
 	if g.segment != nil {
-		stagingErr = errors.Join(stagingErr, g.segment.SyncData(), g.segment.Close())
+		stagingErr = errors.Join(stagingErr, g.segment.syncAndClose())
 	}
 	if stagingErr != nil {
 		return errors.Join(stagingErr, g.store.eraseUncommitted())

@@ -101,6 +101,15 @@ func (s *FileStore) Read(id core.ChunkID, offset, length int) (core.Blocks, erro
 	return blocks, err
 }
 
+func writeRecord(file vfs.File, position int64, info Info, content core.Blocks) error {
+	prefix := append(encodeFixed(nil, recordHeader{Magic: recordMagic, Info: info}), content.Table...)
+	if _, err := file.WriteAt(prefix, position); err != nil {
+		return err
+	}
+	_, err := file.WriteAt(content.Data, position+int64(len(prefix)))
+	return err
+}
+
 // Put is like Store.Put.
 func (s *FileStore) Put(info Info, content core.Blocks) error {
 	defer s.lockChunk(info.ID)()

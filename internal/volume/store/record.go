@@ -106,19 +106,10 @@ func decodeFixed(encoded []byte, value any) error {
 	return nil
 }
 
-func writeRecord(file io.WriterAt, position int64, info Info, content core.Blocks) error {
-	prefix := append(encodeFixed(nil, recordHeader{Magic: recordMagic, Info: info}), content.Table...)
-	if _, err := file.WriteAt(prefix, position); err != nil {
-		return err
-	}
-	_, err := file.WriteAt(content.Data, position+int64(len(prefix)))
-	return err
-}
-
 // readRecord returns a verified range of the record at position. An I/O error has
 // KindCorrupt too: an unreadable sector needs the same repair as a flipped bit.
 func readRecord(file io.ReaderAt, position int64, info Info, offset, length int) (core.Blocks, error) {
-	if offset < 0 || length < 0 || offset+length > int(info.Length) {
+	if offset < 0 || length < 0 || length > int(info.Length)-offset {
 		return core.Blocks{}, core.Errorf(core.KindInvalid, "offset %d and length %d exceed chunk %v of %d bytes", offset, length, info.ID, info.Length)
 	}
 	blocks := core.Blocks{Table: make([]byte, core.GetChecksumTableSize(int(info.Length))), Data: make([]byte, length)}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ import (
 
 const (
 	formatVersion      = 1
+	segmentSuffix      = ".segment"
 	defaultSegmentSize = 1 << 30
 	indexCacheSize     = 64 << 20
 )
@@ -60,6 +62,7 @@ type Store struct {
 	fileSystem  vfs.FS
 	directory   string
 	segmentSize int64
+	writeBuffer []byte // Owned by the committer.
 	index       *pebble.DB
 	state       atomic.Pointer[storeState]
 	groupStart  atomic.Pointer[time.Time] // Nil between groups.
@@ -92,6 +95,7 @@ func Open(fileSystem vfs.FS, directory string) (*Store, error) {
 		fileSystem:  fileSystem,
 		directory:   directory,
 		segmentSize: defaultSegmentSize,
+		writeBuffer: make([]byte, writeBufferSize),
 		index:       index,
 		requests:    make(chan *request, maxGroupRequestCount),
 		stopped:     make(chan struct{}),
@@ -103,15 +107,29 @@ func Open(fileSystem vfs.FS, directory string) (*Store, error) {
 	return s, nil
 }
 
-func (s *Store) recoverState() error {
+// checkFormat verifies the format version, or records it in a new store.
+func (s *Store) checkFormat() error {
 	version := uint32(formatVersion)
-	if _, err := getValue(s.index, []byte{prefixVersion}, &version); err != nil {
-		return err
-	}
+	found, err := getValue(s.index, []byte{prefixVersion}, &version)
 	if version != formatVersion {
 		return core.Errorf(core.KindUnsupported, "format version %d is newer than the supported version %d: upgrade shotfs", version, formatVersion)
 	}
-	if err := s.index.Set([]byte{prefixVersion}, encodeFixed(nil, version), pebble.Sync); err != nil {
+	if found || err != nil {
+		return err
+	}
+	names, err := s.fileSystem.List(s.directory)
+	if err != nil {
+		return err
+	}
+	// Recovery would erase such segments as uncommitted.
+	if slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, segmentSuffix) }) {
+		return core.Errorf(core.KindCorrupt, "segments exist but their index is missing: move the directory away to start empty, and the other volumes refill it")
+	}
+	return s.index.Set([]byte{prefixVersion}, encodeFixed(nil, version), pebble.Sync)
+}
+
+func (s *Store) recoverState() error {
+	if err := s.checkFormat(); err != nil {
 		return err
 	}
 	var state storeState
@@ -223,7 +241,7 @@ func (s *Store) List(after []byte, limit int) ([]Info, error) {
 }
 
 func (s *Store) getSegmentPath(segment uint64) string {
-	return s.fileSystem.PathJoin(s.directory, fmt.Sprintf("%012d.segment", segment))
+	return s.fileSystem.PathJoin(s.directory, fmt.Sprintf("%012d%s", segment, segmentSuffix))
 }
 
 func encodeKey(prefix byte, value any) []byte { return encodeFixed([]byte{prefix}, value) }

@@ -18,7 +18,7 @@ const (
 // Attempt is one way to get a result. Run must be idempotent, and may still be
 // running, with a canceled context, after Hedge has returned.
 type Attempt[Result any] struct {
-	Monitor *Monitor // The peer that Run depends on, or nil if Run detects silence itself.
+	Monitor *Monitor // The peer that Run depends on.
 	Run     func(context.Context) (Result, error)
 }
 
@@ -74,35 +74,46 @@ func HedgeQuorum[Result any](ctx context.Context, quorum int, attempts iter.Seq[
 }
 
 type execution[Result any] struct {
-	monitor     *Monitor
-	isSuspected bool
-	result      Result
-	err         error
+	monitor *Monitor
+	health  health
+	result  Result
+	err     error
 }
 
 type hedger[Result any] struct {
 	nextAttempt func() (Attempt[Result], bool)
 	finished    chan *execution[Result]
 	running     []*execution[Result]
-	deferred    []Attempt[Result] // Skipped because their peers were suspected.
+	deferred    []Attempt[Result] // Taken from nextAttempt but not started.
 	results     []Result
 	err         error
 }
 
-// startAttempts starts attempts until neededCount unsuspected ones are running.
-func (h *hedger[Result]) startAttempts(ctx context.Context, neededCount int) {
-	unsuspectedCount := 0
+// countRunning returns the number of running attempts whose peers are no worse than limit.
+func (h *hedger[Result]) countRunning(limit health) (count int) {
 	for _, running := range h.running {
-		if !running.isSuspected {
-			unsuspectedCount++
+		if running.health <= limit {
+			count++
 		}
 	}
-	for ; unsuspectedCount < neededCount; unsuspectedCount++ {
-		attempt, ok := h.takeAttempt(len(h.running) < neededCount)
-		if !ok {
+	return count
+}
+
+// startAttempts starts an attempt while fewer than neededCount are running on peers
+// as healthy as its own. So when overload makes every peer late, nothing is
+// hedged, which would multiply the load.
+func (h *hedger[Result]) startAttempts(ctx context.Context, neededCount int) {
+	for h.countRunning(healthGood) < neededCount {
+		index, peerHealth := h.findBestAttempt()
+		if index < 0 || h.countRunning(peerHealth) >= neededCount {
 			return
 		}
-		started := &execution[Result]{monitor: attempt.Monitor}
+		attempt := h.deferred[index]
+		h.deferred = slices.Delete(h.deferred, index, index+1)
+		if h.recordIfDown(attempt.Monitor) {
+			continue
+		}
+		started := &execution[Result]{monitor: attempt.Monitor, health: peerHealth}
 		h.running = append(h.running, started)
 		go func() {
 			started.result, started.err = attempt.Run(ctx)
@@ -114,30 +125,23 @@ func (h *hedger[Result]) startAttempts(ctx context.Context, neededCount int) {
 	}
 }
 
-// takeAttempt returns the first attempt whose peer is not suspected. Only as a last
-// resort does it return a suspected one: when overload makes every peer late,
-// hedging to all of them would multiply the load.
-func (h *hedger[Result]) takeAttempt(acceptSuspected bool) (attempt Attempt[Result], ok bool) {
-	isUnsuspected := func(attempt Attempt[Result]) bool { return attempt.Monitor == nil || !attempt.Monitor.IsSuspected() }
-	index := slices.IndexFunc(h.deferred, isUnsuspected)
-	for index < 0 {
-		if attempt, ok = h.nextAttempt(); !ok {
-			break
-		} else if isUnsuspected(attempt) {
-			return attempt, true
+// findBestAttempt returns the index in deferred of the first attempt with the healthiest peer, or -1.
+func (h *hedger[Result]) findBestAttempt() (bestIndex int, bestHealth health) {
+	bestIndex, bestHealth = -1, healthSilent+1
+	for index := 0; bestHealth > healthGood && (index < len(h.deferred) || h.deferNextAttempt()); index++ {
+		if peerHealth := h.deferred[index].Monitor.getHealth(); peerHealth < bestHealth {
+			bestIndex, bestHealth = index, peerHealth
 		}
+	}
+	return bestIndex, bestHealth
+}
+
+func (h *hedger[Result]) deferNextAttempt() bool {
+	attempt, ok := h.nextAttempt()
+	if ok {
 		h.deferred = append(h.deferred, attempt)
 	}
-	if index < 0 {
-		h.deferred = slices.DeleteFunc(h.deferred, func(attempt Attempt[Result]) bool { return h.recordIfDown(attempt.Monitor) })
-		if !acceptSuspected || len(h.deferred) == 0 {
-			return attempt, false
-		}
-		index = 0
-	}
-	attempt = h.deferred[index]
-	h.deferred = slices.Delete(h.deferred, index, index+1)
-	return attempt, true
+	return ok
 }
 
 func (h *hedger[Result]) recordOutcome(finished *execution[Result]) {
@@ -151,10 +155,13 @@ func (h *hedger[Result]) recordOutcome(finished *execution[Result]) {
 func (h *hedger[Result]) checkPeers() {
 	h.running = slices.DeleteFunc(h.running, func(running *execution[Result]) bool { return h.recordIfDown(running.monitor) })
 	for _, running := range h.running {
-		if running.monitor != nil {
-			running.monitor.StartProbe()
-			running.isSuspected = running.monitor.IsSuspected()
-		}
+		running.monitor.StartProbe()
+		running.health = running.monitor.getHealth()
+	}
+	// With two silent peers the fault may be ours. Probing all the others together
+	// keeps the time to fail independent of their number.
+	for hasMore := len(h.running)-h.countRunning(healthDegraded) >= 2; hasMore; {
+		hasMore = h.deferNextAttempt()
 	}
 	for _, attempt := range h.deferred {
 		attempt.Monitor.StartProbe()
@@ -162,7 +169,7 @@ func (h *hedger[Result]) checkPeers() {
 }
 
 func (h *hedger[Result]) recordIfDown(monitor *Monitor) bool {
-	if monitor == nil || !monitor.IsDown() {
+	if !monitor.IsDown() {
 		return false
 	}
 	h.err = SelectError(h.err, core.Errorf(core.KindUnreachable, "%s is unreachable", monitor.name))

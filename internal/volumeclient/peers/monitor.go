@@ -22,6 +22,15 @@ const (
 	downFailureCount = 2
 )
 
+// health orders peers, best first.
+type health int
+
+const (
+	healthGood health = iota
+	healthDegraded
+	healthSilent
+)
+
 // errDegraded is the result of a probe whose peer answers but should be avoided.
 var errDegraded = errors.New("the peer is degraded")
 
@@ -108,20 +117,23 @@ func (m *Monitor) CancelOnSilence(ctx context.Context) (context.Context, context
 	return ctx, cancel
 }
 
-// IsSuspected reports whether the peer is silent or degraded.
-func (m *Monitor) IsSuspected() bool {
-	isSilent := m.IsSilent()
+func (m *Monitor) getHealth() health {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return isSilent || m.isDegraded
+	switch {
+	case m.failureCount > 0 || m.isProbing && time.Since(m.probeTime) > m.roundTrip+suspicionDelay:
+		return healthSilent
+	case m.isDegraded:
+		return healthDegraded
+	}
+	return healthGood
 }
 
+// IsSuspected reports whether the peer is silent or degraded.
+func (m *Monitor) IsSuspected() bool { return m.getHealth() != healthGood }
+
 // IsSilent reports whether the latest probe has failed or is overdue.
-func (m *Monitor) IsSilent() bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.failureCount > 0 || m.isProbing && time.Since(m.probeTime) > m.roundTrip+suspicionDelay
-}
+func (m *Monitor) IsSilent() bool { return m.getHealth() == healthSilent }
 
 // IsDown reports whether the peer's outage is known, so that calls to it fail at once.
 func (m *Monitor) IsDown() bool { return m.IsSilentFor(downDelay) }

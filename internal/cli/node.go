@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/metaclient"
+	"github.com/tallowmere/shotfs/internal/monitor"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	drainPollInterval = 500 * time.Millisecond
+	// minMachineCount is the number of machines of a role that a site needs to survive the loss of one.
+	minMachineCount = 2
+)
+
+var nodeStateNames = [...]string{"active", "drained", "removed"} // Indexed by pb.NodeState.
+
+func init() { registerCommand(newNodeCommand) }
+
+func newNodeCommand() *cobra.Command {
+	var isCanceled, isForced bool
+	drain := newNodeStateCommand("drain NODE", "Move a node's chunks or its vote to the other nodes of its site", func(n managedNode) (pb.NodeState, error) {
+		if isCanceled {
+			return pb.NodeState_NODE_STATE_ACTIVE, nil
+		}
+		return pb.NodeState_NODE_STATE_DRAINING, n.drainNode()
+	})
+	drain.Flags().BoolVar(&isCanceled, "cancel", false, "return a drained or removed node to service")
+	remove := newNodeStateCommand("remove NODE", "Drain a node and remove it from its site", func(n managedNode) (pb.NodeState, error) {
+		if isForced {
+			return pb.NodeState_NODE_STATE_REMOVED, n.checkRemainingMachines()
+		}
+		return pb.NodeState_NODE_STATE_REMOVED, n.drainNode()
+	})
+	remove.Flags().BoolVar(&isForced, "force", false, "skip draining, for a node that is lost; its chunks are restored from their other copies")
+	return newGroupCommand("node", "Take meta and volume nodes out of service", drain, remove)
+}
+
+// managedNode is the node that a command acts on.
+type managedNode struct {
+	config.Node
+	command  *cobra.Command
+	endpoint *transport.Endpoint
+	meta     *metaclient.Client
+}
+
+// newNodeStateCommand returns a command that calls prepare and then gives the node the returned state.
+func newNodeStateCommand(usage, description string, prepare func(managedNode) (pb.NodeState, error)) *cobra.Command {
+	command := &cobra.Command{Use: usage, Short: description, Args: cobra.ExactArgs(1)}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		endpoint, err := openEndpoint(command, "")
+		if err != nil {
+			return err
+		}
+		defer endpoint.Close()
+		node, err := endpoint.Config().FindNode(arguments[0])
+		if err != nil {
+			return err
+		}
+		n := managedNode{node, command, endpoint, metaclient.New(endpoint, node.Site, metaclient.Options{})}
+		defer n.meta.Close()
+		state, err := prepare(n)
+		if err == nil {
+			err = n.setState(state)
+		}
+		if err != nil {
+			return err
+		}
+		return printReport(command, map[string]string{"node": node.Name, "state": nodeStateNames[state]}, func(output io.Writer) {
+			fmt.Fprintf(output, "%s is %s\n", node.Name, nodeStateNames[state])
+		})
+	}
+	addConfigFlag(command)
+	addJSONFlag(command)
+	return command
+}
+
+func (n managedNode) setState(state pb.NodeState) error {
+	operation := &pb.Mutation_SetNodeState{SetNodeState: &pb.SetNodeState{Node: n.Name, State: state}}
+	_, err := n.meta.Mutate(n.command.Context(), &pb.Mutation{Operation: operation})
+	return err
+}
+
+func (n managedNode) checkRemainingMachines() error {
+	state, err := n.meta.GetSiteState(n.command.Context())
+	if err != nil || n.ReadReplica {
+		return err
+	}
+	machines := map[string]bool{}
+	for _, other := range n.endpoint.Config().ListNodes(n.Site, n.Role) {
+		if other.Name != n.Name && !other.ReadReplica && state.GetNodeStates()[other.Name] == pb.NodeState_NODE_STATE_ACTIVE {
+			machines[other.Machine] = true
+		}
+	}
+	if len(machines) < minMachineCount {
+		return fmt.Errorf("without %s its site would have active %s nodes on %d machine(s), and needs %d: add a node first", n.Name, n.Role, len(machines), minMachineCount)
+	}
+	return nil
+}
+
+// drainNode starts draining and waits for its end. Draining continues if the command is interrupted.
+func (n managedNode) drainNode() error {
+	ctx := n.command.Context()
+	if err := n.checkRemainingMachines(); err != nil {
+		return err
+	}
+	initial := monitor.ProbeNode(ctx, n.endpoint, n.Node)
+	if initial.Err != nil {
+		return fmt.Errorf("cannot drain %s; if it is lost, run `shotfs node remove --force %s`: %w", n.Name, n.Name, initial.Err)
+	}
+	if err := n.setState(pb.NodeState_NODE_STATE_DRAINING); err != nil {
+		return err
+	}
+	return n.waitUntilDrained(ctx, int64(initial.Volume.GetStoredBytes()))
+}
+
+func (n managedNode) waitUntilDrained(ctx context.Context, initialBytes int64) error {
+	progress := startProgress(n.command, "Draining "+n.Name)
+	defer progress.stop()
+	for core.Sleep(ctx, drainPollInterval) == nil {
+		switch probe := monitor.ProbeNode(ctx, n.endpoint, n.Node); {
+		case probe.Err != nil:
+			progress.update(0, 0, probe.Err.Error())
+		case probe.Meta != nil && probe.Meta.GetReady() && !probe.Meta.GetVoter():
+			return nil
+		case probe.Volume.GetState() == pb.NodeState_NODE_STATE_DRAINING && probe.Volume.GetChunkCount() == 0:
+			return nil
+		case probe.Volume != nil:
+			remainingBytes := probe.Volume.GetStoredBytes()
+			progress.update(initialBytes-int64(remainingBytes), initialBytes, humanize.Bytes(remainingBytes)+" left")
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,93 @@
+package transfer
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	testBandwidth = 125e6
+	testPieceSize = 512 << 10
+	pieceDuration = 4600 * time.Microsecond
+
+	classDemand = pb.TrafficClass_TRAFFIC_CLASS_DEMAND
+	classLow    = pb.TrafficClass_TRAFFIC_CLASS_PRESYNC_LOW
+)
+
+func newTestPacer() *Pacer { return NewPacer(func() float64 { return testBandwidth }) }
+
+// saturateLink keeps 100 waiters of class queued until ctx ends, and returns the bytes granted.
+func saturateLink(ctx context.Context, pacer *Pacer, class pb.TrafficClass) float64 {
+	var grantedBytes atomic.Int64
+	var senders sync.WaitGroup
+	for range 100 {
+		senders.Go(func() {
+			for pacer.Acquire(ctx, class, core.ChunkID{}, testPieceSize) == nil {
+				grantedBytes.Add(testPieceSize)
+			}
+		})
+	}
+	senders.Wait()
+	return float64(grantedBytes.Load())
+}
+
+func TestBackloggedClassesShareTheLinkByWeight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer := newTestPacer()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		const expectedBytes = 60 * testBandwidth * BulkShare
+		require.InEpsilon(t, expectedBytes, saturateLink(ctx, pacer, classLow), 0.01, "one class alone gets the whole share")
+
+		ctx, cancel = context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var grantedBytes [len(weightByClass)]float64
+		var classes sync.WaitGroup
+		totalWeight := 0.0
+		for class, weight := range weightByClass {
+			totalWeight += weight
+			classes.Go(func() { grantedBytes[class] = saturateLink(ctx, pacer, pb.TrafficClass(class)) })
+		}
+		classes.Wait()
+		for class, weight := range weightByClass {
+			require.InEpsilon(t, expectedBytes*weight/totalWeight, grantedBytes[class], 0.05, "class %d", class)
+		}
+	})
+}
+
+func TestDemandAndPromotedWaitersOvertakeABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer, id := newTestPacer(), core.NewChunkID()
+		go saturateLink(t.Context(), pacer, classLow)
+		synctest.Wait()
+		start := time.Now()
+		require.NoError(t, pacer.Acquire(t.Context(), classDemand, id, testPieceSize))
+		require.LessOrEqual(t, time.Since(start), pieceDuration)
+
+		time.AfterFunc(time.Microsecond, func() { _ = pacer.Acquire(t.Context(), classDemand, id, 0) })
+		require.NoError(t, pacer.Acquire(t.Context(), classLow, id, testPieceSize))
+		require.LessOrEqual(t, time.Since(start), 2*pieceDuration)
+	})
+}
+
+func FuzzParseObjectKey(f *testing.F) {
+	valid := ObjectKey{core.ChunkID{1, 2}, 3}
+	parsed, _ := parseObjectKey(valid.String())
+	require.Equal(f, valid, parsed)
+	f.Add(valid.String())
+	f.Add(valid.String() + ".tmp")
+	f.Fuzz(func(t *testing.T, name string) {
+		if _, ok := parseObjectKey(name); ok {
+			require.Regexp(t, `^chunks-v1/[0-9a-f]{2}/[0-9a-f]{32}\.[0-9]+$`, name)
+		}
+	})
+}

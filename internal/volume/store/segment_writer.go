@@ -1,0 +1,55 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+// writeBufferSize holds the largest record. Go aligns an allocation of this size
+// to a page, as direct I/O requires.
+const writeBufferSize = core.MaxChunkSize + recordAlignment
+
+// segmentWriter appends the records of one group with few, large, aligned writes.
+type segmentWriter struct {
+	file     vfs.File
+	position int64 // Of buffer in file.
+	buffer   []byte
+}
+
+// newSegmentWriter takes ownership of file. It bypasses the page cache where the
+// file system allows: filling the cache from one thread is slower than the disk.
+func newSegmentWriter(file vfs.File, position int64, buffer []byte) *segmentWriter {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
+	}
+	return &segmentWriter{file: file, position: position, buffer: buffer[:0]}
+}
+
+func (w *segmentWriter) appendRecord(info Info, content core.Blocks) error {
+	recordSize := int(info.getRecordSize())
+	if len(w.buffer)+recordSize > cap(w.buffer) {
+		if err := w.flushBuffer(); err != nil {
+			return err
+		}
+	}
+	end := len(w.buffer) + recordSize
+	w.buffer = encodeFixed(w.buffer, recordHeader{Magic: recordMagic, Info: info})
+	w.buffer = append(append(w.buffer, content.Table...), content.Data...)
+	clear(w.buffer[len(w.buffer):end]) // The padding must not keep bytes of an earlier chunk.
+	w.buffer = w.buffer[:end]
+	return nil
+}
+
+func (w *segmentWriter) flushBuffer() error {
+	_, err := w.file.WriteAt(w.buffer, w.position)
+	w.position, w.buffer = w.position+int64(len(w.buffer)), w.buffer[:0]
+	return err
+}
+
+func (w *segmentWriter) syncAndClose() error {
+	return errors.Join(w.flushBuffer(), w.file.SyncData(), w.file.Close())
+}

@@ -1,0 +1,264 @@
+package store
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io"
+	"maps"
+	mathrand "math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+const memoryDirectory = "/chunks"
+
+type testCopy struct {
+	Info
+	core.Blocks
+}
+
+func newTestCopy(length int) testCopy {
+	data := make([]byte, length)
+	_, _ = rand.Read(data)
+	table := core.ComputeChecksumTable(data)
+	return testCopy{Info{ID: core.NewChunkID(), Length: uint32(length), Checksum: table.Digest()}, core.Blocks{Table: table, Data: data}}
+}
+
+func openStore(t testing.TB, fileSystem vfs.FS, directory string) *Store {
+	t.Helper()
+	s, err := Open(fileSystem, directory)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, s.Close()) })
+	return s
+}
+
+func deleteCopies(s *Store, infos ...Info) error {
+	var deletions []Deletion
+	for _, info := range infos {
+		deletions = append(deletions, Deletion{ID: info.ID, Condition: func(Stamp) bool { return true }})
+	}
+	return s.Delete(deletions)
+}
+
+func requireContent(t *testing.T, s *Store, expected testCopy) {
+	t.Helper()
+	blocks, err := s.Read(expected.ID, 0, len(expected.Data))
+	require.NoError(t, err)
+	require.Equal(t, expected.Blocks, blocks)
+}
+
+func readSegments(t *testing.T, s *Store) (content []byte) {
+	t.Helper()
+	for segment := range s.state.Load().ActiveSegment + 2 {
+		if file, err := s.fileSystem.Open(s.getSegmentPath(segment)); err == nil {
+			data, err := io.ReadAll(file)
+			require.NoError(t, errors.Join(err, file.Close()))
+			content = append(content, data...)
+		}
+	}
+	return content
+}
+
+// TestPowerLoss crashes before every sync of a sequence of puts, replacements and
+// deletions, keeping none, half or all of the unsynced data.
+func TestPowerLoss(t *testing.T) {
+	type crash struct {
+		fileSystem *vfs.MemFS
+		isStored   map[core.ChunkID]bool // By acknowledged operations; absent while one is running.
+	}
+	var crashes []crash
+	var mutex sync.Mutex
+	memory, isStored, random := vfs.NewCrashableMem(), map[core.ChunkID]bool{}, mathrand.New(mathrand.NewPCG(1, 2))
+	s := openStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for percent := 0; percent <= 100 && len(isStored) > 0 && operation.Kind == errorfs.OpFileSyncData; percent += 50 {
+			crashes = append(crashes, crash{memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), maps.Clone(isStored)})
+		}
+		return nil
+	})), memoryDirectory)
+	s.segmentSize = 3 * recordAlignment
+	applyChange := func(c testCopy, isPut bool) {
+		mutex.Lock()
+		if isStored[c.ID] != isPut {
+			delete(isStored, c.ID)
+		}
+		mutex.Unlock()
+		if isPut {
+			require.NoError(t, s.Put(c.Info, c.Blocks))
+		} else {
+			require.NoError(t, deleteCopies(s, c.Info))
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		isStored[c.ID] = isPut
+	}
+	var copies []testCopy
+	for index := range 8 {
+		copies = append(copies, newTestCopy(5000))
+		applyChange(copies[index], true)
+		applyChange(copies[index/2], index%2 == 0)
+	}
+
+	require.Greater(t, len(crashes), 50)
+	for _, crashed := range crashes {
+		recovered, storedCount := openStore(t, crashed.fileSystem, memoryDirectory), 0
+		for _, c := range copies {
+			_, err := recovered.GetInfo(c.ID)
+			if expected, isAcknowledged := crashed.isStored[c.ID]; isAcknowledged {
+				require.Equal(t, expected, err == nil)
+			}
+			if err == nil {
+				storedCount++
+				requireContent(t, recovered, c)
+			} else {
+				require.False(t, bytes.Contains(readSegments(t, recovered), c.Data[:32]), "an unindexed record is erased")
+			}
+		}
+		require.EqualValues(t, storedCount, recovered.GetUsage().ChunkCount)
+	}
+}
+
+func TestFailedWriteStoresNothingAndCanBeRetried(t *testing.T) {
+	for _, failingKind := range []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSyncData} {
+		var isFailing atomic.Bool
+		s := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFailing.Load() && operation.Kind == failingKind && strings.HasSuffix(operation.Path, ".segment") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})), memoryDirectory)
+		earlier, refused := newTestCopy(100), newTestCopy(100)
+		require.NoError(t, s.Put(earlier.Info, earlier.Blocks))
+		isFailing.Store(true)
+		require.Equal(t, core.KindNoSpace, core.GetKind(s.Put(refused.Info, refused.Blocks)))
+		require.Equal(t, core.KindNoSpace, core.GetKind(s.Put(earlier.Info, earlier.Blocks)))
+		require.EqualValues(t, 1, s.GetUsage().ChunkCount)
+		isFailing.Store(false)
+		require.NoError(t, s.Put(refused.Info, refused.Blocks))
+		requireContent(t, s, earlier)
+		requireContent(t, s, refused)
+	}
+}
+
+func TestDeletionReclaimsSpace(t *testing.T) {
+	const copyCount = 100
+	s := openStore(t, vfs.Default, t.TempDir())
+	s.segmentSize = 1 << 20
+	measureSegments := func() (fileCount int, allocatedBytes int64) {
+		paths, err := filepath.Glob(filepath.Join(s.directory, "*.segment"))
+		require.NoError(t, err)
+		for _, path := range paths {
+			var status syscall.Stat_t
+			require.NoError(t, syscall.Stat(path, &status))
+			allocatedBytes += status.Blocks * 512
+		}
+		return len(paths), allocatedBytes
+	}
+	copyByID := map[core.ChunkID]testCopy{}
+	var puts errgroup.Group
+	puts.SetLimit(8)
+	for range copyCount {
+		c := newTestCopy(100_000)
+		copyByID[c.ID] = c
+		puts.Go(func() error { return s.Put(c.Info, c.Blocks) })
+	}
+	require.NoError(t, puts.Wait())
+	firstHalf, err := s.List(nil, copyCount/2)
+	require.NoError(t, err)
+	secondHalf, err := s.List(firstHalf[len(firstHalf)-1].ID[:], copyCount)
+	require.NoError(t, err)
+	require.Len(t, secondHalf, copyCount/2)
+
+	require.NoError(t, deleteCopies(s, firstHalf...))
+	_, allocatedBytes := measureSegments()
+	require.InEpsilon(t, s.GetUsage().Bytes, allocatedBytes, 0.05)
+	for _, info := range secondHalf {
+		requireContent(t, s, copyByID[info.ID])
+	}
+	require.NoError(t, deleteCopies(s, secondHalf...))
+	fileCount, _ := measureSegments()
+	require.Equal(t, 1, fileCount, "only the active segment remains")
+	require.Zero(t, s.GetUsage())
+}
+
+func TestPutNeverWeakensAStamp(t *testing.T) {
+	s, c := openStore(t, vfs.NewMem(), memoryDirectory), newTestCopy(100)
+	for _, step := range []struct{ stamp, expected Stamp }{
+		{Stamp{Lease: 7}, Stamp{Lease: 7}},
+		{Stamp{}, Stamp{}},
+		{Stamp{Lease: 7}, Stamp{}},
+		{Stamp{Generation: 2}, Stamp{Generation: 2}},
+		{Stamp{Generation: 1}, Stamp{Generation: 2}},
+	} {
+		c.Stamp = step.stamp
+		require.NoError(t, s.Put(c.Info, c.Blocks))
+		info, err := s.GetInfo(c.ID)
+		require.NoError(t, err)
+		require.Equal(t, step.expected, info.Stamp)
+	}
+}
+
+func TestReadDuringReplacementSeesNoCorruption(t *testing.T) {
+	s, c := openStore(t, vfs.Default, t.TempDir()), newTestCopy(100_000)
+	var isDone atomic.Bool
+	var reader errgroup.Group
+	reader.Go(func() (err error) {
+		for err == nil && !isDone.Load() {
+			if _, err = s.Read(c.ID, 0, len(c.Data)); core.GetKind(err) == core.KindChunkMissing {
+				err = nil
+			}
+		}
+		return err
+	})
+	for range 100 {
+		require.NoError(t, s.Put(c.Info, c.Blocks))
+	}
+	isDone.Store(true)
+	require.NoError(t, reader.Wait())
+}
+
+func TestNewerFormatIsRefused(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	s := openStore(t, memory, memoryDirectory)
+	require.NoError(t, s.index.Set([]byte{prefixVersion}, encodeFixed(nil, uint32(formatVersion+1)), pebble.Sync))
+	_, err := Open(memory.CrashClone(vfs.CrashCloneCfg{}), memoryDirectory)
+	require.ErrorContains(t, err, "format version 2 is newer")
+}
+
+func TestSegmentsWithoutTheirIndexAreRefusedAndKept(t *testing.T) {
+	memory, c := vfs.NewCrashableMem(), newTestCopy(100)
+	require.NoError(t, openStore(t, memory, memoryDirectory).Put(c.Info, c.Blocks))
+	damaged := memory.CrashClone(vfs.CrashCloneCfg{})
+	require.NoError(t, damaged.RemoveAll(memoryDirectory+"/index"))
+	for range 2 {
+		_, err := Open(damaged, memoryDirectory)
+		require.ErrorContains(t, err, "index is missing")
+	}
+}
+
+func FuzzReadRecord(f *testing.F) {
+	data := []byte("the content of a chunk")
+	table := core.ComputeChecksumTable(data)
+	info := Info{Length: uint32(len(data)), Checksum: table.Digest()}
+	f.Add(slices.Concat(make([]byte, recordHeaderSize), []byte(table), data), 0, len(data))
+	f.Fuzz(func(t *testing.T, record []byte, offset, length int) {
+		if blocks, err := readRecord(bytes.NewReader(record), 0, info, offset, length); err == nil {
+			require.Equal(t, data[offset:offset+length], blocks.Data)
+		}
+	})
+}
