@@ -100,6 +100,15 @@ func TestUncommittedChunksOutliveAnyGracePeriod(t *testing.T) {
 	require.Equal(t, verdictGarbage, getVerdict(abandoned))
 }
 
+func TestBucketCopyOfRetiredSiteIsKeptUntilTheRetirementIsStable(t *testing.T) {
+	c := newTestCluster(t)
+	stamp := &pb.ChunkStamp{Id: c.newChunk("x", 0).Id}
+	c.retireSite(c.van, c.mum)
+	require.Equal(t, verdictPending, c.mum.getVerdict(core.LocationBucket, stamp))
+	c.stabilizeAll()
+	require.Equal(t, verdictGarbage, c.mum.getVerdict(core.LocationBucket, stamp))
+}
+
 // failingReader fails each read of one table.
 type failingReader struct {
 	pebble.Reader

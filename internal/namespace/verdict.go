@@ -1,12 +1,15 @@
 package namespace
 
 import (
+	"slices"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // CheckChunks returns a verdict for each copy stored at location, which must be this
-// site or the bucket. After a storage error, or while the site is recovering, it returns none.
+// site or the bucket. A bucket's copy must have been written by this site or a retired
+// one. After a storage error, or while the site is recovering, it returns none.
 func (v *View) CheckChunks(location core.Location, stamps []*pb.ChunkStamp) ([]pb.ChunkVerdict, error) {
 	if err := v.checkActive(); err != nil {
 		return finishRead[[]pb.ChunkVerdict](v, nil, err)
@@ -51,20 +54,23 @@ func (v *View) checkUnreferencedChunk(location core.Location, stamp *pb.ChunkSta
 		return pb.ChunkVerdict_CHUNK_VERDICT_PENDING
 	case stamp.Lease != 0 && !v.isLeaseEndStable(stamp.Lease):
 		return pb.ChunkVerdict_CHUNK_VERDICT_UNCOMMITTED
-	case stamp.Lease == 0 && location == core.LocationBucket:
+	case stamp.Lease == 0 && location == core.LocationBucket && slices.ContainsFunc(v.listSites(), v.isRetirementUnstable):
 		// A site copies a chunk only after applying its commit, so its own unreferenced
-		// copy was released. The bucket's may instead come from a site that is further ahead.
+		// copy was released. A retired site may have applied commits that are yet to arrive here.
 		return pb.ChunkVerdict_CHUNK_VERDICT_PENDING
 	}
 	return pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE
 }
 
+func (v *View) isRetirementUnstable(site *pb.SiteInfo) bool {
+	return site.Retired && v.isGarbagePending(makeLeaseSubject(getLeaseBase(core.SiteID(site.Id))))
+}
+
 // isLeaseEndStable reports whether this site has applied every commit that any owner will ever accept under lease.
 func (v *View) isLeaseEndStable(lease uint64) bool {
-	siteID := core.LeaseID(lease).Site()
-	site := v.findSite(siteID)
+	site := v.findSite(core.LeaseID(lease).Site())
 	if site.GetInfo().GetRetired() {
-		return !v.isGarbagePending(makeLeaseSubject(getLeaseBase(siteID)))
+		return !v.isRetirementUnstable(site.Info)
 	}
 	wasGranted := getLeaseNumber(lease) <= site.GetLastLeaseNumber()
 	return wasGranted && v.findLease(lease) == nil && !v.isGarbagePending(makeLeaseSubject(lease))
