@@ -131,21 +131,6 @@ func (v *View) ListUnprotectedInodes(after core.InodeID, limit int) ([]core.Inod
 	return finishRead(v, collectPage(pairs, limit, func(key, _ []byte) core.InodeID { return core.InodeID(getKeyNumber(key, 0)) }), nil)
 }
 
-// ListInlineInodes returns up to limit inodes, with IDs above after, for which this site
-// stores inline bytes. Bytes that await deletion count, so an inode may have expired.
-func (v *View) ListInlineInodes(after core.InodeID, limit int) ([]core.InodeID, error) {
-	var ids []core.InodeID
-	for len(ids) < limit {
-		key := v.findFirstKey(tableInline.makeKey(), getPrefixEnd(tableInline.makeKey(uint64(after))))
-		if key == nil {
-			break
-		}
-		after = core.InodeID(getKeyNumber(key, 0))
-		ids = append(ids, after)
-	}
-	return finishRead(v, ids, nil)
-}
-
 // FindChunk returns a chunk that some retained version names, without inline bytes,
 // and its inode. For any other chunk it returns KindChunkReleased.
 func (v *View) FindChunk(id core.ChunkID) (*pb.Chunk, core.InodeID, error) {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/namespace"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -20,6 +21,12 @@ func (s server) CheckTree(request *pb.CheckTreeRequest, stream grpc.ServerStream
 	r, _, err := s.openInode(ctx, request.GetInode())
 	if err != nil {
 		return err
+	}
+	if core.InodeID(request.GetInode()) == core.RootInode {
+		// The walk below trusts the namespace's own structure, so a whole check starts with that.
+		if err := s.options.View(func(view *namespace.View) error { return view.CheckInvariants(ctx) }); err != nil {
+			return err
+		}
 	}
 	reporter := newProgressReporter(stream)
 	task := includeDeleted(newTreeTask(core.InodeID(request.GetInode()), nil))
