@@ -59,7 +59,7 @@ func (s *slowestResult) addResult(latency time.Duration, err error) {
 }
 
 // publishManifest publishes from the sites in turn. Every other site polls for the
-// manifest from the start, and then reads the frames that it names.
+// manifest once the one-way delay has passed, and then reads the frames that it names.
 func (r *deliverRun) publishManifest(ctx context.Context, index int, scheduledTime time.Time) {
 	publisher, round := r.sites[index%len(r.sites)], index/len(r.sites)
 	owner := publisher.index
@@ -76,7 +76,8 @@ func (r *deliverRun) publishManifest(ctx context.Context, index int, scheduledTi
 	var readers sync.WaitGroup
 	for _, site := range slices.Delete(slices.Clone(r.sites), publisher.index, publisher.index+1) {
 		readers.Go(func() {
-			err := r.wrongReads.recordResult(waitForManifest(ctx, site.GetPath(round, path), manifest))
+			earliestTime := scheduledTime.Add(publisher.RoundTrips[site.Name] / 2)
+			err := r.wrongReads.recordResult(waitForManifest(ctx, site.GetPath(round, path), manifest, earliestTime))
 			published.addResult(time.Since(scheduledTime), err)
 			if err == nil {
 				err = r.readFrames(ctx, site, round, frames)
@@ -125,7 +126,10 @@ func writeManifest(path string, manifest []byte) error {
 	return os.Rename(temporaryPath, path)
 }
 
-func waitForManifest(ctx context.Context, path string, expected []byte) error {
+func waitForManifest(ctx context.Context, path string, expected []byte, earliestTime time.Time) error {
+	if err := sleepUntil(ctx, earliestTime); err != nil {
+		return err
+	}
 	return retryWhile(ctx, isNotExist, func() error {
 		actual, err := os.ReadFile(path)
 		if err == nil && !bytes.Equal(actual, expected) {

@@ -20,8 +20,10 @@ import (
 const (
 	directoryMode = 0o755
 	fileMode      = 0o644
-	// pollInterval is the resolution of a measurement that waits for a name to appear.
-	pollInterval = 5 * time.Millisecond
+	// A measurement that polls overstates a latency by at most minPollInterval or 1/pollDivisor
+	// of it. With a fixed interval, polling would add load in proportion to the latency.
+	minPollInterval = 5 * time.Millisecond
+	pollDivisor     = 50
 )
 
 // Site is one site of the system under test.
@@ -97,14 +99,14 @@ func (t Target) waitUntilVisible(ctx context.Context, path string) error {
 
 func isNotExist(err error) bool { return errors.Is(err, fs.ErrNotExist) }
 
-// retryWhile calls attempt every pollInterval for as long as its error satisfies isRetryable.
+// retryWhile polls attempt for as long as its error satisfies isRetryable.
 func retryWhile(ctx context.Context, isRetryable func(error) bool, attempt func() error) error {
-	for {
+	for startTime := time.Now(); ; {
 		err := attempt()
 		if err == nil || !isRetryable(err) {
 			return err
 		}
-		if waitError := sleepUntil(ctx, time.Now().Add(pollInterval)); waitError != nil {
+		if waitError := sleepUntil(ctx, time.Now().Add(max(minPollInterval, time.Since(startTime)/pollDivisor))); waitError != nil {
 			return fmt.Errorf("%w after: %s", waitError, err.Error())
 		}
 	}
