@@ -52,6 +52,16 @@ func (r chunkRange) getFetchKey() fetchKey {
 	return fetchKey{r.getID(), r.chunk.GetLength(), r.chunk.GetChecksum(), r.viaPrimary}
 }
 
+// fetchSources is what decides where a fetch can get its blocks.
+type fetchSources struct {
+	locations, allowed core.LocationSet
+	bucketGeneration   uint32
+}
+
+func (r chunkRange) getSources() fetchSources {
+	return fetchSources{r.getLocations(), r.allowed, r.chunk.GetBucketGeneration()}
+}
+
 // fetch is the transfer of at most one piece, shared by all who need it. It
 // outlives the request that started it.
 type fetch struct {
@@ -85,7 +95,8 @@ func (f *fetch) getPromotedRange() chunkRange {
 	return r
 }
 
-// waitForPrefix returns the part of r that f covers. r must start within f.
+// waitForPrefix returns the part of r that f covers. r must start within f. If f
+// fails with other sources than r has, it returns no blocks and no error: r may succeed.
 func (f *fetch) waitForPrefix(ctx context.Context, r chunkRange) (core.Blocks, error) {
 	select {
 	case <-f.done:
@@ -93,7 +104,10 @@ func (f *fetch) waitForPrefix(ctx context.Context, r chunkRange) (core.Blocks, e
 		return core.Blocks{}, ctx.Err()
 	}
 	if f.err != nil {
-		return core.Blocks{}, f.err
+		if f.getSources() == r.getSources() {
+			return core.Blocks{}, f.err
+		}
+		return core.Blocks{}, nil
 	}
 	data := f.blocks.Data[r.offset-f.offset:]
 	data = data[:min(len(data), r.length)]

@@ -29,6 +29,8 @@ type chunkRange struct {
 	// retainUntil, if set, keeps fetched blocks in memory for other readers until
 	// it is closed, and out of the cache. The caller is about to store them durably.
 	retainUntil <-chan struct{}
+	// mustCache makes the read wait until each fetched block has been written to the cache.
+	mustCache bool
 }
 
 // newChunkRange returns the request for all of chunk.
@@ -169,16 +171,17 @@ func (s *server) readRange(ctx context.Context, r chunkRange, consume func(core.
 		var err error
 		if index := slices.IndexFunc(fetches, func(f *fetch) bool { return f.getBlocks().GetRunLength(r.offset) > 0 }); index >= 0 {
 			blocks, err = fetches[index].waitForPrefix(ctx, r)
+			if r.mustCache && len(blocks.Data) > 0 {
+				s.fetcher.cacheResult(fetches[index])
+			}
 			fetches = slices.Delete(fetches, index, index+1)
 		} else if blocks, err = s.readFromDisk(r.limitLength(volumeclient.PieceSize)); err != nil {
-			if fetches, err = s.fetcher.startFetches(ctx, r); err == nil {
-				continue
-			}
+			fetches, err = s.fetcher.startFetches(ctx, r)
+		}
+		if err == nil && len(blocks.Data) > 0 {
+			err = consume(blocks)
 		}
 		if err != nil {
-			return err
-		}
-		if err := consume(blocks); err != nil {
 			return err
 		}
 		r = r.skipBytes(len(blocks.Data))
@@ -187,18 +190,16 @@ func (s *server) readRange(ctx context.Context, r chunkRange, consume func(core.
 }
 
 func (s *server) prefetchRange(ctx context.Context, r chunkRange, pinDuration time.Duration) error {
-	if _, err := s.disk.findCopy(r.chunk); err == nil {
+	isStored := func() bool {
+		_, err := s.disk.findCopy(r.chunk)
+		return err == nil
+	}
+	if isStored() {
 		return nil
 	}
-	fetches, err := s.fetcher.startFetches(ctx, r)
-	if err != nil {
+	r.mustCache = true
+	if err := s.readRange(ctx, r, func(core.Blocks) error { return nil }); err != nil || isStored() {
 		return err
-	}
-	for _, f := range fetches {
-		if _, err := f.waitForPrefix(ctx, f.chunkRange); err != nil {
-			return err
-		}
-		s.fetcher.cacheResult(f)
 	}
 	cacheLimit := s.disk.getSpace().cacheLimit
 	if r.getBlocks()&^s.disk.cache.GetBlocks(r.chunk) != 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devcluster/emulator"
+	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -87,6 +88,17 @@ func TestDemandReadPromotesItsQueuedPresync(t *testing.T) {
 	startPresync(chunks[backlogCount:])
 	require.NoError(t, c.checkRead(mtl, chunks[backlogCount]))
 	require.Less(t, c.getReceivedBytes(mtl, lon), backlogCount/2*frameSize)
+}
+
+func TestReadOutlivesAJoinedFetchWithStaleLocations(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{siteCount: 3, volumeCount: 1})
+	chunk := c.saveChunk(frameSize)
+	c.cutLink("van", emulator.Others)
+	stale := newChunkRange(volumeclient.DescribeChunk(chunk.Chunk, core.NewLocationSet(van)), core.AllLocations, classDemand)
+	_, err := c.servers["mtl-volume-1"].fetcher.startFetches(t.Context(), stale)
+	require.NoError(t, err)
+	require.NoError(t, c.checkRead(mtl, chunk))
 }
 
 func TestMetadataWithoutChunks(t *testing.T) {

@@ -12,7 +12,8 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/devcluster"
-	"github.com/tallowmere/shotfs/internal/volumeclient"
+	"github.com/tallowmere/shotfs/internal/devcluster/emulator"
+	"github.com/tallowmere/shotfs/internal/monitor"
 	"github.com/tallowmere/shotfs/test/harness"
 )
 
@@ -48,16 +49,16 @@ func TestSiteKeepsItsFilesWhileNodesAreReplaced(t *testing.T) {
 	require.NoError(t, err)
 	defer endpoint.Close()
 	harness.WaitUntil(t, func() error {
-		for _, volume := range volumeclient.New(endpoint, 1).GetStatus(t.Context()) {
-			if chunkCount := volume.Status.GetChunkCount(); chunkCount != frameCount {
-				return fmt.Errorf("%s has %d chunks, expected %d", volume.Node, chunkCount, frameCount)
+		for _, node := range endpoint.Config().ListNodes(1, config.RoleVolume)[2:] {
+			if chunkCount := monitor.ProbeNode(t.Context(), endpoint, node).Volume.GetChunkCount(); chunkCount != frameCount {
+				return fmt.Errorf("%s has %d chunks, expected %d", node.Name, chunkCount, frameCount)
 			}
 		}
 		return nil
 	})
 
 	// Only the added volume is left to serve the second mount, whose cache is empty.
-	require.NoError(t, cluster.Partition(t.Context(), "lon", ""))
+	require.NoError(t, cluster.Partition(t.Context(), "lon", emulator.Others))
 	require.NoError(t, cluster.Kill(t.Context(), "lon-volume-3"))
 	for name, expected := range contentByName {
 		content, err := os.ReadFile(cluster.GetMountPoint("lon", 2) + "/" + name)
