@@ -31,8 +31,8 @@ type linkSet struct {
 }
 
 type linkKey struct {
-	node string
-	bulk bool
+	node    string
+	channel uint32
 }
 
 // link is a queue and a stream to one node, so a slow node delays no other.
@@ -58,16 +58,16 @@ func newLinkSet(ctx context.Context, endpoint *transport.Endpoint) *linkSet {
 // Send implements protocol.Environment.
 func (s *linkSet) Send(site core.SiteID, node string, envelope *pb.Envelope) {
 	if node != "" {
-		s.getLink(node, envelope.GetBulk()).enqueue(envelope)
+		s.getLink(node, envelope.GetChannel()).enqueue(envelope)
 		return
 	}
 	for _, voter := range listVoters(s.endpoint.Config(), site) {
-		s.getLink(voter.Name, envelope.GetBulk()).enqueue(envelope)
+		s.getLink(voter.Name, envelope.GetChannel()).enqueue(envelope)
 	}
 }
 
-func (s *linkSet) getLink(node string, bulk bool) *link {
-	key := linkKey{node, bulk}
+func (s *linkSet) getLink(node string, channel uint32) *link {
+	key := linkKey{node, channel}
 	if s.links[key] == nil {
 		s.links[key] = &link{linkKey: key, queue: make(chan queuedEnvelope, linkQueueLength)}
 		s.startLink(s.links[key])
@@ -102,14 +102,14 @@ func (l *link) sendUntilError(ctx context.Context, endpoint *transport.Endpoint)
 		return err
 	}
 	connect := endpoint.GetConnection
-	if l.bulk {
+	if l.channel != 0 {
 		connect = func(node config.Node) (*grpc.ClientConn, error) { return endpoint.Connect(node) }
 	}
 	connection, err := connect(node)
 	if err != nil {
 		return err
 	}
-	if l.bulk {
+	if l.channel != 0 {
 		defer connection.Close()
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -16,10 +16,10 @@ func TestRetirementAdoptsTheLongestPrefix(t *testing.T) {
 	s.van.saveFile("frame")
 	s.van.destroy()
 	s.schedule(2*time.Second, func() { s.dropsMessage = nil })
-	s.mum.requireAdministration(newRetireSite(s.van.site, s.syd.site))
+	s.lon.requireAdministration(newRetireSite(s.van.site, s.syd.site))
 	require.NotNil(t, s.lon.findInode(newLink(s.van.directory, "frame")))
-	require.Equal(t, s.syd.id, s.mum.getOwner(s.van.directory))
-	s.mum.makeDirectory(s.van.directory, "shot")
+	require.Equal(t, s.syd.id, s.lon.getOwner(s.van.directory))
+	s.lon.makeDirectory(s.van.directory, "shot")
 }
 
 func TestFenceSurvivesALeaderChange(t *testing.T) {
@@ -31,6 +31,8 @@ func TestFenceSurvivesALeaderChange(t *testing.T) {
 		return path.to == s.van.id && envelope.GetAcknowledgement() == nil || len(records) > 0 && core.SiteID(records[0].GetSite()) == s.lon.id
 	}
 	s.lon.requireAdministration(newRetireSite(s.van.site, s.lon.site))
+	s.cutLinksWhere(func(path link) bool { return path.to == s.mum.id && path.from != s.van.id })
+	s.runFor(roundTrip)
 	s.mum.stopLeaders()
 	s.mum.electLeader()
 	s.runFor(time.Second)
@@ -155,4 +157,17 @@ func TestRestoredSiteCopiesTheStateIfStreamsAreTrimmed(t *testing.T) {
 	s.runFor(outageDuration)
 	require.Equal(t, 1, s.counts["state transfer"])
 	require.NotNil(t, s.van.findInode(newLink(s.lon.directory, "frame")))
+}
+
+func TestResponseFromBeforeARestoreIsNotBelieved(t *testing.T) {
+	s := newScenario(t)
+	backup := s.van.createCheckpoint()
+	s.dropsMessage = func(_ link, envelope *pb.Envelope) bool { return envelope.GetSegment() != nil }
+	save := s.lon.startRequest(s.lon.newAppend(s.van.directory))
+	s.runFor(2 * roundTrip) // lon has the response, but no site has the record.
+	s.van.restoreBackup(backup, true)
+	s.dropsMessage = nil
+	s.runFor(outageDuration)
+	require.Equal(t, &pendingRequest{finished: true}, save)
+	require.NotNil(t, s.lon.findInode(newLink(s.van.directory, logName)))
 }

@@ -31,6 +31,9 @@ func (s *simulation) getLatency(path link) time.Duration {
 }
 
 func (s *simulation) sendMessage(path link, node string, envelope *pb.Envelope) {
+	if int(max(uint32(path.to), envelope.GetSource())) > len(s.sites) {
+		return // No such site is configured.
+	}
 	if s.cutLinks[path] > 0 || s.drawChance(s.faultRate) || s.dropsMessage != nil && s.dropsMessage(path, envelope) {
 		return
 	}

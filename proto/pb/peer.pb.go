@@ -138,7 +138,7 @@ type Envelope struct {
 	Destination uint32                 `protobuf:"varint,2,opt,name=destination,proto3" json:"destination,omitempty"`
 	Incarnation uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`          // Identifies one term of one leader of source.
 	HopCount    uint32                 `protobuf:"varint,4,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"` // The number of sites that have relayed it.
-	Bulk        bool                   `protobuf:"varint,5,opt,name=bulk,proto3" json:"bulk,omitempty"`                         // Catch-up traffic, which uses its own connection.
+	Channel     uint32                 `protobuf:"varint,5,opt,name=channel,proto3" json:"channel,omitempty"`                   // Each has its own connection. Zero is for latency-sensitive traffic.
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Heartbeat
@@ -210,11 +210,11 @@ func (x *Envelope) GetHopCount() uint32 {
 	return 0
 }
 
-func (x *Envelope) GetBulk() bool {
+func (x *Envelope) GetChannel() uint32 {
 	if x != nil {
-		return x.Bulk
+		return x.Channel
 	}
-	return false
+	return 0
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -821,8 +821,8 @@ func (x *PositionQuery) GetForRecovery() bool {
 
 type StatePageQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	ExportId      uint64                 `protobuf:"fixed64,1,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"` // Queries with one ID read one snapshot.
-	AfterKey      []byte                 `protobuf:"bytes,2,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`   // Empty opens the snapshot.
+	ExportId      uint64                 `protobuf:"fixed64,1,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`   // Queries with one ID read one snapshot.
+	PageIndex     uint32                 `protobuf:"varint,2,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"` // Zero opens the snapshot.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -864,11 +864,11 @@ func (x *StatePageQuery) GetExportId() uint64 {
 	return 0
 }
 
-func (x *StatePageQuery) GetAfterKey() []byte {
+func (x *StatePageQuery) GetPageIndex() uint32 {
 	if x != nil {
-		return x.AfterKey
+		return x.PageIndex
 	}
-	return nil
+	return 0
 }
 
 type PeerResponse struct {
@@ -1048,13 +1048,13 @@ const file_peer_proto_rawDesc = "" +
 	"peer.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\frecord.proto\"\x11\n" +
 	"\x0fDeliverResponse\"\x16\n" +
 	"\x14BeginRecoveryRequest\"\x17\n" +
-	"\x15BeginRecoveryResponse\"\x86\x04\n" +
+	"\x15BeginRecoveryResponse\"\x8c\x04\n" +
 	"\bEnvelope\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12 \n" +
 	"\vdestination\x18\x02 \x01(\rR\vdestination\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x1b\n" +
-	"\thop_count\x18\x04 \x01(\rR\bhopCount\x12\x12\n" +
-	"\x04bulk\x18\x05 \x01(\bR\x04bulk\x128\n" +
+	"\thop_count\x18\x04 \x01(\rR\bhopCount\x12\x18\n" +
+	"\achannel\x18\x05 \x01(\rR\achannel\x128\n" +
 	"\theartbeat\x18\n" +
 	" \x01(\v2\x18.shotfs.v1.SiteHeartbeatH\x00R\theartbeat\x124\n" +
 	"\asegment\x18\v \x01(\v2\x18.shotfs.v1.StreamSegmentH\x00R\asegment\x12A\n" +
@@ -1104,10 +1104,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x10state_page_query\x18\x0e \x01(\v2\x19.shotfs.v1.StatePageQueryH\x00R\x0estatePageQueryB\x06\n" +
 	"\x04body\"2\n" +
 	"\rPositionQuery\x12!\n" +
-	"\ffor_recovery\x18\x01 \x01(\bR\vforRecovery\"J\n" +
+	"\ffor_recovery\x18\x01 \x01(\bR\vforRecovery\"L\n" +
 	"\x0eStatePageQuery\x12\x1b\n" +
-	"\texport_id\x18\x01 \x01(\x06R\bexportId\x12\x1b\n" +
-	"\tafter_key\x18\x02 \x01(\fR\bafterKey\"\xf7\x02\n" +
+	"\texport_id\x18\x01 \x01(\x06R\bexportId\x12\x1d\n" +
+	"\n" +
+	"page_index\x18\x02 \x01(\rR\tpageIndex\"\xf7\x02\n" +
 	"\fPeerResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x17destination_incarnation\x18\x02 \x01(\x06R\x16destinationIncarnation\x12&\n" +

@@ -140,8 +140,11 @@ func (e *Engine) receiveRequest(envelope *pb.Envelope) {
 }
 
 func (e *Engine) sendResponse(site core.SiteID, request *pb.PeerRequest, response *pb.PeerResponse) {
-	isBulk := request.GetFetchAfter() != nil || request.GetStatePageQuery() != nil
-	e.sendEnvelope(site, &pb.Envelope{Bulk: isBulk, Body: &pb.Envelope_Response{Response: response}})
+	envelope := &pb.Envelope{Body: &pb.Envelope_Response{Response: response}}
+	if request.GetFetchAfter() != nil || request.GetStatePageQuery() != nil {
+		envelope.Channel = bulkChannel + request.GetStatePageQuery().GetPageIndex()%bulkChannelCount
+	}
+	e.sendEnvelope(site, envelope)
 }
 
 // serveRequest first applies what the source had applied, so that the records that the

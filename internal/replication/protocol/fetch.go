@@ -106,7 +106,7 @@ func (t *task) serveFetch(site core.SiteID, after *pb.StreamHead) error {
 			return err
 		}
 		envelope := newSegmentEnvelope(records)
-		envelope.Bulk = true
+		envelope.Channel = bulkChannel
 		t.sendEnvelope(site, envelope)
 		position += uint64(len(records))
 		if err := t.sleep(time.Nanosecond); err != nil {

@@ -8,8 +8,13 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// maxHopCount ends a routing loop while sites disagree about the links.
-const maxHopCount = 6
+const (
+	// maxHopCount ends a routing loop while sites disagree about the links.
+	maxHopCount = 6
+	// Large transfers use their own channels, so that commits and heartbeats do not queue behind them.
+	bulkChannel      = 1
+	bulkChannelCount = 4
+)
 
 // computeRoutes chooses for each site the route with the fewest hops, and of those
 // the fastest. Links are directed: a site reports the sites that it hears directly.
@@ -88,7 +93,7 @@ func copyForRelay(envelope *pb.Envelope, destination core.SiteID) *pb.Envelope {
 		Destination: uint32(destination),
 		Incarnation: envelope.GetIncarnation(),
 		HopCount:    envelope.GetHopCount() + 1,
-		Bulk:        envelope.GetBulk(),
+		Channel:     min(envelope.GetChannel(), bulkChannelCount),
 		Body:        envelope.GetBody(),
 	}
 }

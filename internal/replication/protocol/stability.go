@@ -35,7 +35,7 @@ func (s *stabilityTracker) advanceStability(t *task) error {
 	pinVector, pins := t.Environment.GetPinReport()
 	report := &pb.StabilityReport{AppliedVector: t.state.applied, PinVector: pinVector, Pins: pins}
 	for site := range t.getActivePeers().all() {
-		t.sendEnvelope(site, &pb.Envelope{Bulk: true, Body: &pb.Envelope_StabilityReport{StabilityReport: report}})
+		t.sendEnvelope(site, &pb.Envelope{Channel: bulkChannel, Body: &pb.Envelope_StabilityReport{StabilityReport: report}})
 	}
 	command := t.combineReports(report)
 	if command == nil || proto.Equal(command, s.committed) && t.uptime-s.commitTime < idleStabilityInterval {

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"maps"
 	"time"
 
@@ -10,17 +11,28 @@ import (
 )
 
 const (
-	statePageSize = 4 << 20
+	statePageSize = 1 << 20
+	// stateWindowLength is the number of pages that a state transfer moves per round trip.
+	stateWindowLength = 8
 	// exportTimeout is the longest interruption after which a state transfer resumes.
 	exportTimeout = time.Minute
 )
 
 // stateExport is a snapshot that another site is copying.
 type stateExport struct {
-	id      uint64
-	view    *namespace.View
-	release func()
-	expiry  time.Duration
+	id        uint64
+	view      *namespace.View
+	release   func()
+	expiry    time.Duration
+	afterKeys [][]byte // By page index: the key that precedes the page.
+	complete  bool     // afterKeys has every page.
+}
+
+// pageFetch is a page in transit. Its result is set once task has finished.
+type pageFetch struct {
+	task *task
+	page *pb.InstallCommand
+	err  error
 }
 
 // chooseStateSource returns the serving site with the most of the own stream, and of those the nearest; or zero.
@@ -40,7 +52,6 @@ func (e *Engine) chooseStateSource() core.SiteID {
 }
 
 // installState replaces the shared state with a snapshot of a peer's, through the Raft log.
-// Each page commits while the next one is in transit.
 func (t *task) installState() error {
 	if err := t.waitUntil(func() bool { return t.chooseStateSource() != 0 }); err != nil {
 		return err
@@ -52,24 +63,7 @@ func (t *task) installState() error {
 	}
 	t.recovery.importsPaused = true
 	t.resetInboxes()
-	t.lastRequestID++
-	query := &pb.StatePageQuery{ExportId: t.Incarnation + t.lastRequestID}
-	waitForCommit := func() (*namespace.Result, error) { return nil, nil }
-	for isLast := false; !isLast; {
-		page, err := t.fetchStatePage(source, required, query)
-		if err != nil {
-			return err
-		}
-		if _, err := waitForCommit(); err != nil {
-			return err
-		}
-		t.recovery.installing = true
-		waitForCommit, isLast = t.startCommand(&pb.Command{Step: &pb.Command_Install{Install: page}}), page.GetLast()
-		if pairs := page.GetPairs(); len(pairs) > 0 {
-			query = &pb.StatePageQuery{ExportId: query.GetExportId(), AfterKey: pairs[len(pairs)-1].GetKey()}
-		}
-	}
-	if _, err := waitForCommit(); err != nil {
+	if err := t.copyStatePages(source, required); err != nil {
 		return err
 	}
 	t.resetInboxes()
@@ -81,41 +75,86 @@ func (t *task) installState() error {
 	return nil
 }
 
-// fetchStatePage retries a page after the first for as long as the source keeps the snapshot.
-func (t *task) fetchStatePage(source core.SiteID, required core.Vector, query *pb.StatePageQuery) (*pb.InstallCommand, error) {
-	for end := t.uptime + exportTimeout; ; {
-		response, err := t.call(source, &pb.PeerRequest{Vector: required, Body: &pb.PeerRequest_StatePageQuery{StatePageQuery: query}})
-		if err == nil {
-			return response.GetStatePage(), core.DecodeError(response.GetError())
+// copyStatePages commits each page while the following ones are in transit.
+func (t *task) copyStatePages(source core.SiteID, required core.Vector) error {
+	t.lastRequestID++
+	exportID := t.Incarnation + t.lastRequestID
+	var window []*pageFetch
+	defer func() {
+		for _, fetch := range window {
+			fetch.task.cancel()
 		}
-		if len(query.GetAfterKey()) == 0 || t.uptime >= end || t.sleep(retryInterval) != nil {
-			return nil, err
+	}()
+	// The first page travels alone, because its query opens the snapshot.
+	for nextIndex, windowLength := uint32(0), 1; ; windowLength = stateWindowLength {
+		for ; len(window) < windowLength; nextIndex++ {
+			fetch, query := &pageFetch{}, &pb.StatePageQuery{ExportId: exportID, PageIndex: nextIndex}
+			fetch.task = t.startTask(noDeadline, func(t *task) { fetch.page, fetch.err = t.fetchStatePage(source, required, query) })
+			window = append(window, fetch)
+		}
+		oldest := window[0]
+		if err := t.waitUntil(func() bool { return oldest.task.finished }); err != nil || oldest.err != nil {
+			return cmp.Or(err, oldest.err)
+		}
+		window, t.recovery.installing = window[1:], true
+		if _, err := t.commitCommand(&pb.Command{Step: &pb.Command_Install{Install: oldest.page}}); err != nil || oldest.page.GetLast() {
+			return err
 		}
 	}
 }
 
-func (e *Engine) exportStatePage(site core.SiteID, query *pb.StatePageQuery) (*pb.InstallCommand, error) {
-	export := e.exports[site]
-	if export == nil || export.id != query.GetExportId() {
-		if len(query.GetAfterKey()) > 0 || e.isRecovering() || !e.state.members.contains(site) {
-			return nil, core.Errorf(core.KindCursorExpired, "site %s has no snapshot for site %s", e.getSiteName(e.Site), e.getSiteName(site))
+// fetchStatePage retries a page after the first for as long as the source keeps the snapshot.
+func (t *task) fetchStatePage(source core.SiteID, required core.Vector, query *pb.StatePageQuery) (*pb.InstallCommand, error) {
+	for end := t.uptime + exportTimeout; ; {
+		response, err := t.call(source, &pb.PeerRequest{Vector: required, Body: &pb.PeerRequest_StatePageQuery{StatePageQuery: query}})
+		err = cmp.Or(err, core.DecodeError(response.GetError()))
+		isFinal := err == nil || core.GetKind(err) == core.KindCursorExpired || query.GetPageIndex() == 0
+		if isFinal || t.uptime >= end || t.state.fenced.contains(source) || t.sleep(retryInterval) != nil {
+			return response.GetStatePage(), err
 		}
-		view, release, err := e.Environment.OpenSnapshot()
-		if err != nil {
+	}
+}
+
+// exportStatePage waits until the previous page has been exported, which determines where this one starts.
+func (t *task) exportStatePage(site core.SiteID, query *pb.StatePageQuery) (*pb.InstallCommand, error) {
+	index := int(query.GetPageIndex())
+	isOpen := func() bool { return t.exports[site] != nil && t.exports[site].id == query.GetExportId() }
+	if index == 0 && !isOpen() && !t.isRecovering() && t.state.members.contains(site) {
+		if err := t.openExport(site, query.GetExportId()); err != nil {
 			return nil, err
 		}
-		if export != nil {
-			export.release()
-		}
-		export = &stateExport{id: query.GetExportId(), view: view, release: release}
-		e.exports[site] = export
 	}
-	export.expiry = e.uptime + exportTimeout
-	pairs, isLast, err := export.view.ExportState(query.GetAfterKey(), statePageSize, site)
+	export := t.exports[site]
+	if err := t.waitUntil(func() bool { return !isOpen() || export.complete || index < len(export.afterKeys) }); err != nil {
+		return nil, err
+	}
+	if !isOpen() || index >= len(export.afterKeys) {
+		return nil, core.Errorf(core.KindCursorExpired, "site %s has no page %d of a snapshot for site %s", t.getSiteName(t.Site), index, t.getSiteName(site))
+	}
+	export.expiry = t.uptime + exportTimeout
+	pairs, isLast, err := export.view.ExportState(export.afterKeys[index], statePageSize, site)
 	if err != nil {
 		return nil, err
 	}
-	return &pb.InstallCommand{First: len(query.GetAfterKey()) == 0, Pairs: pairs, Last: isLast}, nil
+	if isLast {
+		export.complete = true
+	} else if index+1 == len(export.afterKeys) {
+		export.afterKeys = append(export.afterKeys, pairs[len(pairs)-1].GetKey())
+	}
+	return &pb.InstallCommand{First: index == 0, Pairs: pairs, Last: isLast}, nil
+}
+
+// openExport replaces any earlier export to site.
+func (e *Engine) openExport(site core.SiteID, id uint64) error {
+	view, release, err := e.Environment.OpenSnapshot()
+	if err != nil {
+		return err
+	}
+	if previous := e.exports[site]; previous != nil {
+		previous.release()
+	}
+	e.exports[site] = &stateExport{id: id, view: view, release: release, afterKeys: [][]byte{nil}}
+	return nil
 }
 
 func (e *Engine) expireExports() {
