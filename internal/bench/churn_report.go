@@ -1,0 +1,49 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+)
+
+// ChurnReport is the result of RunChurn.
+type ChurnReport struct {
+	Target     Target             `json:"target"`
+	Offered    ChurnOptions       `json:"offered"`
+	KillCount  int                `json:"kill_count"` // Each kill is of a meta leader and a volume.
+	WrongReads WrongReads         `json:"wrong_reads"`
+	Phases     []ChurnPhaseReport `json:"phases"`
+}
+
+// ChurnPhaseReport covers the rounds of load during which one policy was being met.
+type ChurnPhaseReport struct {
+	Name             string         `json:"name"`
+	AlignmentSeconds float64        `json:"alignment_seconds"`
+	Publish          LatencySummary `json:"publish"`
+	Overwrite        LatencySummary `json:"overwrite"` // Save, sync and verified read at another site.
+}
+
+func (r *ChurnReport) listRows() (rows []latencyRow) {
+	for _, phase := range r.Phases {
+		rows = append(rows, latencyRow{phase.Name + ": publish", phase.Publish}, latencyRow{phase.Name + ": overwrite", phase.Overwrite})
+	}
+	return rows
+}
+
+// CheckResults returns an error if the run had a wrong read or a miss.
+func (r *ChurnReport) CheckResults() error {
+	if r.WrongReads != (WrongReads{}) {
+		return fmt.Errorf("the run is void: %s", r.WrongReads.First)
+	}
+	return checkMisses(r.listRows())
+}
+
+// WriteText prints the report, with tab-separated columns.
+func (r *ChurnReport) WriteText(writer io.Writer) {
+	fmt.Fprintf(writer, "%d sites, %d files of %d bytes under the rule, %.0f frames/min offered, %d kills\n",
+		len(r.Target.Sites), r.Offered.FileCount, churnFileSize, r.Offered.Load.FramesPerMinute, r.KillCount)
+	for _, phase := range r.Phases {
+		fmt.Fprintf(writer, "%s: aligned after %.1f s\n", phase.Name, phase.AlignmentSeconds)
+	}
+	fmt.Fprintln(writer)
+	writeLatencyTable(writer, r.listRows())
+}
