@@ -64,6 +64,8 @@ type Client struct {
 	sequences   sequenceTable
 	policy      atomic.Pointer[activePolicy]
 
+	staleReservations sync.Map // The set of each Link whose reservation is being canceled.
+
 	purgeMutex     sync.Mutex // Held while the cache is purged.
 	purgedRevision atomic.Uint64
 

@@ -59,6 +59,9 @@ func (f *File) commitWhileWaiting(ctx context.Context, attempt *save) error {
 			return err
 		}
 		observed, err := f.store.refreshObservation(ctx)
+		if core.GetKind(err) == core.KindTimeout && ctx.Err() == nil {
+			continue // The site's meta nodes may return within save_timeout.
+		}
 		if isNotFound(err) && f.isUnlinked {
 			return nil // As in POSIX, writes to a file that this client deleted are lost with it.
 		}

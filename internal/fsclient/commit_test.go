@@ -232,14 +232,17 @@ func TestFailedSaveBlocksRenameAndSurvivesARestart(t *testing.T) {
 
 func TestRetryNeverReplacesARerender(t *testing.T) {
 	f := newFixture(t)
-	f.writer.loseNextCommit(false)
-	require.Error(t, f.writer.startOverwrite("frame", []byte("failed")).Close(t.Context()))
-	f.writer.writeFile("frame", []byte("re-render"))
-	for range 2 {
-		requireKind(t, core.KindConflict, f.writer.retryOnlyFailedSave())
+	for name, kind := range map[string]core.ErrorKind{"in-doubt": core.KindInternal, "refused": core.KindNoSpace} {
+		f.writer.interceptNextCommit(func(*pb.Mutation, func() error) error { return core.Errorf(kind, "injected failure") })
+		require.Error(t, f.writer.startOverwrite(name, []byte("failed")).Close(t.Context()))
+		f.writer.writeFile(name, []byte("re-render"))
+		for range 2 {
+			requireKind(t, core.KindConflict, f.writer.retryOnlyFailedSave())
+		}
+		require.NoError(t, f.writer.renameFile(name, "final"))
+		f.remote.requireContent("final", []byte("re-render"))
+		require.NoError(t, f.writer.DiscardFailedSave(f.writer.ListFailedSaves()[0].ID))
 	}
-	require.NoError(t, f.writer.renameFile("frame", "final"))
-	f.remote.requireContent("final", []byte("re-render"))
 }
 
 func TestRetryAppendsExactlyOnce(t *testing.T) {

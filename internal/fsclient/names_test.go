@@ -61,6 +61,13 @@ func TestExclusiveCreateReservesTheNameAcrossSites(t *testing.T) {
 	f.writer.requireContent("claim", nil)
 }
 
+func TestFailedExclusiveCreateFreesItsName(t *testing.T) {
+	f := newFixture(t)
+	f.writer.loseNextCommit(false)
+	require.Error(t, f.writer.openFile("claim", OpenOptions{Write: true, Exclusive: true}).Close(t.Context()))
+	harness.WaitUntil(t, func() error { return f.remote.reserveName(t.Context(), getRootLink("claim")) })
+}
+
 func TestRenameCommitsPendingWritesAndTheDescriptorFollows(t *testing.T) {
 	f := newFixture(t)
 	file := f.writer.startOverwrite("frame.tmp", []byte("first"))

@@ -2,7 +2,6 @@ package fsclient
 
 import (
 	"context"
-	"log/slog"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -127,19 +126,44 @@ func newReservation(link Link, cancel bool) *pb.Mutation {
 
 func (c *Client) reserveName(ctx context.Context, link Link) error {
 	_, err := c.mutate(ctx, newReservation(link, false))
+	if err != nil && !isRefusal(err) {
+		c.cancelReservationLater(link)
+	}
 	return err
 }
 
-// cancelReservation frees the name of an exclusive create that will not be
-// committed. If that fails, the name stays reserved until the lease ends.
+// cancelReservation frees the name of an exclusive create that will not be committed.
 func (f *File) cancelReservation(ctx context.Context) {
 	if !f.hasReservation {
 		return
 	}
 	f.hasReservation = false
-	if _, err := f.client.mutate(ctx, newReservation(f.link, true)); err != nil {
-		slog.Warn("cannot cancel the reservation of a name", "name", f.link.Name, "error", err)
+	// After a failed commit the caller has already waited for save_timeout.
+	if f.commitError != nil || !f.client.tryCancelReservation(ctx, f.link) {
+		f.client.cancelReservationLater(f.link)
 	}
+}
+
+// tryCancelReservation reports whether the owner answered.
+func (c *Client) tryCancelReservation(ctx context.Context, link Link) bool {
+	_, err := c.mutate(ctx, newReservation(link, true))
+	return err == nil || isRefusal(err)
+}
+
+// cancelReservationLater cancels once the owner is reachable, because a mount's
+// lease would otherwise keep the name for weeks. It spares a newer draft's reservation.
+func (c *Client) cancelReservationLater(link Link) {
+	if _, isPending := c.staleReservations.LoadOrStore(link, true); isPending {
+		return
+	}
+	go func() {
+		defer c.staleReservations.Delete(link)
+		for len(c.drafts.findUnnamed(link)) > 0 || !c.tryCancelReservation(c.lifetime, link) {
+			if core.Sleep(c.lifetime, core.LeaseRenewInterval) != nil {
+				return
+			}
+		}
+	}()
 }
 
 func (f *File) finishOpen(ctx context.Context) error {

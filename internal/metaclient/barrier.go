@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -34,11 +35,12 @@ func (c *Client) Query(ctx context.Context, queries ...*pb.Query) ([]*pb.Answer,
 	read := &pendingRead{ctx: ctx, queries: queries, done: make(chan struct{})}
 	c.mutex.Lock()
 	c.pendingReads = append(c.pendingReads, read)
-	if !c.isDispatching {
-		c.isDispatching = true
-		go c.dispatchReads()
-	}
+	wasIdle := !c.isDispatching
+	c.isDispatching = true
 	c.mutex.Unlock()
+	if wasIdle {
+		c.dispatchFirstBatch()
+	}
 	select {
 	case <-read.done:
 		return read.answers, read.index, read.err
@@ -47,35 +49,48 @@ func (c *Client) Query(ctx context.Context, queries ...*pb.Query) ([]*pb.Answer,
 	}
 }
 
-// dispatchReads sends batches until no read is pending.
-func (c *Client) dispatchReads() {
-	var unanswered []*pendingRead
-	for {
-		reads, queries := c.takeBatch(unanswered)
-		if len(reads) == 0 {
-			return
-		}
-		barrierCount.Inc()
-		request := &pb.ReadRequest{SinceIndex: c.barrierIndex, SiteStateRevision: c.siteState.Load().GetRevision(), Queries: queries}
-		response, err := CallReplica(c.lifetime, c, func(ctx context.Context, connection *grpc.ClientConn) (*pb.ReadResponse, error) {
-			return c.exchangeBatch(ctx, connection, request)
-		})
-		if err != nil {
-			failReads(reads, err)
-			unanswered = nil
-			continue
-		}
-		c.applyChanges(response)
-		unanswered = deliverAnswers(reads, response)
+// dispatchFirstBatch sends a batch from the caller's goroutine, which saves an
+// uncontended lookup four handoffs. Failover and further batches get a goroutine.
+func (c *Client) dispatchFirstBatch() {
+	reads, request := c.takeBatch(nil)
+	if len(reads) == 0 {
+		return
 	}
+	if response := c.exchangeOnIdleStream(request); response != nil {
+		c.applyChanges(response)
+		reads, request = c.takeBatch(deliverAnswers(reads, response))
+	}
+	if len(reads) > 0 {
+		go c.dispatchBatches(reads, request)
+	}
+}
+
+// dispatchBatches sends the given batch, and then others until no read is pending.
+func (c *Client) dispatchBatches(reads []*pendingRead, request *pb.ReadRequest) {
+	for len(reads) > 0 {
+		reads, request = c.takeBatch(c.sendWithFailover(reads, request))
+	}
+}
+
+func (c *Client) sendWithFailover(reads []*pendingRead, request *pb.ReadRequest) (unanswered []*pendingRead) {
+	response, err := CallReplica(c.lifetime, c, func(ctx context.Context, connection *grpc.ClientConn) (*pb.ReadResponse, error) {
+		return c.exchangeBatch(ctx, connection, request)
+	})
+	if err != nil {
+		failReads(reads, err)
+		return nil
+	}
+	c.applyChanges(response)
+	return deliverAnswers(reads, response)
 }
 
 // takeBatch returns unanswered and as many pending reads as fit in one request.
 // If there are none, the caller stops being the dispatcher.
-func (c *Client) takeBatch(unanswered []*pendingRead) (reads []*pendingRead, queries []*pb.Query) {
+func (c *Client) takeBatch(unanswered []*pendingRead) ([]*pendingRead, *pb.ReadRequest) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	reads = unanswered
+	reads := unanswered
+	var queries []*pb.Query
 	for _, read := range reads {
 		queries = append(queries, read.queries[len(read.answers):]...)
 	}
@@ -87,7 +102,7 @@ func (c *Client) takeBatch(unanswered []*pendingRead) (reads []*pendingRead, que
 		}
 	}
 	c.isDispatching = len(reads) > 0
-	return reads, queries
+	return reads, &pb.ReadRequest{SinceIndex: c.barrierIndex, SiteStateRevision: c.siteState.Load().GetRevision(), Queries: queries}
 }
 
 // failReads fails a batch that no node answered in time.
@@ -155,6 +170,23 @@ func (c *Client) exchangeBatch(ctx context.Context, connection *grpc.ClientConn,
 	return response, err
 }
 
+// exchangeOnIdleStream returns nil unless the stream of the previous batch answers within hedgeDelay.
+func (c *Client) exchangeOnIdleStream(request *pb.ReadRequest) *pb.ReadResponse {
+	stream := c.swapIdleStream(nil)
+	if stream == nil {
+		return nil
+	}
+	timer := time.AfterFunc(hedgeDelay, stream.close)
+	response, err := stream.exchange(request)
+	if !timer.Stop() || err != nil {
+		stream.close()
+		c.replica.name.Store("")
+		return nil
+	}
+	c.swapIdleStream(stream).close()
+	return response
+}
+
 func (c *Client) swapIdleStream(stream *readStream) (previous *readStream) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -174,6 +206,7 @@ func (s *readStream) exchange(request *pb.ReadRequest) (response *pb.ReadRespons
 			return nil, err
 		}
 	}
+	barrierCount.Inc()
 	// Send returns io.EOF on a broken stream, whose cause Recv then returns.
 	if err = s.stream.Send(request); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err

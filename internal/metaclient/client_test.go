@@ -64,8 +64,7 @@ func (fakeNode) Watch(request *pb.WatchRequest, stream pb.Meta_WatchServer) erro
 }
 
 // startFakeSite returns a client that prefers the paused node, and the site's Raft index.
-func startFakeSite(t *testing.T) (*Client, *atomic.Uint64) {
-	t.Parallel()
+func startFakeSite(t testing.TB) (*Client, *atomic.Uint64) {
 	cluster, index := transporttest.NewCluster(t, transporttest.Options{MetaCount: 3}), &atomic.Uint64{}
 	for _, node := range cluster.Config().ListNodes(1, config.RoleMeta) {
 		endpoint := cluster.NewEndpoint(node.Name)
@@ -104,6 +103,15 @@ func TestBatchedQueriesGetTheirOwnAnswersFromALaterBarrier(t *testing.T) {
 		})
 	}
 	require.NoError(t, readers.Wait())
+}
+
+func BenchmarkSerialQuery(b *testing.B) {
+	client, _ := startFakeSite(b)
+	client.replica.name.Store(leaderNode)
+	for b.Loop() {
+		_, err := client.GetInode(b.Context(), core.RootInode)
+		require.NoError(b, err)
+	}
 }
 
 func TestWatchResumesFromItsCursorWhenANodeIsSilent(t *testing.T) {
