@@ -86,6 +86,6 @@ func initializeNodes(command *cobra.Command, cluster *config.Cluster) error {
 				fmt.Fprintf(output, "Before starting volumes, set the bucket's keys: %s.\n", escapeText(err.Error()))
 			}
 		}
-		fmt.Fprintln(output, "Copy each bundle, then start the units: rsync -rLp --chown=shotfs: -og BUNDLE/ root@MACHINE:/etc/shotfs/")
+		fmt.Fprintln(output, "Copy each bundle, then start the units: rsync -rLpog --chown=shotfs:shotfs BUNDLE/ root@MACHINE:/etc/shotfs/")
 	})
 }

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -52,12 +53,16 @@ func DecodeYAML(source []byte, target any) (*Document, error) {
 	return &document, nil
 }
 
-// convertYAMLError removes the names of Go types from a decoder error.
+// convertYAMLError restates a decoder error in terms of the file, without the names of Go types.
 func convertYAMLError(err error) error {
 	message := strings.TrimPrefix(err.Error(), "yaml: ")
 	if typeError, ok := errors.AsType[*yaml.TypeError](err); ok {
 		message = unknownKeyPattern.ReplaceAllString(typeError.Errors[0], `unknown key "$1"`)
 		message = wrongTypePattern.ReplaceAllString(message, "wrong type of value: $1")
+	}
+	if prefix, found := strings.CutSuffix(message, "found character that cannot start any token"); found {
+		// The decoder omits the number of the first line.
+		message = cmp.Or(prefix, "line 1: ") + "a tab in the indentation, or an unquoted value that starts with `, @ or %"
 	}
 	return core.Errorf(core.KindInvalid, "%s", message)
 }

@@ -1,0 +1,129 @@
+package operations
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/client"
+	"github.com/tallowmere/shotfs/internal/devcluster"
+	"github.com/tallowmere/shotfs/internal/mountpoint"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/test/harness"
+)
+
+// installBundle copies a bundle as docs/deployment.md does, and returns the path of the copy's configuration.
+func installBundle(t *testing.T, configPath, name string) string {
+	t.Helper()
+	directory := filepath.Join(t.TempDir(), "etc")
+	harness.RunProgram(t, "cp", "-rLp", filepath.Join(filepath.Dir(configPath), "bundles", name), directory)
+	require.NoFileExists(t, filepath.Join(directory, "certificates/ca.key"))
+	require.NoFileExists(t, filepath.Join(directory, "certificates/admin.pem"))
+	return filepath.Join(directory, "shotfs.yaml")
+}
+
+func TestBundlesRunTwoSites(t *testing.T) {
+	configPath := filepath.Join(t.TempDir(), "studio", "shotfs.yaml")
+	hostBySite := map[string]string{"lon": transport.ChooseLoopbackHost(), "van": transport.ChooseLoopbackHost()}
+	runShotfs(t, "init", "--config", configPath, "--site", "lon="+hostBySite["lon"], "--site", "van="+hostBySite["van"])
+	// The two hosts share this machine's directories and wildcard address.
+	harness.RunProgram(t, "sed", "-i", "s|/var/lib/shotfs|data|; /metrics_address/d", configPath)
+	for site, host := range hostBySite {
+		hostConfigPath := installBundle(t, configPath, host)
+		startDaemon(t, nil, "meta", "--config", hostConfigPath, "--name", site+"-meta-1")
+		startDaemon(t, []string{"SHOTFS_CONFIG=" + hostConfigPath}, "volume", "--name", site+"-volume-1")
+	}
+	waitUntilHealthy(t, configPath)
+
+	runShotfs(t, "cert", "issue", "farm", "--site", "lon", "--config", configPath)
+	runShotfs(t, "cert", "issue", "review", "--site", "van", "--read-only", "--config", configPath)
+	runShotfs(t, "cert", "issue", "review", "--config", configPath)
+	farm := connectClient(t, client.Options{ConfigPath: installBundle(t, configPath, "farm"), Certificate: "farm"})
+	review := connectClient(t, client.Options{ConfigPath: installBundle(t, configPath, "review"), Certificate: "review"})
+	require.NoError(t, deliverFrame(t.Context(), farm, review))
+	require.ErrorContains(t, review.MkdirAll(t.Context(), "/notes", 0o755), "read-only", "a renewal keeps the restrictions")
+}
+
+func deliverFrame(ctx context.Context, writer, reader *client.Client) error {
+	name, frame := "/"+rand.Text(), generateFrame()
+	if err := writer.WriteFile(ctx, name, frame, 0o644); err != nil {
+		return err
+	}
+	if err := reader.Sync(ctx, "/"); err != nil {
+		return err
+	}
+	content, err := reader.ReadFile(ctx, name)
+	if err == nil && !bytes.Equal(content, frame) {
+		err = fmt.Errorf("%s has the wrong content", name)
+	}
+	return err
+}
+
+func TestRollingRestartWithRenewedCertificatesCausesNoClientError(t *testing.T) {
+	cluster := harness.StartCluster(t, devcluster.Options{
+		Topology: devcluster.NewUniformTopology(harness.DefaultRoundTrip, "lon", "van"), MountCount: devcluster.NoMounts,
+	})
+	lon := connectClient(t, client.Options{ConfigPath: cluster.ConfigPath(), Certificate: "lon-client"})
+	van := connectClient(t, client.Options{ConfigPath: cluster.ConfigPath(), Certificate: "van-client"})
+	var finished atomic.Bool
+	var frameCount atomic.Int64
+	load, ctx := errgroup.WithContext(t.Context())
+	for writer, reader := range map[*client.Client]*client.Client{lon: van, van: lon} {
+		load.Go(func() (err error) {
+			for ; err == nil && !finished.Load(); frameCount.Add(1) {
+				err = deliverFrame(ctx, writer, reader)
+			}
+			return err
+		})
+	}
+	cluster.Run(t, "cert", "issue", "lon-client")
+	for _, node := range cluster.Config().Sites[0].Nodes {
+		cluster.Run(t, "cert", "issue", node.Name)
+		require.NoError(t, cluster.Stop(t.Context(), node.Name))
+		expectedCount := frameCount.Load() + 4
+		harness.WaitUntil(t, func() error {
+			if ctx.Err() == nil && frameCount.Load() < expectedCount {
+				return errors.New("no frame is delivered while " + node.Name + " is stopped")
+			}
+			return nil
+		})
+		require.NoError(t, cluster.Start(t.Context(), node.Name))
+		waitUntilHealthy(t, cluster.ConfigPath())
+	}
+	finished.Store(true)
+	require.NoError(t, load.Wait())
+}
+
+func TestMountHelperMountsAndReportsErrors(t *testing.T) {
+	harness.RequireFUSE(t)
+	topology := devcluster.NewUniformTopology(harness.DefaultRoundTrip, "lon")
+	topology.MetaCount, topology.VolumeCount = 1, 1
+	cluster := harness.StartCluster(t, devcluster.Options{Topology: topology, MountCount: devcluster.NoMounts})
+	directory := t.TempDir()
+	mountPoint := filepath.Join(directory, "studio files")
+	require.NoError(t, os.Mkdir(mountPoint, 0o755))
+	runHelper := func(certificateName, option string) harness.Result {
+		options := fmt.Sprintf("%s,_netdev,config=%s,cache_dir=%[3]s/cache,log=%[3]s/log", option, cluster.ConfigPath(), cluster.Directory())
+		command := exec.Command("../../packaging/mount.shotfs", certificateName, mountPoint, "-o", options)
+		command.Env = append(os.Environ(), "PATH="+filepath.Dir(harness.BuildBinary(t)))
+		return harness.RunCommand(t, command)
+	}
+	require.Contains(t, runHelper("lon-client", "ro").Stderr, "issue the certificate with --read-only")
+	require.Contains(t, runHelper("missing", "rw").Stderr, `load certificate "missing"`)
+
+	t.Cleanup(func() { require.NoError(t, mountpoint.Detach(mountPoint)) })
+	require.Equal(t, harness.Result{}, runHelper("lon-client", "rw"))
+	require.Equal(t, harness.Result{}, runHelper("lon-client", "rw"), "mounting twice")
+	require.NoError(t, os.WriteFile(filepath.Join(mountPoint, "frame.exr"), generateFrame(), 0o644))
+	require.Contains(t, cluster.Run(t, "where", filepath.Join(mountPoint, "frame.exr")), "bucket")
+}
