@@ -2,7 +2,9 @@ package cli
 
 import (
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -40,6 +42,8 @@ func newMountCommand() *cobra.Command {
 		if err := startDaemon(command.Context(), *metricsAddress); err != nil {
 			return err
 		}
+		// A repeated SIGTERM would end the process before it unmounts, and leave a stale mount point.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM)
 		return mount.Run(command.Context(), mount.Options{
 			Endpoint: endpoint, MountPoint: arguments[0], CacheDirectory: *cacheDirectory, CacheSize: int64(cacheSize),
 		})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 const (
@@ -29,6 +30,7 @@ const (
 type directoryState struct {
 	children      map[string]*node // Subdirectories only.
 	handleCount   int
+	probeCount    int // See restartProbe.
 	changedEpoch  uint64
 	verifiedEpoch uint64
 	cachedUntil   time.Time // Zero if the current link was never cached.
@@ -43,7 +45,11 @@ type directoryState struct {
 type displacement struct {
 	endTime       time.Time
 	exemptThreads map[uint32]bool
-	entryDropped  <-chan struct{} // Closed once no new walk can use the entry.
+	entryDropped  <-chan struct{} // Closed once no new walk can use the entry. Nil if only its permissions were false.
+}
+
+func newDisplacement(entryDropped <-chan struct{}) *displacement {
+	return &displacement{endTime: time.Now().Add(displacementDuration), exemptThreads: map[uint32]bool{}, entryDropped: entryDropped}
 }
 
 func (d *directoryState) getDisplacement() *displacement {
@@ -73,7 +79,7 @@ func (fs *fileSystem) markDirectoriesChanged(inodes []uint64, all bool) {
 		if time.Now().Before(n.directory.cachedUntil) {
 			// stat and chdir of a cached directory send no request, so do not wait
 			// for one. After a failure the next request verifies again.
-			go func() { _, _ = fs.verifyDirectory(n) }()
+			go func() { _ = fs.verifyDirectory(n) }()
 		}
 	}
 }
@@ -132,11 +138,7 @@ func (n *node) displace() (confirmDropped func()) {
 	ctx, cancel := context.WithDeadline(context.Background(), n.directory.cachedUntil)
 	if !n.directory.cachedUntil.IsZero() {
 		n.directory.cachedUntil = time.Time{}
-		n.directory.displacement = &displacement{
-			endTime:       time.Now().Add(displacementDuration),
-			exemptThreads: map[uint32]bool{},
-			entryDropped:  ctx.Done(),
-		}
+		n.directory.displacement = newDisplacement(ctx.Done())
 	}
 	return cancel
 }
@@ -160,7 +162,7 @@ func (fs *fileSystem) needsVerificationLocked(n *node) bool {
 
 // verifyDirectory compares the link and the permissions of n with the namespace,
 // and invalidates what the kernel has wrong.
-func (fs *fileSystem) verifyDirectory(n *node) (permissionsChanged bool, err error) {
+func (fs *fileSystem) verifyDirectory(n *node) (err error) {
 	fs.mutex.Lock()
 	epoch, parent, name := fs.directoryEpoch.Load(), n.parent, n.name
 	fs.mutex.Unlock()
@@ -171,23 +173,31 @@ func (fs *fileSystem) verifyDirectory(n *node) (permissionsChanged bool, err err
 		entry, err = fs.client.Lookup(fs.ctx, parent.getChildLink(name))
 	}
 	if err != nil && core.GetKind(err) != core.KindNotFound {
-		return false, err
+		return err
 	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	if n.parent != parent || n.name != name {
-		return false, nil
+		return nil
 	}
 	n.directory.verifiedEpoch = epoch
 	if err == nil && core.InodeID(entry.Inode.GetId()) == n.inode {
-		if permissionsChanged = !haveEqualPermissions(n.attributes, entry.Inode); permissionsChanged {
-			n.setAttributes(entry.Inode)
-			fs.invalidateAttributes(n)
-		}
+		fs.observeAttributesLocked(n, entry.Inode)
 	} else if parent != nil && parent.directory.children[name] == n {
 		fs.dropEntryLocked(n)
 	}
-	return permissionsChanged, nil
+	return nil
+}
+
+// observeAttributesLocked stores attributes that another mount may have changed.
+func (fs *fileSystem) observeAttributesLocked(n *node, inode *pb.Inode) {
+	if n.directory != nil && !haveEqualPermissions(n.attributes, inode) {
+		fs.invalidateAttributes(n)
+		if n.directory.getDisplacement() == nil {
+			n.directory.displacement = newDisplacement(nil)
+		}
+	}
+	n.setAttributes(inode)
 }
 
 // validateAncestors returns ESTALE if thread may have reached directory through a
@@ -197,18 +207,17 @@ func (fs *fileSystem) validateAncestors(thread uint32, directory *node) fuse.Sta
 	if isRevalidated {
 		return fuse.OK
 	}
-	isStale := false
 	for _, ancestor := range unverified {
-		permissionsChanged, err := fs.verifyDirectory(ancestor)
-		if err != nil {
+		if err := fs.verifyDirectory(ancestor); err != nil {
 			return fs.reportError(thread, "lookup", ancestor, err)
 		}
-		isStale = isStale || permissionsChanged
 	}
-	pendingDrops, status := fs.checkDisplacements(thread, append(unverified, directory), isStale)
+	pendingDrops, status := fs.checkDisplacements(thread, append(unverified, directory))
 	// The thread is now exempt, so its next walk must not find the false entry.
 	for _, entryDropped := range pendingDrops {
-		<-entryDropped
+		if entryDropped != nil {
+			<-entryDropped
+		}
 	}
 	return status
 }
@@ -230,9 +239,10 @@ func (fs *fileSystem) listUnverifiedAncestors(thread uint32, directory *node) (u
 }
 
 // checkDisplacements examines the given directories and their ancestors.
-func (fs *fileSystem) checkDisplacements(thread uint32, directories []*node, isStale bool) (pendingDrops []<-chan struct{}, status fuse.Status) {
+func (fs *fileSystem) checkDisplacements(thread uint32, directories []*node) (pendingDrops []<-chan struct{}, status fuse.Status) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
+	isStale := false
 	for _, directory := range directories {
 		for ancestor := range directory.walkToRoot() {
 			if displacement := ancestor.directory.getDisplacement(); displacement != nil {

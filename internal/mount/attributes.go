@@ -45,6 +45,9 @@ func (n *node) fillAttributes(out *fuse.Attr) time.Duration {
 		Owner: fuse.Owner{Uid: inode.GetUid(), Gid: inode.GetGid()},
 	}
 	out.SetTimes(new(time.Unix(0, inode.GetAccessTime())), new(time.Unix(0, inode.GetModifyTime())), new(time.Unix(0, inode.GetChangeTime())))
+	if n.directory != nil && n.directory.probeCount > 0 {
+		return 0
+	}
 	if inode.GetType() != pb.FileType_FILE_TYPE_REGULAR {
 		return cacheTimeout
 	}
@@ -69,6 +72,15 @@ func (n *node) fillAttributes(out *fuse.Attr) time.Duration {
 
 func countSectors(size uint64) uint64 { return (size + sectorSize - 1) / sectorSize }
 
+// getMaxAttributeAge returns how old the attributes that answer a request may be.
+// A request on a file follows a LOOKUP; one on a cached directory does not.
+func (n *node) getMaxAttributeAge() time.Duration {
+	if n.directory != nil {
+		return 0
+	}
+	return cacheTimeout
+}
+
 // refreshAttributes returns the attributes of n, read again if they are older than maxAge.
 func (fs *fileSystem) refreshAttributes(n *node, maxAge time.Duration) (*pb.Inode, error) {
 	fs.mutex.Lock()
@@ -87,23 +99,20 @@ func (fs *fileSystem) refreshAttributes(n *node, maxAge time.Duration) (*pb.Inod
 	default:
 		return nil, err
 	}
-	fs.runLocked(func() { n.setAttributes(inode) })
+	fs.runLocked(func() { fs.observeAttributesLocked(n, inode) })
 	return inode, nil
 }
 
 // GetAttr never returns ESTALE, which fstat would pass to the application.
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := fs.getNode(input.NodeId)
-	// The kernel asks about a file after every read, but about a directory only
-	// when its attributes have expired or this mount has changed it.
-	maxAge := cacheTimeout
-	if n.directory != nil {
-		maxAge = 0
-	}
-	if _, err := fs.refreshAttributes(n, maxAge); err != nil {
+	if _, err := fs.refreshAttributes(n, n.getMaxAttributeAge()); err != nil {
 		return fs.reportError(input.Pid, "stat", n, err)
 	}
-	fs.runLocked(func() { out.SetTimeout(n.fillAttributes(&out.Attr)) })
+	fs.runLocked(func() {
+		fs.countPermissionCheckLocked(input.Pid, n)
+		out.SetTimeout(n.fillAttributes(&out.Attr))
+	})
 	return fuse.OK
 }
 

@@ -28,10 +28,17 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		return fuse.OK
 	}
 	request := fs.newEntryRequest(header, name, out)
+	if status := fs.startLookup(request); !status.Ok() {
+		return status
+	}
 	status, draftClosed := fs.lookUpEntry(request, false)
 	if draftClosed {
 		status, _ = fs.lookUpEntry(request, true)
 	}
+	if status == statusStale {
+		fs.startProbe(request)
+	}
+	fs.finishLookup(header.Pid, status)
 	return status
 }
 
@@ -59,7 +66,6 @@ func (fs *fileSystem) lookUpEntry(request entryRequest, isLastAttempt bool) (sta
 	}
 	if n == nil {
 		fs.setChildLocked(request.parent, request.name, nil)
-		fs.endRetryLocked(request.thread)
 		return fuse.ENOENT, false
 	}
 	fs.fillEntryLocked(request, n)

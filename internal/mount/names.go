@@ -46,12 +46,12 @@ func (fs *fileSystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, 
 	return fs.createInode(fs.newEntryRequest(header, name, out), header.Owner, syscall.S_IFLNK|permissionBits, 0, target)
 }
 
-func (fs *fileSystem) Mknod(interrupted <-chan struct{}, input *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+func (fs *fileSystem) Mknod(_ <-chan struct{}, input *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
 	if input.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return fs.createInode(fs.newEntryRequest(&input.InHeader, name, out), input.Owner, input.Mode, input.Umask, "")
 	}
 	var created fuse.CreateOut
-	status := fs.Create(interrupted, &fuse.CreateIn{InHeader: input.InHeader, Flags: syscall.O_EXCL, Mode: input.Mode, Umask: input.Umask}, name, &created)
+	status := fs.createFile(&fuse.CreateIn{InHeader: input.InHeader, Flags: syscall.O_EXCL, Mode: input.Mode, Umask: input.Umask}, name, &created)
 	if !status.Ok() {
 		return status
 	}

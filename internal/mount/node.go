@@ -92,7 +92,7 @@ func (fs *fileSystem) getOrAddNodeLocked(key nodeKey, entry *fsclient.Entry) *no
 		fs.addKeyLocked(n, key)
 	}
 	n.entry = entry
-	n.setAttributes(entry.Inode)
+	fs.observeAttributesLocked(n, entry.Inode)
 	return n
 }
 

@@ -235,7 +235,7 @@ func (fs *fileSystem) joinOpenFile(handle *fileHandle, thread uint32, n *node, a
 	// The walk either selected n for this access, or went through /proc/PID/fd and
 	// cannot reach another node.
 	isRepeated := r != nil && r.access == access
-	isPrivate := r != nil && len(n.keys) == 0 && r.node == n
+	isPrivate := r != nil && len(n.keys) == 0 && r.node == n && !r.isRestartUncertain
 	if draft := n.getDraft(); n.open != nil && n.open.allowsAccess(access) || isRepeated && draft != nil && draft.failure == nil {
 		fs.attachHandleLocked(handle, n.open)
 		return nil, nil
@@ -251,6 +251,13 @@ func (fs *fileSystem) joinOpenFile(handle *fileHandle, thread uint32, n *node, a
 }
 
 func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	if status := fs.checkCreateWalk(input.Pid, getAccessMode(input.Flags)); !status.Ok() {
+		return status
+	}
+	return fs.createFile(input, name, out)
+}
+
+func (fs *fileSystem) createFile(input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	request := fs.newEntryRequest(&input.InHeader, name, &out.EntryOut)
 	attributes, err := fs.getInitialAttributes(request.parent, input.Owner, input.Mode, input.Umask)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -46,25 +47,33 @@ func isKilled(thread uint32) bool {
 	// Reading stat blocks while the thread is inside execve, where it waits for
 	// the FLUSH of its close-on-exec descriptors. Reading status does not, and
 	// shows that an exiting thread has given up its descriptor table.
-	if readStatus(thread, "FDSize") != 0 {
+	if readStatusNumber(thread, "FDSize") != 0 {
 		return false
 	}
 	getField := readStat(thread)
 	return getField(statFieldFlags)&flagExiting != 0 && syscall.WaitStatus(getField(statFieldExitCode)).Signaled()
 }
 
-// readStatus returns a numeric field of /proc/thread/status.
-func readStatus(thread uint32, fieldName string) uint32 {
+// readStatusText returns a field of /proc/thread/status.
+func readStatusText(thread uint32, fieldName string) string {
 	content, _ := os.ReadFile(getProcPath(thread, "status"))
 	_, rest, _ := bytes.Cut(content, []byte("\n"+fieldName+":\t"))
 	text, _, _ := bytes.Cut(rest, []byte("\n"))
-	value, _ := strconv.ParseUint(string(text), 10, 32)
+	return string(text)
+}
+
+func readStatusNumber(thread uint32, fieldName string) uint32 {
+	value, _ := strconv.ParseUint(readStatusText(thread, fieldName), 10, 32)
 	return uint32(value)
 }
 
-func getProcessID(thread uint32) uint32 { return readStatus(thread, "Tgid") }
+func getProcessID(thread uint32) uint32 { return readStatusNumber(thread, "Tgid") }
 
-func getParentProcessID(process uint32) uint32 { return readStatus(process, "PPid") }
+func getParentProcessID(process uint32) uint32 { return readStatusNumber(process, "PPid") }
+
+func isInUninterruptibleWait(thread uint32) bool {
+	return strings.HasPrefix(readStatusText(thread, "State"), "D")
+}
 
 // fileID is the st_dev and st_ino of a file.
 type fileID struct{ device, inode uint64 }

@@ -8,8 +8,13 @@ import (
 	"github.com/tallowmere/shotfs/internal/fsclient"
 )
 
-// retryTimeout ends a retry whose system call never sent an OPEN.
+// retryTimeout ends a retry whose system call never sent an OPEN. It counts only
+// while the thread has no LOOKUP in progress and waits for no directory lock.
 const retryTimeout = 10 * time.Second
+
+// maxRetryLookupCount ends such a retry if its thread goes on to poll the file. One
+// walk looks the file up twice, and again whenever another thread replaces the entry.
+const maxRetryLookupCount = 64
 
 // accessMode is how a thread is going to use the file that it looks up.
 type accessMode int
@@ -26,11 +31,18 @@ const (
 // application. So the repeated LOOKUP selects a node that suits the OPEN which
 // follows, and keeps that node's file open until then.
 type retry struct {
-	access accessMode
-	timer  *time.Timer
-	name   string    // Of the first regular file that the thread looked up since.
-	node   *node     // The answer to its latest lookup of name.
-	held   *openFile // Has one reference for this retry.
+	access          accessMode
+	timer           *time.Timer
+	isInLookup      bool
+	name            string // Of the first regular file that the thread looked up since.
+	node            *node  // The answer to its latest lookup of name.
+	fileLookupCount int
+	held            *openFile // Has one reference for this retry.
+
+	probe *restartProbe
+	// isRestartUncertain means that the walk has restarted unless it is that of an
+	// open with O_CREAT. So a CREATE or a write open gets ESTALE again.
+	isRestartUncertain bool
 }
 
 // startRetryLocked returns ESTALE and prepares for the thread's repeated walk.
@@ -42,21 +54,66 @@ func (fs *fileSystem) startRetryLocked(thread uint32, access accessMode) fuse.St
 		access = accessUnknown
 	}
 	r := &retry{access: access}
-	r.timer = time.AfterFunc(retryTimeout, func() {
-		fs.mutex.Lock()
-		defer fs.mutex.Unlock()
-		if fs.retriesByThread[thread] == r {
-			fs.endRetryLocked(thread)
-		}
-	})
+	r.timer = time.AfterFunc(retryTimeout, func() { fs.expireRetry(thread, r) })
 	fs.retriesByThread[thread] = r
 	repeatedWalks.Inc()
 	return statusStale
 }
 
+func (fs *fileSystem) expireRetry(thread uint32, r *retry) {
+	isBlocked := isInUninterruptibleWait(thread)
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	switch {
+	case fs.retriesByThread[thread] != r:
+	case isBlocked || r.isInLookup:
+		r.timer.Reset(retryTimeout)
+	default:
+		fs.endRetryLocked(thread)
+	}
+}
+
+// startLookup returns ESTALE if the kernel ignored the thread's last one.
+func (fs *fileSystem) startLookup(request entryRequest) fuse.Status {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if r := fs.retriesByThread[request.thread]; r != nil {
+		if r.evaluateProbe(request) {
+			return statusStale
+		}
+		r.isInLookup = true
+	}
+	return fuse.OK
+}
+
+// finishLookup ends the thread's retry if status ends its system call.
+func (fs *fileSystem) finishLookup(thread uint32, status fuse.Status) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	switch r := fs.retriesByThread[thread]; {
+	case r == nil:
+	case status.Ok() || status == statusStale || status == fuse.ENOENT && r.isRestartUncertain:
+		r.isInLookup = false
+		r.timer.Reset(retryTimeout)
+	default:
+		fs.endRetryLocked(thread)
+	}
+}
+
+// checkCreateWalk returns ESTALE if a CREATE belongs to a walk that had to restart and did not.
+func (fs *fileSystem) checkCreateWalk(thread uint32, access accessMode) fuse.Status {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if r := fs.retriesByThread[thread]; r != nil && r.isRestartUncertain {
+		return fs.startRetryLocked(thread, access)
+	}
+	return fuse.OK
+}
+
 func (fs *fileSystem) endRetryLocked(thread uint32) {
 	if r := fs.retriesByThread[thread]; r != nil {
 		r.timer.Stop()
+		r.endProbe()
 		fs.holdFileLocked(r, nil)
 		delete(fs.retriesByThread, thread)
 	}
@@ -76,11 +133,12 @@ func (fs *fileSystem) holdFileLocked(r *retry, open *openFile) {
 // reserveFileNodeLocked returns the node that answers a lookup of a regular file.
 func (fs *fileSystem) reserveFileNodeLocked(request entryRequest, entry *fsclient.Entry) *node {
 	r := fs.retriesByThread[request.thread]
-	if r == nil || r.name != "" && r.name != request.name {
+	if r == nil || r.name != "" && r.name != request.name || r.fileLookupCount == maxRetryLookupCount {
 		fs.endRetryLocked(request.thread)
 		return fs.selectFileNodeLocked(entry, accessRead)
 	}
 	r.name = request.name
+	r.fileLookupCount++
 	n := fs.selectFileNodeLocked(entry, r.access)
 	r.node = n
 	if n != nil && r.access != accessUnknown {

@@ -27,9 +27,9 @@ func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 	if name == capabilityXattrName {
 		fs.recordWriter(n, header.Pid)
 	}
-	maxAge := cacheTimeout
-	if n.directory != nil && name != accessACLName {
-		maxAge = 0 // No LOOKUP precedes a request on a cached directory.
+	maxAge := n.getMaxAttributeAge()
+	if name == accessACLName {
+		maxAge = cacheTimeout // Path walks ask for it, and validateAncestors checks it.
 	}
 	inode, err := fs.refreshAttributes(n, maxAge)
 	if err != nil {
@@ -44,7 +44,7 @@ func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 
 func (fs *fileSystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, destination []byte) (uint32, fuse.Status) {
 	n := fs.getNode(header.NodeId)
-	inode, err := fs.refreshAttributes(n, cacheTimeout)
+	inode, err := fs.refreshAttributes(n, n.getMaxAttributeAge())
 	if err != nil {
 		return 0, fs.reportError(header.Pid, "listxattr", n, err)
 	}

@@ -7,6 +7,9 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
+
+	"github.com/tallowmere/shotfs/internal/sequence"
 )
 
 // maxListedGapLength is the longest run of missing frames that is reported frame by frame.
@@ -14,10 +17,8 @@ const maxListedGapLength = 100
 
 var (
 	frameRangePattern = regexp.MustCompile(`^(\d{1,9})(?:-(\d{1,9})(?:x(\d{1,9}))?)?$`)
-	// frameNamePattern matches a number that only extensions follow, as in sim.1001.bgeo.sc.
-	frameNamePattern = regexp.MustCompile(`(?s)^(|[^.].*?\D|[^.\d])(\d{1,9})((?:\.[A-Za-z][A-Za-z0-9]{0,4}){1,2})$`)
-	// otherNumberPattern matches names whose number is a version or a UDIM tile.
-	otherNumberPattern = regexp.MustCompile(`(?i)(^|[^a-z])v\d+(\.[a-z][a-z0-9]*)+$|\.(tx|tex|rat)$`)
+	// otherNumberPattern matches hidden names, and names whose number is a version or a UDIM tile.
+	otherNumberPattern = regexp.MustCompile(`(?i)^\.|(^|[^a-z])v\d+(\.[a-z][a-z0-9]*)+$|\.(tx|tex|rat)$`)
 )
 
 // FrameRange is the frames First, First+Step and so on, up to Last. The zero
@@ -57,35 +58,34 @@ func parseDigits(digits string) int {
 	return number
 }
 
-type namePattern struct{ prefix, suffix string }
-
-// sequence is the files of one directory whose names differ only in a number.
-type sequence struct {
-	namePattern
-	digitCount int // Of the shortest number.
-	numbers    []int
+// frameSequence is the files of one directory whose names differ only in a number.
+type frameSequence struct {
+	shortest sequence.Frame // The frame with the fewest digits.
+	numbers  []int
 }
 
-type sequenceSet map[namePattern]*sequence
+type sequenceSet map[string]*frameSequence
 
 // addFile reports whether name is that of a frame, and adds it if so.
 func (s sequenceSet) addFile(name string) bool {
-	match := frameNamePattern.FindStringSubmatch(name)
-	if match == nil || otherNumberPattern.MatchString(name) {
+	frame, hasNumber := sequence.ParseFrame(name)
+	if !hasNumber || !strings.HasPrefix(frame.Suffix, ".") || otherNumberPattern.MatchString(name) {
 		return false
 	}
-	pattern, digits := namePattern{prefix: match[1], suffix: match[3]}, match[2]
+	pattern := sequence.GetPattern(name)
 	if s[pattern] == nil {
-		s[pattern] = &sequence{namePattern: pattern, digitCount: len(digits)}
+		s[pattern] = &frameSequence{shortest: frame}
 	}
-	s[pattern].digitCount = min(s[pattern].digitCount, len(digits))
-	s[pattern].numbers = append(s[pattern].numbers, parseDigits(digits))
+	if frame.DigitCount < s[pattern].shortest.DigitCount {
+		s[pattern].shortest = frame
+	}
+	s[pattern].numbers = append(s[pattern].numbers, frame.Number)
 	return true
 }
 
 // getExpectedFrames returns the frames that s must have. A single file, such as
 // sh010.json, is a sequence only if its number is among the requested frames.
-func (s *sequence) getExpectedFrames(requested FrameRange) (expected FrameRange, isSequence bool) {
+func (s *frameSequence) getExpectedFrames(requested FrameRange) (expected FrameRange, isSequence bool) {
 	first, last := slices.Min(s.numbers), slices.Max(s.numbers)
 	if requested.isSet() {
 		return requested, first != last || requested.First <= first && first <= requested.Last
@@ -94,7 +94,7 @@ func (s *sequence) getExpectedFrames(requested FrameRange) (expected FrameRange,
 }
 
 // findGaps yields the runs of expected frames that s lacks, in time that does not depend on their length.
-func (s *sequence) findGaps(expected FrameRange) iter.Seq[FrameRange] {
+func (s *frameSequence) findGaps(expected FrameRange) iter.Seq[FrameRange] {
 	return func(yield func(FrameRange) bool) {
 		end := expected.Last - (expected.Last-expected.First)%expected.Step + expected.Step
 		next := expected.First
@@ -112,7 +112,7 @@ func (s *sequence) findGaps(expected FrameRange) iter.Seq[FrameRange] {
 
 // findMissingFrames yields the name of each missing frame. A long run yields only
 // its first name, with a description of the rest.
-func (s *sequence) findMissingFrames(expected FrameRange) iter.Seq2[string, string] {
+func (s *frameSequence) findMissingFrames(expected FrameRange) iter.Seq2[string, string] {
 	return func(yield func(name, detail string) bool) {
 		for gap := range s.findGaps(expected) {
 			detail := ""
@@ -121,7 +121,7 @@ func (s *sequence) findMissingFrames(expected FrameRange) iter.Seq2[string, stri
 				gap.Last = gap.First
 			}
 			for number := gap.First; number <= gap.Last; number += gap.Step {
-				if !yield(fmt.Sprintf("%s%0*d%s", s.prefix, s.digitCount, number, s.suffix), detail) {
+				if !yield(s.shortest.FormatName(number), detail) {
 					return
 				}
 			}

@@ -1,0 +1,154 @@
+package filesystem_test
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/mountpoint"
+	"github.com/tallowmere/shotfs/internal/pki"
+	"github.com/tallowmere/shotfs/test/harness"
+)
+
+const testCacheSize = 32 << 20
+
+func TestLifecycle(t *testing.T) {
+	runInParallel(t, testSIGTERMWithOpenFile, testStaleMountPoint, testSecondMountIsRefused, testReadOnlyCertificate, testSubtreeCertificate)
+}
+
+// extraMount is a mount at lon of one workspace's subtree, whose process the test controls.
+type extraMount struct {
+	directory
+	cacheDirectory string
+	newCommand     func() *exec.Cmd
+	command        *exec.Cmd
+}
+
+func startExtraMount(t *testing.T, w workspace, isReadOnly bool) *extraMount {
+	authority, err := pki.OpenAuthority(w.cluster.Config().CertificateDirectory)
+	require.NoError(t, err)
+	name := strings.ToLower(w.name)
+	require.NoError(t, authority.Issue(pki.Identity{
+		Name: name, Role: config.RoleMount, Site: w.cluster.Config().Sites[0].ID, Subtree: "/" + w.name, ReadOnly: isReadOnly,
+	}, pki.DefaultValidity))
+	m := &extraMount{directory: directory(t.TempDir()), cacheDirectory: t.TempDir()}
+	m.newCommand = func() *exec.Cmd {
+		return w.cluster.NewCommand(t, "mount", string(m.directory), "--name", name,
+			"--cache-dir", m.cacheDirectory, "--cache-size", config.Size(testCacheSize).String())
+	}
+	t.Cleanup(func() {
+		_ = m.command.Wait() // The end of the test has killed it.
+		require.NoError(t, mountpoint.Detach(string(m.directory)))
+	})
+	m.startProcess(t)
+	return m
+}
+
+func (m *extraMount) startProcess(t *testing.T) {
+	m.command = m.newCommand()
+	m.command.Stderr = t.Output()
+	require.NoError(t, m.command.Start())
+	harness.WaitUntil(t, func() error {
+		if !m.isMounted(t) {
+			return errors.New("not mounted")
+		}
+		var status unix.Statfs_t
+		if err := unix.Statfs(string(m.directory), &status); err != nil || status.Type != unix.FUSE_SUPER_MAGIC {
+			return errors.Join(errors.New("the stale mount is not yet replaced"), err)
+		}
+		return nil
+	})
+}
+
+func (m *extraMount) isMounted(t *testing.T) bool {
+	isMounted, err := mountpoint.IsMounted(string(m.directory))
+	require.NoError(t, err)
+	return isMounted
+}
+
+func (m *extraMount) stopProcess(t *testing.T) {
+	require.NoError(t, m.command.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, m.command.Wait())
+	require.False(t, m.isMounted(t))
+}
+
+func testSIGTERMWithOpenFile(t *testing.T, w workspace) {
+	m := startExtraMount(t, w, false)
+	m.writeFile(t, "f", "saved")
+	file := m.openFile(t, "f", os.O_WRONLY|os.O_TRUNC)
+	writeString(t, file, "half")
+	m.stopProcess(t)
+	require.Error(t, file.Close())
+	w.a.requireContent(t, "f", "saved")
+}
+
+func testStaleMountPoint(t *testing.T, w workspace) {
+	m := startExtraMount(t, w, false)
+	m.writeFile(t, "f", "saved")
+	require.NoError(t, m.command.Process.Kill())
+	require.ErrorContains(t, m.command.Wait(), "killed")
+	require.ErrorIs(t, m.checkContent("f", "saved"), unix.ENOTCONN)
+	m.startProcess(t)
+	m.requireContent(t, "f", "saved")
+	m.stopProcess(t)
+}
+
+func testSecondMountIsRefused(t *testing.T, w workspace) {
+	m := startExtraMount(t, w, false)
+	require.Contains(t, requireExitCode(t, m.newCommand(), 1).Stderr, "already mounted")
+	require.NoError(t, mountpoint.Detach(string(m.directory)))
+	require.NoError(t, m.command.Wait())
+}
+
+func testReadOnlyCertificate(t *testing.T, w workspace) {
+	w.a.writeFile(t, "f", "content")
+	m := startExtraMount(t, w, true)
+	for _, script := range []string{"echo > f", "echo >> f", "touch g", "mkdir d", "rm -f f", "mv f g", "ln f g", "ln -s f g", "chmod 600 f"} {
+		require.Contains(t, requireExitCode(t, m.newScript(t, script), 1).Stderr, "Read-only file system")
+	}
+	m.requireContent(t, "f", "content")
+}
+
+func testSubtreeCertificate(t *testing.T, w workspace) {
+	m := startExtraMount(t, w, false)
+	m.runScript(t, "mkdir d; echo content > d/f; mv d/f d/g; shotfs verify .; shotfs errors .")
+	w.a.requireContent(t, "d/g", "content\n")
+}
+
+func TestDiskCacheSurvivesRestartWithinItsLimit(t *testing.T) {
+	w := createWorkspace(t, harness.StartCluster(t, newClusterOptions()))
+	large, small := generateContent(3*testCacheSize), generateContent(testCacheSize/8)
+	w.a.writeFile(t, "large", large)
+	w.a.writeFile(t, "small", small)
+	m := startExtraMount(t, w, false)
+	m.requireContent(t, "large", large)
+	m.stopProcess(t)
+	m.startProcess(t)
+	m.requireContent(t, "small", small)
+	m.stopProcess(t)
+
+	var cachedSize int64
+	require.NoError(t, filepath.Walk(m.cacheDirectory, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			cachedSize += info.Size()
+		}
+		return err
+	}))
+	require.LessOrEqual(t, cachedSize, int64(testCacheSize))
+	for _, process := range w.cluster.ListProcesses() {
+		if process.Role == config.RoleVolume {
+			require.NoError(t, w.cluster.Kill(t.Context(), process.Name))
+		}
+	}
+	m.startProcess(t)
+	m.requireContent(t, "small", small)
+}
