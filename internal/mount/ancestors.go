@@ -203,6 +203,11 @@ func (fs *fileSystem) observeAttributesLocked(n *node, inode *pb.Inode) {
 // validateAncestors returns ESTALE if thread may have reached directory through a
 // false entry or under outdated permissions. The caller has passed a barrier.
 func (fs *fileSystem) validateAncestors(thread uint32, directory *node) fuse.Status {
+	return fs.validateWalk(thread, directory, "")
+}
+
+// validateWalk is validateAncestors for a LOOKUP of name, unless name is empty.
+func (fs *fileSystem) validateWalk(thread uint32, directory *node, name string) fuse.Status {
 	unverified, isRevalidated := fs.listUnverifiedAncestors(thread, directory)
 	if isRevalidated {
 		return fuse.OK
@@ -212,14 +217,27 @@ func (fs *fileSystem) validateAncestors(thread uint32, directory *node) fuse.Sta
 			return fs.reportError(thread, "lookup", ancestor, err)
 		}
 	}
-	pendingDrops, status := fs.checkDisplacements(thread, append(unverified, directory))
-	// The thread is now exempt, so its next walk must not find the false entry.
-	for _, entryDropped := range pendingDrops {
-		if entryDropped != nil {
-			<-entryDropped
+	displacements, isExempt := fs.listDisplacements(thread, append(unverified, directory))
+	switch {
+	case isExempt:
+		// The thread's next walk must not find the false entry.
+		for _, displacement := range displacements {
+			if displacement.entryDropped != nil {
+				<-displacement.entryDropped
+			}
 		}
+		return fuse.OK
+	case name != "" && isCreatingName(thread, name):
+		// These calls pass ESTALE from the LOOKUP of the new name to the application.
+		// They restart if it comes from the request that follows.
+		return fuse.ENOENT
 	}
-	return status
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for _, displacement := range displacements {
+		displacement.exemptThreads[thread] = true
+	}
+	return fs.startRetryLocked(thread, accessUnknown)
 }
 
 // listUnverifiedAncestors also reports whether thread is repeating the walk of an
@@ -238,24 +256,19 @@ func (fs *fileSystem) listUnverifiedAncestors(thread uint32, directory *node) (u
 	return unverified, false
 }
 
-// checkDisplacements examines the given directories and their ancestors.
-func (fs *fileSystem) checkDisplacements(thread uint32, directories []*node) (pendingDrops []<-chan struct{}, status fuse.Status) {
+// listDisplacements examines the given directories and their ancestors.
+func (fs *fileSystem) listDisplacements(thread uint32, directories []*node) (displacements []*displacement, isExempt bool) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	isStale := false
+	isExempt = true
 	for _, directory := range directories {
 		for ancestor := range directory.walkToRoot() {
-			if displacement := ancestor.directory.getDisplacement(); displacement != nil {
-				isStale = isStale || !displacement.exemptThreads[thread]
-				displacement.exemptThreads[thread] = true
-				pendingDrops = append(pendingDrops, displacement.entryDropped)
+			if found := ancestor.directory.getDisplacement(); found != nil {
+				displacements, isExempt = append(displacements, found), isExempt && found.exemptThreads[thread]
 			}
 		}
 	}
-	if isStale {
-		return nil, fs.startRetryLocked(thread, accessUnknown)
-	}
-	return pendingDrops, fuse.OK
+	return displacements, isExempt
 }
 
 // validateDirectory is validateAncestors for a request that no LOOKUP precedes.

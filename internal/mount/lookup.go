@@ -49,7 +49,7 @@ func (fs *fileSystem) lookUpEntry(request entryRequest, isLastAttempt bool) (sta
 	if err != nil && core.GetKind(err) != core.KindNotFound {
 		return fs.reportEntryError(request, "lookup", err), false
 	}
-	if status := fs.validateAncestors(request.thread, request.parent); !status.Ok() {
+	if status := fs.validateWalk(request.thread, request.parent, request.name); !status.Ok() {
 		return status, false
 	}
 	fs.mutex.Lock()

@@ -12,7 +12,7 @@ import (
 )
 
 // The kernel looks up a name before it creates or replaces it, and before it
-// removes a file. That LOOKUP has validated the ancestors.
+// removes a file. That LOOKUP has passed a barrier.
 
 func (fs *fileSystem) getInitialAttributes(parent *node, creator fuse.Owner, mode, umask uint32) (*pb.AttributeChange, error) {
 	if fs.readOnly {
@@ -25,6 +25,9 @@ func (fs *fileSystem) getInitialAttributes(parent *node, creator fuse.Owner, mod
 
 // createInode creates anything but a regular file. mode includes the file type.
 func (fs *fileSystem) createInode(request entryRequest, creator fuse.Owner, mode, umask uint32, symlinkTarget string) fuse.Status {
+	if status := fs.validateAncestors(request.thread, request.parent); !status.Ok() {
+		return status
+	}
 	attributes, err := fs.getInitialAttributes(request.parent, creator, mode, umask)
 	if err != nil {
 		return fs.reportEntryError(request, "create", err)
@@ -75,6 +78,9 @@ func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, o
 		return fuse.EROFS
 	}
 	request := fs.newEntryRequest(&input.InHeader, name, out)
+	if status := fs.validateAncestors(request.thread, request.parent); !status.Ok() {
+		return status
+	}
 	target := fs.getNode(input.Oldnodeid)
 	fs.writeDirtyPages(target)
 	var inode core.InodeID

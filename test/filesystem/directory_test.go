@@ -163,7 +163,14 @@ var pathOperations = map[string]pathOperation{
 	"createRemoved":     newOpenOperation("removed", unix.O_WRONLY|unix.O_CREAT),
 	"unlink":            func(descriptor int, path string) error { return unix.Unlinkat(descriptor, path+"/cached", 0) },
 	"mkdir":             func(descriptor int, path string) error { return unix.Mkdirat(descriptor, path+"/new", 0o755) },
-	"chmod":             func(descriptor int, path string) error { return unix.Fchmodat(descriptor, path, 0o700, 0) },
+	"symlink":           func(descriptor int, path string) error { return unix.Symlinkat("target", descriptor, path+"/removed") },
+	"link": func(descriptor int, path string) error {
+		return unix.Linkat(descriptor, path+"/cached", descriptor, path+"/new", 0)
+	},
+	"rename": func(descriptor int, path string) error {
+		return unix.Renameat(descriptor, path+"/cached", descriptor, path+"/new")
+	},
+	"chmod": func(descriptor int, path string) error { return unix.Fchmodat(descriptor, path, 0o700, 0) },
 }
 
 func testCachedDirectoryIsReplaced(t *testing.T, w workspace) {

@@ -15,11 +15,18 @@ import (
 	"github.com/tallowmere/shotfs/test/harness"
 )
 
-// The cases run one at a time, because FdLeak counts the descriptors of the process.
 func TestPosixtest(t *testing.T) {
 	cluster := harness.StartCluster(t, newClusterOptions())
 	for name, test := range posixtest.All {
-		t.Run(name, func(t *testing.T) { test(t, string(createWorkspace(t, cluster).remote)) })
+		t.Run(name, func(t *testing.T) {
+			if name == "FcntlFlockLocksFile" {
+				t.Skip("expects two fcntl locks of one process to conflict, contrary to POSIX and to local file systems")
+			}
+			if name != "FdLeak" { // It counts the descriptors of the process.
+				t.Parallel()
+			}
+			test(t, string(createWorkspace(t, cluster).a))
+		})
 	}
 }
 
