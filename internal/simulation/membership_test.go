@@ -171,3 +171,11 @@ func TestResponseFromBeforeARestoreIsNotBelieved(t *testing.T) {
 	require.Equal(t, &pendingRequest{finished: true}, save)
 	require.NotNil(t, s.lon.findInode(newLink(s.van.directory, logName)))
 }
+
+func TestSyncAtTheOnlySiteFailsWhenTheTermEnds(t *testing.T) {
+	s := newSimulation(1, 1, newLogger(t))
+	var syncError error
+	s.sites[0].leader.engine.Sync(time.Second, func(_ []core.SiteID, err error) { syncError = err })
+	s.close()
+	require.Equal(t, core.KindUnavailable, core.GetKind(syncError))
+}

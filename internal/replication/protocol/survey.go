@@ -25,10 +25,12 @@ func (t *task) surveySites(query *pb.PositionQuery) (siteSet, error) {
 			})
 		}
 		err := t.waitUntil(func() bool { return remainingCount == 0 })
-		if members == t.state.members && fenced == t.state.fenced && !t.stopped {
+		switch {
+		case t.stopped:
+			return 0, errTermEnded
+		case members == t.state.members && fenced == t.state.fenced:
 			return unanswered, nil
-		}
-		if err != nil {
+		case err != nil:
 			return 0, err
 		}
 	}
