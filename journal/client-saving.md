@@ -1,0 +1,57 @@
+# How the client saves
+
+## Representing an open file
+
+A commit must reuse unchanged chunks, and appends make chunks of any length at any offset.
+
+- A fixed grid of 4 MiB pages is simplest, but one write into a file built by appends dirties a
+  page, which cuts the chunks across its borders, which dirties their pages, and so on.
+- Free extents never cascade, but random writes then give one chunk per write.
+
+Chosen: a list of segments, one per chunk. A write dirties the segment that it hits, and only new
+segments follow the grid. A read-only file is the same structure with no dirty segment, so there is
+one read path. These options were compared on paper; a model test checks the result.
+
+The first design shared one draft among a client's writers, as POSIX does. Then a late RELEASE of
+one descriptor commits the next writer's half-written file, and two overwriters interleave. Each
+draft is now private and the last commit wins whole; the mount decides which descriptors share one.
+
+## Memory
+
+A writer that finds the budget exhausted spills its own oldest segments, and then writes straight
+to its spill file. Evicting other files' segments would be fairer, but needs their locks, which a
+commit holds for up to `save_timeout`. Uploaded bytes stay local until the commit, up to 2 GiB of
+spill per file, because they are the only copy if the lease ends first.
+
+## Early uploads
+
+Full chunks upload during the write, except the first. Image writers finish with the offset table,
+so uploading it early would send 17 MB over the WAN for each 13 MB frame.
+
+## Confirming chunks
+
+Chunks that were stored before the close must be confirmed in two failure domains. The plan was to
+confirm concurrently with the commit. That makes a version visible before a lost copy is noticed,
+and needs a second, repairing commit, which an append cannot repeat. But nearly every close uploads
+its first and last chunks anyway, which takes a round trip. So confirmation overlaps with those
+uploads and precedes the commit. It costs time only when a chunk's holder is farther away than the
+upload's target, or when the close uploads nothing.
+
+## Commits with an unknown outcome
+
+Most of the wrong first guesses were here.
+
+- Its new chunks can be neither discarded (the commit may have happened) nor named again (they may
+  have been released since). The next commit uploads under new IDs.
+- `KindInlineRefused` looked like a definite refusal. The inline budget is checked before
+  deduplication, so it can refuse the resend of an append that already took effect. The fallback to
+  chunks therefore keeps the request ID; with a new one, the test's line appears twice.
+- Keeping a failed save's sequence number outstanding would keep it deduplicated, but would stop the
+  lease's watermark, and so grow every owner's table without bound. Instead the sequence completes.
+  A retry that gets `KindRequestExpired` looks for its version ID in the file's history, and otherwise
+  requires the original base version, even for an append.
+- An exclusive create that failed during an outage could not cancel its reservation either, so the name
+  gave EEXIST, with no file, until the mount ended. Cancellation now repeats in the background.
+
+A failed `write` fails every later commit of that draft. With the kernel's writeback cache the
+application may never see the write's error, and its close would publish a file with a hole.
