@@ -14,8 +14,12 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// auditConcurrency is the number of frames that the final verification reads at once.
-const auditConcurrency = 256
+const (
+	// auditConcurrency is the number of frames that the final verification reads at once.
+	auditConcurrency = 256
+	// One client verifies auditRangeLength consecutive frames, so that little of its read-ahead is wasted.
+	auditRangeLength = 2048
+)
 
 // frameID identifies a frame by the index of its sequence and its number there.
 type frameID struct {
@@ -147,11 +151,11 @@ func (r *deliverRun) auditFrames(ctx context.Context) {
 		if ctx.Err() != nil {
 			break
 		}
-		shotIndex := frame.Number / r.options.ShotFrameCount
-		site := r.sites[(r.sequences[frame.Sequence].site.index+1+shotIndex%(len(r.sites)-1))%len(r.sites)]
+		rangeIndex := frame.Number / auditRangeLength
+		site := r.sites[(r.sequences[frame.Sequence].site.index+1+rangeIndex%(len(r.sites)-1))%len(r.sites)]
 		readers.Go(func() error {
 			startTime := time.Now()
-			err := retryWhile(arrivalContext, isDelayed, func() error { return r.readFrame(site, shotIndex, frame, generations[frame]) })
+			err := retryWhile(arrivalContext, isDelayed, func() error { return r.readFrame(site, rangeIndex, frame, generations[frame]) })
 			r.audit.recordSample(time.Since(startTime), r.wrongReads.recordResult(err))
 			return nil
 		})

@@ -68,7 +68,10 @@ func (r *deliverRun) publishManifest(ctx context.Context, index int, scheduledTi
 	}
 	path := filepath.Join(r.getManifestDirectory(publisher.index, owner), fmt.Sprintf("manifest-%d.json", index))
 	frames, isShot := publisher.chooseManifestFrames(scheduledTime, r.options.DeliveryInterval)
-	manifest := encodeManifest(path, frames)
+	manifest, readerIndex := encodeManifest(path, frames), round
+	if isShot {
+		readerIndex = 0 // One client of each site plays all shots, so a re-render meets its caches.
+	}
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -77,10 +80,10 @@ func (r *deliverRun) publishManifest(ctx context.Context, index int, scheduledTi
 	for _, site := range slices.Delete(slices.Clone(r.sites), publisher.index, publisher.index+1) {
 		readers.Go(func() {
 			earliestTime := scheduledTime.Add(publisher.RoundTrips[site.Name] / 2)
-			err := r.wrongReads.recordResult(waitForManifest(ctx, site.GetPath(round, path), manifest, earliestTime))
+			err := r.wrongReads.recordResult(waitForManifest(ctx, site.GetPath(readerIndex, path), manifest, earliestTime))
 			published.addResult(time.Since(scheduledTime), err)
 			if err == nil {
-				err = r.readFrames(ctx, site, round, frames)
+				err = r.readFrames(ctx, site, readerIndex, frames)
 			}
 			delivered.addResult(time.Since(scheduledTime), err)
 		})

@@ -23,8 +23,9 @@ type barrier struct {
 
 // barrierQueue is guarded by Group.mutex.
 type barrierQueue struct {
-	sent, unsent *barrier
-	lastSequence uint64
+	sent, unsent  *barrier
+	lastSequence  uint64
+	lastResponses map[uint64]*pb.RaftBarrierResponse // Of the barrier completed last.
 }
 
 // WaitForBarrier returns once this replica has applied every entry that was
@@ -69,18 +70,21 @@ func (g *Group) joinBarrier() *barrier {
 	return joined
 }
 
-// sendBarrier retransmits the barrier in flight, or else sends the next one.
+// sendBarrier retransmits the barrier in flight, or else sends the next one. The
+// first attempt asks only the quorum that completed the previous barrier.
 func (r *replica) sendBarrier() {
 	queue := &r.group.barriers
-	if queue.sent == nil {
+	isFirstAttempt := queue.sent == nil
+	if isFirstAttempt {
 		queue.sent, queue.unsent = queue.unsent, nil
 	}
 	if queue.sent == nil {
 		return
 	}
-	leaderSuffices := hasQuorum(r.membership, func(id uint64) bool { return id == r.id || id == r.leaderID })
+	isPreferred := func(id uint64) bool { return id == r.id || id == r.leaderID || queue.lastResponses[id] != nil }
+	asksAllVoters := !isFirstAttempt || !hasQuorum(r.membership, isPreferred)
 	for id, name := range getAllVoters(r.membership) {
-		if id != r.id && (id == r.leaderID || !leaderSuffices) {
+		if id != r.id && (asksAllVoters || isPreferred(id)) {
 			envelope := r.newEnvelope(id)
 			envelope.Payload = &pb.RaftEnvelope_BarrierRequest{BarrierRequest: queue.sent.sequence}
 			r.group.peers.sendEnvelope(name, envelope, nil)
@@ -115,7 +119,7 @@ func (r *replica) recordBarrierResponse(fromID uint64, response *pb.RaftBarrierR
 		sent.index = leader.GetCommitIndex()
 		close(sent.done)
 		barriersCounter.Inc()
-		r.group.barriers.sent = nil
+		r.group.barriers.sent, r.group.barriers.lastResponses = nil, sent.responses
 		r.sendBarrier()
 	}
 }
