@@ -1001,23 +1001,22 @@ func (x *VolumeStatusRequest) GetWithLinks() bool {
 }
 
 type VolumeStatus struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	Node                string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	State               NodeState              `protobuf:"varint,2,opt,name=state,proto3,enum=shotfs.v1.NodeState" json:"state,omitempty"`
-	Incarnation         uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // Changes at every start.
-	CapacityBytes       uint64                 `protobuf:"varint,4,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	AvailableBytes      uint64                 `protobuf:"varint,5,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"` // For durable copies; includes the evictable cache.
-	StoredBytes         uint64                 `protobuf:"varint,6,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	ChunkCount          uint64                 `protobuf:"varint,7,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
-	CacheBytes          uint64                 `protobuf:"varint,8,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
-	ReachableLocations  uint64                 `protobuf:"varint,9,opt,name=reachable_locations,json=reachableLocations,proto3" json:"reachable_locations,omitempty"`       // Over direct links.
-	InventoryChecked    bool                   `protobuf:"varint,10,opt,name=inventory_checked,json=inventoryChecked,proto3" json:"inventory_checked,omitempty"`            // An inventory sweep has completed since the start.
-	DamagedChunkCount   uint64                 `protobuf:"varint,11,opt,name=damaged_chunk_count,json=damagedChunkCount,proto3" json:"damaged_chunk_count,omitempty"`       // Corrupt copies that are not yet repaired.
-	SweptPolicyRevision uint64                 `protobuf:"varint,12,opt,name=swept_policy_revision,json=sweptPolicyRevision,proto3" json:"swept_policy_revision,omitempty"` // The revision under which the last complete sweep started.
-	Links               []*VolumeLinkStatus    `protobuf:"bytes,13,rep,name=links,proto3" json:"links,omitempty"`
-	DiskStalled         bool                   `protobuf:"varint,14,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"` // A write is overdue: prefer another volume.
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Node               string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	State              NodeState              `protobuf:"varint,2,opt,name=state,proto3,enum=shotfs.v1.NodeState" json:"state,omitempty"`
+	Incarnation        uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // Changes at every start.
+	CapacityBytes      uint64                 `protobuf:"varint,4,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	AvailableBytes     uint64                 `protobuf:"varint,5,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"` // For durable copies; includes the evictable cache.
+	StoredBytes        uint64                 `protobuf:"varint,6,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	ChunkCount         uint64                 `protobuf:"varint,7,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
+	CacheBytes         uint64                 `protobuf:"varint,8,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
+	ReachableLocations uint64                 `protobuf:"varint,9,opt,name=reachable_locations,json=reachableLocations,proto3" json:"reachable_locations,omitempty"` // Over direct links.
+	InventoryChecked   bool                   `protobuf:"varint,10,opt,name=inventory_checked,json=inventoryChecked,proto3" json:"inventory_checked,omitempty"`      // An inventory sweep has completed since the start.
+	DamagedChunkCount  uint64                 `protobuf:"varint,11,opt,name=damaged_chunk_count,json=damagedChunkCount,proto3" json:"damaged_chunk_count,omitempty"` // Corrupt copies that are not yet repaired.
+	Links              []*VolumeLinkStatus    `protobuf:"bytes,12,rep,name=links,proto3" json:"links,omitempty"`
+	DiskStalled        bool                   `protobuf:"varint,13,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"` // A write is overdue: prefer another volume.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *VolumeStatus) Reset() {
@@ -1123,13 +1122,6 @@ func (x *VolumeStatus) GetInventoryChecked() bool {
 func (x *VolumeStatus) GetDamagedChunkCount() uint64 {
 	if x != nil {
 		return x.DamagedChunkCount
-	}
-	return 0
-}
-
-func (x *VolumeStatus) GetSweptPolicyRevision() uint64 {
-	if x != nil {
-		return x.SweptPolicyRevision
 	}
 	return 0
 }
@@ -1287,7 +1279,7 @@ const file_volume_proto_rawDesc = "" +
 	"\bchunk_id\x18\x05 \x01(\fR\achunkId\"4\n" +
 	"\x13VolumeStatusRequest\x12\x1d\n" +
 	"\n" +
-	"with_links\x18\x01 \x01(\bR\twithLinks\"\xbd\x04\n" +
+	"with_links\x18\x01 \x01(\bR\twithLinks\"\x89\x04\n" +
 	"\fVolumeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05state\x12 \n" +
@@ -1302,10 +1294,9 @@ const file_volume_proto_rawDesc = "" +
 	"\x13reachable_locations\x18\t \x01(\x04R\x12reachableLocations\x12+\n" +
 	"\x11inventory_checked\x18\n" +
 	" \x01(\bR\x10inventoryChecked\x12.\n" +
-	"\x13damaged_chunk_count\x18\v \x01(\x04R\x11damagedChunkCount\x122\n" +
-	"\x15swept_policy_revision\x18\f \x01(\x04R\x13sweptPolicyRevision\x121\n" +
-	"\x05links\x18\r \x03(\v2\x1b.shotfs.v1.VolumeLinkStatusR\x05links\x12!\n" +
-	"\fdisk_stalled\x18\x0e \x01(\bR\vdiskStalled\"\xc8\x01\n" +
+	"\x13damaged_chunk_count\x18\v \x01(\x04R\x11damagedChunkCount\x121\n" +
+	"\x05links\x18\f \x03(\v2\x1b.shotfs.v1.VolumeLinkStatusR\x05links\x12!\n" +
+	"\fdisk_stalled\x18\r \x01(\bR\vdiskStalled\"\xc8\x01\n" +
 	"\x10VolumeLinkStatus\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\rR\blocation\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x124\n" +

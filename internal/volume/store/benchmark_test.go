@@ -15,36 +15,19 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
-type benchmarkStore interface {
-	Put(Info, core.Blocks) error
-	Delete([]Deletion) error
-	List(after []byte, limit int) ([]Info, error)
-	Close() error
-}
-
 func BenchmarkPut(b *testing.B) {
 	for _, length := range []int{100_000, core.MaxChunkSize} {
 		for _, writerCount := range []int{1, 32} {
-			for _, design := range []string{"files", "segments"} {
-				b.Run(fmt.Sprintf("length=%d/writers=%d/%s", length, writerCount, design), func(b *testing.B) {
-					var s benchmarkStore
-					var err error
-					if design == "files" {
-						s, err = OpenFileStore(vfs.Default, b.TempDir())
-					} else {
-						s, err = Open(vfs.Default, b.TempDir())
-					}
-					require.NoError(b, err)
-					measurePuts(b, s, length, writerCount)
-					measureListAndDelete(b, s)
-					require.NoError(b, s.Close())
-				})
-			}
+			b.Run(fmt.Sprintf("length=%d/writers=%d", length, writerCount), func(b *testing.B) {
+				s := openStore(b, vfs.Default, b.TempDir())
+				measurePuts(b, s, length, writerCount)
+				measureListAndDelete(b, s)
+			})
 		}
 	}
 }
 
-func measurePuts(b *testing.B, s benchmarkStore, length, writerCount int) {
+func measurePuts(b *testing.B, s *Store, length, writerCount int) {
 	b.Helper()
 	data := make([]byte, length)
 	_, _ = rand.Read(data)
@@ -71,7 +54,7 @@ func measurePuts(b *testing.B, s benchmarkStore, length, writerCount int) {
 	b.ReportMetric(latencies[b.N*99/100].Seconds()*1e3, "p99-ms")
 }
 
-func measureListAndDelete(b *testing.B, s benchmarkStore) {
+func measureListAndDelete(b *testing.B, s *Store) {
 	b.Helper()
 	start := time.Now()
 	infos, err := s.List(nil, b.N)

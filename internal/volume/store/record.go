@@ -86,10 +86,6 @@ func (i Info) mergeWith(existing Info) (Info, error) {
 	return i, nil
 }
 
-func newMissingError(id core.ChunkID) error {
-	return core.Errorf(core.KindChunkMissing, "no copy of chunk %v", id)
-}
-
 // encodeFixed appends value, which must have a fixed size, to prefix.
 func encodeFixed(prefix []byte, value any) []byte {
 	encoded, err := binary.Append(prefix, binary.BigEndian, value)

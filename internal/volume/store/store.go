@@ -261,7 +261,7 @@ func getEntry(reader pebble.Reader, id core.ChunkID) (indexEntry, error) {
 	var entry indexEntry
 	found, err := getValue(reader, encodeKey(prefixChunk, id[:]), &entry)
 	if err == nil && !found {
-		err = newMissingError(id)
+		err = core.Errorf(core.KindChunkMissing, "no copy of chunk %v", id)
 	}
 	return entry, err
 }
