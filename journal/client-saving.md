@@ -45,7 +45,7 @@ Most of the wrong first guesses were here.
   have been released since). The next commit uploads under new IDs.
 - `KindInlineRefused` looked like a definite refusal. The inline budget is checked before
   deduplication, so it can refuse the resend of an append that already took effect. The fallback to
-  chunks therefore keeps the request ID; with a new one, the test's line appears twice.
+  chunks therefore keeps the request ID.
 - Keeping a failed save's sequence number outstanding would keep it deduplicated, but would stop the
   lease's watermark, and so grow every owner's table without bound. Instead the sequence completes.
   A retry that gets `KindRequestExpired` looks for its version ID in the file's history, and otherwise
