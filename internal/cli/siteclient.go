@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -103,7 +102,7 @@ func runAtRootOwner(command *cobra.Command, run func(siteClient) error) error {
 func (c siteClient) resolveInode(ctx context.Context, path string) (uint64, error) {
 	resolved, err := c.meta.ResolvePath(ctx, path, true)
 	if err != nil {
-		return 0, fmt.Errorf("%s: %w", path, err)
+		return 0, err
 	}
 	return resolved.Inode.GetId(), nil
 }

@@ -92,7 +92,9 @@ func (r *reconciler) auditFiles(ctx context.Context, task *pb.PlacementTask, fil
 	}
 	lostCopies, err := r.findLostCopies(ctx, copies, task.GetVerify())
 	if err != nil {
-		r.recordAuditOutcome(task, copies[0].file, err) // All files of a page are in one directory.
+		for _, listed := range copies {
+			r.recordAuditOutcome(task, listed.file, err)
+		}
 	}
 	var transfers errgroup.Group
 	transfers.SetLimit(transferWindow / core.MaxChunkSize)

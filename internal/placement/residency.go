@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,15 +91,29 @@ func (r *residencyRemoval) removeForbiddenBytes(ctx context.Context, state *site
 			return err
 		}
 	}
-	if err := r.options.View(r.barrier.CheckProgress); err != nil || !r.scan.mayHaveBeenInline {
+	if err := cmp.Or(r.options.View(r.barrier.CheckProgress), r.checkSweeps(ctx)); err != nil {
+		return err
+	}
+	// A transfer that was in flight during the first scan may have filled a cache since.
+	if err := r.scanConfinedFiles(ctx); err != nil || !r.scan.mayHaveBeenInline {
 		return err
 	}
 	return r.eraseReplicas(ctx, state)
 }
 
+// checkSweeps waits for the inventory sweeps, which delete the copies that the namespace never listed.
+func (r *residencyRemoval) checkSweeps(ctx context.Context) error {
+	for _, volume := range r.volumes.GetStatus(ctx) {
+		if volume.Status.GetSweptPolicyRevision() < r.revision {
+			return fmt.Errorf("volume %s has not yet checked its inventory against the rules", volume.Node)
+		}
+	}
+	return nil
+}
+
 // scanConfinedFiles evicts cached copies, and sets r.barrier unless a forbidden instance remains.
 func (r *residencyRemoval) scanConfinedFiles(ctx context.Context) error {
-	r.scan = residencyScan{}
+	r.scan.forbiddenCount = 0
 	task := includeDeleted(newTreeTask(core.RootInode, r.rules.EncodePatterns()))
 	err := r.walkTree(ctx, treeWalk{task: task}, func(files []*file) error {
 		return r.volumes.EvictFromCache(ctx, r.scan.addFiles(r.getTopology(), files))
@@ -110,7 +125,7 @@ func (r *residencyRemoval) scanConfinedFiles(ctx context.Context) error {
 		return fmt.Errorf("%d chunks still have an instance at a forbidden location", r.scan.forbiddenCount)
 	}
 	vector, err := readView(r.Service, (*namespace.View).GetVector)
-	if err == nil {
+	if err == nil && r.barrier == nil {
 		r.barrier = &collector.DeletionBarrier{Vector: vector}
 	}
 	return err

@@ -6,7 +6,6 @@ package placement
 import (
 	"context"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -22,9 +21,6 @@ import (
 	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
-
-// coresPerWalk is the number of processors for each tree walk that may read at one time.
-const coresPerWalk = 4
 
 var errNotRunning = core.Errorf(core.KindUnavailable, "placement is not running on this node")
 
@@ -78,7 +74,7 @@ func New(options Options) *Service {
 	return &Service{
 		options: options, site: options.Endpoint.Identity().Site,
 		queueCapacity: queueCapacity, transferWindow: transferWindow,
-		walkSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/coresPerWalk, 1))),
+		walkSlots: semaphore.NewWeighted(int64(getWalkConcurrency())),
 	}
 }
 

@@ -17,7 +17,7 @@ const (
 	tablePollInterval = time.Second
 )
 
-// visitFunc receives the files of one page of task.
+// visitFunc receives the next files of task.
 type visitFunc func(ctx context.Context, task *pb.PlacementTask, files []*file) error
 
 // runTable resumes the table's interrupted task, and then runs its tasks as they become due.

@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -95,7 +96,7 @@ func (v simulatedVolumes) DeleteFromVolume(_ context.Context, node string, delet
 func (v simulatedVolumes) GetStatus(context.Context) (statuses []volumeclient.NodeStatus) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	status := &pb.VolumeStatus{Incarnation: v.incarnation, CapacityBytes: 1 << 30, AvailableBytes: 1 << 30}
+	status := &pb.VolumeStatus{Incarnation: v.incarnation, CapacityBytes: 1 << 30, AvailableBytes: 1 << 30, SweptPolicyRevision: math.MaxUint64}
 	if v.full.Contains(v.location) {
 		status.AvailableBytes = 0
 	}

@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/namespace"
@@ -13,17 +16,27 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// walkPageSize is the number of entries read from one snapshot. A walk's stack
-// holds at most this many positions per level of the tree.
-const walkPageSize = 256
+const (
+	// walkPageSize is the number of entries read from one snapshot. A walk's stack
+	// holds at most walkPageSize * maxWalkConcurrency positions per level of the tree.
+	walkPageSize       = 256
+	maxWalkConcurrency = 8
+	// processorsPerReader leaves most processors to the node's clients.
+	processorsPerReader = 4
+)
+
+// getWalkConcurrency returns the number of pages that all walks of a node together read at one time.
+func getWalkConcurrency() int {
+	return min(max(runtime.GOMAXPROCS(0)/processorsPerReader, 1), maxWalkConcurrency)
+}
 
 type treeWalk struct {
 	task   *pb.PlacementTask
 	policy *policy.Policy // Nil evaluates each page under the policy that is active then.
 }
 
-// walkTree calls visit with each page of files, after advancing walk.task past
-// it. A directory is among the files of its own first page.
+// walkTree calls visit with the files of a few pages at a time, after advancing
+// walk.task past them. A directory is among the files of its own first page.
 //
 // Each page has its own snapshot, so a walk can miss what is renamed while it
 // runs. The change feed reports every rename.
@@ -34,17 +47,7 @@ func (s *Service) walkTree(ctx context.Context, walk treeWalk, visit func([]*fil
 	}
 	filter := policy.DecodePatterns(patterns)
 	for len(walk.task.GetStack()) > 0 {
-		if err := s.walkSlots.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		files, err := readView(s, func(view *namespace.View) ([]*file, error) {
-			reader, err := newFileReader(view, walk.policy)
-			if err != nil {
-				return nil, err
-			}
-			return pageReader{reader, walk.task, filter}.readPage()
-		})
-		s.walkSlots.Release(1)
+		files, err := s.readPages(ctx, walk, filter)
 		if err != nil {
 			return err
 		}
@@ -56,21 +59,52 @@ func (s *Service) walkTree(ctx context.Context, walk treeWalk, visit func([]*fil
 	return nil
 }
 
-type pageReader struct {
-	fileReader
-	task   *pb.PlacementTask
-	filter *policy.Policy
+// readPages reads the top positions of the task's stack in parallel, and replaces them with those that follow.
+func (s *Service) readPages(ctx context.Context, walk treeWalk, filter *policy.Policy) ([]*file, error) {
+	firstIndex := max(len(walk.task.Stack)-getWalkConcurrency(), 0)
+	positions := walk.task.Stack[firstIndex:]
+	readers, pages := make([]pageReader, len(positions)), make([][]*file, len(positions))
+	var reads errgroup.Group
+	for index, position := range positions {
+		reads.Go(func() error {
+			if err := s.walkSlots.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer s.walkSlots.Release(1)
+			return s.options.View(func(view *namespace.View) error {
+				reader, err := newFileReader(view, walk.policy)
+				if err == nil {
+					readers[index] = pageReader{fileReader: reader, filter: filter, isRecursive: walk.task.GetRecursive()}
+					pages[index], err = readers[index].readPage(position)
+				}
+				return err
+			})
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	walk.task.Stack = walk.task.Stack[:firstIndex]
+	for _, reader := range readers {
+		walk.task.Stack = append(walk.task.Stack, reader.following...)
+	}
+	slices.Reverse(pages)
+	return slices.Concat(pages...), nil
 }
 
-func (r pageReader) isSelected(f *file) bool {
+type pageReader struct {
+	fileReader
+	filter      *policy.Policy
+	isRecursive bool
+	// following are the positions that the page leads to, the first last.
+	following []*pb.WalkPosition
+}
+
+func (r *pageReader) isSelected(f *file) bool {
 	return len(r.filter.Evaluate(f.path, policy.GetAttributes(f.inode), 0).Rules) > 0
 }
 
-// readPage pops the top of the task's stack, and pushes the positions that follow it.
-func (r pageReader) readPage() ([]*file, error) {
-	top := len(r.task.Stack) - 1
-	position := r.task.Stack[top]
-	r.task.Stack = r.task.Stack[:top]
+func (r *pageReader) readPage(position *pb.WalkPosition) ([]*file, error) {
 	root, err := r.readFile(core.InodeID(position.GetInode()))
 	switch {
 	case err != nil || root == nil:
@@ -83,49 +117,57 @@ func (r pageReader) readPage() ([]*file, error) {
 	return r.readDirectoryPage(root, position.GetAfterName())
 }
 
-func (r pageReader) readDirectoryPage(directory *file, afterName []byte) ([]*file, error) {
-	entries, hasMore, err := r.view.ListEntries(core.InodeID(directory.inode.GetId()), afterName, walkPageSize, namespace.DetailChunks)
+func (r *pageReader) readDirectoryPage(directory *file, afterName []byte) ([]*file, error) {
+	entries, hasMore, err := r.view.ListEntries(core.InodeID(directory.inode.GetId()), afterName, walkPageSize, namespace.DetailType)
 	if err != nil {
 		return nil, err
 	}
 	if hasMore {
-		r.task.Stack = append(r.task.Stack, &pb.WalkPosition{Inode: directory.inode.GetId(), AfterName: entries[len(entries)-1].GetName()})
+		r.following = append(r.following, &pb.WalkPosition{Inode: directory.inode.GetId(), AfterName: entries[len(entries)-1].GetName()})
 	}
 	files := make([]*file, 0, len(entries)+1)
 	if len(afterName) == 0 {
 		files = append(files, directory)
 	}
 	scope, filter := r.policy.GetScope(directory.path), r.filter.GetScope(directory.path)
-	prefix, firstChildIndex := strings.TrimSuffix(directory.path, "/")+"/", len(r.task.Stack)
+	prefix, firstChildIndex := strings.TrimSuffix(directory.path, "/")+"/", len(r.following)
 	for _, entry := range entries {
-		f := &file{inode: entry.GetInode(), path: prefix + string(entry.GetName())}
-		name, attributes := f.path[len(prefix):], policy.GetAttributes(f.inode)
-		switch isSelected := filter.MatchesEntry(name, attributes.IsDirectory); {
-		case attributes.IsDirectory:
-			if r.task.GetRecursive() && (isSelected || filter.EnterDirectory(name).CanMatchBelow()) {
-				r.task.Stack = append(r.task.Stack, &pb.WalkPosition{Inode: f.inode.GetId()})
+		path, id, fileType := prefix+string(entry.GetName()), entry.GetInode().GetId(), entry.GetInode().GetType()
+		name, isDirectory := path[len(prefix):], fileType == pb.FileType_FILE_TYPE_DIRECTORY
+		switch isSelected := filter.MatchesEntry(name, isDirectory); {
+		case isDirectory && r.isRecursive && (isSelected || filter.EnterDirectory(name).CanMatchBelow()):
+			r.following = append(r.following, &pb.WalkPosition{Inode: id})
+		case isSelected && fileType == pb.FileType_FILE_TYPE_REGULAR:
+			f, err := r.readEntry(scope, core.InodeID(id), path, name)
+			if err != nil {
+				return nil, err
 			}
-			continue
-		case !isSelected || f.inode.GetType() != pb.FileType_FILE_TYPE_REGULAR:
-			continue
-		case f.inode.GetLinkCount() > 1:
-			f.linkPaths, err = r.view.GetPaths(core.InodeID(f.inode.GetId()))
-			f.objective = r.policy.EvaluateLinks(f.linkPaths, attributes, r.now)
-		default:
-			f.objective = scope.EvaluateEntry(name, attributes, r.now)
+			files = append(files, f)
 		}
-		if err := cmp.Or(err, r.attachChunks(f)); err != nil {
-			return nil, err
-		}
-		files = append(files, f)
 	}
-	slices.Reverse(r.task.Stack[firstChildIndex:])
+	slices.Reverse(r.following[firstChildIndex:])
 	return files, nil
+}
+
+// readEntry is readFile for a regular file whose path is known, in the directory of scope.
+func (r *pageReader) readEntry(scope policy.Scope, id core.InodeID, path, name string) (*file, error) {
+	inode, err := r.view.GetInode(id, true)
+	if err != nil {
+		return nil, err
+	}
+	f := &file{inode: inode, path: path}
+	if inode.GetLinkCount() > 1 {
+		f.linkPaths, err = r.view.GetPaths(id)
+		f.objective = r.policy.EvaluateLinks(f.linkPaths, policy.GetAttributes(inode), r.now)
+	} else {
+		f.objective = scope.EvaluateEntry(name, policy.GetAttributes(inode), r.now)
+	}
+	return f, cmp.Or(err, r.attachChunks(f))
 }
 
 // readDeletedPage finds deleted files in the expiry queue. Rules match them by
 // their last path, whose directories may since have been moved or have expired.
-func (r pageReader) readDeletedPage(root *file, after *pb.ExpiryPosition) ([]*file, error) {
+func (r *pageReader) readDeletedPage(root *file, after *pb.ExpiryPosition) ([]*file, error) {
 	start := namespace.Expiry{Time: after.GetTime(), Inode: core.InodeID(after.GetInode()), VersionNumber: after.GetVersionNumber()}
 	expiries, err := r.view.ListExpiries(start, math.MaxInt64, walkPageSize)
 	if err != nil || len(expiries) == 0 {
@@ -133,7 +175,7 @@ func (r pageReader) readDeletedPage(root *file, after *pb.ExpiryPosition) ([]*fi
 	}
 	if last := expiries[len(expiries)-1]; len(expiries) == walkPageSize {
 		next := &pb.ExpiryPosition{Time: last.Time, Inode: uint64(last.Inode), VersionNumber: last.VersionNumber}
-		r.task.Stack = append(r.task.Stack, &pb.WalkPosition{Inode: root.inode.GetId(), AfterExpiry: next})
+		r.following = append(r.following, &pb.WalkPosition{Inode: root.inode.GetId(), AfterExpiry: next})
 	}
 	var files []*file
 	for _, expiry := range expiries {

@@ -227,8 +227,8 @@ func parseDuration(text string) (time.Duration, error) {
 }
 
 func validateRuleName(name string) error {
-	if len(name) > core.MaxNameLength || strings.ContainsFunc(name, func(character rune) bool { return !unicode.IsPrint(character) }) {
-		return fmt.Errorf("expected printable text of at most %d bytes", core.MaxNameLength)
+	if len(name) > core.MaxNameLength || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("expected at most %d bytes and no control character", core.MaxNameLength)
 	}
 	return nil
 }

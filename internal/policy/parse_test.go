@@ -56,7 +56,7 @@ func TestInvalidPolicyNamesLineAndCause(t *testing.T) {
 		formatRules("match: /shows/"):   `end it with "/**"`,
 		formatRules("match: '/[a'"):     "unbalanced",
 		formatRules("match: /a/../b"):   "matches no name",
-		formatRules(`name: "\e[0m"`):    "expected printable text",
+		formatRules(`name: "\e[0m"`):    "no control character",
 		formatRules("name: a, name: b"): `key "name" is already set`,
 
 		formatRules("match: '/" + strings.Repeat("{a,b}", 60) + "'"):               "more than 20000 patterns",
