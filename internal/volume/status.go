@@ -19,18 +19,19 @@ func (s *server) GetVolumeStatus(_ context.Context, request *pb.VolumeStatusRequ
 func (s *server) getStatus(withLinks bool) *pb.VolumeStatus {
 	space, usage, reachable := s.disk.getSpace(), s.disk.store.GetUsage(), s.network.getReachableLocations()
 	status := &pb.VolumeStatus{
-		Node:               s.node.Name,
-		State:              s.network.siteState.Load().GetNodeStates()[s.node.Name],
-		Incarnation:        s.incarnation,
-		CapacityBytes:      uint64(space.capacity),
-		AvailableBytes:     uint64(max(space.available, 0)),
-		StoredBytes:        uint64(usage.Bytes),
-		ChunkCount:         uint64(usage.ChunkCount),
-		CacheBytes:         uint64(s.disk.cache.GetSize()),
-		ReachableLocations: uint64(reachable),
-		InventoryChecked:   s.isInventoryChecked.Load(),
-		DamagedChunkCount:  uint64(s.repairs.getLength()),
-		DiskStalled:        s.disk.store.GetCommitDelay() > diskStallDelay,
+		Node:                s.node.Name,
+		State:               s.network.siteState.Load().GetNodeStates()[s.node.Name],
+		Incarnation:         s.incarnation,
+		CapacityBytes:       uint64(space.capacity),
+		AvailableBytes:      uint64(max(space.available, 0)),
+		StoredBytes:         uint64(usage.Bytes),
+		ChunkCount:          uint64(usage.ChunkCount),
+		CacheBytes:          uint64(s.disk.cache.GetSize()),
+		ReachableLocations:  uint64(reachable),
+		InventoryChecked:    s.isInventoryChecked.Load(),
+		SweptPolicyRevision: s.sweptPolicyRevision.Load(),
+		DamagedChunkCount:   uint64(s.repairs.getLength()),
+		DiskStalled:         s.disk.store.GetCommitDelay() > diskStallDelay,
 	}
 	if !withLinks {
 		return status

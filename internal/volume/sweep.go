@@ -105,6 +105,7 @@ func (s *server) scanInventory(ctx context.Context, after []byte, visit func([]s
 // redundancy and placement of the others within the site. A deletion needs an
 // explicit verdict on that copy, so a failed or partial check deletes nothing.
 func (s *server) sweepDisk(ctx context.Context) error {
+	policyRevision := s.network.siteState.Load().GetPolicy().GetRevision()
 	if err := s.sweepCache(ctx); err != nil {
 		return err
 	}
@@ -116,6 +117,7 @@ func (s *server) sweepDisk(ctx context.Context) error {
 	})
 	if err == nil {
 		s.isInventoryChecked.Store(true)
+		s.sweptPolicyRevision.Store(policyRevision)
 	}
 	return errors.Join(err, rebalanceErr)
 }

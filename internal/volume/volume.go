@@ -53,8 +53,9 @@ type server struct {
 
 	saveMemory, siteStoreMemory, nodeStoreMemory, replicateMemory *semaphore.Weighted
 
-	isInventoryChecked atomic.Bool
-	surplusCopies      sync.Map // The core.ChunkIDs that rebalancing may be about to delete.
+	isInventoryChecked  atomic.Bool
+	sweptPolicyRevision atomic.Uint64
+	surplusCopies       sync.Map // The core.ChunkIDs that rebalancing may be about to delete.
 }
 
 // Run serves the volume node that endpoint identifies until ctx ends.

@@ -1001,22 +1001,23 @@ func (x *VolumeStatusRequest) GetWithLinks() bool {
 }
 
 type VolumeStatus struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Node               string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	State              NodeState              `protobuf:"varint,2,opt,name=state,proto3,enum=shotfs.v1.NodeState" json:"state,omitempty"`
-	Incarnation        uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // Changes at every start.
-	CapacityBytes      uint64                 `protobuf:"varint,4,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	AvailableBytes     uint64                 `protobuf:"varint,5,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"` // For durable copies; includes the evictable cache.
-	StoredBytes        uint64                 `protobuf:"varint,6,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	ChunkCount         uint64                 `protobuf:"varint,7,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
-	CacheBytes         uint64                 `protobuf:"varint,8,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
-	ReachableLocations uint64                 `protobuf:"varint,9,opt,name=reachable_locations,json=reachableLocations,proto3" json:"reachable_locations,omitempty"` // Over direct links.
-	InventoryChecked   bool                   `protobuf:"varint,10,opt,name=inventory_checked,json=inventoryChecked,proto3" json:"inventory_checked,omitempty"`      // An inventory sweep has completed since the start.
-	DamagedChunkCount  uint64                 `protobuf:"varint,11,opt,name=damaged_chunk_count,json=damagedChunkCount,proto3" json:"damaged_chunk_count,omitempty"` // Corrupt copies that are not yet repaired.
-	Links              []*VolumeLinkStatus    `protobuf:"bytes,12,rep,name=links,proto3" json:"links,omitempty"`
-	DiskStalled        bool                   `protobuf:"varint,13,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"` // A write is overdue: prefer another volume.
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Node                string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	State               NodeState              `protobuf:"varint,2,opt,name=state,proto3,enum=shotfs.v1.NodeState" json:"state,omitempty"`
+	Incarnation         uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // Changes at every start.
+	CapacityBytes       uint64                 `protobuf:"varint,4,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	AvailableBytes      uint64                 `protobuf:"varint,5,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"` // For durable copies; includes the evictable cache.
+	StoredBytes         uint64                 `protobuf:"varint,6,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	ChunkCount          uint64                 `protobuf:"varint,7,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
+	CacheBytes          uint64                 `protobuf:"varint,8,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
+	ReachableLocations  uint64                 `protobuf:"varint,9,opt,name=reachable_locations,json=reachableLocations,proto3" json:"reachable_locations,omitempty"` // Over direct links.
+	InventoryChecked    bool                   `protobuf:"varint,10,opt,name=inventory_checked,json=inventoryChecked,proto3" json:"inventory_checked,omitempty"`      // An inventory sweep has completed since the start.
+	DamagedChunkCount   uint64                 `protobuf:"varint,11,opt,name=damaged_chunk_count,json=damagedChunkCount,proto3" json:"damaged_chunk_count,omitempty"` // Corrupt copies that are not yet repaired.
+	Links               []*VolumeLinkStatus    `protobuf:"bytes,12,rep,name=links,proto3" json:"links,omitempty"`
+	DiskStalled         bool                   `protobuf:"varint,13,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`                           // A write is overdue: prefer another volume.
+	SweptPolicyRevision uint64                 `protobuf:"varint,14,opt,name=swept_policy_revision,json=sweptPolicyRevision,proto3" json:"swept_policy_revision,omitempty"` // The revision under which the last complete sweep started.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *VolumeStatus) Reset() {
@@ -1138,6 +1139,13 @@ func (x *VolumeStatus) GetDiskStalled() bool {
 		return x.DiskStalled
 	}
 	return false
+}
+
+func (x *VolumeStatus) GetSweptPolicyRevision() uint64 {
+	if x != nil {
+		return x.SweptPolicyRevision
+	}
+	return 0
 }
 
 // VolumeLinkStatus counts the chunk bytes that one volume has moved since its start.
@@ -1279,7 +1287,7 @@ const file_volume_proto_rawDesc = "" +
 	"\bchunk_id\x18\x05 \x01(\fR\achunkId\"4\n" +
 	"\x13VolumeStatusRequest\x12\x1d\n" +
 	"\n" +
-	"with_links\x18\x01 \x01(\bR\twithLinks\"\x89\x04\n" +
+	"with_links\x18\x01 \x01(\bR\twithLinks\"\xbd\x04\n" +
 	"\fVolumeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05state\x12 \n" +
@@ -1296,7 +1304,8 @@ const file_volume_proto_rawDesc = "" +
 	" \x01(\bR\x10inventoryChecked\x12.\n" +
 	"\x13damaged_chunk_count\x18\v \x01(\x04R\x11damagedChunkCount\x121\n" +
 	"\x05links\x18\f \x03(\v2\x1b.shotfs.v1.VolumeLinkStatusR\x05links\x12!\n" +
-	"\fdisk_stalled\x18\r \x01(\bR\vdiskStalled\"\xc8\x01\n" +
+	"\fdisk_stalled\x18\r \x01(\bR\vdiskStalled\x122\n" +
+	"\x15swept_policy_revision\x18\x0e \x01(\x04R\x13sweptPolicyRevision\"\xc8\x01\n" +
 	"\x10VolumeLinkStatus\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\rR\blocation\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x124\n" +
