@@ -1,0 +1,148 @@
+package history
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// VisibilityTimeout is the bound of P4.
+	VisibilityTimeout = 5 * time.Second
+	// OperationTimeout is the bound of P5 for one Operation. The longest are an open (10 s),
+	// a write and a close (the default save_timeout of 30 s each), and an unlock (10 s).
+	OperationTimeout = 80 * time.Second
+)
+
+type checker struct {
+	uncertainty time.Duration
+	outages     outageList
+	report      *Report
+
+	operations      []*Operation // Sorted by Start, as is every slice derived from it.
+	siteByClient    map[int]string
+	completeClients map[int]bool
+	writeByVersion  map[Version]*Operation // For a version that was staged and then renamed, the rename.
+	// survivingVersions were acknowledged, or seen at a site that kept its state.
+	// Any other version may have taken effect, but nothing depends on it.
+	survivingVersions map[Version]bool
+	audits            []audit
+	manifestReads     map[string][]*Operation // By each path that the manifest names.
+	hasEveryHistory   bool
+	renameDirectories map[string]bool // The sources and destinations of renames between directories.
+}
+
+// Check checks histories against every promise. uncertainty bounds the difference
+// between any two clocks, those that timed faults included.
+func Check(histories []History, faults []Fault, uncertainty time.Duration) *Report {
+	c := &checker{uncertainty: uncertainty, outages: newOutageList(faults, uncertainty), report: newReport(faults, uncertainty)}
+	c.mergeHistories(histories)
+	c.indexVersions()
+	c.collectAudits()
+	c.indexManifestReads()
+	c.indexRenameDirectories()
+	for _, operation := range c.operations {
+		c.report.countOperation(operation)
+		c.checkOutcome(operation)
+	}
+	byPath := groupOperations(c.operations, func(operation *Operation) string { return operation.Path })
+	for _, path := range slices.Sorted(maps.Keys(byPath)) {
+		c.checkPath(path, byPath[path])
+	}
+	for source, renames := range groupOperations(c.operations, func(operation *Operation) string { return operation.Source }) {
+		c.checkRenames(source, selectKind(byPath[source], KindStage), renames)
+	}
+	c.report.sortViolations()
+	return c.report
+}
+
+func (c *checker) mergeHistories(histories []History) {
+	c.siteByClient, c.completeClients = map[int]string{}, map[int]bool{}
+	for _, history := range histories {
+		c.operations = append(c.operations, history.Operations...)
+		// An audit has its own file, which says nothing about the client's writes.
+		if len(selectKind(history.Operations, KindFinal, KindAudit)) < len(history.Operations) {
+			c.siteByClient[history.Client], c.completeClients[history.Client] = history.Site, history.IsComplete
+		}
+		if !history.IsComplete {
+			c.report.IncompleteHistoryCount++
+		}
+	}
+	c.report.ClientCount = len(c.siteByClient)
+	c.hasEveryHistory = c.report.IncompleteHistoryCount == 0 &&
+		!slices.ContainsFunc(c.operations, func(operation *Operation) bool { return !c.completeClients[operation.Host] })
+	slices.SortStableFunc(c.operations, func(a, b *Operation) int { return cmp.Compare(a.Start, b.Start) })
+}
+
+func (c *checker) indexVersions() {
+	c.writeByVersion, c.survivingVersions = map[Version]*Operation{}, map[Version]bool{}
+	for _, operation := range c.operations {
+		if !operation.Kind.isRead() && !operation.Version.IsZero() {
+			c.writeByVersion[operation.Version] = operation
+		}
+	}
+	for _, operation := range c.operations {
+		isAcknowledged := operation.isOK() && !operation.Kind.isRead()
+		if !isAcknowledged && c.outages.losesStateAfter(operation) {
+			continue
+		}
+		versions := append(slices.Clip(operation.Entries), operation.Previous)
+		if operation.isOK() {
+			versions = append(versions, operation.Version)
+		}
+		for _, version := range versions {
+			write := c.writeByVersion[version]
+			if write == nil || write.Path == operation.Path && (isAcknowledged || !c.mayBeUncommitted(operation, version)) {
+				c.survivingVersions[version] = true
+			}
+		}
+	}
+}
+
+// mayBeUncommitted reports whether reader may have seen version only because a mount sees its own uncommitted writes.
+func (c *checker) mayBeUncommitted(reader *Operation, version Version) bool {
+	write := c.writeByVersion[version]
+	return write != nil && !write.isOK() && write.Client == reader.Client && write.Source == "" && reader.Kind != KindFinal
+}
+
+func (c *checker) checkPath(path string, operations []*Operation) {
+	finals := c.listFinalReads(path)
+	c.checkConvergence(finals)
+	if len(selectKind(operations, KindStage, KindClaim, KindMove)) > 0 {
+		c.checkClaims(selectKind(operations, KindClaim), finals)
+		return
+	}
+	operations = append(slices.DeleteFunc(slices.Clone(operations), func(operation *Operation) bool { return operation.Kind == KindFinal }), finals...)
+	c.checkRegister(path, operations)
+	c.checkLog(operations, finals)
+	c.checkUpdates(selectKind(operations, KindUpdate), finals)
+}
+
+// isBefore reports whether earlier is before later on any two clocks.
+func (c *checker) isBefore(earlier, later Time) bool { return earlier.add(c.uncertainty) < later }
+
+// groupOperations omits the operations whose key is empty.
+func groupOperations(operations []*Operation, getKey func(*Operation) string) map[string][]*Operation {
+	groups := map[string][]*Operation{}
+	for _, operation := range operations {
+		if key := getKey(operation); key != "" {
+			groups[key] = append(groups[key], operation)
+		}
+	}
+	return groups
+}
+
+func selectOperations(operations []*Operation, keep func(*Operation) bool) []*Operation {
+	var selected []*Operation
+	for _, operation := range operations {
+		if keep(operation) {
+			selected = append(selected, operation)
+		}
+	}
+	return selected
+}
+
+func selectKind(operations []*Operation, kinds ...Kind) []*Operation {
+	return selectOperations(operations, func(operation *Operation) bool { return slices.Contains(kinds, operation.Kind) })
+}

@@ -1,0 +1,72 @@
+package history
+
+import (
+	"path"
+	"slices"
+)
+
+func (c *checker) indexRenameDirectories() {
+	c.renameDirectories = map[string]bool{}
+	for _, operation := range c.operations {
+		if from, to := path.Dir(operation.Source), path.Dir(operation.Path); operation.Source != "" && from != to {
+			c.renameDirectories[from], c.renameDirectories[to] = true, true
+		}
+	}
+}
+
+// findWinner returns the competitor that succeeded, or nil. A second one is a violation.
+func (c *checker) findWinner(competitors []*Operation) *Operation {
+	winners := selectOperations(competitors, (*Operation).isOK)
+	if len(winners) == 0 {
+		return nil
+	}
+	for _, other := range winners[1:] {
+		c.report.addViolation(PromiseConvergent, other, "succeeded, but so did %v", winners[0])
+	}
+	return winners[0]
+}
+
+// checkClaims checks the exclusive creations of one path.
+func (c *checker) checkClaims(claims, finals []*Operation) {
+	if len(claims) == 0 {
+		return
+	}
+	winner, candidates := c.findWinner(claims), selectOperations(claims, (*Operation).mayTakeEffect)
+	for _, claim := range claims {
+		if claim.Outcome == OutcomeRefused && c.hasEveryHistory && (len(candidates) == 0 || c.isBefore(claim.End, candidates[0].Start)) {
+			c.report.addViolation(PromiseConvergent, claim, "returned EEXIST, but no other client had created the name")
+		}
+	}
+	if winner != nil && len(finals) > 0 && (!finals[0].isOK() || finals[0].Version != winner.Version) {
+		c.report.addViolation(PromiseDurable, finals[0], "does not show %v", winner)
+	}
+}
+
+// checkRenames checks that what was staged at source ends under exactly one name.
+func (c *checker) checkRenames(source string, stages, renames []*Operation) {
+	winner := c.findWinner(renames)
+	if len(stages) == 0 || !stages[0].isOK() || len(c.audits) == 0 {
+		return
+	}
+	version := stages[0].Version
+	holdsVersion := func(path string) bool {
+		return slices.ContainsFunc(c.listFinalReads(path), func(read *Operation) bool { return read.Version == version })
+	}
+	isAtSource := holdsVersion(source)
+	applied := selectOperations(renames, func(rename *Operation) bool {
+		if rename.Kind == KindPublish { // A later publish may have replaced it, even before any read.
+			return c.survivingVersions[version] || !isAtSource
+		}
+		return holdsVersion(rename.Path)
+	})
+	switch {
+	case winner != nil && (isAtSource || !slices.Contains(applied, winner)):
+		c.report.addViolation(PromiseDurable, winner, "is not reflected in the final state of %s and its destination", source)
+	case len(applied) == 0 && !isAtSource:
+		c.report.addViolation(PromiseAllOrNothing, renames[0], "left neither %s nor a destination", source)
+	case len(applied) > 1 || len(applied) == 1 && isAtSource:
+		c.report.addViolation(PromiseAllOrNothing, applied[0], "left the content of %s under two names", source)
+	case len(applied) == 1 && !applied[0].mayTakeEffect():
+		c.report.addViolation(PromiseAllOrNothing, applied[0], "was refused, but took effect")
+	}
+}

@@ -1,0 +1,208 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/history"
+)
+
+const (
+	frameCount      = 4 // Per host.
+	sharedFrameName = "frame"
+	manifestName    = "latest"
+	referenceCount  = 4 // Per manifest.
+
+	inlineSize     = 2 << 10
+	oneChunkSize   = 100 << 10
+	threeChunkSize = 8<<20 + 1
+	// sizeVariation lets the size that stat returns identify a version.
+	sizeVariation = 32 << 10
+
+	maxHoldDuration = 20 * time.Second
+	// temporaryPeriod is the interval between a host's files that it later unlinks.
+	temporaryPeriod = 4 * time.Second
+)
+
+func chooseFrameSize() int {
+	size := oneChunkSize
+	if percentile := rand.N(100); percentile < 3 {
+		size = threeChunkSize
+	} else if percentile < 35 {
+		size = inlineSize
+	}
+	return size + rand.N(sizeVariation)
+}
+
+func writeFile(c call) error {
+	return os.WriteFile(c.getPath(), content{Version: c.Version, Size: c.Size}.encode(), 0o644)
+}
+
+func readFile(c call) error {
+	data, err := os.ReadFile(c.getPath())
+	if err != nil {
+		return err
+	}
+	if path.Base(path.Dir(c.Path)) == logsDirectory {
+		if c.Entries, err = decodeLog(data); len(c.Entries) > 0 {
+			c.Version = c.Entries[len(c.Entries)-1]
+		}
+		return err
+	}
+	if len(data) == 0 && path.Base(c.Path) == counterName {
+		return nil // Locking created it.
+	}
+	decoded, err := decodeContent(data)
+	c.Version, c.References = decoded.Version, decoded.References
+	return err
+}
+
+func statFile(c call) error {
+	info, err := os.Stat(c.getPath())
+	if err == nil {
+		c.Size = int(info.Size())
+	}
+	return err
+}
+
+// recordSave reports whether the save succeeded.
+func (c *client) recordSave(save history.Operation) (isSaved bool) {
+	c.pathLocks.tryRun(save.Path, func() {
+		save.Version, save.Size = c.newVersion(), chooseFrameSize()
+		isSaved = c.recordOperation(save, writeFile).Outcome == history.OutcomeOK
+	})
+	return isSaved
+}
+
+// recordRead returns the recorded operation, which is empty if this client is using the file.
+func (c *client) recordRead(read history.Operation) *history.Operation {
+	result := &history.Operation{}
+	c.pathLocks.tryRun(read.Path, func() { result = c.recordOperation(read, readFile) })
+	return result
+}
+
+func (c *client) saveFrame() {
+	c.recordSave(newOperation(history.KindSave, c.index, framesDirectory, rand.N(frameCount)))
+}
+
+// saveSharedFrame overwrites a file that the whole group overwrites.
+func (c *client) saveSharedFrame() {
+	if _, host := c.getPeriod(sharedPeriod); c.isHostReady(host) {
+		c.recordSave(newOperation(history.KindSave, host, sharedDirectory, sharedFrameName))
+	}
+}
+
+func (c *client) chooseFrameRead() history.Operation {
+	return newOperation(history.KindRead, c.chooseHost(), framesDirectory, rand.N(frameCount))
+}
+
+// readFrame stats a frame and then opens it.
+func (c *client) readFrame() {
+	read := c.chooseFrameRead()
+	c.pathLocks.tryRun(read.Path, func() {
+		stat := read
+		stat.Kind = history.KindStat
+		c.recordOperation(stat, statFile)
+		c.recordOperation(read, readFile)
+	})
+}
+
+// publishManifest reads frames of any site and publishes their versions by rename.
+func (c *client) publishManifest() {
+	manifest := content{Size: inlineSize, References: map[string]history.Version{}}
+	for range referenceCount {
+		if read := c.recordRead(c.chooseFrameRead()); read.Outcome == history.OutcomeOK {
+			manifest.References[read.Path] = read.Version
+		}
+	}
+	publish := newOperation(history.KindPublish, c.index, manifestsDirectory, manifestName)
+	c.stageAndRename(manifestsDirectory, manifest, publish, 0)
+}
+
+// followManifest reads a manifest and then the frames that it names.
+func (c *client) followManifest() {
+	manifest := c.recordRead(newOperation(history.KindRead, c.chooseHost(), manifestsDirectory, manifestName))
+	for framePath := range manifest.References {
+		read := history.Operation{Kind: history.KindRead, Path: framePath}
+		if _, err := fmt.Sscanf(framePath, "%d/", &read.Host); err == nil {
+			c.recordRead(read)
+		}
+	}
+}
+
+// holdDescriptor reads the start of a frame, and the whole of it once it has probably
+// been overwritten and released. The reread spans the life of the descriptor.
+func (c *client) holdDescriptor(ctx context.Context) {
+	var file *os.File
+	read := c.chooseFrameRead()
+	c.pathLocks.tryRun(read.Path, func() {
+		read = *c.recordOperation(read, func(c call) (err error) {
+			if file, err = os.Open(c.getPath()); err != nil {
+				return err
+			}
+			return readVersion(c, io.NewSectionReader(file, 0, entrySize), decodeHeader)
+		})
+	})
+	defer file.Close()
+	if read.Outcome != history.OutcomeOK {
+		return
+	}
+	reread := history.Operation{Kind: history.KindReread, Host: read.Host, Path: read.Path, Previous: read.Version}
+	c.recordOperation(reread, func(c call) error {
+		_ = core.Sleep(ctx, rand.N(maxHoldDuration))
+		if err := unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
+			return err
+		}
+		return readVersion(c, file, decodeContent)
+	})
+}
+
+func readVersion(c call, reader io.Reader, decode func([]byte) (content, error)) error {
+	data, err := io.ReadAll(reader)
+	if err != nil {
+		return err
+	}
+	decoded, err := decode(data)
+	c.Version = decoded.Version
+	return err
+}
+
+func newTemporaryOperation(kind history.Kind, host, period int) history.Operation {
+	operation := newOperation(kind, host, framesDirectory, fmt.Sprint("temporary-", period))
+	operation.IsTemporary = true
+	return operation
+}
+
+// saveAndUnlink saves a file under a new name and removes it one period later.
+func (c *client) saveAndUnlink(ctx context.Context) {
+	period, _ := c.getPeriod(temporaryPeriod)
+	isSaved := c.recordSave(newTemporaryOperation(history.KindSave, c.index, period))
+	if core.Sleep(ctx, temporaryPeriod) != nil || !isSaved {
+		return
+	}
+	unlink := newTemporaryOperation(history.KindUnlink, c.index, period)
+	unlink.Version = c.newVersion()
+	c.recordOperation(unlink, func(c call) error {
+		if err := unix.Unlink(c.getPath()); err != nil {
+			return err
+		}
+		return syncParent(c.getPath())
+	})
+}
+
+// saveNewFrame saves a file that is never overwritten, so that the audit shows
+// whether it survived all later faults.
+func (c *client) saveNewFrame() {
+	save := newOperation(history.KindSave, c.index, framesDirectory, "")
+	save.Version, save.Size = c.newVersion(), oneChunkSize
+	save.Path += fmt.Sprintf("permanent-%d", save.Version.Time)
+	c.recordOperation(save, writeFile)
+}

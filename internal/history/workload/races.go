@@ -1,0 +1,128 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/history"
+)
+
+// At the start of each racePeriod, all clients of a group attempt the same change.
+const racePeriod = 2 * time.Second
+
+// The types of race, which take turns.
+const (
+	raceExclusiveCreate = iota
+	raceMoveFile
+	raceMkdir
+	raceRenameNoReplace
+	raceMoveDirectory
+	raceTypeCount
+)
+
+// tokenFileName is the file that holds the version of a directory.
+const tokenFileName = "token"
+
+// waitForRace returns the number of the next race once it starts.
+func (c *client) waitForRace(ctx context.Context) (number int, err error) {
+	number, _ = c.getPeriod(racePeriod)
+	number++
+	return number, core.Sleep(ctx, time.Until(c.options.StartTime.Add(time.Duration(number)*racePeriod)))
+}
+
+func formatTokenName(raceNumber int) string { return fmt.Sprint("token-", raceNumber) }
+
+func (c *client) joinRace(ctx context.Context) {
+	number, err := c.waitForRace(ctx)
+	host := c.group[number%len(c.group)]
+	if err != nil || !c.isHostReady(host) {
+		return
+	}
+	claim := newOperation(history.KindClaim, host, racesDirectory, fmt.Sprint("claim-", number))
+	switch number % raceTypeCount {
+	case raceExclusiveCreate:
+		claim.Version, claim.Size = c.newVersion(), inlineSize
+		c.recordOperation(claim, createExclusively)
+	case raceMkdir:
+		c.recordOperation(claim, createDirectory)
+	case raceRenameNoReplace:
+		c.stageAndRename(racesDirectory, content{Size: oneChunkSize}, claim, unix.RENAME_NOREPLACE)
+	default:
+		move := newOperation(history.KindMove, c.index, racesDirectory, fmt.Sprint("moved-", number))
+		move.Source = formatPath(host, racesDirectory, formatTokenName(number))
+		c.recordRename(move, 0)
+	}
+}
+
+// stageToken creates the source of the race after the next, if this client is its host.
+func (c *client) stageToken(ctx context.Context) {
+	number, err := c.waitForRace(ctx)
+	if number++; err != nil || c.group[number%len(c.group)] != c.index {
+		return
+	}
+	stage := newOperation(history.KindStage, c.index, racesDirectory, formatTokenName(number))
+	stage.Version = c.newVersion()
+	if raceType := number % raceTypeCount; raceType == raceMoveFile || raceType == raceMoveDirectory {
+		c.recordOperation(stage, func(c call) error { return createToken(c, raceType == raceMoveDirectory) })
+	}
+}
+
+// createToken uses a temporary name, so that no client moves an incomplete token.
+func createToken(c call, isDirectory bool) error {
+	temporaryPath := c.getPath() + ".tmp"
+	filePath := temporaryPath
+	if isDirectory {
+		if err := os.Mkdir(temporaryPath, 0o755); err != nil {
+			return err
+		}
+		filePath = filepath.Join(temporaryPath, tokenFileName)
+	}
+	if err := os.WriteFile(filePath, content{Version: c.Version, Size: oneChunkSize}.encode(), 0o644); err != nil {
+		return err
+	}
+	return unix.Rename(temporaryPath, c.getPath())
+}
+
+func createExclusively(c call) error {
+	file, err := os.OpenFile(c.getPath(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return convertToRefusal(err, unix.EEXIST)
+	}
+	_, err = file.Write(content{Version: c.Version, Size: c.Size}.encode())
+	return errors.Join(err, file.Close())
+}
+
+func createDirectory(c call) error {
+	if err := os.Mkdir(c.getPath(), 0o755); err != nil {
+		return convertToRefusal(err, unix.EEXIST)
+	}
+	return syncParent(c.getPath())
+}
+
+// stageAndRename saves a new version of staged in one of this client's directories, as the source of rename.
+func (c *client) stageAndRename(directory string, staged content, rename history.Operation, flags uint) {
+	staged.Version = c.newVersion()
+	stage := newOperation(history.KindStage, c.index, directory, fmt.Sprintf("staged-%d", staged.Version.Time))
+	stage.Version, rename.Version, rename.Source = staged.Version, staged.Version, stage.Path
+	result := c.recordOperation(stage, func(c call) error { return os.WriteFile(c.getPath(), staged.encode(), 0o644) })
+	if result.Outcome == history.OutcomeOK {
+		c.recordRename(rename, flags)
+	}
+}
+
+func (c *client) recordRename(rename history.Operation, flags uint) {
+	c.recordOperation(rename, func(c call) error {
+		err := os.NewSyscallError("rename", unix.Renameat2(unix.AT_FDCWD, c.getSourcePath(), unix.AT_FDCWD, c.getPath(), flags))
+		if flags == unix.RENAME_NOREPLACE {
+			return convertToRefusal(err, unix.EEXIST)
+		}
+		return err
+	})
+}
