@@ -31,6 +31,15 @@ func (c *Cluster) PartitionOneWay(ctx context.Context, from, to string) error {
 	return c.getEmulator().AddPartitions(ctx, partition)
 }
 
+// Reconnect ends the partitions between two sides, in both directions, and no others.
+func (c *Cluster) Reconnect(ctx context.Context, side, otherSide string) error {
+	partition, err := c.newPartition(side, otherSide)
+	if err != nil {
+		return err
+	}
+	return c.getEmulator().ClearPartitions(ctx, partition, emulator.Partition{From: partition.To, To: partition.From})
+}
+
 // Heal ends every partition.
 func (c *Cluster) Heal(ctx context.Context) error { return c.getEmulator().ClearPartitions(ctx) }
 

@@ -3,6 +3,7 @@ package devcluster
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
@@ -22,7 +23,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	for _, process := range status.Nodes {
 		running[process.Name] = process.State == StateRunning
 	}
-	return c.waitForProbes(ctx, func(probes monitor.Probes) error {
+	return c.waitForProbes(ctx, status.Nodes, nil, func(probes monitor.Probes) error {
 		var required monitor.Probes
 		locationsByRole := map[config.Role]core.LocationSet{}
 		if running[config.BucketName] {
@@ -75,7 +76,7 @@ func (c *Cluster) waitForMountableSites(ctx context.Context, mounts []Process) (
 	if len(mounts) == 0 {
 		return nil, nil
 	}
-	err = c.waitForProbes(ctx, func(probes monitor.Probes) error {
+	err = c.waitForProbes(ctx, mounts, nil, func(probes monitor.Probes) error {
 		mountable = nil
 		for _, site := range c.Config().Sites {
 			siteMounts := filterProcesses(mounts, func(mount Process) bool { return mount.Site == site.Name })
@@ -98,7 +99,7 @@ func (c *Cluster) FindLeader(ctx context.Context, siteName string) (name string,
 	if err != nil {
 		return "", err
 	}
-	err = c.waitForProbes(ctx, func(probes monitor.Probes) error {
+	err = c.waitForSite(ctx, site.Name, func(probes monitor.Probes) error {
 		name, err = findReadyLeader(probes, site)
 		return err
 	})
@@ -112,16 +113,40 @@ func findReadyLeader(probes monitor.Probes, site config.Site) (string, error) {
 	return "", fmt.Errorf("site %s has no ready leader", site.Name)
 }
 
-// waitForProbes polls all nodes until check accepts their answers. It fails at once if a node exits meanwhile.
-func (c *Cluster) waitForProbes(ctx context.Context, check func(monitor.Probes) error) error {
+// WaitUntilSiteReady returns once every node of one site serves, whatever the state of the others.
+func (c *Cluster) WaitUntilSiteReady(ctx context.Context, siteName string) error {
+	return c.waitForSite(ctx, siteName, func(probes monitor.Probes) error {
+		for _, probe := range probes {
+			if err := c.checkNodeReady(probe, 0); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (c *Cluster) waitForSite(ctx context.Context, siteName string, check func(monitor.Probes) error) error {
+	site, err := c.Config().FindSite(siteName)
+	if err != nil {
+		return err
+	}
+	return c.waitForProbes(ctx, []Process{{Site: site.Name}}, []config.Site{site}, check)
+}
+
+// waitForProbes polls the nodes of probedSites, or of all if it is nil, until check accepts
+// their answers. It fails at once if a node exits meanwhile at the site of one of dependents.
+func (c *Cluster) waitForProbes(ctx context.Context, dependents []Process, probedSites []config.Site, check func(monitor.Probes) error) error {
 	endpoint, err := c.OpenAdminEndpoint()
 	if err != nil {
 		return err
 	}
 	defer endpoint.Close()
-	nodes := filterProcesses(c.ListProcesses(), func(process Process) bool { return process.isNode() && process.State == StateRunning })
+	nodes := filterProcesses(c.ListProcesses(), func(process Process) bool {
+		return process.isNode() && process.State == StateRunning &&
+			slices.ContainsFunc(dependents, func(dependent Process) bool { return dependent.Site == process.Site })
+	})
 	return waitUntil(ctx, startTimeout, func() error {
-		err := check(monitor.ProbeNodes(ctx, endpoint))
+		err := check(monitor.ProbeNodes(ctx, endpoint, probedSites...))
 		if err != nil {
 			if exitErr := applyConcurrently(nodes, Process.checkAlive); exitErr != nil {
 				return exitErr

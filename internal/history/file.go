@@ -1,13 +1,19 @@
 package history
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 )
+
+// FileSuffix ends the name of a history file.
+const FileSuffix = ".history"
 
 const formatVersion = 1
 
@@ -70,20 +76,59 @@ func (w *Writer) Close() error {
 	return errors.Join(w.err, w.file.Sync(), w.file.Close())
 }
 
-// ReadFiles reads history files. A truncated one gives an incomplete History.
-func ReadFiles(paths []string) ([]History, error) {
-	histories := make([]History, len(paths))
-	for index, path := range paths {
+// ReadDirectories reads every history file below directories. A truncated one gives an incomplete History.
+func ReadDirectories(directories ...string) ([]History, error) {
+	var histories []History
+	readFile := func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != FileSuffix {
+			return err
+		}
 		file, err := os.Open(path)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		histories[index], err = decodeHistory(file)
-		if err := errors.Join(err, file.Close()); err != nil {
-			return nil, fmt.Errorf("history %s: %w", path, err)
+		defer file.Close()
+		history, err := decodeHistory(file)
+		if err != nil {
+			return fmt.Errorf("history %s: %w", path, err)
+		}
+		histories = append(histories, history)
+		return nil
+	}
+	for _, directory := range directories {
+		if err := filepath.WalkDir(directory, readFile); err != nil {
+			return nil, err
 		}
 	}
 	return histories, nil
+}
+
+// AppendFault adds a line to the file of faults at path.
+func AppendFault(path string, fault Fault) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	return errors.Join(json.NewEncoder(file).Encode(fault), file.Close())
+}
+
+// ReadFaults reads a file with one JSON object per Fault.
+func ReadFaults(path string) ([]Fault, error) {
+	content, err := os.ReadFile(path)
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.DisallowUnknownFields()
+	var faults []Fault
+	for decoder.More() {
+		var fault Fault
+		if err := decoder.Decode(&fault); err != nil {
+			return nil, fmt.Errorf("%s: fault %d: %w", path, len(faults)+1, err)
+		}
+		if fault.Start.IsZero() || fault.End.Before(fault.Start) {
+			return nil, fmt.Errorf("%s: fault %d needs a start, and an end that does not precede it", path, len(faults)+1)
+		}
+		faults = append(faults, fault)
+	}
+	return faults, err
 }
 
 func decodeHistory(reader io.Reader) (History, error) {

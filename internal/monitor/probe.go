@@ -25,10 +25,13 @@ type Probe struct {
 // Probes has one Probe for each node, in the order of the configuration.
 type Probes []Probe
 
-// ProbeNodes asks every node for its status, concurrently.
-func ProbeNodes(ctx context.Context, endpoint *transport.Endpoint) Probes {
+// ProbeNodes asks every node of sites, by default of all sites, for its status, concurrently.
+func ProbeNodes(ctx context.Context, endpoint *transport.Endpoint, sites ...config.Site) Probes {
+	if len(sites) == 0 {
+		sites = endpoint.Config().Sites
+	}
 	var probes Probes
-	for _, site := range endpoint.Config().Sites {
+	for _, site := range sites {
 		for _, node := range site.Nodes {
 			probes = append(probes, Probe{Node: node})
 		}

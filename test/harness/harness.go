@@ -5,7 +5,6 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"regexp"
 	"testing"
 	"time"
 
@@ -25,8 +24,6 @@ const (
 	pollInterval     = 20 * time.Millisecond
 	logTailLineCount = 15
 )
-
-var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*(\n.*){0,40}`)
 
 // Cluster is a running dev cluster that belongs to one test.
 type Cluster struct {
@@ -78,14 +75,8 @@ func CreateClusterDirectory(t testing.TB) string {
 }
 
 func inspectLogs(t testing.TB, cluster *devcluster.Cluster) {
-	processes := cluster.ListProcesses()
-	for _, process := range processes {
-		content, _ := os.ReadFile(process.LogPath)
-		if crash := crashPattern.Find(content); crash != nil {
-			t.Errorf("%s crashed:\n%s", process.Name, crash)
-		}
-	}
-	for _, process := range processes {
+	assert.NoError(t, cluster.FindCrashes())
+	for _, process := range cluster.ListProcesses() {
 		if tail := process.ReadLogTail(logTailLineCount); t.Failed() && tail != "" {
 			t.Logf("log of %s (%s):\n%s", process.Name, process.State, tail)
 		}

@@ -15,18 +15,16 @@ const (
 )
 
 // ServeHTTP is the control interface that Client calls. PUT adds partitions,
-// DELETE removes them all, and every response is the resulting Status.
+// DELETE removes them, and every response is the resulting Status.
 func (e *Emulator) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	switch request.Method {
-	case http.MethodPut:
+	changes := map[string]func([]Partition){http.MethodPut: e.partitions.add, http.MethodDelete: e.partitions.remove}
+	if change := changes[request.Method]; change != nil {
 		var partitions []Partition
 		if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxControlRequestSize)).Decode(&partitions); err != nil {
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 			return
 		}
-		e.partitions.add(partitions)
-	case http.MethodDelete:
-		e.partitions.clear()
+		change(partitions)
 	}
 	_ = json.NewEncoder(writer).Encode(e.GetStatus())
 }
@@ -47,9 +45,9 @@ func (c Client) AddPartitions(ctx context.Context, partitions ...Partition) erro
 	return err
 }
 
-// ClearPartitions ends every partition.
-func (c Client) ClearPartitions(ctx context.Context) error {
-	_, err := c.sendRequest(ctx, http.MethodDelete, nil)
+// ClearPartitions ends partitions or, without any, every partition.
+func (c Client) ClearPartitions(ctx context.Context, partitions ...Partition) error {
+	_, err := c.sendRequest(ctx, http.MethodDelete, partitions)
 	return err
 }
 

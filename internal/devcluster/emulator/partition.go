@@ -52,9 +52,12 @@ func (t *partitionTable) add(partitions []Partition) {
 	}
 }
 
-func (t *partitionTable) clear() {
+// remove ends partitions, or all if there are none.
+func (t *partitionTable) remove(partitions []Partition) {
 	t.mutex.Lock()
-	t.partitions = nil
+	t.partitions = slices.DeleteFunc(slices.Clone(t.partitions), func(partition Partition) bool {
+		return len(partitions) == 0 || slices.Contains(partitions, partition)
+	})
 	t.mutex.Unlock()
 	t.healed.Broadcast()
 }

@@ -11,19 +11,20 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/history"
+	"github.com/tallowmere/shotfs/internal/mountcontrol"
 )
 
 const maxConcurrentAuditReads = 64
 
-// Audit calls syncTree on the run's directory and then records a read of everything
+// Audit syncs the run's directory and then records a read of everything
 // in it. Every client must have stopped, and every fault must have ended.
-func Audit(ctx context.Context, options Options, syncTree func(ctx context.Context, path string) error) error {
+func Audit(ctx context.Context, options Options) error {
 	recorder, err := options.newRecorder(options.getOutputPath("audit"))
 	if err != nil {
 		return err
 	}
 	recorder.recordOperation(history.Operation{Kind: history.KindAudit}, func(call) error {
-		if err = syncTree(ctx, recorder.runDirectory); err == nil {
+		if err = mountcontrol.Sync(ctx, recorder.runDirectory); err == nil {
 			err = recorder.readTree(ctx)
 		}
 		return err

@@ -25,6 +25,8 @@ const Policy = `rules:
 - {match: /faults-*/*/frames/0, place_on: bucket, evict_origin: true}
 `
 
+const minLoad, maxLoad = 0.001, 1000
+
 // minGroupSize keeps the contention for each file independent of the number of clients.
 const minGroupSize = 12
 
@@ -48,11 +50,19 @@ type Options struct {
 	OutputDirectory    string
 }
 
+// ValidateLoad checks a value of Options.Load.
+func ValidateLoad(load float64) error {
+	if isInRange := load >= minLoad && load <= maxLoad; !isInRange {
+		return core.Errorf(core.KindInvalid, "load is %v, expected %v to %v", load, minLoad, maxLoad)
+	}
+	return nil
+}
+
 // GetHistoryPath returns the file that Record creates once the client is ready.
 func (o Options) GetHistoryPath() string { return o.getOutputPath("client") }
 
 func (o Options) getOutputPath(prefix string) string {
-	return filepath.Join(o.OutputDirectory, fmt.Sprintf("%s-%d.history", prefix, o.Index))
+	return filepath.Join(o.OutputDirectory, fmt.Sprintf("%s-%d%s", prefix, o.Index, history.FileSuffix))
 }
 
 func (o Options) getRunDirectory() string {
@@ -117,6 +127,9 @@ func (c *client) listActivities(ctx context.Context) []activity {
 // Record runs one client from options.StartTime until ctx ends, and then waits up
 // to history.OperationTimeout for the operations in progress.
 func Record(ctx context.Context, options Options) error {
+	if err := ValidateLoad(options.Load); err != nil {
+		return err
+	}
 	for err := createDirectories(options); err != nil; err = createDirectories(options) {
 		if core.Sleep(ctx, time.Second) != nil {
 			return fmt.Errorf("create the directories of client %d: %w", options.Index, err)

@@ -1,0 +1,170 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/devcluster"
+	"github.com/tallowmere/shotfs/internal/history"
+	"github.com/tallowmere/shotfs/internal/history/faultrun"
+	"github.com/tallowmere/shotfs/internal/history/workload"
+)
+
+const loadFlagUsage = "`FACTOR` on each mount's rate of operations"
+
+func init() { workloadConstructors = append(workloadConstructors, newBenchFaultsCommand) }
+
+func newBenchFaultsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "faults",
+		Short: "Check every promise on a loaded cluster while nodes, links and sites fail",
+		Long: `Start a dev cluster, record what clients send and receive through its mounts during a
+seeded schedule of faults, and check the record. The exit code is 1 if a promise was
+broken or the cluster did not recover. The subcommands do the same on separate machines,
+with faults that you inject.
+
+Kinds of fault: ` + strings.Join(faultrun.ListKinds(), ", "),
+		Args: cobra.NoArgs,
+	}
+	command.AddCommand(newFaultsRecordCommand(), newFaultsAuditCommand(), newFaultsCheckCommand())
+	options := faultrun.Options{Cluster: devcluster.Options{Topology: devcluster.NewThreeSiteTopology()}}
+	flags := command.Flags()
+	topologyPath := flags.String("topology", "", "topology `FILE` (default: three sites)")
+	flags.IntVar(&options.FaultCount, "faults", 50, "`NUMBER` of faults")
+	flags.StringSliceVar(&options.Kinds, "kinds", nil, "inject only these `KINDS` of fault")
+	flags.Uint64Var(&options.Seed, "seed", 1, "`NUMBER` that determines the schedule")
+	mountCount := flags.Uint16("mounts", 2, "`NUMBER` of mounts per site")
+	flags.Float64Var(&options.Load, "load", 1, loadFlagUsage)
+	flags.StringVar(&options.Cluster.Directory, "output", "", "keep the cluster, its logs and the histories in `DIR` (default: keep them only after a failure)")
+	addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if options.Cluster.MountCount = int(*mountCount); *topologyPath != "" {
+			if options.Cluster.Topology, err = devcluster.LoadTopology(*topologyPath); err != nil {
+				return err
+			}
+		}
+		if err := options.Validate(); err != nil {
+			return err
+		}
+		if options.Cluster.Directory != "" {
+			return runFaults(command, options)
+		}
+		if options.Cluster.Directory, err = os.MkdirTemp("", "shotfs-faults-"); err != nil {
+			return err
+		}
+		if err = runFaults(command, options); err != nil && command.Context().Err() == nil {
+			return fmt.Errorf("%w\nthe logs and histories are in %s", err, options.Cluster.Directory)
+		}
+		return errors.Join(err, os.RemoveAll(options.Cluster.Directory))
+	}
+	return command
+}
+
+func runFaults(command *cobra.Command, options faultrun.Options) (err error) {
+	if options.Cluster.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	progress := startProgress(command, "Injecting faults")
+	options.ReportProgress = progress.update
+	report, err := faultrun.Run(command.Context(), options)
+	progress.stop()
+	if report == nil {
+		return err
+	}
+	return errors.Join(printReport(command, report, report.WriteText), err, report.CheckResults())
+}
+
+// newFaultsWorkerCommand returns a command that calls run for each mount point, concurrently.
+func newFaultsWorkerCommand(name, description string, run func(context.Context, workload.Options) error) *cobra.Command {
+	command := &cobra.Command{Use: name + " MOUNT_POINT...", Short: description, Args: cobra.MinimumNArgs(1)}
+	site := addRequiredFlag(command, "site", "the `SITE` of the mounts")
+	outputDirectory := addRequiredFlag(command, "output", "`DIR` for the history files")
+	workerIndex := command.Flags().Uint16("worker", 0, "this machine's unique `INDEX`, from 0")
+	startSeconds := command.Flags().Int64("start", 0, "the run's start in `SECONDS` since the epoch, the same on every machine (required)")
+	cobra.CheckErr(command.MarkFlagRequired("start"))
+	command.RunE = func(command *cobra.Command, mountPoints []string) error {
+		var group errgroup.Group
+		for index, mountPoint := range mountPoints {
+			group.Go(func() error {
+				return run(command.Context(), workload.Options{
+					Site: strings.ToLower(*site), Directory: mountPoint, Index: int(*workerIndex)*len(mountPoints) + index, ClientCount: len(mountPoints),
+					StartTime: time.Unix(*startSeconds, 0), OutputDirectory: *outputDirectory,
+				})
+			})
+		}
+		return group.Wait()
+	}
+	return command
+}
+
+func newFaultsRecordCommand() *cobra.Command {
+	var workerCount uint16
+	var load float64
+	var duration time.Duration
+	command := newFaultsWorkerCommand("record", "Run the workload on this machine's mounts, and record it", func(ctx context.Context, options workload.Options) error {
+		options.Load, options.ClientCount = load, options.ClientCount*int(max(workerCount, 1))
+		if duration > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithDeadline(ctx, options.StartTime.Add(duration))
+			defer cancel()
+		}
+		return workload.Record(ctx, options)
+	})
+	command.Long = command.Short + `.
+
+Each mount is one client, with the index WORKER * (number of mount points) + position.
+Give every worker the same number of mount points. First apply this policy:
+
+` + workload.Policy
+	command.Flags().Uint16Var(&workerCount, "workers", 1, "`NUMBER` of machines that record")
+	command.Flags().Float64Var(&load, "load", 1, loadFlagUsage)
+	command.Flags().Var((*config.Duration)(&duration), "duration", "stop this long after the start (default: at SIGTERM or SIGINT)")
+	return command
+}
+
+func newFaultsAuditCommand() *cobra.Command {
+	return newFaultsWorkerCommand("audit", "Record a read of every file, at one mount per site, once all recording and faults have ended", workload.Audit)
+}
+
+func newFaultsCheckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "check DIR...",
+		Short: "Merge the history files below directories, and check every promise",
+		Long: `Merge the history files below directories, and check every promise.
+
+The intervals file has one JSON object per fault. Its end is when the recovery ended:
+
+  {"kind": "cut", "start": "2027-01-08T04:10:00Z", "end": "2027-01-08T04:10:30Z", "locations": ["van"]}
+
+"locations" lists the sites, or "bucket", that were down, cut off or without a quorum;
+"clients" lists the indexes of mounts that were. Add "loses_state": true if the site was
+destroyed or restored, and "retires": true if it was retired. A fault that lists nothing,
+such as the loss of one node, permits no error and no delay.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	intervalsPath := command.Flags().String("intervals", os.DevNull, "`FILE` with the intervals of the faults")
+	uncertainty := command.Flags().Duration("clock-uncertainty", 0, "the largest difference between any two machines' clocks (required)")
+	cobra.CheckErr(command.MarkFlagRequired("clock-uncertainty"))
+	command.RunE = func(command *cobra.Command, directories []string) error {
+		if *uncertainty < 0 {
+			return core.Errorf(core.KindInvalid, "--clock-uncertainty is %v, expected at least 0", *uncertainty)
+		}
+		histories, historyErr := history.ReadDirectories(directories...)
+		faults, err := history.ReadFaults(*intervalsPath)
+		if err = errors.Join(historyErr, err); err != nil {
+			return core.Errorf(core.KindInvalid, "%w", err)
+		}
+		report := history.Check(histories, faults, *uncertainty)
+		return errors.Join(printReport(command, report, report.WriteText), report.CheckResults())
+	}
+	return command
+}

@@ -1,0 +1,89 @@
+// Package faultydisk injects disk faults into a process's data directory, with no
+// support from that process and no privileges.
+package faultydisk
+
+import (
+	"errors"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tallowmere/shotfs/internal/mountpoint"
+)
+
+const backingSuffix = ".backing"
+
+// Disk is a FUSE file system that forwards to a directory's real content.
+type Disk struct {
+	directory  string
+	fileSystem fileSystem
+}
+
+type fileSystem struct {
+	fuse.RawFileSystem
+	isFull    atomic.Bool
+	syncDelay atomic.Int64
+}
+
+// Attach puts a Disk under directory, which must not be in use.
+func Attach(directory string) (*Disk, error) {
+	if err := os.Rename(directory, directory+backingSuffix); err != nil {
+		return nil, err
+	}
+	disk := &Disk{directory: directory}
+	if err := disk.mountFileSystem(); err != nil {
+		return nil, errors.Join(err, disk.Detach())
+	}
+	return disk, nil
+}
+
+func (d *Disk) mountFileSystem() error {
+	root, err := fs.NewLoopbackRoot(d.directory + backingSuffix)
+	if err := errors.Join(err, os.Mkdir(d.directory, 0o700)); err != nil {
+		return err
+	}
+	// Passthrough writes would bypass Write. The name lets package mountpoint detach it.
+	options := fs.Options{MountOptions: fuse.MountOptions{Name: "shotfs", DirectMount: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH, DisableXAttrs: true}}
+	d.fileSystem.RawFileSystem = fs.NewNodeFS(root, &options)
+	server, err := fuse.NewServer(&d.fileSystem, d.directory, &options.MountOptions)
+	if err != nil {
+		return err
+	}
+	go server.Serve()
+	return server.WaitMount()
+}
+
+// Detach restores the plain directory, which must not be in use.
+func (d *Disk) Detach() error {
+	return errors.Join(mountpoint.Detach(d.directory), syscall.Rename(d.directory+backingSuffix, d.directory))
+}
+
+// SetFull sets whether statfs shows no free space and writes fail with ENOSPC.
+func (d *Disk) SetFull(isFull bool) { d.fileSystem.isFull.Store(isFull) }
+
+// SetSyncDelay sets the time that each fsync takes in addition.
+func (d *Disk) SetSyncDelay(delay time.Duration) { d.fileSystem.syncDelay.Store(int64(delay)) }
+
+func (f *fileSystem) Write(cancel <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	if f.isFull.Load() {
+		return 0, fuse.Status(syscall.ENOSPC)
+	}
+	return f.RawFileSystem.Write(cancel, input, data)
+}
+
+func (f *fileSystem) StatFs(cancel <-chan struct{}, input *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	status := f.RawFileSystem.StatFs(cancel, input, out)
+	if f.isFull.Load() {
+		out.Bfree, out.Bavail = 0, 0
+	}
+	return status
+}
+
+func (f *fileSystem) Fsync(cancel <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
+	time.Sleep(time.Duration(f.syncDelay.Load()))
+	return f.RawFileSystem.Fsync(cancel, input)
+}

@@ -1,0 +1,80 @@
+package faultrun
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/devcluster/faultydisk"
+)
+
+const (
+	destroySiteName  = "destroy-site"
+	newSiteRoundTrip = 120 * time.Millisecond
+	// reconnectTimeout after a location returns, operations that need it must succeed again.
+	reconnectTimeout = 2 * time.Second
+)
+
+// listSiteFaults returns the faults that affect a whole location, its links or its data.
+func listSiteFaults() []faultKind {
+	return []faultKind{
+		defineFault("kill-site", selectSite, killTarget, waitForDuration, startTarget, waitForSite, waitForLinks),
+		defineFault("pause-site", selectSite, pauseTarget, waitForDuration, resumeTarget, waitForSite, waitForLinks),
+		defineFault("cut-site", selectSite, partition{}.cutTarget, waitForLinks),
+		defineFault("cut-site-one-way", selectSite, partition{isOneWay: true}.cutTarget, waitForLinks),
+		defineFault("flap-site", selectSite, partition{isFlapping: true}.cutTarget, waitForLinks),
+		defineFault("cut-link", selectSiteLink, partition{isSingleLink: true}.cutTarget),
+		defineFault("cut-link-one-way", selectSiteLink, partition{isSingleLink: true, isOneWay: true}.cutTarget),
+		defineFault("flap-link", selectSiteLink, partition{isSingleLink: true, isFlapping: true}.cutTarget),
+		defineFault("kill-bucket", selectBucket, killTarget, waitForDuration, startTarget, waitForLinks),
+		defineFault("cut-bucket", selectBucket, partition{}.cutTarget, waitForLinks),
+		defineFault("empty-volume-disk", selectVolume, requireRepair, killTarget, wipeDisk, startTarget, waitForSite),
+		defineFault("old-volume-disk", selectVolume, requireRepair, pauseTarget, backUpDisk, resumeTarget, waitForDuration, killTarget, restoreDisk, startTarget, waitForSite),
+		defineFault("flip-chunk-bits", selectVolume, requireRepair, flipChunkBits, waitForDuration),
+		defineFault("restore-site", selectSite, requireRepair, markStateLost, pauseTarget, backUpDisk, resumeTarget, waitForDuration, killTarget, restoreDisk, startRestored, waitForSite, waitForLinks),
+		defineFault(destroySiteName, selectSite, requireRepair, markStateLost, killTarget, stopTarget, wipeDisk, waitForDuration, retireSite, addSite),
+	}
+}
+
+// waitForLinks covers the time in which heartbeats show that a location has returned.
+func waitForLinks(ctx context.Context, _ *injection) error { return core.Sleep(ctx, reconnectTimeout) }
+
+func requireRepair(_ context.Context, i *injection) error {
+	i.needsRepair = true
+	return nil
+}
+
+func markStateLost(_ context.Context, i *injection) error {
+	i.record.LosesState = true
+	return nil
+}
+
+func flipChunkBits(_ context.Context, i *injection) error {
+	return faultydisk.FlipBits(i.process.DataDirectory, "*.segment")
+}
+
+func startRestored(ctx context.Context, i *injection) error {
+	return i.cluster.StartWithMetaFlags(ctx, i.site, "--restored")
+}
+
+func retireSite(ctx context.Context, i *injection) error {
+	i.record.Retires = true
+	i.sites = slices.DeleteFunc(i.sites, func(site string) bool { return site == i.site })
+	return errors.Join(i.clients.stopClients(i.site), i.retryCommand(ctx, "site", "retire", i.site, "--heir", i.otherSite, "--force"))
+}
+
+func addSite(ctx context.Context, i *injection) error {
+	i.sites = append(i.sites, i.newSite)
+	if err := i.cluster.AddSite(ctx, i.newSite, newSiteRoundTrip); err != nil {
+		return err
+	}
+	if err := i.retryCommand(ctx, "site", "add", i.newSite); err != nil {
+		return err
+	}
+	if err := i.cluster.Start(ctx, i.newSite); err != nil {
+		return err
+	}
+	return i.startClients(ctx)
+}
