@@ -18,12 +18,13 @@ func TestRandomPlansConvergeSafely(t *testing.T) {
 	for seed := range uint64(20000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		drawSet := func() core.LocationSet { return core.LocationSet(random.Uint64()) & existing }
+		drawSparseSet := func() core.LocationSet { return drawSet() & core.LocationSet(random.Uint64()) }
 		objective := policy.Objective{Allowed: core.AllLocations, EvictOrigin: random.IntN(2) == 0, SiteDurability: random.IntN(4) == 0}
 		if allowed := drawSet(); allowed.Len() >= failureDomainCount && random.IntN(2) == 0 {
 			objective.Allowed, objective.Confined = allowed, true
 		}
-		objective.PlaceOn = drawSet() & drawSet() & objective.Allowed
-		chunk := &pb.Chunk{Locations: uint64(cmp.Or(drawSet()&drawSet(), inlineSet))}
+		objective.PlaceOn = drawSparseSet() & objective.Allowed
+		chunk := &pb.Chunk{Locations: uint64(cmp.Or(drawSparseSet(), inlineSet))}
 		f := &file{inode: &pb.Inode{Id: seed, OwnerSite: 1}, objective: objective, current: &pb.Version{Origin: 2, Chunks: []*pb.Chunk{chunk}}}
 		view := *newTopology(0, existing, nil)
 

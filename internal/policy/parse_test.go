@@ -40,7 +40,7 @@ func TestInvalidPolicyNamesLineAndCause(t *testing.T) {
 		"# comment":                     "line 1: expected the key rules",
 		"rule: []":                      `line 1: unknown key "rule"`,
 		"rules:\n  name: a":             "line 2: rules: expected a list",
-		"rules:\n\t- name: a":           "line 2: found character",
+		"rules:\n\t- name: a":           "line 2: a tab in the indentation",
 		strings.Repeat("#", 1<<20+1):    "the limit is 1048576",
 		formatRules("place_on: lon"):    `line 2: rule "rule-1" has no match key`,
 		formatRules("match: /a"):        "has no effect",

@@ -47,7 +47,9 @@ func TestFullSiteEvictsCacheThenReportsUnmetObjectives(t *testing.T) {
 	const originOnlyRule = "match: /**, durability: site"
 	c.applyPolicy(originOnlyRule, "match: /fits/**, place_on: mum")
 	excess := c.writeFiles("lon", "excess", slices.Repeat([]int{largeSize}, 10)...)
-	c.Run(t, "prefetch", c.GetPath("lon", "excess"), "--site", "mum")
+	// Reads fill the caches. A prefetch of more than they hold may rightly fail.
+	c.syncSite("mum")
+	c.requireContents("mum", excess)
 	c.writeFiles("lon", "fits", largeSize, largeSize)
 	c.waitForAlignment("fits")
 

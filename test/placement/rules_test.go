@@ -114,7 +114,7 @@ func checkEqual[T comparable](expected, actual T) error {
 	return nil
 }
 
-func checkColdInlineFileMovesToVolumes(t *testing.T, c cluster) {
+func checkColdInlineFileMovesToVolumes(_ *testing.T, c cluster) {
 	files := c.writeFiles("lon", "inline", smallSize)
 	c.requireInstances("inline/0.exr", "inline")
 	c.applyPolicy("match: /inline/**, keep_inline: 0, place_on: van")
