@@ -56,12 +56,16 @@ func (c *checker) checkRegister(path string, operations []*Operation) {
 		}
 	}
 	r.accumulateBounds()
+	regressionCount := c.report.ViolationCounts[PromiseMonotonic] + c.report.ViolationCounts[PromiseDurable]
 	for _, observation := range observations {
 		if observation.Kind.isRead() {
 			r.checkBounds(observation)
 		}
 	}
-	c.checkVersionOrder(sites)
+	// A regression is also a cycle in the order of versions, which needs no second report.
+	if regressionCount == c.report.ViolationCounts[PromiseMonotonic]+c.report.ViolationCounts[PromiseDurable] {
+		c.checkVersionOrder(sites)
+	}
 }
 
 // listObservations returns the operations that show which version was current at
