@@ -1,0 +1,54 @@
+# Keeping the promises through the kernel's caches
+
+## Problem
+
+The kernel's caches are what makes FUSE fast, and each of them can show an old or a mixed version. A request costs
+70 to 140 µs, so a request for each 4 KiB write or each path component is too slow.
+
+## Writes: writeback cache, not passthrough
+
+| Option | 4 KiB writes into a null file system | Verdict |
+| --- | --- | --- |
+| Write-through | 20 MB/s | Far below the target of 500 MB/s |
+| Passthrough to a spool file | 650 MB/s | Needs root and Linux 6.9. The mount does not see which ranges changed, so it cannot stream chunks or reuse unchanged ones. Not built |
+| Writeback cache | 650 MB/s | Chosen: works for every user and kernel |
+
+Those figures are from the study before the design. The real mount took a 128 MiB file in 4 KiB calls at 305, 421 and
+513 MB/s, before close, on 32 cores at a load average near 200. That is a lower bound, not a result. Not yet tried:
+raising the mount's `max_ratio` (1%) and `read_ahead_kb` (128), and passthrough for warm reads.
+
+The writeback cache had five costs:
+
+- The kernel ignores the size and times in replies. So a node's key is (inode, version, mtime, ctime), and any change
+  gives a new node. A file that was just written is therefore read from the client again, not from the page cache.
+- A lock must move an open descriptor to a new size. Storing one byte by notification extends it. No notification
+  reduces it, so the mount calls truncate(2) on itself through a random name. That rules out the `ro` mount flag.
+- Unlock, rename, link and SEEK_HOLE arrive while pages are still dirty. Invalidating the node writes them first.
+- An append would arrive as a rewritten page, so `O_APPEND` handles use direct I/O.
+- A WRITE names no process. See last-close.md.
+
+Every write open of an existing file gets ESTALE once, to obtain a private node. Converting an unused node in place
+would save that walk, but a reader that has looked the node up and not yet opened it would read zeros after `O_TRUNC`,
+and two concurrent write opens could end up with separate drafts and lose each other's writes.
+
+## Directories: cached for one second, and verified after the barrier
+
+A long timeout would need every idle mount to poll for changes. With one second, an idle mount sends nothing, and a
+busy one looks up each directory once a second. When a barrier reports a changed ancestor, each thread below it gets
+ESTALE once. A thread that comes back must have started at a descriptor or working directory, and is served.
+
+That rule was wrong in three ways, each found by running it:
+
+1. **ESTALE from a revalidation restarts nothing.** If the kernel has an expired entry for the file, it drops the
+   entry, ignores the error and sends the same LOOKUP again. The mount took that for the restarted walk and served
+   the old directory. The first swap tests passed anyway: other traffic on the mount had already discovered the swap.
+   A test of chmod exposed it. The two requests are identical, but only a restarted walk checks search permission
+   again, which a zero attribute timeout makes visible (`restartProbe`). The swap tests now use an idle mount.
+2. **mkdir, mknod, symlink and link do not restart after ESTALE from the lookup of the new name.** The application got
+   the error. The mount now recognizes these calls in `/proc/TID/syscall`, answers ENOENT, and returns ESTALE from the
+   request that follows.
+3. **The state of a retry expired after 10 s.** At 500 creates a second in one directory of one overloaded mount, 44
+   overwrites waited longer than that for the directory lock and got a second ESTALE. Blocked time no longer counts.
+
+`stat` and `chdir` of a cached directory send no request, so they can be one second out of date. Only a zero timeout
+would fix that, at a barrier for each component of every path.
