@@ -66,7 +66,7 @@ type Node struct {
 	MetricsAddress string      `yaml:"metrics_address,omitempty"`
 	ReadReplica    bool        `yaml:"read_replica,omitempty"` // A meta node that never votes.
 	Capacity       Size        `yaml:"capacity,omitempty"`     // Of a volume; zero means its whole file system.
-	CacheSize      Size        `yaml:"cache_size,omitempty"`   // Zero selects the server's default.
+	CacheSize      Size        `yaml:"cache_size,omitempty"`   // Of a volume; zero selects its default.
 }
 
 // Link describes both directions between two sites, or between a site and the bucket.

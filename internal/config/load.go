@@ -155,6 +155,7 @@ func (n *normalizer) normalizeNode(node *Node, path Path) {
 	n.requiref(node.Role == RoleMeta || node.Role == RoleVolume, path.Append("role"), "invalid role %q: expected meta or volume", node.Role)
 	n.requiref(node.Role == RoleMeta || !node.ReadReplica, path.Append("read_replica"), "read_replica applies only to meta nodes")
 	n.requiref(node.Role == RoleVolume || node.Capacity == 0, path.Append("capacity"), "capacity applies only to volume nodes")
+	n.requiref(node.Role == RoleVolume || node.CacheSize == 0, path.Append("cache_size"), "cache_size applies only to volume nodes")
 
 	host := n.validateAddress(node.Address, path.Append("address"))
 	n.requiref(host != "", path.Append("address"), "address %q has no host", node.Address)

@@ -124,6 +124,9 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := cluster.applyToTarget(AllProcesses, func(process Process) error { return process.waitForPendingKill(ctx) }); err != nil {
+		return nil, err
+	}
 	stopped := filterProcesses(cluster.ListProcesses(), func(process Process) bool { return process.State == StateStopped })
 	err = cluster.Resume(ctx, AllProcesses)
 	if err == nil {

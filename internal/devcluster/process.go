@@ -134,6 +134,17 @@ func (p Process) changeState(ctx context.Context, signal syscall.Signal, expecte
 	})
 }
 
+// waitForPendingKill waits for the exit of a process that has been sent SIGKILL but still appears to run.
+func (p Process) waitForPendingKill(ctx context.Context) error {
+	var pendingSignals uint64
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID))
+	_, mask, _ := strings.Cut(string(status), "ShdPnd:")
+	if _, err := fmt.Sscanf(mask, "%x", &pendingSignals); err != nil || pendingSignals&(1<<(syscall.SIGKILL-1)) == 0 {
+		return nil
+	}
+	return p.changeState(ctx, syscall.SIGKILL, StateStopped, signalTimeout)
+}
+
 // terminate stops the process, gracefully if it can, and leaves no mount behind.
 func (p Process) terminate(ctx context.Context) error {
 	err := errors.Join(p.sendSignal(syscall.SIGCONT), p.changeState(ctx, syscall.SIGTERM, StateStopped, terminateTimeout))

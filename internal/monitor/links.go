@@ -18,7 +18,7 @@ type LinkStatus struct {
 	// LagRecordCount counts the records of From that To has not applied.
 	LagRecordCount uint64      `json:"lag_records"`
 	Bandwidth      config.Rate `json:"bytes_per_second"`
-	// Sent and Received count the chunk bytes of From's running volumes, since each started.
+	// Sent and Received count the chunk bytes that the running volumes of both ends have moved since each started.
 	Sent     config.Size `json:"sent_bytes"`
 	Received config.Size `json:"received_bytes"`
 }
@@ -32,8 +32,12 @@ func (s *Status) addLinks(cluster *config.Cluster, locations core.LocationSet, p
 				State: StateUnknown, Bandwidth: cluster.GetLink(from, to).Bandwidth,
 			}
 			for _, probe := range probes {
-				if probe.Node.Site.Location() == from {
-					link.addVolumeReport(probe.Volume, to)
+				// A volume does not count saves that it receives, so between sites only the sender counts.
+				switch probe.Node.Site.Location() {
+				case from:
+					link.addVolumeReport(findLinkReport(probe.Volume, to))
+				case to:
+					link.Received += config.Size(findLinkReport(probe.Volume, from).GetSentBytes())
 				}
 			}
 			link.addLeaderReport(cluster, leader.Meta, to)
@@ -45,18 +49,25 @@ func (s *Status) addLinks(cluster *config.Cluster, locations core.LocationSet, p
 	}
 }
 
-func (l *LinkStatus) addVolumeReport(volume *pb.VolumeStatus, to core.Location) {
+// findLinkReport returns nil if the volume did not answer or does not know the location.
+func findLinkReport(volume *pb.VolumeStatus, location core.Location) *pb.VolumeLinkStatus {
 	for _, report := range volume.GetLinks() {
-		if core.Location(report.GetLocation()) != to {
-			continue
+		if core.Location(report.GetLocation()) == location {
+			return report
 		}
-		l.Sent += config.Size(report.GetSentBytes())
+	}
+	return nil
+}
+
+func (l *LinkStatus) addVolumeReport(report *pb.VolumeLinkStatus) {
+	l.Sent += config.Size(report.GetSentBytes())
+	if l.To == config.BucketName {
 		l.Received += config.Size(report.GetReceivedBytes())
-		if report.GetReachable() {
-			l.State, l.RoundTrip = StateReady, time.Duration(report.GetRoundTripNanoseconds())
-		} else if l.State == StateUnknown {
-			l.State = StateUnreachable
-		}
+	}
+	if report.GetReachable() {
+		l.State, l.RoundTrip = StateReady, time.Duration(report.GetRoundTripNanoseconds())
+	} else if report != nil && l.State == StateUnknown {
+		l.State = StateUnreachable
 	}
 }
 

@@ -63,6 +63,8 @@ func TestSavedFrameSurvivesSIGKILLOfEveryProcess(t *testing.T) {
 		}
 	}
 	require.Greater(t, sentBytes, int64(frameSize))
+	links := runShotfs(t, "status", "--config", directory.getPath("shotfs.yaml"))
+	require.Regexp(t, `(?s)lon +van [^\n]* 200 KiB +0 B\n.*van +lon [^\n]* 0 B +200 KiB\n|lon +bucket [^\n]* 200 KiB +0 B\n`, links)
 	for _, node := range status.Nodes {
 		require.Positive(t, node.PID, node.Name)
 		require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
