@@ -122,7 +122,11 @@ func (r *churnRun) applyPolicy(ctx context.Context, phase churnPhase) error {
 	if phase.rule != "" {
 		source = fmt.Appendf(source, "- {match: %s/**, %s}\n", r.getPath(churnMatchedDirectory), phase.rule)
 	}
-	_, err := r.meta.Mutate(ctx, &pb.Mutation{Operation: &pb.Mutation_ApplyPolicy{ApplyPolicy: &pb.ApplyPolicy{Source: source}}})
+	return applyPolicySource(ctx, r.meta, source)
+}
+
+func applyPolicySource(ctx context.Context, meta *metaclient.Client, source []byte) error {
+	_, err := meta.Mutate(ctx, &pb.Mutation{Operation: &pb.Mutation_ApplyPolicy{ApplyPolicy: &pb.ApplyPolicy{Source: source}}})
 	return err
 }
 

@@ -99,13 +99,19 @@ func (r *deliverRun) saveFrame(ctx context.Context, index int, scheduledTime tim
 	}
 	sequence := r.sequences[sequenceIndex]
 	shot, frame := sequence.startFrame(sequenceIndex, r.options.ShotFrameCount)
-	closeLatency, err := writeContent(sequence.site.GetPath(frame.Number, r.getFramePath(frame)), r.newFrameHeader(frame, shot.Generation))
-	r.frameSave.recordSample(time.Since(scheduledTime), err)
-	r.frameClose.recordSample(closeLatency, err)
-	if err == nil {
+	if r.writeFrame(frame, shot.Generation, scheduledTime) == nil {
 		sequence.site.recordSavedFrame(shot, frame)
 	}
 	r.reportProgress(index, int(r.options.FramesPerMinute*r.options.Duration.Minutes()), "rendering")
+}
+
+// writeFrame saves one frame at the site of its sequence, and records the latencies.
+func (r *deliverRun) writeFrame(frame frameID, generation uint64, scheduledTime time.Time) error {
+	path := r.sequences[frame.Sequence].site.GetPath(frame.Number, r.getFramePath(frame))
+	closeLatency, err := writeContent(path, r.newFrameHeader(frame, generation))
+	r.frameSave.recordSample(time.Since(scheduledTime), err)
+	r.frameClose.recordSample(closeLatency, err)
+	return err
 }
 
 // readFrame verifies a frame at site. It must be at least as new as minGeneration,
@@ -152,7 +158,7 @@ func (r *deliverRun) auditFrames(ctx context.Context) {
 			break
 		}
 		rangeIndex := frame.Number / auditRangeLength
-		site := r.sites[(r.sequences[frame.Sequence].site.index+1+rangeIndex%(len(r.sites)-1))%len(r.sites)]
+		site := r.sites[(r.sequences[frame.Sequence].site.index+1+rangeIndex%max(len(r.sites)-1, 1))%len(r.sites)]
 		readers.Go(func() error {
 			startTime := time.Now()
 			err := retryWhile(arrivalContext, isDelayed, func() error { return r.readFrame(site, rangeIndex, frame, generations[frame]) })

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/devcluster"
 )
 
 const (
@@ -45,6 +46,8 @@ type Target struct {
 	Sites            []Site `json:"sites"`
 	ClientCount      int    `json:"client_count"`
 	KernelMountCount int    `json:"kernel_mount_count"` // Clients whose directory is on FUSE.
+	// DevCluster is nil unless the directories are the mounts of one.
+	DevCluster *devcluster.Cluster `json:"-"`
 }
 
 // NewTarget checks that the directories of sites exist, and counts them.

@@ -17,3 +17,12 @@ func (d *Duration) Set(text string) (err error) {
 
 // Type implements pflag.Value.
 func (*Duration) Type() string { return "duration" }
+
+// Set implements pflag.Value.
+func (r *Rate) Set(text string) (err error) {
+	*r, err = ParseRate(text)
+	return err
+}
+
+// Type implements pflag.Value.
+func (*Rate) Type() string { return "rate" }
