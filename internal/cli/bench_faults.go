@@ -146,9 +146,10 @@ The intervals file has one JSON object per fault. Its end is when the recovery e
   {"kind": "cut", "start": "2027-01-08T04:10:00Z", "end": "2027-01-08T04:10:30Z", "locations": ["van"]}
 
 "locations" lists the sites, or "bucket", that were down, cut off or without a quorum;
-"clients" lists the indexes of mounts that were. Add "loses_state": true if the site was
-destroyed or restored, and "retires": true if it was retired. A fault that lists nothing,
-such as the loss of one node, permits no error and no delay.`,
+"clients" lists the indexes of mounts that were. Add "partition": true if the site was
+only cut off, "loses_state": true if it was destroyed or restored, and "retires": true if
+it was retired. A fault that lists nothing, such as the loss of one node, permits
+no error and no delay.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	intervalsPath := command.Flags().String("intervals", os.DevNull, "`FILE` with the intervals of the faults")

@@ -48,17 +48,20 @@ type Options struct {
 	MountCount int
 	// Configure edits the configuration of a new cluster before anything starts.
 	Configure func(*config.Cluster)
+	// CacheSize bounds the cache of each volume and mount of a new cluster. The default is 2 GiB.
+	CacheSize config.Size
 	// Monitor also runs the status page.
 	Monitor bool
 }
 
 // manifest is what a dev cluster stores in addition to its configuration.
 type manifest struct {
-	Version    int      `yaml:"version"`
-	Host       string   `yaml:"host"`
-	MountCount int      `yaml:"mounts"`
-	Monitor    bool     `yaml:"monitor"`
-	Topology   Topology `yaml:"topology"` // At creation: it lacks added sites and nodes.
+	Version    int         `yaml:"version"`
+	Host       string      `yaml:"host"`
+	MountCount int         `yaml:"mounts"`
+	Monitor    bool        `yaml:"monitor"`
+	CacheSize  config.Size `yaml:"cache_size,omitempty"`
+	Topology   Topology    `yaml:"topology"` // At creation: it lacks added sites and nodes.
 }
 
 // Cluster controls the dev cluster in one directory. It is safe for concurrent use.

@@ -30,8 +30,10 @@ const (
 	firstMountPort = transport.FirstLoopbackPort + 7000 // Each mount takes one, for metrics.
 )
 
-// cacheSize bounds the cache of each volume and mount, since they all share one disk.
-const cacheSize = config.Size(2 << 30)
+// defaultCacheSize bounds the cache of each volume and mount, since they all share one disk.
+const defaultCacheSize = config.Size(2 << 30)
+
+func (c *Cluster) getCacheSize() config.Size { return cmp.Or(c.manifest.CacheSize, defaultCacheSize) }
 
 func (c *Cluster) formatAddress(port int) string {
 	return net.JoinHostPort(c.manifest.Host, strconv.Itoa(port))
@@ -52,6 +54,7 @@ func createCluster(options Options) (*Cluster, error) {
 		Host:       transport.ChooseLoopbackHost(),
 		MountCount: max(cmp.Or(options.MountCount, 1), 0),
 		Monitor:    options.Monitor,
+		CacheSize:  options.CacheSize,
 		Topology:   topology,
 	}
 	if err := cluster.writeManifest(); err != nil {
@@ -121,7 +124,7 @@ func (c *Cluster) appendNode(draft *config.Cluster, siteIndex int, node config.N
 	node.Machine = node.Name
 	node.DataDirectory = filepath.Join("data", node.Name)
 	if node.Role == config.RoleVolume {
-		node.CacheSize = cmp.Or(node.CacheSize, cacheSize)
+		node.CacheSize = cmp.Or(node.CacheSize, c.getCacheSize())
 	}
 	site.Nodes = append(site.Nodes, node)
 	return node.Name

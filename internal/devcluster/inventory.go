@@ -93,7 +93,7 @@ func (c *Cluster) describeMount(site config.Site, number int) Process {
 	}
 	mount.arguments = []string{
 		"mount", mount.MountPoint, "--config", c.ConfigPath(), "--name", name, "--cache-dir", mount.DataDirectory,
-		"--cache-size", strconv.FormatUint(uint64(cacheSize), 10), "--metrics-address", mount.MetricsAddress,
+		"--cache-size", strconv.FormatUint(uint64(c.getCacheSize()), 10), "--metrics-address", mount.MetricsAddress,
 	}
 	return mount
 }

@@ -13,16 +13,26 @@ func (c *checker) checkOutcome(operation *Operation) {
 	case operation.Outcome == OutcomeAbsent && operation.Kind != KindRead && operation.Kind != KindStat && operation.Kind != KindMove:
 		c.report.addViolation(PromiseCutOff, operation, "returned ENOENT for a name that exists: %s", operation.Error)
 	case operation.isIndeterminate():
-		c.checkFailure(operation)
+		if promise := c.findPromiseOfSuccess(operation); promise != "" {
+			c.report.addViolation(promise, operation, "failed, which no fault at that time permits")
+		}
 	case operation.Kind == KindReread && operation.Version != operation.Previous:
 		c.report.addViolation(PromiseAtomic, operation, "used a descriptor that had opened %v", operation.Previous)
 	case operation.Kind.isRead():
 		c.checkOrigin(operation, operation.Version)
 	}
-	if duration := time.Duration(operation.End - operation.Start); duration >= OperationTimeout && operation.Kind != KindAudit {
-		if _, isMountAffected := c.outages.findAffected(operation); !isMountAffected {
-			c.report.addViolation(PromiseCutOff, operation, "took %v, expected less than %v", duration, OperationTimeout)
-		}
+	if operation.Kind != KindAudit {
+		c.checkDuration(operation)
+	}
+}
+
+func (c *checker) checkDuration(operation *Operation) {
+	duration := time.Duration(operation.End - operation.Start)
+	if duration >= OperationTimeout && !c.outages.selectDuring(operation).affectsClient(operation.Client) {
+		c.report.addViolation(PromiseCutOff, operation, "took %v, expected less than %v", duration, OperationTimeout)
+	}
+	if duration > c.report.MaxDurations[operation.Kind] && c.findPromiseOfSuccess(operation) != "" {
+		c.report.MaxDurations[operation.Kind] = duration
 	}
 }
 
@@ -42,27 +52,34 @@ func (c *checker) checkOrigin(reader *Operation, version Version) {
 	}
 }
 
-// checkFailure checks that a fault explains why operation failed.
-func (c *checker) checkFailure(operation *Operation) {
-	locations, isMountAffected := c.outages.findAffected(operation)
+// findPromiseOfSuccess returns the promise that a failure of operation breaks, or "" if a fault permits one.
+func (c *checker) findPromiseOfSuccess(operation *Operation) Promise {
+	outages := c.outages.selectDuring(operation)
+	isCutOff := outages.affectsLocation(operation.Site)
 	switch {
 	case operation.Kind == KindFinal || operation.Kind == KindAudit:
-		c.report.addViolation(PromiseNoDanglingName, operation, "failed after every fault had ended")
-	case isMountAffected || locations[operation.Site] || len(locations) > 1:
+		return PromiseNoDanglingName
+	case outages.affectsClient(operation.Client), outages.affectsLocation(operation.Site, func(outage outage) bool { return !outage.IsPartition }):
+		return ""
+	case isCutOff && (operation.Kind == KindStat || operation.IsHeld):
+		return PromiseCutOff
+	case isCutOff, outages.affectsTwoLocationsAtOnce():
+		return ""
 	case operation.Kind.isRead():
-		c.report.addViolation(PromiseNoDanglingName, operation, "failed although its site and all but one location were available")
-	case !c.needsLocation(operation, locations):
-		c.report.addViolation(PromiseAvailable, operation, "failed although its site and the owner were available")
+		return PromiseNoDanglingName
+	case c.mayAffectOwner(operation, outages):
+		return ""
 	}
+	return PromiseAvailable
 }
 
-// needsLocation reports whether one of locations may own what operation changes.
-func (c *checker) needsLocation(operation *Operation, locations map[string]bool) bool {
-	if len(locations) == 0 || locations[bucketLocation] {
-		return false
-	}
-	owner, isKnown := c.siteByClient[operation.Host]
+// mayAffectOwner reports whether a site in outages may own what operation changes.
+func (c *checker) mayAffectOwner(operation *Operation, outages outageList) bool {
+	creator, isKnown := c.siteByClient[operation.Host]
+	isInherited := c.outages.affectsLocation(creator, func(outage outage) bool { return outage.Retires && outage.start <= operation.End })
 	// Any site can borrow a directory for a rename between two owners.
-	mayBeBorrowed := c.renameDirectories[path.Dir(operation.Path)]
-	return !isKnown || locations[owner] || mayBeBorrowed || c.outages.isRetired(owner, operation.End)
+	if !isKnown || isInherited || c.renameDirectories[path.Dir(operation.Path)] {
+		return outages.affectsAnySite()
+	}
+	return outages.affectsLocation(creator)
 }

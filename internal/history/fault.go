@@ -1,6 +1,7 @@
 package history
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -15,6 +16,8 @@ type Fault struct {
 	End    time.Time `json:"end"`
 	// Locations are the sites, or "bucket", that were down, cut off or without a quorum.
 	Locations []string `json:"locations,omitempty"`
+	// IsPartition means that the sites in Locations kept running, and so had to serve what they hold.
+	IsPartition bool `json:"partition,omitempty"`
 	// Clients are those whose mount was killed, paused or cut off.
 	Clients []int `json:"clients,omitempty"`
 	// LosesState means that the sites in Locations were destroyed or restored from a
@@ -46,18 +49,47 @@ func newOutageList(faults []Fault, uncertainty time.Duration) outageList {
 	return outages
 }
 
-// findAffected returns the locations that were unavailable at some time during operation, and whether its mount was.
-func (l outageList) findAffected(operation *Operation) (locations map[string]bool, isMountAffected bool) {
-	locations = map[string]bool{}
+// selectDuring returns the outages that overlap operation.
+func (l outageList) selectDuring(operation *Operation) outageList {
+	var overlapping outageList
 	for _, outage := range l {
 		if outage.start <= operation.End && operation.Start <= outage.end {
-			isMountAffected = isMountAffected || slices.Contains(outage.Clients, operation.Client)
-			for _, location := range outage.Locations {
-				locations[location] = true
-			}
+			overlapping = append(overlapping, outage)
 		}
 	}
-	return locations, isMountAffected
+	return overlapping
+}
+
+func (l outageList) affectsClient(client int) bool {
+	return slices.ContainsFunc(l, func(outage outage) bool { return slices.Contains(outage.Clients, client) })
+}
+
+// affectsLocation reports whether location has an outage that satisfies every one of conditions.
+func (l outageList) affectsLocation(location string, conditions ...func(outage) bool) bool {
+	return slices.ContainsFunc(l, func(candidate outage) bool {
+		return slices.Contains(candidate.Locations, location) &&
+			!slices.ContainsFunc(conditions, func(isSatisfied func(outage) bool) bool { return !isSatisfied(candidate) })
+	})
+}
+
+func (l outageList) affectsAnySite() bool {
+	isSite := func(location string) bool { return location != bucketLocation }
+	return slices.ContainsFunc(l, func(outage outage) bool { return slices.ContainsFunc(outage.Locations, isSite) })
+}
+
+// affectsTwoLocationsAtOnce reports whether the outages exceed what the promises tolerate.
+func (l outageList) affectsTwoLocationsAtOnce() bool {
+	endByLocation := map[string]Time{}
+	for _, outage := range l {
+		maps.DeleteFunc(endByLocation, func(_ string, end Time) bool { return end < outage.start })
+		for _, location := range outage.Locations {
+			endByLocation[location] = max(endByLocation[location], outage.end)
+		}
+		if len(endByLocation) > 1 {
+			return true
+		}
+	}
+	return false
 }
 
 // getVisibilityDeadline returns the end of the first VisibilityTimeout after
@@ -73,13 +105,5 @@ func (l outageList) getVisibilityDeadline(seenTime Time, site, otherSite string)
 
 // losesStateAfter reports whether the site of operation lost its state after operation began.
 func (l outageList) losesStateAfter(operation *Operation) bool {
-	return slices.ContainsFunc(l, func(outage outage) bool {
-		return outage.LosesState && operation.Start <= outage.end && slices.Contains(outage.Locations, operation.Site)
-	})
-}
-
-func (l outageList) isRetired(site string, at Time) bool {
-	return slices.ContainsFunc(l, func(outage outage) bool {
-		return outage.Retires && outage.start <= at && slices.Contains(outage.Locations, site)
-	})
+	return l.affectsLocation(operation.Site, func(outage outage) bool { return outage.LosesState && operation.Start <= outage.end })
 }

@@ -95,6 +95,8 @@ type Operation struct {
 	Previous Version   `json:"previous,omitzero"`
 	Size     int       `json:"size,omitempty"`
 	Entries  []Version `json:"entries,omitempty"` // Of a log that was read.
+	// IsHeld means that the site of a reader has an instance of every version of Path.
+	IsHeld bool `json:"held,omitempty"`
 	// IsTemporary means that Host unlinks Path at some time.
 	IsTemporary bool `json:"temporary,omitempty"`
 	// References, of a manifest that was read, has the versions that its publisher had seen, by path.

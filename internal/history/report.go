@@ -50,6 +50,8 @@ type Report struct {
 	FaultCount             int                      `json:"fault_count"`
 	FaultCounts            map[string]int           `json:"fault_counts"`
 	OperationCounts        map[Kind]map[Outcome]int `json:"operation_counts"`
+	// MaxDurations has the longest operation of those that no fault permitted to fail.
+	MaxDurations map[Kind]time.Duration `json:"max_duration_nanoseconds"`
 	// BoundReadCounts has the number of reads for which a promise excluded older versions.
 	BoundReadCounts map[Promise]int `json:"bound_read_counts"`
 	ViolationCounts map[Promise]int `json:"violation_counts"`
@@ -59,7 +61,7 @@ type Report struct {
 func newReport(faults []Fault, uncertainty time.Duration) *Report {
 	report := &Report{
 		ClockUncertainty: uncertainty, FaultCount: len(faults), FaultCounts: map[string]int{}, OperationCounts: map[Kind]map[Outcome]int{},
-		BoundReadCounts: map[Promise]int{}, ViolationCounts: map[Promise]int{}, Violations: []Violation{},
+		MaxDurations: map[Kind]time.Duration{}, BoundReadCounts: map[Promise]int{}, ViolationCounts: map[Promise]int{}, Violations: []Violation{},
 	}
 	for _, fault := range faults {
 		report.FaultCounts[fault.Kind]++
@@ -104,12 +106,13 @@ func (r *Report) WriteText(writer io.Writer) {
 	for _, kind := range slices.Sorted(maps.Keys(r.FaultCounts)) {
 		fmt.Fprintf(writer, "%s\t%d\n", kind, r.FaultCounts[kind])
 	}
-	fmt.Fprintf(writer, "total\t%d\n\nOPERATION\tOK\tABSENT\tREFUSED\tINDETERMINATE\n", r.FaultCount)
+	fmt.Fprintf(writer, "total\t%d\n\nOPERATION\tOK\tABSENT\tREFUSED\tINDETERMINATE\tLONGEST\n", r.FaultCount)
 	for _, kind := range slices.Sorted(maps.Keys(r.OperationCounts)) {
 		counts := r.OperationCounts[kind]
-		fmt.Fprintf(writer, "%s\t%d\t%d\t%d\t%d\n", kind, counts[OutcomeOK], counts[OutcomeAbsent], counts[OutcomeRefused], counts[OutcomeFailed]+counts[OutcomePending])
+		fmt.Fprintf(writer, "%s\t%d\t%d\t%d\t%d\t%v\n", kind, counts[OutcomeOK], counts[OutcomeAbsent], counts[OutcomeRefused],
+			counts[OutcomeFailed]+counts[OutcomePending], r.MaxDurations[kind].Round(time.Millisecond))
 	}
-	fmt.Fprintln(writer)
+	fmt.Fprintf(writer, "\nReads checked against a lower bound: %v\n", r.BoundReadCounts)
 	printedCounts := map[Promise]int{}
 	for _, violation := range r.Violations {
 		promise := violation.Promise

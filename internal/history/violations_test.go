@@ -39,6 +39,11 @@ func TestPlantedDanglingNames(t *testing.T) {
 			b.addFault(2, 9, "lon")
 			b.addRead(van, 3, b.addSave(lon, 1)).Outcome = OutcomeFailed
 		},
+		"two sites fail one after the other": func(b *builder) {
+			b.addFault(0, 1, "lon")
+			b.addFault(2, 3, "mum")
+			b.addOperation(van, 0, KindRead, "frame", OutcomeFailed).End = convertSeconds(3)
+		},
 		"an open version is collected": func(b *builder) { b.addOperation(van, 1, KindReread, "frame", OutcomeFailed) },
 		"the audit cannot read a file": func(b *builder) { b.addOperation(van, auditSecond, KindFinal, "frame", OutcomeFailed) },
 	}, PromiseNoDanglingName)
@@ -90,6 +95,10 @@ func TestPlantedCutOffViolations(t *testing.T) {
 		"ENOENT for an unreachable owner": func(b *builder) {
 			b.addFault(0, 9, "van")
 			b.addOperation(van, 1, KindSave, "frame", OutcomeAbsent)
+		},
+		"a cut-off site refuses a file that it holds": func(b *builder) {
+			b.addFault(0, 9, "van").IsPartition = true
+			b.addOperation(van, 1, KindRead, "frame", OutcomeFailed).IsHeld = true
 		},
 		"a call never returns": func(b *builder) {
 			b.addFault(0, 200, "van")

@@ -127,7 +127,7 @@ func (p partition) cutTarget(ctx context.Context, i *injection) error {
 	if i.choice%2 == 0 {
 		from, to = to, from
 	}
-	i.record.Target = from + " to " + to
+	i.record.Target, i.record.IsPartition = from+" to "+to, true
 	cutCount, cutDuration, connectedDuration := 1, i.duration, time.Duration(0)
 	if p.isFlapping {
 		cutCount, cutDuration, connectedDuration = flapCount, i.duration/flapCount, i.duration/flapCount/2

@@ -26,6 +26,8 @@ import (
 const (
 	// With fewer sites, one that fails leaves no second site for a save.
 	minSiteCount = 3
+	// cacheSize is small, so that eviction is active.
+	cacheSize = 32 << 20
 	// recoveryTimeout bounds a retirement, an addition of a site, and a repair.
 	recoveryTimeout = 2 * time.Minute
 )
@@ -74,7 +76,7 @@ type run struct {
 // Run creates a cluster, runs the schedule and stops the cluster. If the cluster does
 // not recover from a fault, Run returns an error, with a report of what came before.
 func Run(ctx context.Context, options Options) (*history.Report, error) {
-	options.Cluster.Topology.IntraSite = true
+	options.Cluster.Topology.IntraSite, options.Cluster.CacheSize = true, cacheSize
 	cluster, err := devcluster.Up(ctx, options.Cluster)
 	if err != nil {
 		return nil, err

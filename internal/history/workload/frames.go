@@ -17,6 +17,7 @@ import (
 
 const (
 	frameCount      = 4 // Per host.
+	evictedFrame    = 0 // Policy evicts it from the site that saved it.
 	sharedFrameName = "frame"
 	manifestName    = "latest"
 	referenceCount  = 4 // Per manifest.
@@ -101,7 +102,10 @@ func (c *client) saveSharedFrame() {
 }
 
 func (c *client) chooseFrameRead() history.Operation {
-	return newOperation(history.KindRead, c.chooseHost(), framesDirectory, rand.N(frameCount))
+	frame := rand.N(frameCount)
+	read := newOperation(history.KindRead, c.chooseHost(), framesDirectory, frame)
+	read.IsHeld = read.Host == c.index && frame != evictedFrame
+	return read
 }
 
 // readFrame stats a frame and then opens it.
