@@ -47,6 +47,7 @@ func addBenchTargetFlags(command *cobra.Command) *benchTargetFlags {
 
 // runOnTarget calls workload with the selected target. A temporary cluster is removed afterwards.
 func (f *benchTargetFlags) runOnTarget(command *cobra.Command, workload func(bench.Target) error) error {
+	var devCluster *devcluster.Cluster
 	runOnSites := func(sites []bench.Site, err error) error {
 		if err != nil {
 			return err
@@ -55,12 +56,16 @@ func (f *benchTargetFlags) runOnTarget(command *cobra.Command, workload func(ben
 		if err != nil {
 			return err
 		}
+		target.DevCluster = devCluster
 		return workload(target)
 	}
 	if len(f.siteDirectories) > 0 {
 		return runOnSites(parseSiteDirectories(f.siteDirectories))
 	}
-	return f.runOnDevCluster(command, func(cluster *devcluster.Cluster) error { return runOnSites(bench.ListDevSites(cluster)) })
+	return f.runOnDevCluster(command, func(cluster *devcluster.Cluster) error {
+		devCluster = cluster
+		return runOnSites(bench.ListDevSites(cluster))
+	})
 }
 
 func (f *benchTargetFlags) runOnDevCluster(command *cobra.Command, workload func(*devcluster.Cluster) error) (err error) {
