@@ -99,14 +99,15 @@ func TestDeliverOnOneSharedDirectory(t *testing.T) {
 
 func TestManifestAheadOfItsFrameVoidsTheRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		run := newDeliverRun(newSharedDirectoryTarget(t), NewDeliverOptions())
+		run := newDeliverRun(newSharedDirectoryTarget(t), NewDeliverOptions(), Worker{Count: 1})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		require.NoError(t, run.createDirectories(ctx))
 		run.saveFrame(ctx, 0, time.Now())
 		run.sites[0].lastFrame.Generation++
 		run.publishManifest(ctx, 0, time.Now())
-		report := run.buildReport(time.Second)
+		report, err := mergeDeliverResults([]*DeliverResult{run.buildResult(time.Second)})
+		require.NoError(t, err)
 		require.Equal(t, 1, report.WrongReads.Stale)
 		require.Equal(t, 1, report.FrameDelivery.MissCount)
 		require.ErrorContains(t, report.CheckResults(), "void")

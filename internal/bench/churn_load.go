@@ -24,13 +24,19 @@ const (
 
 // runRound runs the main job, the overwrites, the renames and at most one kill for options.Load.Duration.
 func (r *churnRun) runRound(ctx context.Context, publish, overwrite *latencyRecorder) error {
-	job := newDeliverRun(r.target, r.options.Load)
+	job := newDeliverRun(r.target, r.options.Load, Worker{Count: 1})
 	if err := job.createDirectories(ctx); err != nil {
 		return err
 	}
 	load := schedule{startTime: time.Now(), duration: r.options.Load.Duration, timeout: r.options.Load.Timeout}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return job.buildReport(job.generateLoad(ctx)).CheckResults() })
+	group.Go(func() error {
+		report, err := mergeDeliverResults([]*DeliverResult{job.buildResult(job.generateLoad(ctx))})
+		if err != nil {
+			return err
+		}
+		return report.CheckResults()
+	})
 	group.Go(func() error { return r.renameDirectories(ctx, load.startTime.Add(load.duration)) })
 	if r.options.KillNodes {
 		group.Go(func() error { return r.killNodes(ctx) })
@@ -40,8 +46,8 @@ func (r *churnRun) runRound(ctx context.Context, publish, overwrite *latencyReco
 		overwrite.recordSample(time.Since(scheduledTime), err)
 	})
 	err := group.Wait()
-	for _, sample := range job.publish.samples {
-		publish.recordSample(sample, nil)
+	for _, outcome := range job.publishes.outcomes {
+		publish.recordSample(outcome.Published.Latency, outcome.Published.getError())
 	}
 	return err
 }

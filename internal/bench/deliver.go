@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -11,7 +12,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
-// Limits of DeliverOptions. Every operation keeps a sample in memory.
+// Limits of DeliverOptions. Every frame and publish keeps an entry in memory.
 const (
 	maxOperationCount = 100_000_000
 	maxShotFrameCount = 100_000
@@ -65,43 +66,55 @@ func (o DeliverOptions) Validate() error {
 type deliverRun struct {
 	target    Target
 	options   DeliverOptions
+	worker    Worker
 	id        uint64
 	directory string // Holds every file of the run.
 	sites     []*siteState
 	// sequences has one sequence for each site, and last the one that receives 75% of the frames.
 	sequences []*sequence
 
-	publish, publishOverFloor, shotDelivery, rerenderDelivery    latencyRecorder
-	frameSave, frameClose, frameDelivery, lookup, listing, audit latencyRecorder
-	wrongReads                                                   wrongReadRecorder
+	frameSave, frameClose, lookup, listing, audit latencyRecorder
+	publishes                                     publishRecorder
+	wrongReads                                    wrongReadRecorder
 }
 
 // RunDeliver runs the main job on target: farms save and re-render frames, every site
 // publishes manifests, and all other sites read each manifest and the frames that it
 // names. Afterwards every frame is verified at another site. The files are left in place.
 func RunDeliver(ctx context.Context, target Target, options DeliverOptions) (*DeliverReport, error) {
+	result, err := RunDeliverWorker(ctx, target, options, Worker{Count: 1})
+	if err != nil {
+		return nil, err
+	}
+	return mergeDeliverResults([]*DeliverResult{result})
+}
+
+// RunDeliverWorker runs worker's share of RunDeliver at the local sites of target. All workers
+// write into the same directories, and each reads what those with its index write at other
+// sites. Without a start time, the load starts once the directories exist.
+func RunDeliverWorker(ctx context.Context, target Target, options DeliverOptions, worker Worker) (*DeliverResult, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
 	if len(target.Sites) < 2 {
 		return nil, core.Errorf(core.KindInvalid, "the deliver workload needs at least 2 sites, got %d", len(target.Sites))
 	}
-	run := newDeliverRun(target, options)
+	run := newDeliverRun(target, options, worker)
 	if err := run.createDirectories(ctx); err != nil {
 		return nil, fmt.Errorf("create the benchmark's directories: %w", err)
 	}
 	renderDuration := run.generateLoad(ctx)
 	run.auditFrames(ctx)
-	return run.buildReport(renderDuration), ctx.Err()
+	return run.buildResult(renderDuration), ctx.Err()
 }
 
-func newDeliverRun(target Target, options DeliverOptions) *deliverRun {
-	r := &deliverRun{target: target, options: options, id: rand.Uint64()}
+func newDeliverRun(target Target, options DeliverOptions, worker Worker) *deliverRun {
+	r := &deliverRun{target: target, options: options, worker: worker, id: rand.Uint64()}
+	if !worker.StartTime.IsZero() {
+		r.id = uint64(worker.StartTime.Unix())
+	}
 	r.directory = fmt.Sprintf("bench-%016x", r.id)
-	for _, recorder := range []*latencyRecorder{
-		&r.publish, &r.publishOverFloor, &r.shotDelivery, &r.rerenderDelivery,
-		&r.frameSave, &r.frameClose, &r.frameDelivery, &r.lookup, &r.listing, &r.audit,
-	} {
+	for _, recorder := range []*latencyRecorder{&r.frameSave, &r.frameClose, &r.lookup, &r.listing, &r.audit} {
 		recorder.timeout = options.Timeout
 	}
 	for index, site := range target.Sites {
@@ -132,20 +145,24 @@ func (r *deliverRun) createDirectories(ctx context.Context) error {
 
 // generateLoad returns the time from the start until the last frame was saved.
 func (r *deliverRun) generateLoad(ctx context.Context) (renderDuration time.Duration) {
-	load := schedule{startTime: time.Now(), duration: r.options.Duration, timeout: r.options.Timeout}
+	startTime := cmp.Or(r.worker.StartTime, time.Now())
 	for _, site := range r.sites {
-		site.nextDeliveryTime = load.startTime.Add(r.options.DeliveryInterval * time.Duration(site.index) / time.Duration(len(r.sites)))
+		site.nextDeliveryTime = startTime.Add(r.options.DeliveryInterval * time.Duration(site.index) / time.Duration(len(r.sites)))
+		// The workers of a site deliver in turn: one new shot and then its re-render.
+		site.nextNewShotTime = site.nextDeliveryTime.Add(r.options.DeliveryInterval * time.Duration(2*r.worker.Index))
+		site.newShotInterval = r.options.DeliveryInterval * time.Duration(2*r.worker.Count-1)
 	}
+	load := schedule{startTime: startTime, duration: r.options.Duration, timeout: r.options.Timeout}
 	var generators sync.WaitGroup
 	defer generators.Wait()
-	generators.Go(func() { load.runOperations(ctx, r.options.PublishesPerSecond, r.publishManifest) })
+	generators.Go(func() { load.runShare(ctx, r.worker, r.options.PublishesPerSecond, r.publishManifest) })
 	generators.Go(func() {
-		load.runOperations(ctx, r.options.LookupsPerSecond, r.newBackgroundRead(&r.lookup, r.checkLookup))
+		load.runShare(ctx, r.worker, r.options.LookupsPerSecond, r.newBackgroundRead(&r.lookup, r.checkLookup))
 	})
 	generators.Go(func() {
-		load.runOperations(ctx, r.options.ListingsPerSecond, r.newBackgroundRead(&r.listing, checkListing))
+		load.runShare(ctx, r.worker, r.options.ListingsPerSecond, r.newBackgroundRead(&r.listing, checkListing))
 	})
-	load.runOperations(ctx, r.options.FramesPerMinute/60, r.saveFrame)
+	load.runShare(ctx, r.worker, r.options.FramesPerMinute/60, r.saveFrame)
 	return max(time.Since(load.startTime), load.duration)
 }
 

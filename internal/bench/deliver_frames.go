@@ -80,24 +80,27 @@ func (s *sequence) requestRerender(shot frameRange) {
 }
 
 func (r *deliverRun) getFramePath(frame frameID) string {
-	return filepath.Join(r.sequences[frame.Sequence].directory, fmt.Sprintf("beauty.%07d.exr", frame.Number))
+	return filepath.Join(r.sequences[frame.Sequence].directory, fmt.Sprintf("layer%d.%07d.exr", r.worker.Index, frame.Number))
 }
 
 func (r *deliverRun) newFrameHeader(frame frameID, generation uint64) contentHeader {
-	return contentHeader{RunID: r.id, FileID: uint64(frame.Sequence)<<32 | uint64(frame.Number), Generation: generation, Size: r.options.FrameSize}
+	return contentHeader{RunID: r.id, FileID: uint64(r.worker.Index)<<40 | uint64(frame.Sequence)<<32 | uint64(frame.Number), Generation: generation, Size: r.options.FrameSize}
 }
 
 // saveFrame renders every fourth frame into the sites' own sequences, in turn, and the rest into the last sequence.
 func (r *deliverRun) saveFrame(ctx context.Context, index int, scheduledTime time.Time) {
-	if err := ctx.Err(); err != nil {
-		r.frameSave.recordSample(time.Since(scheduledTime), err)
-		return
-	}
 	sequenceIndex := len(r.sites)
 	if index%4 == 0 {
 		sequenceIndex = index / 4 % len(r.sites)
 	}
 	sequence := r.sequences[sequenceIndex]
+	if !sequence.site.isLocal() {
+		return
+	}
+	if err := ctx.Err(); err != nil {
+		r.frameSave.recordSample(time.Since(scheduledTime), err)
+		return
+	}
 	shot, frame := sequence.startFrame(sequenceIndex, r.options.ShotFrameCount)
 	if r.writeFrame(frame, shot.Generation, scheduledTime) == nil {
 		sequence.site.recordSavedFrame(shot, frame)
@@ -146,10 +149,7 @@ func (r *deliverRun) readFrames(ctx context.Context, site *siteState, clientInde
 func (r *deliverRun) auditFrames(ctx context.Context) {
 	arrivalContext, cancel := context.WithTimeout(ctx, r.options.Timeout)
 	defer cancel()
-	generations := map[frameID]uint64{}
-	for _, site := range r.sites {
-		maps.Copy(generations, site.savedGenerations)
-	}
+	generations := r.collectSavedGenerations(arrivalContext)
 	var readers errgroup.Group
 	readers.SetLimit(auditConcurrency)
 	frames := slices.SortedFunc(maps.Keys(generations), func(a, b frameID) int { return cmp.Compare(a.Number, b.Number) })
@@ -157,8 +157,11 @@ func (r *deliverRun) auditFrames(ctx context.Context) {
 		if ctx.Err() != nil {
 			break
 		}
-		rangeIndex := frame.Number / auditRangeLength
+		rangeIndex := frame.Number/auditRangeLength + r.worker.Index
 		site := r.sites[(r.sequences[frame.Sequence].site.index+1+rangeIndex%max(len(r.sites)-1, 1))%len(r.sites)]
+		if !site.isLocal() {
+			continue
+		}
 		readers.Go(func() error {
 			startTime := time.Now()
 			err := retryWhile(arrivalContext, isDelayed, func() error { return r.readFrame(site, rangeIndex, frame, generations[frame]) })
@@ -168,6 +171,38 @@ func (r *deliverRun) auditFrames(ctx context.Context) {
 		r.reportProgress(index, len(frames), "verifying")
 	}
 	_ = readers.Wait() // The readers record their errors.
+}
+
+// collectSavedGenerations returns the last saved generation of every frame. Workers exchange
+// theirs through one more manifest each. A failure to do so counts as a miss of the audit.
+func (r *deliverRun) collectSavedGenerations(ctx context.Context) map[frameID]uint64 {
+	generations := map[frameID]uint64{}
+	for _, site := range r.sites {
+		maps.Copy(generations, site.savedGenerations)
+	}
+	if r.worker.Site == "" {
+		return generations
+	}
+	getPath := func(site *siteState) string {
+		return filepath.Join(r.getManifestDirectory(site.index, site.index), fmt.Sprintf("saved-%d.json", r.worker.Index))
+	}
+	var saved []frameRange
+	for frame, generation := range generations {
+		saved = append(saved, frameRange{First: frame, Count: 1, Generation: generation})
+	}
+	local := r.sites[slices.IndexFunc(r.target.Sites, Site.isLocal)]
+	err := writeManifest(local.GetPath(0, getPath(local)), encodeManifest(getPath(local), saved...))
+	for _, site := range r.sites {
+		ranges, readError := readManifest(ctx, local.Site, 0, getPath(site))
+		err = cmp.Or(err, r.wrongReads.recordResult(readError))
+		for _, frames := range ranges {
+			generations[frames.First] = frames.Generation
+		}
+	}
+	if err != nil {
+		r.audit.recordSample(0, err)
+	}
+	return generations
 }
 
 func isDelayed(err error) bool { return errors.Is(err, errStale) || errors.Is(err, errDangling) }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
@@ -45,18 +46,15 @@ func (t Target) computePublishFloor(publisher, owner int) time.Duration {
 	return t.Sites[publisher].RoundTrips[t.Sites[owner].Name]*3/2 + slices.Max(fromOwner)/2
 }
 
-// slowestResult combines the results of all sites.
-type slowestResult struct {
-	mutex   sync.Mutex
-	latency time.Duration
-	err     error
-}
+// manifestKind says what a manifest names.
+type manifestKind int
 
-func (s *slowestResult) addResult(latency time.Duration, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.latency, s.err = max(s.latency, latency), cmp.Or(s.err, err)
-}
+const (
+	manifestOfNothing manifestKind = iota
+	manifestOfFrame
+	manifestOfShot
+	manifestOfRerender
+)
 
 // publishManifest publishes from the sites in turn. Every other site polls for the
 // manifest once the one-way delay has passed, and then reads the frames that it names.
@@ -66,59 +64,77 @@ func (r *deliverRun) publishManifest(ctx context.Context, index int, scheduledTi
 	if round%remotePublishPeriod == remotePublishPeriod-1 {
 		owner = chooseRemoteOwner(publisher.index)
 	}
-	path := filepath.Join(r.getManifestDirectory(publisher.index, owner), fmt.Sprintf("manifest-%d.json", index))
-	frames, isShot := publisher.chooseManifestFrames(scheduledTime, r.options.DeliveryInterval)
-	manifest, readerIndex := encodeManifest(path, frames), round
-	if isShot {
-		readerIndex = 0 // One client of each site plays all shots, so a re-render meets its caches.
-	}
+	path := filepath.Join(r.getManifestDirectory(publisher.index, owner), fmt.Sprintf("manifest-%d-%d.json", r.worker.Index, index))
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var published, delivered slowestResult
 	var readers sync.WaitGroup
-	for _, site := range slices.Delete(slices.Clone(r.sites), publisher.index, publisher.index+1) {
-		readers.Go(func() {
-			earliestTime := scheduledTime.Add(publisher.RoundTrips[site.Name] / 2)
-			err := r.wrongReads.recordResult(waitForManifest(ctx, site.GetPath(readerIndex, path), manifest, earliestTime))
-			published.addResult(time.Since(scheduledTime), err)
-			if err == nil {
-				err = r.readFrames(ctx, site, readerIndex, frames)
-			}
-			delivered.addResult(time.Since(scheduledTime), err)
-		})
+	defer readers.Wait()
+	for _, site := range r.sites {
+		if site != publisher && site.isLocal() {
+			readers.Go(func() {
+				_ = sleepUntil(ctx, scheduledTime.Add(publisher.RoundTrips[site.Name]/2)) // receiveManifest reports an ended ctx.
+				r.publishes.addOutcome(filepath.Base(path), r.receiveManifest(ctx, site, round, path, scheduledTime))
+			})
+		}
 	}
-	if err := writeManifest(publisher.GetPath(round, path), manifest); err != nil {
-		published.addResult(0, err)
+	if !publisher.isLocal() {
+		return
+	}
+	frames, kind := publisher.chooseManifestFrames(scheduledTime, r.options.DeliveryInterval)
+	err := writeManifest(publisher.GetPath(round, path), encodeManifest(path, frames))
+	r.publishes.addOutcome(filepath.Base(path), publishOutcome{Kind: kind, Floor: r.target.computePublishFloor(publisher.index, owner), Published: newSlowestResult(0, err)})
+	if err != nil {
 		cancel()
-	}
-	readers.Wait()
-
-	r.publish.recordSample(published.latency, published.err)
-	if publisher.RoundTrips != nil {
-		r.publishOverFloor.recordSample(published.latency-r.target.computePublishFloor(publisher.index, owner), published.err)
-	}
-	r.recordDelivery(frames, isShot, &delivered)
-}
-
-// recordDelivery also requests a re-render of a new shot, which every other site has now cached.
-func (r *deliverRun) recordDelivery(frames frameRange, isShot bool, delivered *slowestResult) {
-	switch {
-	case frames.Count == 0:
-	case !isShot:
-		r.frameDelivery.recordSample(delivered.latency, delivered.err)
-	case frames.Generation > 1:
-		r.rerenderDelivery.recordSample(delivered.latency, delivered.err)
-	default:
-		r.shotDelivery.recordSample(delivered.latency, delivered.err)
-		r.sequences[frames.First.Sequence].requestRerender(frames)
+	} else if kind == manifestOfShot {
+		// The re-render starts once the other sites have cached the shot. A worker cannot observe that.
+		readers.Wait()
+		if r.worker.Site == "" || sleepUntil(ctx, scheduledTime.Add(r.options.DeliveryInterval)) == nil {
+			r.sequences[frames.First.Sequence].requestRerender(frames)
+		}
 	}
 }
 
-// encodeManifest includes path so that no two manifests have the same content.
-func encodeManifest(path string, frames frameRange) []byte {
-	encoded, _ := json.Marshal(map[string]any{"path": path, "frames": frames}) // These types always encode.
+func (r *deliverRun) receiveManifest(ctx context.Context, site *siteState, clientIndex int, path string, scheduledTime time.Time) (outcome publishOutcome) {
+	ranges, err := readManifest(ctx, site.Site, clientIndex, path)
+	outcome.Published = newSlowestResult(time.Since(scheduledTime), r.wrongReads.recordResult(err))
+	for _, frames := range ranges {
+		if frames.Count > 1 {
+			clientIndex = 0 // One client of each site plays all shots, so a re-render meets its caches.
+		}
+		err = cmp.Or(err, r.readFrames(ctx, site, clientIndex, frames))
+	}
+	outcome.Delivered = newSlowestResult(time.Since(scheduledTime), err)
+	return outcome
+}
+
+// manifestContent has its own path and a checksum, so that a reader on another machine can verify it.
+type manifestContent struct {
+	Path     string       `json:"path"`
+	Frames   []frameRange `json:"frames"`
+	Checksum uint32       `json:"checksum"`
+}
+
+func encodeManifest(path string, frames ...frameRange) []byte {
+	content := manifestContent{Path: path, Frames: frames, Checksum: crc32.ChecksumIEEE(fmt.Append(nil, frames))}
+	encoded, _ := json.Marshal(content) // These types always encode.
 	return encoded
+}
+
+// readManifest polls until path exists at a client of site, and returns the frames that it names.
+func readManifest(ctx context.Context, site Site, clientIndex int, path string) ([]frameRange, error) {
+	var encoded []byte
+	if err := retryWhile(ctx, isNotExist, func() (err error) {
+		encoded, err = os.ReadFile(site.GetPath(clientIndex, path))
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	var content manifestContent
+	if json.Unmarshal(encoded, &content) != nil || !bytes.Equal(encoded, encodeManifest(path, content.Frames...)) {
+		return nil, fmt.Errorf("%w: manifest %s has %d bytes at site %s that were not published", errTorn, path, len(encoded), site.Name)
+	}
+	return content.Frames, nil
 }
 
 func writeManifest(path string, manifest []byte) error {

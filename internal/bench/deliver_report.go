@@ -3,7 +3,6 @@ package bench
 import (
 	"fmt"
 	"io"
-	"time"
 )
 
 // DeliverReport is the result of RunDeliver. Unless noted, latencies run from the scheduled start.
@@ -25,18 +24,6 @@ type DeliverReport struct {
 	Lookup           LatencySummary `json:"lookup"`
 	Listing          LatencySummary `json:"listing"`
 	Audit            LatencySummary `json:"audit"` // Each read of the final verification, which is closed-loop.
-}
-
-func (r *deliverRun) buildReport(renderDuration time.Duration) *DeliverReport {
-	report := &DeliverReport{
-		Target: r.target, Offered: r.options, Directory: r.directory, WrongReads: r.wrongReads.counts,
-		Publish: r.publish.buildSummary(), PublishOverFloor: r.publishOverFloor.buildSummary(),
-		FrameDelivery: r.frameDelivery.buildSummary(), ShotDelivery: r.shotDelivery.buildSummary(), RerenderDelivery: r.rerenderDelivery.buildSummary(),
-		FrameSave: r.frameSave.buildSummary(), FrameClose: r.frameClose.buildSummary(),
-		Lookup: r.lookup.buildSummary(), Listing: r.listing.buildSummary(), Audit: r.audit.buildSummary(),
-	}
-	report.AchievedFramesPerMinute = float64(report.FrameSave.Count-report.FrameSave.MissCount) / renderDuration.Minutes()
-	return report
 }
 
 func (r *DeliverReport) listRows() []latencyRow {

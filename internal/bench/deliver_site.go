@@ -19,6 +19,8 @@ type siteState struct {
 	lastShot         frameRange   // The new shot completed last, until it is published.
 	rerenderedShots  []frameRange // Completed and not yet published.
 	nextDeliveryTime time.Time
+	nextNewShotTime  time.Time
+	newShotInterval  time.Duration
 	seenGenerations  map[frameID]uint64
 	seenFrames       []frameID // In the order of their first read.
 }
@@ -39,19 +41,22 @@ func (s *siteState) recordSavedFrame(shot *shotRender, frame frameID) {
 
 // chooseManifestFrames returns what the site's next manifest names: a whole shot if
 // one is complete and due, or else the last saved frame, if there is one.
-func (s *siteState) chooseManifestFrames(now time.Time, deliveryInterval time.Duration) (frames frameRange, isShot bool) {
+func (s *siteState) chooseManifestFrames(now time.Time, deliveryInterval time.Duration) (frames frameRange, kind manifestKind) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch isDue := !now.Before(s.nextDeliveryTime); {
 	case isDue && len(s.rerenderedShots) > 0:
-		frames, s.rerenderedShots = s.rerenderedShots[0], s.rerenderedShots[1:]
-	case isDue && s.lastShot.Count > 0:
-		frames, s.lastShot = s.lastShot, frameRange{}
+		frames, kind, s.rerenderedShots = s.rerenderedShots[0], manifestOfRerender, s.rerenderedShots[1:]
+	case isDue && s.lastShot.Count > 0 && !now.Before(s.nextNewShotTime):
+		s.nextNewShotTime = now.Add(s.newShotInterval)
+		frames, kind, s.lastShot = s.lastShot, manifestOfShot, frameRange{}
+	case s.lastFrame.Count == 0:
+		return frameRange{}, manifestOfNothing
 	default:
-		return s.lastFrame, false
+		return s.lastFrame, manifestOfFrame
 	}
 	s.nextDeliveryTime = now.Add(deliveryInterval)
-	return frames, true
+	return frames, kind
 }
 
 func (s *siteState) getSeenGeneration(frame frameID) uint64 {

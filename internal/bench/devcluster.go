@@ -3,6 +3,7 @@ package bench
 import (
 	"time"
 
+	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devcluster"
 )
@@ -19,8 +20,12 @@ func ListDevSites(cluster *devcluster.Cluster) ([]Site, error) {
 		}
 		mountPointsBySite[process.Site] = append(mountPointsBySite[process.Site], process.MountPoint)
 	}
+	return ListSites(cluster.Config(), mountPointsBySite), nil
+}
+
+// ListSites returns the sites of configuration, with their round trips.
+func ListSites(configuration *config.Cluster, mountPointsBySite map[string][]string) []Site {
 	var sites []Site
-	configuration := cluster.Config()
 	for _, site := range configuration.Sites {
 		roundTrips := map[string]time.Duration{}
 		for _, other := range configuration.Sites {
@@ -30,5 +35,5 @@ func ListDevSites(cluster *devcluster.Cluster) ([]Site, error) {
 		}
 		sites = append(sites, Site{Name: site.Name, Directories: mountPointsBySite[site.Name], RoundTrips: roundTrips})
 	}
-	return sites, nil
+	return sites
 }

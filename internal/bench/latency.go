@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -22,44 +23,84 @@ type LatencySummary struct {
 	MaxMilliseconds float64 `json:"max_ms"`
 }
 
-// latencyRecorder keeps every sample, so percentiles are exact. It is safe for concurrent use.
+// latencyHistogram counts samples, each rounded up to three significant digits.
+type latencyHistogram struct {
+	Counts     map[time.Duration]int `json:"counts_by_nanoseconds,omitempty"`
+	MissCount  int                   `json:"miss_count,omitempty"`
+	FirstError string                `json:"first_error,omitempty"`
+}
+
+func (h *latencyHistogram) addCount(latency time.Duration, count int) {
+	if h.Counts == nil {
+		h.Counts = map[time.Duration]int{}
+	}
+	h.Counts[latency] += count
+}
+
+func (h *latencyHistogram) addSample(latency, timeout time.Duration, err error) {
+	if err != nil || latency > timeout {
+		h.MissCount++
+		latency = max(latency, timeout)
+	}
+	if err != nil && h.FirstError == "" {
+		h.FirstError = err.Error()
+	}
+	width := time.Microsecond
+	for latency.Abs()/width >= 1000 {
+		width *= 10
+	}
+	upperBound := latency.Truncate(width)
+	if upperBound < latency {
+		upperBound += width
+	}
+	h.addCount(upperBound, 1)
+}
+
+func (h *latencyHistogram) addHistogram(other latencyHistogram) {
+	for latency, count := range other.Counts {
+		h.addCount(latency, count)
+	}
+	h.MissCount += other.MissCount
+	h.FirstError = cmp.Or(h.FirstError, other.FirstError)
+}
+
+func (h *latencyHistogram) buildSummary() LatencySummary {
+	summary := LatencySummary{MissCount: h.MissCount, FirstError: h.FirstError}
+	for _, count := range h.Counts {
+		summary.Count += count
+	}
+	latencies := slices.Sorted(maps.Keys(h.Counts))
+	getQuantile := func(quantile float64) float64 {
+		rank := int(math.Ceil(quantile * float64(summary.Count)))
+		for _, latency := range latencies {
+			if rank -= h.Counts[latency]; rank <= 0 {
+				return float64(latency.Microseconds()) / 1000
+			}
+		}
+		return 0
+	}
+	summary.P50Milliseconds, summary.P99Milliseconds, summary.MaxMilliseconds = getQuantile(0.5), getQuantile(0.99), getQuantile(1)
+	return summary
+}
+
+// latencyRecorder is a latencyHistogram that is safe for concurrent use.
 type latencyRecorder struct {
 	timeout time.Duration
 
-	mutex      sync.Mutex
-	samples    []time.Duration
-	missCount  int
-	firstError string
+	mutex     sync.Mutex
+	histogram latencyHistogram
 }
 
 func (r *latencyRecorder) recordSample(latency time.Duration, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if err != nil || latency > r.timeout {
-		r.missCount++
-		latency = max(latency, r.timeout)
-	}
-	if err != nil && r.firstError == "" {
-		r.firstError = err.Error()
-	}
-	r.samples = append(r.samples, latency)
+	r.histogram.addSample(latency, r.timeout, err)
 }
 
 func (r *latencyRecorder) buildSummary() LatencySummary {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.samples) == 0 {
-		return LatencySummary{}
-	}
-	slices.Sort(r.samples)
-	getQuantile := func(quantile float64) float64 {
-		rank := int(math.Ceil(quantile * float64(len(r.samples))))
-		return float64(r.samples[rank-1].Microseconds()) / 1000
-	}
-	return LatencySummary{
-		Count: len(r.samples), MissCount: r.missCount, FirstError: r.firstError,
-		P50Milliseconds: getQuantile(0.5), P99Milliseconds: getQuantile(0.99), MaxMilliseconds: getQuantile(1),
-	}
+	return r.histogram.buildSummary()
 }
 
 // latencyRow is one line of a report.

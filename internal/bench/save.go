@@ -61,14 +61,18 @@ func RunSave(ctx context.Context, target Target, options SaveOptions) (*SaveRepo
 	if err := load.Validate(); err != nil {
 		return nil, err
 	}
-	run := newDeliverRun(target, load)
+	run := newDeliverRun(target, load, Worker{Count: 1})
 	if err := run.createDirectories(ctx); err != nil {
 		return nil, fmt.Errorf("create the benchmark's directories: %w", err)
 	}
 	var saveDuration time.Duration
 	usage := target.measureUsage(func() { saveDuration = run.offerFrames(ctx, options.WriterCount) })
 	run.auditFrames(ctx)
-	report := &SaveReport{DeliverReport: run.buildReport(saveDuration), Options: options, Usage: usage}
+	deliverReport, err := mergeDeliverResults([]*DeliverResult{run.buildResult(saveDuration)})
+	if err != nil {
+		return nil, err
+	}
+	report := &SaveReport{DeliverReport: deliverReport, Options: options, Usage: usage}
 	report.LinkShare = float64(report.countSavedBytes()) / saveDuration.Seconds() / float64(options.Bandwidth)
 	return report, ctx.Err()
 }

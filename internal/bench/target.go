@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,6 +42,9 @@ func (s Site) GetPath(clientIndex int, relativePath string) string {
 	return filepath.Join(s.Directories[clientIndex%len(s.Directories)], relativePath)
 }
 
+// isLocal reports whether this process has clients at the site. A Worker has them at one site only.
+func (s Site) isLocal() bool { return len(s.Directories) > 0 }
+
 // Target is the system under test.
 type Target struct {
 	Sites            []Site `json:"sites"`
@@ -71,14 +75,30 @@ func NewTarget(sites []Site) (Target, error) {
 	return target, nil
 }
 
+// addClients adds the sites and clients of another worker's target.
+func (t *Target) addClients(other Target) {
+	t.ClientCount += other.ClientCount
+	t.KernelMountCount += other.KernelMountCount
+	for _, site := range other.Sites {
+		if index := slices.IndexFunc(t.Sites, func(known Site) bool { return known.Name == site.Name }); index >= 0 {
+			t.Sites[index].Directories = slices.Concat(t.Sites[index].Directories, site.Directories)
+		} else {
+			t.Sites = append(t.Sites, site)
+		}
+	}
+}
+
 // createDirectories creates each directory at the site with the given index, which
-// makes that site its owner, and waits until every client sees it.
+// makes that site its owner, and waits until every local client sees it.
 func (t Target) createDirectories(ctx context.Context, ownersByPath map[string]int) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for path, owner := range ownersByPath {
 		group.Go(func() error {
-			if err := os.Mkdir(t.Sites[owner].GetPath(0, path), directoryMode); err != nil {
-				return err
+			if site := t.Sites[owner]; site.isLocal() {
+				// Another worker of the site may have created it.
+				if err := os.Mkdir(site.GetPath(0, path), directoryMode); err != nil && !errors.Is(err, fs.ErrExist) {
+					return err
+				}
 			}
 			return t.waitUntilVisible(ctx, path)
 		})

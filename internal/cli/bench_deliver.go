@@ -22,6 +22,8 @@ after a stale, torn or dangling read, or an operation that failed or timed out.`
 		Args: cobra.NoArgs,
 	}
 	targetFlags, options := addBenchTargetFlags(command), bench.NewDeliverOptions()
+	workerFlags := addBenchWorkerFlags(command)
+	addConfigFlag(command)
 	flags := command.Flags()
 	flags.Var((*config.Duration)(&options.Duration), "duration", "length of the load")
 	flags.Float64Var(&options.FramesPerMinute, "rate", options.FramesPerMinute, "`FRAMES` per minute")
@@ -34,6 +36,11 @@ after a stale, torn or dangling read, or an operation that failed or timed out.`
 		options.FrameSize = int64(frameSize)
 		if err := options.Validate(); err != nil {
 			return err
+		}
+		if workerFlags.isWorker() {
+			return workerFlags.runWorkerOnTarget(command, targetFlags, func(target bench.Target, worker bench.Worker) (any, error) {
+				return bench.RunDeliverWorker(command.Context(), target, options, worker)
+			})
 		}
 		return targetFlags.runOnTarget(command, func(target bench.Target) error {
 			progress := startProgress(command, "Delivering")

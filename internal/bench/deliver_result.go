@@ -1,0 +1,134 @@
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+)
+
+func init() { registerMerger("deliver", mergeDeliverResults) }
+
+// DeliverResult is what one worker measured.
+type DeliverResult struct {
+	Target         Target         `json:"target"`
+	Offered        DeliverOptions `json:"offered"`
+	Directory      string         `json:"directory"`
+	RenderDuration time.Duration  `json:"render_duration_nanoseconds"` // Until the last frame was saved.
+	WrongReads     WrongReads     `json:"wrong_reads"`
+	// Publishes has this worker's part in each publish, by the name of its manifest.
+	Publishes  map[string]publishOutcome `json:"publishes"`
+	FrameSave  latencyHistogram          `json:"frame_save"`
+	FrameClose latencyHistogram          `json:"frame_close"`
+	Lookup     latencyHistogram          `json:"lookup"`
+	Listing    latencyHistogram          `json:"listing"`
+	Audit      latencyHistogram          `json:"audit"`
+}
+
+// slowestResult is the longest latency and the first error of several sites.
+type slowestResult struct {
+	Latency time.Duration `json:"nanoseconds"`
+	Error   string        `json:"error,omitempty"`
+}
+
+func newSlowestResult(latency time.Duration, err error) slowestResult {
+	if err != nil {
+		return slowestResult{Latency: latency, Error: err.Error()}
+	}
+	return slowestResult{Latency: latency}
+}
+
+func (s *slowestResult) addResult(other slowestResult) {
+	s.Latency, s.Error = max(s.Latency, other.Latency), cmp.Or(s.Error, other.Error)
+}
+
+func (s *slowestResult) getError() error {
+	if s.Error == "" {
+		return nil
+	}
+	return errors.New(s.Error)
+}
+
+// publishOutcome is one publish, as seen by some of the sites.
+type publishOutcome struct {
+	Kind      manifestKind  `json:"kind,omitempty"`              // Set by the publisher.
+	Floor     time.Duration `json:"floor_nanoseconds,omitempty"` // Set by the publisher, if it knows the round trips.
+	Published slowestResult `json:"published,omitzero"`
+	Delivered slowestResult `json:"delivered,omitzero"`
+}
+
+// publishRecorder combines the sites' outcomes of each publish. It is safe for concurrent use.
+type publishRecorder struct {
+	mutex    sync.Mutex
+	outcomes map[string]publishOutcome
+}
+
+func (r *publishRecorder) addOutcome(manifestName string, other publishOutcome) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.outcomes == nil {
+		r.outcomes = map[string]publishOutcome{}
+	}
+	outcome := r.outcomes[manifestName]
+	outcome.Kind, outcome.Floor = cmp.Or(outcome.Kind, other.Kind), cmp.Or(outcome.Floor, other.Floor)
+	outcome.Published.addResult(other.Published)
+	outcome.Delivered.addResult(other.Delivered)
+	r.outcomes[manifestName] = outcome
+}
+
+func (r *publishRecorder) fillReport(report *DeliverReport) {
+	var publish, publishOverFloor latencyHistogram
+	deliveries := map[manifestKind]*latencyHistogram{manifestOfFrame: {}, manifestOfShot: {}, manifestOfRerender: {}}
+	timeout := report.Offered.Timeout
+	for _, outcome := range r.outcomes {
+		publish.addSample(outcome.Published.Latency, timeout, outcome.Published.getError())
+		if outcome.Floor > 0 {
+			publishOverFloor.addSample(outcome.Published.Latency-outcome.Floor, timeout, outcome.Published.getError())
+		}
+		if delivery := deliveries[outcome.Kind]; delivery != nil {
+			delivery.addSample(outcome.Delivered.Latency, timeout, outcome.Delivered.getError())
+		}
+	}
+	report.Publish, report.PublishOverFloor = publish.buildSummary(), publishOverFloor.buildSummary()
+	report.FrameDelivery = deliveries[manifestOfFrame].buildSummary()
+	report.ShotDelivery = deliveries[manifestOfShot].buildSummary()
+	report.RerenderDelivery = deliveries[manifestOfRerender].buildSummary()
+}
+
+func (r *deliverRun) buildResult(renderDuration time.Duration) *DeliverResult {
+	return &DeliverResult{
+		Target: r.target, Offered: r.options, Directory: r.directory, RenderDuration: renderDuration,
+		WrongReads: r.wrongReads.counts, Publishes: r.publishes.outcomes,
+		FrameSave: r.frameSave.histogram, FrameClose: r.frameClose.histogram,
+		Lookup: r.lookup.histogram, Listing: r.listing.histogram, Audit: r.audit.histogram,
+	}
+}
+
+func mergeDeliverResults(results []*DeliverResult) (*DeliverReport, error) {
+	report := &DeliverReport{Offered: results[0].Offered, Directory: results[0].Directory}
+	var total DeliverResult
+	var publishes publishRecorder
+	for _, result := range results {
+		report.Target.addClients(result.Target)
+		report.WrongReads.addCounts(result.WrongReads)
+		for name, outcome := range result.Publishes {
+			publishes.addOutcome(name, outcome)
+		}
+		total.RenderDuration = max(total.RenderDuration, result.RenderDuration)
+		total.FrameSave.addHistogram(result.FrameSave)
+		total.FrameClose.addHistogram(result.FrameClose)
+		total.Lookup.addHistogram(result.Lookup)
+		total.Listing.addHistogram(result.Listing)
+		total.Audit.addHistogram(result.Audit)
+	}
+	if index := slices.IndexFunc(report.Target.Sites, func(site Site) bool { return !site.isLocal() }); index >= 0 {
+		return nil, fmt.Errorf("site %s has no result", report.Target.Sites[index].Name)
+	}
+	publishes.fillReport(report)
+	report.FrameSave, report.FrameClose = total.FrameSave.buildSummary(), total.FrameClose.buildSummary()
+	report.Lookup, report.Listing, report.Audit = total.Lookup.buildSummary(), total.Listing.buildSummary(), total.Audit.buildSummary()
+	report.AchievedFramesPerMinute = float64(report.FrameSave.Count-report.FrameSave.MissCount) / total.RenderDuration.Minutes()
+	return report, nil
+}
