@@ -76,7 +76,7 @@ func (c *Cluster) newConfig() *config.Cluster {
 	draft := &config.Cluster{
 		Version:   config.FormatVersion,
 		Bandwidth: topology.Bandwidth,
-		Links:     topology.listLinks(),
+		Links:     topology.ListLinks(),
 		Proxy:     &config.Proxy{Address: c.formatAddress(proxyPort), IntraSite: topology.IntraSite},
 		Bucket: &config.Bucket{
 			Endpoint:        "https://" + c.formatAddress(bucketPort),

@@ -172,7 +172,8 @@ func (t *Topology) setRoundTrip(from, to string, milliseconds float64) {
 	t.RoundTripMilliseconds[from][to] = milliseconds
 }
 
-func (t *Topology) listLinks() []config.Link {
+// ListLinks returns the link between each pair of locations.
+func (t *Topology) ListLinks() []config.Link {
 	var links []config.Link
 	for _, pair := range t.listPairs() {
 		milliseconds, _ := t.findRoundTrip(pair[0], pair[1])

@@ -23,7 +23,7 @@ func TestTopologyAcceptsEquivalentSpellings(t *testing.T) {
 		require.Equal(t, NewThreeSiteTopology(), actual, name)
 	}
 	sixSites := NewSixSiteTopology()
-	require.Len(t, sixSites.listLinks(), 21)
+	require.Len(t, sixSites.ListLinks(), 21)
 }
 
 func TestTopologyErrorsNameLineAndCause(t *testing.T) {
