@@ -35,8 +35,12 @@ type pooledConnection struct {
 func (p *Pool) Warm(connectionCount int) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	var options []grpc.DialOption
+	if size := p.endpoint.Config().QUICPoolSize; size > 0 && p.node.Site != p.endpoint.Identity().Site {
+		connectionCount, options = size, []grpc.DialOption{p.endpoint.WithQUIC(p.node)}
+	}
 	for len(p.connections) < connectionCount {
-		connection, err := p.endpoint.Connect(p.node)
+		connection, err := p.endpoint.Connect(p.node, options...)
 		if err != nil {
 			return err
 		}
