@@ -93,7 +93,7 @@ linters:
             - {pkg: github.com/tallowmere/shotfs/internal/history, desc: only commands and tests use it}
         fuse:
           list-mode: lax
-          files: ["$all", "!**/internal/mount/**", "!$test"]
+          files: ["$all", "!**/internal/mount/**", "!**/faultydisk/**", "!$test"]
           deny:
             - {pkg: github.com/hanwen/go-fuse, desc: only internal/mount uses FUSE}
   exclusions:

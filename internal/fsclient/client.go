@@ -102,6 +102,7 @@ func connect(ctx context.Context, options Options, metaEndpoint metaclient.Endpo
 	})
 	err := c.openStorage()
 	if err == nil {
+		c.endRecordedLease(ctx)
 		_, err = c.getLease(ctx)
 	}
 	if err != nil {
@@ -182,6 +183,7 @@ func (c *Client) getLease(ctx context.Context) (*metaclient.Lease, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.recordLease(lease.ID())
 	c.lease.Store(lease)
 	lease.RunAfterEnd(c.replaceLease)
 	return lease, nil
@@ -222,7 +224,7 @@ func (c *Client) mutate(ctx context.Context, mutation *pb.Mutation) (*pb.Mutatio
 			mutation = proto.CloneOf(mutation)
 			mutation.GetCreateInode().Inode = uint64(id)
 		}
-		if result, err := lease.Mutate(ctx, mutation); core.GetKind(err) != core.KindLeaseEnded {
+		if result, err := lease.Mutate(ctx, mutation); core.GetKind(err) != core.KindLeaseEnded || errors.Is(err, metaclient.ErrResent) {
 			return result, err
 		}
 	}

@@ -38,7 +38,7 @@ func (f *fixture) setSaveTimeout(timeout time.Duration) {
 // commitInterceptor replaces the sending of a commit. It may call send any number of times.
 type commitInterceptor func(mutation *pb.Mutation, send func() error) error
 
-// interceptingEndpoint passes the next commit to an interceptor.
+// interceptingEndpoint passes the next commit, of a file or a rename, to an interceptor.
 type interceptingEndpoint struct {
 	*transport.Endpoint
 	t           *testing.T
@@ -59,7 +59,7 @@ func (e *interceptingEndpoint) interceptCall(
 	ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 ) error {
 	send := func() error { return invoke(ctx, method, request, response, connection, options...) }
-	if mutation, _ := request.(*pb.Mutation); mutation.GetCommitFile() != nil {
+	if mutation, _ := request.(*pb.Mutation); mutation.GetCommitFile() != nil || mutation.GetRenameEntry() != nil {
 		if interceptor := e.interceptor.Swap(nil); interceptor != nil {
 			return (*interceptor)(mutation, send)
 		}

@@ -2,6 +2,7 @@ package fsclient
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -243,7 +244,7 @@ func (s *save) send(ctx context.Context, lease *metaclient.Lease, requestID *pb.
 		result, err := lease.Mutate(ctx, mutation)
 		kind := core.GetKind(err)
 		// These two refusals precede deduplication, so an earlier send may have taken effect.
-		isInconclusive := kind == core.KindInlineRefused || (kind == core.KindLeaseEnded && wasSent)
+		isInconclusive := kind == core.KindInlineRefused || (kind == core.KindLeaseEnded && wasSent) || errors.Is(err, metaclient.ErrResent)
 		if err == nil || (isRefusal(err) && !isInconclusive) {
 			s.requestID = nil
 			return result, err

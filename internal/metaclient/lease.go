@@ -2,14 +2,22 @@ package metaclient
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/grpc"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
+
+// ErrResent accompanies core.KindLeaseEnded if failover sent the request more than once.
+// Owners forget the requests of an ended lease, so the caller must not repeat it under another.
+var ErrResent = errors.New("an earlier send of the request may have taken effect")
 
 // Lease is a granted lease. It renews itself until it ends or its Client is closed.
 type Lease struct {
@@ -54,7 +62,12 @@ func (l *Lease) End(ctx context.Context) error {
 	if l.hasEnded.Swap(true) {
 		return nil
 	}
-	_, err := l.client.Mutate(ctx, &pb.Mutation{Operation: &pb.Mutation_EndLease{EndLease: &pb.EndLease{Leases: []uint64{l.grant.GetId()}}}})
+	return l.client.EndLease(ctx, l.ID())
+}
+
+// EndLease ends a lease that was granted to this client's certificate. It is idempotent.
+func (c *Client) EndLease(ctx context.Context, id core.LeaseID) error {
+	_, err := c.Mutate(ctx, &pb.Mutation{Operation: &pb.Mutation_EndLease{EndLease: &pb.EndLease{Leases: []uint64{uint64(id)}}}})
 	return err
 }
 
@@ -100,7 +113,14 @@ func (l *Lease) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.Mutation
 		mutation = &pb.Mutation{RequestId: l.BeginRequest(), Durable: mutation.GetDurable(), Operation: mutation.GetOperation()}
 		defer l.CompleteRequest(mutation.GetRequestId())
 	}
-	result, err := l.client.Mutate(ctx, mutation)
+	var sendCount atomic.Int32
+	result, err := CallLeader(ctx, l.client, func(ctx context.Context, connection *grpc.ClientConn) (*pb.MutationResult, error) {
+		sendCount.Add(1)
+		return pb.NewMetaClient(connection).Mutate(ctx, mutation)
+	})
+	if core.GetKind(err) == core.KindLeaseEnded && sendCount.Load() > 1 {
+		err = fmt.Errorf("%w: %w", err, ErrResent)
+	}
 	if mutation.GetRequestId().GetLease() == l.grant.GetId() {
 		l.observeError(err)
 	}

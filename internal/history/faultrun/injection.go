@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
@@ -19,8 +22,8 @@ const flapCount = 4
 type injection struct {
 	*run
 	plannedFault
-	record  history.Fault
-	process devcluster.Process // The target, unless that is a site or the bucket.
+	record    history.Fault
+	processes []devcluster.Process // The target.
 }
 
 // step is one part of a fault. The first selects the target, which later ones act on.
@@ -39,7 +42,28 @@ func defineFault(name string, steps ...step) faultKind {
 
 // selectSite targets a whole site, which may be unavailable until the fault ends.
 func selectSite(_ context.Context, i *injection) error {
-	i.record.Target, i.record.Locations = i.site, []string{i.site}
+	i.selectLocation(i.site)
+	return nil
+}
+
+func (i *injection) selectLocation(name string) {
+	i.record.Target, i.record.Locations = name, []string{name}
+	i.processes = i.listProcesses(func(process devcluster.Process) bool { return process.Site == name })
+}
+
+// selectServers targets a site whose mounts keep running.
+func selectServers(_ context.Context, i *injection) error {
+	i.selectLocation(i.site)
+	i.processes = slices.DeleteFunc(i.processes, func(process devcluster.Process) bool { return process.Role == config.RoleMount })
+	return nil
+}
+
+// selectQuorum targets every meta node of a site but one.
+func selectQuorum(_ context.Context, i *injection) error {
+	i.selectLocation(i.site)
+	nodes := slices.DeleteFunc(i.processes, func(process devcluster.Process) bool { return process.Role != config.RoleMeta })
+	survivorIndex := i.choice % len(nodes)
+	i.processes = slices.Delete(nodes, survivorIndex, survivorIndex+1)
 	return nil
 }
 
@@ -50,7 +74,7 @@ func selectSiteLink(_ context.Context, i *injection) error {
 }
 
 func selectBucket(_ context.Context, i *injection) error {
-	i.record.Target, i.record.Locations = config.BucketName, []string{config.BucketName}
+	i.selectLocation(config.BucketName)
 	return nil
 }
 
@@ -66,7 +90,7 @@ func selectRole(role config.Role) step {
 	return func(_ context.Context, i *injection) error {
 		i.selectProcess(func(process devcluster.Process) bool { return process.Site == i.site && process.Role == role })
 		if role == config.RoleMount {
-			i.record.Clients = []int{i.clients.getIndex(i.process.Name)}
+			i.record.Clients = []int{i.clients.getIndex(i.record.Target)}
 		}
 		return nil
 	}
@@ -74,17 +98,23 @@ func selectRole(role config.Role) step {
 
 func (i *injection) selectProcess(isCandidate func(devcluster.Process) bool) {
 	candidates := i.listProcesses(isCandidate)
-	i.process = candidates[i.choice%len(candidates)]
-	i.record.Target = i.process.Name
+	selected := candidates[i.choice%len(candidates)]
+	i.record.Target, i.processes = selected.Name, []devcluster.Process{selected}
 }
 
 // applyToTarget turns a method of devcluster.Cluster into a step.
 func applyToTarget(method func(*devcluster.Cluster, context.Context, string) error) step {
-	return func(ctx context.Context, i *injection) error { return method(i.cluster, ctx, i.record.Target) }
+	return func(ctx context.Context, i *injection) error {
+		var group errgroup.Group
+		for _, process := range i.processes {
+			group.Go(func() error { return method(i.cluster, ctx, process.Name) })
+		}
+		return group.Wait()
+	}
 }
 
 func applyToDisk(method func(*devcluster.Cluster, string) error) step {
-	return func(_ context.Context, i *injection) error { return method(i.cluster, i.record.Target) }
+	return applyToTarget(func(cluster *devcluster.Cluster, _ context.Context, name string) error { return method(cluster, name) })
 }
 
 var (

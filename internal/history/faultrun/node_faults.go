@@ -54,7 +54,7 @@ func delayDisk(ctx context.Context, i *injection) error {
 // runOnFaultyDisk starts the stopped target on a disk that degrades once the target
 // serves. After the fault's duration it kills the target, and restores its plain disk.
 func (i *injection) runOnFaultyDisk(ctx context.Context, degrade func(*faultydisk.Disk)) error {
-	disk, err := faultydisk.Attach(i.process.DataDirectory)
+	disk, err := faultydisk.Attach(i.processes[0].DataDirectory)
 	if err != nil {
 		return err
 	}
@@ -74,5 +74,5 @@ func getCacheDirectory(process devcluster.Process) string {
 }
 
 func flipCacheBits(_ context.Context, i *injection) error {
-	return faultydisk.FlipBits(getCacheDirectory(i.process), "*")
+	return faultydisk.FlipBits(getCacheDirectory(i.processes[0]), "*")
 }

@@ -19,8 +19,13 @@ const (
 
 // listSiteFaults returns the faults that affect a whole location, its links or its data.
 func listSiteFaults() []faultKind {
+	restoreSteps := []step{
+		requireRepair, markStateLost, pauseTarget, backUpDisk, resumeTarget, waitForDuration, killTarget, restoreDisk, startRestored, waitForSite, waitForLinks,
+	}
 	return []faultKind{
-		defineFault("kill-site", selectSite, killTarget, waitForDuration, startTarget, waitForSite, waitForLinks),
+		defineFault("kill-servers", selectServers, killTarget, waitForDuration, startTarget, waitForSite, waitForLinks),
+		defineFault("kill-quorum", selectQuorum, killTarget, waitForDuration, startTarget, waitForSite, waitForLinks),
+		defineFault("kill-site", selectSite, killTarget, waitForDuration, startSite, waitForSite, waitForLinks),
 		defineFault("pause-site", selectSite, pauseTarget, waitForDuration, resumeTarget, waitForSite, waitForLinks),
 		defineFault("cut-site", selectSite, partition{}.cutTarget, waitForLinks),
 		defineFault("cut-site-one-way", selectSite, partition{isOneWay: true}.cutTarget, waitForLinks),
@@ -33,7 +38,8 @@ func listSiteFaults() []faultKind {
 		defineFault("empty-volume-disk", selectVolume, requireRepair, killTarget, wipeDisk, startTarget, waitForSite),
 		defineFault("old-volume-disk", selectVolume, requireRepair, pauseTarget, backUpDisk, resumeTarget, waitForDuration, killTarget, restoreDisk, startTarget, waitForSite),
 		defineFault("flip-chunk-bits", selectVolume, requireRepair, flipChunkBits, waitForDuration),
-		defineFault("restore-site", selectSite, requireRepair, markStateLost, pauseTarget, backUpDisk, resumeTarget, waitForDuration, killTarget, restoreDisk, startRestored, waitForSite, waitForLinks),
+		defineFault("restore-site", append([]step{selectSite}, restoreSteps...)...),
+		defineFault("restore-servers", append([]step{selectServers}, restoreSteps...)...),
 		defineFault(destroySiteName, selectSite, requireRepair, markStateLost, killTarget, stopTarget, wipeDisk, waitForDuration, retireSite, addSite),
 	}
 }
@@ -52,8 +58,11 @@ func markStateLost(_ context.Context, i *injection) error {
 }
 
 func flipChunkBits(_ context.Context, i *injection) error {
-	return faultydisk.FlipBits(i.process.DataDirectory, "*.segment")
+	return faultydisk.FlipBits(i.processes[0].DataDirectory, "*.segment")
 }
+
+// startSite starts the nodes before the mounts, unlike startTarget.
+func startSite(ctx context.Context, i *injection) error { return i.cluster.Start(ctx, i.site) }
 
 func startRestored(ctx context.Context, i *injection) error {
 	return i.cluster.StartWithMetaFlags(ctx, i.site, "--restored")

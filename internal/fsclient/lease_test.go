@@ -1,0 +1,52 @@
+package fsclient
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+func TestRestartedClientEndsItsPreviousLease(t *testing.T) {
+	f := newFixture(t)
+	lock := newWholeFileLock(pb.LockType_LOCK_TYPE_EXCLUSIVE)
+	_, err := f.writer.openFile("counter", OpenOptions{Write: true}).SetLock(t.Context(), lock, false)
+	require.NoError(t, err)
+	require.NoError(t, f.writer.cacheLock.Close()) // As the kernel does when the process is killed.
+
+	f.connect(t, "lon", f.writer.options.CacheDirectory)
+	_, err = f.neighbor.openFile("counter", OpenOptions{Write: true}).SetLock(t.Context(), lock, false)
+	require.NoError(t, err)
+}
+
+// loseResponseAndLease applies a mutation and then ends the lease before failover resends it.
+func (c *testClient) loseResponseAndLease(_ *pb.Mutation, send func() error) error {
+	if err := send(); err != nil {
+		return err
+	}
+	c.expireLease()
+	return core.Errorf(core.KindUnavailable, "injected failure of the leader")
+}
+
+func TestResentAppendIsNotRepeatedUnderANewLease(t *testing.T) {
+	f := newFixture(t)
+	f.writer.writeFile("log", nil)
+	f.writer.interceptNextCommit(f.writer.loseResponseAndLease)
+	err := f.writer.startAppend("log", "line").Close(t.Context())
+	f.neighbor.requireContent("log", []byte("line"))
+	requireKind(t, core.KindLeaseEnded, err)
+	require.NoError(t, f.writer.retryOnlyFailedSave())
+	f.neighbor.requireContent("log", []byte("line"))
+}
+
+func TestResentExchangeIsNotRepeatedUnderANewLease(t *testing.T) {
+	f := newFixture(t)
+	f.writer.writeFile("published", []byte("old"))
+	f.writer.writeFile("staged", []byte("new"))
+	f.writer.interceptNextCommit(f.writer.loseResponseAndLease)
+	err := f.writer.Rename(t.Context(), getRootLink("staged"), getRootLink("published"), RenameOptions{Exchange: true})
+	f.neighbor.requireContent("published", []byte("new"))
+	requireKind(t, core.KindLeaseEnded, err)
+}
