@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,21 +30,33 @@ func (r *deliverRun) getManifestDirectory(publisher, owner int) string {
 	return filepath.Join(r.directory, fmt.Sprintf("manifests-%d-owner-%d", publisher, owner))
 }
 
-// computePublishFloor returns the least latency that the round trips allow: N + F/2 in
-// the publisher's own directory and 1.5 O + F/2 in another's, where N is the round trip
-// to the nearest site, O to the owner, and F from the owner to the farthest reader.
-func (t Target) computePublishFloor(publisher, owner int) time.Duration {
-	var fromPublisher, fromOwner []time.Duration
-	for index, reader := range t.Sites {
-		if index != publisher {
-			fromPublisher = append(fromPublisher, t.Sites[publisher].RoundTrips[reader.Name])
-			fromOwner = append(fromOwner, t.Sites[owner].RoundTrips[reader.Name])
+// getNearestRoundTrip returns the round trip to the nearest other site, or zero if none is known.
+func (s Site) getNearestRoundTrip() time.Duration {
+	if len(s.RoundTrips) == 0 {
+		return 0
+	}
+	return slices.Min(slices.Collect(maps.Values(s.RoundTrips)))
+}
+
+// computeArrivalFloor returns the least time in which a publish reaches reader: N + R/2 in
+// the publisher's own directory and 1.5 O + R/2 in another's, where N is the round trip
+// to the nearest site, O to the owner, and R from the owner to reader.
+func (t Target) computeArrivalFloor(publisher, owner, reader int) time.Duration {
+	lastLeg := t.Sites[owner].RoundTrips[t.Sites[reader].Name] / 2
+	if owner == publisher {
+		return t.Sites[publisher].getNearestRoundTrip() + lastLeg
+	}
+	return t.Sites[publisher].RoundTrips[t.Sites[owner].Name]*3/2 + lastLeg
+}
+
+// computePublishFloor returns the arrival floor of the farthest reader.
+func (t Target) computePublishFloor(publisher, owner int) (floor time.Duration) {
+	for reader := range t.Sites {
+		if reader != publisher {
+			floor = max(floor, t.computeArrivalFloor(publisher, owner, reader))
 		}
 	}
-	if owner == publisher {
-		return slices.Min(fromPublisher) + slices.Max(fromOwner)/2
-	}
-	return t.Sites[publisher].RoundTrips[t.Sites[owner].Name]*3/2 + slices.Max(fromOwner)/2
+	return floor
 }
 
 // manifestKind says what a manifest names.
@@ -57,7 +70,7 @@ const (
 )
 
 // publishManifest publishes from the sites in turn. Every other site polls for the
-// manifest once the one-way delay has passed, and then reads the frames that it names.
+// manifest once it can have arrived, and then reads the frames that it names.
 func (r *deliverRun) publishManifest(ctx context.Context, index int, scheduledTime time.Time) {
 	publisher, round := r.sites[index%len(r.sites)], index/len(r.sites)
 	owner := publisher.index
@@ -73,7 +86,7 @@ func (r *deliverRun) publishManifest(ctx context.Context, index int, scheduledTi
 	for _, site := range r.sites {
 		if site != publisher && site.isLocal() {
 			readers.Go(func() {
-				_ = sleepUntil(ctx, scheduledTime.Add(publisher.RoundTrips[site.Name]/2)) // receiveManifest reports an ended ctx.
+				_ = sleepUntil(ctx, scheduledTime.Add(r.getPollDelay(publisher.index, owner, site.index))) // receiveManifest reports an ended ctx.
 				r.publishes.addOutcome(filepath.Base(path), r.receiveManifest(ctx, site, round, path, scheduledTime))
 			})
 		}
@@ -93,6 +106,15 @@ func (r *deliverRun) publishManifest(ctx context.Context, index int, scheduledTi
 			r.sequences[frames.First.Sequence].requestRerender(frames)
 		}
 	}
+}
+
+// getPollDelay returns when reader starts to poll for a manifest. Earlier polls would only
+// add load. Plain directories may belong to a system whose close waits for no other site.
+func (r *deliverRun) getPollDelay(publisher, owner, reader int) time.Duration {
+	if r.target.DevCluster == nil && r.worker.Site == "" {
+		return r.sites[publisher].RoundTrips[r.sites[reader].Name] / 2
+	}
+	return r.target.computeArrivalFloor(publisher, owner, reader)
 }
 
 func (r *deliverRun) receiveManifest(ctx context.Context, site *siteState, clientIndex int, path string, scheduledTime time.Time) (outcome publishOutcome) {
