@@ -47,7 +47,7 @@ func (e *Endpoint) Connect(node config.Node, options ...grpc.DialOption) (*grpc.
 		}),
 		grpc.WithChainUnaryInterceptor(decoder.interceptCall),
 		grpc.WithChainStreamInterceptor(decoder.interceptStream),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(core.MaxMessageSize), grpc.MaxCallSendMsgSize(core.MaxMessageSize)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec), grpc.MaxCallRecvMsgSize(core.MaxMessageSize), grpc.MaxCallSendMsgSize(core.MaxMessageSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
 		grpc.WithStaticConnWindowSize(connectionWindowSize),
 		grpc.WithWriteBufferSize(writeBufferSize),

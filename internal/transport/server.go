@@ -40,6 +40,7 @@ func (e *Endpoint) NewServer(rules Rules, options ...grpc.ServerOption) *grpc.Se
 	interceptor := authorizer{rules: rules, site: e.Identity().Site}
 	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(e.handshaker),
+		grpc.ForceServerCodecV2(codec),
 		grpc.ConnectionTimeout(serverHandshakeTimeout),
 		grpc.ChainUnaryInterceptor(interceptor.interceptCall),
 		grpc.ChainStreamInterceptor(interceptor.interceptStream),

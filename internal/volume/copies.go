@@ -8,8 +8,11 @@ import (
 	"io"
 	"slices"
 
+	"google.golang.org/grpc"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/transfer"
+	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
@@ -36,19 +39,17 @@ func newChunkCopy(chunk *pb.Chunk, stamp store.Stamp, data []byte) (chunkCopy, e
 	return content, content.Table.Verify(len(data), content.Checksum)
 }
 
-// receiveCopy reads the data of chunk from a stream.
-func receiveCopy[Message interface{ GetData() []byte }](chunk *pb.Chunk, stamp store.Stamp, receive func() (Message, error)) (chunkCopy, error) {
-	var data []byte
-	for length := int(chunk.GetLength()); len(data) < length; {
-		message, err := receive()
-		if errors.Is(err, io.EOF) {
+// receiveCopy reads the data of chunk from a stream of the type of message.
+func receiveCopy(chunk *pb.Chunk, stamp store.Stamp, stream grpc.ServerStream, message transport.DataMessage) (chunkCopy, error) {
+	payload := &transport.Payload{Message: message, Data: make([]byte, 0, chunk.GetLength())}
+	for len(payload.Data) < int(chunk.GetLength()) {
+		if err := stream.RecvMsg(payload); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			return chunkCopy{}, err
 		}
-		data = volumeclient.AppendPiece(data, message.GetData(), length)
 	}
-	return newChunkCopy(chunk, stamp, data)
+	return newChunkCopy(chunk, stamp, payload.Data)
 }
 
 // StoreChunk implements pb.VolumeServer.
@@ -70,7 +71,7 @@ func (s *server) StoreChunk(stream pb.Volume_StoreChunkServer) error {
 		return err
 	}
 	defer memory.Release(int64(chunk.GetLength()))
-	content, err := receiveCopy(chunk, store.Stamp{Lease: core.LeaseID(header.GetLease()), Generation: chunk.GetGeneration()}, stream.Recv)
+	content, err := receiveCopy(chunk, store.Stamp{Lease: core.LeaseID(header.GetLease()), Generation: chunk.GetGeneration()}, stream, &pb.StoreChunkRequest{})
 	if err != nil {
 		return err
 	}
@@ -143,7 +144,7 @@ func (n *network) sendCopy(ctx context.Context, r route, content chunkCopy, clas
 				return err
 			}
 		}
-		sendErr = stream.Send(&pb.StoreChunkRequest{Data: piece})
+		sendErr = stream.SendMsg(&transport.Payload{Message: &pb.StoreChunkRequest{}, Data: piece})
 	}
 	_, err = stream.CloseAndRecv()
 	return err

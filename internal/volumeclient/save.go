@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -57,7 +58,7 @@ func uploadChunk(ctx context.Context, volume pb.VolumeClient, header *pb.SaveChu
 		return 0, err
 	}
 	for piece := range slices.Chunk(data, PieceSize) {
-		_ = stream.Send(&pb.SaveChunkRequest{Data: piece})
+		_ = stream.SendMsg(&transport.Payload{Message: &pb.SaveChunkRequest{}, Data: piece})
 	}
 	_ = stream.CloseSend()
 	response, err := stream.Recv()

@@ -1,0 +1,73 @@
+package transport
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"google.golang.org/grpc/encoding"
+	grpcproto "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+)
+
+// DataMessage is a message with a bytes field called data.
+type DataMessage interface {
+	proto.Message
+	GetData() []byte
+}
+
+// Payload stands for Message with Data as its data field, in SendMsg and RecvMsg.
+// The wire format is that of Message, so the other end need not use a Payload.
+//
+// SendMsg does not copy Data, so the caller must never modify it afterwards.
+// RecvMsg appends to Data, straight from the connection's buffers.
+type Payload struct {
+	Message DataMessage
+	Data    []byte
+}
+
+func (p *Payload) encodeDataTag() uint64 {
+	return protowire.EncodeTag(p.Message.ProtoReflect().Descriptor().Fields().ByName("data").Number(), protowire.BytesType)
+}
+
+// payloadCodec is the protobuf codec, extended to *Payload.
+type payloadCodec struct{ encoding.CodecV2 }
+
+var codec = payloadCodec{encoding.GetCodecV2(grpcproto.Name)}
+
+// Marshal puts the data field first, where Unmarshal looks for it.
+func (c payloadCodec) Marshal(value any) (mem.BufferSlice, error) {
+	payload, ok := value.(*Payload)
+	if !ok {
+		return c.CodecV2.Marshal(value)
+	}
+	prefix := protowire.AppendVarint(protowire.AppendVarint(nil, payload.encodeDataTag()), uint64(len(payload.Data)))
+	otherFields, err := proto.Marshal(payload.Message)
+	return mem.BufferSlice{mem.SliceBuffer(prefix), mem.SliceBuffer(payload.Data), mem.SliceBuffer(otherFields)}, err
+}
+
+func (c payloadCodec) Unmarshal(encoded mem.BufferSlice, value any) error {
+	payload, ok := value.(*Payload)
+	if !ok {
+		return c.CodecV2.Unmarshal(encoded, value)
+	}
+	reader := encoded.Reader()
+	defer reader.Close()
+	tag, tagErr := binary.ReadUvarint(reader)
+	length, lengthErr := binary.ReadUvarint(reader)
+	if tagErr != nil || lengthErr != nil || tag != payload.encodeDataTag() || length > uint64(reader.Remaining()) {
+		err := c.CodecV2.Unmarshal(encoded, payload.Message)
+		payload.Data = append(payload.Data, payload.Message.GetData()...)
+		return err
+	}
+	payload.Data = appendFromReader(payload.Data, reader, int(length))
+	return proto.Unmarshal(appendFromReader(nil, reader, reader.Remaining()), payload.Message)
+}
+
+// appendFromReader requires that reader has length bytes left.
+func appendFromReader(data []byte, reader *mem.Reader, length int) []byte {
+	data = slices.Grow(data, length)
+	count, _ := reader.Read(data[len(data) : len(data)+length])
+	return data[:len(data)+count]
+}
