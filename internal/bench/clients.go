@@ -19,10 +19,11 @@ import (
 const (
 	assetSize = 70_000 // Too large to be inline, so reads reach the volumes.
 	// setupConcurrency bounds the assets that a worker saves, and the clients that it connects, at once.
-	setupConcurrency = 256
-	maxClientCount   = 1_000_000
-	maxAssetCount    = 1_000_000
-	maxClientRate    = 100_000
+	setupConcurrency     = 256
+	maxClientCount       = 1_000_000
+	maxClientThreadCount = 256
+	maxAssetCount        = 1_000_000
+	maxClientRate        = 100_000
 )
 
 // ClientsOptions describes the read load at each site.
@@ -30,6 +31,7 @@ type ClientsOptions struct {
 	Duration time.Duration `json:"duration_nanoseconds"`
 	// ClientCount includes the site's mounts. Clients in the workers' processes make up the rest.
 	ClientCount int `json:"client_count"`
+	ThreadCount int `json:"thread_count"` // Of each client. Only concurrent lookups can share a request.
 	AssetCount  int `json:"asset_count"`
 	// The rates are those of each client.
 	LookupsPerSecond float64       `json:"lookups_per_second"`
@@ -41,7 +43,7 @@ type ClientsOptions struct {
 
 // NewClientsOptions returns the clients of one of the studio's sites.
 func NewClientsOptions() ClientsOptions {
-	return ClientsOptions{Duration: time.Minute, ClientCount: 3400, AssetCount: 2000, LookupsPerSecond: 5, ReadsPerSecond: 0.1, Timeout: 15 * time.Second}
+	return ClientsOptions{Duration: time.Minute, ClientCount: 3400, ThreadCount: 8, AssetCount: 2000, LookupsPerSecond: 5, ReadsPerSecond: 0.1, Timeout: 15 * time.Second}
 }
 
 // Validate returns an error of core.KindInvalid if an option is out of range.
@@ -52,6 +54,8 @@ func (o ClientsOptions) Validate() error {
 		return core.Errorf(core.KindInvalid, "duration %v and timeout %v must be positive", o.Duration, o.Timeout)
 	case o.ClientCount < 1 || o.ClientCount > maxClientCount:
 		return core.Errorf(core.KindInvalid, "a site has %d clients, expected 1 to %d", o.ClientCount, maxClientCount)
+	case o.ThreadCount < 1 || o.ThreadCount > maxClientThreadCount:
+		return core.Errorf(core.KindInvalid, "a client has %d threads, expected 1 to %d", o.ThreadCount, maxClientThreadCount)
 	case o.AssetCount < 1 || o.AssetCount > maxAssetCount:
 		return core.Errorf(core.KindInvalid, "a site has %d assets, expected 1 to %d", o.AssetCount, maxAssetCount)
 	case !isRateInRange:
@@ -97,12 +101,17 @@ func RunClientsWorker(ctx context.Context, site Site, options ClientsOptions, wo
 		return nil, fmt.Errorf("connect %d clients: %w", clientCount, err)
 	}
 	defer func() { err = errors.Join(err, closeAssetClients(clients)) }()
+	if delay := time.Since(worker.StartTime); !worker.StartTime.IsZero() && delay > 0 {
+		return nil, fmt.Errorf("the clients connected %v after the start time: choose a later one", delay)
+	}
 
 	run := &clientsRun{options: options, startTime: cmp.Or(worker.StartTime, time.Now())}
 	run.lookup.timeout, run.read.timeout = options.Timeout, options.Timeout
 	var running sync.WaitGroup
 	for _, client := range clients {
-		running.Go(func() { run.runClient(ctx, client) })
+		for range options.ThreadCount {
+			running.Go(func() { run.runThread(ctx, client) })
+		}
 	}
 	running.Wait()
 	return &ClientsResult{
@@ -112,18 +121,18 @@ func RunClientsWorker(ctx context.Context, site Site, options ClientsOptions, wo
 	}, ctx.Err()
 }
 
-// runClient is one thread with Poisson arrivals, so no two of its lookups share a
-// request. An operation that waits for the previous one is still timed from its arrival.
-func (r *clientsRun) runClient(ctx context.Context, client assetClient) {
+// runThread has Poisson arrivals. An operation that waits for the previous one is still timed from its arrival.
+func (r *clientsRun) runThread(ctx context.Context, client assetClient) {
 	ctx, cancel := context.WithDeadline(ctx, r.startTime.Add(r.options.Duration+r.options.Timeout))
 	defer cancel()
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	popularity := rand.NewZipf(random, zipfExponent, 1, uint64(r.options.AssetCount-1))
-	perSecond := r.options.LookupsPerSecond + r.options.ReadsPerSecond
+	clientRate := r.options.LookupsPerSecond + r.options.ReadsPerSecond
+	perSecond := clientRate / float64(r.options.ThreadCount)
 	for seconds := random.ExpFloat64() / perSecond; seconds < r.options.Duration.Seconds(); seconds += random.ExpFloat64() / perSecond {
 		scheduledTime := r.startTime.Add(time.Duration(seconds * float64(time.Second)))
 		recorder, operation := &r.lookup, client.checkLookup
-		if random.Float64()*perSecond < r.options.ReadsPerSecond {
+		if random.Float64()*clientRate < r.options.ReadsPerSecond {
 			recorder, operation = &r.read, client.checkContent
 		}
 		err := sleepUntil(ctx, scheduledTime)
@@ -154,17 +163,25 @@ func createAssets(ctx context.Context, target Target, directory string, assetCou
 	if err := target.createDirectories(ctx, map[string]int{directory: 0}); err != nil {
 		return err
 	}
-	mount := mountAssetClient(target.Sites[0].GetPath(0, directory))
-	err := runForEachIndex(assetCount, func(asset int) (err error) {
-		if asset%worker.Count == worker.Index && mount.checkLookup(ctx, asset) != nil {
+	getMount := func(asset int) mountAssetClient {
+		return mountAssetClient(target.Sites[0].GetPath(asset/worker.Count, directory))
+	}
+	if err := runForEachIndex(assetCount, func(asset int) (err error) {
+		if mount := getMount(asset); asset%worker.Count == worker.Index && mount.checkLookup(ctx, asset) != nil {
 			_, err = writeContent(filepath.Join(string(mount), formatAssetName(asset)), newAssetHeader(asset))
 		}
 		return cmp.Or(err, ctx.Err())
-	})
-	for asset := 0; asset < assetCount && err == nil; asset++ {
-		err = retryWhile(ctx, isNotExist, func() error { return mount.checkLookup(ctx, asset) })
+	}); err != nil {
+		return err
 	}
-	return err
+	for {
+		if entries, err := os.ReadDir(string(getMount(0))); err != nil || len(entries) >= assetCount {
+			return err
+		}
+		if err := core.Sleep(ctx, time.Second); err != nil {
+			return err
+		}
+	}
 }
 
 // runForEachIndex calls task for each index below count, setupConcurrency at a time, until one fails.

@@ -31,6 +31,8 @@ lease and cache. Run bench deliver at the same time to see the effect on the mai
 	command.MarkFlagsRequiredTogether("start", "name")
 	flags.Var((*config.Duration)(&options.Duration), "duration", "length of the load")
 	flags.IntVar(&options.ClientCount, "clients", options.ClientCount, "`NUMBER` of clients per site, mounts included")
+	flags.Var((*config.Duration)(&options.Timeout), "timeout", "latency above which an operation is a miss")
+	flags.IntVar(&options.ThreadCount, "threads", options.ThreadCount, "`NUMBER` of threads per client")
 	flags.IntVar(&options.AssetCount, "assets", options.AssetCount, "`NUMBER` of files per site")
 	flags.Float64Var(&options.LookupsPerSecond, "lookup-rate", options.LookupsPerSecond, "`LOOKUPS` per second and client")
 	flags.Float64Var(&options.ReadsPerSecond, "read-rate", options.ReadsPerSecond, "whole `FILES` read per second and client")
