@@ -16,7 +16,7 @@ func TestClientsWorkloadReadsThroughMountsAndLibraryClients(t *testing.T) {
 	sites, err := bench.ListDevSites(cluster.Cluster)
 	require.NoError(t, err)
 	report, err := bench.RunClients(t.Context(), bench.Target{Sites: sites}, bench.ClientsOptions{
-		Duration: time.Second, ClientCount: 20, AssetCount: 10, LookupsPerSecond: 10, ReadsPerSecond: 5, Timeout: time.Minute,
+		Duration: time.Second, ClientCount: 20, ThreadCount: 2, AssetCount: 10, LookupsPerSecond: 10, ReadsPerSecond: 5, Timeout: time.Minute,
 		OpenEndpoint: cluster.OpenClientEndpoint,
 	})
 	require.NoError(t, err)
