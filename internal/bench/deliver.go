@@ -136,7 +136,7 @@ func (r *deliverRun) createDirectories(ctx context.Context) error {
 		ownersByPath[sequence.directory] = sequence.site.index
 	}
 	for publisher := range r.sites {
-		for _, owner := range []int{publisher, chooseRemoteOwner(publisher)} {
+		for _, owner := range []int{publisher, chooseRemoteOwner(publisher) % len(r.sites)} {
 			ownersByPath[r.getManifestDirectory(publisher, owner)] = owner
 		}
 	}

@@ -37,3 +37,14 @@ func TestColdReadFailsOnATruncatedFrame(t *testing.T) {
 	_, err = shot.ReadFrames(t.Context(), target)
 	require.ErrorIs(t, err, errTorn)
 }
+
+func TestSaveRunsOnASingleSite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		target := newSharedDirectoryTarget(t)
+		target.Sites = target.Sites[:1]
+		report, err := RunSave(t.Context(), target, SaveOptions{Duration: time.Second, FrameSize: 1000, Bandwidth: 10_000, Load: 1, WriterCount: 1})
+		require.NoError(t, err)
+		require.NoError(t, report.CheckResults())
+		require.Equal(t, 10, report.Audit.Count)
+	})
+}
