@@ -172,6 +172,9 @@ func (c *Client) exchangeBatch(ctx context.Context, connection *grpc.ClientConn,
 
 // exchangeOnIdleStream returns nil unless the stream of the previous batch answers within hedgeDelay.
 func (c *Client) exchangeOnIdleStream(request *pb.ReadRequest) *pb.ReadResponse {
+	if c.hasReplicaChanged.CompareAndSwap(true, false) {
+		return nil
+	}
 	stream := c.swapIdleStream(nil)
 	if stream == nil {
 		return nil

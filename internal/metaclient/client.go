@@ -5,6 +5,7 @@ package metaclient
 
 import (
 	"context"
+	"hash/maphash"
 	"sync"
 	"sync/atomic"
 
@@ -44,8 +45,10 @@ type Client struct {
 	site     core.SiteID
 	options  Options
 
-	leader, replica preferredNode
-	siteState       atomic.Pointer[pb.SiteState]
+	leader, replica   preferredNode
+	rankSeed          maphash.Seed
+	hasReplicaChanged atomic.Bool // idleStream may lead to a node other than replica.
+	siteState         atomic.Pointer[pb.SiteState]
 
 	// lifetime bounds the barrier streams.
 	lifetime context.Context
@@ -62,7 +65,7 @@ type Client struct {
 // New returns a client of the given site. It connects on first use.
 func New(endpoint Endpoint, site core.SiteID, options Options) *Client {
 	lifetime, cancel := context.WithCancel(context.Background())
-	return &Client{endpoint: endpoint, site: site, options: options, lifetime: lifetime, cancel: cancel}
+	return &Client{endpoint: endpoint, site: site, options: options, rankSeed: maphash.MakeSeed(), lifetime: lifetime, cancel: cancel}
 }
 
 // Close ends the barrier stream. The connections belong to the endpoint.

@@ -56,6 +56,11 @@ func (n fakeNode) Read(stream pb.Meta_ReadServer) error {
 	}
 }
 
+func (n fakeNode) CheckChunks(ctx context.Context, _ *pb.CheckChunksRequest) (*pb.CheckChunksResponse, error) {
+	n.blockIfPaused(ctx)
+	return &pb.CheckChunksResponse{}, ctx.Err()
+}
+
 // Watch advances the cursor once and then stays silent.
 func (fakeNode) Watch(request *pb.WatchRequest, stream pb.Meta_WatchServer) error {
 	err := stream.Send(&pb.WatchResponse{Cursor: request.GetCursor() + "+"})

@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -20,6 +21,9 @@ const DefaultTimeout = core.RemoteTimeout + 500*time.Millisecond
 const (
 	// hedgeDelay is how long a call waits for an answer before it also tries another node.
 	hedgeDelay = 400 * time.Millisecond
+	// electionDuration is how long a call polls one follower for a new leader before it
+	// asks others. Asking all at once would cost every voter a handshake per client.
+	electionDuration = time.Second
 	// The delay after a failure doubles from minRetryDelay to maxRetryDelay.
 	minRetryDelay = 5 * time.Millisecond
 	maxRetryDelay = 200 * time.Millisecond
@@ -30,18 +34,12 @@ type Call[Response any] func(ctx context.Context, connection *grpc.ClientConn) (
 
 // CallLeader runs call until the site's leader answers it. Other nodes must fail with core.KindNotLeader.
 func CallLeader[Response any](ctx context.Context, client *Client, call Call[Response]) (Response, error) {
-	voters := slices.DeleteFunc(client.listNodes(), func(node config.Node) bool { return node.ReadReplica })
-	return callWithFailover(ctx, client, &client.leader, voters, call)
+	return callWithFailover(ctx, client, &client.leader, client.listLeaderCandidates(), call)
 }
 
 // CallReplica runs call until any meta node of the site answers it.
 func CallReplica[Response any](ctx context.Context, client *Client, call Call[Response]) (Response, error) {
-	return callWithFailover(ctx, client, &client.replica, client.listNodes(), call)
-}
-
-// listNodes returns the site's meta nodes in a slice that the caller owns.
-func (c *Client) listNodes() []config.Node {
-	return c.endpoint.Config().ListNodes(c.site, config.RoleMeta)
+	return callWithFailover(ctx, client, &client.replica, client.rankNodes(), call)
 }
 
 // preferredNode is the name of the node that answered last.
@@ -53,12 +51,26 @@ func (p *preferredNode) get() string {
 }
 
 // nodeRotation hands out nodes so that each has at most one attempt in flight.
-type nodeRotation struct{ idle []config.Node }
+type nodeRotation struct {
+	idle []config.Node
+	// follower is the node that last answered core.KindNotLeader, which first happened at redirectTime.
+	follower     string
+	redirectTime time.Time
+}
 
-// newNodeRotation shuffles nodes, which spreads clients over the replicas.
-func newNodeRotation(nodes []config.Node) *nodeRotation {
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	return &nodeRotation{idle: nodes}
+// recordFailure makes node idle again, and returns the name of the node to prefer next, if any.
+func (r *nodeRotation) recordFailure(node config.Node, err error) string {
+	r.idle = append(r.idle, node)
+	if core.GetKind(err) == core.KindNotLeader {
+		r.follower, r.redirectTime = node.Name, cmp.Or(r.redirectTime, time.Now())
+	} else if node.Name == r.follower {
+		r.follower = ""
+	}
+	leader := core.EncodeError(err).GetLeader()
+	if r.findIdle(leader) < 0 && time.Since(r.redirectTime) < electionDuration {
+		return r.follower
+	}
+	return leader
 }
 
 // take removes the node called name if it is idle, and otherwise the one idle for longest.
@@ -96,7 +108,7 @@ func callWithFailover[Response any](
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
 	attempts := make(chan attempt[Response], len(nodes))
-	rotation := newNodeRotation(nodes)
+	rotation := &nodeRotation{idle: nodes}
 	startAttempt := func(name string) {
 		if node, ok := rotation.take(name); ok {
 			go func() { attempts <- runAttempt(ctx, client.endpoint, node, call) }()
@@ -117,9 +129,8 @@ func callWithFailover[Response any](
 				preferred.name.Store(result.node.Name)
 				return result.response, result.err
 			}
-			rotation.idle = append(rotation.idle, result.node)
-			lastFailure, nextName = result.err.Error(), core.EncodeError(result.err).GetLeader()
-			if nextName != "" && rotation.findIdle(nextName) < 0 {
+			lastFailure, nextName = result.err.Error(), rotation.recordFailure(result.node, result.err)
+			if leader := core.EncodeError(result.err).GetLeader(); leader != "" && rotation.findIdle(leader) < 0 {
 				retryDelay = maxRetryDelay // The named leader already has the request.
 			}
 			timer.Reset(addJitter(retryDelay))

@@ -22,6 +22,8 @@ const (
 	connectionWindowSize = 256 << 20
 	// gRPC pools write buffers, so an idle connection holds none.
 	writeBufferSize = 128 << 10
+	// TLS already buffers each record. A second buffer would add a copy, and 32 KiB per connection.
+	readBufferSize = 0
 
 	keepaliveInterval = 10 * time.Second // The minimum that gRPC allows.
 	keepaliveTimeout  = 10 * time.Second
@@ -50,6 +52,7 @@ func (e *Endpoint) Connect(node config.Node, options ...grpc.DialOption) (*grpc.
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec), grpc.MaxCallRecvMsgSize(core.MaxMessageSize), grpc.MaxCallSendMsgSize(core.MaxMessageSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
 		grpc.WithStaticConnWindowSize(connectionWindowSize),
+		grpc.WithReadBufferSize(readBufferSize),
 		grpc.WithWriteBufferSize(writeBufferSize),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true}),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: connectTimeout}),

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -30,6 +31,10 @@ type Endpoint struct {
 	mutex             sync.RWMutex
 	sharedConnections map[connectionKey]*grpc.ClientConn // Nil after Close.
 }
+
+// idleTimeoutsByRole closes the shared connections that a mount no longer uses. Thousands
+// of mounts would otherwise hold one to every node, and redial each dead node twice a second.
+var idleTimeoutsByRole = map[config.Role]time.Duration{config.RoleMount: time.Minute}
 
 type connectionKey struct{ name, address string }
 
@@ -115,7 +120,7 @@ func (e *Endpoint) GetConnection(node config.Node) (*grpc.ClientConn, error) {
 		return nil, core.Errorf(core.KindCanceled, "connect to %s: the endpoint is closed", node.Name)
 	}
 	if e.sharedConnections[key] == nil {
-		connection, err := e.Connect(node)
+		connection, err := e.Connect(node, grpc.WithIdleTimeout(idleTimeoutsByRole[e.Identity().Role]))
 		if err != nil {
 			return nil, err
 		}
