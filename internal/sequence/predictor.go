@@ -7,8 +7,11 @@ import (
 )
 
 const (
-	// The window starts at initialWindow files and doubles with each correct prediction.
-	initialWindow = 4
+	// The window starts at initialWindow files, or an eighth of its maximum, and doubles with
+	// each correct prediction. Past slowStartLimit it never exceeds the number of files read,
+	// so that the reader of a short shot does not fetch many shots beyond its end.
+	initialWindow  = 4
+	slowStartLimit = 64
 	// maxFrameStep is the largest difference of frame numbers that forms a sequence.
 	maxFrameStep = 16
 	// minAscendingCount is how many names must ascend before the directory is listed to test for its order.
@@ -53,6 +56,7 @@ type prediction struct {
 	names       []string // The last one is the frontier.
 	nextIndex   int      // The index in names after the farthest file that was begun.
 	window      int
+	hitCount    int
 	isExtending bool
 	isExhausted bool
 }
@@ -141,7 +145,7 @@ func (p *Predictor) cancelPrediction() {
 
 func (p *Predictor) startPrediction(name string, maxWindow int, listNext func(string, int) []string) {
 	p.cancelPrediction()
-	p.current = &prediction{listNext: listNext, names: []string{name}, window: initialWindow / 2}
+	p.current = &prediction{listNext: listNext, names: []string{name}, window: max(initialWindow, maxWindow/8) / 2}
 	p.current.ctx, p.current.cancel = context.WithCancel(p.lifetime)
 	p.advance(0, maxWindow)
 }
@@ -155,7 +159,8 @@ func (p *Predictor) advance(index, maxWindow int) {
 	}
 	dropCount := max(index-maxUnfinishedCount, 0)
 	current.names, current.nextIndex = current.names[dropCount:], index+1-dropCount
-	current.window = min(max(2*current.window, 1), maxWindow)
+	current.hitCount++
+	current.window = min(max(2*current.window, 1), max(slowStartLimit, current.hitCount), maxWindow)
 	if !current.isExtending && current.getShortfall() > 0 {
 		current.isExtending = true
 		go p.extend(current)
