@@ -16,7 +16,7 @@ import (
 const (
 	feedPageBytes = 256 << 10
 	// feedInterval lets a busy feed process several records per snapshot.
-	feedInterval = 2 * time.Millisecond
+	feedInterval = 20 * time.Millisecond
 	// takeoverDelay merges the scans of a directory that renames keep borrowing and returning.
 	takeoverDelay = 2 * time.Second
 )

@@ -18,7 +18,7 @@ import (
 
 const (
 	// tickInterval drives the engine's timeouts. Messages and commits never wait for a tick.
-	tickInterval    = 10 * time.Millisecond
+	tickInterval    = 25 * time.Millisecond
 	summaryInterval = 100 * time.Millisecond
 	// recordRetention is how long a watch cursor stays valid.
 	recordRetention = 10 * time.Minute
@@ -113,8 +113,9 @@ func (r *Replicator) runTerm(ctx context.Context) error {
 
 // runEventLoop advances the engine once per group of inputs, so batches form under load without a timer.
 func (r *runner) runEventLoop(ctx context.Context) error {
-	ticker := time.NewTicker(tickInterval)
+	ticker, importTimer := time.NewTicker(tickInterval), time.NewTimer(0)
 	defer ticker.Stop()
+	defer importTimer.Stop()
 	start := time.Now()
 	for nextSummary := time.Duration(0); ; {
 		uptime := time.Since(start)
@@ -131,8 +132,12 @@ func (r *runner) runEventLoop(ctx context.Context) error {
 			nextSummary = uptime + summaryInterval
 			r.publishSummary()
 		}
+		if delay, isDeferred := r.engine.GetImportDelay(); isDeferred {
+			importTimer.Reset(delay)
+		}
 		select {
 		case <-r.wakeup:
+		case <-importTimer.C:
 		case <-ticker.C:
 		case <-ctx.Done():
 			return ctx.Err()

@@ -98,7 +98,11 @@ func TestNewSiteCopiesAStateOfSeveralPagesAcrossAnInterruption(t *testing.T) {
 		}
 		return false
 	}
-	s.runFor(4 * outageDuration)
+	// The limit counts from the first page, because addSite may first ask a site that cannot answer.
+	for end := s.now + time.Minute; firstPageCount == 0 && s.now < end; {
+		s.runFor(time.Second)
+	}
+	s.runFor(3 * outageDuration)
 	require.Equal(t, 1, firstPageCount)
 	actor{client: added.connectClient(), t: t}.makeDirectory(s.lon.directory, "shot")
 }

@@ -89,6 +89,7 @@ func (t *task) callAndCatchUp(site core.SiteID, request *pb.PeerRequest) (*pb.Pe
 
 // catchUp waits until this site has applied vector, which site has applied.
 func (t *task) catchUp(site core.SiteID, vector core.Vector) error {
+	t.markUrgent(vector)
 	if err := t.waitUntil(func() bool { return t.state.applied.Covers(vector) || !t.isReachable(site) }); err != nil {
 		return err
 	}

@@ -71,6 +71,7 @@ type Engine struct {
 	inboxes          [core.MaxSiteID + 1]inbox
 	streams          siteSet // Streams whose inbox has been used.
 	importsInFlight  int
+	importLimiter    importLimiter
 	unsentRecords    []*pb.Record
 	unsentHeads      map[core.SiteID]*pb.StreamHead
 	replicatedPrefix uint64 // A second site has applied the own stream up to here.

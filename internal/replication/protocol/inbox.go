@@ -23,6 +23,7 @@ type inbox struct {
 	records            map[uint64]sizedRecord
 	size               int
 	proposed, received uint64
+	urgent             uint64 // Records up to this position do not wait for a batch to form.
 
 	fetching     bool
 	failedSource core.SiteID   // The source of the last fetch, if it brought nothing.
@@ -37,7 +38,7 @@ type sizedRecord struct {
 
 // resetTo discards all records. The next import follows position.
 func (b *inbox) resetTo(position uint64) {
-	b.records, b.size, b.proposed, b.received = map[uint64]sizedRecord{}, 0, position, position
+	b.records, b.size, b.proposed, b.received, b.urgent = map[uint64]sizedRecord{}, 0, position, position, 0
 }
 
 // addRecord discards duplicates, and records for which there is no room.
@@ -51,6 +52,9 @@ func (b *inbox) addRecord(record *pb.Record) {
 	}
 	b.records[position] = sizedRecord{record, size}
 	b.size += size
+	if !isBulkRecord(record) {
+		b.urgent = max(b.urgent, position)
+	}
 	for b.records[b.received+1].record != nil {
 		b.received++
 	}

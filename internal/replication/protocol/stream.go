@@ -74,12 +74,13 @@ func (e *Engine) resetInboxes() {
 
 // proposeImports moves records whose dependencies are applied or proposed into the Raft log.
 func (e *Engine) proposeImports() {
-	for e.importsInFlight < maxImportsInFlight {
+	for e.importsInFlight < maxImportsInFlight && e.isImportDue() {
 		records := e.takeImportableRecords()
 		if len(records) == 0 {
 			return
 		}
 		e.importsInFlight++
+		e.importLimiter.recordImport(e.uptime)
 		command := &pb.Command{Step: &pb.Command_Import{Import: &pb.ImportCommand{Records: records}}}
 		e.proposeCommand(command, func(_ *namespace.Result, err error) {
 			e.importsInFlight--
