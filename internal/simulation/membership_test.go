@@ -98,11 +98,9 @@ func TestNewSiteCopiesAStateOfSeveralPagesAcrossAnInterruption(t *testing.T) {
 		}
 		return false
 	}
-	// The limit counts from the first page, because addSite may first ask a site that cannot answer.
-	for end := s.now + time.Minute; firstPageCount == 0 && s.now < end; {
-		s.runFor(time.Second)
-	}
-	s.runFor(3 * outageDuration)
+	// addSite asks a random site. If that is the new one, the transfer starts only after a timeout.
+	s.lon.requireAdministration(&pb.Mutation{Operation: &pb.Mutation_AddSite{AddSite: &pb.AddSite{Site: uint32(added.id), Name: added.getName()}}})
+	s.runFor(4 * outageDuration)
 	require.Equal(t, 1, firstPageCount)
 	actor{client: added.connectClient(), t: t}.makeDirectory(s.lon.directory, "shot")
 }
