@@ -13,9 +13,6 @@ import (
 	"github.com/tallowmere/shotfs/internal/metaclient"
 )
 
-// coldPolicyHeader marks a policy that the next run may replace.
-const coldPolicyHeader = "# Written by shotfs bench cold.\n"
-
 var errMisplaced = errors.New("a chunk is not at exactly the holders")
 
 // RunCold reads shot across the longest link of target, which must be a dev cluster.
@@ -74,15 +71,8 @@ func (s ColdShot) placeFrames(ctx context.Context, target Target, holders []stri
 	}
 	meta := metaclient.New(endpoint, reader, metaclient.Options{})
 	defer meta.Close()
-	state, err := meta.GetSiteState(ctx)
-	if err != nil {
-		return err
-	}
-	if active := state.GetPolicy(); active.GetRevision() != 0 && !strings.HasPrefix(string(active.GetSource()), coldPolicyHeader) {
-		return core.Errorf(core.KindInvalid, "the cold workload replaces the policy, so it needs a cluster that has never had another")
-	}
-	source := fmt.Appendf(nil, "%srules:\n- {match: /cold-*/**, durability: site}\n- {match: /%s/**, place_on: [%s]}\n", coldPolicyHeader, s.Directory, strings.Join(holders, ", "))
-	if err := applyPolicySource(ctx, meta, source); err != nil {
+	rules := fmt.Sprintf("- {match: /cold-*/**, durability: site}\n- {match: /%s/**, place_on: [%s]}\n", s.Directory, strings.Join(holders, ", "))
+	if err := target.replacePolicy(ctx, rules); err != nil {
 		return err
 	}
 	if err := s.SaveFrames(ctx, target); err != nil {

@@ -31,6 +31,10 @@ type DeliverOptions struct {
 	// shot. Its other manifests name the frame that it saved last.
 	DeliveryInterval time.Duration `json:"delivery_interval_nanoseconds"`
 	Timeout          time.Duration `json:"timeout_nanoseconds"` // Of each operation.
+	// PresyncSiteCount is how many of the first site's links a pre-sync saturates. It needs a dev cluster.
+	PresyncSiteCount int `json:"presync_site_count,omitempty"`
+	// Kill is empty, KillLeader or KillVolume. It needs a dev cluster.
+	Kill string `json:"kill,omitempty"`
 	// ReportProgress, if set, is called concurrently with the frames saved or verified so far.
 	ReportProgress func(completed, total int64, phase string) `json:"-"`
 }
@@ -54,6 +58,10 @@ func (o DeliverOptions) Validate() error {
 	switch {
 	case o.Duration <= 0 || o.Timeout <= 0:
 		return core.Errorf(core.KindInvalid, "duration %v and timeout %v must be positive", o.Duration, o.Timeout)
+	case o.Kill != "" && o.Kill != KillLeader && o.Kill != KillVolume:
+		return core.Errorf(core.KindInvalid, "cannot kill %q, expected %s or %s", o.Kill, KillLeader, KillVolume)
+	case o.PresyncSiteCount < 0:
+		return core.Errorf(core.KindInvalid, "the number of pre-synced sites is %d, expected 0 or more", o.PresyncSiteCount)
 	case o.FrameSize < contentHeaderSize:
 		return core.Errorf(core.KindInvalid, "frame size is %d bytes, the minimum is %d", o.FrameSize, contentHeaderSize)
 	case o.ShotFrameCount < 1 || o.ShotFrameCount > maxShotFrameCount:
@@ -67,15 +75,16 @@ type deliverRun struct {
 	target    Target
 	options   DeliverOptions
 	worker    Worker
+	load      ClusterLoad
 	id        uint64
 	directory string // Holds every file of the run.
 	sites     []*siteState
 	// sequences has one sequence for each site, and last the one that receives 75% of the frames.
 	sequences []*sequence
 
-	frameSave, frameClose, lookup, listing, audit latencyRecorder
-	publishes                                     publishRecorder
-	wrongReads                                    wrongReadRecorder
+	frameSave, frameClose, closeOverFloor, lookup, listing, audit latencyRecorder
+	publishes                                                     publishRecorder
+	wrongReads                                                    wrongReadRecorder
 }
 
 // RunDeliver runs the main job on target: farms save and re-render frames, every site
@@ -99,11 +108,19 @@ func RunDeliverWorker(ctx context.Context, target Target, options DeliverOptions
 	if len(target.Sites) < 2 {
 		return nil, core.Errorf(core.KindInvalid, "the deliver workload needs at least 2 sites, got %d", len(target.Sites))
 	}
+	if target.DevCluster == nil && (options.Kill != "" || options.PresyncSiteCount > 0) {
+		return nil, core.Errorf(core.KindInvalid, "killing a node and pre-syncing need a dev cluster")
+	}
 	run := newDeliverRun(target, options, worker)
 	if err := run.createDirectories(ctx); err != nil {
 		return nil, fmt.Errorf("create the benchmark's directories: %w", err)
 	}
-	renderDuration := run.generateLoad(ctx)
+	var renderDuration time.Duration
+	var err error
+	run.load, err = run.stressCluster(ctx, func() { renderDuration = run.generateLoad(ctx) })
+	if err != nil {
+		return nil, err
+	}
 	run.auditFrames(ctx)
 	return run.buildResult(renderDuration), ctx.Err()
 }
@@ -114,7 +131,7 @@ func newDeliverRun(target Target, options DeliverOptions, worker Worker) *delive
 		r.id = uint64(worker.StartTime.Unix())
 	}
 	r.directory = fmt.Sprintf("bench-%016x", r.id)
-	for _, recorder := range []*latencyRecorder{&r.frameSave, &r.frameClose, &r.lookup, &r.listing, &r.audit} {
+	for _, recorder := range []*latencyRecorder{&r.frameSave, &r.frameClose, &r.closeOverFloor, &r.lookup, &r.listing, &r.audit} {
 		recorder.timeout = options.Timeout
 	}
 	for index, site := range target.Sites {

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/core"
 )
 
 const (
@@ -108,12 +110,25 @@ func (r *deliverRun) saveFrame(ctx context.Context, index int, scheduledTime tim
 	r.reportProgress(index, int(r.options.FramesPerMinute*r.options.Duration.Minutes()), "rendering")
 }
 
+// computeCloseFloor returns one round trip to the nearest site for the record and,
+// unless the file is small enough to travel inside it, one before that for the bytes.
+func (s Site) computeCloseFloor(size int64) time.Duration {
+	if size <= core.MaxInlineSize {
+		return s.getNearestRoundTrip()
+	}
+	return 2 * s.getNearestRoundTrip()
+}
+
 // writeFrame saves one frame at the site of its sequence, and records the latencies.
 func (r *deliverRun) writeFrame(frame frameID, generation uint64, scheduledTime time.Time) error {
-	path := r.sequences[frame.Sequence].site.GetPath(frame.Number, r.getFramePath(frame))
+	site := r.sequences[frame.Sequence].site
+	path := site.GetPath(frame.Number, r.getFramePath(frame))
 	closeLatency, err := writeContent(path, r.newFrameHeader(frame, generation))
 	r.frameSave.recordSample(time.Since(scheduledTime), err)
 	r.frameClose.recordSample(closeLatency, err)
+	if floor := site.computeCloseFloor(r.options.FrameSize); floor > 0 {
+		r.closeOverFloor.recordSample(closeLatency-floor, err)
+	}
 	return err
 }
 

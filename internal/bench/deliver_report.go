@@ -11,8 +11,9 @@ type DeliverReport struct {
 	Offered   DeliverOptions `json:"offered"`
 	Directory string         `json:"directory"` // Holds the run's files, relative to each client's directory.
 	// AchievedFramesPerMinute divides the saved frames by the time until the last was saved.
-	AchievedFramesPerMinute float64    `json:"achieved_frames_per_minute"`
-	WrongReads              WrongReads `json:"wrong_reads"`
+	AchievedFramesPerMinute float64     `json:"achieved_frames_per_minute"`
+	WrongReads              WrongReads  `json:"wrong_reads"`
+	Load                    ClusterLoad `json:"load,omitzero"`
 
 	Publish          LatencySummary `json:"publish"`            // Until the slowest site has read the manifest.
 	PublishOverFloor LatencySummary `json:"publish_over_floor"` // Publish minus each publish's floor.
@@ -21,6 +22,7 @@ type DeliverReport struct {
 	RerenderDelivery LatencySummary `json:"rerender_delivery"`  // The same for a shot whose previous generation is cached.
 	FrameSave        LatencySummary `json:"frame_save"`         // Until close returns.
 	FrameClose       LatencySummary `json:"frame_close"`        // The close call alone.
+	CloseOverFloor   LatencySummary `json:"close_over_floor"`   // FrameClose minus its site's floor.
 	Lookup           LatencySummary `json:"lookup"`
 	Listing          LatencySummary `json:"listing"`
 	Audit            LatencySummary `json:"audit"` // Each read of the final verification, which is closed-loop.
@@ -30,7 +32,7 @@ func (r *DeliverReport) listRows() []latencyRow {
 	return []latencyRow{
 		{"publish", r.Publish}, {"publish minus floor", r.PublishOverFloor},
 		{"frame delivery", r.FrameDelivery}, {"shot delivery", r.ShotDelivery}, {"re-render delivery", r.RerenderDelivery},
-		{"frame save", r.FrameSave}, {"frame close", r.FrameClose},
+		{"frame save", r.FrameSave}, {"frame close", r.FrameClose}, {"close minus floor", r.CloseOverFloor},
 		{"lookup", r.Lookup}, {"listing", r.Listing}, {"final verification", r.Audit},
 	}
 }
@@ -49,6 +51,7 @@ func (r *DeliverReport) WriteText(writer io.Writer) {
 		len(r.Target.Sites), r.Target.ClientCount, r.Target.KernelMountCount, r.Offered.Duration, r.Directory)
 	fmt.Fprintf(writer, "Frames of %d bytes, %d per shot: %.0f/min achieved, %.0f/min offered\n",
 		r.Offered.FrameSize, r.Offered.ShotFrameCount, r.AchievedFramesPerMinute, r.Offered.FramesPerMinute)
+	r.Load.writeText(writer)
 	fmt.Fprintf(writer, "Wrong reads: %d stale, %d torn, %d dangling\n\n", r.WrongReads.Stale, r.WrongReads.Torn, r.WrongReads.Dangling)
 	writeLatencyTable(writer, r.listRows())
 }

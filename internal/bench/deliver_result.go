@@ -18,13 +18,15 @@ type DeliverResult struct {
 	Directory      string         `json:"directory"`
 	RenderDuration time.Duration  `json:"render_duration_nanoseconds"` // Until the last frame was saved.
 	WrongReads     WrongReads     `json:"wrong_reads"`
+	Load           ClusterLoad    `json:"load,omitzero"`
 	// Publishes has this worker's part in each publish, by the name of its manifest.
-	Publishes  map[string]publishOutcome `json:"publishes"`
-	FrameSave  latencyHistogram          `json:"frame_save"`
-	FrameClose latencyHistogram          `json:"frame_close"`
-	Lookup     latencyHistogram          `json:"lookup"`
-	Listing    latencyHistogram          `json:"listing"`
-	Audit      latencyHistogram          `json:"audit"`
+	Publishes      map[string]publishOutcome `json:"publishes"`
+	FrameSave      latencyHistogram          `json:"frame_save"`
+	FrameClose     latencyHistogram          `json:"frame_close"`
+	CloseOverFloor latencyHistogram          `json:"close_over_floor"`
+	Lookup         latencyHistogram          `json:"lookup"`
+	Listing        latencyHistogram          `json:"listing"`
+	Audit          latencyHistogram          `json:"audit"`
 }
 
 // slowestResult is the longest latency and the first error of several sites.
@@ -100,14 +102,14 @@ func (r *publishRecorder) fillReport(report *DeliverReport) {
 func (r *deliverRun) buildResult(renderDuration time.Duration) *DeliverResult {
 	return &DeliverResult{
 		Target: r.target, Offered: r.options, Directory: r.directory, RenderDuration: renderDuration,
-		WrongReads: r.wrongReads.counts, Publishes: r.publishes.outcomes,
-		FrameSave: r.frameSave.histogram, FrameClose: r.frameClose.histogram,
+		WrongReads: r.wrongReads.counts, Publishes: r.publishes.outcomes, Load: r.load,
+		FrameSave: r.frameSave.histogram, FrameClose: r.frameClose.histogram, CloseOverFloor: r.closeOverFloor.histogram,
 		Lookup: r.lookup.histogram, Listing: r.listing.histogram, Audit: r.audit.histogram,
 	}
 }
 
 func mergeDeliverResults(results []*DeliverResult) (*DeliverReport, error) {
-	report := &DeliverReport{Offered: results[0].Offered, Directory: results[0].Directory}
+	report := &DeliverReport{Offered: results[0].Offered, Directory: results[0].Directory, Load: results[0].Load}
 	var total DeliverResult
 	var publishes publishRecorder
 	for _, result := range results {
@@ -119,6 +121,7 @@ func mergeDeliverResults(results []*DeliverResult) (*DeliverReport, error) {
 		total.RenderDuration = max(total.RenderDuration, result.RenderDuration)
 		total.FrameSave.addHistogram(result.FrameSave)
 		total.FrameClose.addHistogram(result.FrameClose)
+		total.CloseOverFloor.addHistogram(result.CloseOverFloor)
 		total.Lookup.addHistogram(result.Lookup)
 		total.Listing.addHistogram(result.Listing)
 		total.Audit.addHistogram(result.Audit)
@@ -127,7 +130,7 @@ func mergeDeliverResults(results []*DeliverResult) (*DeliverReport, error) {
 		return nil, fmt.Errorf("site %s has no result", report.Target.Sites[index].Name)
 	}
 	publishes.fillReport(report)
-	report.FrameSave, report.FrameClose = total.FrameSave.buildSummary(), total.FrameClose.buildSummary()
+	report.FrameSave, report.FrameClose, report.CloseOverFloor = total.FrameSave.buildSummary(), total.FrameClose.buildSummary(), total.CloseOverFloor.buildSummary()
 	report.Lookup, report.Listing, report.Audit = total.Lookup.buildSummary(), total.Listing.buildSummary(), total.Audit.buildSummary()
 	report.AchievedFramesPerMinute = float64(report.FrameSave.Count-report.FrameSave.MissCount) / total.RenderDuration.Minutes()
 	return report, nil

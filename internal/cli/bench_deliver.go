@@ -32,6 +32,8 @@ after a stale, torn or dangling read, or an operation that failed or timed out.`
 	flags.IntVar(&options.ShotFrameCount, "shot-frames", options.ShotFrameCount, "`FRAMES` per shot")
 	flags.Float64Var(&options.PublishesPerSecond, "publish-rate", options.PublishesPerSecond, "`MANIFESTS` per second")
 	flags.Float64Var(&options.LookupsPerSecond, "lookup-rate", options.LookupsPerSecond, "background `LOOKUPS` per second")
+	flags.IntVar(&options.PresyncSiteCount, "presync", 0, "saturate the first site's links to its `NUMBER` farthest sites with a pre-sync")
+	flags.StringVar(&options.Kill, "kill", "", "kill this `NODE` of the first site halfway: leader or volume")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options.FrameSize = int64(frameSize)
 		if err := options.Validate(); err != nil {
