@@ -5,19 +5,20 @@ package chunkcache
 import (
 	"bytes"
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/diskcache"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// Source reads a verified range of a chunk.
+// Source provides the blocks that are not cached.
 type Source interface {
-	Read(ctx context.Context, chunk *pb.Chunk, allowed core.LocationSet, offset, length int) ([]byte, error)
+	// ReadRange passes a run of whole blocks to consume, verified, in order and in one or more pieces.
+	ReadRange(ctx context.Context, byteRange Range, consume func(core.Blocks)) error
 }
 
 // Options configure a Cache.
@@ -32,6 +33,12 @@ type Range struct {
 	Chunk          *pb.Chunk
 	Allowed        core.LocationSet
 	Offset, Length int
+}
+
+// SkipBytes returns r without its first byteCount bytes.
+func (r Range) SkipBytes(byteCount int) Range {
+	r.Offset, r.Length = r.Offset+byteCount, r.Length-byteCount
+	return r
 }
 
 type blockKey struct {
@@ -49,7 +56,9 @@ type block struct {
 // Cache is safe for concurrent use. Concurrent reads of one block share one load.
 type Cache struct {
 	source        Source
-	disk          *diskCache // Nil without a directory.
+	disk          *diskcache.Cache // Nil without a directory.
+	diskSize      int64
+	writeBudget   *semaphore.Weighted
 	preloadBudget *semaphore.Weighted
 
 	// Loads run under lifetime, so that a canceled reader does not fail the others.
@@ -67,9 +76,15 @@ func Open(source Source, options Options) (*Cache, error) {
 	if err != nil {
 		return nil, err
 	}
-	cache := &Cache{source: source, blocks: blocks, preloadBudget: semaphore.NewWeighted(options.MemorySize / 2)}
+	cache := &Cache{
+		source: source, blocks: blocks, diskSize: options.DiskSize,
+		writeBudget: semaphore.NewWeighted(maxPendingWriteBytes), preloadBudget: semaphore.NewWeighted(options.MemorySize / 2),
+	}
 	if options.Directory != "" {
-		if cache.disk, err = openDiskCache(options.Directory, options.DiskSize); err != nil {
+		if cache.disk, err = diskcache.Open(options.Directory); err != nil {
+			return nil, err
+		}
+		if err := cache.disk.Trim(options.DiskSize); err != nil {
 			return nil, err
 		}
 	}
@@ -111,24 +126,39 @@ func (c *Cache) Preload(ctx context.Context, byteRange Range) error {
 	return c.Read(ctx, byteRange, nil)
 }
 
-// ListChunks returns the chunks that have a block on disk.
-func (c *Cache) ListChunks() []core.ChunkID {
-	if c.disk == nil {
-		return nil
+// ReadCachedPrefix returns a non-empty prefix of a valid run of whole blocks. It waits
+// for a load of the first block that is in progress, and starts none.
+func (c *Cache) ReadCachedPrefix(ctx context.Context, byteRange Range) ([]byte, error) {
+	var loaded [][]byte
+	for offset := byteRange.Offset; offset < byteRange.Offset+byteRange.Length; offset += core.BlockSize {
+		c.mutex.Lock()
+		entry, ok := c.blocks.Peek(blockKey{core.ChunkID(byteRange.Chunk.GetId()), offset / core.BlockSize})
+		c.mutex.Unlock()
+		if !ok || entry.wait(ctx) != nil {
+			break
+		}
+		loaded = append(loaded, entry.data)
 	}
-	return c.disk.listChunks()
+	if len(loaded) > 0 {
+		return bytes.Join(loaded, nil), nil
+	}
+	if blocks, ok := c.readFromDisk(byteRange); ok {
+		return blocks.Data, nil
+	}
+	return nil, core.Errorf(core.KindChunkMissing, "the block at offset %d is not cached", byteRange.Offset)
 }
 
 // Evict removes a chunk from memory and disk.
-func (c *Cache) Evict(id core.ChunkID) {
+func (c *Cache) Evict(id core.ChunkID) error {
 	c.mutex.Lock()
-	for index := range blocksPerChunk {
+	for index := range core.MaxChunkSize / core.BlockSize {
 		c.blocks.Remove(blockKey{id, index})
 	}
 	c.mutex.Unlock()
-	if c.disk != nil {
-		c.disk.evict(id)
+	if c.disk == nil {
+		return nil
 	}
+	return c.disk.Remove(id)
 }
 
 func (b *block) wait(ctx context.Context) error {
@@ -156,8 +186,8 @@ func (c *Cache) requestBlocks(byteRange Range) ([]*block, error) {
 	for index := byteRange.Offset / core.BlockSize; index*core.BlockSize < byteRange.Offset+byteRange.Length; index++ {
 		entry, ok := c.blocks.Get(blockKey{id, index})
 		if !ok {
-			if len(runs) == 0 || runs[len(runs)-1].getEndIndex() != index {
-				runs = append(runs, &blockRun{id: id, chunk: byteRange.Chunk, allowed: byteRange.Allowed, firstIndex: index, loaded: make(chan struct{})})
+			if len(runs) == 0 || runs[len(runs)-1].Offset+runs[len(runs)-1].Length != index*core.BlockSize {
+				runs = append(runs, &blockRun{Range: Range{Chunk: byteRange.Chunk, Allowed: byteRange.Allowed, Offset: index * core.BlockSize}})
 			}
 			entry = runs[len(runs)-1].addBlock()
 			c.blocks.Add(blockKey{id, index}, entry)
@@ -168,63 +198,4 @@ func (c *Cache) requestBlocks(byteRange Range) ([]*block, error) {
 		c.loads.Go(func() { c.loadRun(run) })
 	}
 	return blocks, nil
-}
-
-// blockRun is a load of consecutive blocks of one chunk.
-type blockRun struct {
-	id         core.ChunkID
-	chunk      *pb.Chunk
-	allowed    core.LocationSet
-	firstIndex int
-	blocks     []*block
-	loaded     chan struct{}
-}
-
-func (r *blockRun) getEndIndex() int { return r.firstIndex + len(r.blocks) }
-
-func (r *blockRun) addBlock() *block {
-	entry := &block{loaded: r.loaded}
-	r.blocks = append(r.blocks, entry)
-	return entry
-}
-
-func (c *Cache) loadRun(run *blockRun) {
-	offset := run.firstIndex * core.BlockSize
-	length := min(run.getEndIndex()*core.BlockSize, int(run.chunk.GetLength())) - offset
-	if c.disk != nil {
-		if data, ok := c.disk.read(run.id, offset, length); ok {
-			loadedBytes.WithLabelValues("disk").Add(float64(length))
-			run.complete(data)
-			return
-		}
-	}
-	data, err := c.source.Read(c.lifetime, run.chunk, run.allowed, offset, length)
-	if err != nil {
-		c.failRun(run, err)
-		return
-	}
-	loadedBytes.WithLabelValues("volume").Add(float64(length))
-	run.complete(data)
-	if c.disk != nil {
-		c.disk.write(run.id, offset, data)
-	}
-}
-
-// complete copies each block, so that one hot block does not retain the memory of its whole run.
-func (r *blockRun) complete(data []byte) {
-	for position, blockData := range slices.Collect(slices.Chunk(data, core.BlockSize)) {
-		r.blocks[position].data = bytes.Clone(blockData)
-	}
-	close(r.loaded)
-}
-
-// failRun removes the run's blocks before their readers wake, so that a retry loads them again.
-func (c *Cache) failRun(run *blockRun, err error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for position, block := range run.blocks {
-		block.err = err
-		c.blocks.Remove(blockKey{run.id, run.firstIndex + position})
-	}
-	close(run.loaded)
 }

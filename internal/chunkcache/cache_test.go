@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
@@ -31,9 +32,12 @@ func newCountingSource() *countingSource {
 	return source
 }
 
-func (s *countingSource) Read(_ context.Context, _ *pb.Chunk, _ core.LocationSet, offset, length int) ([]byte, error) {
-	s.readBytes.Add(int64(length))
-	return s.data[offset:][:length], s.err
+func (s *countingSource) ReadRange(_ context.Context, byteRange Range, consume func(core.Blocks)) error {
+	s.readBytes.Add(int64(byteRange.Length))
+	if s.err == nil {
+		consume(core.Blocks{Table: core.ComputeChecksumTable(s.data), Data: s.data[byteRange.Offset:][:byteRange.Length]})
+	}
+	return s.err
 }
 
 func (s *countingSource) openCache(t *testing.T, directory string, diskSize int64) *Cache {
@@ -50,6 +54,12 @@ func (s *countingSource) checkRead(ctx context.Context, cache *Cache, chunk *pb.
 		return errors.New("the read returned wrong bytes")
 	}
 	return err
+}
+
+func listFiles(t *testing.T, directory string) []string {
+	paths, err := filepath.Glob(filepath.Join(directory, "*", "*"))
+	require.NoError(t, err)
+	return paths
 }
 
 func TestConcurrentReadersFetchOnlyTheirBlocksOnce(t *testing.T) {
@@ -86,7 +96,7 @@ func TestDiskCacheSurvivesARestartAndDetectsCorruption(t *testing.T) {
 	require.EqualValues(t, testChunkSize, countFetchedBytesAfterRestart())
 	require.Zero(t, countFetchedBytesAfterRestart())
 
-	path := (&diskCache{directory: directory}).getPath(core.ChunkID(chunk.GetId()))
+	path := listFiles(t, directory)[0]
 	stored, err := os.ReadFile(path)
 	require.NoError(t, err)
 	stored[len(stored)/2] ^= 1
@@ -97,17 +107,12 @@ func TestDiskCacheSurvivesARestartAndDetectsCorruption(t *testing.T) {
 
 func TestDiskCacheStaysWithinItsSize(t *testing.T) {
 	source, directory := newCountingSource(), t.TempDir()
-	requireFileCount := func(expected int) {
-		entries, err := os.ReadDir(directory)
-		require.NoError(t, err)
-		require.Len(t, entries, expected)
-	}
 	cache := source.openCache(t, directory, 7*testChunkSize/2)
 	for range 10 {
 		require.NoError(t, source.checkRead(t.Context(), cache, core.NewChunk(0, source.data), 0, testChunkSize))
 	}
 	cache.Close()
-	requireFileCount(3)
+	require.Len(t, listFiles(t, directory), 3)
 	source.openCache(t, directory, 3*testChunkSize/2)
-	requireFileCount(1)
+	require.Len(t, listFiles(t, directory), 1)
 }

@@ -28,6 +28,9 @@ func newMountCommand() *cobra.Command {
 	cacheSize := config.Size(fsclient.DefaultDiskCacheSize)
 	command.Flags().Var(&cacheSize, "cache-size", "limit of the cached chunks")
 	metricsAddress := command.Flags().String("metrics-address", "", "serve Prometheus metrics at `HOST:PORT`")
+	fanoutPort := command.Flags().Uint16("fanout-port", 0, "`PORT` at which the site's other mounts read hot chunks from this one (default: any free port)")
+	isFanoutDisabled := command.Flags().Bool("no-fanout", false, "read only from volumes and open no port: for a mount behind NAT or a slow link")
+	command.MarkFlagsMutuallyExclusive("fanout-port", "no-fanout")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		endpoint, err := openEndpoint(command, *certificateName)
 		if err != nil {
@@ -44,8 +47,12 @@ func newMountCommand() *cobra.Command {
 		}
 		// A repeated SIGTERM would end the process before it unmounts, and leave a stale mount point.
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM)
+		var fanout *fsclient.FanoutOptions
+		if !*isFanoutDisabled && endpoint.Identity().Role == config.RoleMount {
+			fanout = &fsclient.FanoutOptions{Port: int(*fanoutPort)}
+		}
 		return mount.Run(command.Context(), mount.Options{
-			Endpoint: endpoint, MountPoint: arguments[0], CacheDirectory: *cacheDirectory, CacheSize: int64(cacheSize),
+			Endpoint: endpoint, MountPoint: arguments[0], CacheDirectory: *cacheDirectory, CacheSize: int64(cacheSize), Fanout: fanout,
 		})
 	}
 	return command

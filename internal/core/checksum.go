@@ -1,6 +1,7 @@
 package core
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -55,4 +56,17 @@ func (t ChecksumTable) VerifyBlocks(offset int, data []byte) error {
 		offset += BlockSize
 	}
 	return nil
+}
+
+// BlockDigestSize is the size of each digest of ComputeBlockDigests.
+const BlockDigestSize = sha256.Size
+
+// ComputeBlockDigests returns the SHA-256 of each block of data. Unlike checksums,
+// which can be forged, digests verify bytes from an untrusted source.
+func ComputeBlockDigests(data []byte) (digests []byte) {
+	for block := range slices.Chunk(data, BlockSize) {
+		digest := sha256.Sum256(block)
+		digests = append(digests, digest[:]...)
+	}
+	return digests
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/chunkcache"
 	"github.com/tallowmere/shotfs/internal/content"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fanout"
 	"github.com/tallowmere/shotfs/internal/metaclient"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
@@ -44,8 +45,15 @@ type Options struct {
 	// client at a time. Without it, writes spill to os.TempDir and nothing is kept.
 	CacheDirectory                                  string
 	DiskCacheSize, MemoryCacheSize, WriteBufferSize int64
+	// Fanout, if set, makes the client share hot chunks with the site's other mounts. It needs a mount's certificate.
+	Fanout *FanoutOptions
 	// OnDirectoriesChanged is described in metaclient.Options.
 	OnDirectoriesChanged func(directories []uint64, all bool)
+}
+
+// FanoutOptions configure the sharing of hot chunks.
+type FanoutOptions struct {
+	Port int // Zero selects any free port.
 }
 
 // Client is one lease holder's access to the file system. It is safe for concurrent use.
@@ -54,15 +62,17 @@ type Client struct {
 	meta    *metaclient.Client
 	volumes *volumeclient.Client
 
-	cacheLock   *os.File
-	cache       *chunkcache.Cache
-	buffers     *content.Pool
-	failedSaves failedSaveStore
-	pins        metaclient.PinSet
-	drafts      draftTable
-	locks       lockTable
-	sequences   sequenceTable
-	policy      atomic.Pointer[activePolicy]
+	cacheLock    *os.File
+	cache        *chunkcache.Cache
+	reader       *fanout.Reader
+	fanoutServer *fanout.Server // Nil without Options.Fanout.
+	buffers      *content.Pool
+	failedSaves  failedSaveStore
+	pins         metaclient.PinSet
+	drafts       draftTable
+	locks        lockTable
+	sequences    sequenceTable
+	policy       atomic.Pointer[activePolicy]
 
 	staleReservations sync.Map // The set of each Link whose reservation is being canceled.
 
@@ -122,7 +132,21 @@ func (c *Client) openStorage() (err error) {
 		}
 		cacheOptions.Directory = filepath.Join(directory, "chunks-v1")
 	}
-	c.cache, err = chunkcache.Open(c.volumes, cacheOptions)
+	return c.openCache(cacheOptions)
+}
+
+func (c *Client) openCache(options chunkcache.Options) (err error) {
+	port := 0
+	if c.options.Fanout != nil {
+		if c.fanoutServer, err = fanout.Listen(c.options.Endpoint, c.options.Fanout.Port); err != nil {
+			return err
+		}
+		port = c.fanoutServer.GetPort()
+	}
+	c.reader = fanout.NewReader(c.options.Endpoint, c.volumes, port)
+	if c.cache, err = chunkcache.Open(c.reader, options); err == nil && c.fanoutServer != nil {
+		c.fanoutServer.Start(c.cache)
+	}
 	return err
 }
 
@@ -149,8 +173,12 @@ func (c *Client) Close() (err error) {
 		defer cancel()
 		err = lease.End(ctx)
 	}
+	if c.fanoutServer != nil {
+		c.fanoutServer.Close()
+	}
 	if c.cache != nil {
 		c.cache.Close()
+		c.reader.Close()
 	}
 	if c.cacheLock != nil {
 		c.cacheLock.Close()

@@ -2,6 +2,7 @@ package fsclient
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 
@@ -51,8 +52,11 @@ func (c *Client) purgeForbiddenChunks(ctx context.Context) error {
 		for index, verdict := range verdicts {
 			// A released chunk has no path any more, so it may have been confined too.
 			if verdict == pb.ChunkVerdict_CHUNK_VERDICT_FORBIDDEN || verdict == pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE {
-				c.cache.Evict(batch[index])
+				err = errors.Join(err, c.cache.Evict(batch[index]))
 			}
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/chunkcache"
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/proto/pb"
 	"github.com/tallowmere/shotfs/test/harness"
 	"github.com/tallowmere/shotfs/test/inprocess"
 )
@@ -21,14 +20,14 @@ type countingSource struct {
 	readBytes atomic.Int64
 }
 
-func (s *countingSource) Read(ctx context.Context, chunk *pb.Chunk, allowed core.LocationSet, offset, length int) ([]byte, error) {
-	s.readBytes.Add(int64(length))
-	return s.Source.Read(ctx, chunk, allowed, offset, length)
+func (s *countingSource) ReadRange(ctx context.Context, byteRange chunkcache.Range, consume func(core.Blocks)) error {
+	s.readBytes.Add(int64(byteRange.Length))
+	return s.Source.ReadRange(ctx, byteRange, consume)
 }
 
 // countFetchedBytes gives the client an empty cache and returns the count of the bytes that it fetches.
 func (c *testClient) countFetchedBytes() *atomic.Int64 {
-	source := &countingSource{Source: c.volumes}
+	source := &countingSource{Source: c.reader}
 	cache, err := chunkcache.Open(source, chunkcache.Options{MemorySize: DefaultMemoryCacheSize})
 	require.NoError(c.t, err)
 	c.cache = cache

@@ -32,7 +32,8 @@ type Options struct {
 	Endpoint       *transport.Endpoint
 	MountPoint     string
 	CacheDirectory string
-	CacheSize      int64 // Zero selects fsclient.DefaultDiskCacheSize.
+	CacheSize      int64                   // Zero selects fsclient.DefaultDiskCacheSize.
+	Fanout         *fsclient.FanoutOptions // Nil disables the sharing of hot chunks.
 }
 
 // Run mounts the file system and serves it until ctx ends or it is unmounted.
@@ -46,6 +47,7 @@ func Run(ctx context.Context, options Options) error {
 		Endpoint:             options.Endpoint,
 		CacheDirectory:       options.CacheDirectory,
 		DiskCacheSize:        options.CacheSize,
+		Fanout:               options.Fanout,
 		OnDirectoriesChanged: fs.markDirectoriesChanged,
 	})
 	if err != nil {

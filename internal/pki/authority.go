@@ -109,8 +109,8 @@ func (a *Authority) Issue(identity Identity, validity time.Duration) error {
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	template.URIs = append(template.URIs, identity.encodeURI())
-	if identity.isServer() {
-		template.DNSNames = []string{identity.Name}
+	if identity.Role != config.RoleAdmin {
+		template.DNSNames = []string{identity.GetServerName()}
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
 	certificate, err := a.signCertificate(template, key.Public(), validity)

@@ -10,6 +10,7 @@
 package pki
 
 import (
+	"crypto/sha256"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -62,7 +63,15 @@ func (i Identity) Validate() error {
 	return nil
 }
 
-func (i Identity) isServer() bool { return i.Role != config.RoleMount && i.Role != config.RoleAdmin }
+// GetServerName returns the TLS name under which the holder accepts connections. A mount's
+// covers its site and subtree, and is not a valid node name, so a mount cannot impersonate a node.
+func (i Identity) GetServerName() string {
+	if i.Role != config.RoleMount {
+		return i.Name
+	}
+	digest := sha256.Sum256([]byte(i.encodeURI().String()))
+	return fmt.Sprintf("_mount-%x", digest[:16])
+}
 
 func (i Identity) encodeURI() *url.URL {
 	values := url.Values{

@@ -10,7 +10,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/volume/cache"
+	"github.com/tallowmere/shotfs/internal/diskcache"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -28,7 +28,7 @@ const (
 type disk struct {
 	node         config.Node
 	store        *store.Store
-	cache        *cache.Cache
+	cache        *diskcache.Cache
 	pendingBytes atomic.Int64 // Of the durable copies that are being written.
 }
 
@@ -39,7 +39,7 @@ func openDisk(node config.Node) (*disk, error) {
 	if d.store, err = store.Open(vfs.Default, filepath.Join(node.DataDirectory, "chunks")); err != nil {
 		return nil, err
 	}
-	if d.cache, err = cache.Open(filepath.Join(node.DataDirectory, "cache")); err != nil {
+	if d.cache, err = diskcache.Open(filepath.Join(node.DataDirectory, "cache")); err != nil {
 		return nil, cmp.Or(err, d.store.Close())
 	}
 	d.trimCache()

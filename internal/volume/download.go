@@ -19,7 +19,8 @@ const transientRetryDuration = core.RemoteTimeout * 2 / 3
 // Its error is never transient: callers would repeat the whole wait at the next volume.
 func (s *server) downloadPiece(ctx context.Context, f *fetch) (core.Blocks, error) {
 	if f.viaPrimary {
-		return s.network.siteClient.ReadFromPrimary(ctx, f.chunk.GetId(), f.encodeRequest(scopePrimary, f.getLocations()))
+		result, err := s.network.siteClient.ReadOrRefer(ctx, f.encodeRequest(scopePrimary, f.getLocations()))
+		return result.Blocks, err
 	}
 	deadline := time.Now().Add(transientRetryDuration)
 	shouldRetry := func(err error) bool { return peers.IsTransient(err) && time.Now().Before(deadline) }

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/volume/cache"
+	"github.com/tallowmere/shotfs/internal/diskcache"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -168,7 +168,7 @@ func (f *fetcher) startFetches(ctx context.Context, r chunkRange) ([]*fetch, err
 }
 
 // getFirstPiece returns the first run of blocks, a subset of r's, cut to one piece.
-func (r chunkRange) getFirstPiece(blocks cache.BlockMask) chunkRange {
+func (r chunkRange) getFirstPiece(blocks diskcache.BlockMask) chunkRange {
 	if blocks == 0 {
 		return r.limitLength(0)
 	}
@@ -178,7 +178,7 @@ func (r chunkRange) getFirstPiece(blocks cache.BlockMask) chunkRange {
 
 // joinFetches appends the running fetches that overlap missing, and returns the
 // blocks that are neither in those nor in the cache.
-func (f *fetcher) joinFetches(r chunkRange, fetches []*fetch, missing cache.BlockMask) ([]*fetch, cache.BlockMask) {
+func (f *fetcher) joinFetches(r chunkRange, fetches []*fetch, missing diskcache.BlockMask) ([]*fetch, diskcache.BlockMask) {
 	for _, running := range f.fetchesByKey[r.getFetchKey()] {
 		if running.getBlocks()&missing != 0 {
 			running.promoteTo(r.class)

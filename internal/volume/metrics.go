@@ -42,6 +42,9 @@ var (
 	redirectedReads = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shotfs_volume_redirected_reads_total", Help: "Reads of hot chunks that were sent to other volumes.",
 	})
+	referredBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shotfs_volume_referred_bytes_total", Help: "Bytes of hot chunks whose readers were referred to a mount.",
+	})
 	cacheWriteErrors = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shotfs_volume_cache_write_errors_total", Help: "Fetched pieces that could not be cached.",
 	})

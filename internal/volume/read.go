@@ -7,9 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/diskcache"
 	"github.com/tallowmere/shotfs/internal/transport"
-	"github.com/tallowmere/shotfs/internal/volume/cache"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -40,7 +41,9 @@ func newChunkRange(chunk *pb.Chunk, allowed core.LocationSet, class pb.TrafficCl
 
 func (r chunkRange) getID() core.ChunkID            { return core.ChunkID(r.chunk.GetId()) }
 func (r chunkRange) getLocations() core.LocationSet { return core.LocationSet(r.chunk.GetLocations()) }
-func (r chunkRange) getBlocks() cache.BlockMask     { return cache.NewBlockMask(r.offset, r.length) }
+func (r chunkRange) getBlocks() diskcache.BlockMask {
+	return diskcache.NewBlockMask(r.offset, r.length)
+}
 
 // skipBytes returns r without its first byteCount bytes.
 func (r chunkRange) skipBytes(byteCount int) chunkRange {
@@ -67,12 +70,8 @@ func (r chunkRange) encodeRequest(scope pb.VolumeScope, locations core.LocationS
 
 func decodeRange(ctx context.Context, request *pb.ReadChunkRequest) (chunkRange, error) {
 	r := newChunkRange(request.GetChunk(), core.LocationSet(request.GetAllowedLocations()), request.GetTrafficClass())
-	chunkLength := r.length
 	r.offset, r.length = int(request.GetOffset()), int(request.GetLength())
-	if end := r.offset + r.length; r.offset%core.BlockSize != 0 || end > chunkLength || end%core.BlockSize != 0 && end != chunkLength {
-		return r, core.Errorf(core.KindInvalid, "offset %d and length %d are not a run of the blocks of a chunk of %d bytes", r.offset, r.length, chunkLength)
-	}
-	return r, cmp.Or(validateRequest(ctx, request.GetScope(), r.chunk), validateClass(r.class))
+	return r, cmp.Or(validateRequest(ctx, request.GetScope()), core.ValidateBlockRange(r.chunk, r.offset, r.length), validateClass(r.class))
 }
 
 // ReadChunk implements pb.VolumeServer.
@@ -91,8 +90,19 @@ func (s *server) ReadChunk(request *pb.ReadChunkRequest, stream pb.Volume_ReadCh
 	if scope >= scopeRelay {
 		return s.servePiece(ctx, r, scope, send)
 	}
+	r.viaPrimary = scope == scopeGlobal && slices.IndexFunc(s.network.RankByHealth(s.node.Site, r.chunk.GetId()), s.network.isSelf) != 0
+	if scope == scopeGlobal && !r.viaPrimary {
+		s.mirrorIfHot(ctx, r)
+	}
 	if request.GetPrefetch() {
 		return s.prefetchRange(ctx, r, time.Duration(request.GetPinNanoseconds()))
+	}
+	referral, err := s.findReferral(ctx, request, r)
+	if err != nil {
+		return err
+	}
+	if referral != nil {
+		return stream.Send(&pb.ReadChunkResponse{Referral: referral})
 	}
 	readerCount := s.readers.addReaders(r.getID(), 1)
 	defer s.readers.addReaders(r.getID(), -1)
@@ -100,7 +110,6 @@ func (s *server) ReadChunk(request *pb.ReadChunkRequest, stream pb.Volume_ReadCh
 		redirectedReads.Inc()
 		return stream.Send(&pb.ReadChunkResponse{Redirect: true})
 	}
-	r.viaPrimary = scope == scopeGlobal && slices.IndexFunc(s.network.RankByHealth(s.node.Site, r.chunk.GetId()), s.network.isSelf) != 0
 	return s.readRange(ctx, r, send)
 }
 
@@ -194,7 +203,9 @@ func (s *server) prefetchRange(ctx context.Context, r chunkRange, pinDuration ti
 		_, err := s.disk.findCopy(r.chunk)
 		return err == nil
 	}
-	if isStored() {
+	// The cached blocks of a mount's read-ahead are not verified: thousands of mounts request the same, and a read follows.
+	isReadAhead := transport.GetPeerIdentity(ctx).Role == config.RoleMount && pinDuration <= 0
+	if isReadAhead && r.getBlocks()&^s.disk.cache.GetBlocks(r.chunk) == 0 || isStored() {
 		return nil
 	}
 	r.mustCache = true

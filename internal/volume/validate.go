@@ -33,11 +33,8 @@ func validateRequest(ctx context.Context, scope pb.VolumeScope, chunks ...*pb.Ch
 		return err
 	}
 	for _, chunk := range chunks {
-		if _, err := core.ParseChunkID(chunk.GetId()); err != nil {
+		if err := core.ValidateChunk(chunk); err != nil {
 			return err
-		}
-		if chunk.GetLength() == 0 || chunk.GetLength() > core.MaxChunkSize {
-			return core.Errorf(core.KindInvalid, "chunk %x has length %d, expected 1 to %d", chunk.GetId(), chunk.GetLength(), core.MaxChunkSize)
 		}
 	}
 	return nil

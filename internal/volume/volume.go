@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/metaclient"
 	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/internal/volume/tracker"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -50,6 +51,8 @@ type server struct {
 	fetcher     *fetcher
 	repairs     repairQueue
 	readers     readerCounter
+	tracker     *tracker.Tracker
+	mirrors     *semaphore.Weighted
 
 	saveMemory, siteStoreMemory, nodeStoreMemory, replicateMemory *semaphore.Weighted
 
@@ -80,6 +83,8 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 		location:        node.Site.Location(),
 		incarnation:     rand.Uint64(),
 		meta:            meta,
+		tracker:         tracker.New(),
+		mirrors:         semaphore.NewWeighted(maxConcurrentMirrors),
 		saveMemory:      semaphore.NewWeighted(saveMemoryLimit),
 		siteStoreMemory: semaphore.NewWeighted(siteStoreMemoryLimit),
 		nodeStoreMemory: semaphore.NewWeighted(nodeStoreMemoryLimit),

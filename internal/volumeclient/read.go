@@ -31,40 +31,61 @@ func (c *Client) Read(ctx context.Context, chunk *pb.Chunk, allowed core.Locatio
 	}
 	start := offset / core.BlockSize * core.BlockSize
 	end := min((offset+length+core.BlockSize-1)/core.BlockSize*core.BlockSize, chunkLength)
-	request := &pb.ReadChunkRequest{
-		Chunk:            DescribeChunk(chunk, core.LocationSet(chunk.GetLocations())),
-		AllowedLocations: uint64(allowed),
-		Offset:           uint32(start),
-		Length:           uint32(end - start),
-		AcceptRedirect:   true,
-	}
-	blocks, err := c.ReadFromPrimary(ctx, chunk.GetId(), request)
-	if errors.Is(err, errRedirected) {
-		request = proto.CloneOf(request)
-		request.AcceptRedirect = false
-		randomKey := core.NewChunkID()
-		blocks, err = c.ReadFromPrimary(ctx, randomKey[:], request)
-	}
+	result, err := c.ReadOrRefer(ctx, NewReadRequest(chunk, allowed, start, end-start))
 	if err != nil {
 		return nil, err
 	}
-	return blocks.Data[offset-start:][:length], nil
+	return result.Data[offset-start:][:length], nil
 }
 
-// ReadFromPrimary sends request to the first responsive volume in the rendezvous order of key.
-func (c *Client) ReadFromPrimary(ctx context.Context, key []byte, request *pb.ReadChunkRequest) (core.Blocks, error) {
-	return callPrimary(ctx, c, key, func(ctx context.Context, volume pb.VolumeClient) (core.Blocks, error) {
-		return ReadBlocks(ctx, volume, request)
+// NewReadRequest returns a client's request for a run of whole blocks.
+func NewReadRequest(chunk *pb.Chunk, allowed core.LocationSet, offset, length int) *pb.ReadChunkRequest {
+	return &pb.ReadChunkRequest{
+		Chunk:            DescribeChunk(chunk, core.LocationSet(chunk.GetLocations())),
+		AllowedLocations: uint64(allowed),
+		Offset:           uint32(offset),
+		Length:           uint32(length),
+		AcceptRedirect:   true,
+	}
+}
+
+// ReadResult has verified blocks or, only if the request has a FanoutPort, a referral.
+type ReadResult struct {
+	core.Blocks
+	Referral *pb.Referral
+}
+
+// ReadOrRefer sends request to the chunk's primary, and follows a redirect to another volume.
+func (c *Client) ReadOrRefer(ctx context.Context, request *pb.ReadChunkRequest) (ReadResult, error) {
+	result, err := c.readFromPrimary(ctx, request.GetChunk().GetId(), request)
+	if errors.Is(err, errRedirected) {
+		request = proto.CloneOf(request)
+		request.AcceptRedirect, request.FanoutPort = false, 0
+		randomKey := core.NewChunkID()
+		return c.readFromPrimary(ctx, randomKey[:], request)
+	}
+	return result, err
+}
+
+// readFromPrimary sends request to the first responsive volume in the rendezvous order of key.
+func (c *Client) readFromPrimary(ctx context.Context, key []byte, request *pb.ReadChunkRequest) (ReadResult, error) {
+	return callPrimary(ctx, c, key, func(ctx context.Context, volume pb.VolumeClient) (ReadResult, error) {
+		return readFromVolume(ctx, volume, request)
 	})
 }
 
-// ReadBlocks sends request to one volume and returns the verified range.
+// ReadBlocks sends a request without a FanoutPort to one volume and returns the verified range.
 func ReadBlocks(ctx context.Context, volume pb.VolumeClient, request *pb.ReadChunkRequest) (core.Blocks, error) {
+	result, err := readFromVolume(ctx, volume, request)
+	return result.Blocks, err
+}
+
+func readFromVolume(ctx context.Context, volume pb.VolumeClient, request *pb.ReadChunkRequest) (ReadResult, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := volume.ReadChunk(ctx, request)
 	if err != nil {
-		return core.Blocks{}, err
+		return ReadResult{}, err
 	}
 	var blocks core.Blocks
 	length := int(request.GetLength())
@@ -74,17 +95,20 @@ func ReadBlocks(ctx context.Context, volume pb.VolumeClient, request *pb.ReadChu
 			break
 		}
 		if err != nil {
-			return core.Blocks{}, err
+			return ReadResult{}, err
 		}
 		if response.GetRedirect() {
-			return core.Blocks{}, errRedirected
+			return ReadResult{}, errRedirected
+		}
+		if referral := response.GetReferral(); referral != nil && request.GetFanoutPort() != 0 {
+			return ReadResult{Referral: referral}, nil
 		}
 		blocks = core.Blocks{Table: response.GetChecksumTable(), Data: AppendPiece(blocks.Data, response.GetData(), length)}
 	}
 	if length == 0 || request.GetPrefetch() {
-		return core.Blocks{}, nil
+		return ReadResult{}, nil
 	}
-	return blocks, blocks.Verify(request.GetChunk(), int(request.GetOffset()), length)
+	return ReadResult{Blocks: blocks}, blocks.Verify(request.GetChunk(), int(request.GetOffset()), length)
 }
 
 // AppendPiece appends piece to data, which will grow to totalLength. A sole piece is not copied.
@@ -104,6 +128,6 @@ func (c *Client) Prefetch(ctx context.Context, chunk *pb.Chunk, allowed core.Loc
 	request := &pb.ReadChunkRequest{
 		Chunk: chunk, AllowedLocations: uint64(allowed), Length: chunk.GetLength(), TrafficClass: class, Prefetch: true, PinNanoseconds: int64(pinDuration),
 	}
-	_, err := c.ReadFromPrimary(ctx, chunk.GetId(), request)
+	_, err := c.readFromPrimary(ctx, chunk.GetId(), request)
 	return err
 }

@@ -362,8 +362,11 @@ type ReadChunkRequest struct {
 	Prefetch       bool         `protobuf:"varint,7,opt,name=prefetch,proto3" json:"prefetch,omitempty"` // Bring the range to the site and send no response.
 	AcceptRedirect bool         `protobuf:"varint,8,opt,name=accept_redirect,json=acceptRedirect,proto3" json:"accept_redirect,omitempty"`
 	PinNanoseconds int64        `protobuf:"varint,9,opt,name=pin_nanoseconds,json=pinNanoseconds,proto3" json:"pin_nanoseconds,omitempty"` // With prefetch: for this long, only durable copies evict the cached one.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The caller accepts a referral, and serves the range to other mounts at this port.
+	FanoutPort        uint32 `protobuf:"varint,10,opt,name=fanout_port,json=fanoutPort,proto3" json:"fanout_port,omitempty"`
+	FailedPeerAddress string `protobuf:"bytes,11,opt,name=failed_peer_address,json=failedPeerAddress,proto3" json:"failed_peer_address,omitempty"` // Of a referral whose mount was silent, slow or sent wrong bytes.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadChunkRequest) Reset() {
@@ -459,12 +462,27 @@ func (x *ReadChunkRequest) GetPinNanoseconds() int64 {
 	return 0
 }
 
+func (x *ReadChunkRequest) GetFanoutPort() uint32 {
+	if x != nil {
+		return x.FanoutPort
+	}
+	return 0
+}
+
+func (x *ReadChunkRequest) GetFailedPeerAddress() string {
+	if x != nil {
+		return x.FailedPeerAddress
+	}
+	return ""
+}
+
 // ReadChunkResponse is the next piece of the requested range.
 type ReadChunkResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ChecksumTable []byte                 `protobuf:"bytes,1,opt,name=checksum_table,json=checksumTable,proto3" json:"checksum_table,omitempty"`
 	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	Redirect      bool                   `protobuf:"varint,3,opt,name=redirect,proto3" json:"redirect,omitempty"` // The chunk is hot: repeat the request at a random volume.
+	Referral      *Referral              `protobuf:"bytes,4,opt,name=referral,proto3" json:"referral,omitempty"`  // The range is hot: read it from another mount.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -520,6 +538,82 @@ func (x *ReadChunkResponse) GetRedirect() bool {
 	return false
 }
 
+func (x *ReadChunkResponse) GetReferral() *Referral {
+	if x != nil {
+		return x.Referral
+	}
+	return nil
+}
+
+// Referral names a mount that holds the requested range, or is loading it.
+type Referral struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	ServerName    string                 `protobuf:"bytes,2,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"` // The TLS name in its certificate.
+	Digests       []byte                 `protobuf:"bytes,3,opt,name=digests,proto3" json:"digests,omitempty"`                         // Of the range: see core.ComputeBlockDigests.
+	ChecksumTable []byte                 `protobuf:"bytes,4,opt,name=checksum_table,json=checksumTable,proto3" json:"checksum_table,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Referral) Reset() {
+	*x = Referral{}
+	mi := &file_volume_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Referral) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Referral) ProtoMessage() {}
+
+func (x *Referral) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Referral.ProtoReflect.Descriptor instead.
+func (*Referral) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Referral) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Referral) GetServerName() string {
+	if x != nil {
+		return x.ServerName
+	}
+	return ""
+}
+
+func (x *Referral) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *Referral) GetChecksumTable() []byte {
+	if x != nil {
+		return x.ChecksumTable
+	}
+	return nil
+}
+
 type ConfirmChunksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Chunks        []*Chunk               `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`  // At most core.MaxListCount. Only their listed locations are checked.
@@ -531,7 +625,7 @@ type ConfirmChunksRequest struct {
 
 func (x *ConfirmChunksRequest) Reset() {
 	*x = ConfirmChunksRequest{}
-	mi := &file_volume_proto_msgTypes[5]
+	mi := &file_volume_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +637,7 @@ func (x *ConfirmChunksRequest) String() string {
 func (*ConfirmChunksRequest) ProtoMessage() {}
 
 func (x *ConfirmChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[5]
+	mi := &file_volume_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +650,7 @@ func (x *ConfirmChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmChunksRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{5}
+	return file_volume_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ConfirmChunksRequest) GetChunks() []*Chunk {
@@ -590,7 +684,7 @@ type ConfirmChunksResponse struct {
 
 func (x *ConfirmChunksResponse) Reset() {
 	*x = ConfirmChunksResponse{}
-	mi := &file_volume_proto_msgTypes[6]
+	mi := &file_volume_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +696,7 @@ func (x *ConfirmChunksResponse) String() string {
 func (*ConfirmChunksResponse) ProtoMessage() {}
 
 func (x *ConfirmChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[6]
+	mi := &file_volume_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +709,7 @@ func (x *ConfirmChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmChunksResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmChunksResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{6}
+	return file_volume_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConfirmChunksResponse) GetLocations() []uint64 {
@@ -643,7 +737,7 @@ type DiscardChunksRequest struct {
 
 func (x *DiscardChunksRequest) Reset() {
 	*x = DiscardChunksRequest{}
-	mi := &file_volume_proto_msgTypes[7]
+	mi := &file_volume_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +749,7 @@ func (x *DiscardChunksRequest) String() string {
 func (*DiscardChunksRequest) ProtoMessage() {}
 
 func (x *DiscardChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[7]
+	mi := &file_volume_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +762,7 @@ func (x *DiscardChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardChunksRequest.ProtoReflect.Descriptor instead.
 func (*DiscardChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{7}
+	return file_volume_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DiscardChunksRequest) GetLease() uint64 {
@@ -704,7 +798,7 @@ type ReplicateChunkRequest struct {
 
 func (x *ReplicateChunkRequest) Reset() {
 	*x = ReplicateChunkRequest{}
-	mi := &file_volume_proto_msgTypes[8]
+	mi := &file_volume_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +810,7 @@ func (x *ReplicateChunkRequest) String() string {
 func (*ReplicateChunkRequest) ProtoMessage() {}
 
 func (x *ReplicateChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[8]
+	mi := &file_volume_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +823,7 @@ func (x *ReplicateChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateChunkRequest.ProtoReflect.Descriptor instead.
 func (*ReplicateChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{8}
+	return file_volume_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicateChunkRequest) GetChunk() *Chunk {
@@ -770,7 +864,7 @@ type DeleteChunksRequest struct {
 
 func (x *DeleteChunksRequest) Reset() {
 	*x = DeleteChunksRequest{}
-	mi := &file_volume_proto_msgTypes[9]
+	mi := &file_volume_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +876,7 @@ func (x *DeleteChunksRequest) String() string {
 func (*DeleteChunksRequest) ProtoMessage() {}
 
 func (x *DeleteChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[9]
+	mi := &file_volume_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +889,7 @@ func (x *DeleteChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteChunksRequest.ProtoReflect.Descriptor instead.
 func (*DeleteChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{9}
+	return file_volume_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteChunksRequest) GetTarget() DeletionTarget {
@@ -824,7 +918,7 @@ type StoreChunkRequest struct {
 
 func (x *StoreChunkRequest) Reset() {
 	*x = StoreChunkRequest{}
-	mi := &file_volume_proto_msgTypes[10]
+	mi := &file_volume_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +930,7 @@ func (x *StoreChunkRequest) String() string {
 func (*StoreChunkRequest) ProtoMessage() {}
 
 func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[10]
+	mi := &file_volume_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +943,7 @@ func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreChunkRequest.ProtoReflect.Descriptor instead.
 func (*StoreChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{10}
+	return file_volume_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreChunkRequest) GetChunk() *Chunk {
@@ -893,7 +987,7 @@ type AcquireBandwidthRequest struct {
 
 func (x *AcquireBandwidthRequest) Reset() {
 	*x = AcquireBandwidthRequest{}
-	mi := &file_volume_proto_msgTypes[11]
+	mi := &file_volume_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +999,7 @@ func (x *AcquireBandwidthRequest) String() string {
 func (*AcquireBandwidthRequest) ProtoMessage() {}
 
 func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[11]
+	mi := &file_volume_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1012,7 @@ func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireBandwidthRequest.ProtoReflect.Descriptor instead.
 func (*AcquireBandwidthRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{11}
+	return file_volume_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AcquireBandwidthRequest) GetLocation() uint32 {
@@ -965,7 +1059,7 @@ type VolumeStatusRequest struct {
 
 func (x *VolumeStatusRequest) Reset() {
 	*x = VolumeStatusRequest{}
-	mi := &file_volume_proto_msgTypes[12]
+	mi := &file_volume_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1071,7 @@ func (x *VolumeStatusRequest) String() string {
 func (*VolumeStatusRequest) ProtoMessage() {}
 
 func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[12]
+	mi := &file_volume_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1084,7 @@ func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatusRequest.ProtoReflect.Descriptor instead.
 func (*VolumeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{12}
+	return file_volume_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VolumeStatusRequest) GetWithLinks() bool {
@@ -1022,7 +1116,7 @@ type VolumeStatus struct {
 
 func (x *VolumeStatus) Reset() {
 	*x = VolumeStatus{}
-	mi := &file_volume_proto_msgTypes[13]
+	mi := &file_volume_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1128,7 @@ func (x *VolumeStatus) String() string {
 func (*VolumeStatus) ProtoMessage() {}
 
 func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[13]
+	mi := &file_volume_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1141,7 @@ func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatus.ProtoReflect.Descriptor instead.
 func (*VolumeStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{13}
+	return file_volume_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VolumeStatus) GetNode() string {
@@ -1162,7 +1256,7 @@ type VolumeLinkStatus struct {
 
 func (x *VolumeLinkStatus) Reset() {
 	*x = VolumeLinkStatus{}
-	mi := &file_volume_proto_msgTypes[14]
+	mi := &file_volume_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1268,7 @@ func (x *VolumeLinkStatus) String() string {
 func (*VolumeLinkStatus) ProtoMessage() {}
 
 func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[14]
+	mi := &file_volume_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1281,7 @@ func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeLinkStatus.ProtoReflect.Descriptor instead.
 func (*VolumeLinkStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{14}
+	return file_volume_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VolumeLinkStatus) GetLocation() uint32 {
@@ -1239,7 +1333,7 @@ const file_volume_proto_rawDesc = "" +
 	"\tsite_only\x18\x05 \x01(\bR\bsiteOnly\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\"1\n" +
 	"\x11SaveChunkResponse\x12\x1c\n" +
-	"\tlocations\x18\x01 \x01(\x04R\tlocations\"\xf1\x02\n" +
+	"\tlocations\x18\x01 \x01(\x04R\tlocations\"\xc2\x03\n" +
 	"\x10ReadChunkRequest\x12&\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12+\n" +
 	"\x11allowed_locations\x18\x02 \x01(\x04R\x10allowedLocations\x12\x16\n" +
@@ -1249,11 +1343,22 @@ const file_volume_proto_rawDesc = "" +
 	"\x05scope\x18\x06 \x01(\x0e2\x16.shotfs.v1.VolumeScopeR\x05scope\x12\x1a\n" +
 	"\bprefetch\x18\a \x01(\bR\bprefetch\x12'\n" +
 	"\x0faccept_redirect\x18\b \x01(\bR\x0eacceptRedirect\x12'\n" +
-	"\x0fpin_nanoseconds\x18\t \x01(\x03R\x0epinNanoseconds\"j\n" +
+	"\x0fpin_nanoseconds\x18\t \x01(\x03R\x0epinNanoseconds\x12\x1f\n" +
+	"\vfanout_port\x18\n" +
+	" \x01(\rR\n" +
+	"fanoutPort\x12.\n" +
+	"\x13failed_peer_address\x18\v \x01(\tR\x11failedPeerAddress\"\x9b\x01\n" +
 	"\x11ReadChunkResponse\x12%\n" +
 	"\x0echecksum_table\x18\x01 \x01(\fR\rchecksumTable\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +
-	"\bredirect\x18\x03 \x01(\bR\bredirect\"\x86\x01\n" +
+	"\bredirect\x18\x03 \x01(\bR\bredirect\x12/\n" +
+	"\breferral\x18\x04 \x01(\v2\x13.shotfs.v1.ReferralR\breferral\"\x86\x01\n" +
+	"\bReferral\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1f\n" +
+	"\vserver_name\x18\x02 \x01(\tR\n" +
+	"serverName\x12\x18\n" +
+	"\adigests\x18\x03 \x01(\fR\adigests\x12%\n" +
+	"\x0echecksum_table\x18\x04 \x01(\fR\rchecksumTable\"\x86\x01\n" +
 	"\x14ConfirmChunksRequest\x12(\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x10.shotfs.v1.ChunkR\x06chunks\x12\x16\n" +
 	"\x06verify\x18\x02 \x01(\bR\x06verify\x12,\n" +
@@ -1354,7 +1459,7 @@ func file_volume_proto_rawDescGZIP() []byte {
 }
 
 var file_volume_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_volume_proto_goTypes = []any{
 	(TrafficClass)(0),               // 0: shotfs.v1.TrafficClass
 	(VolumeScope)(0),                // 1: shotfs.v1.VolumeScope
@@ -1364,63 +1469,65 @@ var file_volume_proto_goTypes = []any{
 	(*SaveChunkResponse)(nil),       // 5: shotfs.v1.SaveChunkResponse
 	(*ReadChunkRequest)(nil),        // 6: shotfs.v1.ReadChunkRequest
 	(*ReadChunkResponse)(nil),       // 7: shotfs.v1.ReadChunkResponse
-	(*ConfirmChunksRequest)(nil),    // 8: shotfs.v1.ConfirmChunksRequest
-	(*ConfirmChunksResponse)(nil),   // 9: shotfs.v1.ConfirmChunksResponse
-	(*DiscardChunksRequest)(nil),    // 10: shotfs.v1.DiscardChunksRequest
-	(*ReplicateChunkRequest)(nil),   // 11: shotfs.v1.ReplicateChunkRequest
-	(*DeleteChunksRequest)(nil),     // 12: shotfs.v1.DeleteChunksRequest
-	(*StoreChunkRequest)(nil),       // 13: shotfs.v1.StoreChunkRequest
-	(*AcquireBandwidthRequest)(nil), // 14: shotfs.v1.AcquireBandwidthRequest
-	(*VolumeStatusRequest)(nil),     // 15: shotfs.v1.VolumeStatusRequest
-	(*VolumeStatus)(nil),            // 16: shotfs.v1.VolumeStatus
-	(*VolumeLinkStatus)(nil),        // 17: shotfs.v1.VolumeLinkStatus
-	(*Chunk)(nil),                   // 18: shotfs.v1.Chunk
-	(*ChunkStamp)(nil),              // 19: shotfs.v1.ChunkStamp
-	(*ChunkDeletion)(nil),           // 20: shotfs.v1.ChunkDeletion
-	(NodeState)(0),                  // 21: shotfs.v1.NodeState
+	(*Referral)(nil),                // 8: shotfs.v1.Referral
+	(*ConfirmChunksRequest)(nil),    // 9: shotfs.v1.ConfirmChunksRequest
+	(*ConfirmChunksResponse)(nil),   // 10: shotfs.v1.ConfirmChunksResponse
+	(*DiscardChunksRequest)(nil),    // 11: shotfs.v1.DiscardChunksRequest
+	(*ReplicateChunkRequest)(nil),   // 12: shotfs.v1.ReplicateChunkRequest
+	(*DeleteChunksRequest)(nil),     // 13: shotfs.v1.DeleteChunksRequest
+	(*StoreChunkRequest)(nil),       // 14: shotfs.v1.StoreChunkRequest
+	(*AcquireBandwidthRequest)(nil), // 15: shotfs.v1.AcquireBandwidthRequest
+	(*VolumeStatusRequest)(nil),     // 16: shotfs.v1.VolumeStatusRequest
+	(*VolumeStatus)(nil),            // 17: shotfs.v1.VolumeStatus
+	(*VolumeLinkStatus)(nil),        // 18: shotfs.v1.VolumeLinkStatus
+	(*Chunk)(nil),                   // 19: shotfs.v1.Chunk
+	(*ChunkStamp)(nil),              // 20: shotfs.v1.ChunkStamp
+	(*ChunkDeletion)(nil),           // 21: shotfs.v1.ChunkDeletion
+	(NodeState)(0),                  // 22: shotfs.v1.NodeState
 }
 var file_volume_proto_depIdxs = []int32{
-	18, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	18, // 1: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	19, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	19, // 1: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	0,  // 2: shotfs.v1.ReadChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
 	1,  // 3: shotfs.v1.ReadChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	18, // 4: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
-	1,  // 5: shotfs.v1.ConfirmChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	19, // 6: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
-	18, // 7: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
-	1,  // 8: shotfs.v1.DiscardChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	18, // 9: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	0,  // 10: shotfs.v1.ReplicateChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	2,  // 11: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
-	20, // 12: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
-	18, // 13: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	1,  // 14: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	0,  // 15: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	21, // 16: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
-	17, // 17: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
-	4,  // 18: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
-	6,  // 19: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
-	8,  // 20: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
-	10, // 21: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
-	15, // 22: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
-	11, // 23: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
-	12, // 24: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
-	13, // 25: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
-	14, // 26: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
-	5,  // 27: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
-	7,  // 28: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
-	9,  // 29: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
-	3,  // 30: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	16, // 31: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
-	3,  // 32: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 33: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 34: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 35: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
-	27, // [27:36] is the sub-list for method output_type
-	18, // [18:27] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 4: shotfs.v1.ReadChunkResponse.referral:type_name -> shotfs.v1.Referral
+	19, // 5: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	1,  // 6: shotfs.v1.ConfirmChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
+	20, // 7: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
+	19, // 8: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	1,  // 9: shotfs.v1.DiscardChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
+	19, // 10: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	0,  // 11: shotfs.v1.ReplicateChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	2,  // 12: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
+	21, // 13: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
+	19, // 14: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	1,  // 15: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
+	0,  // 16: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	22, // 17: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
+	18, // 18: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
+	4,  // 19: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
+	6,  // 20: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
+	9,  // 21: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
+	11, // 22: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
+	16, // 23: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
+	12, // 24: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
+	13, // 25: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
+	14, // 26: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
+	15, // 27: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
+	5,  // 28: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
+	7,  // 29: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
+	10, // 30: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
+	3,  // 31: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	17, // 32: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
+	3,  // 33: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	3,  // 34: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	3,  // 35: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	3,  // 36: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
+	28, // [28:37] is the sub-list for method output_type
+	19, // [19:28] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_volume_proto_init() }
@@ -1435,7 +1542,7 @@ func file_volume_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_volume_proto_rawDesc), len(file_volume_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,6 +1,6 @@
-// Package cache keeps the blocks that a volume has fetched, in one sparse file per
-// chunk. Files are never synced: every read is verified, and a failure is a miss.
-package cache
+// Package diskcache keeps the blocks that a volume or a client has fetched, in one sparse
+// file per chunk. Files are never synced: every read is verified, and a failure is a miss.
+package diskcache
 
 import (
 	"math"

@@ -1,4 +1,4 @@
-package cache
+package diskcache
 
 import (
 	"encoding/binary"
@@ -8,6 +8,8 @@ import (
 	"math/bits"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,45 +38,69 @@ func (c *Cache) getPath(id core.ChunkID) string {
 	return filepath.Join(c.directory, fmt.Sprintf("%02x", id[0]), id.String())
 }
 
+// storedEntry is an entry as found on disk.
+type storedEntry struct {
+	entry
+	id        core.ChunkID
+	writeTime time.Time
+}
+
+// loadEntries indexes the files in the order of their last write, which approximates their last use.
 func (c *Cache) loadEntries() error {
+	var entriesByDirectory [directoryCount][]storedEntry
 	var loads errgroup.Group
 	loads.SetLimit(maxConcurrentLoads)
 	for index := range directoryCount {
-		loads.Go(func() error {
-			directory := filepath.Dir(c.getPath(core.ChunkID{byte(index)}))
-			files, err := os.ReadDir(directory)
-			if errors.Is(err, os.ErrNotExist) {
-				return nil
-			}
-			for _, file := range files {
-				if path := filepath.Join(directory, file.Name()); !c.loadEntry(path) {
-					err = errors.Join(err, os.Remove(path))
-				}
-			}
+		loads.Go(func() (err error) {
+			entriesByDirectory[index], err = c.readEntries(filepath.Dir(c.getPath(core.ChunkID{byte(index)})))
 			return err
 		})
 	}
-	return loads.Wait()
+	if err := loads.Wait(); err != nil {
+		return err
+	}
+	entries := slices.Concat(entriesByDirectory[:]...)
+	slices.SortFunc(entries, func(a, b storedEntry) int { return a.writeTime.Compare(b.writeTime) })
+	for _, stored := range entries {
+		c.setEntry(stored.id, stored.entry)
+	}
+	return nil
 }
 
-// loadEntry indexes the file at path, unless it is torn or has another format.
-func (c *Cache) loadEntry(path string) bool {
+// readEntries removes the files of directory that are torn or have another format, and returns the others.
+func (c *Cache) readEntries(directory string) (entries []storedEntry, err error) {
+	files, err := os.ReadDir(directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	for _, file := range files {
+		path := filepath.Join(directory, file.Name())
+		if stored, ok := c.readEntry(path); ok {
+			entries = append(entries, stored)
+		} else {
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return entries, err
+}
+
+func (c *Cache) readEntry(path string) (stored storedEntry, ok bool) {
 	decoded, _ := hex.DecodeString(filepath.Base(path))
 	id, err := core.ParseChunkID(decoded)
 	if err != nil || c.getPath(id) != path {
-		return false
+		return stored, false
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return false
+		return stored, false
 	}
 	defer file.Close()
-	var e entry
-	if binary.Read(file, binary.BigEndian, &e) != nil || e.Magic != fileMagic || e.Blocks == 0 {
-		return false
+	info, err := file.Stat()
+	if err != nil || binary.Read(file, binary.BigEndian, &stored.entry) != nil {
+		return stored, false
 	}
-	c.setEntry(id, e)
-	return true
+	stored.id, stored.writeTime = id, info.ModTime()
+	return stored, stored.Magic == fileMagic && stored.Blocks != 0
 }
 
 func (c *Cache) readFile(chunk *pb.Chunk, offset, length int) (core.Blocks, error) {

@@ -1,0 +1,63 @@
+package chunkcache
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+// blockRun is a load of consecutive blocks of one chunk. Both fields describe the part that is not yet loaded.
+type blockRun struct {
+	Range
+	blocks []*block
+}
+
+func (r *blockRun) addBlock() *block {
+	entry := &block{loaded: make(chan struct{})}
+	r.blocks = append(r.blocks, entry)
+	r.Length = min(r.Length+core.BlockSize, int(r.Chunk.GetLength())-r.Offset)
+	return entry
+}
+
+// completePrefix copies each block of data, so that one hot block does not retain the memory of its whole run.
+func (r *blockRun) completePrefix(data []byte) {
+	for blockData := range slices.Chunk(data, core.BlockSize) {
+		r.blocks[0].data = bytes.Clone(blockData)
+		close(r.blocks[0].loaded)
+		r.blocks = r.blocks[1:]
+	}
+	r.Range = r.SkipBytes(len(data))
+}
+
+func (c *Cache) loadRun(run *blockRun) {
+	if blocks, ok := c.readFromDisk(run.Range); ok {
+		loadedBytes.WithLabelValues("disk").Add(float64(len(blocks.Data)))
+		if run.completePrefix(blocks.Data); run.Length == 0 {
+			return
+		}
+	}
+	missing := run.Range
+	var pieces []core.Blocks
+	err := c.source.ReadRange(c.lifetime, missing, func(piece core.Blocks) {
+		run.completePrefix(piece.Data)
+		pieces = append(pieces, piece)
+	})
+	if err != nil {
+		c.failRun(run, err)
+		return
+	}
+	loadedBytes.WithLabelValues("network").Add(float64(missing.Length))
+	c.writeToDisk(missing, pieces)
+}
+
+// failRun removes the run's blocks before their readers wake, so that a retry loads them again.
+func (c *Cache) failRun(run *blockRun, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for position, block := range run.blocks {
+		c.blocks.Remove(blockKey{core.ChunkID(run.Chunk.GetId()), run.Offset/core.BlockSize + position})
+		block.err = err
+		close(block.loaded)
+	}
+}

@@ -1,0 +1,118 @@
+// Package fanout lets the mounts of one site read hot chunks from each other.
+//
+// A chunk's primary volume answers the read of a hot range with a referral: a mount
+// that requested the same blocks earlier, and a cryptographic digest of each block.
+// So a chunk ID reaches only mounts that already know it, and no mount is trusted:
+// whatever a peer fails to deliver is read from the volumes.
+package fanout
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/chunkcache"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/internal/volumeclient"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	heartbeatInterval = 250 * time.Millisecond
+	// silenceTimeout is what a paused or unreachable peer costs.
+	silenceTimeout = time.Second
+	// loadTimeout is how long a mount lets a peer wait for blocks that it is itself
+	// loading. It is below transferTimeout, so that a slow source is not blamed on it.
+	loadTimeout = 3 * time.Second
+	// transferTimeout is the most that a slow peer costs.
+	transferTimeout = 4 * time.Second
+)
+
+// Volumes is the part of volumeclient.Client that a Reader uses.
+type Volumes interface {
+	ReadOrRefer(context.Context, *pb.ReadChunkRequest) (volumeclient.ReadResult, error)
+}
+
+// Reader implements chunkcache.Source. It is safe for concurrent use.
+type Reader struct {
+	volumes     Volumes
+	port        int
+	connections *connectionPool
+}
+
+// NewReader returns a Reader for a mount whose Server has port. With port 0 it reads only from volumes.
+func NewReader(endpoint *transport.Endpoint, volumes Volumes, port int) *Reader {
+	return &Reader{volumes: volumes, port: port, connections: newConnectionPool(endpoint)}
+}
+
+// Close closes the connections to peers. No read may be in progress.
+func (r *Reader) Close() { r.connections.closeAll() }
+
+// ReadRange implements chunkcache.Source.
+func (r *Reader) ReadRange(ctx context.Context, byteRange chunkcache.Range, consume func(core.Blocks)) error {
+	request := newVolumeRequest(byteRange)
+	request.FanoutPort = uint32(r.port)
+	result, err := r.volumes.ReadOrRefer(ctx, request)
+	if referral := result.Referral; err == nil && referral != nil {
+		if byteRange, err = r.readFromPeer(ctx, referral, byteRange, consume); err == nil {
+			return nil
+		}
+		failedPeerReads.WithLabelValues(cmp.Or(causeByKind[core.GetKind(err)], "unavailable")).Inc()
+		slog.Debug("reading from the volumes instead of a peer", "peer", referral.GetAddress(), "error", err)
+		// This request accepts no second referral, which could name a mount that waits for this one.
+		request = newVolumeRequest(byteRange)
+		if core.GetKind(err) != core.KindChunkMissing {
+			request.FailedPeerAddress = referral.GetAddress()
+		}
+		result, err = r.volumes.ReadOrRefer(ctx, request)
+	}
+	if err == nil {
+		consume(result.Blocks)
+	}
+	return err
+}
+
+func newVolumeRequest(byteRange chunkcache.Range) *pb.ReadChunkRequest {
+	return volumeclient.NewReadRequest(byteRange.Chunk, byteRange.Allowed, byteRange.Offset, byteRange.Length)
+}
+
+// readFromPeer passes each verified piece to consume, and returns the rest of byteRange.
+func (r *Reader) readFromPeer(ctx context.Context, referral *pb.Referral, byteRange chunkcache.Range, consume func(core.Blocks)) (chunkcache.Range, error) {
+	peer, release, err := r.connections.acquireClient(referral)
+	if err != nil {
+		return byteRange, err
+	}
+	defer release()
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	silenceTimer := time.AfterFunc(silenceTimeout, cancel)
+	defer silenceTimer.Stop()
+	stream, err := peer.ReadCached(ctx, &pb.ReadCachedRequest{
+		Chunk: volumeclient.DescribeChunk(byteRange.Chunk, 0), Offset: uint32(byteRange.Offset), Length: uint32(byteRange.Length),
+	})
+	if err != nil {
+		return byteRange, err
+	}
+	for digests := referral.GetDigests(); byteRange.Length > 0; silenceTimer.Reset(silenceTimeout) {
+		response, err := stream.Recv()
+		if err != nil {
+			return byteRange, err
+		}
+		data := response.GetData()
+		if len(data) == 0 {
+			continue
+		}
+		var isIntact bool
+		if digests, isIntact = bytes.CutPrefix(digests, core.ComputeBlockDigests(data)); !isIntact {
+			slog.Warn("a peer sent wrong bytes", "peer", referral.GetAddress())
+			return byteRange, core.Errorf(core.KindCorrupt, "digest mismatch in %d bytes at offset %d", len(data), byteRange.Offset)
+		}
+		peerBytes.WithLabelValues("received").Add(float64(len(data)))
+		consume(core.Blocks{Table: referral.GetChecksumTable(), Data: data})
+		byteRange = byteRange.SkipBytes(len(data))
+	}
+	return byteRange, nil
+}
