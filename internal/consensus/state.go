@@ -35,6 +35,7 @@ type stateStore struct {
 	directory string
 	sourceID  uint64         // See pb.RaftCheckpoint.
 	snapshots sync.WaitGroup // Counts the open stateSnapshots.
+	readCache readCache
 }
 
 // closeWhenUnused waits for the readers of a store that is no longer current.
@@ -46,7 +47,7 @@ func (s *stateStore) closeWhenUnused() error {
 // stateSnapshot is the state after one batch. All readers of that state share it.
 type stateSnapshot struct {
 	store          *stateStore
-	reader         *pebble.Snapshot
+	reader         *cachingReader
 	position       *pb.RaftPosition
 	membership     *pb.RaftMembership
 	referenceCount atomic.Int64
@@ -54,7 +55,8 @@ type stateSnapshot struct {
 
 func newStateSnapshot(store *stateStore, position *pb.RaftPosition, membership *pb.RaftMembership) *stateSnapshot {
 	store.snapshots.Add(1)
-	snapshot := &stateSnapshot{store: store, reader: store.database.NewSnapshot(), position: position, membership: membership}
+	reader := &cachingReader{Snapshot: store.database.NewSnapshot(), cache: &store.readCache}
+	snapshot := &stateSnapshot{store: store, reader: reader, position: position, membership: membership}
 	snapshot.referenceCount.Store(1)
 	return snapshot
 }
