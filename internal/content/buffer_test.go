@@ -144,6 +144,24 @@ func TestFrameWithALateHeaderUploadsEachChunkOnce(t *testing.T) {
 	})
 }
 
+func TestExhaustedUploadBudgetDelaysOnlyWritesOfLargeFiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, store := NewPool(t.TempDir(), 1<<30), &memoryStore{}
+		require.True(t, pool.globalUploads.TryAcquire(1<<29))
+		buffer, data := pool.NewBuffer(store, nil), make([]byte, 2*core.MaxChunkSize)
+		require.NoError(t, buffer.WriteAt(t.Context(), data, 0))
+		written := make(chan error, 1)
+		go func() { written <- buffer.WriteAt(t.Context(), data, maxDeferredOffset) }()
+		synctest.Wait()
+		require.Empty(t, written)
+		pool.globalUploads.Release(1 << 29)
+		require.NoError(t, <-written)
+		_, err := buffer.BuildVersion(t.Context(), Target{})
+		require.NoError(t, err)
+		require.EqualValues(t, 4, store.saveCount.Load())
+	})
+}
+
 func TestOutageSpillsWithinTheMemoryBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := &memoryStore{}

@@ -3,11 +3,17 @@ package content
 import (
 	"context"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
+
+// maxDeferredOffset is how far into a file writes never wait for the upload budget.
+// A mount has few writeback requests: frames that held them all would delay manifests.
+// So the writer of a frame waits in close, and only that of a larger file in write.
+const maxDeferredOffset = 256 << 20
 
 // upload stores a segment's bytes as a new chunk. Its goroutine owns chunk and
 // err until done is closed.
@@ -50,6 +56,12 @@ func (b *Buffer) uploadEarly(ctx context.Context, source *segment) {
 		return
 	}
 	target, err := b.store.GetTarget(ctx)
+	if budget := b.pool.getUploadBudget(target); err == nil && source.offset < maxDeferredOffset {
+		if !budget.TryAcquire(source.length) {
+			return
+		}
+		budget.Release(source.length) // If another writer takes it now, this one waits only once.
+	}
 	if err != nil || b.startUpload(ctx, source, target) != nil {
 		b.hasUploadFailed.Store(true)
 		return
@@ -57,13 +69,17 @@ func (b *Buffer) uploadEarly(ctx context.Context, source *segment) {
 	source.upload.isEarly = true
 }
 
+func (p *Pool) getUploadBudget(target Target) *semaphore.Weighted {
+	if target.SiteOnly {
+		return p.siteUploads
+	}
+	return p.globalUploads
+}
+
 // startUpload blocks while the pool's upload budget is exhausted, which slows a
 // writer down to the rate of the links.
 func (b *Buffer) startUpload(ctx context.Context, source *segment, target Target) error {
-	budget, offset, length := b.pool.globalUploads, uint64(source.offset), source.length
-	if target.SiteOnly {
-		budget = b.pool.siteUploads
-	}
+	budget, offset, length := b.pool.getUploadBudget(target), uint64(source.offset), source.length
 	if err := b.loadSegment(ctx, source); err != nil {
 		return err
 	}

@@ -214,8 +214,9 @@ func (n *network) sendCopyUnlessDown(ctx context.Context, r route, content chunk
 func (s *server) readCopy(ctx context.Context, source chunkRange, stamp store.Stamp) (chunkCopy, error) {
 	data := source.chunk.GetInlineData()
 	if len(data) == 0 {
+		data = make([]byte, 0, source.length)
 		err := s.readRange(ctx, source, func(blocks core.Blocks) error {
-			data = volumeclient.AppendPiece(data, blocks.Data, source.length)
+			data = append(data, blocks.Data...)
 			return nil
 		})
 		if err != nil {

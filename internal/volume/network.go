@@ -124,12 +124,14 @@ func (n *network) runHeartbeats(ctx context.Context) {
 	})
 }
 
-// warmPools opens enough connections to site for this volume alone to fill the link.
+// warmPools opens this volume's share of twice the connections that fill the link to site.
+// More would each carry too little to open their windows or to recover quickly from a loss.
 func (n *network) warmPools(site core.SiteID) {
 	volumes := n.List(site)
+	pairCount := len(volumes) * max(len(n.List(n.node.Site)), 1)
 	bandwidthDelayProduct := n.getBandwidth(site.Location()) * n.getRoundTrip(site.Location()).Seconds()
 	for _, peer := range volumes {
-		poolSize := min(int(bandwidthDelayProduct)/connectionWindow/len(volumes)+minPoolSize, maxPoolSize)
+		poolSize := min(max(2*int(bandwidthDelayProduct)/connectionWindow/pairCount, minPoolSize), maxPoolSize)
 		// The first probe includes the handshakes, so its round trip would oversize the pool.
 		if !peer.HasRoundTripSamples() {
 			poolSize = minPoolSize

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -89,8 +89,13 @@ func readFromVolume(ctx context.Context, volume pb.VolumeClient, request *pb.Rea
 	}
 	var blocks core.Blocks
 	length := int(request.GetLength())
+	if !request.GetPrefetch() {
+		blocks.Data = make([]byte, 0, length)
+	}
 	for len(blocks.Data) <= length {
-		response, err := stream.Recv()
+		response := &pb.ReadChunkResponse{}
+		payload := &transport.Payload{Message: response, Data: blocks.Data}
+		err := stream.RecvMsg(payload)
 		if errors.Is(err, io.EOF) {
 			break
 		}
@@ -103,20 +108,12 @@ func readFromVolume(ctx context.Context, volume pb.VolumeClient, request *pb.Rea
 		if referral := response.GetReferral(); referral != nil && request.GetFanoutPort() != 0 {
 			return ReadResult{Referral: referral}, nil
 		}
-		blocks = core.Blocks{Table: response.GetChecksumTable(), Data: AppendPiece(blocks.Data, response.GetData(), length)}
+		blocks = core.Blocks{Table: response.GetChecksumTable(), Data: payload.Data}
 	}
 	if length == 0 || request.GetPrefetch() {
 		return ReadResult{}, nil
 	}
 	return ReadResult{Blocks: blocks}, blocks.Verify(request.GetChunk(), int(request.GetOffset()), length)
-}
-
-// AppendPiece appends piece to data, which will grow to totalLength. A sole piece is not copied.
-func AppendPiece(data, piece []byte, totalLength int) []byte {
-	if len(data) == 0 {
-		return slices.Clip(piece)
-	}
-	return append(slices.Grow(data, max(totalLength-len(data), 0)), piece...)
 }
 
 // Prefetch returns once the site holds all of chunk, at least in its cache. For
