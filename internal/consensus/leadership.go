@@ -52,6 +52,23 @@ func (g *Group) RunWhileLeader(ctx context.Context, task func(ctx context.Contex
 	}
 }
 
+// ConfirmLeadership waits for this node's earlier proposals, and then for a barrier.
+// It returns the barrier's index and the term in which this node leads, or KindNotLeader.
+func (g *Group) ConfirmLeadership(ctx context.Context) (index, term uint64, err error) {
+	var current *leadership
+	g.updateReplica(func(r *replica) { current, term = r.leadership, r.term })
+	if current == nil {
+		return 0, 0, g.newNotLeaderError()
+	}
+	if err = g.proposals.waitForEarlierProposals(ctx); err == nil {
+		index, err = g.WaitForBarrier(ctx)
+	}
+	if current.ctx.Err() != nil {
+		return 0, 0, g.newNotLeaderError()
+	}
+	return index, term, err
+}
+
 func (r *replica) isLeader() bool { return r.leaderID == r.id }
 
 func (r *replica) setLeader(id uint64) {
@@ -62,7 +79,10 @@ func (r *replica) setLeader(id uint64) {
 		r.leadership.cancel()
 		r.leadership = nil
 	}
-	r.leaderID, r.ticksSinceLeaderContact = id, 0
+	r.leaderID, r.ticksSinceLeaderContact, r.leaderChangeTime = id, 0, time.Now()
+	if r.isLeader() {
+		time.AfterFunc(r.group.options.LeaderDelay, r.group.proposals.wakeup.wakeWorker)
+	}
 	r.group.leaderName.Store(new(r.findNodeName(id)))
 	r.group.leaderChanged.Broadcast()
 	r.group.proposals.wakeup.wakeWorker()

@@ -4,6 +4,7 @@ package consensus
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -44,6 +45,11 @@ type Options struct {
 	// ForceRecovery is the operator's override: with no leader, this node restarts the
 	// group from the members that answer, however few. Committed changes may be lost.
 	ForceRecovery bool
+	// PrepareCommand is optional, and runs in each call of ProposeAsync. If it returns a
+	// function, the command and all later ones enter the log only once that has returned.
+	PrepareCommand func(command []byte) (waitUntilPrepared func())
+	// LeaderDelay is how long after its election a leader appends no command.
+	LeaderDelay time.Duration
 
 	FileSystem vfs.FS       // Defaults to the operating system's.
 	Logger     *slog.Logger // Defaults to slog.Default().

@@ -3,7 +3,9 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -26,9 +28,11 @@ var (
 )
 
 type proposal struct {
-	entry     *raftpb.Entry // Has a term and an index once appended.
-	callback  func(result any, err error)
-	startTime time.Time
+	entry      *raftpb.Entry // Has a term and an index once appended.
+	callback   func(result any, err error)
+	startTime  time.Time
+	sequence   uint64
+	isPrepared *atomic.Bool
 }
 
 // proposalQueue tracks proposals until their callbacks run. No lock is held during a callback.
@@ -39,6 +43,8 @@ type proposalQueue struct {
 	pendingBytes uint64
 	closed       bool
 	wakeup       wakeupChannel
+	lastSequence uint64
+	removed      core.Signal // Broadcast when a proposal is applied or fails.
 }
 
 // Propose replicates command and returns the result of its Apply on this node.
@@ -62,9 +68,42 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 // ProposeAsync is Propose with a callback, which runs exactly once, on another
 // goroutine, and must not block. Commands are applied in the order of the calls.
 func (g *Group) ProposeAsync(command []byte, callback func(result any, err error)) {
-	if err := g.proposals.addProposal(proposal{entry: &raftpb.Entry{Data: command}, callback: callback, startTime: time.Now()}); err != nil {
+	added := proposal{entry: &raftpb.Entry{Data: command}, callback: callback, startTime: time.Now(), isPrepared: &atomic.Bool{}}
+	// It is queued first, so that ConfirmLeadership waits for every command that PrepareCommand has seen.
+	if err := g.proposals.addProposal(added); err != nil {
 		go callback(nil, err)
+		return
 	}
+	g.prepareCommand(command, func() {
+		added.isPrepared.Store(true)
+		g.proposals.wakeup.wakeWorker()
+	})
+}
+
+func (g *Group) prepareCommand(command []byte, onPrepared func()) {
+	if g.options.PrepareCommand != nil {
+		if waitUntilPrepared := g.options.PrepareCommand(command); waitUntilPrepared != nil {
+			go func() {
+				waitUntilPrepared()
+				onPrepared()
+			}()
+			return
+		}
+	}
+	onPrepared()
+}
+
+// waitForEarlierProposals returns once no proposal that was added before the call is pending.
+func (q *proposalQueue) waitForEarlierProposals(ctx context.Context) error {
+	q.mutex.Lock()
+	lastSequence := q.lastSequence
+	q.mutex.Unlock()
+	hasEarlierProposal := func(list []proposal) bool { return len(list) > 0 && list[0].sequence <= lastSequence }
+	return q.removed.WaitUntil(ctx, func() bool {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		return !hasEarlierProposal(q.appended) && !hasEarlierProposal(q.waiting)
+	})
 }
 
 func (q *proposalQueue) addProposal(added proposal) error {
@@ -79,27 +118,36 @@ func (q *proposalQueue) addProposal(added proposal) error {
 		return errOverloaded
 	}
 	q.pendingBytes += getEntrySize(added.entry)
+	q.lastSequence++
+	added.sequence = q.lastSequence
 	q.waiting = append(q.waiting, added)
-	q.wakeup.wakeWorker()
 	return nil
 }
 
-// submitProposals appends all waiting proposals in one Raft message.
+// submitProposals appends the waiting proposals, up to the first that is not prepared, in one Raft message.
 func (r *replica) submitProposals() {
 	if r.isLeader() && (r.membership.GetProvisional() || r.node.BasicStatus().LeadTransferee != raft.None) {
 		return // They wait for the outcome of the recovery or the leadership transfer.
 	}
+	if r.isLeader() && time.Since(r.leaderChangeTime) < r.group.options.LeaderDelay {
+		return
+	}
 	queue := &r.group.proposals
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	if len(queue.waiting) == 0 {
+	preparedCount := slices.IndexFunc(queue.waiting, func(waiting proposal) bool { return !waiting.isPrepared.Load() })
+	if preparedCount < 0 {
+		preparedCount = len(queue.waiting)
+	}
+	if preparedCount == 0 {
 		return
 	}
-	if err := r.appendProposals(queue.waiting); err != nil {
-		queue.failProposalsLocked(&queue.waiting, err)
+	prepared := queue.waiting[:preparedCount]
+	queue.waiting = slices.Clone(queue.waiting[preparedCount:])
+	if err := r.appendProposals(prepared); err != nil {
+		queue.failProposalsLocked(&prepared, err)
 	}
-	queue.appended = append(queue.appended, queue.waiting...)
-	queue.waiting = nil
+	queue.appended = append(queue.appended, prepared...)
 }
 
 func (r *replica) appendProposals(proposals []proposal) error {
@@ -133,6 +181,7 @@ func (q *proposalQueue) completeProposal(entry *raftpb.Entry, result any) {
 	q.appended = q.appended[1:]
 	q.pendingBytes -= getEntrySize(entry)
 	q.mutex.Unlock()
+	q.removed.Broadcast()
 	commitDurationHistogram.Observe(time.Since(completed.startTime).Seconds())
 	completed.callback(result, nil)
 }
@@ -154,6 +203,7 @@ func (q *proposalQueue) closeQueue() {
 func (q *proposalQueue) failProposalsLocked(list *[]proposal, err error) {
 	proposals := *list
 	*list = nil
+	q.removed.Broadcast()
 	for _, failed := range proposals {
 		q.pendingBytes -= getEntrySize(failed.entry)
 	}

@@ -33,6 +33,7 @@ type replica struct {
 	// The state of node as of the last Ready.
 	term, commitIndex, lastIndex, leaderID uint64
 
+	leaderChangeTime        time.Time
 	ticksSinceLeaderContact int
 	ticksUntilCampaign      int         // Zero if no early campaign is scheduled.
 	leadership              *leadership // Set once this node leads and has applied an entry of its term.

@@ -67,12 +67,16 @@ func (c *Client) Barrier(ctx context.Context) error {
 
 // Lookup returns the entry with the given name, as of a new barrier.
 func (c *Client) Lookup(ctx context.Context, link Link) (*Entry, error) {
+	return c.lookUpWithDrafts(link, func() (*Entry, error) { return c.queryEntry(ctx, link, link.newLookupQuery()) })
+}
+
+func (c *Client) lookUpWithDrafts(link Link, lookUpCommitted func() (*Entry, error)) (*Entry, error) {
 	if err := core.ValidateName([]byte(link.Name)); err != nil {
 		return nil, err
 	}
 	// Read before the barrier: a name committed during it is in neither source afterwards.
 	unnamed := c.drafts.findUnnamed(link)
-	committed, err := c.queryEntry(ctx, link, link.newLookupQuery())
+	committed, err := lookUpCommitted()
 	switch {
 	case err == nil:
 		return overlayDrafts(slices.Concat(c.drafts.findByInode(committed.ID()), unnamed), committed), nil

@@ -6,6 +6,9 @@ import (
 )
 
 var (
+	delegatedLookups = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shotfs_client_delegated_lookups_total", Help: "Lookups answered under a delegation, without a barrier.",
+	})
 	savedBytes = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shotfs_client_saved_bytes_total", Help: "Bytes of chunks saved to volumes.",
 	})

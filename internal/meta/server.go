@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/consensus"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/delegation"
 	"github.com/tallowmere/shotfs/internal/namespace"
 	"github.com/tallowmere/shotfs/internal/placement"
 	"github.com/tallowmere/shotfs/internal/replication"
@@ -45,6 +46,7 @@ type server struct {
 	placement  *placement.Service
 	auditLog   *auditLog
 
+	delegations  delegation.Table
 	inlineBudget *inlineBudget
 	// Mutations that wait for a second site have their own queue, so that they
 	// cannot fill the slots of those that a cut-off site can still complete.
@@ -66,6 +68,7 @@ func RunWithOptions(ctx context.Context, endpoint *transport.Endpoint, options O
 	}
 	grpcServer := endpoint.NewServer(buildAccessRules(placement.AccessRules))
 	pb.RegisterMetaServer(grpcServer, s)
+	pb.RegisterDelegationServer(grpcServer, &delegation.Service{Table: &s.delegations, ConfirmLeadership: s.group.ConfirmLeadership})
 	s.group.Register(grpcServer)
 	s.replicator.Register(grpcServer)
 	s.placement.Register(grpcServer)
@@ -104,12 +107,14 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 		inlineBudget: newInlineBudget(),
 	}
 	s.group, err = consensus.Open(consensus.Options{
-		Name:          node.Name,
-		Directory:     filepath.Join(node.DataDirectory, "group"),
-		StateMachine:  s.state,
-		GetMembers:    s.listMembers,
-		Connect:       s.connectToMember,
-		ForceRecovery: options.ForceRecovery,
+		Name:           node.Name,
+		Directory:      filepath.Join(node.DataDirectory, "group"),
+		StateMachine:   s.state,
+		GetMembers:     s.listMembers,
+		Connect:        s.connectToMember,
+		ForceRecovery:  options.ForceRecovery,
+		PrepareCommand: s.delegations.RecallKeys,
+		LeaderDelay:    delegation.MaxRecallDuration,
 	})
 	if err != nil {
 		return nil, err
@@ -129,6 +134,7 @@ func buildAccessRules(others ...transport.Rules) transport.Rules {
 		consensus.ServiceName:              {SameSite: []config.Role{config.RoleMeta}},
 		replication.ServiceName:            {AnySite: []config.Role{config.RoleMeta}},
 		pb.Meta_ServiceDesc.ServiceName:    clients,
+		pb.Delegation_Hold_FullMethodName:  clients,
 		pb.Meta_Read_FullMethodName:        readers,
 		pb.Meta_CheckChunks_FullMethodName: readers,
 		pb.Meta_GetStatus_FullMethodName:   readers,

@@ -8,25 +8,27 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/delegation"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 const (
-	// cacheTimeout is how long the kernel keeps attributes and the entries of directories.
+	// cacheTimeout is how long the kernel keeps attributes.
 	cacheTimeout = time.Second
 	// displacementDuration is how long a request may take from a cached entry to its handler.
 	displacementDuration = 2 * time.Second
-	// uncachedDuration is how long a directory's entries are not cached after another
-	// mount replaced one. It keeps repeated swaps from failing one walk twice.
+	// uncachedDuration is how long a directory's entries are not cached after one was
+	// recalled or replaced. It keeps repeated swaps from blocking walks, or failing one twice.
 	uncachedDuration = time.Minute
 )
 
 // directoryState tracks whether the kernel's entry of a directory is still true.
 //
-// The kernel walks cached directories without a request, so a request may arrive
-// for a directory that its path no longer names. After its barrier each request
-// verifies those of its ancestors that a barrier reported as changed.
+// The kernel counts an entry's timeout from when it gets the reply, so a pause can
+// make the entry outlive its delegation. A request may then arrive for a directory
+// that its path no longer names. So each request verifies those of its ancestors
+// that a barrier reported as changed.
 type directoryState struct {
 	children      map[string]*node // Subdirectories only.
 	handleCount   int
@@ -36,6 +38,11 @@ type directoryState struct {
 	cachedUntil   time.Time // Zero if the current link was never cached.
 	uncachedUntil time.Time // Applies to children.
 	displacement  *displacement
+
+	grant          *delegation.Grant // Of the current link, or nil.
+	grantKey       delegation.Key
+	blockedUntil   time.Time // Applies to children. See blockEntryLocked.
+	isBeingRemoved bool
 }
 
 // displacement records that a cached entry turned out to be false. A request does
@@ -84,18 +91,20 @@ func (fs *fileSystem) markDirectoriesChanged(inodes []uint64, all bool) {
 	}
 }
 
-// recordDirectoryLookup notes that request verified the link of n, and returns its entry timeout.
-func (n *node) recordDirectoryLookup(request entryRequest) time.Duration {
+// recordDirectoryLookupLocked notes that request verified the link of n, and returns its entry timeout.
+func (fs *fileSystem) recordDirectoryLookupLocked(n *node, request entryRequest) time.Duration {
+	fs.setGrantLocked(n, request.grant)
 	n.directory.verifiedEpoch = request.epoch
 	if displacement := n.directory.getDisplacement(); displacement != nil {
 		displacement.exemptThreads[request.thread] = true
 		return 0
 	}
-	if time.Now().Before(request.parent.directory.uncachedUntil) {
+	duration := fs.getDelegatedDuration(n)
+	if duration <= kernelTimeoutMargin || time.Now().Before(request.parent.directory.uncachedUntil) {
 		return 0
 	}
-	n.directory.cachedUntil = time.Now().Add(cacheTimeout)
-	return cacheTimeout
+	n.directory.cachedUntil = time.Now().Add(duration)
+	return duration - kernelTimeoutMargin
 }
 
 // setChildLocked records the reply that name in parent is child, or is missing if child is nil.
@@ -116,7 +125,7 @@ func (fs *fileSystem) setChildLocked(parent *node, name string, child *node) {
 func (n *node) setLink(parent *node, name string) {
 	n.parent, n.name = parent, name
 	if n.directory != nil {
-		parent.directory.children[name] = n
+		parent.directory.children[name], n.directory.grant = n, nil
 	}
 }
 

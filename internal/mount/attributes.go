@@ -45,8 +45,8 @@ func (n *node) fillAttributes(out *fuse.Attr) time.Duration {
 		Owner: fuse.Owner{Uid: inode.GetUid(), Gid: inode.GetGid()},
 	}
 	out.SetTimes(new(time.Unix(0, inode.GetAccessTime())), new(time.Unix(0, inode.GetModifyTime())), new(time.Unix(0, inode.GetChangeTime())))
-	if n.directory != nil && n.directory.probeCount > 0 {
-		return 0
+	if n.directory != nil {
+		return n.getDirectoryAttributeTimeout()
 	}
 	if inode.GetType() != pb.FileType_FILE_TYPE_REGULAR {
 		return cacheTimeout
@@ -68,6 +68,13 @@ func (n *node) fillAttributes(out *fuse.Attr) time.Duration {
 		}
 	}
 	return cacheTimeout
+}
+
+func (n *node) getDirectoryAttributeTimeout() time.Duration {
+	if n.directory.probeCount > 0 || time.Now().Before(n.directory.blockedUntil) {
+		return 0
+	}
+	return cacheTimeout - min(cacheTimeout, time.Since(n.attributesTime))
 }
 
 func countSectors(size uint64) uint64 { return (size + sectorSize - 1) / sectorSize }
@@ -109,6 +116,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 	if _, err := fs.refreshAttributes(n, n.getMaxAttributeAge()); err != nil {
 		return fs.reportError(input.Pid, "stat", n, err)
 	}
+	fs.waitUntilUnblocked(n)
 	fs.runLocked(func() {
 		fs.countPermissionCheckLocked(input.Pid, n)
 		out.SetTimeout(n.fillAttributes(&out.Attr))

@@ -67,10 +67,12 @@ func (fs *fileSystem) isKilledWriter(handle *fileHandle, thread uint32) bool {
 	if !isKilled(thread) {
 		return false
 	}
-	process := getProcessID(thread)
+	if process := getProcessID(thread); process != handle.opener && !fs.hasWritten(&handle.open.writers, process) {
+		return false
+	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	return (process == handle.opener || handle.open.writers.processes[process]) && !handle.isAppender && !handle.open.hasOtherWriter(handle)
+	return !handle.isAppender && !handle.open.hasOtherWriter(handle)
 }
 
 // abandonDraft ensures that the uncommitted changes of the handle's draft are never
@@ -96,7 +98,10 @@ func (fs *fileSystem) commitDraft(thread uint32, open *openFile) fuse.Status {
 	file, isDraft, err := open.file, open.isDraft, open.failure
 	fs.mutex.Unlock()
 	if isDraft && err == nil {
-		err = file.Sync(fs.ctx)
+		isNewName := file.GetEntry().Committed == nil
+		if err = file.Sync(fs.ctx); isNewName {
+			fs.runLocked(func() { open.node.parent.expireAttributes() })
+		}
 	}
 	return fs.reportError(thread, "save", open.node, err)
 }

@@ -5,8 +5,9 @@
 // The kernel keeps one page cache and one size per node ID, and with the writeback
 // cache it never takes a file's size or times from the server again. So there is
 // one node for each version of a file, and another for each draft, which is a file
-// that is open for writing. Entries of files are never cached: every path walk
-// ends in a LOOKUP, which passes the read barrier and selects the node.
+// that is open for writing. The kernel never caches the entry of a file: every path
+// walk ends in a LOOKUP, which passes the read barrier or holds a delegation, and
+// selects the node.
 package mount
 
 import (
@@ -18,6 +19,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/delegation"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/transport"
 )
@@ -30,14 +32,16 @@ type fileSystem struct {
 
 	// ctx is the context of every request. Handlers ignore interrupts, so that a
 	// signal never aborts a commit; the client bounds the duration of each call.
-	ctx        context.Context
-	endpoint   *transport.Endpoint
-	client     *fsclient.Client
-	server     *fuse.Server
-	mountPoint string
-	device     uint64 // The st_dev of the mount.
-	readOnly   bool
-	capacity   capacityCache
+	ctx         context.Context
+	endpoint    *transport.Endpoint
+	client      *fsclient.Client
+	delegations *delegation.Holder
+	entries     *fsclient.EntryCache
+	server      *fuse.Server
+	mountPoint  string
+	device      uint64 // The st_dev of the mount.
+	readOnly    bool
+	capacity    capacityCache
 
 	// directoryEpoch counts the barriers that reported changed directories.
 	directoryEpoch atomic.Uint64
@@ -46,36 +50,39 @@ type fileSystem struct {
 
 	// mutex guards the fields below and the mutable fields of all that they
 	// refer to. It is never held across I/O. Methods named ...Locked require it.
-	mutex               sync.Mutex
-	lastID              uint64 // Of nodes and handles. IDs are never reused.
-	nodes               map[uint64]*node
-	nodesByKey          map[nodeKey]*node
-	nodesByHiddenName   map[string]*node
-	drafts              map[*openFile]struct{}
-	fileHandles         map[uint64]*fileHandle
-	directoryHandles    map[uint64]*directoryHandle
-	retriesByThread     map[uint32]*retry
-	tasksByProcess      map[uint32]*task
-	unlockCounts        map[core.InodeID]int // RELEASE requests that are giving up locks.
-	allDirectoriesEpoch uint64               // The last epoch at which any directory may have changed.
+	mutex                 sync.Mutex
+	lastID                uint64 // Of nodes and handles. IDs are never reused.
+	nodes                 map[uint64]*node
+	nodesByKey            map[nodeKey]*node
+	nodesByHiddenName     map[string]*node
+	directoriesByGrantKey map[delegation.Key]*node
+	drafts                map[*openFile]struct{}
+	fileHandles           map[uint64]*fileHandle
+	directoryHandles      map[uint64]*directoryHandle
+	retriesByThread       map[uint32]*retry
+	tasksByProcess        map[uint32]*task
+	unlockCounts          map[core.InodeID]int // RELEASE requests that are giving up locks.
+	allDirectoriesEpoch   uint64               // The last epoch at which any directory may have changed.
 }
 
 func newFileSystem(ctx context.Context, endpoint *transport.Endpoint, mountPoint string) *fileSystem {
 	return &fileSystem{
-		RawFileSystem:     fuse.NewDefaultRawFileSystem(),
-		ctx:               ctx,
-		endpoint:          endpoint,
-		mountPoint:        mountPoint,
-		readOnly:          endpoint.Identity().ReadOnly,
-		nodes:             map[uint64]*node{},
-		nodesByKey:        map[nodeKey]*node{},
-		nodesByHiddenName: map[string]*node{},
-		drafts:            map[*openFile]struct{}{},
-		fileHandles:       map[uint64]*fileHandle{},
-		directoryHandles:  map[uint64]*directoryHandle{},
-		retriesByThread:   map[uint32]*retry{},
-		tasksByProcess:    map[uint32]*task{},
-		unlockCounts:      map[core.InodeID]int{},
+		RawFileSystem:         fuse.NewDefaultRawFileSystem(),
+		ctx:                   ctx,
+		endpoint:              endpoint,
+		mountPoint:            mountPoint,
+		readOnly:              endpoint.Identity().ReadOnly,
+		nodes:                 map[uint64]*node{},
+		nodesByKey:            map[nodeKey]*node{},
+		nodesByHiddenName:     map[string]*node{},
+		delegations:           delegation.NewHolder(),
+		directoriesByGrantKey: map[delegation.Key]*node{},
+		drafts:                map[*openFile]struct{}{},
+		fileHandles:           map[uint64]*fileHandle{},
+		directoryHandles:      map[uint64]*directoryHandle{},
+		retriesByThread:       map[uint32]*retry{},
+		tasksByProcess:        map[uint32]*task{},
+		unlockCounts:          map[core.InodeID]int{},
 	}
 }
 

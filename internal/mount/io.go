@@ -29,7 +29,9 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 		err = fs.writeDirect(handle.open, input, data)
 	} else {
 		handle.open.sizeMutex.RLock()
+		previousSize := getFileSize(file)
 		err = file.WriteAt(fs.ctx, data, int64(input.Offset))
+		fs.runLocked(func() { handle.open.writers.countAddedBytes(previousSize, int64(input.Offset), int64(len(data))) })
 		handle.open.sizeMutex.RUnlock()
 		// The kernel does not send the pages again, and write(2) has already succeeded.
 		fs.abandonDraft(handle, err)

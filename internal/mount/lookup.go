@@ -4,6 +4,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/delegation"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -13,7 +14,8 @@ type entryRequest struct {
 	thread uint32
 	parent *node
 	name   string
-	epoch  uint64 // The directory epoch before the client was called.
+	epoch  uint64            // The directory epoch before the client was called.
+	grant  *delegation.Grant // Of the name, from before the client was called. May be nil.
 	out    *fuse.EntryOut
 }
 
@@ -31,10 +33,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	if status := fs.startLookup(request); !status.Ok() {
 		return status
 	}
-	status, draftClosed := fs.lookUpEntry(request, false)
-	if draftClosed {
-		status, _ = fs.lookUpEntry(request, true)
-	}
+	status := fs.answerLookup(request)
 	if status == statusStale {
 		fs.startProbe(request)
 	}
@@ -42,10 +41,38 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	return status
 }
 
+func (fs *fileSystem) answerLookup(request entryRequest) fuse.Status {
+	if status, isAnswered := fs.lookUpDelegatedDirectory(request); isAnswered {
+		return status
+	}
+	status, draftClosed := fs.lookUpEntry(request, false)
+	if draftClosed {
+		status, _ = fs.lookUpEntry(request, true)
+	}
+	return status
+}
+
+func (fs *fileSystem) lookUpDelegatedDirectory(request entryRequest) (status fuse.Status, isAnswered bool) {
+	var n *node
+	if fs.runLocked(func() { n = fs.findDelegatedDirectoryLocked(request) }); n == nil {
+		return fuse.OK, false
+	}
+	if status := fs.validateWalk(request.thread, request.parent, request.name); !status.Ok() {
+		return status, true
+	}
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if n = fs.findDelegatedDirectoryLocked(request); n != nil {
+		request.grant = n.directory.grant
+		fs.fillEntryLocked(request, n)
+	}
+	return fuse.OK, n != nil
+}
+
 // lookUpEntry answers request. Unless isLastAttempt is set, it gives up if it finds
 // a draft that was closed meanwhile, whose commit the client's answer may lack.
 func (fs *fileSystem) lookUpEntry(request entryRequest, isLastAttempt bool) (status fuse.Status, draftClosed bool) {
-	entry, err := fs.client.Lookup(fs.ctx, request.getLink())
+	entry, err := fs.findEntry(&request)
 	if err != nil && core.GetKind(err) != core.KindNotFound {
 		return fs.reportEntryError(request, "lookup", err), false
 	}
@@ -108,7 +135,7 @@ func (fs *fileSystem) fillEntryLocked(request entryRequest, n *node) {
 	request.out.NodeId = n.id
 	request.out.SetAttrTimeout(n.fillAttributes(&request.out.Attr))
 	if n.directory != nil {
-		request.out.SetEntryTimeout(n.recordDirectoryLookup(request))
+		request.out.SetEntryTimeout(fs.recordDirectoryLookupLocked(n, request))
 	}
 }
 
@@ -120,6 +147,9 @@ func (fs *fileSystem) replyWithEntry(request entryRequest, operation string, ent
 	if entry.Committed != nil {
 		entry = entry.Committed
 	}
-	fs.runLocked(func() { fs.fillEntryLocked(request, fs.getOrAddNodeLocked(newNodeKey(entry.Inode), entry)) })
+	fs.runLocked(func() {
+		request.parent.expireAttributes()
+		fs.fillEntryLocked(request, fs.getOrAddNodeLocked(newNodeKey(entry.Inode), entry))
+	})
 	return fuse.OK
 }

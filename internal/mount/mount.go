@@ -135,7 +135,10 @@ func (fs *fileSystem) serve(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("statx %s: %w", fs.mountPoint, err), mountpoint.Detach(fs.mountPoint))
 	}
-	fs.device = root.device
+	fs.device, fs.entries = root.device, fsclient.NewEntryCache(fs.client, fs.delegations)
+	holderContext, stopHolder := context.WithCancel(ctx)
+	defer stopHolder()
+	go fs.holdDelegations(holderContext)
 	unmounted := make(chan struct{})
 	go func() {
 		defer close(unmounted)

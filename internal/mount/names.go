@@ -12,7 +12,7 @@ import (
 )
 
 // The kernel looks up a name before it creates or replaces it, and before it
-// removes a file. That LOOKUP has passed a barrier.
+// removes a file. That LOOKUP has validated the ancestors.
 
 func (fs *fileSystem) getInitialAttributes(parent *node, creator fuse.Owner, mode, umask uint32) (*pb.AttributeChange, error) {
 	if fs.readOnly {
@@ -103,11 +103,24 @@ func (fs *fileSystem) removeEntry(request entryRequest, isDirectory bool) fuse.S
 	if status := fs.validateRemoval(request); !status.Ok() {
 		return status
 	}
-	if err := fs.client.Remove(fs.ctx, request.getLink(), isDirectory); err != nil {
-		return fs.reportEntryError(request, "remove", err)
-	}
-	fs.runLocked(func() { request.parent.removeChild(request.name) })
-	return fuse.OK
+	var child *node
+	fs.runLocked(func() {
+		if child = request.parent.directory.children[request.name]; child != nil {
+			child.directory.isBeingRemoved = true
+		}
+	})
+	err := fs.client.Remove(fs.ctx, request.getLink(), isDirectory)
+	fs.runLocked(func() {
+		if err == nil {
+			request.parent.removeChild(request.name)
+			request.parent.expireAttributes()
+		}
+		if child != nil {
+			child.directory.isBeingRemoved = false
+			fs.blockEntryLocked(child) // It still has a parent if the removal failed.
+		}
+	})
+	return fs.reportEntryError(request, "remove", err)
 }
 
 // validateRemoval checks a name that is about to be removed or renamed. The kernel
@@ -147,10 +160,14 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 	}
 	if replaced := destinationParent.removeChild(destinationName); replaced != nil && options.Exchange {
 		replaced.setLink(source.parent, sourceName)
+		fs.blockEntryLocked(replaced)
 	}
 	for _, n := range movedNodes {
 		n.setLink(destinationParent, destinationName)
+		fs.blockEntryLocked(n) // The entry keeps its timeout, and its new name is not delegated.
 	}
+	source.parent.expireAttributes()
+	destinationParent.expireAttributes()
 	return fuse.OK
 }
 

@@ -125,6 +125,7 @@ func (fs *fileSystem) Forget(id, lookupCount uint64) {
 		delete(n.parent.directory.children, n.name)
 	}
 	fs.removeKeysLocked(n)
+	fs.removeGrantKeyLocked(n)
 	delete(fs.nodes, id)
 	nodeCount.Dec()
 }

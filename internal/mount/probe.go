@@ -11,14 +11,16 @@ type restartProbe struct {
 	name                 string
 	permissionCheckCount int
 	isRepeated           bool
+	mayCreate            bool // The system call may be an open with O_CREAT.
 }
 
 // startProbe follows ESTALE from a LOOKUP.
 func (fs *fileSystem) startProbe(request entryRequest) {
+	mayCreate := mayBeCreatingFile(request.thread)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	if r := fs.retriesByThread[request.thread]; r != nil && r.probe == nil {
-		r.probe = &restartProbe{parent: request.parent, name: request.name}
+		r.probe = &restartProbe{parent: request.parent, name: request.name, mayCreate: mayCreate}
 		request.parent.directory.probeCount++
 		fs.invalidateAttributes(request.parent)
 	}
@@ -47,7 +49,7 @@ func (r *retry) evaluateProbe(request entryRequest) (isSameWalk bool) {
 		return true
 	}
 	// O_CREAT adds one check, of write permission, before each plain LOOKUP.
-	r.isRestartUncertain = isSameLink && probe.permissionCheckCount == 1 && !probe.isRepeated
+	r.isRestartUncertain = isSameLink && probe.mayCreate && probe.permissionCheckCount == 1 && !probe.isRepeated
 	r.endProbe()
 	return false
 }

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"strconv"
 	"strings"
@@ -70,6 +71,14 @@ func readStatusNumber(thread uint32, fieldName string) uint32 {
 func getProcessID(thread uint32) uint32 { return readStatusNumber(thread, "Tgid") }
 
 func getParentProcessID(process uint32) uint32 { return readStatusNumber(process, "PPid") }
+
+// readWrittenByteCount returns how many bytes process and the children that it has
+// waited for have passed to write calls, on any descriptor.
+func readWrittenByteCount(process uint32) (count int64, isKnown bool) {
+	content, _ := os.ReadFile(getProcPath(process, "io"))
+	_, err := fmt.Sscanf(string(content), "rchar: %d\nwchar: %d", new(int64), &count)
+	return count, err == nil
+}
 
 func isInUninterruptibleWait(thread uint32) bool {
 	return strings.HasPrefix(readStatusText(thread, "State"), "D")

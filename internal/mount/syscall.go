@@ -18,6 +18,9 @@ const (
 	maxSyscallPollCount = 1000
 )
 
+// syscallFieldCount counts the number of a system call and its arguments.
+const syscallFieldCount = 7
+
 // findNewPathArgument returns the index of the argument that has the path which a
 // system call creates. It returns false unless the call is mkdir, mknod, symlink or link.
 func findNewPathArgument(syscallNumber int) (index int, found bool) {
@@ -27,6 +30,31 @@ func findNewPathArgument(syscallNumber int) (index int, found bool) {
 		index, found = map[int]int{mkdir: 0, mknod: 0, symlink: 1, link: 1}[syscallNumber]
 	}
 	return index, found
+}
+
+// findOpenFlagsArgument returns the index of the flags argument of open or openat, or else false.
+func findOpenFlagsArgument(syscallNumber int) (index int, found bool) {
+	const open = 2 // Newer architectures lack this call.
+	if runtime.GOARCH == "amd64" && syscallNumber == open {
+		return 1, true
+	}
+	return 2, syscallNumber == unix.SYS_OPENAT
+}
+
+// mayBeCreatingFile reports whether thread may be in an open with O_CREAT. It
+// reports true if the mount may not inspect the thread.
+func mayBeCreatingFile(thread uint32) bool {
+	fields := readSyscall(thread)
+	if len(fields) < syscallFieldCount {
+		return true
+	}
+	syscallNumber, _ := strconv.Atoi(fields[0])
+	index, found := findOpenFlagsArgument(syscallNumber)
+	if !found {
+		return syscallNumber != unix.SYS_TRUNCATE
+	}
+	flags, _ := strconv.ParseUint(fields[1+index], 0, 64)
+	return flags&unix.O_CREAT != 0
 }
 
 // readSyscall returns the fields of /proc/thread/syscall: the call's number, then its arguments.
@@ -44,7 +72,7 @@ func readSyscall(thread uint32) []string {
 // link that creates name. It reports false if the mount may not inspect the thread.
 func isCreatingName(thread uint32, name string) bool {
 	fields := readSyscall(thread)
-	if len(fields) < 7 {
+	if len(fields) < syscallFieldCount {
 		return false
 	}
 	syscallNumber, _ := strconv.Atoi(fields[0])

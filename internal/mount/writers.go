@@ -1,6 +1,9 @@
 package mount
 
-import "time"
+import (
+	"maps"
+	"time"
+)
 
 const (
 	writerSampleInterval = 20 * time.Millisecond
@@ -15,9 +18,13 @@ const (
 //
 // A WRITE from the page cache names no process. But in the first write(2) after it
 // refreshed a file's attributes, the kernel reads security.capability in the
-// writer's context. So the attribute timeout sets the rate of samples.
+// writer's context. So the attribute timeout sets the rate of samples. A process
+// that wrote only between two samples shows in the count of bytes instead.
 type writerSet struct {
-	processes            map[uint32]bool
+	// initialByteCounts has, for each sampled process, its readWrittenByteCount at the first sample.
+	initialByteCounts    map[uint32]int64
+	addedByteCount       int64 // How many bytes from the page cache have extended the file.
+	countedEnd           int64 // The end of the last of them.
 	lastThread           uint32
 	remainingSampleCount int
 }
@@ -29,6 +36,14 @@ func (w *writerSet) getAttributeTimeout() time.Duration {
 		return 0
 	}
 	return writerSampleInterval
+}
+
+// countAddedBytes counts no byte twice, and no hole.
+func (w *writerSet) countAddedBytes(previousSize, offset, length int64) {
+	if start, end := max(previousSize, w.countedEnd, offset), offset+length; end > start {
+		w.addedByteCount += end - start
+		w.countedEnd = end
+	}
 }
 
 // recordWriter notes that thread changes n, if n is a draft.
@@ -46,10 +61,36 @@ func (fs *fileSystem) recordWriter(n *node, thread uint32) {
 		return
 	}
 	process := getProcessID(thread)
+	byteCount, _ := readWrittenByteCount(process)
 	fs.runLocked(func() {
-		if writers.processes == nil || len(writers.processes) == maxWriterCount {
-			writers.processes = map[uint32]bool{}
+		if writers.initialByteCounts == nil || len(writers.initialByteCounts) == maxWriterCount {
+			writers.initialByteCounts = map[uint32]int64{}
+			writers.addedByteCount = 0
 		}
-		writers.processes[process], writers.lastThread = true, thread
+		if _, isSampled := writers.initialByteCounts[process]; !isSampled {
+			writers.initialByteCounts[process] = byteCount
+		}
+		writers.lastThread = thread
 	})
+}
+
+// hasWritten reports whether process was sampled, or whether the file has grown by
+// more than all sampled processes have written and process has written to something.
+// The caller is a FLUSH, so the kernel has sent every dirty page.
+func (fs *fileSystem) hasWritten(writers *writerSet, process uint32) bool {
+	fs.mutex.Lock()
+	initialByteCounts, unattributedCount := maps.Clone(writers.initialByteCounts), writers.addedByteCount
+	fs.mutex.Unlock()
+	if _, isSampled := initialByteCounts[process]; isSampled {
+		return true
+	}
+	for sampled, initialCount := range initialByteCounts {
+		count, isKnown := readWrittenByteCount(sampled)
+		if !isKnown {
+			return false // It has exited, and the writes after its FLUSH were all sampled.
+		}
+		unattributedCount -= count - initialCount
+	}
+	count, _ := readWrittenByteCount(process)
+	return unattributedCount > 0 && count > 0
 }

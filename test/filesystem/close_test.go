@@ -2,6 +2,7 @@ package filesystem_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -19,7 +20,7 @@ import (
 
 func TestClose(t *testing.T) {
 	runInParallel(t, testFlushFromDupOrFork, testShellRedirect, testReopenAfterClose, testSharedMapping, testInterrupts,
-		testKilledWriter, testKilledWriterWithThreads, testKilledChildThatWrote, testKilledChildThatDidNotWrite,
+		testKilledWriter, testKilledWriterWithThreads, testKilledChildThatWrote, testKilledChildThatWroteBriefly, testKilledChildThatDidNotWrite,
 		testKilledAppender, testCloseOnExec, testRenameAndLinkCommitOpenFile, testReopenThroughProc, testCloseOfSecondOpen)
 }
 
@@ -48,12 +49,11 @@ func testShellRedirect(t *testing.T, w workspace) {
 }
 
 func testReopenAfterClose(t *testing.T, w workspace) {
-	for index := range repetitionCount {
+	runForEach(t, repetitionCount, func(index int) error {
 		name := strconv.Itoa(index)
-		w.a.writeFile(t, name, "the first version")
-		w.a.writeFile(t, name, name)
-		w.b.requireContent(t, name, name)
-	}
+		path := w.a.getPath(name)
+		return errors.Join(os.WriteFile(path, []byte("the first version"), 0o644), os.WriteFile(path, []byte(name), 0o644), w.b.checkContent(name, name))
+	})
 }
 
 func testSharedMapping(t *testing.T, w workspace) {
@@ -137,6 +137,27 @@ func testKilledChildThatWrote(t *testing.T, w workspace) {
 	require.ErrorContains(t, child.Run(), "killed")
 	require.ErrorIs(t, file.Close(), syscall.EIO, "the last close must not succeed with nothing saved")
 	w.b.requireContent(t, "f", "old")
+}
+
+// The child neither execs nor closes, and lives for less than the interval between samples of writers.
+func testKilledChildThatWroteBriefly(t *testing.T, w workspace) {
+	harness.RequirePrograms(t, "python3")
+	const script = `python3 -c '
+import os, signal
+descriptor = os.open("f", os.O_WRONLY | os.O_TRUNC)
+os.write(descriptor, b"new")
+if os.fork() == 0:
+    os.write(%s, b"half")
+    os.kill(os.getpid(), signal.SIGKILL)
+os.wait()
+os.close(descriptor)'`
+	for range 5 {
+		w.a.writeFile(t, "f", "old")
+		require.Contains(t, requireExitCode(t, w.a.newScript(t, fmt.Sprintf(script, "descriptor")), 1).Stderr, "Input/output error")
+		w.b.requireContent(t, "f", "old")
+		w.a.runScript(t, fmt.Sprintf(script, "1"))
+		w.b.requireContent(t, "f", "new")
+	}
 }
 
 func testKilledChildThatDidNotWrite(t *testing.T, w workspace) {

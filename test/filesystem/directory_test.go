@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -34,7 +35,8 @@ func runForEach(t testing.TB, count int, action func(index int) error) {
 func testListingDuringDeletion(t *testing.T, w workspace) {
 	const nameCount = 20_000
 	require.NoError(t, os.Mkdir(w.a.getPath("d"), 0o755))
-	runForEach(t, nameCount, func(index int) error { return os.WriteFile(w.a.getPath("d/"+strconv.Itoa(index)), nil, 0o644) })
+	writer := connectDirectoryClient(t, w.cluster, "/"+w.name+"/d")
+	writer.createSymlinks(t, nameCount)
 	listed, buffer := w.b.openFile(t, "d", os.O_RDONLY), make([]byte, 1000)
 	seenNames := map[string]bool{}
 	for {
@@ -47,8 +49,8 @@ func testListingDuringDeletion(t *testing.T, w workspace) {
 		for _, name := range names {
 			require.False(t, seenNames[name], "%s was listed twice", name)
 			seenNames[name] = true
-			require.NoError(t, unix.Unlink(w.a.getPath("d/"+name)))
 		}
+		writer.removeNames(t, names)
 	}
 	require.Equal(t, nameCount, len(seenNames))
 	require.NoError(t, unix.Rmdir(w.b.getPath("d")))
@@ -142,7 +144,7 @@ type pathOperation func(descriptor int, path string) error
 
 func newOpenOperation(name string, flags int) pathOperation {
 	return func(directoryDescriptor int, path string) error {
-		descriptor, err := unix.Openat(directoryDescriptor, path+"/"+name, flags|unix.O_CLOEXEC, 0o644)
+		descriptor, err := unix.Openat(directoryDescriptor, filepath.Clean(path+"/"+name), flags|unix.O_CLOEXEC, 0o644)
 		if err != nil {
 			return err
 		}
@@ -157,6 +159,7 @@ var pathOperations = map[string]pathOperation{
 	"readCached":        newOpenOperation("cached", unix.O_RDONLY),
 	"readUncached":      newOpenOperation("uncached", unix.O_RDONLY),
 	"writeCached":       newOpenOperation("cached", unix.O_WRONLY),
+	"writeUncached":     newOpenOperation("uncached", unix.O_WRONLY),
 	"overwriteCached":   newOpenOperation("cached", unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC),
 	"overwriteUncached": newOpenOperation("uncached", unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC),
 	"create":            newOpenOperation("new", unix.O_WRONLY|unix.O_CREAT),
@@ -193,6 +196,7 @@ func checkOperationsAfterSwap(t *testing.T, w workspace, expectedName string, ru
 		descriptor := cached.openFile(t, ".", unix.O_PATH).Fd()
 		cached.requireContent(t, "cached", "")
 		cached.requireContent(t, "removed", "")
+		waitUntilKernelCaches(t, string(cached))
 		require.NoError(t, unix.Unlink(parent.getPath("current/d/removed")))
 		require.NoError(t, unix.Renameat2(unix.AT_FDCWD, parent.getPath("current"), unix.AT_FDCWD, parent.getPath("other"), unix.RENAME_EXCHANGE))
 		require.NoError(t, run(operate, int(descriptor), string(cached)), name)

@@ -51,6 +51,8 @@ func TestExecReportsFailuresThatBlenderIgnores(t *testing.T) {
 	require.NoError(t, w.cluster.Heal(t.Context()))
 	require.NoError(t, w.cluster.WaitUntilReady(t.Context()))
 	otherShot.writeFile(t, "manifest.tmp", "second")
+	// Both sites are reachable and the name exists, so only the failed save can fail this rename.
+	require.ErrorIs(t, os.Rename(shot.getPath("manifest.tmp"), shot.getPath("manifest")), unix.EIO)
 	requireExitCode(t, shot.newScript(t, "shotfs errors --retry ."), 1)
 	otherShot.runScript(t, "shotfs verify frames --frames 1001")
 	shot.requireContent(t, "manifest.tmp", "second")

@@ -1,6 +1,7 @@
 package filesystem_test
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -18,7 +19,8 @@ import (
 )
 
 func TestSharedFiles(t *testing.T) {
-	runInParallel(t, testExclusiveCreateAcrossSites, testAppendsKeepEveryLine, testFlockSerializesUpdates, testByteRangeLocks,
+	runInParallel(t, testLockHolderThatLostItsLeaseCannotSave,
+		testExclusiveCreateAcrossSites, testAppendsKeepEveryLine, testFlockSerializesUpdates, testByteRangeLocks,
 		testLockMovesDescriptorToCurrentVersion, testLockLeavesOtherReadersTheirVersion, testUnlockCommits,
 		testCloseReleasesLocks, testBlockedLockIsInterrupted, testWritersOnOneMountShareFile)
 }
@@ -136,6 +138,39 @@ func testCloseReleasesLocks(t *testing.T, w workspace) {
 		require.NoError(t, holder.Close())
 		harness.WaitUntil(t, func() error { return lockFile(waiter) })
 	}
+}
+
+func testLockHolderThatLostItsLeaseCannotSave(t *testing.T, w workspace) {
+	harness.RequirePrograms(t, "python3")
+	w.a.writeFile(t, "f", "original")
+	paused := startExtraMount(t, w, false)
+	holder := paused.newScript(t, `python3 -uc '
+import fcntl, os, sys
+descriptor = os.open("f", os.O_RDWR)
+fcntl.flock(descriptor, fcntl.LOCK_EX)
+os.write(descriptor, b"outdated")
+print("locked")
+sys.stdin.read()
+for call in lambda: os.fsync(descriptor), lambda: os.close(descriptor), lambda: os.rename("f", "published"):
+    try:
+        call()
+    except OSError as error:
+        print(error.strerror)'`)
+	input, inputError := holder.StdinPipe()
+	outputPipe, outputError := holder.StdoutPipe()
+	require.NoError(t, errors.Join(inputError, outputError, holder.Start()))
+	output := bufio.NewReader(outputPipe)
+	_, err := output.ReadString('\n')
+	require.NoError(t, errors.Join(err, paused.command.Process.Signal(unix.SIGSTOP)))
+
+	w.remote.syncSite(t)
+	w.remote.runScript(t, "flock f sh -c 'printf current > f'") // It blocks until the lease expires.
+	require.NoError(t, errors.Join(paused.command.Process.Signal(unix.SIGCONT), input.Close()))
+	results, err := io.ReadAll(output)
+	require.NoError(t, errors.Join(err, holder.Wait()))
+	require.Equal(t, strings.Repeat("Input/output error\n", 3), string(results), "results of fsync, close and rename")
+	w.a.requireContent(t, "f", "current")
+	w.a.requireMissing(t, "published")
 }
 
 func testBlockedLockIsInterrupted(t *testing.T, w workspace) {

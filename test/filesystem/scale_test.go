@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"testing"
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
@@ -69,78 +67,47 @@ func getPeakMemory(b *testing.B, cluster *harness.Cluster, processName string) u
 	return status.VmHWM
 }
 
+// directoryClient is a client at lon that changes many names of a directory at
+// once, which the kernel's directory lock would not let a mount do.
+type directoryClient struct {
+	client *fsclient.Client
+	inode  core.InodeID
+}
+
+func connectDirectoryClient(t testing.TB, cluster *harness.Cluster, path string) directoryClient {
+	endpoint, err := cluster.OpenClientEndpoint("lon")
+	require.NoError(t, err)
+	client, err := fsclient.Connect(t.Context(), fsclient.Options{Endpoint: endpoint})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = errors.Join(client.Close(), endpoint.Close()) })
+	entry, err := client.Resolve(t.Context(), path, false)
+	require.NoError(t, err)
+	return directoryClient{client: client, inode: entry.ID()}
+}
+
+func (c directoryClient) createSymlinks(t testing.TB, count int) {
+	runForEach(t, count, func(index int) error {
+		link := fsclient.Link{Parent: c.inode, Name: fmt.Sprintf("%07d.exr", index)}
+		_, err := c.client.CreateInode(t.Context(), link, pb.FileType_FILE_TYPE_SYMLINK, &pb.AttributeChange{}, "target")
+		return err
+	})
+}
+
+func (c directoryClient) removeNames(t testing.TB, names []string) {
+	runForEach(t, len(names), func(index int) error {
+		return c.client.Remove(t.Context(), fsclient.Link{Parent: c.inode, Name: names[index]}, false)
+	})
+}
+
 // BenchmarkListMillionEntries reports the mount's peak resident memory before and after the listing.
 func BenchmarkListMillionEntries(b *testing.B) {
 	const entryCount = 1_000_000
 	w := createWorkspace(b, harness.StartCluster(b, newClusterOptions()))
-	endpoint, err := w.cluster.OpenClientEndpoint("lon")
-	require.NoError(b, err)
-	defer endpoint.Close()
-	client, err := fsclient.Connect(b.Context(), fsclient.Options{Endpoint: endpoint})
-	require.NoError(b, err)
-	defer client.Close()
-	parent, err := client.Resolve(b.Context(), "/"+w.name, false)
-	require.NoError(b, err)
-	runForEach(b, entryCount, func(index int) error {
-		link := fsclient.Link{Parent: parent.ID(), Name: fmt.Sprintf("beauty.%07d.exr", index)}
-		_, err := client.CreateInode(b.Context(), link, pb.FileType_FILE_TYPE_SYMLINK, &pb.AttributeChange{}, "target")
-		return err
-	})
+	connectDirectoryClient(b, w.cluster, "/"+w.name).createSymlinks(b, entryCount)
 	memoryBefore := getPeakMemory(b, w.cluster, "lon-mount-2")
 	for b.Loop() {
 		require.Equal(b, fmt.Sprintln(entryCount), w.b.runScript(b, "ls -U | uniq | wc -l"))
 	}
 	b.ReportMetric(float64(memoryBefore)/1e6, "MB-before")
 	b.ReportMetric(float64(getPeakMemory(b, w.cluster, "lon-mount-2"))/1e6, "MB-after")
-}
-
-// BenchmarkSystemCalls compares a mount with the local file system.
-func BenchmarkSystemCalls(b *testing.B) {
-	w := createWorkspace(b, harness.StartCluster(b, newClusterOptions()))
-	b.Run("local", func(b *testing.B) { benchmarkSystemCalls(b, directory(b.TempDir())) })
-	b.Run("mount", func(b *testing.B) { benchmarkSystemCalls(b, w.a) })
-}
-
-func benchmarkSystemCalls(b *testing.B, root directory) {
-	const largeSize = 128 << 20
-	d := directory(root.getPath(strings.Repeat("d/", 6))) // Its files are at depth 8.
-	require.NoError(b, os.MkdirAll(string(d), 0o755))
-	content := []byte(generateContent(largeSize))
-	d.writeFile(b, "small", string(content[:64<<10]))
-	d.writeFile(b, "large", string(content))
-	measure := func(name string, byteCount int64, operation func() error) {
-		b.Run(name, func(b *testing.B) {
-			b.SetBytes(byteCount)
-			require.NoError(b, operation())
-			for b.Loop() {
-				require.NoError(b, operation())
-			}
-		})
-	}
-	buffer := make([]byte, 1<<20)
-	measure("statfs", 0, func() error { return unix.Statfs(string(root), &unix.Statfs_t{}) }) // One bare round trip.
-	measure("stat", 0, func() error { return unix.Stat(d.getPath("small"), &unix.Stat_t{}) })
-	measure("read64KiB", 0, func() error { return readToEnd(d.getPath("small"), buffer, unix.FADV_NORMAL) })
-	measure("warmRead", largeSize, func() error { return readToEnd(d.getPath("large"), buffer, unix.FADV_NORMAL) })
-	measure("readWithoutPageCache", largeSize, func() error { return readToEnd(d.getPath("large"), buffer, unix.FADV_DONTNEED) })
-	measure("overwriteSmall", 0, func() error { return os.WriteFile(d.getPath("tiny"), content[:100], 0o644) })
-	measure("write4KiBAndClose", largeSize, func() error {
-		file, err := os.Create(d.getPath("written"))
-		for offset := 0; offset < largeSize && err == nil; offset += 4096 {
-			_, err = file.Write(content[offset:][:4096])
-		}
-		return errors.Join(err, file.Close())
-	})
-}
-
-func readToEnd(path string, buffer []byte, advice int) error {
-	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	err = unix.Fadvise(descriptor, 0, 0, advice)
-	for length := 1; length > 0 && err == nil; {
-		length, err = unix.Read(descriptor, buffer)
-	}
-	return errors.Join(err, unix.Close(descriptor))
 }

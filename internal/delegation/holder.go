@@ -1,0 +1,113 @@
+package delegation
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+// Grant is the delegation of one key. What a read that began after AcquireGrant
+// returned it says about that key is current while the lease and the grant are valid.
+type Grant struct {
+	isActive  bool // Guarded by Holder.mutex.
+	isRevoked atomic.Bool
+}
+
+// IsValid reports whether g is neither nil nor recalled. Call Holder.GetLease first.
+func (g *Grant) IsValid() bool { return g != nil && !g.isRevoked.Load() }
+
+// lease is the result of one renewal.
+type lease struct {
+	expiryTime time.Time
+	index      uint64
+}
+
+// Holder is a client's set of delegations. Its methods never wait for the network:
+// Run obtains keys and renews the lease, and only while they are being used.
+type Holder struct {
+	lease  atomic.Pointer[lease]
+	isUsed chan struct{} // Has an element if GetLease was called since the last renewal.
+
+	mutex       sync.Mutex
+	grants      map[Key]*Grant
+	unrequested map[Key]*Grant
+}
+
+// NewHolder returns a Holder that has no lease until Run is called.
+func NewHolder() *Holder {
+	return &Holder{isUsed: make(chan struct{}, 1), grants: map[Key]*Grant{}, unrequested: map[Key]*Grant{}}
+}
+
+// GetLease returns how long valid grants remain usable, which may be negative, and
+// a Raft index at which what they cover was current.
+func (h *Holder) GetLease() (remaining time.Duration, index uint64) {
+	select {
+	case h.isUsed <- struct{}{}:
+	default:
+	}
+	current := h.lease.Load()
+	if current == nil {
+		return 0, 0
+	}
+	// The monotonic clock stops while the machine is suspended, and the wall clock can be set back.
+	now := time.Now()
+	return min(current.expiryTime.Sub(now), current.expiryTime.Sub(now.Round(0))), current.index
+}
+
+// AcquireGrant returns the grant of key. If there is none yet it returns nil, and the next renewal requests it.
+func (h *Holder) AcquireGrant(key Key) *Grant {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	grant := h.grants[key]
+	if grant != nil && grant.isActive {
+		return grant
+	}
+	if grant == nil && len(h.grants) < maxSessionKeyCount {
+		grant = &Grant{}
+		h.grants[key], h.unrequested[key] = grant, grant
+	}
+	return nil
+}
+
+func (h *Holder) takeUnrequestedGrants() (map[Key]*Grant, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.grants) == maxSessionKeyCount {
+		return nil, core.Errorf(core.KindTooLarge, "the session has reached its limit of %d keys", maxSessionKeyCount)
+	}
+	grants := h.unrequested
+	h.unrequested = map[Key]*Grant{}
+	return grants, nil
+}
+
+func (h *Holder) activateGrants(grants map[Key]*Grant) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, grant := range grants {
+		grant.isActive = true
+	}
+}
+
+func (h *Holder) revokeGrants(keys []Key) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, key := range keys {
+		if grant := h.grants[key]; grant != nil {
+			grant.isRevoked.Store(true)
+			delete(h.grants, key)
+			delete(h.unrequested, key)
+		}
+	}
+}
+
+func (h *Holder) revokeAllGrants() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, grant := range h.grants {
+		grant.isRevoked.Store(true)
+	}
+	clear(h.grants)
+	clear(h.unrequested)
+}

@@ -1,0 +1,125 @@
+// Package delegation lets a mount cache directory entries without breaking the
+// read promises. The site's leader recalls what a command may change before it
+// proposes that command, and waits for each holder's acknowledgment or for the
+// end of its lease. So a cached entry is current, not merely recent.
+package delegation
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	// leaseDuration is how long after sending a renewal a holder may use its grants.
+	leaseDuration = 250 * time.Millisecond
+	// MaxRecallDuration is how long a silent holder delays a command, and how long a
+	// new leader waits for the leases of its predecessor. It allows 4% of clock drift.
+	MaxRecallDuration = leaseDuration + leaseDuration/25
+	// maxSessionKeyCount bounds a session. A holder that reaches it starts another.
+	maxSessionKeyCount = 1 << 16
+)
+
+// Key is the hash of a name or of an inode. A collision causes only a needless recall.
+type Key = uint64
+
+// MakeNameKey returns the key that covers which inode, if any, name in parent refers
+// to. Together with the key of that inode it covers a file's version and attributes.
+func MakeNameKey(parent core.InodeID, name string) Key {
+	var buffer [8 + core.MaxNameLength]byte
+	return xxhash.Sum64(append(binary.BigEndian.AppendUint64(buffer[:0], uint64(parent)), name...))
+}
+
+// MakeInodeKey returns the key that covers changes which address a file by its inode.
+// It does not cover those made through another name of a hard-linked file.
+func MakeInodeKey(inode core.InodeID) Key { return MakeNameKey(inode, "") }
+
+// changeSet is what a command may change. It follows from the command alone, so it
+// does not depend on the commands that are still in flight.
+type changeSet struct {
+	keys      []Key
+	coversAll bool
+}
+
+func (s *changeSet) addLink(link *pb.Link) {
+	if link != nil {
+		s.keys = append(s.keys, MakeNameKey(core.InodeID(link.GetParent()), string(link.GetName())))
+	}
+}
+
+func (s *changeSet) addInode(inode uint64) {
+	if inode != 0 {
+		s.keys = append(s.keys, MakeInodeKey(core.InodeID(inode)))
+	}
+}
+
+// addCommand assumes that a step or an operation which it does not list changes everything.
+func (s *changeSet) addCommand(command *pb.Command) {
+	switch step := command.GetStep().(type) {
+	case *pb.Command_Mutation:
+		s.addMutation(step.Mutation)
+	case *pb.Command_Import:
+		for _, record := range step.Import.GetRecords() {
+			for _, effect := range record.GetEffects() {
+				s.addEffect(effect)
+			}
+		}
+	case *pb.Command_Transfer, *pb.Command_Fence, *pb.Command_Stability:
+	default:
+		s.coversAll = true
+	}
+}
+
+func (s *changeSet) addEffect(effect *pb.Effect) {
+	switch effect.GetChange().(type) {
+	case *pb.Effect_SetPolicy, *pb.Effect_AddSite, *pb.Effect_RetireSite:
+		s.coversAll = true
+	case *pb.Effect_SetLocks, *pb.Effect_Expire, *pb.Effect_Reschedule:
+	default:
+		s.addInode(effect.GetInode())
+		s.addLink(effect.GetAddLink())
+		s.addLink(effect.GetRemoveLink())
+	}
+}
+
+func (s *changeSet) addMutation(mutation *pb.Mutation) {
+	switch operation := mutation.GetOperation().(type) {
+	case *pb.Mutation_CommitFile:
+		s.addLink(operation.CommitFile.GetLink())
+		s.addInode(operation.CommitFile.GetInode())
+	case *pb.Mutation_CreateInode:
+		s.addLink(operation.CreateInode.GetLink())
+	case *pb.Mutation_RemoveEntry:
+		s.addLink(operation.RemoveEntry.GetLink())
+	case *pb.Mutation_RenameEntry:
+		s.addLink(operation.RenameEntry.GetSource())
+		s.addLink(operation.RenameEntry.GetDestination())
+	case *pb.Mutation_LinkEntry:
+		s.addLink(operation.LinkEntry.GetLink())
+		s.addInode(operation.LinkEntry.GetInode())
+	case *pb.Mutation_SetAttributes:
+		s.addInode(operation.SetAttributes.GetInode())
+	case *pb.Mutation_RestoreVersion:
+		s.addInode(operation.RestoreVersion.GetInode())
+	case *pb.Mutation_RestoreEntry:
+		s.addLink(operation.RestoreEntry.GetLink())
+	case *pb.Mutation_AddLocations:
+		s.addLocationChanges(operation.AddLocations.GetChanges())
+	case *pb.Mutation_DropLocations:
+		s.addLocationChanges(operation.DropLocations.GetChanges())
+	case *pb.Mutation_ReserveName, *pb.Mutation_SetLock, *pb.Mutation_Flush, *pb.Mutation_GrantLease, *pb.Mutation_EndLease,
+		*pb.Mutation_SetOwner, *pb.Mutation_SetNodeState, *pb.Mutation_ExpireVersions, *pb.Mutation_AcknowledgeDeletions, *pb.Mutation_SetLocalValue:
+	default:
+		s.coversAll = true
+	}
+}
+
+func (s *changeSet) addLocationChanges(changes []*pb.LocationChange) {
+	for _, change := range changes {
+		s.addInode(change.GetInode())
+	}
+}

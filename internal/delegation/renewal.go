@@ -1,0 +1,140 @@
+package delegation
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	renewalInterval = leaseDuration * 2 / 5
+	// maxReconnectDelay spreads the new sessions of a site after a failover.
+	maxReconnectDelay = 3 * time.Second
+)
+
+// HolderOptions connect a Holder to its site and to its caches.
+type HolderOptions struct {
+	// OpenSession returns a stream that the leader has accepted, and that ends with ctx.
+	OpenSession func(ctx context.Context) (pb.Delegation_HoldClient, error)
+	// PassBarrier runs in each renewal. It gives a client that answers all lookups
+	// from its cache the changes that only barriers report.
+	PassBarrier func(ctx context.Context) error
+	// OnRecall runs after the grants of keys are revoked and before the leader is told so.
+	OnRecall func(keys []Key)
+}
+
+// Run holds one session after another until ctx ends.
+func (h *Holder) Run(ctx context.Context, options HolderOptions) {
+	for h.waitForUse(ctx) == nil {
+		err := h.runSession(ctx, options)
+		h.revokeAllGrants()
+		slog.Debug("a delegation session ended", "error", err)
+		if core.Sleep(ctx, rand.N(maxReconnectDelay)) != nil {
+			return
+		}
+	}
+}
+
+func (h *Holder) waitForUse(ctx context.Context) error {
+	select {
+	case <-h.isUsed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// holderSession is the client's side of one stream.
+type holderSession struct {
+	holder         *Holder
+	options        HolderOptions
+	stream         pb.Delegation_HoldClient
+	cancel         context.CancelFunc
+	sendMutex      sync.Mutex
+	renewedIndexes chan uint64
+}
+
+func (h *Holder) runSession(ctx context.Context, options HolderOptions) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks, ctx := errgroup.WithContext(ctx)
+	stream, err := options.OpenSession(ctx)
+	if err != nil {
+		return err
+	}
+	s := &holderSession{holder: h, options: options, stream: stream, cancel: cancel, renewedIndexes: make(chan uint64, 1)}
+	tasks.Go(s.receiveResponses)
+	tasks.Go(func() error { return s.renewWhileUsed(ctx) })
+	return tasks.Wait()
+}
+
+func (s *holderSession) sendRequest(request *pb.DelegationRequest) error {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	return s.stream.Send(request)
+}
+
+func (s *holderSession) receiveResponses() error {
+	var recalledCount uint64
+	for {
+		response, err := s.stream.Recv()
+		if err != nil {
+			return err
+		}
+		if keys := response.GetRecalledKeys(); len(keys) > 0 {
+			s.holder.revokeGrants(keys)
+			s.options.OnRecall(keys)
+			recalledCount += uint64(len(keys))
+			if err := s.sendRequest(&pb.DelegationRequest{AcknowledgedCount: recalledCount}); err != nil {
+				return err
+			}
+		}
+		if index := response.GetRenewedIndex(); index != 0 {
+			s.renewedIndexes <- index
+		}
+	}
+}
+
+func (s *holderSession) renewWhileUsed(ctx context.Context) error {
+	for {
+		if err := s.renewLease(ctx); err != nil {
+			return err
+		}
+		if core.Sleep(ctx, renewalInterval) != nil || s.holder.waitForUse(ctx) != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+// renewLease counts the lease from before the request, so a pause at any point only shortens it.
+func (s *holderSession) renewLease(ctx context.Context) error {
+	defer time.AfterFunc(confirmationTimeout, s.cancel).Stop() // The leader may be paused.
+	renewed := &lease{expiryTime: time.Now().Add(leaseDuration)}
+	grants, err := s.holder.takeUnrequestedGrants()
+	if err != nil {
+		return err
+	}
+	if err := s.sendRequest(&pb.DelegationRequest{Renew: true, Keys: slices.Collect(maps.Keys(grants))}); err != nil {
+		return err
+	}
+	if err := s.options.PassBarrier(ctx); err != nil {
+		return err
+	}
+	select {
+	case renewed.index = <-s.renewedIndexes:
+		s.holder.activateGrants(grants)
+		s.holder.lease.Store(renewed)
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

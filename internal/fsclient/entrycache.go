@@ -1,0 +1,118 @@
+package fsclient
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/delegation"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	maxCachedEntryCount = 1 << 15
+	// maxCachedEntryBytes bounds the inline data and chunk lists of all cached entries.
+	maxCachedEntryBytes = 64 << 20
+	// QuietDuration is how long an inode must be unchanged for delegations to be worth their recalls.
+	QuietDuration = 5 * time.Second
+)
+
+// IsQuiet reports whether inode has not changed for QuietDuration. Clock skew affects only speed.
+func IsQuiet(inode *pb.Inode) bool {
+	return time.Since(time.Unix(0, inode.GetChangeTime())) > QuietDuration
+}
+
+// EntryCache answers repeated lookups of files, symbolic links and missing names under delegations.
+type EntryCache struct {
+	client *Client
+	holder *delegation.Holder
+
+	mutex     sync.RWMutex
+	entries   map[Link]cachedEntry
+	byteCount int
+}
+
+// cachedEntry is the last answer for a link.
+type cachedEntry struct {
+	entry                 *Entry
+	notFound              error
+	nameGrant, inodeGrant *delegation.Grant
+	byteCount             int
+}
+
+// NewEntryCache returns an empty cache that uses the delegations of holder.
+func NewEntryCache(client *Client, holder *delegation.Holder) *EntryCache {
+	return &EntryCache{client: client, holder: holder, entries: map[Link]cachedEntry{}}
+}
+
+// Lookup returns what Client.Lookup would, without a barrier if link is delegated.
+func (c *EntryCache) Lookup(ctx context.Context, link Link) (*Entry, error) {
+	return c.client.lookUpWithDrafts(link, func() (*Entry, error) { return c.lookUpCommitted(ctx, link) })
+}
+
+func (c *EntryCache) lookUpCommitted(ctx context.Context, link Link) (*Entry, error) {
+	c.mutex.RLock()
+	previous, isRepeated := c.entries[link]
+	c.mutex.RUnlock()
+	var next cachedEntry
+	if isRepeated { // A scan that reads each name once costs the leader nothing.
+		if remaining, index := c.holder.GetLease(); remaining > 0 && previous.isValid() {
+			delegatedLookups.Inc()
+			return previous.getResult(index)
+		}
+		next.nameGrant = c.holder.AcquireGrant(delegation.MakeNameKey(link.Parent, link.Name))
+		if previous.entry != nil {
+			next.inodeGrant = c.holder.AcquireGrant(delegation.MakeInodeKey(previous.entry.ID()))
+		}
+	}
+	entry, err := c.client.queryEntry(ctx, link, link.newLookupQuery())
+	switch {
+	case isNotFound(err):
+		next.notFound = err
+	case err != nil || !isCacheable(entry.Inode):
+		return entry, err
+	default:
+		next.entry, next.byteCount = entry, proto.Size(entry.Inode)
+		if previous.entry == nil || previous.entry.ID() != entry.ID() {
+			next.inodeGrant = nil
+		}
+	}
+	c.storeEntry(link, next)
+	return entry, err
+}
+
+// isCacheable excludes what can change without a recall: the times of a directory,
+// and a file that has another name.
+func isCacheable(inode *pb.Inode) bool {
+	return inode.GetType() != pb.FileType_FILE_TYPE_DIRECTORY && inode.GetLinkCount() == 1 && IsQuiet(inode)
+}
+
+func (e cachedEntry) isValid() bool {
+	return e.nameGrant.IsValid() && (e.entry == nil || e.inodeGrant.IsValid())
+}
+
+func (e cachedEntry) getResult(index uint64) (*Entry, error) {
+	if e.entry == nil {
+		return nil, e.notFound
+	}
+	entry := *e.entry
+	entry.index = max(entry.index, index)
+	return &entry, nil
+}
+
+// storeEntry evicts in the random order of the map, so that a hit takes only a shared lock.
+func (c *EntryCache) storeEntry(link Link, stored cachedEntry) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.byteCount += stored.byteCount - c.entries[link].byteCount
+	c.entries[link] = stored
+	for evictedLink, evicted := range c.entries {
+		if len(c.entries) <= maxCachedEntryCount && c.byteCount <= maxCachedEntryBytes {
+			return
+		}
+		c.byteCount -= evicted.byteCount
+		delete(c.entries, evictedLink)
+	}
+}

@@ -1,0 +1,106 @@
+package mount
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/delegation"
+	"github.com/tallowmere/shotfs/internal/fsclient"
+)
+
+// chdir and O_PATH send no request for a directory that the kernel has cached. So
+// the kernel caches its entry only under a delegation, and not beyond the lease.
+
+// kernelTimeoutMargin covers the delivery of a reply, and the rounding of its timeout to jiffies.
+const kernelTimeoutMargin = 40 * time.Millisecond
+
+func (fs *fileSystem) holdDelegations(ctx context.Context) {
+	fs.delegations.Run(ctx, delegation.HolderOptions{
+		OpenSession: fs.client.Meta().OpenDelegationSession, PassBarrier: fs.client.Barrier, OnRecall: fs.recallDirectories,
+	})
+}
+
+// findEntry returns the current entry for request, and sets request.grant if that may be a directory.
+func (fs *fileSystem) findEntry(request *entryRequest) (*fsclient.Entry, error) {
+	fs.mutex.Lock()
+	isDirectory, isQuiet := request.parent.directory.children[request.name] != nil, fsclient.IsQuiet(request.parent.attributes)
+	fs.mutex.Unlock()
+	if isDirectory {
+		request.grant = fs.delegations.AcquireGrant(delegation.MakeNameKey(request.parent.inode, request.name))
+	} else if isQuiet {
+		return fs.entries.Lookup(fs.ctx, request.getLink())
+	}
+	return fs.client.Lookup(fs.ctx, request.getLink())
+}
+
+// findDelegatedDirectoryLocked returns the node of the requested name if that is a
+// directory whose link is certain and whose attributes are recent.
+func (fs *fileSystem) findDelegatedDirectoryLocked(request entryRequest) *node {
+	n := request.parent.directory.children[request.name]
+	if n == nil || fs.getDelegatedDuration(n) <= 0 || time.Since(n.attributesTime) > cacheTimeout || fs.needsVerificationLocked(n) {
+		return nil
+	}
+	return n
+}
+
+// getDelegatedDuration returns how long the link of n cannot change without a recall.
+func (fs *fileSystem) getDelegatedDuration(n *node) time.Duration {
+	if remaining, _ := fs.delegations.GetLease(); n.directory.grant.IsValid() {
+		return remaining
+	}
+	return 0
+}
+
+// setGrantLocked records that grant, which may be nil, covers the current link of n.
+func (fs *fileSystem) setGrantLocked(n *node, grant *delegation.Grant) {
+	if n.directory.grant = grant; grant == nil {
+		return
+	}
+	fs.removeGrantKeyLocked(n)
+	n.directory.grantKey = delegation.MakeNameKey(n.parent.inode, n.name)
+	fs.directoriesByGrantKey[n.directory.grantKey] = n
+}
+
+func (fs *fileSystem) removeGrantKeyLocked(n *node) {
+	if n.directory != nil && fs.directoriesByGrantKey[n.directory.grantKey] == n {
+		delete(fs.directoriesByGrantKey, n.directory.grantKey)
+	}
+}
+
+func (fs *fileSystem) recallDirectories(keys []delegation.Key) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for _, key := range keys {
+		// The reply to this mount's own rmdir drops the entry, so `rm -r` need not wait.
+		if n := fs.directoriesByGrantKey[key]; n != nil && !n.directory.isBeingRemoved {
+			fs.blockEntryLocked(n)
+		}
+	}
+}
+
+// blockEntryLocked keeps new path walks from using the kernel's entry of n. Removing
+// it would need the parent's lock, which a rename holds while it waits for this
+// recall. Instead each walk must fetch the parent's attributes, to check search
+// permission, and that request waits until the entry has expired.
+func (fs *fileSystem) blockEntryLocked(n *node) {
+	if n.directory == nil || n.parent == nil || !time.Now().Before(n.directory.cachedUntil) {
+		return
+	}
+	parent := n.parent.directory
+	if parent.blockedUntil.Before(n.directory.cachedUntil) {
+		parent.blockedUntil = n.directory.cachedUntil
+	}
+	parent.uncachedUntil = time.Now().Add(uncachedDuration)
+	fs.invalidateAttributes(n.parent)
+}
+
+// waitUntilUnblocked returns once the kernel has no recalled entry in n.
+func (fs *fileSystem) waitUntilUnblocked(n *node) {
+	for n.directory != nil {
+		var remaining time.Duration
+		if fs.runLocked(func() { remaining = time.Until(n.directory.blockedUntil) }); remaining <= 0 {
+			return
+		}
+		time.Sleep(remaining)
+	}
+}
