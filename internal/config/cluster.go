@@ -34,15 +34,12 @@ const AdminName = "admin"
 // Cluster is a validated configuration. It is immutable once loaded.
 type Cluster struct {
 	// Path is the absolute path of the file. Relative paths in the file resolve against its directory.
-	Path                 string `yaml:"-"`
-	Version              int    `yaml:"version"`
-	CertificateDirectory string `yaml:"certificate_directory,omitempty"`
-	Administrator        string `yaml:"administrator,omitempty"` // The certificate of administrative commands.
-	// OneTripClose sends the bytes of small frames inside their record, past the inline budget. It
-	// saves close a round trip, and is off because every site then stores them: see journal/close-round-trips.md.
-	OneTripClose bool     `yaml:"one_trip_close,omitempty"`
-	SaveTimeout  Duration `yaml:"save_timeout,omitempty"`
-	Bandwidth    Rate     `yaml:"bandwidth,omitempty"` // Of every link without its own, per direction.
+	Path                 string   `yaml:"-"`
+	Version              int      `yaml:"version"`
+	CertificateDirectory string   `yaml:"certificate_directory,omitempty"`
+	Administrator        string   `yaml:"administrator,omitempty"` // The certificate of administrative commands.
+	SaveTimeout          Duration `yaml:"save_timeout,omitempty"`
+	Bandwidth            Rate     `yaml:"bandwidth,omitempty"` // Of every link without its own, per direction.
 	// QUICPoolSize, if positive, moves chunks between sites over that many QUIC connections
 	// per volume. EstimateBandwidth paces by queueing delay, with Bandwidth as the upper bound.
 	// Both are off while they are being measured: see journal/bulk-transport.md.

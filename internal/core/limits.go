@@ -8,7 +8,6 @@ import (
 // Limits of the file system. A request past one fails at once.
 const (
 	MaxChunkSize      = 4 << 20
-	MaxRecordDataSize = 128 << 10 // Replaces MaxInlineSize under one_trip_close.
 	MaxInlineSize     = 64 << 10
 	MaxFileSize       = 1 << 40
 	MaxChunkCount     = 2 * MaxFileSize / MaxChunkSize // per version

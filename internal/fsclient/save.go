@@ -193,11 +193,7 @@ func (s *save) buildVersion(ctx context.Context, lease core.LeaseID) (*pb.Versio
 
 func (s *save) uploadContent(ctx context.Context, lease core.LeaseID) (*pb.Version, error) {
 	target := s.store.observed.getTarget(lease)
-	maxSize := int64(core.MaxInlineSize)
-	if s.store.client.options.Endpoint.Config().OneTripClose {
-		maxSize = core.MaxRecordDataSize
-	}
-	if s.content.Size() <= maxSize && !s.isInlineRefused && !target.SiteOnly && target.Allowed.Contains(core.LocationInline) {
+	if s.content.Size() <= core.MaxInlineSize && !s.isInlineRefused && !target.SiteOnly && target.Allowed.Contains(core.LocationInline) {
 		return s.content.BuildInlineVersion(ctx)
 	}
 	return s.content.BuildVersion(ctx, target)

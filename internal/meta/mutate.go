@@ -40,7 +40,7 @@ func (s *server) executeMutation(ctx context.Context, identity transport.Identit
 		mutationFlow.inode = operation.inodes[0]
 	}
 	// The client keeps the request ID after this refusal, so refusing a retry cannot commit twice.
-	if err := s.inlineBudget.spend(time.Now(), mutationFlow, countInlineBytes(mutation.GetCommitFile())); err != nil && !s.endpoint.Config().OneTripClose {
+	if err := s.inlineBudget.spend(time.Now(), mutationFlow, countInlineBytes(mutation.GetCommitFile())); err != nil {
 		return nil, err
 	}
 	queue := &s.localAdmission

@@ -113,8 +113,8 @@ func validateVersion(version *pb.Version) error {
 			return core.Errorf(core.KindInvalid, "chunk %v has length %d, expected 1 to %d", id, chunk.Length, core.MaxChunkSize)
 		case chunk.Offset < previousEnd || max(chunk.Offset, end) > version.Size:
 			return core.Errorf(core.KindInvalid, "chunk %v at offset %d overlaps the previous chunk or exceeds size %d", id, chunk.Offset, version.Size)
-		case chunk.New && isInline(chunk) && (chunk.Length > core.MaxRecordDataSize || !isChunkData(chunk, chunk.InlineData)):
-			return core.Errorf(core.KindInvalid, "inline_data of chunk %v exceeds %d bytes or does not match its length and checksum", id, core.MaxRecordDataSize)
+		case chunk.New && isInline(chunk) && (chunk.Length > core.MaxInlineSize || !isChunkData(chunk, chunk.InlineData)):
+			return core.Errorf(core.KindInvalid, "inline_data of chunk %v exceeds %d bytes or does not match its length and checksum", id, core.MaxInlineSize)
 		}
 		seenIDs[id], previousEnd = true, end
 	}

@@ -146,7 +146,7 @@ func (s *residencyScan) addFiles(topology topology, files []*file) (ids []core.C
 			}
 			if !f.objective.Allowed.Contains(topology.self) {
 				ids = append(ids, core.ChunkID(plan.chunk.GetId()))
-				s.mayHaveBeenInline = s.mayHaveBeenInline || plan.chunk.GetLength() <= core.MaxRecordDataSize
+				s.mayHaveBeenInline = s.mayHaveBeenInline || plan.chunk.GetLength() <= core.MaxInlineSize
 			}
 		}
 	}
