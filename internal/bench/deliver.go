@@ -35,6 +35,8 @@ type DeliverOptions struct {
 	PresyncSiteCount int `json:"presync_site_count,omitempty"`
 	// Kill is empty, KillLeader or KillVolume. It needs a dev cluster.
 	Kill string `json:"kill,omitempty"`
+	// Watch, if set, measures how soon the change feed gives each manifest to the site that owns its directory.
+	Watch WatchFunc `json:"-"`
 	// ReportProgress, if set, is called concurrently with the frames saved or verified so far.
 	ReportProgress func(completed, total int64, phase string) `json:"-"`
 }
@@ -85,6 +87,7 @@ type deliverRun struct {
 	frameSave, frameClose, closeOverFloor, lookup, listing, audit latencyRecorder
 	publishes                                                     publishRecorder
 	wrongReads                                                    wrongReadRecorder
+	watcher                                                       manifestWatcher
 }
 
 // RunDeliver runs the main job on target: farms save and re-render frames, every site
@@ -115,8 +118,12 @@ func RunDeliverWorker(ctx context.Context, target Target, options DeliverOptions
 	if err := run.createDirectories(ctx); err != nil {
 		return nil, fmt.Errorf("create the benchmark's directories: %w", err)
 	}
+	stopWatching, err := run.startWatching(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("watch the manifests: %w", err)
+	}
+	defer stopWatching()
 	var renderDuration time.Duration
-	var err error
 	run.load, err = run.stressCluster(ctx, func() { renderDuration = run.generateLoad(ctx) })
 	if err != nil {
 		return nil, err

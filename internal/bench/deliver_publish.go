@@ -91,6 +91,9 @@ func (r *deliverRun) publishManifest(ctx context.Context, index int, scheduledTi
 			})
 		}
 	}
+	if r.options.Watch != nil && r.sites[owner].isLocal() {
+		readers.Go(func() { r.watcher.measureEvent(ctx, owner, path, scheduledTime) })
+	}
 	if !publisher.isLocal() {
 		return
 	}

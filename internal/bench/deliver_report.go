@@ -17,6 +17,7 @@ type DeliverReport struct {
 
 	Publish          LatencySummary `json:"publish"`            // Until the slowest site has read the manifest.
 	PublishOverFloor LatencySummary `json:"publish_over_floor"` // Publish minus each publish's floor.
+	Watch            LatencySummary `json:"watch"`              // Until the change feed of the owning site has the manifest.
 	FrameDelivery    LatencySummary `json:"frame_delivery"`     // Until the slowest site has read the manifest and its one frame.
 	ShotDelivery     LatencySummary `json:"shot_delivery"`      // The same for a manifest that names a new shot.
 	RerenderDelivery LatencySummary `json:"rerender_delivery"`  // The same for a shot whose previous generation is cached.
@@ -30,7 +31,7 @@ type DeliverReport struct {
 
 func (r *DeliverReport) listRows() []latencyRow {
 	return []latencyRow{
-		{"publish", r.Publish}, {"publish minus floor", r.PublishOverFloor},
+		{"publish", r.Publish}, {"publish minus floor", r.PublishOverFloor}, {"watch", r.Watch},
 		{"frame delivery", r.FrameDelivery}, {"shot delivery", r.ShotDelivery}, {"re-render delivery", r.RerenderDelivery},
 		{"frame save", r.FrameSave}, {"frame close", r.FrameClose}, {"close minus floor", r.CloseOverFloor},
 		{"lookup", r.Lookup}, {"listing", r.Listing}, {"final verification", r.Audit},

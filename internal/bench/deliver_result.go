@@ -27,6 +27,7 @@ type DeliverResult struct {
 	Lookup         latencyHistogram          `json:"lookup"`
 	Listing        latencyHistogram          `json:"listing"`
 	Audit          latencyHistogram          `json:"audit"`
+	Watch          latencyHistogram          `json:"watch"`
 }
 
 // slowestResult is the longest latency and the first error of several sites.
@@ -104,7 +105,7 @@ func (r *deliverRun) buildResult(renderDuration time.Duration) *DeliverResult {
 		Target: r.target, Offered: r.options, Directory: r.directory, RenderDuration: renderDuration,
 		WrongReads: r.wrongReads.counts, Publishes: r.publishes.outcomes, Load: r.load,
 		FrameSave: r.frameSave.histogram, FrameClose: r.frameClose.histogram, CloseOverFloor: r.closeOverFloor.histogram,
-		Lookup: r.lookup.histogram, Listing: r.listing.histogram, Audit: r.audit.histogram,
+		Lookup: r.lookup.histogram, Listing: r.listing.histogram, Audit: r.audit.histogram, Watch: r.watcher.latency.histogram,
 	}
 }
 
@@ -125,11 +126,13 @@ func mergeDeliverResults(results []*DeliverResult) (*DeliverReport, error) {
 		total.Lookup.addHistogram(result.Lookup)
 		total.Listing.addHistogram(result.Listing)
 		total.Audit.addHistogram(result.Audit)
+		total.Watch.addHistogram(result.Watch)
 	}
 	if index := slices.IndexFunc(report.Target.Sites, func(site Site) bool { return !site.isLocal() }); index >= 0 {
 		return nil, fmt.Errorf("site %s has no result", report.Target.Sites[index].Name)
 	}
 	publishes.fillReport(report)
+	report.Watch = total.Watch.buildSummary()
 	report.FrameSave, report.FrameClose, report.CloseOverFloor = total.FrameSave.buildSummary(), total.FrameClose.buildSummary(), total.CloseOverFloor.buildSummary()
 	report.Lookup, report.Listing, report.Audit = total.Lookup.buildSummary(), total.Listing.buildSummary(), total.Audit.buildSummary()
 	report.AchievedFramesPerMinute = float64(report.FrameSave.Count-report.FrameSave.MissCount) / total.RenderDuration.Minutes()

@@ -34,8 +34,12 @@ after a stale, torn or dangling read, or an operation that failed or timed out.`
 	flags.Float64Var(&options.LookupsPerSecond, "lookup-rate", options.LookupsPerSecond, "background `LOOKUPS` per second")
 	flags.IntVar(&options.PresyncSiteCount, "presync", 0, "saturate the first site's links to its `NUMBER` farthest sites with a pre-sync")
 	flags.StringVar(&options.Kill, "kill", "", "kill this `NODE` of the first site halfway: leader or volume")
+	watch := flags.Bool("watch", false, "also measure when the change feed reports each manifest at the site that owns it")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options.FrameSize = int64(frameSize)
+		if *watch {
+			options.Watch = followLocalPath
+		}
 		if err := options.Validate(); err != nil {
 			return err
 		}

@@ -69,7 +69,7 @@ func (r copyReport) String() string {
 
 // runCopy runs copyTree with a client of its own, so that no byte passes through the kernel mount.
 func runCopy(command *cobra.Command, mountPath string, copyTree func(*fsclient.Client, string, *treecopy.Statistics) error) error {
-	located, endpoint, err := openMountPath(command, mountPath)
+	located, endpoint, err := openMountPath(command.Context(), mountPath)
 	if err != nil {
 		return err
 	}

@@ -1,10 +1,9 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"io/fs"
-
-	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/mountcontrol"
 	"github.com/tallowmere/shotfs/internal/transport"
@@ -13,8 +12,8 @@ import (
 // openMountPath finds the cluster, site and namespace path of localPath through
 // its mount. The endpoint has the administrator's certificate if the user can read
 // it, and otherwise the mount's. The caller closes the endpoint.
-func openMountPath(command *cobra.Command, localPath string) (*mountcontrol.Path, *transport.Endpoint, error) {
-	located, err := mountcontrol.Locate(command.Context(), localPath)
+func openMountPath(ctx context.Context, localPath string) (*mountcontrol.Path, *transport.Endpoint, error) {
+	located, err := mountcontrol.Locate(ctx, localPath)
 	if err != nil {
 		return nil, nil, err
 	}

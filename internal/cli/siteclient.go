@@ -35,7 +35,7 @@ func newPathCommand(usage, description string, run func(command *cobra.Command, 
 			if len(arguments) == 0 {
 				return runAtRootOwner(command, func(client siteClient) error { return run(command, client, "/") })
 			}
-			located, endpoint, err := openMountPath(command, arguments[0])
+			located, endpoint, err := openMountPath(command.Context(), arguments[0])
 			if err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -30,7 +31,22 @@ func newWatchCommand() *cobra.Command {
 }
 
 func runWatch(command *cobra.Command, localPath string, request changefeed.Request) error {
-	located, endpoint, err := openMountPath(command, localPath)
+	err := followLocalPath(command.Context(), localPath, request, func(event changefeed.Event) error {
+		return printReport(command, event, func(output io.Writer) { printWatchEvent(output, event) })
+	})
+	switch {
+	case command.Context().Err() != nil:
+		return nil // A signal is the normal end of a watch.
+	case errors.Is(err, changefeed.ErrCursorExpired):
+		return fmt.Errorf("%w; watch without --cursor, then rescan the tree", err)
+	default:
+		return err
+	}
+}
+
+// followLocalPath passes the changes under a path inside a mount to handle, until ctx ends or handle fails.
+func followLocalPath(ctx context.Context, localPath string, request changefeed.Request, handle func(changefeed.Event) error) error {
+	located, endpoint, err := openMountPath(ctx, localPath)
 	if err != nil {
 		return err
 	}
@@ -38,16 +54,11 @@ func runWatch(command *cobra.Command, localPath string, request changefeed.Reque
 	meta := metaclient.New(endpoint, located.Site, metaclient.Options{})
 	defer meta.Close()
 	request.Path = located.NamespacePath
-	for event, err := range changefeed.Follow(command.Context(), meta, request) {
-		switch {
-		case command.Context().Err() != nil:
-			return nil // A signal is the normal end of a watch.
-		case errors.Is(err, changefeed.ErrCursorExpired):
-			return fmt.Errorf("%w; watch without --cursor, then rescan the tree", err)
-		case err != nil:
-			return err
+	for event, err := range changefeed.Follow(ctx, meta, request) {
+		if err == nil {
+			err = handle(event)
 		}
-		if err := printReport(command, event, func(output io.Writer) { printWatchEvent(output, event) }); err != nil {
+		if err != nil {
 			return err
 		}
 	}

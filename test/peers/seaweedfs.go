@@ -4,14 +4,25 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
+	"path/filepath"
+	"time"
 
 	"github.com/moby/sys/mountinfo"
+
+	"github.com/tallowmere/shotfs/internal/core"
 )
 
 const (
 	filerService = iota
 	filerGRPCService
 )
+
+// seaweedRoot is the replicated directory. With "/", filer.sync 4.18 does not replicate renames.
+const seaweedRoot = "/studio"
+
+// A new master refuses to create volumes for its first 10 s.
+const seaweedWarmUp = 15 * time.Second
 
 // seaweedPortFlags is indexed by service.
 var seaweedPortFlags = []string{"filer.port", "filer.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc"}
@@ -30,6 +41,9 @@ func startSeaweedFS(ctx context.Context, bed *testbed) error {
 		if err := bed.startProcess(ctx, site, "weed", arguments...); err != nil {
 			return err
 		}
+	}
+	if err := core.Sleep(ctx, seaweedWarmUp); err != nil {
+		return err
 	}
 	for _, site := range bed.sites {
 		err := mountSeaweedFS(ctx, bed, site)
@@ -57,14 +71,19 @@ func mountSeaweedFS(ctx context.Context, bed *testbed, site string) error {
 	}
 	mountPoint := bed.getPath(site, sharedDirectory)
 	err = bed.startProcess(ctx, site, "weed", "mount", "-filer="+getFilerAddress(bed, site), "-dir="+mountPoint,
-		"-cacheDir="+bed.getPath(site, ""), "-cacheCapacityMB=2048", "-localSocket="+bed.getPath(site, "mount.sock"))
+		"-filer.path="+seaweedRoot, "-cacheDir="+bed.getPath(site, ""), "-cacheCapacityMB=2048", "-localSocket="+bed.getPath(site, "mount.sock"))
 	if err != nil {
 		return err
 	}
-	return waitUntil(ctx, "the mount of "+site, func() bool {
+	err = waitUntil(ctx, "the mount of "+site, func() bool {
 		isMounted, _ := mountinfo.Mounted(mountPoint)
 		return isMounted
 	})
+	if err != nil {
+		return err
+	}
+	// The first write creates the site's volumes.
+	return os.WriteFile(filepath.Join(mountPoint, "warm-up-"+site), make([]byte, 1<<20), 0o644)
 }
 
 // startFilerSync runs at destination, so that only the change feed and the bytes cross the link.
@@ -74,6 +93,6 @@ func startFilerSync(ctx context.Context, bed *testbed, source, destination strin
 	if err := errors.Join(httpError, grpcError); err != nil {
 		return err
 	}
-	return bed.startProcess(ctx, destination, "weed", "filer.sync", "-isActivePassive", "-concurrency=256",
+	return bed.startProcess(ctx, destination, "weed", "filer.sync", "-isActivePassive", "-concurrency=256", "-a.path="+seaweedRoot, "-b.path="+seaweedRoot,
 		"-a="+bed.host+":"+httpPort+"."+grpcPort, "-a.filerProxy", "-b="+getFilerAddress(bed, destination))
 }
