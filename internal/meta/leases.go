@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -15,29 +16,25 @@ import (
 const maxPinCount = 1 << 20
 
 func (s *server) RenewLease(ctx context.Context, request *pb.RenewLeaseRequest) (*pb.RenewLeaseResponse, error) {
-	table, err := s.getLeaseTable()
-	if err != nil {
-		return nil, err
-	}
 	if len(request.GetPins()) > maxPinCount {
 		return nil, core.Errorf(core.KindTooLarge, "renewal has %d pins, the limit is %d", len(request.GetPins()), maxPinCount)
 	}
-	response := &pb.RenewLeaseResponse{
-		Isolated:       s.replicator.IsIsolated(),
-		PolicyRevision: s.state.siteState.Load().GetPolicy().GetRevision(),
-	}
-	err = s.checkState(ctx, func(view *namespace.View, index uint64) error {
-		response.Index = index
+	checkLease := func(view *namespace.View, _ uint64) error {
 		return authorizer{view: view, identity: transport.GetPeerIdentity(ctx)}.checkLease(core.LeaseID(request.GetLease()))
-	})
-	if err != nil {
+	}
+	if err := s.checkState(ctx, checkLease); err != nil {
 		return nil, err
 	}
 	if summary := request.GetFailedSaves(); summary != nil {
 		request.FailedSaves = sanitizeFailedSaves(summary, transport.GetPeerIdentity(ctx).Name)
 	}
-	table.recordRenewal(request)
-	return response, nil
+	batch := s.renewals.addRenewal(request, s.sendRenewals)
+	<-batch.done
+	if slices.Contains(batch.response.GetUnknownLeases(), request.GetLease()) {
+		// Only a barrier tells an ended lease from one that a deposed leader has not heard of.
+		return nil, cmp.Or(s.readAfterBarrier(ctx, checkLease), core.Errorf(core.KindUnavailable, "the leader does not know lease %#x", request.GetLease()))
+	}
+	return batch.response.GetCommon(), batch.err
 }
 
 // sanitizeFailedSaves returns a copy of bounded size that names the verified certificate.

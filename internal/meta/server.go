@@ -52,7 +52,8 @@ type server struct {
 	// cannot fill the slots of those that a cut-off site can still complete.
 	durableAdmission, localAdmission admissionQueue
 	// leases is nil unless this node leads.
-	leases atomic.Pointer[leaseTable]
+	leases   atomic.Pointer[leaseTable]
+	renewals renewalRelay
 }
 
 // Run runs the meta node of endpoint, after a normal start, until ctx ends.
@@ -138,6 +139,8 @@ func buildAccessRules(others ...transport.Rules) transport.Rules {
 		pb.Meta_Read_FullMethodName:        readers,
 		pb.Meta_CheckChunks_FullMethodName: readers,
 		pb.Meta_GetStatus_FullMethodName:   readers,
+
+		pb.Meta_RelayRenewals_FullMethodName: {SameSite: []config.Role{config.RoleMeta}},
 	}
 	for _, other := range others {
 		maps.Copy(rules, other)

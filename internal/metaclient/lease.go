@@ -19,10 +19,6 @@ import (
 // Owners forget the requests of an ended lease, so the caller must not repeat it under another.
 var ErrResent = errors.New("an earlier send of the request may have taken effect")
 
-// maxLeaderSearchDelay spreads the handshakes of a site's idle clients with a new leader, so that
-// they do not delay its writers. It risks no lease: a new leader gives each a full timeout.
-const maxLeaderSearchDelay = core.LeaseTimeout / 5
-
 // Lease is a granted lease. It renews itself until it ends or its Client is closed.
 type Lease struct {
 	client      *Client
@@ -154,24 +150,27 @@ func (l *Lease) renewPeriodically(ctx context.Context, pins *PinSet, index uint6
 		response, err := l.client.renewLease(ctx, request)
 		if err == nil {
 			index, policyRevision = response.GetIndex(), response.GetPolicyRevision()
+			l.client.leader.name.Store(response.GetLeader())
 			l.client.returnToHomeReplica(ctx)
 		}
 		l.observeError(err)
 	}
 }
 
+// renewLease goes through the replica that the client reads from. After a failure it waits
+// out an election before it tries others, so that idle clients open no connections
+// meanwhile. That risks no lease: a new leader gives each a full timeout.
 func (c *Client) renewLease(ctx context.Context, request *pb.RenewLeaseRequest) (*pb.RenewLeaseResponse, error) {
 	call := bindRequest(pb.MetaClient.RenewLease, request)
-	if leader, err := c.Config().FindNode(c.leader.get()); err == nil {
+	if replica, err := c.Config().FindNode(c.replica.get()); err == nil {
 		attemptContext, cancel := context.WithTimeout(ctx, core.LeaseRenewInterval)
 		defer cancel()
-		if result := runAttempt(attemptContext, c.endpoint, leader, call); !isNodeFailure(result.err) {
+		if result := runAttempt(attemptContext, c.endpoint, replica, call); !isNodeFailure(result.err) {
 			return result.response, result.err
 		}
-		c.leader.name.CompareAndSwap(leader.Name, "")
-		if err := core.Sleep(ctx, rand.N(maxLeaderSearchDelay)); err != nil {
+		if err := core.Sleep(ctx, addJitter(2*electionDuration)); err != nil {
 			return nil, err
 		}
 	}
-	return CallLeader(ctx, c, call)
+	return CallReplica(ctx, c, call)
 }

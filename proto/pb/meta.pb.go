@@ -953,6 +953,7 @@ type RenewLeaseResponse struct {
 	Index          uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`       // The leader's applied index: a candidate for the next pins_index.
 	Isolated       bool                   `protobuf:"varint,2,opt,name=isolated,proto3" json:"isolated,omitempty"` // No other site is reachable.
 	PolicyRevision uint64                 `protobuf:"varint,3,opt,name=policy_revision,json=policyRevision,proto3" json:"policy_revision,omitempty"`
+	Leader         string                 `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1008,6 +1009,109 @@ func (x *RenewLeaseResponse) GetPolicyRevision() uint64 {
 	return 0
 }
 
+func (x *RenewLeaseResponse) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
+}
+
+type RelayRenewalsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Renewals      []*RenewLeaseRequest   `protobuf:"bytes,1,rep,name=renewals,proto3" json:"renewals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayRenewalsRequest) Reset() {
+	*x = RelayRenewalsRequest{}
+	mi := &file_meta_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayRenewalsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayRenewalsRequest) ProtoMessage() {}
+
+func (x *RelayRenewalsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayRenewalsRequest.ProtoReflect.Descriptor instead.
+func (*RelayRenewalsRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RelayRenewalsRequest) GetRenewals() []*RenewLeaseRequest {
+	if x != nil {
+		return x.Renewals
+	}
+	return nil
+}
+
+type RelayRenewalsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Common        *RenewLeaseResponse    `protobuf:"bytes,1,opt,name=common,proto3" json:"common,omitempty"`                                            // For every lease that was renewed.
+	UnknownLeases []uint64               `protobuf:"varint,2,rep,packed,name=unknown_leases,json=unknownLeases,proto3" json:"unknown_leases,omitempty"` // Those that were not.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayRenewalsResponse) Reset() {
+	*x = RelayRenewalsResponse{}
+	mi := &file_meta_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayRenewalsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayRenewalsResponse) ProtoMessage() {}
+
+func (x *RelayRenewalsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayRenewalsResponse.ProtoReflect.Descriptor instead.
+func (*RelayRenewalsResponse) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RelayRenewalsResponse) GetCommon() *RenewLeaseResponse {
+	if x != nil {
+		return x.Common
+	}
+	return nil
+}
+
+func (x *RelayRenewalsResponse) GetUnknownLeases() []uint64 {
+	if x != nil {
+		return x.UnknownLeases
+	}
+	return nil
+}
+
 type SyncRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
@@ -1017,7 +1121,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1133,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1146,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SyncRequest) GetInode() uint64 {
@@ -1060,7 +1164,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1176,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1189,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 type WatchRequest struct {
@@ -1099,7 +1203,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1215,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1228,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchRequest) GetPath() []byte {
@@ -1166,7 +1270,7 @@ type WatchEvent struct {
 
 func (x *WatchEvent) Reset() {
 	*x = WatchEvent{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1282,7 @@ func (x *WatchEvent) String() string {
 func (*WatchEvent) ProtoMessage() {}
 
 func (x *WatchEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1295,7 @@ func (x *WatchEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEvent.ProtoReflect.Descriptor instead.
 func (*WatchEvent) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchEvent) GetType() WatchEventType {
@@ -1275,7 +1379,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1391,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1404,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchResponse) GetEvents() []*WatchEvent {
@@ -1327,7 +1431,7 @@ type CheckChunksRequest struct {
 
 func (x *CheckChunksRequest) Reset() {
 	*x = CheckChunksRequest{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1443,7 @@ func (x *CheckChunksRequest) String() string {
 func (*CheckChunksRequest) ProtoMessage() {}
 
 func (x *CheckChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1456,7 @@ func (x *CheckChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckChunksRequest.ProtoReflect.Descriptor instead.
 func (*CheckChunksRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckChunksRequest) GetLocation() uint32 {
@@ -1378,7 +1482,7 @@ type CheckChunksResponse struct {
 
 func (x *CheckChunksResponse) Reset() {
 	*x = CheckChunksResponse{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1494,7 @@ func (x *CheckChunksResponse) String() string {
 func (*CheckChunksResponse) ProtoMessage() {}
 
 func (x *CheckChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1507,7 @@ func (x *CheckChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckChunksResponse.ProtoReflect.Descriptor instead.
 func (*CheckChunksResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckChunksResponse) GetVerdicts() []ChunkVerdict {
@@ -1421,7 +1525,7 @@ type MetaStatusRequest struct {
 
 func (x *MetaStatusRequest) Reset() {
 	*x = MetaStatusRequest{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1537,7 @@ func (x *MetaStatusRequest) String() string {
 func (*MetaStatusRequest) ProtoMessage() {}
 
 func (x *MetaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1550,7 @@ func (x *MetaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaStatusRequest.ProtoReflect.Descriptor instead.
 func (*MetaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 type MetaStatus struct {
@@ -1470,7 +1574,7 @@ type MetaStatus struct {
 
 func (x *MetaStatus) Reset() {
 	*x = MetaStatus{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1586,7 @@ func (x *MetaStatus) String() string {
 func (*MetaStatus) ProtoMessage() {}
 
 func (x *MetaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1599,7 @@ func (x *MetaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaStatus.ProtoReflect.Descriptor instead.
 func (*MetaStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MetaStatus) GetNode() string {
@@ -1604,7 +1708,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1720,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1733,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PeerStatus) GetSite() uint32 {
@@ -1749,11 +1853,17 @@ const file_meta_proto_rawDesc = "" +
 	"\flatest_error\x18\x04 \x01(\fR\vlatestError\x12\x1f\n" +
 	"\vlatest_time\x18\x05 \x01(\x03R\n" +
 	"latestTime\x12 \n" +
-	"\vcertificate\x18\x06 \x01(\tR\vcertificate\"o\n" +
+	"\vcertificate\x18\x06 \x01(\tR\vcertificate\"\x87\x01\n" +
 	"\x12RenewLeaseResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bisolated\x18\x02 \x01(\bR\bisolated\x12'\n" +
-	"\x0fpolicy_revision\x18\x03 \x01(\x04R\x0epolicyRevision\"#\n" +
+	"\x0fpolicy_revision\x18\x03 \x01(\x04R\x0epolicyRevision\x12\x16\n" +
+	"\x06leader\x18\x04 \x01(\tR\x06leader\"P\n" +
+	"\x14RelayRenewalsRequest\x128\n" +
+	"\brenewals\x18\x01 \x03(\v2\x1c.shotfs.v1.RenewLeaseRequestR\brenewals\"u\n" +
+	"\x15RelayRenewalsResponse\x125\n" +
+	"\x06common\x18\x01 \x01(\v2\x1d.shotfs.v1.RenewLeaseResponseR\x06common\x12%\n" +
+	"\x0eunknown_leases\x18\x02 \x03(\x04R\runknownLeases\"#\n" +
 	"\vSyncRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\"\x0e\n" +
 	"\fSyncResponse\"P\n" +
@@ -1824,12 +1934,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x14CHUNK_VERDICT_NEEDED\x10\x01\x12\x19\n" +
 	"\x15CHUNK_VERDICT_GARBAGE\x10\x02\x12\x1b\n" +
 	"\x17CHUNK_VERDICT_FORBIDDEN\x10\x03\x12\x1d\n" +
-	"\x19CHUNK_VERDICT_UNCOMMITTED\x10\x042\xcf\x03\n" +
+	"\x19CHUNK_VERDICT_UNCOMMITTED\x10\x042\xa3\x04\n" +
 	"\x04Meta\x12;\n" +
 	"\x04Read\x12\x16.shotfs.v1.ReadRequest\x1a\x17.shotfs.v1.ReadResponse(\x010\x01\x128\n" +
 	"\x06Mutate\x12\x13.shotfs.v1.Mutation\x1a\x19.shotfs.v1.MutationResult\x12I\n" +
 	"\n" +
-	"RenewLease\x12\x1c.shotfs.v1.RenewLeaseRequest\x1a\x1d.shotfs.v1.RenewLeaseResponse\x127\n" +
+	"RenewLease\x12\x1c.shotfs.v1.RenewLeaseRequest\x1a\x1d.shotfs.v1.RenewLeaseResponse\x12R\n" +
+	"\rRelayRenewals\x12\x1f.shotfs.v1.RelayRenewalsRequest\x1a .shotfs.v1.RelayRenewalsResponse\x127\n" +
 	"\x04Sync\x12\x16.shotfs.v1.SyncRequest\x1a\x17.shotfs.v1.SyncResponse\x12<\n" +
 	"\x05Watch\x12\x17.shotfs.v1.WatchRequest\x1a\x18.shotfs.v1.WatchResponse0\x01\x12L\n" +
 	"\vCheckChunks\x12\x1d.shotfs.v1.CheckChunksRequest\x1a\x1e.shotfs.v1.CheckChunksResponse\x12@\n" +
@@ -1848,92 +1959,98 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_meta_proto_goTypes = []any{
-	(WatchEventType)(0),         // 0: shotfs.v1.WatchEventType
-	(ChunkVerdict)(0),           // 1: shotfs.v1.ChunkVerdict
-	(*ReadRequest)(nil),         // 2: shotfs.v1.ReadRequest
-	(*ReadResponse)(nil),        // 3: shotfs.v1.ReadResponse
-	(*SiteState)(nil),           // 4: shotfs.v1.SiteState
-	(*Query)(nil),               // 5: shotfs.v1.Query
-	(*ListQuery)(nil),           // 6: shotfs.v1.ListQuery
-	(*ResolveQuery)(nil),        // 7: shotfs.v1.ResolveQuery
-	(*DirectoryEntry)(nil),      // 8: shotfs.v1.DirectoryEntry
-	(*Answer)(nil),              // 9: shotfs.v1.Answer
-	(*RenewLeaseRequest)(nil),   // 10: shotfs.v1.RenewLeaseRequest
-	(*FailedSaveSummary)(nil),   // 11: shotfs.v1.FailedSaveSummary
-	(*RenewLeaseResponse)(nil),  // 12: shotfs.v1.RenewLeaseResponse
-	(*SyncRequest)(nil),         // 13: shotfs.v1.SyncRequest
-	(*SyncResponse)(nil),        // 14: shotfs.v1.SyncResponse
-	(*WatchRequest)(nil),        // 15: shotfs.v1.WatchRequest
-	(*WatchEvent)(nil),          // 16: shotfs.v1.WatchEvent
-	(*WatchResponse)(nil),       // 17: shotfs.v1.WatchResponse
-	(*CheckChunksRequest)(nil),  // 18: shotfs.v1.CheckChunksRequest
-	(*CheckChunksResponse)(nil), // 19: shotfs.v1.CheckChunksResponse
-	(*MetaStatusRequest)(nil),   // 20: shotfs.v1.MetaStatusRequest
-	(*MetaStatus)(nil),          // 21: shotfs.v1.MetaStatus
-	(*PeerStatus)(nil),          // 22: shotfs.v1.PeerStatus
-	nil,                         // 23: shotfs.v1.SiteState.NodeStatesEntry
-	(*Error)(nil),               // 24: shotfs.v1.Error
-	(*PolicyDocument)(nil),      // 25: shotfs.v1.PolicyDocument
-	(*SiteInfo)(nil),            // 26: shotfs.v1.SiteInfo
-	(*Link)(nil),                // 27: shotfs.v1.Link
-	(*Inode)(nil),               // 28: shotfs.v1.Inode
-	(*Version)(nil),             // 29: shotfs.v1.Version
-	(*Pin)(nil),                 // 30: shotfs.v1.Pin
-	(FileType)(0),               // 31: shotfs.v1.FileType
-	(*ChunkStamp)(nil),          // 32: shotfs.v1.ChunkStamp
-	(NodeState)(0),              // 33: shotfs.v1.NodeState
-	(*Mutation)(nil),            // 34: shotfs.v1.Mutation
-	(*MutationResult)(nil),      // 35: shotfs.v1.MutationResult
+	(WatchEventType)(0),           // 0: shotfs.v1.WatchEventType
+	(ChunkVerdict)(0),             // 1: shotfs.v1.ChunkVerdict
+	(*ReadRequest)(nil),           // 2: shotfs.v1.ReadRequest
+	(*ReadResponse)(nil),          // 3: shotfs.v1.ReadResponse
+	(*SiteState)(nil),             // 4: shotfs.v1.SiteState
+	(*Query)(nil),                 // 5: shotfs.v1.Query
+	(*ListQuery)(nil),             // 6: shotfs.v1.ListQuery
+	(*ResolveQuery)(nil),          // 7: shotfs.v1.ResolveQuery
+	(*DirectoryEntry)(nil),        // 8: shotfs.v1.DirectoryEntry
+	(*Answer)(nil),                // 9: shotfs.v1.Answer
+	(*RenewLeaseRequest)(nil),     // 10: shotfs.v1.RenewLeaseRequest
+	(*FailedSaveSummary)(nil),     // 11: shotfs.v1.FailedSaveSummary
+	(*RenewLeaseResponse)(nil),    // 12: shotfs.v1.RenewLeaseResponse
+	(*RelayRenewalsRequest)(nil),  // 13: shotfs.v1.RelayRenewalsRequest
+	(*RelayRenewalsResponse)(nil), // 14: shotfs.v1.RelayRenewalsResponse
+	(*SyncRequest)(nil),           // 15: shotfs.v1.SyncRequest
+	(*SyncResponse)(nil),          // 16: shotfs.v1.SyncResponse
+	(*WatchRequest)(nil),          // 17: shotfs.v1.WatchRequest
+	(*WatchEvent)(nil),            // 18: shotfs.v1.WatchEvent
+	(*WatchResponse)(nil),         // 19: shotfs.v1.WatchResponse
+	(*CheckChunksRequest)(nil),    // 20: shotfs.v1.CheckChunksRequest
+	(*CheckChunksResponse)(nil),   // 21: shotfs.v1.CheckChunksResponse
+	(*MetaStatusRequest)(nil),     // 22: shotfs.v1.MetaStatusRequest
+	(*MetaStatus)(nil),            // 23: shotfs.v1.MetaStatus
+	(*PeerStatus)(nil),            // 24: shotfs.v1.PeerStatus
+	nil,                           // 25: shotfs.v1.SiteState.NodeStatesEntry
+	(*Error)(nil),                 // 26: shotfs.v1.Error
+	(*PolicyDocument)(nil),        // 27: shotfs.v1.PolicyDocument
+	(*SiteInfo)(nil),              // 28: shotfs.v1.SiteInfo
+	(*Link)(nil),                  // 29: shotfs.v1.Link
+	(*Inode)(nil),                 // 30: shotfs.v1.Inode
+	(*Version)(nil),               // 31: shotfs.v1.Version
+	(*Pin)(nil),                   // 32: shotfs.v1.Pin
+	(FileType)(0),                 // 33: shotfs.v1.FileType
+	(*ChunkStamp)(nil),            // 34: shotfs.v1.ChunkStamp
+	(NodeState)(0),                // 35: shotfs.v1.NodeState
+	(*Mutation)(nil),              // 36: shotfs.v1.Mutation
+	(*MutationResult)(nil),        // 37: shotfs.v1.MutationResult
 }
 var file_meta_proto_depIdxs = []int32{
 	5,  // 0: shotfs.v1.ReadRequest.queries:type_name -> shotfs.v1.Query
 	9,  // 1: shotfs.v1.ReadResponse.answers:type_name -> shotfs.v1.Answer
 	4,  // 2: shotfs.v1.ReadResponse.site_state:type_name -> shotfs.v1.SiteState
-	24, // 3: shotfs.v1.ReadResponse.error:type_name -> shotfs.v1.Error
-	25, // 4: shotfs.v1.SiteState.policy:type_name -> shotfs.v1.PolicyDocument
-	26, // 5: shotfs.v1.SiteState.sites:type_name -> shotfs.v1.SiteInfo
-	23, // 6: shotfs.v1.SiteState.node_states:type_name -> shotfs.v1.SiteState.NodeStatesEntry
-	27, // 7: shotfs.v1.Query.lookup:type_name -> shotfs.v1.Link
+	26, // 3: shotfs.v1.ReadResponse.error:type_name -> shotfs.v1.Error
+	27, // 4: shotfs.v1.SiteState.policy:type_name -> shotfs.v1.PolicyDocument
+	28, // 5: shotfs.v1.SiteState.sites:type_name -> shotfs.v1.SiteInfo
+	25, // 6: shotfs.v1.SiteState.node_states:type_name -> shotfs.v1.SiteState.NodeStatesEntry
+	29, // 7: shotfs.v1.Query.lookup:type_name -> shotfs.v1.Link
 	6,  // 8: shotfs.v1.Query.list:type_name -> shotfs.v1.ListQuery
 	6,  // 9: shotfs.v1.Query.list_deleted:type_name -> shotfs.v1.ListQuery
 	7,  // 10: shotfs.v1.Query.resolve:type_name -> shotfs.v1.ResolveQuery
-	28, // 11: shotfs.v1.DirectoryEntry.inode:type_name -> shotfs.v1.Inode
-	24, // 12: shotfs.v1.Answer.error:type_name -> shotfs.v1.Error
-	28, // 13: shotfs.v1.Answer.inode:type_name -> shotfs.v1.Inode
+	30, // 11: shotfs.v1.DirectoryEntry.inode:type_name -> shotfs.v1.Inode
+	26, // 12: shotfs.v1.Answer.error:type_name -> shotfs.v1.Error
+	30, // 13: shotfs.v1.Answer.inode:type_name -> shotfs.v1.Inode
 	8,  // 14: shotfs.v1.Answer.entries:type_name -> shotfs.v1.DirectoryEntry
-	29, // 15: shotfs.v1.Answer.versions:type_name -> shotfs.v1.Version
-	30, // 16: shotfs.v1.RenewLeaseRequest.pins:type_name -> shotfs.v1.Pin
+	31, // 15: shotfs.v1.Answer.versions:type_name -> shotfs.v1.Version
+	32, // 16: shotfs.v1.RenewLeaseRequest.pins:type_name -> shotfs.v1.Pin
 	11, // 17: shotfs.v1.RenewLeaseRequest.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
-	0,  // 18: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
-	31, // 19: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
-	16, // 20: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
-	32, // 21: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
-	1,  // 22: shotfs.v1.CheckChunksResponse.verdicts:type_name -> shotfs.v1.ChunkVerdict
-	22, // 23: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
-	4,  // 24: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
-	11, // 25: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
-	33, // 26: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	2,  // 27: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
-	34, // 28: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
-	10, // 29: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
-	13, // 30: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
-	15, // 31: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
-	18, // 32: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
-	20, // 33: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
-	3,  // 34: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
-	35, // 35: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
-	12, // 36: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
-	14, // 37: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
-	17, // 38: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
-	19, // 39: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
-	21, // 40: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
-	34, // [34:41] is the sub-list for method output_type
-	27, // [27:34] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	10, // 18: shotfs.v1.RelayRenewalsRequest.renewals:type_name -> shotfs.v1.RenewLeaseRequest
+	12, // 19: shotfs.v1.RelayRenewalsResponse.common:type_name -> shotfs.v1.RenewLeaseResponse
+	0,  // 20: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
+	33, // 21: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
+	18, // 22: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
+	34, // 23: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
+	1,  // 24: shotfs.v1.CheckChunksResponse.verdicts:type_name -> shotfs.v1.ChunkVerdict
+	24, // 25: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
+	4,  // 26: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
+	11, // 27: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
+	35, // 28: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	2,  // 29: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
+	36, // 30: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
+	10, // 31: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
+	13, // 32: shotfs.v1.Meta.RelayRenewals:input_type -> shotfs.v1.RelayRenewalsRequest
+	15, // 33: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
+	17, // 34: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
+	20, // 35: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
+	22, // 36: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
+	3,  // 37: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
+	37, // 38: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
+	12, // 39: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
+	14, // 40: shotfs.v1.Meta.RelayRenewals:output_type -> shotfs.v1.RelayRenewalsResponse
+	16, // 41: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
+	19, // 42: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
+	21, // 43: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
+	23, // 44: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
+	37, // [37:45] is the sub-list for method output_type
+	29, // [29:37] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -1958,7 +2075,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
