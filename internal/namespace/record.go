@@ -13,7 +13,7 @@ import (
 // A stored record is the time at which this site applied it, its hash, and its hashed fields.
 const recordHeaderSize = numberSize + sha256.Size
 
-// inlineChunk is a chunk whose bytes, after those of mergedTail if any, are an element of Record.InlineData.
+// inlineChunk is a chunk whose bytes are an element of Record.InlineData, which may omit those of mergedTail.
 type inlineChunk struct {
 	*pb.Chunk
 	inode      uint64
@@ -34,7 +34,7 @@ func listInlineChunks(record *pb.Record) []inlineChunk {
 
 // assembleInlineData returns the whole content of chunk, or nil if a part of it was withheld.
 func (v *View) assembleInlineData(chunk inlineChunk, recordData []byte) []byte {
-	if chunk.mergedTail == nil || len(recordData) == 0 {
+	if chunk.mergedTail == nil || len(recordData) == 0 || len(recordData) == int(chunk.Length) {
 		return recordData
 	}
 	if tailData := v.readBytes(makeInlineKey(chunk.inode, chunk.mergedTail.Id)); tailData != nil {

@@ -126,7 +126,8 @@ func (v *View) readStreamHead(site core.SiteID, position uint64) (head streamHea
 	return head
 }
 
-// attachInlineData fills in record.InlineData for recipient, and returns its size.
+// attachInlineData fills in record.InlineData for recipient, and returns its size. It sends a
+// merged chunk whole: a restored site replays stable records, whose earlier tails may be deleted.
 func (v *View) attachInlineData(record *pb.Record, recipient core.SiteID) (size int) {
 	if recipient == 0 {
 		return 0
@@ -135,7 +136,6 @@ func (v *View) attachInlineData(record *pb.Record, recipient core.SiteID) (size 
 		var data []byte
 		if !v.isWithheld(chunk.inode, chunk.Id, recipient) {
 			data = v.readBytes(makeInlineKey(chunk.inode, chunk.Id))
-			data = data[min(len(data), int(chunk.mergedTail.GetLength())):]
 		}
 		record.InlineData = append(record.InlineData, data)
 		size += len(data)

@@ -20,7 +20,7 @@ import (
 
 // Five rounds on three sites inject each of these kinds at least once.
 const (
-	siteFaultKinds = "kill-site,cut-site,flip-chunk-bits,restore-site,destroy-site"
+	siteFaultKinds = "kill-site,cut-site,flip-chunk-bits,restore-servers,destroy-site"
 	nodeFaultKinds = "kill-leader,pause-leader,cut-leader-one-way,kill-volume,kill-mount,empty-meta-disk,old-meta-disk,full-volume-disk"
 	faultCount     = 35
 )

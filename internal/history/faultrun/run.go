@@ -82,10 +82,12 @@ func Run(ctx context.Context, options Options) (*history.Report, error) {
 		return nil, err
 	}
 	r := &run{options: options, cluster: cluster, startTime: time.Now(), sites: slices.Clone(options.Cluster.Topology.Sites)}
-	if err = r.injectFaults(ctx); err == nil {
-		err = errors.Join(r.clients.stopClients(r.sites...), r.auditSites(ctx), r.retryCommand(ctx, "fsck"))
+	// An interrupted fault may have left a mount paused, on which its client would wait.
+	err = errors.Join(r.injectFaults(ctx), cluster.Resume(context.WithoutCancel(ctx), devcluster.AllProcesses), r.clients.stopClients(r.sites...))
+	if err == nil {
+		err = errors.Join(r.auditSites(ctx), r.retryCommand(ctx, "fsck"))
 	}
-	err = errors.Join(err, cluster.Down(ctx), r.clients.stopClients(r.sites...), cluster.FindCrashes())
+	err = errors.Join(err, cluster.Down(ctx), cluster.FindCrashes())
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
