@@ -113,9 +113,9 @@ func (r *Replicator) runTerm(ctx context.Context) error {
 
 // runEventLoop advances the engine once per group of inputs, so batches form under load without a timer.
 func (r *runner) runEventLoop(ctx context.Context) error {
-	ticker, importTimer := time.NewTicker(tickInterval), time.NewTimer(0)
+	ticker, batchTimer := time.NewTicker(tickInterval), time.NewTimer(0)
 	defer ticker.Stop()
-	defer importTimer.Stop()
+	defer batchTimer.Stop()
 	start := time.Now()
 	for nextSummary := time.Duration(0); ; {
 		uptime := time.Since(start)
@@ -132,12 +132,12 @@ func (r *runner) runEventLoop(ctx context.Context) error {
 			nextSummary = uptime + summaryInterval
 			r.publishSummary()
 		}
-		if delay, isDeferred := r.engine.GetImportDelay(); isDeferred {
-			importTimer.Reset(delay)
+		if delay, isDeferred := r.engine.GetBatchDelay(); isDeferred {
+			batchTimer.Reset(delay)
 		}
 		select {
 		case <-r.wakeup:
-		case <-importTimer.C:
+		case <-batchTimer.C:
 		case <-ticker.C:
 		case <-ctx.Done():
 			return ctx.Err()

@@ -8,29 +8,32 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// A Raft entry costs every replica an fsync and four messages, however few records it has.
-// So imports are importInterval apart, and urgent ones have a budget of the same rate.
+// A Raft append costs every replica an fsync and four messages, however few records it has.
+// So imports and saves are proposed together, batchInterval apart. Urgent ones go earlier,
+// within a budget of the same rate.
 const (
-	importInterval    = 10 * time.Millisecond
-	urgentImportBurst = 16
+	batchInterval    = 10 * time.Millisecond
+	urgentBatchBurst = 16
 )
 
-// importLimiter decides when the next import may be proposed. Times are uptimes.
-type importLimiter struct {
-	nextTime time.Duration
-	// urgentRefillTime is when the token bucket of urgent imports is full again.
+// batchLimiter decides when the next batch may be proposed. Times are uptimes.
+type batchLimiter struct {
+	batchCount uint64
+	nextTime   time.Duration
+	// urgentRefillTime is when the token bucket of urgent batches is full again.
 	urgentRefillTime time.Duration
 }
 
-func (l *importLimiter) allowsImport(now time.Duration, isUrgent bool) bool {
-	return now >= l.nextTime || isUrgent && l.urgentRefillTime-now <= (urgentImportBurst-1)*importInterval
+func (l *batchLimiter) allowsBatch(now time.Duration, isUrgent bool) bool {
+	return now >= l.nextTime || isUrgent && l.urgentRefillTime-now <= (urgentBatchBurst-1)*batchInterval
 }
 
-func (l *importLimiter) recordImport(now time.Duration) {
+func (l *batchLimiter) recordBatch(now time.Duration) {
 	if now < l.nextTime {
-		l.urgentRefillTime = min(max(l.urgentRefillTime, now)+importInterval, now+urgentImportBurst*importInterval)
+		l.urgentRefillTime = min(max(l.urgentRefillTime, now)+batchInterval, now+urgentBatchBurst*batchInterval)
 	}
-	l.nextTime = now + importInterval
+	l.batchCount++
+	l.nextTime = now + batchInterval
 }
 
 // isBulkRecord reports whether record saves a file without inline bytes, or is the work of placement or expiry.
@@ -47,22 +50,45 @@ func (e *Engine) markUrgent(vector core.Vector) {
 	}
 }
 
-// isImportDue never delays a full segment, so batching does not limit a catch-up.
-func (e *Engine) isImportDue() bool {
-	size, isUrgent := 0, false
+// isBatchDue never delays a full segment, so batching does not limit a catch-up.
+func (e *Engine) isBatchDue() bool {
+	size, isUrgent := 0, e.hasUrgentSave
 	for stream := range e.streams.all() {
 		queue := &e.inboxes[stream]
 		size, isUrgent = size+queue.size, isUrgent || queue.urgent > queue.proposed
 	}
-	return size >= segmentSize || e.importLimiter.allowsImport(e.uptime, isUrgent)
+	return size >= segmentSize || e.batchLimiter.allowsBatch(e.uptime, isUrgent)
 }
 
-// GetImportDelay returns the time until Advance can import records that it has deferred, if there are any.
-func (e *Engine) GetImportDelay() (delay time.Duration, isDeferred bool) {
-	for stream := range e.streams.all() {
-		if queue := &e.inboxes[stream]; queue.proposed < queue.received && e.uptime < e.importLimiter.nextTime {
-			return e.importLimiter.nextTime - e.uptime, true
-		}
+// proposeBatch proposes the waiting imports and releases the waiting saves, if a batch is due.
+func (e *Engine) proposeBatch() {
+	if e.isBatchDue() && (e.proposeImports() || e.hasWaitingSave) {
+		e.batchLimiter.recordBatch(e.uptime)
+		e.hasWaitingSave, e.hasUrgentSave = false, false
+		e.resumeTasks()
 	}
-	return 0, false
+}
+
+// waitForBatch delays only a save that waits for another site anyway, so serial local operations stay fast.
+func (t *task) waitForBatch(mutation *pb.Mutation) error {
+	if !waitsForOutage(mutation) || t.isOnlySite() {
+		return nil
+	}
+	isInline := func(chunk *pb.Chunk) bool { return len(chunk.GetInlineData()) > 0 }
+	t.hasWaitingSave = true
+	t.hasUrgentSave = t.hasUrgentSave || slices.ContainsFunc(mutation.GetCommitFile().GetVersion().GetChunks(), isInline)
+	batchCount := t.batchLimiter.batchCount
+	if err := t.waitUntil(func() bool { return t.batchLimiter.batchCount > batchCount }); err != nil {
+		return err
+	}
+	return t.checkActive()
+}
+
+// GetBatchDelay returns the time until Advance can propose what it has deferred, if there is anything.
+func (e *Engine) GetBatchDelay() (delay time.Duration, isDeferred bool) {
+	isDeferred = e.hasWaitingSave
+	for stream := range e.streams.all() {
+		isDeferred = isDeferred || e.inboxes[stream].proposed < e.inboxes[stream].received
+	}
+	return e.batchLimiter.nextTime - e.uptime, isDeferred && e.uptime < e.batchLimiter.nextTime
 }

@@ -10,13 +10,13 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-func TestImportRateIsBounded(t *testing.T) {
-	for isUrgent, maxCount := range map[bool]int{false: 100, true: 200 + urgentImportBurst} {
-		var limiter importLimiter
+func TestBatchRateIsBounded(t *testing.T) {
+	for isUrgent, maxCount := range map[bool]int{false: 100, true: 200 + urgentBatchBurst} {
+		var limiter batchLimiter
 		count := 0
 		for now := time.Duration(0); now < time.Second; now += 100 * time.Microsecond {
-			if limiter.allowsImport(now, isUrgent) {
-				limiter.recordImport(now)
+			if limiter.allowsBatch(now, isUrgent) {
+				limiter.recordBatch(now)
 				count++
 			}
 		}
@@ -42,14 +42,14 @@ func TestOnlyBulkRecordsAreDeferred(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			engine := &Engine{}
-			engine.importLimiter.recordImport(0)
+			engine.batchLimiter.recordBatch(0)
 			engine.SetUptime(time.Millisecond)
 			engine.getInbox(stream).addRecord(&pb.Record{Position: 1, Effects: save})
-			require.False(t, engine.isImportDue())
-			delay, _ := engine.GetImportDelay()
-			require.Equal(t, importInterval-time.Millisecond, delay)
+			require.False(t, engine.isBatchDue())
+			delay, _ := engine.GetBatchDelay()
+			require.Equal(t, batchInterval-time.Millisecond, delay)
 			trigger(engine)
-			require.True(t, engine.isImportDue())
+			require.True(t, engine.isBatchDue())
 		})
 	}
 }

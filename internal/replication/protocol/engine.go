@@ -71,10 +71,12 @@ type Engine struct {
 	inboxes          [core.MaxSiteID + 1]inbox
 	streams          siteSet // Streams whose inbox has been used.
 	importsInFlight  int
-	importLimiter    importLimiter
 	unsentRecords    []*pb.Record
 	unsentHeads      map[core.SiteID]*pb.StreamHead
 	replicatedPrefix uint64 // A second site has applied the own stream up to here.
+
+	batchLimiter                  batchLimiter
+	hasWaitingSave, hasUrgentSave bool
 
 	lastRequestID  uint64
 	pendingCalls   map[uint64]*pendingCall
@@ -116,7 +118,6 @@ func (e *Engine) Advance(uptime time.Duration) error {
 	// Records leave before the responses and heartbeats whose vectors include them.
 	e.pushRecords()
 	e.sendAcknowledgements()
-	e.proposeImports()
 	if uptime >= e.nextHeartbeat {
 		e.nextHeartbeat = uptime + heartbeatInterval
 		e.computeRoutes()
@@ -128,6 +129,7 @@ func (e *Engine) Advance(uptime time.Duration) error {
 		e.expireExports()
 	}
 	e.resumeTasks()
+	e.proposeBatch()
 	return e.failure
 }
 

@@ -73,20 +73,21 @@ func (e *Engine) resetInboxes() {
 }
 
 // proposeImports moves records whose dependencies are applied or proposed into the Raft log.
-func (e *Engine) proposeImports() {
-	for e.importsInFlight < maxImportsInFlight && e.isImportDue() {
+func (e *Engine) proposeImports() (hasProposed bool) {
+	for e.importsInFlight < maxImportsInFlight {
 		records := e.takeImportableRecords()
 		if len(records) == 0 {
-			return
+			break
 		}
 		e.importsInFlight++
-		e.importLimiter.recordImport(e.uptime)
+		hasProposed = true
 		command := &pb.Command{Step: &pb.Command_Import{Import: &pb.ImportCommand{Records: records}}}
 		e.proposeCommand(command, func(_ *namespace.Result, err error) {
 			e.importsInFlight--
 			e.finishImport(records, err)
 		})
 	}
+	return hasProposed
 }
 
 // takeImportableRecords returns up to segmentSize of records, in causal order.

@@ -94,6 +94,9 @@ func (t *task) requireSecondSite(mutation *pb.Mutation, condition func() bool) e
 
 // executeMutation commits mutation here, borrowing objects as needed, unless another site owns more of them.
 func (t *task) executeMutation(mutation *pb.Mutation) (outcome, error) {
+	if err := t.waitForBatch(mutation); err != nil {
+		return outcome{}, err
+	}
 	var holds holdList
 	defer t.releaseHolds(&holds)
 	for {
