@@ -14,6 +14,7 @@ func TestRestoredSiteReplaysAppendsWhoseEarlierTailsWereCollected(t *testing.T) 
 	c := newTestCluster(t)
 	backup := c.openSite(c.mum.id)
 	backup.installFrom(c.mum)
+	c.sites = c.sites[:len(c.sites)-1] // A backup imports nothing.
 	for range lineCount {
 		c.lon.requireSuccess(c.lon.newAppend("/log", line))
 	}
