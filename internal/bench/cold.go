@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	coldWriterCount = 16
-	coldTimeout     = 10 * time.Minute // Of saving, placing or reading one shot.
+	// Writers keep about coldBytesInFlight in flight, so that small frames also fill the links.
+	coldBytesInFlight  = 200e6
+	maxColdWriterCount = 256
+	coldTimeout        = 10 * time.Minute // Of saving, placing or reading one shot.
 )
 
 // ColdShot is a frame sequence whose bytes depend only on its fields, so that one
@@ -58,7 +60,7 @@ func (s ColdShot) SaveFrames(ctx context.Context, target Target) error {
 		return err
 	}
 	writers, ctx := errgroup.WithContext(ctx)
-	writers.SetLimit(coldWriterCount)
+	writers.SetLimit(int(min(1+coldBytesInFlight/s.FrameSize, maxColdWriterCount)))
 	for index := range s.FrameCount {
 		writers.Go(func() error {
 			if err := ctx.Err(); err != nil {

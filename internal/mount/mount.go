@@ -26,6 +26,9 @@ import (
 // maxBackgroundRequests bounds concurrent read-ahead, writeback and RELEASE requests.
 const maxBackgroundRequests = 64
 
+// maxDirtyPagePercentage leaves the rest to local disks, which the mount's own spill files need.
+const maxDirtyPagePercentage = 50
+
 // Options configure a mount. The endpoint's certificate selects the site, the
 // subtree and whether the mount is read-only.
 type Options struct {
@@ -136,6 +139,7 @@ func (fs *fileSystem) serve(ctx context.Context) error {
 		return errors.Join(fmt.Errorf("statx %s: %w", fs.mountPoint, err), mountpoint.Detach(fs.mountPoint))
 	}
 	fs.device, fs.entries = root.device, fsclient.NewEntryCache(fs.client, fs.delegations)
+	raiseDirtyPageLimit(root.device)
 	holderContext, stopHolder := context.WithCancel(ctx)
 	defer stopHolder()
 	go fs.holdDelegations(holderContext)
@@ -150,6 +154,15 @@ func (fs *fileSystem) serve(ctx context.Context) error {
 		return fs.commitDrafts()
 	case <-ctx.Done():
 		return fs.shutDown()
+	}
+}
+
+// raiseDirtyPageLimit lets the mount on device use maxDirtyPagePercentage of the
+// machine's dirty pages. Only root may; other users keep the kernel's 1%.
+func raiseDirtyPageLimit(device uint64) {
+	path := fmt.Sprintf("/sys/class/bdi/%d:%d/max_ratio", unix.Major(device), unix.Minor(device))
+	if err := os.WriteFile(path, fmt.Append(nil, maxDirtyPagePercentage), 0); err != nil {
+		slog.Info("the kernel's default limit of dirty pages remains, which slows bursts of writes", "error", err)
 	}
 }
 
