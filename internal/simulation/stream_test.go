@@ -77,6 +77,18 @@ func TestTrafficIsRelayedAroundDeadLinks(t *testing.T) {
 	}
 }
 
+func TestFetchLeavesASourceWhoseBulkChannelIsStalled(t *testing.T) {
+	s := newScenario(t)
+	s.withholdStream(s.van, s.lon)
+	s.van.saveFile("frame")
+	// Heartbeats pass, as they do when a link keeps its connections but admits no new one.
+	s.dropsMessage = func(path link, envelope *pb.Envelope) bool {
+		return path == link{s.van.id, s.lon.id} && envelope.GetChannel() != 0
+	}
+	s.runFor(3 * time.Second)
+	require.NotNil(t, s.lon.findInode(newLink(s.van.directory, "frame")))
+}
+
 func TestOutageFailsInBoundedTimeAndThenAtOnce(t *testing.T) {
 	s := newScenario(t)
 	s.isolateSite(s.van.site)

@@ -13,6 +13,9 @@ const (
 	fetchSize = 8 << 20
 	// relayDelay is how long a record that a third site has may take to arrive from its own site.
 	relayDelay = 200 * time.Millisecond
+	// fetchStallTimeout is how long a fetch may deliver nothing. It covers a request and a new
+	// connection on the longest link. The bulk channel can stall while heartbeats still pass.
+	fetchStallTimeout = 1500 * time.Millisecond
 )
 
 // startFetches requests the records that peers have and that pushes have not delivered.
@@ -70,7 +73,7 @@ func (e *Engine) chooseFetchSource(stream core.SiteID) core.SiteID {
 	return best
 }
 
-// fetchRecords performs one fetch, and abandons it as soon as the source goes silent.
+// fetchRecords performs one fetch, and abandons it as soon as it stalls or the source goes silent.
 func (t *task) fetchRecords(stream core.SiteID) {
 	source, after := t.chooseFetchSource(stream), t.getInbox(stream).received
 	if source == 0 {
@@ -85,7 +88,10 @@ func (t *task) fetchRecords(stream core.SiteID) {
 			t.requireRecovery("a peer has trimmed records that this site lacks", source)
 		}
 	})
-	_ = t.waitUntil(func() bool { return fetch.finished || !t.wasHeardWithin(source, linkTimeout) })
+	hasEnded := func() bool { return fetch.finished || !t.wasHeardWithin(source, linkTimeout) }
+	for received := after; t.waitAtMost(fetchStallTimeout, hasEnded) == nil && !hasEnded() && t.getInbox(stream).received > received; {
+		received = t.getInbox(stream).received
+	}
 	fetch.cancel()
 	queue := t.getInbox(stream)
 	queue.failedSource = 0
