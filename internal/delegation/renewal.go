@@ -19,6 +19,11 @@ const (
 	renewalInterval = leaseDuration * 2 / 5
 	// maxReconnectDelay spreads the new sessions of a site after a failover.
 	maxReconnectDelay = 3 * time.Second
+	// maxRefusalDelay replaces it after the leader refused a renewal for its rate limit.
+	maxRefusalDelay = 2 * time.Minute
+	// A renewal costs two requests, one of them at the leader. A holder that is used fewer
+	// than minUseCount times in renewalInterval sends its lookups to a replica instead.
+	minUseCount = 16
 )
 
 // HolderOptions connect a Holder to its site and to its caches.
@@ -38,19 +43,29 @@ func (h *Holder) Run(ctx context.Context, options HolderOptions) {
 		err := h.runSession(ctx, options)
 		h.revokeAllGrants()
 		slog.Debug("a delegation session ended", "error", err)
-		if core.Sleep(ctx, rand.N(maxReconnectDelay)) != nil {
+		maxDelay := maxReconnectDelay
+		if core.GetKind(err) == core.KindWouldBlock {
+			maxDelay = maxRefusalDelay
+		}
+		if core.Sleep(ctx, rand.N(maxDelay)) != nil {
 			return
 		}
 	}
 }
 
 func (h *Holder) waitForUse(ctx context.Context) error {
-	select {
-	case <-h.isUsed:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+	var windowStart time.Time
+	for useCount := 0; useCount < minUseCount; useCount++ {
+		select {
+		case <-h.isUsed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if time.Since(windowStart) > renewalInterval {
+			windowStart, useCount = time.Now(), 0
+		}
 	}
+	return nil
 }
 
 // holderSession is the client's side of one stream.

@@ -2,7 +2,10 @@ package delegation
 
 import (
 	"context"
+	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -10,6 +13,10 @@ import (
 
 // confirmationTimeout ends the sessions of a leader that has lost its quorum.
 const confirmationTimeout = 3 * time.Second
+
+// maxRenewalsPerSecond admits about 64 busy holders per site. It bounds the load on the
+// leader, and the number of mounts whose failure can delay a command.
+const maxRenewalsPerSecond = 640
 
 // Service implements pb.DelegationServer.
 type Service struct {
@@ -20,6 +27,14 @@ type Service struct {
 	// Table.RecallKeys before the call is applied or refused, and a quorum has
 	// confirmed that this node leads.
 	ConfirmLeadership func(ctx context.Context) (index, term uint64, err error)
+
+	initializeLimiter sync.Once
+	renewalLimiter    *rate.Limiter
+}
+
+func (s *Service) admitRenewal() bool {
+	s.initializeLimiter.Do(func() { s.renewalLimiter = rate.NewLimiter(maxRenewalsPerSecond, maxRenewalsPerSecond/4) })
+	return s.renewalLimiter.Allow()
 }
 
 // Hold serves one session.
@@ -63,6 +78,9 @@ func (s *Service) receiveRequests(stream pb.Delegation_HoldServer, holder *sessi
 		request, err := stream.Recv()
 		if err != nil {
 			return err
+		}
+		if request.GetRenew() && !s.admitRenewal() {
+			return core.Errorf(core.KindWouldBlock, "the site exceeds its limit of %d renewals a second", maxRenewalsPerSecond)
 		}
 		if err := s.Table.applyRequest(holder, request); err != nil {
 			return err
