@@ -5,8 +5,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tallowmere/shotfs/internal/core"
 )
+
+// renewalCost is what a renewal costs, in barriers. A lease that saves fewer is not renewed.
+const renewalCost = 3
 
 // Grant is the delegation of one key. What a read that began after AcquireGrant
 // returned it says about that key is current while the lease and the grant are valid.
@@ -27,8 +32,9 @@ type lease struct {
 // Holder is a client's set of delegations. Its methods never wait for the network:
 // Run obtains keys and renews the lease, and only while they are being used.
 type Holder struct {
-	lease  atomic.Pointer[lease]
-	isUsed chan struct{} // Has an element if GetLease was called since the last renewal.
+	lease    atomic.Pointer[lease]
+	isUsed   chan struct{} // Has an element if GetLease was called faster than rareUses allows since the last renewal.
+	rareUses *rate.Limiter
 
 	mutex       sync.Mutex
 	grants      map[Key]*Grant
@@ -37,16 +43,25 @@ type Holder struct {
 
 // NewHolder returns a Holder that has no lease until Run is called.
 func NewHolder() *Holder {
-	return &Holder{isUsed: make(chan struct{}, 1), grants: map[Key]*Grant{}, unrequested: map[Key]*Grant{}}
+	return &Holder{
+		isUsed: make(chan struct{}, 1), rareUses: rate.NewLimiter(rate.Every(renewalInterval/renewalCost), renewalCost),
+		grants: map[Key]*Grant{}, unrequested: map[Key]*Grant{},
+	}
+}
+
+func (h *Holder) recordUse() {
+	if len(h.isUsed) == 0 && !h.rareUses.Allow() {
+		select {
+		case h.isUsed <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // GetLease returns how long valid grants remain usable, which may be negative, and
 // a Raft index at which what they cover was current.
 func (h *Holder) GetLease() (remaining time.Duration, index uint64) {
-	select {
-	case h.isUsed <- struct{}{}:
-	default:
-	}
+	h.recordUse()
 	current := h.lease.Load()
 	if current == nil {
 		return 0, 0
