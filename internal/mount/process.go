@@ -6,6 +6,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -68,7 +69,19 @@ func readStatusNumber(thread uint32, fieldName string) uint32 {
 	return uint32(value)
 }
 
-func getProcessID(thread uint32) uint32 { return readStatusNumber(thread, "Tgid") }
+// lastProcessID is the latest result of getProcessID.
+var lastProcessID atomic.Uint32
+
+// getProcessID runs under the kernel's directory lock in CREATE, so it avoids /proc if it can:
+// tgkill with signal 0 sends nothing, and succeeds only if thread belongs to the process.
+func getProcessID(thread uint32) uint32 {
+	process := lastProcessID.Load()
+	if unix.Tgkill(int(process), int(thread), 0) != nil {
+		process = readStatusNumber(thread, "Tgid")
+		lastProcessID.Store(process)
+	}
+	return process
+}
 
 func getParentProcessID(process uint32) uint32 { return readStatusNumber(process, "PPid") }
 

@@ -18,6 +18,8 @@ import (
 
 const (
 	serverHandshakeTimeout = 20 * time.Second
+	// streamWorkerCount goroutines keep their grown stacks between calls. Further calls get new ones.
+	streamWorkerCount = 256
 	// shutdownTimeout is how long Serve lets running calls finish. It is short
 	// because long-lived streams never finish, and callers fail over anyway.
 	shutdownTimeout = 250 * time.Millisecond
@@ -44,6 +46,7 @@ func (e *Endpoint) NewServer(rules Rules, options ...grpc.ServerOption) *grpc.Se
 		grpc.ConnectionTimeout(serverHandshakeTimeout),
 		grpc.ChainUnaryInterceptor(interceptor.interceptCall),
 		grpc.ChainStreamInterceptor(interceptor.interceptStream),
+		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.MaxRecvMsgSize(core.MaxMessageSize),
 		grpc.MaxSendMsgSize(core.MaxMessageSize),
 		grpc.StaticStreamWindowSize(streamWindowSize),

@@ -17,6 +17,13 @@ const (
 	maxGroupSize         = 32 << 20
 )
 
+// A group below smallGroupSize costs mostly its two syncs, so such groups start at least
+// smallGroupInterval apart. A save spends far longer waiting for its off-site copy.
+const (
+	smallGroupSize     = 1 << 20
+	smallGroupInterval = 8 * time.Millisecond
+)
+
 // request is one call of Delete if deletions is set, and of Put otherwise.
 type request struct {
 	info      Info
@@ -48,7 +55,8 @@ func (s *Store) submitRequest(r *request) error {
 func (s *Store) runCommitter() {
 	defer close(s.stopped)
 	for first := range s.requests {
-		s.groupStart.Store(new(time.Now()))
+		startTime := time.Now()
+		s.groupStart.Store(&startTime)
 		g := &group{store: s, batch: s.index.NewIndexedBatch(), state: *s.state.Load()}
 		err := g.addRequest(first)
 		for err == nil && len(s.requests) > 0 && len(g.requests) < maxGroupRequestCount && g.size < maxGroupSize {
@@ -56,9 +64,13 @@ func (s *Store) runCommitter() {
 		}
 		err = g.finishCommit(err)
 		s.groupStart.Store(nil)
+		isConcurrent := len(g.requests) > 1 || len(s.requests) > 0 // A serial caller gains nothing by waiting.
 		for _, r := range g.requests {
 			r.err = cmp.Or(r.err, err)
 			close(r.done)
+		}
+		if isConcurrent && g.size < smallGroupSize {
+			time.Sleep(smallGroupInterval - time.Since(startTime))
 		}
 	}
 }
