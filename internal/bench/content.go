@@ -39,7 +39,7 @@ func (h contentHeader) newReader() io.Reader {
 
 // writeContent overwrites path in place, as renderers do, and returns how long close took.
 func writeContent(path string, header contentHeader) (closeLatency time.Duration, err error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
+	file, err := createUnpolledFile(path)
 	if err != nil {
 		return 0, err
 	}

@@ -77,6 +77,7 @@ type deliverRun struct {
 	target    Target
 	options   DeliverOptions
 	worker    Worker
+	writers   writerPool // May be nil.
 	load      ClusterLoad
 	id        uint64
 	directory string // Holds every file of the run.
@@ -123,6 +124,8 @@ func RunDeliverWorker(ctx context.Context, target Target, options DeliverOptions
 		return nil, fmt.Errorf("watch the manifests: %w", err)
 	}
 	defer stopWatching()
+	run.writers = startWriterPool(min(int(options.FramesPerMinute/60), maxConcurrentOperations))
+	defer close(run.writers)
 	var renderDuration time.Duration
 	run.load, err = run.stressCluster(ctx, func() { renderDuration = run.generateLoad(ctx) })
 	if err != nil {

@@ -123,7 +123,9 @@ func (s Site) computeCloseFloor(size int64) time.Duration {
 func (r *deliverRun) writeFrame(frame frameID, generation uint64, scheduledTime time.Time) error {
 	site := r.sequences[frame.Sequence].site
 	path := site.GetPath(frame.Number, r.getFramePath(frame))
-	closeLatency, err := writeContent(path, r.newFrameHeader(frame, generation))
+	var closeLatency time.Duration
+	var err error
+	r.writers.runWriter(func() { closeLatency, err = writeContent(path, r.newFrameHeader(frame, generation)) })
 	r.frameSave.recordSample(time.Since(scheduledTime), err)
 	r.frameClose.recordSample(closeLatency, err)
 	if floor := site.computeCloseFloor(r.options.FrameSize); floor > 0 {

@@ -2,12 +2,16 @@ package cli
 
 import (
 	"errors"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/bench"
 	"github.com/tallowmere/shotfs/internal/config"
 )
+
+// deliverMountCount stands for a farm: the kernel lets each mount create one file at a time in a directory.
+const deliverMountCount = 12
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchDeliverCommand) }
 
@@ -25,6 +29,7 @@ after a stale, torn or dangling read, or an operation that failed or timed out.`
 	workerFlags := addBenchWorkerFlags(command)
 	addConfigFlag(command)
 	flags := command.Flags()
+	targetFlags.mountCount, flags.Lookup("mounts").DefValue = deliverMountCount, strconv.Itoa(deliverMountCount)
 	flags.Var((*config.Duration)(&options.Duration), "duration", "length of the load")
 	flags.Float64Var(&options.FramesPerMinute, "rate", options.FramesPerMinute, "`FRAMES` per minute")
 	frameSize := config.Size(options.FrameSize)
