@@ -18,7 +18,7 @@ const (
 	filerGRPCService
 )
 
-// seaweedRoot is the replicated directory. With "/", filer.sync 4.18 does not replicate renames.
+// seaweedRoot is the replicated directory.
 const seaweedRoot = "/studio"
 
 // A new master refuses to create volumes for its first 10 s.
