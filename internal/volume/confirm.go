@@ -43,12 +43,13 @@ func (c *confirmation) addResponse(indexes []int, response *pb.ConfirmChunksResp
 }
 
 // planRound takes the next remaining volume of each chunk that site has not confirmed.
+// Verification asks every volume, so that each corrupt copy is found and repaired.
 func (c *confirmation) planRound(site core.Location) map[*peers.Peer][]int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	indexesByPeer := map[*peers.Peer][]int{}
 	for index, volumes := range c.remainingVolumes {
-		if len(volumes) == 0 || core.LocationSet(c.locations[index]).Contains(site) {
+		if len(volumes) == 0 || !c.verify && core.LocationSet(c.locations[index]).Contains(site) {
 			delete(c.remainingVolumes, index)
 		} else {
 			indexesByPeer[volumes[0]] = append(indexesByPeer[volumes[0]], index)

@@ -46,6 +46,17 @@ func TestScrubRepairsTwoCorruptCopiesFromEachOther(t *testing.T) {
 	}
 }
 
+func TestVerifyRepairsTheSecondLocalCopy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2})
+	chunk := c.saveChunk(frameSize)
+	secondName := c.rankVolumes(lon, chunk)[1]
+	flipBit(t, c.GetNode(secondName).DataDirectory, chunk, 0)
+	_, err := c.clients[lon].Verify(t.Context(), []*pb.Chunk{chunk.Chunk})
+	require.NoError(t, err)
+	c.waitForIntactCopy(secondName, chunk)
+}
+
 func TestCorruptCopiesAreNeitherServedNorVerified(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 1, withBucket: true})
