@@ -75,6 +75,11 @@ func NewTarget(sites []Site) (Target, error) {
 	return target, nil
 }
 
+// getSite returns the site called name, which must be one of t.Sites.
+func (t Target) getSite(name string) Site {
+	return t.Sites[slices.IndexFunc(t.Sites, func(site Site) bool { return site.Name == name })]
+}
+
 // addClients adds the sites and clients of another worker's target.
 func (t *Target) addClients(other Target) {
 	t.ClientCount += other.ClientCount

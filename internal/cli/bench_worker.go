@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/bench"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/transport"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchMergeCommand) }
@@ -98,4 +99,14 @@ func (f *benchWorkerFlags) runWorkerOnTarget(command *cobra.Command, targetFlags
 	}
 	target.Sites = bench.ListSites(cluster, map[string][]string{site.Name: sites[0].Directories})
 	return f.runWorker(command, site.Name, func(worker bench.Worker) (any, error) { return workload(target, worker) })
+}
+
+// runWorkerWithEndpoint is runWorkerOnTarget for a workload that also calls the cluster's nodes.
+func (f *benchWorkerFlags) runWorkerWithEndpoint(command *cobra.Command, targetFlags *benchTargetFlags, workload func(bench.Target, *transport.Endpoint, bench.Worker) (any, error)) error {
+	endpoint, err := openEndpoint(command, "")
+	if err != nil {
+		return err
+	}
+	defer endpoint.Close()
+	return f.runWorkerOnTarget(command, targetFlags, func(target bench.Target, worker bench.Worker) (any, error) { return workload(target, endpoint, worker) })
 }
