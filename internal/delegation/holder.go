@@ -1,17 +1,13 @@
 package delegation
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tallowmere/shotfs/internal/core"
 )
-
-// renewalCost is what a renewal costs, in barriers. A lease that saves fewer is not renewed.
-const renewalCost = 3
 
 // Grant is the delegation of one key. What a read that began after AcquireGrant
 // returned it says about that key is current while the lease and the grant are valid.
@@ -29,39 +25,34 @@ type lease struct {
 	index      uint64
 }
 
-// Holder is a client's set of delegations. Its methods never wait for the network:
+// Holder is a client's set of delegations. Lookups never wait for them:
 // Run obtains keys and renews the lease, and only while they are being used.
 type Holder struct {
-	lease    atomic.Pointer[lease]
-	isUsed   chan struct{} // Has an element if GetLease was called faster than rareUses allows since the last renewal.
-	rareUses *rate.Limiter
+	lease  atomic.Pointer[lease]
+	isUsed chan struct{} // Has an element if GetLease was called since waitForUse last counted a call.
 
-	mutex       sync.Mutex
-	grants      map[Key]*Grant
-	unrequested map[Key]*Grant
+	mutex                sync.Mutex
+	grants               map[Key]*Grant
+	unrequested          map[Key]*Grant
+	unrequestedActivated chan struct{} // Closed once the grants that are now unrequested are active.
 }
 
 // NewHolder returns a Holder that has no lease until Run is called.
 func NewHolder() *Holder {
 	return &Holder{
-		isUsed: make(chan struct{}, 1), rareUses: rate.NewLimiter(rate.Every(renewalInterval/renewalCost), renewalCost),
-		grants: map[Key]*Grant{}, unrequested: map[Key]*Grant{},
-	}
-}
-
-func (h *Holder) recordUse() {
-	if len(h.isUsed) == 0 && !h.rareUses.Allow() {
-		select {
-		case h.isUsed <- struct{}{}:
-		default:
-		}
+		unrequestedActivated: make(chan struct{}),
+		isUsed:               make(chan struct{}, 1),
+		grants:               map[Key]*Grant{}, unrequested: map[Key]*Grant{},
 	}
 }
 
 // GetLease returns how long valid grants remain usable, which may be negative, and
 // a Raft index at which what they cover was current.
 func (h *Holder) GetLease() (remaining time.Duration, index uint64) {
-	h.recordUse()
+	select {
+	case h.isUsed <- struct{}{}:
+	default:
+	}
 	current := h.lease.Load()
 	if current == nil {
 		return 0, 0
@@ -86,15 +77,31 @@ func (h *Holder) AcquireGrant(key Key) *Grant {
 	return nil
 }
 
-func (h *Holder) takeUnrequestedGrants() (map[Key]*Grant, error) {
+// WaitForGrants waits for the keys of earlier calls of AcquireGrant, for at most confirmationTimeout.
+func (h *Holder) WaitForGrants(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	h.mutex.Lock()
+	activated := h.unrequestedActivated
+	h.mutex.Unlock()
+	select {
+	case <-activated:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// takeUnrequestedGrants also returns a channel for the caller to close once they are active.
+func (h *Holder) takeUnrequestedGrants() (map[Key]*Grant, chan<- struct{}, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if len(h.grants) == maxSessionKeyCount {
-		return nil, core.Errorf(core.KindTooLarge, "the session has reached its limit of %d keys", maxSessionKeyCount)
+		return nil, nil, core.Errorf(core.KindTooLarge, "the session has reached its limit of %d keys", maxSessionKeyCount)
 	}
-	grants := h.unrequested
-	h.unrequested = map[Key]*Grant{}
-	return grants, nil
+	grants, activated := h.unrequested, h.unrequestedActivated
+	h.unrequested, h.unrequestedActivated = map[Key]*Grant{}, make(chan struct{})
+	return grants, activated, nil
 }
 
 func (h *Holder) activateGrants(grants map[Key]*Grant) {

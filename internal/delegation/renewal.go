@@ -2,6 +2,7 @@ package delegation
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -17,6 +18,8 @@ import (
 
 const (
 	renewalInterval = leaseDuration * 2 / 5
+	// idleTimeout ends an unused session, which frees its keys at the leader.
+	idleTimeout = time.Minute
 	// maxReconnectDelay spreads the new sessions of a site after a failover.
 	maxReconnectDelay = 3 * time.Second
 	// maxRefusalDelay replaces it after the leader refused a renewal for its rate limit.
@@ -47,7 +50,7 @@ func (h *Holder) Run(ctx context.Context, options HolderOptions) {
 		if core.GetKind(err) == core.KindWouldBlock {
 			maxDelay = maxRefusalDelay
 		}
-		if core.Sleep(ctx, rand.N(maxDelay)) != nil {
+		if core.GetKind(err) != core.KindTooLarge && core.Sleep(ctx, rand.N(maxDelay)) != nil {
 			return
 		}
 	}
@@ -124,8 +127,10 @@ func (s *holderSession) renewWhileUsed(ctx context.Context) error {
 		if err := s.renewLease(ctx); err != nil {
 			return err
 		}
-		if core.Sleep(ctx, renewalInterval) != nil || s.holder.waitForUse(ctx) != nil {
-			return ctx.Err()
+		idleContext, cancel := context.WithTimeout(ctx, idleTimeout)
+		err := errors.Join(core.Sleep(ctx, renewalInterval), s.holder.waitForUse(idleContext))
+		if cancel(); err != nil {
+			return err
 		}
 	}
 }
@@ -134,7 +139,7 @@ func (s *holderSession) renewWhileUsed(ctx context.Context) error {
 func (s *holderSession) renewLease(ctx context.Context) error {
 	defer time.AfterFunc(confirmationTimeout, s.cancel).Stop() // The leader may be paused.
 	renewed := &lease{expiryTime: time.Now().Add(leaseDuration)}
-	grants, err := s.holder.takeUnrequestedGrants()
+	grants, activated, err := s.holder.takeUnrequestedGrants()
 	if err != nil {
 		return err
 	}
@@ -148,6 +153,7 @@ func (s *holderSession) renewLease(ctx context.Context) error {
 	case renewed.index = <-s.renewedIndexes:
 		s.holder.activateGrants(grants)
 		s.holder.lease.Store(renewed)
+		close(activated)
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()

@@ -12,8 +12,12 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// maxTableKeyCount bounds the keys of all sessions together.
-const maxTableKeyCount = 4 << 20
+// Once all sessions together have maxTableKeyCount keys, a session can grow only
+// to reservedKeyCount, which leaves every mount enough for its directories.
+const (
+	maxTableKeyCount = 4 << 20
+	reservedKeyCount = 512
+)
 
 // Table is a meta node's record of the delegations that it granted. It is not
 // replicated: a new leader proposes nothing for MaxRecallDuration instead.
@@ -131,9 +135,12 @@ func (t *Table) applyRequest(holder *session, request *pb.DelegationRequest) err
 		holder.acknowledgedCount = count
 		holder.changed.Broadcast()
 	}
-	addedCount := len(request.GetKeys())
-	if len(holder.keys)+len(holder.unsent.GetRecalledKeys())+addedCount > maxSessionKeyCount || t.keyCount+addedCount > maxTableKeyCount {
-		return core.Errorf(core.KindTooLarge, "%d more keys exceed the limit of %d for a session or %d for a site", addedCount, maxSessionKeyCount, maxTableKeyCount)
+	addedCount, limit := len(request.GetKeys()), maxSessionKeyCount
+	if t.keyCount >= maxTableKeyCount {
+		limit = reservedKeyCount
+	}
+	if addedCount > 0 && len(holder.keys)+len(holder.unsent.GetRecalledKeys())+addedCount > limit {
+		return core.Errorf(core.KindTooLarge, "%d more keys exceed the session's limit of %d", addedCount, limit)
 	}
 	for _, key := range request.GetKeys() {
 		if _, isHeld := holder.keys[key]; !isHeld {

@@ -69,6 +69,7 @@ type Client struct {
 	buffers      *content.Pool
 	failedSaves  failedSaveStore
 	pins         metaclient.PinSet
+	entries      *EntryCache // Nil without StartEntryCache.
 	drafts       draftTable
 	locks        lockTable
 	sequences    sequenceTable

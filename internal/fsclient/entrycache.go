@@ -42,9 +42,11 @@ type cachedEntry struct {
 	byteCount             int
 }
 
-// NewEntryCache returns an empty cache that uses the delegations of holder.
-func NewEntryCache(client *Client, holder *delegation.Holder) *EntryCache {
-	return &EntryCache{client: client, holder: holder, entries: map[Link]cachedEntry{}}
+// StartEntryCache returns the client's cache, which uses the delegations of holder.
+// Call it at most once, before any file is read.
+func (c *Client) StartEntryCache(holder *delegation.Holder) *EntryCache {
+	c.entries = &EntryCache{client: c, holder: holder, entries: map[Link]cachedEntry{}}
+	return c.entries
 }
 
 // Lookup returns what Client.Lookup would, without a barrier if link is delegated.
@@ -62,25 +64,55 @@ func (c *EntryCache) lookUpCommitted(ctx context.Context, link Link) (*Entry, er
 			delegatedLookups.Inc()
 			return previous.getResult(index)
 		}
-		next.nameGrant = c.holder.AcquireGrant(delegation.MakeNameKey(link.Parent, link.Name))
-		if previous.entry != nil {
-			next.inodeGrant = c.holder.AcquireGrant(delegation.MakeInodeKey(previous.entry.ID()))
-		}
+		next = c.acquireGrants(link, previous.entry)
 	}
 	entry, err := c.client.queryEntry(ctx, link, link.newLookupQuery())
+	c.storeAnswer(link, next, entry, err)
+	return entry, err
+}
+
+// acquireGrants precedes the query of link. expected, which may be nil, is its previous answer.
+func (c *EntryCache) acquireGrants(link Link, expected *Entry) cachedEntry {
+	pending := cachedEntry{entry: expected, nameGrant: c.holder.AcquireGrant(delegation.MakeNameKey(link.Parent, link.Name))}
+	if expected != nil {
+		pending.inodeGrant = c.holder.AcquireGrant(delegation.MakeInodeKey(expected.ID()))
+	}
+	return pending
+}
+
+// storeAnswer completes pending, the result of acquireGrants, with the answer to the query.
+func (c *EntryCache) storeAnswer(link Link, pending cachedEntry, entry *Entry, err error) {
 	switch {
 	case isNotFound(err):
-		next.notFound = err
-	case err != nil || !isCacheable(entry.Inode):
-		return entry, err
-	default:
-		next.entry, next.byteCount = entry, proto.Size(entry.Inode)
-		if previous.entry == nil || previous.entry.ID() != entry.ID() {
-			next.inodeGrant = nil
+		c.storeEntry(link, cachedEntry{notFound: err, nameGrant: pending.nameGrant})
+	case err == nil && isCacheable(entry.Inode):
+		if pending.entry == nil || pending.entry.ID() != entry.ID() {
+			pending.inodeGrant = nil
 		}
+		pending.entry, pending.byteCount = entry, proto.Size(entry.Inode)
+		c.storeEntry(link, pending)
 	}
-	c.storeEntry(link, next)
-	return entry, err
+}
+
+// preloadEntries obtains delegations for files that a reader is about to open, so
+// that they cost one barrier in all. After any failure each has its own.
+func (c *EntryCache) preloadEntries(ctx context.Context, entries []*Entry) {
+	for _, entry := range entries {
+		c.acquireGrants(entry.Link, entry)
+	}
+	if c.holder.WaitForGrants(ctx) != nil {
+		return
+	}
+	pending, queries := make([]cachedEntry, len(entries)), make([]*pb.Query, len(entries))
+	for position, entry := range entries {
+		pending[position], queries[position] = c.acquireGrants(entry.Link, entry), entry.Link.newLookupQuery()
+	}
+	answers, index, err := c.client.meta.Query(ctx, queries...)
+	logFetchError(err)
+	for position, answer := range answers {
+		entry, err := decodeEntry(entries[position].Link, answer, index)
+		c.storeAnswer(entries[position].Link, pending[position], entry, err)
+	}
 }
 
 // isCacheable excludes what can change without a recall: the times of a directory,

@@ -15,6 +15,8 @@ const (
 	maxSequenceCount = 256
 	// maxWindowFileCount sustains 2,000 small files a second at a round trip of 250 ms.
 	maxWindowFileCount = 512
+	// minPreloadCount restricts the preloading of entries, which costs the leader memory, to long scans of small files.
+	minPreloadCount = 32
 )
 
 // sequenceKey identifies the files of a directory that differ only in their frame
@@ -101,8 +103,9 @@ func (d directoryFetcher) FetchFiles(ctx context.Context, names []string) {
 	answers, index, err := d.client.meta.Query(ctx, queries...)
 	logFetchError(err)
 	budget := int64(maxSiteWindow)
-	for _, answer := range answers {
-		entry, err := decodeEntry(Link{}, answer, index)
+	var preloaded []*Entry
+	for position, answer := range answers {
+		entry, err := decodeEntry(Link{d.directory, names[position]}, answer, index)
 		if err != nil || d.client.checkResidency(entry.allowed, "") != nil {
 			continue
 		}
@@ -114,5 +117,11 @@ func (d directoryFetcher) FetchFiles(ctx context.Context, names []string) {
 		} else {
 			d.client.fetchToSite(ctx, entry, 0, size)
 		}
+		if isCacheable(entry.Inode) {
+			preloaded = append(preloaded, entry)
+		}
+	}
+	if d.client.entries != nil && len(preloaded) >= minPreloadCount {
+		go d.client.entries.preloadEntries(ctx, preloaded)
 	}
 }

@@ -27,7 +27,7 @@ import (
 const maxBackgroundRequests = 64
 
 // maxDirtyPagePercentage leaves the rest to local disks, which the mount's own spill files need.
-const maxDirtyPagePercentage = 50
+const maxDirtyPagePercentage = 20
 
 // Options configure a mount. The endpoint's certificate selects the site, the
 // subtree and whether the mount is read-only.
@@ -138,7 +138,7 @@ func (fs *fileSystem) serve(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("statx %s: %w", fs.mountPoint, err), mountpoint.Detach(fs.mountPoint))
 	}
-	fs.device, fs.entries = root.device, fsclient.NewEntryCache(fs.client, fs.delegations)
+	fs.device, fs.entries = root.device, fs.client.StartEntryCache(fs.delegations)
 	raiseDirtyPageLimit(root.device)
 	holderContext, stopHolder := context.WithCancel(ctx)
 	defer stopHolder()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"regexp"
 	"runtime"
 	"testing"
@@ -93,6 +94,8 @@ func TestDelegations(t *testing.T) {
 		},
 		"PausedHolder": func(t *testing.T, change func(directory)) { runWhilePaused(t, func() { change(w.a) }) },
 	}
+	require.NoError(t, os.Mkdir(w.a.getPath("shot"), 0o755))
+	runForEach(t, scannedFrameCount, func(index int) error { return os.WriteFile(w.a.getPath(formatFrameName(index)), []byte("old"), 0o644) })
 	for writerName, write := range writers {
 		write(t, func(d directory) { // This makes the writer's site the owner.
 			d.runScript(t, fmt.Sprintf("mkdir -p %[1]s/swap/{current,next}; printf old > %[1]s/swap/current/f; printf new > %[1]s/swap/next/f", writerName))
@@ -115,6 +118,25 @@ func TestDelegations(t *testing.T) {
 			checkDescriptorOpenedAfterSwap(t, w, writerName+"/swap", write)
 		})
 	}
+	t.Run("PreloadedFrames", func(t *testing.T) { checkPreloadedFrames(t, w) })
+}
+
+const scannedFrameCount = 1000
+
+func formatFrameName(index int) string { return fmt.Sprintf("shot/beauty.%04d.exr", index) }
+
+// checkPreloadedFrames reads each frame once, and re-renders some just ahead of the reader.
+func checkPreloadedFrames(t *testing.T, w workspace) {
+	initialCount := readDelegatedLookupCount(t, w)
+	for index := range scannedFrameCount {
+		expected := "old"
+		if index%20 == 19 {
+			expected = "new"
+			w.a.writeFile(t, formatFrameName(index), expected)
+		}
+		w.b.requireContent(t, formatFrameName(index), expected)
+	}
+	require.NotEqual(t, initialCount, readDelegatedLookupCount(t, w))
 }
 
 // Neither O_PATH nor chdir sends a request for a directory that the kernel has cached.
