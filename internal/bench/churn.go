@@ -1,22 +1,27 @@
 package bench
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/devcluster"
 	"github.com/tallowmere/shotfs/internal/metaclient"
 	"github.com/tallowmere/shotfs/internal/placement"
+	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
+
+// churnPolicyHeader identifies the policies of the churn workload.
+const churnPolicyHeader = "# shotfs bench churn\n"
 
 // ChurnOptions describes the churn workload.
 type ChurnOptions struct {
@@ -26,6 +31,8 @@ type ChurnOptions struct {
 	Load DeliverOptions `json:"load"`
 	// ReportProgress is called concurrently with the files created or aligned so far.
 	ReportProgress func(completed, total int64, phase string) `json:"-"`
+	// ReportPhase, if set, is called after each phase, with the result of CheckResults so far.
+	ReportPhase func(ChurnPhaseReport, error) `json:"-"`
 }
 
 // churnPhase is one policy, with the locations that every file under its rule must reach.
@@ -35,16 +42,16 @@ type churnPhase struct {
 }
 
 type churnRun struct {
-	cluster   *devcluster.Cluster
-	target    Target
-	options   ChurnOptions
-	meta      *metaclient.Client // Of the first site, which writes every file.
-	id        uint64
-	directory string
+	configPath string
+	target     Target
+	options    ChurnOptions
+	meta       *metaclient.Client // Of the first site, which writes every file.
+	id         uint64
 
 	hotFiles   [churnHotFileCount]hotFile
 	wrongReads wrongReadRecorder
 	killCount  int
+	loadErr    error // The first miss or wrong read of the main job.
 }
 
 type hotFile struct {
@@ -54,20 +61,29 @@ type hotFile struct {
 
 // RunChurn applies, changes and withdraws a rule over many files, while the main
 // job runs, files under the rule are overwritten and directories move in and out
-// of it. It refuses a cluster that already has a policy, which it would replace.
-func RunChurn(ctx context.Context, cluster *devcluster.Cluster, options ChurnOptions) (*ChurnReport, error) {
-	sites := cluster.Config().Sites
-	if len(sites) < 3 || options.FileCount < 1 {
-		return nil, core.Errorf(core.KindInvalid, "the churn workload needs at least 3 sites and 1 file, got %d and %d", len(sites), options.FileCount)
+// of it. configPath is the administrator's configuration of the target's cluster.
+// It reuses the files of an earlier run, and refuses to replace any other policy than that run's.
+func RunChurn(ctx context.Context, target Target, configPath string, options ChurnOptions) (*ChurnReport, error) {
+	if len(target.Sites) < 3 || options.FileCount < 1 {
+		return nil, core.Errorf(core.KindInvalid, "the churn workload needs at least 3 sites and 1 file, got %d and %d", len(target.Sites), options.FileCount)
 	}
-	endpoint, err := cluster.OpenAdminEndpoint()
+	if options.KillNodes && target.DevCluster == nil {
+		return nil, core.Errorf(core.KindInvalid, "the churn workload can kill only the nodes of a dev cluster")
+	}
+	endpoint, err := transport.OpenEndpoint(configPath, "")
 	if err != nil {
 		return nil, err
 	}
 	defer endpoint.Close()
-	r := &churnRun{cluster: cluster, options: options, id: rand.Uint64(), meta: metaclient.New(endpoint, sites[0].ID, metaclient.Options{})}
+	sites, err := listSitesByDistance(endpoint.Config(), target)
+	if err != nil {
+		return nil, err
+	}
+	r := &churnRun{
+		target: target, configPath: configPath, options: options, id: rand.Uint64(),
+		meta: metaclient.New(endpoint, sites[0].ID, metaclient.Options{}),
+	}
 	defer r.meta.Close()
-	r.directory = fmt.Sprintf("/churn-%016x", r.id)
 
 	origin, second, third := core.NewLocationSet(sites[0].ID.Location()), sites[1], sites[2]
 	phases := []churnPhase{
@@ -87,24 +103,37 @@ func RunChurn(ctx context.Context, cluster *devcluster.Cluster, options ChurnOpt
 			return nil, fmt.Errorf("phase %q: %w", phase.name, err)
 		}
 		report.Phases = append(report.Phases, result)
+		report.WrongReads, report.KillCount, report.loadErr = r.wrongReads.counts, r.killCount, r.loadErr
+		if options.ReportPhase != nil {
+			options.ReportPhase(result, report.CheckResults())
+		}
 	}
-	report.WrongReads, report.KillCount = r.wrongReads.counts, r.killCount
 	return report, r.verifyCopies(ctx)
 }
 
+// listSitesByDistance starts with the target's first site. The second is then the one that
+// receives its saves, so that each phase has to copy every file.
+func listSitesByDistance(cluster *config.Cluster, target Target) ([]config.Site, error) {
+	sites := make([]config.Site, len(target.Sites))
+	for index, site := range target.Sites {
+		var err error
+		if sites[index], err = cluster.FindSite(site.Name); err != nil {
+			return nil, err
+		}
+	}
+	getRoundTrip := func(site config.Site) config.Duration {
+		return cluster.GetLink(sites[0].ID.Location(), site.ID.Location()).RoundTrip
+	}
+	slices.SortStableFunc(sites[1:], func(a, b config.Site) int { return cmp.Compare(getRoundTrip(a), getRoundTrip(b)) })
+	return sites, nil
+}
+
 func (r *churnRun) prepareFiles(ctx context.Context, initial churnPhase) error {
-	sites, err := ListDevSites(r.cluster)
-	if err != nil {
-		return err
-	}
-	if r.target, err = NewTarget(sites); err != nil {
-		return err
-	}
 	state, err := r.meta.GetSiteState(ctx)
 	if err != nil {
 		return err
 	}
-	if state.GetPolicy().GetRevision() != 0 {
+	if state.GetPolicy().GetRevision() != 0 && !bytes.HasPrefix(state.GetPolicy().GetSource(), []byte(churnPolicyHeader)) {
 		return core.Errorf(core.KindInvalid, "the churn workload replaces the policy, so it needs a cluster that has never had one")
 	}
 	if err := r.applyPolicy(ctx, initial); err != nil {
@@ -113,12 +142,17 @@ func (r *churnRun) prepareFiles(ctx context.Context, initial churnPhase) error {
 	if err := r.createFiles(ctx); err != nil {
 		return fmt.Errorf("create the files: %w", err)
 	}
-	return r.waitForAlignment(ctx, r.directory, initial)
+	return r.waitForAlignment(ctx, churnDirectory, initial, churnFinalScanConcurrency)
 }
 
-// applyPolicy includes keep_inline, which makes even small files take the path of frames.
+// applyPolicy confines the tree to all sites. That excludes only inline storage
+// and the bucket, so even small files take the path of frames.
 func (r *churnRun) applyPolicy(ctx context.Context, phase churnPhase) error {
-	source := fmt.Appendf(nil, "rules:\n- {match: %s/**, keep_inline: 0}\n", r.directory)
+	var siteNames []string
+	for _, site := range r.target.Sites {
+		siteNames = append(siteNames, site.Name)
+	}
+	source := fmt.Appendf(nil, "%srules:\n- {match: %s/**, confine_to: [%s]}\n", churnPolicyHeader, churnDirectory, strings.Join(siteNames, ", "))
 	if phase.rule != "" {
 		source = fmt.Appendf(source, "- {match: %s/**, %s}\n", r.getPath(churnMatchedDirectory), phase.rule)
 	}
@@ -131,7 +165,7 @@ func applyPolicySource(ctx context.Context, meta *metaclient.Client, source []by
 }
 
 func (r *churnRun) getPath(elements ...string) string {
-	return filepath.Join(r.directory, filepath.Join(elements...))
+	return filepath.Join(churnDirectory, filepath.Join(elements...))
 }
 
 func (r *churnRun) runPhase(ctx context.Context, phase churnPhase) (ChurnPhaseReport, error) {
@@ -140,31 +174,21 @@ func (r *churnRun) runPhase(ctx context.Context, phase churnPhase) (ChurnPhaseRe
 		return report, err
 	}
 	publish, overwrite := latencyRecorder{timeout: r.options.Load.Timeout}, latencyRecorder{timeout: r.options.Load.Timeout}
-	var isAligned atomic.Bool
-	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		defer isAligned.Store(true)
-		err := r.waitForAlignment(groupContext, r.getPath(churnBulkDirectory), phase)
+	err := runRoundsDuring(ctx, func(ctx context.Context) error {
+		err := r.waitForAlignment(ctx, r.getPath(churnBulkDirectory), phase, 1)
 		report.AlignmentSeconds = time.Since(startTime).Seconds()
 		return err
-	})
-	group.Go(func() error {
-		for {
-			if err := r.runRound(groupContext, &publish, &overwrite); err != nil || isAligned.Load() {
-				return err
-			}
-		}
-	})
-	if err := group.Wait(); err != nil {
+	}, func(ctx context.Context) error { return r.runRound(ctx, &publish, &overwrite) })
+	if err != nil {
 		return report, err
 	}
 	report.Publish, report.Overwrite = publish.buildSummary(), overwrite.buildSummary()
-	return report, r.waitForAlignment(ctx, r.directory, phase)
+	return report, r.waitForAlignment(ctx, churnDirectory, phase, churnFinalScanConcurrency)
 }
 
 // verifyCopies checks that the volumes really hold what the namespace lists.
 func (r *churnRun) verifyCopies(ctx context.Context) error {
-	root, err := r.meta.ResolvePath(ctx, r.directory, false)
+	root, err := r.meta.ResolvePath(ctx, churnDirectory, false)
 	if err != nil {
 		return err
 	}

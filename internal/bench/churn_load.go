@@ -24,32 +24,16 @@ const (
 
 // runRound runs the main job, the overwrites, the renames and at most one kill for options.Load.Duration.
 func (r *churnRun) runRound(ctx context.Context, publish, overwrite *latencyRecorder) error {
-	job := newDeliverRun(r.target, r.options.Load, Worker{Count: 1})
-	if err := job.createDirectories(ctx); err != nil {
-		return err
-	}
-	load := schedule{startTime: time.Now(), duration: r.options.Load.Duration, timeout: r.options.Load.Timeout}
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		report, err := mergeDeliverResults([]*DeliverResult{job.buildResult(job.generateLoad(ctx))})
-		if err != nil {
-			return err
+	return runDeliverRound(ctx, r.target, r.options.Load, publish, &r.loadErr, func(ctx context.Context, load schedule, group *errgroup.Group) {
+		group.Go(func() error { return r.renameDirectories(ctx, load.startTime.Add(load.duration)) })
+		if r.options.KillNodes {
+			group.Go(func() error { return r.killNodes(ctx) })
 		}
-		return report.CheckResults()
+		load.runOperations(ctx, churnOverwritesPerSecond, func(ctx context.Context, index int, scheduledTime time.Time) {
+			err := r.wrongReads.recordResult(r.overwriteHotFile(ctx, index))
+			overwrite.recordSample(time.Since(scheduledTime), err)
+		})
 	})
-	group.Go(func() error { return r.renameDirectories(ctx, load.startTime.Add(load.duration)) })
-	if r.options.KillNodes {
-		group.Go(func() error { return r.killNodes(ctx) })
-	}
-	load.runOperations(ctx, churnOverwritesPerSecond, func(ctx context.Context, index int, scheduledTime time.Time) {
-		err := r.wrongReads.recordResult(r.overwriteHotFile(ctx, index))
-		overwrite.recordSample(time.Since(scheduledTime), err)
-	})
-	err := group.Wait()
-	for _, outcome := range job.publishes.outcomes {
-		publish.recordSample(outcome.Published.Latency, outcome.Published.getError())
-	}
-	return err
 }
 
 // overwriteHotFile saves a new generation, which another site must read after a sync.
@@ -90,17 +74,17 @@ func (r *churnRun) renameDirectories(ctx context.Context, endTime time.Time) err
 // killNodes kills and restarts the meta leader and a volume of one site. With three
 // sites and one round per phase, that is the site which is receiving the files.
 func (r *churnRun) killNodes(ctx context.Context) error {
-	siteCount := len(r.target.Sites)
+	cluster, siteCount := r.target.DevCluster, len(r.target.Sites)
 	site := r.target.Sites[(siteCount-r.killCount%siteCount)%siteCount].Name
 	r.killCount++
-	leader, err := r.cluster.FindLeader(ctx, site)
+	leader, err := cluster.FindLeader(ctx, site)
 	if err != nil {
 		return err
 	}
-	for _, act := range []func(context.Context, string) error{r.cluster.Kill, r.cluster.Start} {
+	for _, act := range []func(context.Context, string) error{cluster.Kill, cluster.Start} {
 		if err := errors.Join(core.Sleep(ctx, churnKillDelay), act(ctx, leader), act(ctx, devcluster.FormatName(site, config.RoleVolume, 1))); err != nil {
 			return err
 		}
 	}
-	return r.cluster.WaitUntilReady(ctx)
+	return cluster.WaitUntilReady(ctx)
 }

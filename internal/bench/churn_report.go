@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"errors"
 	"fmt"
 	"io"
 )
@@ -12,6 +13,8 @@ type ChurnReport struct {
 	KillCount  int                `json:"kill_count"` // Each kill is of a meta leader and a volume.
 	WrongReads WrongReads         `json:"wrong_reads"`
 	Phases     []ChurnPhaseReport `json:"phases"`
+
+	loadErr error
 }
 
 // ChurnPhaseReport covers the rounds of load during which one policy was being met.
@@ -34,7 +37,7 @@ func (r *ChurnReport) CheckResults() error {
 	if r.WrongReads != (WrongReads{}) {
 		return fmt.Errorf("the run is void: %s", r.WrongReads.First)
 	}
-	return checkMisses(r.listRows())
+	return errors.Join(r.loadErr, checkMisses(r.listRows()))
 }
 
 // WriteText prints the report, with tab-separated columns.

@@ -3,12 +3,14 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -81,18 +83,31 @@ func (s *stateSnapshot) findTerm(index uint64) (uint64, error) {
 	return first.GetTerm(), errors.Join(err, iterator.Close())
 }
 
+func openNewestState(fileSystem vfs.FS, nodeDirectory string, logger *slog.Logger) (database *pebble.DB, directory string, err error) {
+	names, err := fileSystem.List(nodeDirectory)
+	if err != nil {
+		return nil, "", err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, stateDirectoryPrefix) })
+	directory = fileSystem.PathJoin(nodeDirectory, slices.Max(append(names, formatStateDirectory(0))))
+	if database, err = pebble.Open(directory, NewStateOptions(fileSystem, logger)); err != nil {
+		return nil, "", fmt.Errorf("open state %s: %w", directory, err)
+	}
+	return database, directory, nil
+}
+
+// OpenStoppedState opens the state in the Options.Directory of a node that is not running. The caller closes it.
+func OpenStoppedState(nodeDirectory string) (*pebble.DB, error) {
+	database, _, err := openNewestState(vfs.Default, nodeDirectory, slog.Default())
+	return database, err
+}
+
 // openState opens the newest state directory, resets the state machine to it and
 // makes it current. The caller closes the previous store.
 func (g *Group) openState() error {
-	names, err := g.options.FileSystem.List(g.options.Directory)
+	database, directory, err := openNewestState(g.options.FileSystem, g.options.Directory, g.logger)
 	if err != nil {
 		return err
-	}
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, stateDirectoryPrefix) })
-	directory := g.joinPath(slices.Max(append(names, formatStateDirectory(0))))
-	database, err := pebble.Open(directory, NewStateOptions(g.options.FileSystem, g.logger))
-	if err != nil {
-		return fmt.Errorf("open state %s: %w", directory, err)
 	}
 	applied, membership := &pb.RaftAppliedState{}, &pb.RaftMembership{}
 	err = errors.Join(readMessage(database, appliedStateKey, applied), readMessage(database, membershipKey, membership))

@@ -109,7 +109,7 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 	}
 	s.group, err = consensus.Open(consensus.Options{
 		Name:           node.Name,
-		Directory:      filepath.Join(node.DataDirectory, "group"),
+		Directory:      GetRaftDirectory(node),
 		StateMachine:   s.state,
 		GetMembers:     s.listMembers,
 		Connect:        s.connectToMember,
@@ -209,3 +209,6 @@ func (s *server) getLeaseTable() (*leaseTable, error) {
 	}
 	return nil, &core.Error{Kind: core.KindNotLeader, Message: s.node.Name + " is not the leader", Leader: s.group.GetLeader()}
 }
+
+// GetRaftDirectory returns the directory of a meta node's log and state.
+func GetRaftDirectory(node config.Node) string { return filepath.Join(node.DataDirectory, "group") }

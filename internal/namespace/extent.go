@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -122,6 +123,10 @@ func (v *View) findChunk(chunkID []byte) *pb.StoredChunk {
 
 // listChunkExtents returns the extents that name a chunk: none if it was released or belongs to another inode.
 func (v *View) listChunkExtents(node *inode, chunkID []byte) []extent {
+	// A current extent without BirthVersion is its chunk's only one. This spares a random read of the chunk index.
+	if first := node.FirstExtent; first != nil && first.BirthVersion == 0 && bytes.Equal(first.Chunk.GetId(), chunkID) {
+		return []extent{v.loadExtent(node, 0, 0)}
+	}
 	var extents []extent
 	if indexed := v.findChunk(chunkID); indexed.GetInode() == node.id {
 		for _, key := range indexed.GetExtents() {

@@ -12,7 +12,7 @@ import (
 const (
 	// maxCollectionCount bounds the garbage entries, and the records, that one
 	// StabilityCommand processes in each stream.
-	maxCollectionCount = 1024
+	maxCollectionCount = 256
 	// everyLocation stands for the location of a release, which concerns all copies.
 	everyLocation core.Location = 0
 	// pinnedStream is the queue of garbage that is stable but was pinned. It is

@@ -21,11 +21,8 @@ func validateLocationChanges(changes []*pb.LocationChange, highest core.Location
 func (p *planner) filterLocationChange(node *inode, change *pb.LocationChange, isApplicable func(*pb.Chunk) bool) *pb.LocationChange {
 	filtered := &pb.LocationChange{Location: change.Location}
 	for _, stamp := range change.Chunks {
-		indexed := p.findChunk(stamp.GetId())
-		if indexed.GetInode() != node.id {
-			continue
-		}
-		if chunk := p.loadChunk(indexed); chunk.Generation == stamp.Generation && isApplicable(chunk) {
+		extents := p.listChunkExtents(node, stamp.GetId())
+		if len(extents) > 0 && extents[0].Chunk.Generation == stamp.Generation && isApplicable(extents[0].Chunk) {
 			filtered.Chunks = append(filtered.Chunks, &pb.ChunkStamp{Id: stamp.Id})
 		}
 	}

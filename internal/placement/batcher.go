@@ -8,15 +8,13 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
-// Background changes share each site's Raft log and stream with publishes. A
-// small batch bounds the delay of a publish queued behind one, and the interval
-// bounds the rate.
+// Background changes share each site's Raft log and stream with publishes. A small
+// batch bounds the delay of a publish queued behind one, and a pacer keeps the queues short.
 const (
-	maxBatchSize  = 128
-	batchInterval = 25 * time.Millisecond
-	// MaxChangeRate is the number of files per second that a site reports to one owner.
-	MaxChangeRate = maxBatchSize * float64(time.Second/batchInterval)
-	// maxBatchesInFlight sustains that rate over a round trip of 800 ms.
+	maxBatchSize = 128
+	// MaxChangeRate is the highest number of files per second that a site reports to one owner.
+	MaxChangeRate = maxBatchSize * float64(time.Second/minBatchInterval)
+	// maxBatchesInFlight sustains that rate over a round trip of 320 ms.
 	maxBatchesInFlight = 32
 	// requestTimeout bounds a mutation or a request to the volumes that moves no chunk.
 	requestTimeout = 30 * time.Second
@@ -37,15 +35,18 @@ func startBatcher[T any](ctx context.Context, group *sync.WaitGroup, process fun
 	b := &batcher[T]{items: make(chan batchItem[T], maxBatchSize)}
 	slots := make(chan struct{}, maxBatchesInFlight)
 	group.Go(func() {
-		core.RunPeriodically(ctx, batchInterval, func() {
+		pace := &pacer{interval: initialBatchInterval}
+		for batch := b.receiveBatch(ctx); batch != nil; batch = b.receiveBatch(ctx) {
 			slots <- struct{}{}
-			if batch := b.receiveBatch(ctx); batch != nil {
-				group.Go(func() {
-					processBatch(ctx, batch, process)
-					<-slots
-				})
-			}
-		})
+			startTime := time.Now()
+			group.Go(func() {
+				if processBatch(ctx, batch, process) == nil {
+					pace.observeBatch(startTime, time.Now())
+				}
+				<-slots
+			})
+			_ = core.Sleep(ctx, pace.getInterval()) // receiveBatch notices the end of ctx.
+		}
 	})
 	return b
 }
@@ -64,7 +65,7 @@ func (b *batcher[T]) receiveBatch(ctx context.Context) []batchItem[T] {
 	}
 }
 
-func processBatch[T any](ctx context.Context, batch []batchItem[T], process func(context.Context, []T) error) {
+func processBatch[T any](ctx context.Context, batch []batchItem[T], process func(context.Context, []T) error) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	values := make([]T, len(batch))
@@ -75,6 +76,7 @@ func processBatch[T any](ctx context.Context, batch []batchItem[T], process func
 	for _, item := range batch {
 		item.result <- err
 	}
+	return err
 }
 
 // submitItems returns once every value has been processed, or with the first error.

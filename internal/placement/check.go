@@ -1,11 +1,13 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -13,8 +15,12 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// checkBatchSize is the number of files, from any directories, that share a round trip to each location.
-const checkBatchSize = 256
+const (
+	// checkBatchSize is the number of files, from any directories, that share a round trip to each location.
+	checkBatchSize = 256
+	// checkConcurrency is the number of batches in flight.
+	checkConcurrency = 16
+)
 
 func (s server) CheckTree(request *pb.CheckTreeRequest, stream grpc.ServerStreamingServer[pb.TreeProgress]) error {
 	ctx := stream.Context()
@@ -31,15 +37,19 @@ func (s server) CheckTree(request *pb.CheckTreeRequest, stream grpc.ServerStream
 	reporter := newProgressReporter(stream)
 	task := includeDeleted(newTreeTask(core.InodeID(request.GetInode()), nil))
 	var batch []*file
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(checkConcurrency)
 	err = r.walkTree(ctx, treeWalk{task: task}, func(files []*file) error {
 		batch = append(batch, slices.DeleteFunc(files, (*file).isDirectory)...)
 		if len(batch) < checkBatchSize && len(task.GetStack()) > 0 {
 			return nil
 		}
-		defer func() { batch = nil }()
-		return r.checkFiles(ctx, batch, reporter)
+		checked := batch
+		batch = nil
+		checks.Go(func() error { return r.checkFiles(ctx, checked, reporter) })
+		return nil
 	})
-	if err != nil {
+	if err := cmp.Or(checks.Wait(), err); err != nil {
 		return err
 	}
 	return stream.Send(reporter.progress)

@@ -17,7 +17,7 @@ const (
 	// transferWindow is the number of bytes in flight per class.
 	transferWindow = 256 << 20
 	// minTransferWeight is the share of the window that a small file takes.
-	minTransferWeight = 256 << 10
+	minTransferWeight = 128 << 10
 	// chunkConcurrency is the number of chunks in flight per file.
 	chunkConcurrency = 24
 )

@@ -18,6 +18,9 @@ const (
 	preferenceBonus = 250 * time.Millisecond
 	// bucketPenalty makes a site win a tie: S3 requests cost money, and may need a new connection.
 	bucketPenalty = 30 * time.Millisecond
+	// Transfers below minGrantSize share one grant per sharedGrantSize bytes, because a grant costs a call.
+	minGrantSize    = 4 << 10
+	sharedGrantSize = 16 << 10
 )
 
 // direction is relative to this site.
@@ -33,9 +36,10 @@ type link [2]struct {
 	// pacer is used only on the link's coordinator: the site's first responsive
 	// volume in the link's rendezvous order. The sending site paces a link between
 	// sites; the bucket paces nothing, so this site paces both of its directions.
-	pacer         *transfer.Pacer
-	bytesInFlight atomic.Int64 // Of the transfers that this volume has started.
-	byteCount     atomic.Uint64
+	pacer          *transfer.Pacer
+	bytesInFlight  atomic.Int64 // Of the transfers that this volume has started.
+	byteCount      atomic.Uint64
+	ungrantedBytes atomic.Int64 // Of the small transfers since the last shared grant.
 }
 
 func (n *network) getBandwidth(location core.Location) float64 {
@@ -81,6 +85,20 @@ func (n *network) acquireBandwidth(ctx context.Context, location core.Location, 
 	if location == n.node.Site.Location() {
 		return nil
 	}
+	var err error
+	if ungranted := &n.links[location][d].ungrantedBytes; byteCount == 0 || byteCount >= minGrantSize {
+		err = n.requestGrant(ctx, location, d, class, id, byteCount)
+	} else if ungranted.Add(int64(byteCount)) >= sharedGrantSize {
+		ungranted.Add(-sharedGrantSize)
+		err = n.requestGrant(ctx, location, d, class, id, sharedGrantSize)
+	}
+	if err == nil && d == outbound {
+		n.countBytes(location, d, class, byteCount)
+	}
+	return err
+}
+
+func (n *network) requestGrant(ctx context.Context, location core.Location, d direction, class pb.TrafficClass, id core.ChunkID, byteCount int) error {
 	request := &pb.AcquireBandwidthRequest{Location: uint32(location), Inbound: d == inbound, ByteCount: uint32(byteCount), TrafficClass: class, ChunkId: id[:]}
 	coordinators := n.Rank(n.node.Site, []byte{byte(location), byte(d)})
 	start := time.Now()
@@ -91,9 +109,6 @@ func (n *network) acquireBandwidth(ctx context.Context, location core.Location, 
 		return peer.Control.AcquireBandwidth(ctx, request)
 	}))
 	linkWaitSeconds.WithLabelValues(classLabels[class]).Observe(time.Since(start).Seconds())
-	if err == nil && d == outbound {
-		n.countBytes(location, d, class, byteCount)
-	}
 	return err
 }
 

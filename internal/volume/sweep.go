@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/volume/store"
@@ -19,6 +20,10 @@ import (
 const (
 	// sweepBatchSize is the number of copies that a periodic task holds in memory.
 	sweepBatchSize = 1024
+	// Each copy costs the meta nodes a random read. So past its first sweepBurst
+	// copies, a sweep checks sweepRate copies per second.
+	sweepRate  = 4096
+	sweepBurst = 128 * sweepBatchSize
 	// A complete sweep is followed by a pause of sweepPauseFactor times its duration,
 	// within these bounds, unless the site changes. A failed one is retried sooner.
 	sweepPauseFactor = 50
@@ -110,7 +115,11 @@ func (s *server) sweepDisk(ctx context.Context) error {
 		return err
 	}
 	var rebalanceErr error
+	limiter := rate.NewLimiter(sweepRate, sweepBurst)
 	err := s.scanInventory(ctx, nil, func(infos []store.Info) error {
+		if err := limiter.WaitN(ctx, len(infos)); err != nil {
+			return err
+		}
 		kept, err := s.collectGarbage(ctx, infos)
 		rebalanceErr = cmp.Or(rebalanceErr, s.rebalanceCopies(ctx, kept))
 		return err

@@ -14,7 +14,10 @@ func TestRuleIsAppliedChangedAndWithdrawnUnderLoadAndKills(t *testing.T) {
 	c := startCluster(t, devcluster.Options{})
 	load := bench.NewDeliverOptions()
 	load.Duration, load.FramesPerMinute, load.LookupsPerSecond, load.PublishesPerSecond = 2*time.Second, 600, 20, 5
-	report, err := bench.RunChurn(t.Context(), c.Cluster.Cluster, bench.ChurnOptions{
+	sites, err := bench.ListDevSites(c.Cluster.Cluster)
+	require.NoError(t, err)
+	target := bench.Target{Sites: sites, DevCluster: c.Cluster.Cluster}
+	report, err := bench.RunChurn(t.Context(), target, c.ConfigPath(), bench.ChurnOptions{
 		FileCount: 2000, KillNodes: true, Load: load, ReportProgress: func(int64, int64, string) {},
 	})
 	require.NoError(t, err)

@@ -1,0 +1,100 @@
+package studio
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/consensus"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/namespace"
+)
+
+// pairsPerTable gives tables of 2 to 40 MB, like those that compactions write.
+const pairsPerTable = 500_000
+
+// encodeFunc returns the pair with the given rank in one key range.
+type encodeFunc func(encoder *namespace.BulkEncoder, rank uint64) (key, value []byte, err error)
+
+func (t *Tree) encodeInode(encoder *namespace.BulkEncoder, rank uint64) (key, value []byte, err error) {
+	n := t.getNodeByInode(rank)
+	return encoder.EncodeInode(t.getInodeID(n), t.buildInode(n))
+}
+
+func (t *Tree) encodeEntry(encoder *namespace.BulkEncoder, rank uint64) (key, value []byte, err error) {
+	n := t.getNodeByEntry(rank)
+	key, value = encoder.EncodeEntry(t.getInodeID(n), n.getType(), t.getLink(n))
+	return key, value, nil
+}
+
+func (t *Tree) encodeChunk(encoder *namespace.BulkEncoder, rank uint64) (key, value []byte, err error) {
+	index := t.chunkOrder.getIndex(rank)
+	return encoder.EncodeChunk(t.getInodeID(node{levelFrame, index}), t.getChunkID(index))
+}
+
+// WriteTables writes the tree as sorted tables with disjoint key ranges, on all processors, and returns their paths.
+func (t *Tree) WriteTables(ctx context.Context, directory string) (paths []string, err error) {
+	options := consensus.NewStateOptions(vfs.Default, slog.Default())
+	options.EnsureDefaults()
+	writerOptions := options.MakeWriterOptions(len(options.Levels)-1, options.FormatMajorVersion.MaxTableFormat())
+	writers, ctx := errgroup.WithContext(ctx)
+	writers.SetLimit(runtime.GOMAXPROCS(0))
+	writeRange := func(encode encodeFunc, pairCount uint64) {
+		for first := uint64(0); first < pairCount; first += pairsPerTable {
+			path := filepath.Join(directory, fmt.Sprintf("%06d.sst", len(paths)))
+			paths = append(paths, path)
+			writers.Go(func() error {
+				if err := ctx.Err(); err != nil {
+					return err
+				}
+				return writeTable(path, writerOptions, encode, first, min(first+pairsPerTable, pairCount))
+			})
+		}
+	}
+	writeRange(t.encodeInode, t.countNodesAbove(levelCount))
+	writeRange(t.encodeEntry, t.countNodesAbove(levelCount))
+	writeRange(t.encodeChunk, t.GetFileCount())
+	return paths, writers.Wait()
+}
+
+func writeTable(path string, options sstable.WriterOptions, encode encodeFunc, firstRank, endRank uint64) error {
+	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	var encoder namespace.BulkEncoder
+	for rank := firstRank; rank < endRank && err == nil; rank++ {
+		var key, value []byte
+		if key, value, err = encode(&encoder, rank); err == nil {
+			err = writer.Set(key, value)
+		}
+	}
+	return errors.Join(err, writer.Close())
+}
+
+// IngestTables adds hard links to the tables at paths to database, which must
+// already have the tree's root: replaying its creation afterwards would fail.
+func (t *Tree) IngestTables(ctx context.Context, database *pebble.DB, paths []string) error {
+	if _, err := namespace.NewView(database).GetInode(core.InodeID(t.FirstInodes[0]), false); err != nil {
+		return fmt.Errorf("find /%s in the flushed state: %w", RootName, err)
+	}
+	links := make([]string, len(paths))
+	for index, path := range paths {
+		links[index] = path + ".link" // Ingest removes its input.
+		if err := os.Link(path, links[index]); err != nil {
+			return err
+		}
+	}
+	return database.Ingest(ctx, links)
+}

@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/shotfs/internal/bench"
+	"github.com/tallowmere/shotfs/internal/config"
+)
+
+func init() { workloadConstructors = append(workloadConstructors, newBenchNamespaceCommand) }
+
+func newBenchNamespaceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "namespace",
+		Short: "Load a studio's namespace, and measure the main job, restarts and joins on it",
+		Long: `Load a tree of realistic paths into every meta node of a new dev cluster, and run the
+deliver workload during each phase. The files' chunks are absent. The nodes share the loaded
+tables through hard links; a joining replica needs space for one more copy, and a site for three.`,
+		Args: cobra.NoArgs,
+	}
+	targetFlags, options := addBenchTargetFlags(command), bench.NamespaceOptions{Load: bench.NewDeliverOptions()}
+	command.Flags().Uint64Var(&options.FileCount, "files", 3_000_000, "`NUMBER` of files to load")
+	command.Flags().StringSliceVar(&options.Phases, "phases", []string{"steady", "survey", "restart"}, "`LIST` of "+strings.Join(bench.ListNamespacePhases(), ", "))
+	addRoundFlags(command, &options.Load)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := options.Load.Validate(); err != nil {
+			return err
+		}
+		return targetFlags.runOnTarget(command, func(target bench.Target) error {
+			progress := startProgress(command, "Measuring")
+			options.ReportProgress = progress.update
+			report, err := bench.RunNamespace(command.Context(), target, options)
+			progress.stop()
+			if report == nil {
+				return err
+			}
+			return errors.Join(err, printReport(command, report, report.WriteText), report.CheckResults())
+		})
+	}
+	return command
+}
+
+// addRoundFlags adds the flags of a workload that repeats rounds of the main job.
+func addRoundFlags(command *cobra.Command, load *bench.DeliverOptions) {
+	command.Flags().Var((*config.Duration)(&load.Duration), "round", "length of one round of load")
+	command.Flags().Float64Var(&load.FramesPerMinute, "rate", load.FramesPerMinute, "`FRAMES` per minute")
+}

@@ -1,0 +1,51 @@
+package placement
+
+import (
+	"cmp"
+	"sync"
+	"time"
+)
+
+const (
+	minBatchInterval     = 10 * time.Millisecond
+	initialBatchInterval = 25 * time.Millisecond
+	// maxBatchInterval guarantees progress on a site that is always busy.
+	maxBatchInterval = 50 * time.Millisecond
+	// A batch is late if it takes targetQueueDelay longer than the fastest recent one.
+	targetQueueDelay = 50 * time.Millisecond
+	// A late batch lengthens the interval by 1/intervalStepDivisor, and any other shortens it by as much.
+	intervalStepDivisor = 100
+	// latencyWindow is how long a minimum latency counts, so that a slower route is not taken for a queue.
+	latencyWindow = time.Minute
+)
+
+// pacer adapts the interval between batches to the queueing delay that they meet, as
+// LEDBAT does for a link. Publishes pass through the same queues. It is safe for concurrent use.
+type pacer struct {
+	mutex    sync.Mutex
+	interval time.Duration
+	// The lowest latencies of the current and the previous window; zero without a sample.
+	minLatency, previousMinLatency time.Duration
+	windowStartTime                time.Time
+}
+
+func (p *pacer) getInterval() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.interval
+}
+
+func (p *pacer) observeBatch(startTime, endTime time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	latency := endTime.Sub(startTime)
+	if endTime.Sub(p.windowStartTime) > latencyWindow {
+		p.windowStartTime, p.previousMinLatency, p.minLatency = endTime, cmp.Or(p.minLatency, latency), latency
+	}
+	p.minLatency = min(p.minLatency, latency)
+	step := p.interval / intervalStepDivisor
+	if latency < min(p.minLatency, p.previousMinLatency)+targetQueueDelay {
+		step = -step
+	}
+	p.interval = min(max(p.interval+step, minBatchInterval), maxBatchInterval)
+}
