@@ -15,7 +15,6 @@ import (
 
 const (
 	maxTickInterval = 50 * time.Millisecond
-	recordRetention = time.Second
 )
 
 var startTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -50,7 +49,7 @@ func (s *site) electLeader() {
 		Node:            fmt.Sprintf("%s-meta-%d", s.getName(), s.term%3),
 		Term:            s.term,
 		Incarnation:     s.random.Uint64(),
-		RecordRetention: recordRetention,
+		RecordRetention: s.recordRetention,
 		Logger:          s.logger.With("engine", s.id),
 	})
 	if s.checkError(err); err != nil {

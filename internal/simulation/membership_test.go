@@ -181,3 +181,42 @@ func TestSyncAtTheOnlySiteFailsWhenTheTermEnds(t *testing.T) {
 	s.close()
 	require.Equal(t, core.KindUnavailable, core.GetKind(syncError))
 }
+
+// Each append's record has only its suffix, and the peers have deleted the bytes of the merged tails.
+func TestRestoredSiteRecoversAppendsWhoseInlineBytesWereCollected(t *testing.T) {
+	s := newScenario(t)
+	s.recordRetention = time.Minute
+	for _, restarted := range s.sites {
+		restarted.stopLeaders()
+		restarted.electLeader()
+	}
+	backup := s.van.createCheckpoint()
+	for range 12 {
+		s.van.requireSuccess(s.van.newAppend(s.van.directory))
+	}
+	s.runFor(5 * time.Second)
+	s.van.restoreBackup(backup, true)
+	s.runFor(5 * time.Second)
+	require.True(t, s.van.isServing())
+	s.van.checkLog(s.van.directory, s.acknowledgedLines[s.van.directory])
+}
+
+func TestNewSiteIsNeverTheOnlyPeerThatKnowsOfItsAddition(t *testing.T) {
+	s := newScenario(t)
+	backup := s.lon.createCheckpoint()
+	added := s.createSite()
+	added.electLeader()
+	added.startCollector()
+	s.dropsMessage = func(path link, envelope *pb.Envelope) bool {
+		return envelope.GetSegment() != nil && path.to != added.id
+	}
+	addition := &pb.Mutation{Operation: &pb.Mutation_AddSite{AddSite: &pb.AddSite{Site: uint32(added.id), Name: added.getName()}}}
+	s.lon.requireAdministration(addition)
+	s.runFor(5 * time.Second)
+	require.False(t, added.isServing())
+
+	s.lon.restoreBackup(backup, true)
+	s.dropsMessage = nil
+	s.runFor(5 * time.Second)
+	s.lon.requireAdministration(addition)
+}

@@ -60,6 +60,7 @@ type simulation struct {
 	sites           []*site
 	copies          map[copyKey]*pb.ChunkStamp
 	fixtures        []core.InodeID // Directories that are never moved or removed, each with a log.
+	recordRetention time.Duration  // Of the leaders that are elected from now on.
 	faultsStopped   bool
 	workloadStopped bool
 	activeCount     int // Requests and administrative actions that have not finished.
@@ -74,6 +75,8 @@ func newSimulation(seed uint64, siteCount int, logger *slog.Logger) *simulation 
 		counts:  map[string]int{},
 		copies:  map[copyKey]*pb.ChunkStamp{},
 	}
+	// With the longer one, a restored site replays records whose garbage its peers have collected.
+	s.recordRetention = []time.Duration{faultDuration / 2, time.Second}[seed%2]
 	bootstrap := &pb.BootstrapCommand{}
 	for range siteCount {
 		added := s.createSite()

@@ -51,9 +51,27 @@ func (e *Engine) chooseStateSource() core.SiteID {
 	return best
 }
 
+// isMembershipDurable reports whether a second site knows, like source, that this site is a member.
+// Otherwise source could be restored from a backup, recover without asking this site, and fork its
+// stream. It is also true if no other member has a state.
+func (e *Engine) isMembershipDurable(source core.SiteID) bool {
+	heartbeat, hasOtherState := e.peers[source].heartbeat, false
+	for site := range parseSiteSet(heartbeat.GetMemberSites() &^ heartbeat.GetFencedSites()).without(source).without(e.Site).all() {
+		other := e.peers[site].heartbeat
+		if parseSiteSet(other.GetMemberSites()).contains(e.Site) {
+			return true
+		}
+		hasOtherState = hasOtherState || other == nil || other.GetMemberSites() != 0
+	}
+	return !hasOtherState
+}
+
 // installState replaces the shared state with a snapshot of a peer's, through the Raft log.
 func (t *task) installState() error {
-	if err := t.waitUntil(func() bool { return t.chooseStateSource() != 0 }); err != nil {
+	if err := t.waitUntil(func() bool {
+		source := t.chooseStateSource()
+		return source != 0 && t.isMembershipDurable(source)
+	}); err != nil {
 		return err
 	}
 	// The snapshot must include all that this site has, for it may hold the only other copy.
