@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,6 +52,7 @@ type testSite struct {
 	machine  *namespace.Machine
 	service  *Service
 	stop     func()
+	backlog  atomic.Uint64
 }
 
 func openEndpoints(t testing.TB) (endpoints []*transport.Endpoint) {
@@ -188,7 +190,7 @@ func (s *testSite) canReach(other core.Location) bool {
 func (s *testSite) getPeerStatus() (peers []*pb.PeerStatus) {
 	s.runLocked(func() {
 		for location := range s.sites {
-			peers = append(peers, &pb.PeerStatus{Site: uint32(location), Reachable: s.canReach(location)})
+			peers = append(peers, &pb.PeerStatus{BacklogRecords: s.backlog.Load(), Site: uint32(location), Reachable: s.canReach(location)})
 		}
 	})
 	return peers

@@ -28,7 +28,7 @@ func (r *reconciler) followChanges(ctx context.Context) error {
 	if err := r.readLocalValue(reconciledPolicyKey, feed.reconciledPolicy); err != nil {
 		return err
 	}
-	for core.Sleep(ctx, feedInterval) == nil {
+	for core.Sleep(ctx, feedInterval) == nil && r.waitForCatchUp(ctx) == nil {
 		if err := r.waitUntilApplied(ctx, func(applied core.Vector) bool { return !feed.vector.Covers(applied) }); err != nil {
 			return err
 		}

@@ -199,7 +199,7 @@ func getRetrySecond(failureCount uint32) int64 {
 // dispatchQueue starts the files of one class in order, as the class's transfer window allows.
 func (r *reconciler) dispatchQueue(ctx context.Context, class workClass) error {
 	window := semaphore.NewWeighted(r.transferWindow)
-	for {
+	for r.waitForCatchUp(ctx) == nil {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -209,6 +209,7 @@ func (r *reconciler) dispatchQueue(ctx context.Context, class workClass) error {
 			}
 		}
 	}
+	return ctx.Err()
 }
 
 func (r *reconciler) startEntry(ctx context.Context, class workClass, entry queueEntry, window *semaphore.Weighted) error {

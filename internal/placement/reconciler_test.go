@@ -34,6 +34,20 @@ func TestPresyncStartsWhenTheRecordIsApplied(t *testing.T) {
 	})
 }
 
+func TestPresyncWaitsUntilTheSiteHasCaughtUp(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		c.applyPolicy("{match: /**, place_on: [van, mum]}")
+		c.sites[mum].backlog.Store(maxBacklogRecords + 1)
+		advanceTime(time.Second)
+		c.saveFile("/frame", lon, van)
+		advanceTime(time.Minute)
+		require.Empty(t, c.listTransfers())
+		c.sites[mum].backlog.Store(0)
+		advanceTime(10 * time.Second)
+		c.requireInstances("/frame", lon, van, mum)
+	})
+}
+
 func TestPresyncSkipsSupersededVersions(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		c.applyPolicy("{match: /**, place_on: mum}")

@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -24,6 +25,8 @@ const (
 	maxReserve     = 64 << 30
 	// copiesPerSite is the number of volumes that hold an instance.
 	copiesPerSite = 2
+	// maxBacklogRecords is far above the records in transit at ten times the peak rate.
+	maxBacklogRecords = 20_000
 )
 
 // topology is one site's view of the locations.
@@ -87,6 +90,20 @@ func (r *reconciler) getReachable(volumes []volumeclient.NodeStatus) core.Locati
 		reachable |= core.LocationSet(volume.Status.GetReachableLocations()) & bucketSet
 	}
 	return reachable
+}
+
+// waitForCatchUp pauses placement while this site is far behind another. It would copy
+// superseded versions, could not report them, and would take processors from the imports.
+func (r *reconciler) waitForCatchUp(ctx context.Context) error {
+	isFarAhead := func(peer *pb.PeerStatus) bool {
+		return peer.GetReachable() && peer.GetBacklogRecords() > maxBacklogRecords
+	}
+	for slices.ContainsFunc(r.options.GetPeerStatus(), isFarAhead) {
+		if err := core.Sleep(ctx, topologyPollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // isSiteFull reports whether too few volumes have space for an instance. A full

@@ -1702,6 +1702,7 @@ type PeerStatus struct {
 	RoundTripNanoseconds int64                  `protobuf:"varint,4,opt,name=round_trip_nanoseconds,json=roundTripNanoseconds,proto3" json:"round_trip_nanoseconds,omitempty"`
 	LagRecords           uint64                 `protobuf:"varint,5,opt,name=lag_records,json=lagRecords,proto3" json:"lag_records,omitempty"` // Records of this site that the peer has not applied.
 	LastContactTime      int64                  `protobuf:"varint,6,opt,name=last_contact_time,json=lastContactTime,proto3" json:"last_contact_time,omitempty"`
+	BacklogRecords       uint64                 `protobuf:"varint,7,opt,name=backlog_records,json=backlogRecords,proto3" json:"backlog_records,omitempty"` // Records of any site that the peer has applied and this site has not.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1774,6 +1775,13 @@ func (x *PeerStatus) GetLagRecords() uint64 {
 func (x *PeerStatus) GetLastContactTime() int64 {
 	if x != nil {
 		return x.LastContactTime
+	}
+	return 0
+}
+
+func (x *PeerStatus) GetBacklogRecords() uint64 {
+	if x != nil {
+		return x.BacklogRecords
 	}
 	return 0
 }
@@ -1913,7 +1921,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\f \x01(\bR\n" +
 	"recovering\x12?\n" +
-	"\ffailed_saves\x18\r \x03(\v2\x1c.shotfs.v1.FailedSaveSummaryR\vfailedSaves\"\xe0\x01\n" +
+	"\ffailed_saves\x18\r \x03(\v2\x1c.shotfs.v1.FailedSaveSummaryR\vfailedSaves\"\x89\x02\n" +
 	"\n" +
 	"PeerStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1c\n" +
@@ -1923,7 +1931,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x16round_trip_nanoseconds\x18\x04 \x01(\x03R\x14roundTripNanoseconds\x12\x1f\n" +
 	"\vlag_records\x18\x05 \x01(\x04R\n" +
 	"lagRecords\x12*\n" +
-	"\x11last_contact_time\x18\x06 \x01(\x03R\x0flastContactTime*\x8a\x01\n" +
+	"\x11last_contact_time\x18\x06 \x01(\x03R\x0flastContactTime\x12'\n" +
+	"\x0fbacklog_records\x18\a \x01(\x04R\x0ebacklogRecords*\x8a\x01\n" +
 	"\x0eWatchEventType\x12 \n" +
 	"\x1cWATCH_EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16WATCH_EVENT_TYPE_SAVED\x10\x01\x12\x1c\n" +

@@ -63,6 +63,9 @@ func (e *Engine) GetPeerStatus() []*pb.PeerStatus {
 			RoundTripNanoseconds: int64(p.roundTrip),
 			LagRecords:           position - min(position, p.applied.Get(e.Site)),
 		}
+		for stream, peerPosition := range p.applied {
+			status.BacklogRecords += peerPosition - min(peerPosition, e.state.applied.Get(core.SiteID(stream)))
+		}
 		if p.contactTime > 0 {
 			status.LastContactTime = e.Environment.GetTime().Add(p.contactTime - e.uptime).UnixNano()
 		}
