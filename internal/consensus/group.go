@@ -62,7 +62,7 @@ type Group struct {
 // Open opens or creates the node's storage and calls StateMachine.Reset. The caller
 // must then call Run, which closes the storage.
 func Open(options Options) (*Group, error) {
-	options.FileSystem = cmp.Or(options.FileSystem, vfs.Default)
+	options.FileSystem = retryingFileSystem{cmp.Or(options.FileSystem, vfs.Default)}
 	g := &Group{options: options, logger: cmp.Or(options.Logger, slog.Default()), membershipWakeup: make(wakeupChannel, 1)}
 	g.proposals.wakeup = make(wakeupChannel, 1)
 	g.forceRecovery.Store(options.ForceRecovery)

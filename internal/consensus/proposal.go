@@ -152,7 +152,7 @@ func (r *replica) submitProposals() {
 
 func (r *replica) appendProposals(proposals []proposal) error {
 	if r.isLeader() && r.group.disk.nearlyFull.Load() {
-		return errDiskFull
+		return r.newDiskFullError()
 	}
 	entries := make([]*raftpb.Entry, len(proposals))
 	for offset, proposed := range proposals {
@@ -163,6 +163,16 @@ func (r *replica) appendProposals(proposals []proposal) error {
 		return r.group.newNotLeaderError()
 	}
 	return nil
+}
+
+// newDiskFullError has the caller retry if a voter with space is about to take over.
+func (r *replica) newDiskFullError() error {
+	for id, name := range r.membership.GetVoters() {
+		if id != r.id && r.group.peers.isHealthy(name) {
+			return core.Errorf(core.KindUnavailable, "the disk of the site's meta leader is nearly full; it is transferring leadership")
+		}
+	}
+	return errDiskFull
 }
 
 func (g *Group) newNotLeaderError() error {

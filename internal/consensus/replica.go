@@ -191,13 +191,24 @@ func (r *replica) receiveMessage(message *raftpb.Message) {
 	}
 	needsCheckpoint := message.GetSnapshot().GetMetadata().GetIndex() > r.commitIndex
 	switch {
-	case (needsCheckpoint || message.GetType() == raftpb.MsgApp) && !r.group.disk.acceptsEntries():
+	case needsCheckpoint && !r.group.disk.acceptsEntries(), message.GetType() == raftpb.MsgApp && !r.acceptsEntriesFrom(message.GetFrom()):
 		// The leader sends them again.
 	case needsCheckpoint:
 		r.group.requiredCheckpointIndex.Store(message.GetSnapshot().GetMetadata().GetIndex())
 	default:
 		r.stepNode(message)
 	}
+}
+
+// acceptsEntriesFrom is also true on a full disk if the leader's is nearly full. That leader
+// refuses commands, and serves reads only once it has committed an entry of its term.
+func (r *replica) acceptsEntriesFrom(leaderID uint64) bool {
+	disk := &r.group.disk
+	if disk.acceptsEntries() {
+		return true
+	}
+	name, isVoter := r.membership.GetVoters()[leaderID]
+	return isVoter && !disk.isStalled() && !r.group.peers.isHealthy(name)
 }
 
 func (r *replica) advanceClock() {

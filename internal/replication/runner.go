@@ -54,7 +54,15 @@ type summary struct {
 }
 
 // bootstrapNamespace creates the namespace of a founding site. A site that joins later copies a peer's instead.
+// It proposes nothing once the namespace exists, so that a leader with a full disk can start.
 func (r *Replicator) bootstrapNamespace(ctx context.Context) error {
+	var status namespace.Status
+	if err := r.viewNamespace(func(view *namespace.View) (err error) {
+		status, err = view.GetStatus()
+		return err
+	}); err != nil || status.Bootstrapped {
+		return err
+	}
 	bootstrap := &pb.BootstrapCommand{}
 	for _, site := range r.options.Endpoint.Config().Sites {
 		if !site.Joined {

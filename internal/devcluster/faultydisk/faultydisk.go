@@ -25,8 +25,8 @@ type Disk struct {
 
 type fileSystem struct {
 	fuse.RawFileSystem
-	isFull    atomic.Bool
-	syncDelay atomic.Int64
+	isFull, isNearlyFull atomic.Bool
+	syncDelay            atomic.Int64
 }
 
 // Attach puts a Disk under directory, which must not be in use.
@@ -46,8 +46,8 @@ func (d *Disk) mountFileSystem() error {
 	if err := errors.Join(err, os.Mkdir(d.directory, 0o700)); err != nil {
 		return err
 	}
-	// Passthrough writes would bypass Write. The name lets package mountpoint detach it.
-	options := fs.Options{MountOptions: fuse.MountOptions{Name: "shotfs", DirectMount: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH, DisableXAttrs: true}}
+	// The name lets package mountpoint detach it.
+	options := fs.Options{MountOptions: fuse.MountOptions{Name: "shotfs", DirectMount: true, DisableXAttrs: true}}
 	d.fileSystem.RawFileSystem = fs.NewNodeFS(root, &options)
 	server, err := fuse.NewServer(&d.fileSystem, d.directory, &options.MountOptions)
 	if err != nil {
@@ -65,8 +65,26 @@ func (d *Disk) Detach() error {
 // SetFull sets whether statfs shows no free space and writes fail with ENOSPC.
 func (d *Disk) SetFull(isFull bool) { d.fileSystem.isFull.Store(isFull) }
 
+// SetNearlyFull sets whether statfs shows no free space while writes still succeed.
+func (d *Disk) SetNearlyFull(isNearlyFull bool) { d.fileSystem.isNearlyFull.Store(isNearlyFull) }
+
 // SetSyncDelay sets the time that each fsync takes in addition.
 func (d *Disk) SetSyncDelay(delay time.Duration) { d.fileSystem.syncDelay.Store(int64(delay)) }
+
+// disablePassthrough keeps writes from bypassing Write, which they do by default under root.
+func disablePassthrough(out *fuse.OpenOut) {
+	out.OpenFlags, out.BackingID = out.OpenFlags&^fuse.FOPEN_PASSTHROUGH, 0
+}
+
+func (f *fileSystem) Open(cancel <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	defer disablePassthrough(out)
+	return f.RawFileSystem.Open(cancel, input, out)
+}
+
+func (f *fileSystem) Create(cancel <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	defer disablePassthrough(&out.OpenOut)
+	return f.RawFileSystem.Create(cancel, input, name, out)
+}
 
 func (f *fileSystem) Write(cancel <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	if f.isFull.Load() {
@@ -77,7 +95,7 @@ func (f *fileSystem) Write(cancel <-chan struct{}, input *fuse.WriteIn, data []b
 
 func (f *fileSystem) StatFs(cancel <-chan struct{}, input *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	status := f.RawFileSystem.StatFs(cancel, input, out)
-	if f.isFull.Load() {
+	if f.isFull.Load() || f.isNearlyFull.Load() {
 		out.Bfree, out.Bavail = 0, 0
 	}
 	return status
