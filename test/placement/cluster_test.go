@@ -2,15 +2,6 @@
 package placement_test
 
 import (
-	"bytes"
-	"crypto/rand"
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,8 +21,7 @@ type cluster struct {
 	t *testing.T
 }
 
-// contents maps the paths of files, relative to a mount, to their bytes.
-type contents map[string][]byte
+type contents = harness.Contents
 
 type usage struct{ Files, Bytes int }
 
@@ -39,41 +29,20 @@ func startCluster(t *testing.T, options devcluster.Options) cluster {
 	return cluster{harness.StartCluster(t, options), t}
 }
 
-// writeFiles saves a file of random bytes for each of sizes, named directory/N.exr.
 func (c cluster) writeFiles(site, directory string, sizes ...int) contents {
 	c.t.Helper()
-	require.NoError(c.t, os.MkdirAll(c.GetPath(site, directory), 0o755))
-	files := contents{}
-	for index, size := range sizes {
-		path, data := fmt.Sprintf("%s/%d.exr", directory, index), make([]byte, size)
-		_, _ = rand.Read(data)
-		require.NoError(c.t, os.WriteFile(c.GetPath(site, path), data, 0o644))
-		files[path] = data
-	}
-	return files
+	return c.WriteFiles(c.t, site, directory, sizes...)
 }
 
 func (c cluster) requireContents(site string, files contents) {
 	c.t.Helper()
-	for path, expected := range files {
-		actual, err := os.ReadFile(c.GetPath(site, path))
-		require.NoError(c.t, err)
-		require.True(c.t, bytes.Equal(expected, actual), "%s at %s has other bytes than expected", path, site)
-	}
+	require.NoError(c.t, c.CheckContents(site, files))
 }
 
 func (c cluster) syncSite(site string) { c.Run(c.t, "sync", c.GetPath(site)) }
 
-// writePolicy returns the path of a policy file whose rule number N is on line N+1.
 func (c cluster) writePolicy(rules ...string) string {
-	var source strings.Builder
-	source.WriteString("rules:\n")
-	for _, rule := range rules {
-		fmt.Fprintf(&source, "- {%s}\n", rule)
-	}
-	path := filepath.Join(c.t.TempDir(), "policy.yaml")
-	require.NoError(c.t, os.WriteFile(path, []byte(source.String()), 0o644))
-	return path
+	return harness.WritePolicy(c.t, rules...)
 }
 
 func (c cluster) applyPolicy(rules ...string) { c.Run(c.t, "policy", "apply", c.writePolicy(rules...)) }
@@ -120,29 +89,6 @@ func (c cluster) countReceivedBytes(site string) (byteCount int) {
 	return byteCount
 }
 
-// searchDisks returns the files, in the data directories of the given sites or the
-// bucket, that contain a sample of one of files. Random bytes survive compression unchanged.
-func (c cluster) searchDisks(files contents, locations ...string) (matches []string) {
-	const sampleSize = 24
-	searchFile := func(diskPath string, entry fs.DirEntry, err error) error {
-		var stored []byte
-		if err == nil && entry.Type().IsRegular() {
-			stored, err = os.ReadFile(diskPath)
-		}
-		for path, data := range files {
-			if bytes.Contains(stored, data[:sampleSize]) || bytes.Contains(stored, data[len(data)/2:][:sampleSize]) || bytes.Contains(stored, data[len(data)-sampleSize:]) {
-				matches = append(matches, path+" in "+diskPath)
-			}
-		}
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		return err
-	}
-	for _, process := range c.ListProcesses() {
-		if slices.Contains(locations, process.Site) {
-			require.NoError(c.t, filepath.WalkDir(process.DataDirectory, searchFile))
-		}
-	}
-	return matches
+func (c cluster) searchDisks(files contents, locations ...string) map[string][]string {
+	return c.SearchDisks(c.t, files, locations...)
 }

@@ -1,0 +1,161 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+const (
+	// A run has overwritePeriodCount periods, each with footprintSampleCount samples.
+	overwritePeriodCount = 10
+	footprintSampleCount = 12
+)
+
+// OverwriteOptions describes the overwrite workload.
+type OverwriteOptions struct {
+	FileCount int `json:"file_count"`
+	// Load supplies the duration, the rate, the frame size and the timeout.
+	Load DeliverOptions `json:"load"`
+}
+
+// Footprint is the mean use of one process during one period.
+type Footprint struct {
+	DiskBytes     int64 `json:"disk_bytes"`
+	ResidentBytes int64 `json:"resident_bytes"`
+}
+
+// OverwriteReport is the result of RunOverwrite.
+type OverwriteReport struct {
+	Target     Target           `json:"target"`
+	Offered    OverwriteOptions `json:"offered"`
+	WrongReads WrongReads       `json:"wrong_reads"`
+	// Overwrite runs from the scheduled start until another site has read the new generation.
+	Overwrite LatencySummary              `json:"overwrite"`
+	Periods   []map[config.Role]Footprint `json:"periods"`
+}
+
+// RunOverwrite overwrites a fixed set of files from all sites of a dev cluster, reads
+// each generation at another site, and samples the disk and memory use of every process.
+func RunOverwrite(ctx context.Context, target Target, options OverwriteOptions) (*OverwriteReport, error) {
+	if target.DevCluster == nil || options.FileCount < 1 {
+		return nil, core.Errorf(core.KindInvalid, "the overwrite workload needs a dev cluster and at least 1 file, got %d files", options.FileCount)
+	}
+	job := newDeliverRun(target, options.Load, Worker{Count: 1})
+	if err := job.createDirectories(ctx); err != nil {
+		return nil, fmt.Errorf("create the benchmark's directories: %w", err)
+	}
+	report := &OverwriteReport{Target: target, Offered: options}
+	load := schedule{startTime: time.Now(), duration: options.Load.Duration, timeout: options.Load.Timeout}
+	var sampler sync.WaitGroup
+	sampler.Go(func() { report.Periods = target.sampleFootprints(ctx, load) })
+
+	files, latencies := make([]hotFile, options.FileCount), latencyRecorder{timeout: load.timeout}
+	load.runOperations(ctx, options.Load.FramesPerMinute/60, func(ctx context.Context, index int, scheduledTime time.Time) {
+		number := index % len(files)
+		err := job.overwriteFrame(ctx, frameID{Sequence: number % len(target.Sites), Number: number}, &files[number])
+		latencies.recordSample(time.Since(scheduledTime), job.wrongReads.recordResult(err))
+		job.reportProgress(index, int(options.Load.FramesPerMinute*load.duration.Minutes()), "overwriting")
+	})
+	sampler.Wait()
+	report.Overwrite, report.WrongReads = latencies.buildSummary(), job.wrongReads.counts
+	return report, ctx.Err()
+}
+
+func (r *deliverRun) overwriteFrame(ctx context.Context, frame frameID, file *hotFile) error {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	file.generation++
+	path, header := r.getFramePath(frame), r.newFrameHeader(frame, file.generation)
+	if _, err := writeContent(r.target.Sites[frame.Sequence].GetPath(rand.Int(), path), header); err != nil {
+		return err
+	}
+	path = r.target.Sites[(frame.Sequence+1)%len(r.target.Sites)].GetPath(rand.Int(), path)
+	return retryWhile(ctx, isDelayed, func() error {
+		_, err := verifyContent(path, header)
+		return err
+	})
+}
+
+func (t Target) sampleFootprints(ctx context.Context, load schedule) (periods []map[config.Role]Footprint) {
+	const totalCount = overwritePeriodCount * footprintSampleCount
+	for index := range totalCount {
+		if sleepUntil(ctx, load.startTime.Add(load.duration/totalCount*time.Duration(index))) != nil {
+			break
+		}
+		if index%footprintSampleCount == 0 {
+			periods = append(periods, map[config.Role]Footprint{})
+		}
+		means := periods[len(periods)-1]
+		for role, footprints := range t.readFootprints() {
+			for _, footprint := range footprints {
+				count := int64(len(footprints) * footprintSampleCount)
+				means[role] = Footprint{means[role].DiskBytes + footprint.DiskBytes/count, means[role].ResidentBytes + footprint.ResidentBytes/count}
+			}
+		}
+	}
+	return periods
+}
+
+// readFootprints covers the running processes of the sites and the bucket.
+func (t Target) readFootprints() map[config.Role][]Footprint {
+	footprints := map[config.Role][]Footprint{}
+	for _, listed := range t.DevCluster.ListProcesses() {
+		if process, err := procfs.NewProc(listed.PID); err == nil && listed.Site != "" {
+			status, _ := process.NewStatus()
+			footprints[listed.Role] = append(footprints[listed.Role], Footprint{MeasureDiskUsage(listed.DataDirectory), int64(status.VmRSS)})
+		}
+	}
+	return footprints
+}
+
+// MeasureDiskUsage returns the bytes allocated below directory. It skips files that are deleted meanwhile.
+func MeasureDiskUsage(directory string) (byteCount int64) {
+	const statBlockSize = 512
+	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			byteCount += info.Sys().(*syscall.Stat_t).Blocks * statBlockSize
+		}
+		return nil
+	})
+	return byteCount
+}
+
+// CheckResults returns an error if the run had a wrong read or a miss.
+func (r *OverwriteReport) CheckResults() error {
+	if r.WrongReads != (WrongReads{}) {
+		return errors.New("the run is void: " + r.WrongReads.First)
+	}
+	return checkMisses([]latencyRow{{"overwrite", r.Overwrite}})
+}
+
+// WriteText prints the report, with tab-separated columns.
+func (r *OverwriteReport) WriteText(writer io.Writer) {
+	load := r.Offered.Load
+	fmt.Fprintf(writer, "%d sites, %d kernel mounts: %.0f overwrites/min of %d files of %d bytes for %v\n\n",
+		len(r.Target.Sites), r.Target.KernelMountCount, load.FramesPerMinute, r.Offered.FileCount, load.FrameSize, load.Duration)
+	writeLatencyTable(writer, []latencyRow{{"overwrite", r.Overwrite}})
+	fmt.Fprintf(writer, "\nMean MB per process, in periods of %v\n", load.Duration/overwritePeriodCount)
+	for _, role := range slices.Sorted(maps.Keys(r.Periods[0])) {
+		diskRow, memoryRow := fmt.Sprint(role, " disk"), fmt.Sprint(role, " memory")
+		for _, period := range r.Periods {
+			diskRow += fmt.Sprint("\t", period[role].DiskBytes/1e6)
+			memoryRow += fmt.Sprint("\t", period[role].ResidentBytes/1e6)
+		}
+		fmt.Fprintf(writer, "%s\n%s\n", diskRow, memoryRow)
+	}
+}
