@@ -10,12 +10,6 @@ import (
 
 const logLevelEnvironmentVariable = "SHOTFS_LOG_LEVEL"
 
-// heapBallast is never touched, so it takes no resident memory. It makes the garbage collector wait
-// for that many more bytes: a daemon with a small live heap would otherwise collect every few chunks.
-var heapBallast []byte //nolint:unused // Only its size matters.
-
-const heapBallastSize = 48 << 20
-
 // getLogOptions returns the level in $SHOTFS_LOG_LEVEL, or defaultLevel.
 func getLogOptions(defaultLevel slog.Level) *slog.HandlerOptions {
 	var level slog.Level
@@ -38,7 +32,7 @@ func configureDaemonLogging() {
 // unless metricsAddress is empty, serves metrics and profiles until ctx ends.
 func startDaemon(ctx context.Context, metricsAddress string) error {
 	configureDaemonLogging()
-	heapBallast = make([]byte, heapBallastSize)
+	tuneRuntime()
 	if metricsAddress == "" {
 		return nil
 	}
