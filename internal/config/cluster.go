@@ -40,15 +40,10 @@ type Cluster struct {
 	Administrator        string   `yaml:"administrator,omitempty"` // The certificate of administrative commands.
 	SaveTimeout          Duration `yaml:"save_timeout,omitempty"`
 	Bandwidth            Rate     `yaml:"bandwidth,omitempty"` // Of every link without its own, per direction.
-	// QUICPoolSize, if positive, moves chunks between sites over that many QUIC connections
-	// per volume. EstimateBandwidth paces by queueing delay, with Bandwidth as the upper bound.
-	// Both are off while they are being measured: see journal/bulk-transport.md.
-	QUICPoolSize      int     `yaml:"quic_pool_size,omitempty"`
-	EstimateBandwidth bool    `yaml:"estimate_bandwidth,omitempty"`
-	Sites             []Site  `yaml:"sites"`
-	Bucket            *Bucket `yaml:"bucket,omitempty"`
-	Links             []Link  `yaml:"links,omitempty"`
-	Proxy             *Proxy  `yaml:"proxy,omitempty"`
+	Sites                []Site   `yaml:"sites"`
+	Bucket               *Bucket  `yaml:"bucket,omitempty"`
+	Links                []Link   `yaml:"links,omitempty"`
+	Proxy                *Proxy   `yaml:"proxy,omitempty"`
 }
 
 // Site is one failure domain with its own Raft group and volumes.

@@ -58,17 +58,11 @@ func GetPeerIdentity(ctx context.Context) Identity {
 }
 
 func (h *handshaker) ClientHandshake(ctx context.Context, nodeName string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	if stream, ok := connection.(quicStream); ok {
-		return stream.authenticatePeer()
-	}
 	return h.authenticatePeer(ctx, tls.Client(connection, h.newTLSConfig(nodeName)))
 }
 
 // ServerHandshake relies on the deadline that the gRPC server sets on connection.
 func (h *handshaker) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	if stream, ok := connection.(quicStream); ok {
-		return stream.authenticatePeer()
-	}
 	return h.authenticatePeer(context.Background(), tls.Server(connection, h.newTLSConfig("")))
 }
 

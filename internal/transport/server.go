@@ -86,9 +86,6 @@ func (e *Endpoint) Serve(ctx context.Context, server *grpc.Server) error {
 		defer time.AfterFunc(shutdownTimeout, server.Stop).Stop()
 		server.GracefulStop()
 	})()
-	if e.Config().QUICPoolSize > 0 && e.Identity().Role == config.RoleVolume {
-		go e.serveQUIC(server, listener.Addr().String())
-	}
 	err = server.Serve(listener)
 	server.Stop()
 	server.GracefulStop() // Unlike Stop, it waits for the handlers.

@@ -36,7 +36,6 @@ type network struct {
 	bucketProber  *transfer.Bucket // Has its own connection, so probes never wait for a handshake.
 	bucketMonitor *peers.Monitor
 	links         [core.LocationBucket + 1]link
-	estimators    [core.LocationBucket]transfer.RateEstimator
 	siteState     atomic.Pointer[pb.SiteState] // Nil until a meta node has answered.
 }
 
@@ -44,7 +43,7 @@ func newNetwork(endpoint *transport.Endpoint, node config.Node) (*network, error
 	n := &network{endpoint: endpoint, node: node, siteClient: volumeclient.New(endpoint, node.Site)}
 	n.Directory = n.siteClient.GetDirectory()
 	for location := range n.links {
-		getBandwidth := func() float64 { return n.getPacingBandwidth(core.Location(location)) }
+		getBandwidth := func() float64 { return n.getBandwidth(core.Location(location)) }
 		for direction := range n.links[location] {
 			n.links[location][direction].pacer = transfer.NewPacer(getBandwidth)
 		}

@@ -35,12 +35,8 @@ type pooledConnection struct {
 func (p *Pool) Warm(connectionCount int) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	var options []grpc.DialOption
-	if size := p.endpoint.Config().QUICPoolSize; size > 0 && p.node.Site != p.endpoint.Identity().Site {
-		connectionCount, options = size, []grpc.DialOption{p.endpoint.WithQUIC(p.node)}
-	}
 	for len(p.connections) < connectionCount {
-		connection, err := p.endpoint.Connect(p.node, options...)
+		connection, err := p.endpoint.Connect(p.node)
 		if err != nil {
 			return err
 		}
