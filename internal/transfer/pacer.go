@@ -17,8 +17,10 @@ const (
 	BulkShare = 0.92
 	// grantOverhead is charged with each grant, for the checksum table and the request's headers.
 	grantOverhead = 768
-	// maxBurst is the idle time that a link may make up for. It absorbs late timers.
+	// maxBurst is the idle time that a link may make up for.
 	maxBurst = 5 * time.Millisecond
+	// maxTimerDelay is the lateness of its timer that a backlogged link may make up for.
+	maxTimerDelay = 25 * time.Millisecond
 )
 
 // weightByClass is the ratio in which backlogged classes share a link.
@@ -68,6 +70,9 @@ func (p *Pacer) Acquire(ctx context.Context, class pb.TrafficClass, chunkID core
 	}
 	w := &waiter{chunkID: chunkID, byteCount: byteCount, granted: make(chan struct{})}
 	p.mutex.Lock()
+	if earliest := time.Now().Add(-maxBurst); !p.isTimerSet && p.idleTime.Before(earliest) {
+		p.idleTime = earliest
+	}
 	p.enqueueWaiter(class, w)
 	p.grantWaiters()
 	p.mutex.Unlock()
@@ -131,7 +136,7 @@ func (p *Pacer) grantWaiters() {
 		p.virtualTime = queue.virtualTime
 		queue.virtualTime += cost / weight
 		transmissionTime := time.Duration(cost / (p.getBandwidth() * BulkShare) * float64(time.Second))
-		p.idleTime = now.Add(max(busyDuration, -maxBurst) + transmissionTime)
+		p.idleTime = now.Add(max(busyDuration, -maxTimerDelay) + transmissionTime)
 		close(w.granted)
 	}
 }
