@@ -16,14 +16,22 @@ func (c *checker) checkOutcome(operation *Operation) {
 		if promise := c.findPromiseOfSuccess(operation); promise != "" {
 			c.report.addViolation(promise, operation, "failed, which no fault at that time permits")
 		}
-	case operation.Kind == KindReread && operation.Version != operation.Previous:
-		c.report.addViolation(PromiseAtomic, operation, "used a descriptor that had opened %v", operation.Previous)
+	case operation.Kind == KindReread && c.hasChangedVersion(operation):
+		c.report.addViolation(PromiseAtomic, operation, "used a descriptor that had opened another version (%v, size %d)", operation.Previous, operation.Size)
 	case operation.Kind.isRead():
 		c.checkOrigin(operation, operation.Version)
 	}
 	if operation.Kind != KindAudit {
 		c.checkDuration(operation)
 	}
+}
+
+func (c *checker) hasChangedVersion(reread *Operation) bool {
+	if reread.Previous.IsZero() {
+		write := c.writeByVersion[reread.Version]
+		return write != nil && write.Size != reread.Size
+	}
+	return reread.Version != reread.Previous
 }
 
 func (c *checker) checkDuration(operation *Operation) {

@@ -55,7 +55,7 @@ const (
 const (
 	KindRead   Kind = "read"   // Opens Path and finds Version.
 	KindStat   Kind = "stat"   // Finds the Size of Path, which only Host saves.
-	KindReread Kind = "reread" // Finds Version through a descriptor that earlier showed Previous.
+	KindReread Kind = "reread" // Finds Version through a descriptor that earlier showed Previous, or only Size.
 	KindFinal  Kind = "final"  // A read during an audit.
 	KindAudit  Kind = "audit"  // After all writes and faults: sync, then a KindFinal for everything that exists.
 )

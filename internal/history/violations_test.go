@@ -123,6 +123,11 @@ func TestPlantedAtomicityViolations(t *testing.T) {
 		"partial size": func(b *builder) {
 			b.addOperation(van, 2, KindStat, "frame", OutcomeOK).Size = b.addSave(lon, 1).Size - 1
 		},
+		"a descriptor changes size": func(b *builder) {
+			old := b.addSave(lon, 1)
+			reread := b.addRead(van, 3, b.addSave(lon, 2))
+			reread.Kind, reread.Size = KindReread, old.Size
+		},
 		"a descriptor changes version": func(b *builder) {
 			old := b.addSave(lon, 1)
 			reread := b.addRead(van, 3, b.addSave(lon, 2))

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	frameCount      = 4 // Per host.
-	evictedFrame    = 0 // Policy evicts it from the site that saved it.
+	frameCount      = 4          // Per host.
+	evictedFrame    = 0          // Policy evicts it from the site that saved it.
+	coldFrame       = frameCount // One more, which only holdColdDescriptor reads.
 	sharedFrameName = "frame"
 	manifestName    = "latest"
 	referenceCount  = 4 // Per manifest.
@@ -66,8 +67,9 @@ func readFile(c call) error {
 	return err
 }
 
-func statFile(c call) error {
-	info, err := os.Stat(c.getPath())
+func statFile(c call) error { return c.recordSize(os.Stat(c.getPath())) }
+
+func (c call) recordSize(info os.FileInfo, err error) error {
 	if err == nil {
 		c.Size = int(info.Size())
 	}
@@ -91,7 +93,7 @@ func (c *client) recordRead(read history.Operation) *history.Operation {
 }
 
 func (c *client) saveFrame() {
-	c.recordSave(newOperation(history.KindSave, c.index, framesDirectory, rand.N(frameCount)))
+	c.recordSave(newOperation(history.KindSave, c.index, framesDirectory, rand.N(coldFrame+1)))
 }
 
 // saveSharedFrame overwrites a file that the whole group overwrites.
@@ -142,24 +144,37 @@ func (c *client) followManifest() {
 	}
 }
 
-// holdDescriptor reads the start of a frame, and the whole of it once it has probably
-// been overwritten and released. The reread spans the life of the descriptor.
-func (c *client) holdDescriptor(ctx context.Context) {
+// holdWarmDescriptor starts to read a frame that other descriptors read too.
+func (c *client) holdWarmDescriptor(ctx context.Context) {
+	c.holdDescriptor(ctx, c.chooseFrameRead(), func(c call, file *os.File) error {
+		return readVersion(c, io.NewSectionReader(file, 0, entrySize), decodeHeader)
+	})
+}
+
+// holdColdDescriptor opens a frame that no cache has, so that only its pin keeps it readable.
+func (c *client) holdColdDescriptor(ctx context.Context) {
+	c.holdDescriptor(ctx, newOperation(history.KindStat, c.chooseHost(), framesDirectory, coldFrame), func(c call, file *os.File) error {
+		return c.recordSize(file.Stat())
+	})
+}
+
+// holdDescriptor opens a frame and calls identify. It reads the whole frame once that has
+// probably been overwritten and released. The reread spans the life of the descriptor.
+func (c *client) holdDescriptor(ctx context.Context, read history.Operation, identify func(call, *os.File) error) {
 	var file *os.File
-	read := c.chooseFrameRead()
 	c.pathLocks.tryRun(read.Path, func() {
 		read = *c.recordOperation(read, func(c call) (err error) {
 			if file, err = os.Open(c.getPath()); err != nil {
 				return err
 			}
-			return readVersion(c, io.NewSectionReader(file, 0, entrySize), decodeHeader)
+			return identify(c, file)
 		})
 	})
 	defer file.Close()
 	if read.Outcome != history.OutcomeOK {
 		return
 	}
-	reread := history.Operation{Kind: history.KindReread, Host: read.Host, Path: read.Path, Previous: read.Version}
+	reread := history.Operation{Kind: history.KindReread, Host: read.Host, Path: read.Path, Previous: read.Version, Size: read.Size}
 	c.recordOperation(reread, func(c call) error {
 		_ = core.Sleep(ctx, rand.N(maxHoldDuration))
 		if err := unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
