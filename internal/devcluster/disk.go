@@ -42,6 +42,11 @@ func (c *Cluster) RestoreDisk(target string) error {
 	})
 }
 
+// DeleteBackup deletes the backups that BackUpDisk made of target.
+func (c *Cluster) DeleteBackup(target string) error {
+	return c.applyToTarget(target, func(process Process) error { return os.RemoveAll(c.getPath("backups", process.Name)) })
+}
+
 func newDiskInUseError(process Process) error {
 	return core.Errorf(core.KindInvalid, "the data directory of %s is in use: the process is %s", process.Name, process.State)
 }

@@ -125,6 +125,7 @@ var (
 	resumeTarget = applyToTarget((*devcluster.Cluster).Resume)
 	wipeDisk     = applyToDisk((*devcluster.Cluster).WipeDisk)
 	backUpDisk   = applyToDisk((*devcluster.Cluster).BackUpDisk)
+	deleteBackup = applyToDisk((*devcluster.Cluster).DeleteBackup)
 	restoreDisk  = applyToDisk((*devcluster.Cluster).RestoreDisk)
 
 	selectMeta   = selectRole(config.RoleMeta)

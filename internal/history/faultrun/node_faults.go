@@ -34,7 +34,7 @@ func listNodeFaults() []faultKind {
 		defineFault("cut-volume-one-way", selectVolume, cutOneWay, waitForSite),
 		defineFault("cut-mount", selectMount, partition{}.cutTarget),
 		defineFault("empty-meta-disk", selectMeta, killTarget, wipeDisk, startTarget, waitForSite),
-		defineFault("old-meta-disk", selectMeta, pauseTarget, backUpDisk, resumeTarget, waitForDuration, killTarget, restoreDisk, startTarget, waitForSite),
+		defineFault("old-meta-disk", selectMeta, pauseTarget, backUpDisk, resumeTarget, waitForDuration, killTarget, restoreDisk, deleteBackup, startTarget, waitForSite),
 		defineFault("full-meta-disk", selectMeta, stopTarget, fillDisk, startTarget, waitForSite),
 		defineFault("full-volume-disk", selectVolume, stopTarget, fillDisk, startTarget, waitForSite),
 		defineFault("slow-meta-disk", selectMeta, stopTarget, delayDisk, startTarget, waitForSite),

@@ -27,7 +27,7 @@ const (
 	// With fewer sites, one that fails leaves no second site for a save.
 	minSiteCount = 3
 	// cacheSize is small, so that eviction is active.
-	cacheSize = 32 << 20
+	cacheSize = 16 << 20
 	// recoveryTimeout bounds a retirement, an addition of a site, and a repair.
 	recoveryTimeout = 2 * time.Minute
 )

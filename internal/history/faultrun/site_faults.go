@@ -20,7 +20,7 @@ const (
 // listSiteFaults returns the faults that affect a whole location, its links or its data.
 func listSiteFaults() []faultKind {
 	restoreSteps := []step{
-		requireRepair, markStateLost, pauseTarget, backUpDisk, resumeTarget, waitForDuration, killTarget, restoreDisk, startRestored, waitForSite, waitForLinks,
+		requireRepair, markStateLost, pauseTarget, backUpDisk, resumeTarget, waitForDuration, killTarget, restoreDisk, deleteBackup, startRestored, waitForSite, waitForLinks,
 	}
 	return []faultKind{
 		defineFault("kill-servers", selectServers, killTarget, waitForDuration, startTarget, waitForSite, waitForLinks),
@@ -36,7 +36,7 @@ func listSiteFaults() []faultKind {
 		defineFault("kill-bucket", selectBucket, killTarget, waitForDuration, startTarget, waitForLinks),
 		defineFault("cut-bucket", selectBucket, partition{}.cutTarget, waitForLinks),
 		defineFault("empty-volume-disk", selectVolume, requireRepair, killTarget, wipeDisk, startTarget, waitForSite),
-		defineFault("old-volume-disk", selectVolume, requireRepair, pauseTarget, backUpDisk, resumeTarget, waitForDuration, killTarget, restoreDisk, startTarget, waitForSite),
+		defineFault("old-volume-disk", selectVolume, requireRepair, pauseTarget, backUpDisk, resumeTarget, waitForDuration, killTarget, restoreDisk, deleteBackup, startTarget, waitForSite),
 		defineFault("flip-chunk-bits", selectVolume, requireRepair, flipChunkBits, waitForDuration),
 		defineFault("restore-site", append([]step{selectSite}, restoreSteps...)...),
 		defineFault("restore-servers", append([]step{selectServers}, restoreSteps...)...),

@@ -1,0 +1,41 @@
+# What the history checker found
+
+All runs were on one shared 32-core machine, at load averages of 50 to 700.
+
+## Design
+
+- Reads are not linearizable across sites, so porcupine fits only locked updates. For other files each promise gives
+  lower bounds, and a read is stale if its version took effect before the write of a bound began. That needs no search,
+  and handles failed writes and several writers. A cycle check on the observed order covers concurrent writes.
+- A version is its client and start time, so a reader can place it even if the writer's history died with its machine.
+- Clients are separate processes. In the injector's process, each child would inherit their descriptors, and its exec
+  would wait for a paused mount.
+- Excusing every error during any fault would check nothing, since some fault is always active. So a fault lists what it
+  may make unavailable, and most list nothing.
+
+## Bugs
+
+| Symptom | Cause | Fix and test |
+| --- | --- | --- |
+| After a restore, 7 renames returned ENOENT although they had taken effect. In a test, an append and a `RENAME_EXCHANGE` were each applied twice. Found by reading; the checker then showed it. | Failover resent a request whose lease had ended meanwhile. Owners forget the requests of an ended lease, and the client took that refusal as proof of no effect. | The refusal of a resent request is indeterminate. The cost: a save that waits through a restore now fails, and is kept for `errors --retry`. `TestResentAppendIsNotRepeatedUnderANewLease`, `TestResentExchangeIsNotRepeatedUnderANewLease` |
+| A restored site could never read the end of 7 logs. | An append's record had only its suffix, to be merged with the previous tail. Stable records are kept for 10 minutes, but collected tails are not, so the replay had nothing to merge with. | Catch-up sends merged chunks whole, up to 16 KiB each. Forcing a state transfer would also work, but copies the whole namespace. `TestRestoredSiteReplaysAppendsWhoseEarlierTailsWereCollected` |
+| 127 reads were over 5 s stale and 2 renames failed, after a leader change behind a one-way cut. | Heartbeats reached the new leader on a warm connection, but a fetch is answered on a new one, which could not open. The fetch waited 9 s, and every stream depended on it. | Leave a source that delivers nothing for 1.5 s. `TestFetchLeavesASourceWhoseBulkChannelIsStalled` |
+| A killed mount kept its locks and held back all deletion while leaders kept changing. Found by reading. | Each new leader gives every lease a full 30 s. | A restarted mount ends its previous lease. One that never restarts still needs 30 s of a stable leader. `TestRestartedClientEndsItsPreviousLease` |
+| `fsck` did not read a site's second copy. Found by reading. | Verification stopped at the first intact copy. | It asks every volume, which repairs a corrupt copy. It still reports only locations without an intact one. `TestVerifyRepairsTheSecondLocalCopy` |
+
+Unexplained: the first run of 500 faults had 3 lock calls time out with no site down. Within the same 10 s, operations at
+five sites stalled for 7 s or more, even a local stat, which suggests the shared machine. Nothing measured the machine
+then, so that is not proven.
+
+## Blind spots of the checker
+
+The first 105 faults passed, which said more about the checker than about the system.
+
+- Site faults killed the mounts too. Mounts that outlive a restore exposed the first two bugs within 8 faults.
+- An operation that spanned two consecutive site faults was excused as if both sites were down at once.
+- A build that ignored pins caused no failed read: long-lived descriptors read from the mount's cache. With a frame that
+  nothing else reads, such a build gives 3 violations of P2 in 42 faults, which also shows that deletion is active.
+- A build that also lacked the read barrier and the wait for a second site was caught, by 5 wrong ENOENT errors and a
+  lost update, but not as a violation of P1. The emulator delivers what a killed process had already sent, so that
+  window is probably too short. Only power loss on real machines can widen it.
+- As root, FUSE passthrough bypassed the full disk's write errors, so early runs tested only a full `statfs`.
