@@ -18,3 +18,5 @@ Option 2, chosen by argument; option 1 was not built. The kernel still caches di
 directories that were moved, removed or changed in permissions since the client's previous index. That list is the same
 for every client, and short, because saving a file does not enter it. A replica keeps the last 1,024; a client that is
 further behind is told that everything may have changed, and revalidates directories as it uses them.
+
+Busy mounts later got a cache after all, with its state at the leader alone: see delegations.md.

@@ -13,9 +13,20 @@ The kernel's caches are what makes FUSE fast, and each of them can show an old o
 | Passthrough to a spool file | 650 MB/s | Needs root and Linux 6.9. The mount does not see which ranges changed, so it cannot stream chunks or reuse unchanged ones. Not built |
 | Writeback cache | 650 MB/s | Chosen: works for every user and kernel |
 
-Those figures are from the study before the design. The real mount took a 128 MiB file in 4 KiB calls at 305, 421 and
-513 MB/s, before close, on 32 cores at a load average near 200. That is a lower bound, not a result. Not yet tried:
-raising the mount's `max_ratio` (1%) and `read_ahead_kb` (128), and passthrough for warm reads.
+Those figures are from the study before the design. On an idle 8-core machine with 32 GiB, the real mount took a
+128 MiB file in 4 KiB calls at only 105 to 137 MB/s. The first guess was backpressure from the WAN, whose rate is about
+the same. It was the kernel, which gives a FUSE mount 1% of the dirty pages and throttles its writers early:
+
+| Setting in `/sys/class/bdi` | MB/s, one run each |
+| --- | --- |
+| Defaults | 132 |
+| `strict_limit` 0 | 175 |
+| `min_ratio` 1 | 249 |
+| `max_ratio` 20 (chosen) | 774 |
+| `max_ratio` 50 | 178, 789 |
+| `max_ratio` 100 | 588, 768 |
+
+`read_ahead_kb` and passthrough for reads were not tried: the page cache already gives 90% of the local speed.
 
 The writeback cache had five costs:
 
@@ -32,6 +43,8 @@ would save that walk, but a reader that has looked the node up and not yet opene
 and two concurrent write opens could end up with separate drafts and lose each other's writes.
 
 ## Directories: cached for one second, and verified after the barrier
+
+This was the first design. Delegations now set the timeout (delegations.md), and the verification remains as a fallback.
 
 A long timeout would need every idle mount to poll for changes. With one second, an idle mount sends nothing, and a
 busy one looks up each directory once a second. When a barrier reports a changed ancestor, each thread below it gets
@@ -50,5 +63,8 @@ That rule was wrong in three ways, each found by running it:
 3. **The state of a retry expired after 10 s.** At 500 creates a second in one directory of one overloaded mount, 44
    overwrites waited longer than that for the directory lock and got a second ESTALE. Blocked time no longer counts.
 
-`stat` and `chdir` of a cached directory send no request, so they can be one second out of date. Only a zero timeout
-would fix that, at a barrier for each component of every path.
+`stat` and `chdir` of a cached directory send no request, so they could be one second out of date, and a reader that
+entered `current` just after a swap read old frames. That needs a zero timeout or a delegation.
+
+A relative write open in a moved directory got ESTALE twice, because its restarted walk looks like the unrestarted walk
+of an open with `O_CREAT`. The flags in `/proc/TID/syscall` now tell them apart.

@@ -23,8 +23,13 @@ A killed process may merely have inherited the descriptor, like the workers of a
 kill would lose the parent's file. Discarding only when the opener is killed would publish half of
 `{ header; renderer; } > frame`. So the mount must know who wrote, and writes from the page cache do not say. The
 kernel does read `security.capability` in the writer's context, once after each attribute refresh. That samples
-writers: every 20 ms, and at each of the 16 writes after a deferred FLUSH. A forked child that writes for less than
-20 ms, with no FLUSH before, and is then killed, can be missed; its parent's close then saves the file.
+writers: every 20 ms, and at each of the 16 writes after a deferred FLUSH.
+
+A forked child that wrote between two samples was missed, and its parent's close saved half a file. Sampling every write
+would cost two requests each. Suspecting every killed child that has written anything would discard the files of a
+parent that terminates its worker pool. So the mount counts: if the file grew by more than all sampled writers wrote
+(`wchar` in `/proc/PID/io`), someone else wrote it. That still misses such a child if it overwrote in place, or if the
+sampled writers wrote as much elsewhere.
 
 Appends are committed even after a kill: each is complete, and the log of a crash is the one that people need.
 

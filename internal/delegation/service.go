@@ -14,9 +14,9 @@ import (
 // confirmationTimeout ends the sessions of a leader that has lost its quorum.
 const confirmationTimeout = 3 * time.Second
 
-// maxRenewalsPerSecond admits about 64 busy holders per site. It bounds the load on the
+// maxRenewalsPerSecond admits about 640 busy holders per site, for under one core. It bounds the load on the
 // leader, and the number of mounts whose failure can delay a command.
-const maxRenewalsPerSecond = 640
+const maxRenewalsPerSecond = 6400
 
 // Service implements pb.DelegationServer.
 type Service struct {
