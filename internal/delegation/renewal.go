@@ -26,7 +26,7 @@ const (
 	maxRefusalDelay = 2 * time.Minute
 	// A renewal costs two requests, one of them at the leader. A holder that is used fewer
 	// than minUseCount times in renewalInterval sends its lookups to a replica instead.
-	minUseCount = 16
+	minUseCount = 6
 )
 
 // HolderOptions connect a Holder to its site and to its caches.

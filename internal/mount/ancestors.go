@@ -30,14 +30,15 @@ const (
 // that its path no longer names. So each request verifies those of its ancestors
 // that a barrier reported as changed.
 type directoryState struct {
-	children      map[string]*node // Subdirectories only.
-	handleCount   int
-	probeCount    int // See restartProbe.
-	changedEpoch  uint64
-	verifiedEpoch uint64
-	cachedUntil   time.Time // Zero if the current link was never cached.
-	uncachedUntil time.Time // Applies to children.
-	displacement  *displacement
+	children            map[string]*node // Subdirectories only.
+	handleCount         int
+	probeCount          int // See restartProbe.
+	changedEpoch        uint64
+	verifiedEpoch       uint64
+	cachedUntil         time.Time // Zero if the current link was never cached.
+	uncachedUntil       time.Time // Applies to children.
+	displacement        *displacement
+	lastCreatedHandleID uint64
 
 	grant          *delegation.Grant // Of the current link, or nil.
 	grantKey       delegation.Key
@@ -300,6 +301,7 @@ func (fs *fileSystem) refreshDirectories(ctx context.Context) error {
 			if n.directory == nil {
 				continue
 			}
+			n.directory.lastCreatedHandleID = 0
 			if time.Since(n.attributesTime) < cacheTimeout {
 				fs.invalidateAttributes(n)
 			}

@@ -88,6 +88,26 @@ func (n *node) getMaxAttributeAge() time.Duration {
 	return cacheTimeout
 }
 
+// hasPendingCreateLocked reports whether the file that this mount created last in n is uncommitted.
+func (fs *fileSystem) hasPendingCreateLocked(n *node) bool {
+	if n.directory == nil {
+		return false
+	}
+	handle := fs.fileHandles[n.directory.lastCreatedHandleID]
+	return handle != nil && handle.open.file.GetEntry().Committed == nil
+}
+
+// getMaxStatAge spares a barrier to the request that the kernel sends after each CREATE, under the
+// directory lock of the next. It gets what the kernel would otherwise still have cached.
+func (fs *fileSystem) getMaxStatAge(n *node) time.Duration {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if fs.hasPendingCreateLocked(n) && !fs.needsVerificationLocked(n) {
+		return cacheTimeout
+	}
+	return n.getMaxAttributeAge()
+}
+
 // refreshAttributes returns the attributes of n, read again if they are older than maxAge.
 func (fs *fileSystem) refreshAttributes(n *node, maxAge time.Duration) (*pb.Inode, error) {
 	fs.mutex.Lock()
@@ -113,7 +133,7 @@ func (fs *fileSystem) refreshAttributes(n *node, maxAge time.Duration) (*pb.Inod
 // GetAttr never returns ESTALE, which fstat would pass to the application.
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := fs.getNode(input.NodeId)
-	if _, err := fs.refreshAttributes(n, n.getMaxAttributeAge()); err != nil {
+	if _, err := fs.refreshAttributes(n, fs.getMaxStatAge(n)); err != nil {
 		return fs.reportError(input.Pid, "stat", n, err)
 	}
 	fs.waitUntilUnblocked(n)

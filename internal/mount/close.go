@@ -100,7 +100,11 @@ func (fs *fileSystem) commitDraft(thread uint32, open *openFile) fuse.Status {
 	if isDraft && err == nil {
 		isNewName := file.GetEntry().Committed == nil
 		if err = file.Sync(fs.ctx); isNewName {
-			fs.runLocked(func() { open.node.parent.expireAttributes() })
+			fs.runLocked(func() {
+				if parent := open.node.parent; !fs.hasPendingCreateLocked(parent) { // Otherwise that commit does it.
+					parent.expireAttributes()
+				}
+			})
 		}
 	}
 	return fs.reportError(thread, "save", open.node, err)

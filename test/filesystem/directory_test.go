@@ -18,7 +18,23 @@ import (
 
 func TestDirectories(t *testing.T) {
 	runInParallel(t, testListingDuringDeletion, testRenameCycle, testPublishByDirectorySwap, testPublishBySymlinkFlip,
-		testCachedDirectoryIsReplaced, testDescriptorOfMovedDirectory, testWorkingDirectoryIsMoved, testRenameFlags)
+		testCachedDirectoryIsReplaced, testDescriptorOfMovedDirectory, testWorkingDirectoryIsMoved, testRenameFlags,
+		testDirectoryTimesFollowLocalChanges)
+}
+
+func testDirectoryTimesFollowLocalChanges(t *testing.T, w workspace) {
+	require.NoError(t, os.Mkdir(w.a.getPath("d"), 0o755))
+	for name, change := range map[string]func(*os.File) error{
+		"d/open":  func(*os.File) error { return os.Mkdir(w.a.getPath("d/child"), 0o755) },
+		"d/saved": (*os.File).Sync,
+	} {
+		before, err := os.Stat(w.a.getPath("d"))
+		require.NoError(t, err)
+		require.NoError(t, change(w.a.openFile(t, name, os.O_WRONLY|os.O_CREATE)))
+		after, err := os.Stat(w.a.getPath("d"))
+		require.NoError(t, err)
+		require.NotEqual(t, before.ModTime(), after.ModTime())
+	}
 }
 
 // runForEach calls action for each index below count, on many goroutines.
