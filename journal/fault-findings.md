@@ -13,6 +13,17 @@ All runs were on one shared 32-core machine, at load averages of 50 to 700.
 - Excusing every error during any fault would check nothing, since some fault is always active. So a fault lists what it
   may make unavailable, and most list nothing.
 
+## Runs on six sites
+
+Each used `--faults 500 --seed 3`.
+
+| Build | Faults | Result |
+| --- | --- | --- |
+| Before any fix below, without the faults that spare a site's mounts | 500 in 613 s | 3 lock timeouts, and no other violation; audit and `fsck` clean |
+| With the lease and inline fixes | 221, stopped | The stalled fetch below |
+| With every fix, but before the last blind spots were closed | 460, stopped | No wrong answer in the partial history. No audit, and errors of dead mounts were not matched to faults |
+| With those closed | 128, stopped | No violation until another program exhausted the machine's memory and froze it for 3 minutes. Then errors, timeouts and 4 reads over 5 s stale, but no other wrong answer |
+
 ## Bugs
 
 | Symptom | Cause | Fix and test |

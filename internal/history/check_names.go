@@ -45,7 +45,9 @@ func (c *checker) checkClaims(claims, finals []*Operation) {
 // checkRenames checks that what was staged at source ends under exactly one name.
 func (c *checker) checkRenames(source string, stages, renames []*Operation) {
 	winner := c.findWinner(renames)
-	if len(stages) == 0 || !stages[0].isOK() || len(c.audits) == 0 {
+	// A name that no audit could read is already a violation, and is not known to be absent.
+	isUnread := func(operation *Operation) bool { return len(c.listFinalReads(operation.Path)) == 0 }
+	if len(stages) == 0 || !stages[0].isOK() || isUnread(stages[0]) || slices.ContainsFunc(renames, isUnread) {
 		return
 	}
 	version := stages[0].Version

@@ -39,6 +39,11 @@ func TestPlantedDanglingNames(t *testing.T) {
 			b.addFault(2, 9, "lon")
 			b.addRead(van, 3, b.addSave(lon, 1)).Outcome = OutcomeFailed
 		},
+		"the audit cannot read the source of a rename": func(b *builder) {
+			b.addRename(van, 2, KindMove, b.addOperation(lon, 1, KindStage, "source", OutcomeOK), "moved", OutcomeAbsent)
+			b.addOperation(lon, auditSecond, KindFinal, "source", OutcomeFailed)
+			b.addOperation(van, auditSecond, KindFinal, "source", OutcomeFailed)
+		},
 		"two sites fail one after the other": func(b *builder) {
 			b.addFault(0, 1, "lon")
 			b.addFault(2, 3, "mum")
