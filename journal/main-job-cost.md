@@ -1,0 +1,55 @@
+# The CPU cost of the main job
+
+The [baseline](baseline.md) saturated a 32-vCPU machine, so its latencies were run queues. Profiles of meta nodes,
+volumes and mounts were all flat. `perf` showed why: 30% of the samples were context switches and wakeups, 13% the Go
+scheduler and 10% its monitor thread (these overlap). A barrier or a Raft append costs about a millisecond of CPU in
+all on this virtual machine, whatever it carries. So the lever is the number of messages, not their size.
+
+Runs are `bench deliver` for 10 s at 40,000 frames/min, six sites, on disk, on an otherwise idle machine, old and new
+alternating. So short a run cannot reach 40,000: its last close counts in its duration.
+
+| Commit | Mounts per site | Frames/min | Publish p99, ms | Cores: meta, mounts, volumes |
+| --- | --- | --- | --- | --- |
+| `cf6385a` | 8 | 29,530; 31,821; 32,791 | 1,080; 680; 604 | 9.2, 7.2, 7.4 |
+| `09b2d80`: changes 1 to 3 | 8 | 36,103; 36,281; 36,010 | 526; 561; 523 | 8.6, 7.4, 6.4 |
+| `bef0289`: change 4, and delegations | 12 | 27,006; 31,753; 36,379 | 4,250; 901; 999 | 8.4, 8.9, 5.9 |
+| `1bc0c57`: change 5, and fewer renewals | 12 | 33,660; 33,683; 34,870 | 1,880; 2,230; 1,070 | 8.6, 8.9, 5.7 |
+| The same with change 6 | 12 | 38,459; 38,954 | 561; 513 | 8.5, 5.8, 5.2 |
+
+## Changes
+
+Only change 6 was measured by itself. For the others, the share of the profile that they address is given.
+
+1. **Read-ahead** reached 512 files after eight hits, so a 48-frame shot fetched 560. Past 64 files the window now
+   never exceeds the number read, which makes that 112.
+2. **Imports of frames** are 10 ms apart. Manifests, renames and anything that an operation waits for go at once, within
+   100 batches/s. A site that mostly imports went from about 360 Raft entries/s to under 200.
+3. **A heap ballast** of 48 MiB, and more sizes in gRPC's buffer pool, which cleared 1 MiB for each frame. Collection
+   was 4% of the servers' time and clearing 5% of the volumes' and mounts'.
+4. **Durable saves join those batches**, so the busiest site sends 100 to 200 segments a second to each peer instead of
+   530. Changes 2 and 4 each add up to 10 ms to a frame's close.
+5. **Fixed costs of a save**: concurrent small chunks share their syncs, gRPC handlers keep their stacks (5%), and create
+   does not read /proc (4% of the mounts' time).
+6. **The runtime's monitor thread** sleeps 20 µs at a time for as long as it keeps finding threads in system calls, and
+   FUSE readers always are. A timer slack of 1 ms on that thread alone saved 3.7 cores, which ended the saturation. It
+   needs CAP_SYS_NICE, so it does nothing for other users.
+7. **Create made two barriers under the directory lock**: the lookup, and the parent's attributes, which the kernel
+   drops after each create. The second is now answered from memory.
+
+The benchmark changed too. Readers polled from the one-way delay on, about three times the offered lookups; they now
+start at their floor. All writers shared one descriptor table, which a mount scans at each close; each now has its own.
+
+## Failures
+
+- `GOMAXPROCS=2` saved 9% of the CPU time and no latency. With 1, for the benchmark too, publish p99 was 7 s.
+- A slack of 1 ms on all threads cut meta's time from 7.5 to 6.6 cores, but latency rose (one run, on a busy machine).
+- Renewing delegations only on busy mounts was meant to save barriers. But the kernel caches a directory's entry only
+  under a delegation, so every path component then needed one: 55,000 barriers per run instead of 36,000.
+
+## What remains
+
+- One mount per site saved 16,700 frames/min at `09b2d80`. Creates in one directory are serial, and 500 a second leaves
+  2 ms for three FUSE requests and a barrier. Answering the lookup without a barrier would skip the permission check
+  on an existing file, so that was not built.
+- An idle six-site cluster used 2.3 cores before these changes, mostly waking for heartbeats. Only the replication tick
+  was slowed; longer heartbeat intervals would lengthen failover.
