@@ -44,7 +44,8 @@ The host was contended in the first pair and the third barrier run, so the secon
 
 10,000 cold files of 100 KB, with all three sites on one 8-core machine: delegations alone gave 374 files/s twice, since
 each name is looked up only once. Letting the sequence read-ahead obtain their delegations gave 426 and 546. On a second
-machine, COLD2. What remains is four FUSE round trips per file, of 100 to 280 µs on those machines.
+such machine both changes together gave 379 and 392, against 206 before.
+What remains is about four FUSE round trips per file, of 100 to 280 µs on those machines.
 
 ## Costs
 

@@ -13,18 +13,14 @@ The kernel's caches are what makes FUSE fast, and each of them can show an old o
 | Passthrough to a spool file | 650 MB/s | Needs root and Linux 6.9. The mount does not see which ranges changed, so it cannot stream chunks or reuse unchanged ones. Not built |
 | Writeback cache | 650 MB/s | Chosen: works for every user and kernel |
 
-Those figures are from the study before the design. On an idle 8-core machine with 32 GiB, the real mount took a
-128 MiB file in 4 KiB calls at only 105 to 137 MB/s. The first guess was backpressure from the WAN, whose rate is about
-the same. It was the kernel, which gives a FUSE mount 1% of the dirty pages and throttles its writers early:
+Those figures are from the study before the design. On an idle 8-core VM with 32 GiB, the real mount took a 128 MiB
+file in 4 KiB calls at only 105 to 137 MB/s. Raising the mount's share of dirty pages (`max_ratio`) seemed to give six
+times that, but only in runs that followed another run. Most of the difference was the VM's first use of its memory:
 
-| Setting in `/sys/class/bdi` | MB/s, one run each |
-| --- | --- |
-| Defaults | 132 |
-| `strict_limit` 0 | 175 |
-| `min_ratio` 1 | 249 |
-| `max_ratio` 20 (chosen) | 774 |
-| `max_ratio` 50 | 178, 789 |
-| `max_ratio` 100 | 588, 768 |
+| Condition, alternating | `max_ratio` 1, the default, MB/s | 20, chosen, MB/s |
+| --- | --- | --- |
+| After 8 s of idleness | 423, 140 | 152, 226 |
+| After another process touched and freed 2 GiB | 474, 552, 514 | 842, 733, 773 |
 
 `read_ahead_kb` and passthrough for reads were not tried: the page cache already gives 90% of the local speed.
 
