@@ -42,19 +42,19 @@ func (s *server) findReferral(ctx context.Context, request *pb.ReadChunkRequest,
 	if !isHot {
 		return nil, nil
 	}
-	if digests, _ := state.Digests.GetRange(r.offset, r.length); digests == nil {
-		offset := r.offset
-		err := s.readRange(ctx, r, func(blocks core.Blocks) error {
-			state.Digests.AddBlocks(offset, blocks)
-			offset += len(blocks.Data)
-			return nil
-		})
-		if err != nil {
+	// All readers wait for the WAN together. In GetDigests they would wait for each other.
+	if _, err := s.disk.findCopy(r.chunk); err != nil && !state.HasDigests(r.getBlocks()) {
+		if err := s.fetchMissingBlocks(ctx, r); err != nil {
 			return nil, err
 		}
 	}
+	digests, checksums, err := state.GetDigests(ctx, r.offset, r.length, func(consume func(core.Blocks) error) error {
+		return s.readRange(ctx, r, consume)
+	})
+	if err != nil {
+		return nil, err
+	}
 	referredBytes.Add(float64(r.length))
-	digests, checksums := state.Digests.GetRange(r.offset, r.length)
 	return &pb.Referral{Address: source.Address, ServerName: source.ServerName, Digests: digests, ChecksumTable: checksums}, nil
 }
 

@@ -203,10 +203,11 @@ func (s *server) prefetchRange(ctx context.Context, r chunkRange, pinDuration ti
 		_, err := s.disk.findCopy(r.chunk)
 		return err == nil
 	}
-	// The cached blocks of a mount's read-ahead are not verified: thousands of mounts request the same, and a read follows.
-	isReadAhead := transport.GetPeerIdentity(ctx).Role == config.RoleMount && pinDuration <= 0
-	if isReadAhead && r.getBlocks()&^s.disk.cache.GetBlocks(r.chunk) == 0 || isStored() {
+	if isStored() {
 		return nil
+	}
+	if transport.GetPeerIdentity(ctx).Role == config.RoleMount && r.class == classDemand && pinDuration <= 0 {
+		return s.fetchMissingBlocks(ctx, r)
 	}
 	r.mustCache = true
 	if err := s.readRange(ctx, r, func(core.Blocks) error { return nil }); err != nil || isStored() {
@@ -220,6 +221,21 @@ func (s *server) prefetchRange(ctx context.Context, r chunkRange, pinDuration ti
 		return nil
 	}
 	return s.disk.cache.Pin(r.chunk, time.Now().Add(pinDuration), cacheLimit)
+}
+
+// fetchMissingBlocks serves a mount's read-ahead. It reads no cached block: thousands of
+// mounts may request the same range, and the read that follows verifies it.
+func (s *server) fetchMissingBlocks(ctx context.Context, r chunkRange) error {
+	fetches, err := s.fetcher.startFetches(ctx, r)
+	for _, running := range fetches {
+		select {
+		case <-running.done:
+			err = cmp.Or(err, running.err)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return err
 }
 
 // readerCounter counts the running reads of each chunk.

@@ -11,6 +11,7 @@ import (
 	"unique"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/diskcache"
@@ -85,7 +86,7 @@ func (t *Tracker) GetChunk(chunk *pb.Chunk) *Chunk {
 	key := chunkKey{core.ChunkID(chunk.GetId()), chunk.GetLength(), chunk.GetChecksum()}
 	state, ok := t.chunks.Get(key)
 	if !ok {
-		state = &Chunk{tracker: t}
+		state = &Chunk{tracker: t, digestTable: digestTable{computing: semaphore.NewWeighted(1)}}
 		t.chunks.Add(key, state)
 	}
 	return state
@@ -93,7 +94,7 @@ func (t *Tracker) GetChunk(chunk *pb.Chunk) *Chunk {
 
 // Chunk is what a Tracker knows of one chunk.
 type Chunk struct {
-	Digests DigestTable
+	digestTable
 
 	tracker        *Tracker // Its mutex guards the following fields.
 	holders        []holder // In the order in which they are selected.

@@ -1,12 +1,16 @@
 package tracker
 
 import (
+	"crypto/rand"
+	"errors"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/diskcache"
@@ -67,5 +71,28 @@ func BenchmarkColdRead(b *testing.B) {
 		chunk := core.NewChunk(0, []byte{1})
 		tracker.GetChunk(chunk).RecordRead("client", 1)
 		tracker.GetChunk(chunk).AssignSource(newMount(0), 1)
+	}
+}
+
+func TestConcurrentReferralsReadEachBlockOnce(t *testing.T) {
+	data := make([]byte, 3*core.BlockSize+1)
+	_, _ = rand.Read(data)
+	chunk, tail := New().GetChunk(core.NewChunk(0, data)), data[core.BlockSize:]
+	var readCount atomic.Int64
+	var referrals errgroup.Group
+	results := make([][]byte, 16)
+	for index := range results {
+		referrals.Go(func() (err error) {
+			results[index], _, err = chunk.GetDigests(t.Context(), core.BlockSize, len(tail), func(consume func(core.Blocks) error) error {
+				readCount.Add(1)
+				return errors.Join(consume(core.Blocks{Data: tail[:core.BlockSize]}), consume(core.Blocks{Data: tail[core.BlockSize:]}))
+			})
+			return err
+		})
+	}
+	require.NoError(t, referrals.Wait())
+	require.EqualValues(t, 1, readCount.Load())
+	for _, digests := range results {
+		require.Equal(t, core.ComputeBlockDigests(tail), digests)
 	}
 }
