@@ -9,7 +9,7 @@ import (
 )
 
 // retryTimeout ends a retry whose system call never sent an OPEN. It counts only
-// while the thread has no LOOKUP in progress and waits for no directory lock.
+// while the thread has no LOOKUP in progress, waits for no directory lock and is not seen in open.
 const retryTimeout = 10 * time.Second
 
 // maxRetryLookupCount ends such a retry if its thread goes on to poll the file. One
@@ -61,7 +61,7 @@ func (fs *fileSystem) startRetryLocked(thread uint32, access accessMode) fuse.St
 }
 
 func (fs *fileSystem) expireRetry(thread uint32, r *retry) {
-	isBlocked := isInUninterruptibleWait(thread)
+	isBlocked := isInUninterruptibleWait(thread) || isInOpenCall(thread)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	switch {
@@ -75,6 +75,7 @@ func (fs *fileSystem) expireRetry(thread uint32, r *retry) {
 
 // startLookup returns ESTALE if the kernel ignored the thread's last one.
 func (fs *fileSystem) startLookup(request entryRequest) fuse.Status {
+	fs.endAbandonedTruncation(request.thread)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	if r := fs.retriesByThread[request.thread]; r != nil {
@@ -84,6 +85,16 @@ func (fs *fileSystem) startLookup(request entryRequest) fuse.Status {
 		r.isInLookup = true
 	}
 	return fuse.OK
+}
+
+// endAbandonedTruncation ends the retry of an open that returned ESTALE to the application.
+// Otherwise the thread's next stat would get a node that awaits truncation, and see size zero.
+func (fs *fileSystem) endAbandonedTruncation(thread uint32) {
+	var r *retry
+	fs.runLocked(func() { r = fs.retriesByThread[thread] })
+	if r != nil && r.access == accessTruncate && isInStatCall(thread) {
+		fs.runLocked(func() { fs.endRetryLocked(thread) })
+	}
 }
 
 // finishLookup ends the thread's retry if status ends its system call.

@@ -57,6 +57,27 @@ func mayBeCreatingFile(thread uint32) bool {
 	return flags&unix.O_CREAT != 0
 }
 
+// readSyscallNumber returns -1 if thread is in no system call, or the mount may not inspect it.
+func readSyscallNumber(thread uint32) int {
+	fields := readSyscall(thread)
+	if len(fields) < syscallFieldCount {
+		return -1
+	}
+	syscallNumber, _ := strconv.Atoi(fields[0])
+	return syscallNumber
+}
+
+func isInOpenCall(thread uint32) bool {
+	_, found := findOpenFlagsArgument(readSyscallNumber(thread))
+	return found
+}
+
+func isInStatCall(thread uint32) bool {
+	const stat, lstat = 4, 6 // Newer architectures lack these calls.
+	number := readSyscallNumber(thread)
+	return number == unix.SYS_STATX || number == unix.SYS_NEWFSTATAT || runtime.GOARCH == "amd64" && (number == stat || number == lstat)
+}
+
 // readSyscall returns the fields of /proc/thread/syscall: the call's number, then its arguments.
 func readSyscall(thread uint32) []string {
 	for range maxSyscallPollCount {
