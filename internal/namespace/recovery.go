@@ -34,7 +34,13 @@ func (t *transaction) setRecovering(recovering bool) error {
 
 // planEndOwnLeases concludes a recovery. A lease that was granted before the site noticed
 // its restore can have the ID of a recovered one, and would get that lease's stored outcomes.
+// It also grants and ends the first lease after the gap, so that every site counts the
+// leases whose records were lost as ended, and deletes their uncommitted chunks.
 func (p *planner) planEndOwnLeases() error {
+	if err := p.planGrantLease(&pb.GrantLease{}); err != nil {
+		return err
+	}
+	p.addEffect(&pb.Effect{Change: &pb.Effect_EndLease{EndLease: p.outcome.Lease.GetId()}})
 	request := &pb.EndLease{}
 	for _, lease := range p.listLeases(p.site) {
 		request.Leases = append(request.Leases, lease.GetId())
