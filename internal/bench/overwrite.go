@@ -44,7 +44,7 @@ type OverwriteReport struct {
 	Target     Target           `json:"target"`
 	Offered    OverwriteOptions `json:"offered"`
 	WrongReads WrongReads       `json:"wrong_reads"`
-	// Overwrite runs from the scheduled start until another site has read the new generation.
+	// Overwrite runs from the scheduled start through a read at another site to the close.
 	Overwrite LatencySummary              `json:"overwrite"`
 	Periods   []map[config.Role]Footprint `json:"periods"`
 }
@@ -76,19 +76,25 @@ func RunOverwrite(ctx context.Context, target Target, options OverwriteOptions) 
 	return report, ctx.Err()
 }
 
+// overwriteFrame first verifies the previous generation. Polling for the new one
+// would add more load than the overwrites themselves.
 func (r *deliverRun) overwriteFrame(ctx context.Context, frame frameID, file *hotFile) error {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	file.generation++
-	path, header := r.getFramePath(frame), r.newFrameHeader(frame, file.generation)
-	if _, err := writeContent(r.target.Sites[frame.Sequence].GetPath(rand.Int(), path), header); err != nil {
-		return err
+	path, reader := r.getFramePath(frame), r.target.Sites[(frame.Sequence+1)%len(r.target.Sites)]
+	if file.generation > 0 {
+		if err := retryWhile(ctx, isDelayed, func() error {
+			_, err := verifyContent(reader.GetPath(rand.Int(), path), r.newFrameHeader(frame, file.generation))
+			return err
+		}); err != nil {
+			return err
+		}
 	}
-	path = r.target.Sites[(frame.Sequence+1)%len(r.target.Sites)].GetPath(rand.Int(), path)
-	return retryWhile(ctx, isDelayed, func() error {
-		_, err := verifyContent(path, header)
-		return err
-	})
+	_, err := writeContent(r.target.Sites[frame.Sequence].GetPath(rand.Int(), path), r.newFrameHeader(frame, file.generation+1))
+	if err == nil {
+		file.generation++
+	}
+	return err
 }
 
 func (t Target) sampleFootprints(ctx context.Context, load schedule) (periods []map[config.Role]Footprint) {
