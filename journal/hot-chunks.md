@@ -1,0 +1,56 @@
+# Hot chunks
+
+3,000 mounts that read a 20 GB texture set need 60 TB from a few volumes. Redirecting readers over the site's volumes
+only spreads that; mounts must serve each other. Built in 3c067e9.
+
+## Decisions
+
+These were reasoned, not measured against their alternatives.
+
+- **The primary is the tracker.** Every read already goes there, so a cold read has no extra round trip. It pays one
+  table insert: 4 µs on a loaded machine (`go test -bench ColdRead ./internal/volume/tracker`). Hashing chunks onto mounts
+  would send chunk IDs, which are capabilities, to mounts confined to other subtrees.
+- **Hot means three recent holders of the same blocks.** Concurrency is the wrong signal: 3,000 tile readers on 5,000
+  chunks saturate the volumes with fewer than one concurrent reader per chunk.
+- **SHA-256 from the volume.** The stored XXH64 checksums detect accidents but can be forged. The primary hashes only hot
+  blocks, once, so saves and cold reads do not pay for it.
+- **A tree that is almost chains.** A holder stays listed after a referral with probability 0.25. Chains of 1,000 hops add
+  too much delay; in a binary tree the inner nodes upload twice what they read. Pieces are forwarded as they arrive.
+- **One referral per read.** A second could name a mount that waits for the reader.
+- **Mirroring on the successor.** A killed primary takes its cache with it, so the next volume caches the fetched blocks
+  of chunks that three clients have read.
+- **One disk cache.** Volumes and mounts both kept a sparse file per chunk with verified reads and LRU eviction. The
+  volume's became `internal/diskcache`, and took the mount's recovery of the eviction order from modification times.
+
+## On 100 one-core machines: no run finished
+
+3,000 readers on 100 mounts read 1 GiB in full (107 GB in all) through 12 one-core volumes, from a site 250 ms away.
+The machines' network tunnels share that core, and over 300 unrelated machines were joining the same network. Each run was
+stopped at a fixed time, which was a mistake: the limits were guessed from the floors, with no small trial first.
+
+| Run | Stopped after | Delivered to mounts | From other mounts | Read by volumes | Failed fetches |
+| --- | --- | --- | --- | --- | --- |
+| Fan-out | 45 s | 21 GB | 89% | 55 GB | 7,130 |
+| `--no-fanout` | 110 s | 18 GB | none | 93 GB | 12,200 |
+| Fan-out, a volume killed at 7 s | 45 s | 65 GB | 93% | 79 GB | 0 |
+
+Failed fetches ended readers with EIO, so the first two rows are not rates. Three more runs (tiles of 20 GB on 100 and on
+3,000 mounts; 32 MiB on 3,000 mounts) did not finish either.
+
+- Volumes read 79 GB to send 5 GB. Every waiting read-ahead and referral read the range's cached pieces again. Since
+  68da617 they wait only for missing blocks, and one referral reads for all. Its gain on those machines is not measured.
+- Running volumes were declared unreachable, in 24-volume saves too. The cause is not established. One candidate: a mount's
+  probes share a connection with its chunk bytes, and completed transfers do not count as evidence that a volume is up.
+
+## WAN bytes of tile readers
+
+| Readers, mounts, tiles each, set | WAN bytes / unique bytes |
+| --- | --- |
+| 60, 6, 16, 1 GiB | 1.003 |
+| 300, 6, 16, 256 MiB | 1.008; 1.000 with `POSIX_FADV_RANDOM` |
+| 3,000, 12, 16, 1 GiB | 1.55; 1.34 with a volume killed |
+| 3,000, 12, 4, 1 GiB | 1.16; 1.70 with a volume killed |
+
+The first guess was the kernel's read-ahead, but in the second row it explains under 1%. The last two rows ran at load
+averages of up to 1,000 on 32 cores, and 1.55 is more than the whole set, so some blocks crossed twice. The likely cause
+is false suspicion after 0.5 s, which makes a second volume act as primary or hedges a WAN request. That is not confirmed.
