@@ -87,7 +87,7 @@ type clientsRun struct {
 
 // RunClientsWorker runs worker's share of the clients of site. They look up and read assets
 // with Zipf popularity. The assets are left in place, and later runs reuse them.
-func RunClientsWorker(ctx context.Context, site Site, options ClientsOptions, worker Worker) (_ *ClientsResult, err error) {
+func RunClientsWorker(ctx context.Context, site Site, options ClientsOptions, worker Worker) (*ClientsResult, error) {
 	target, err := NewTarget([]Site{site})
 	if err = cmp.Or(err, options.Validate()); err != nil {
 		return nil, err
@@ -101,7 +101,7 @@ func RunClientsWorker(ctx context.Context, site Site, options ClientsOptions, wo
 	if err != nil {
 		return nil, fmt.Errorf("connect %d clients: %w", clientCount, err)
 	}
-	defer func() { err = errors.Join(err, closeAssetClients(clients)) }()
+	defer closeAssetClients(clients)
 	if delay := time.Since(worker.StartTime); !worker.StartTime.IsZero() && delay > 0 {
 		return nil, fmt.Errorf("the clients connected %v after the start time: choose a later one", delay)
 	}

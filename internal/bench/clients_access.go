@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -38,20 +39,22 @@ func connectAssetClients(
 		}
 		return err
 	}); err != nil {
-		return nil, errors.Join(err, closeAssetClients(clients))
+		closeAssetClients(clients)
+		return nil, err
 	}
 	return clients, nil
 }
 
-func closeAssetClients(clients []assetClient) error {
-	closeErrors := make([]error, len(clients))
-	_ = runForEachIndex(len(clients), func(index int) error { // No task fails, so all run.
+// closeAssetClients only logs a failure, which leaves a lease to expire and the measurement valid.
+func closeAssetClients(clients []assetClient) {
+	_ = runForEachIndex(len(clients), func(index int) error {
 		if client, ok := clients[index].(io.Closer); ok {
-			closeErrors[index] = client.Close()
+			if err := client.Close(); err != nil {
+				slog.Warn("cannot close a client", "error", err)
+			}
 		}
 		return nil
 	})
-	return errors.Join(closeErrors...)
 }
 
 func checkAssetSize(asset int, size int64) error {

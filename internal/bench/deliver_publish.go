@@ -169,16 +169,3 @@ func writeManifest(path string, manifest []byte) error {
 	}
 	return os.Rename(temporaryPath, path)
 }
-
-func waitForManifest(ctx context.Context, path string, expected []byte, earliestTime time.Time) error {
-	if err := sleepUntil(ctx, earliestTime); err != nil {
-		return err
-	}
-	return retryWhile(ctx, isNotExist, func() error {
-		actual, err := os.ReadFile(path)
-		if err == nil && !bytes.Equal(actual, expected) {
-			return fmt.Errorf("%w: manifest %s has %d bytes that differ from the %d published", errTorn, path, len(actual), len(expected))
-		}
-		return err
-	})
-}
