@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/bench/studio"
@@ -133,13 +134,11 @@ func (r *namespaceRun) reserveInodes(ctx context.Context) error {
 }
 
 func (r *namespaceRun) ingestTables(ctx context.Context, node config.Node, paths []string) error {
-	database, err := consensus.OpenStoppedState(meta.GetRaftDirectory(node))
-	if err != nil {
+	return consensus.EditStoppedState(meta.GetRaftDirectory(node), func(database *pebble.DB) error {
+		err := r.tree.IngestTables(ctx, database, paths)
+		r.report.DiskBytes = uint64(database.Metrics().Total().TablesSize)
 		return err
-	}
-	err = r.tree.IngestTables(ctx, database, paths)
-	r.report.DiskBytes = uint64(database.Metrics().Total().TablesSize)
-	return errors.Join(err, database.Close())
+	})
 }
 
 func (r *namespaceRun) runPhase(ctx context.Context, name string) error {

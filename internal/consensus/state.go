@@ -96,10 +96,21 @@ func openNewestState(fileSystem vfs.FS, nodeDirectory string, logger *slog.Logge
 	return database, directory, nil
 }
 
-// OpenStoppedState opens the state in the Options.Directory of a node that is not running. The caller closes it.
-func OpenStoppedState(nodeDirectory string) (*pebble.DB, error) {
+// EditStoppedState calls edit with the state in the Options.Directory of a node that is not running. Every
+// member needs the same edit. The log loses its first entry, so that a new member copies the edited state.
+func EditStoppedState(nodeDirectory string, edit func(*pebble.DB) error) error {
+	log, err := openLogStore(vfs.Default, vfs.Default.PathJoin(nodeDirectory, logDirectory), slog.Default())
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(log.truncatePrefix(log.getState().truncated.GetIndex()+1, 0), log.database.Close()); err != nil {
+		return err
+	}
 	database, _, err := openNewestState(vfs.Default, nodeDirectory, slog.Default())
-	return database, err
+	if err != nil {
+		return err
+	}
+	return errors.Join(edit(database), database.Close())
 }
 
 // openState opens the newest state directory, resets the state machine to it and

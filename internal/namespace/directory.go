@@ -1,10 +1,14 @@
 package namespace
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"iter"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -108,12 +112,40 @@ func (v *View) finishListing(directory uint64, entries []*pb.DirectoryEntry, lim
 	hasMore := len(entries) > limit
 	entries = entries[:max(0, min(limit, len(entries)))]
 	if detail != DetailType {
-		for _, entry := range entries {
-			entry.Inode = v.exportInode(v.loadInode(entry.Inode.Id), detail == DetailChunks)
-		}
+		v.expandEntries(entries, detail)
 	}
 	entries, err := finishRead(v, entries, checkDirectory(directory, v.findInode(directory)))
 	return entries, hasMore, err
+}
+
+// ExpandEntries adds detail to entries that were listed with DetailType.
+func (v *View) ExpandEntries(entries []*pb.DirectoryEntry, detail Detail) error {
+	v.expandEntries(entries, detail)
+	return v.err
+}
+
+// expandEntries moves one iterator forward. One client gives its files consecutive
+// IDs, and a step to the next key costs far less than a point read.
+func (v *View) expandEntries(entries []*pb.DirectoryEntry, detail Detail) {
+	if len(entries) == 0 {
+		return
+	}
+	iterator, err := v.reader.NewIter(&pebble.IterOptions{LowerBound: tableInode.makeKey(), UpperBound: getPrefixEnd(tableInode.makeKey())})
+	if err != nil {
+		v.recordError(err)
+		return
+	}
+	defer func() { v.recordError(iterator.Close()) }()
+	for _, entry := range slices.SortedFunc(slices.Values(entries), func(a, b *pb.DirectoryEntry) int { return cmp.Compare(a.Inode.Id, b.Inode.Id) }) {
+		id, key := entry.Inode.Id, tableInode.makeKey(entry.Inode.Id)
+		if !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) {
+			v.recordError(cmp.Or(iterator.Error(), fmt.Errorf("inode %d of entry %q is missing", id, entry.Name)))
+			return
+		}
+		value, err := iterator.ValueAndErr()
+		v.recordError(err)
+		entry.Inode = v.exportInode(v.decodeInode(id, value), detail == DetailChunks)
+	}
 }
 
 // listAncestry returns node, which must be linked, followed by its ancestors up to the root.

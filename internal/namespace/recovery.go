@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -64,7 +65,8 @@ func (v *View) ExportState(afterKey []byte, maxBytes int, recipient core.SiteID)
 		if isLast = maxBytes > 0 || len(pairs) == 0; !isLast {
 			break
 		}
-		pairs = append(pairs, &pb.StatePair{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+		pair := slices.Concat(key, value)
+		pairs = append(pairs, &pb.StatePair{Key: pair[:len(key):len(key)], Value: pair[len(key):]})
 		maxBytes -= len(key) + len(value)
 	}
 	pairs, err = finishRead(v, pairs, nil)
@@ -86,10 +88,22 @@ func validateStatePair(pair *pb.StatePair) error {
 	return checkFormat("the exported namespace", settings.Format, storageFormat)
 }
 
+func isNextPage(previous, next *pb.InstallPosition) bool {
+	return next.GetSource() == previous.GetSource() && next.GetExportId() == previous.GetExportId() && next.GetPageIndex() == previous.GetPageIndex()+1
+}
+
+// GetInstallPosition returns the last page of the installation in progress, or nil.
+func (v *View) GetInstallPosition() (*pb.InstallPosition, error) {
+	return finishRead(v, v.loadLocalState().InstallPosition, nil)
+}
+
 func (t *transaction) installState(command *pb.InstallCommand) error {
 	local := t.loadLocalState()
 	if !command.GetFirst() && !local.Installing {
 		return core.Errorf(core.KindInvalid, "no installation is in progress, expected a page with first set")
+	}
+	if !command.GetFirst() && !isNextPage(local.InstallPosition, command.GetPosition()) {
+		return core.Errorf(core.KindInvalid, "page {%v} does not follow the last installed page {%v}", command.GetPosition(), local.InstallPosition)
 	}
 	for _, pair := range command.GetPairs() {
 		if err := validateStatePair(pair); err != nil {
@@ -103,7 +117,9 @@ func (t *transaction) installState(command *pb.InstallCommand) error {
 	for _, pair := range command.GetPairs() {
 		t.writeBytes(pair.Key, pair.Value)
 	}
-	local.Installing = !command.GetLast()
+	if local.Installing, local.InstallPosition = !command.GetLast(), nil; local.Installing {
+		local.InstallPosition = command.GetPosition()
+	}
 	t.writeLocalState()
 	t.result.ControlChanged, t.result.StateReplaced = true, true
 	if t.err == nil {

@@ -71,10 +71,11 @@ func TestTrimmingKeepsUnstableAndRecentRecords(t *testing.T) {
 
 func (s *testSite) installFrom(donor *testSite) {
 	var afterKey []byte
-	for isLast := false; !isLast; {
+	for index, isLast := uint32(0), false; !isLast; index++ {
 		pairs, last, err := donor.newView().ExportState(afterKey, 200, s.id)
 		require.NoError(s.t, err)
-		s.requireApply(&pb.InstallCommand{First: afterKey == nil, Pairs: pairs, Last: last})
+		s.requireApply(&pb.InstallCommand{First: afterKey == nil, Pairs: pairs, Last: last, Position: &pb.InstallPosition{PageIndex: index}})
+		requireKind(s.t, core.KindInvalid, s.applyStep(&pb.InstallCommand{Position: &pb.InstallPosition{PageIndex: index + 2}}).Refusal)
 		s.restartMachine()
 		afterKey, isLast = pairs[len(pairs)-1].Key, last
 	}

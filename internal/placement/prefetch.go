@@ -54,10 +54,35 @@ func (s server) PrefetchTree(request *pb.PrefetchTreeRequest, stream grpc.Server
 		}
 	}
 	reporter := newProgressReporter(stream)
-	if err := r.prefetchTree(ctx, core.InodeID(request.GetInode()), reporter); err != nil {
+	err = r.visitRemoteFiles(ctx, core.InodeID(request.GetInode()), reporter, func(w work) error {
+		_, err := r.executor.transferChunks(ctx, w)
+		return err
+	})
+	if err == nil && reporter.progress.GetProblemCount() == 0 {
+		err = r.reportEvictedFiles(ctx, root, reporter.progress)
+	}
+	if err != nil {
 		return err
 	}
 	return stream.Send(reporter.progress)
+}
+
+// reportEvictedFiles follows a prefetch, because a tree larger than the cache evicts its own first files.
+func (r *reconciler) reportEvictedFiles(ctx context.Context, root *file, progress *pb.TreeProgress) error {
+	checked := &progressReporter{progress: &pb.TreeProgress{Done: &pb.FileUsage{}}, send: func(*pb.TreeProgress) error { return nil }}
+	err := r.visitRemoteFiles(ctx, core.InodeID(root.inode.GetId()), checked, func(w work) error {
+		if w.file.inode.GetChangeTime() > root.readTime {
+			return nil // The prefetch may have passed before this file was saved or moved here.
+		}
+		for _, plan := range w.prefetches {
+			if err := r.volumes.CheckPrefetched(ctx, plan.chunk, w.file.objective.Allowed); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	progress.ProblemCount, progress.Problems = checked.progress.GetProblemCount(), checked.progress.GetProblems()
+	return err
 }
 
 // forwardPrefetch lets a mount, which may call only its own site, prefetch to another.
@@ -78,8 +103,9 @@ func (r *reconciler) forwardPrefetch(request *pb.PrefetchTreeRequest, stream grp
 
 var errSiteExcluded = core.Errorf(core.KindPermission, "a residency rule excludes the site")
 
-// prefetchTree brings the current versions below root into the site's cache. A failed file does not stop it.
-func (r *reconciler) prefetchTree(ctx context.Context, root core.InodeID, reporter *progressReporter) error {
+// visitRemoteFiles calls visit concurrently for each current version below root, with the
+// chunks that have no instance here. A failed file does not stop it.
+func (r *reconciler) visitRemoteFiles(ctx context.Context, root core.InodeID, reporter *progressReporter, visit func(work) error) error {
 	window := semaphore.NewWeighted(transferWindow)
 	var transfers sync.WaitGroup
 	defer transfers.Wait()
@@ -103,8 +129,7 @@ func (r *reconciler) prefetchTree(ctx context.Context, root core.InodeID, report
 			}
 			transfers.Go(func() {
 				defer window.Release(w.getWeight())
-				_, err := r.executor.transferChunks(ctx, w)
-				reporter.addFile(f, err)
+				reporter.addFile(f, visit(w))
 			})
 		}
 		return nil

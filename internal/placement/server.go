@@ -120,7 +120,7 @@ func (s server) SurveyTree(request *pb.SurveyRequest, stream grpc.ServerStreamin
 	if err != nil {
 		return err
 	}
-	survey, err := r.surveyTree(ctx, request, throttleProgress(stream))
+	survey, err := r.surveyTree(ctx, request, 0, throttleProgress(stream))
 	if err != nil {
 		return err
 	}

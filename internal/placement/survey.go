@@ -138,13 +138,13 @@ func (b *surveyBuilder) getLinkUsage(from, to core.Location) *pb.FileUsage {
 	return link.GetUsage()
 }
 
-// surveyTree passes the totals so far to report after each page.
-func (r *reconciler) surveyTree(ctx context.Context, request *pb.SurveyRequest, report func(*pb.Survey) error) (*pb.Survey, error) {
+// surveyTree passes the totals so far to report after each page. See treeWalk for concurrency.
+func (r *reconciler) surveyTree(ctx context.Context, request *pb.SurveyRequest, concurrency int, report func(*pb.Survey) error) (*pb.Survey, error) {
 	state, err := r.readState()
 	if err != nil {
 		return nil, err
 	}
-	walk := treeWalk{task: newTreeTask(core.InodeID(request.GetInode()), nil), policy: state.policy}
+	walk := treeWalk{task: newTreeTask(core.InodeID(request.GetInode()), nil), policy: state.policy, concurrency: concurrency}
 	if request.GetWithDeleted() {
 		includeDeleted(walk.task)
 	}
@@ -164,6 +164,7 @@ func (r *reconciler) surveyTree(ctx context.Context, request *pb.SurveyRequest, 
 }
 
 // runSurveys keeps a survey of the whole namespace for status requests and metrics.
+// Nobody waits for it, so it uses one processor.
 func (r *reconciler) runSurveys(ctx context.Context) error {
 	defer misalignedBytes.Set(0)
 	defer unprotectedBytes.Set(0)
@@ -175,7 +176,7 @@ func (r *reconciler) runSurveys(ctx context.Context) error {
 			return ctx.Err()
 		}
 		startTime := time.Now()
-		survey, err := r.surveyTree(ctx, &pb.SurveyRequest{Inode: uint64(core.RootInode)}, func(*pb.Survey) error { return nil })
+		survey, err := r.surveyTree(ctx, &pb.SurveyRequest{Inode: uint64(core.RootInode)}, 1, func(*pb.Survey) error { return nil })
 		if err != nil {
 			return err
 		}

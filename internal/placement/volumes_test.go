@@ -108,6 +108,10 @@ func (v simulatedVolumes) GetStatus(context.Context) (statuses []volumeclient.No
 
 // The simulation has no cache, bucket or node states.
 
+func (simulatedVolumes) CheckPrefetched(context.Context, *pb.Chunk, core.LocationSet) error {
+	return nil
+}
+
 func (simulatedVolumes) Prefetch(context.Context, *pb.Chunk, core.LocationSet, pb.TrafficClass, time.Duration) error {
 	return nil
 }

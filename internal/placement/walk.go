@@ -33,6 +33,8 @@ func getWalkConcurrency() int {
 type treeWalk struct {
 	task   *pb.PlacementTask
 	policy *policy.Policy // Nil evaluates each page under the policy that is active then.
+	// concurrency is the number of pages read at one time. Zero means getWalkConcurrency.
+	concurrency int
 }
 
 // walkTree calls visit with the files of a few pages at a time, after advancing
@@ -61,7 +63,7 @@ func (s *Service) walkTree(ctx context.Context, walk treeWalk, visit func([]*fil
 
 // readPages reads the top positions of the task's stack in parallel, and replaces them with those that follow.
 func (s *Service) readPages(ctx context.Context, walk treeWalk, filter *policy.Policy) ([]*file, error) {
-	firstIndex := max(len(walk.task.Stack)-getWalkConcurrency(), 0)
+	firstIndex := max(len(walk.task.Stack)-cmp.Or(walk.concurrency, getWalkConcurrency()), 0)
 	positions := walk.task.Stack[firstIndex:]
 	readers, pages := make([]pageReader, len(positions)), make([][]*file, len(positions))
 	var reads errgroup.Group
@@ -131,33 +133,37 @@ func (r *pageReader) readDirectoryPage(directory *file, afterName []byte) ([]*fi
 	}
 	scope, filter := r.policy.GetScope(directory.path), r.filter.GetScope(directory.path)
 	prefix, firstChildIndex := strings.TrimSuffix(directory.path, "/")+"/", len(r.following)
+	selected := entries[:0]
 	for _, entry := range entries {
-		path, id, fileType := prefix+string(entry.GetName()), entry.GetInode().GetId(), entry.GetInode().GetType()
-		name, isDirectory := path[len(prefix):], fileType == pb.FileType_FILE_TYPE_DIRECTORY
+		name, fileType := string(entry.GetName()), entry.GetInode().GetType()
+		isDirectory := fileType == pb.FileType_FILE_TYPE_DIRECTORY
 		switch isSelected := filter.MatchesEntry(name, isDirectory); {
 		case isDirectory && r.isRecursive && (isSelected || filter.EnterDirectory(name).CanMatchBelow()):
-			r.following = append(r.following, &pb.WalkPosition{Inode: id})
+			r.following = append(r.following, &pb.WalkPosition{Inode: entry.GetInode().GetId()})
 		case isSelected && fileType == pb.FileType_FILE_TYPE_REGULAR:
-			f, err := r.readEntry(scope, core.InodeID(id), path, name)
-			if err != nil {
-				return nil, err
-			}
-			files = append(files, f)
+			selected = append(selected, entry)
 		}
 	}
 	slices.Reverse(r.following[firstChildIndex:])
+	if err := r.view.ExpandEntries(selected, namespace.DetailChunks); err != nil {
+		return nil, err
+	}
+	for _, entry := range selected {
+		path := prefix + string(entry.GetName())
+		f, err := r.readEntry(scope, entry.GetInode(), path, path[len(prefix):])
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, f)
+	}
 	return files, nil
 }
 
-// readEntry is readFile for a regular file whose path is known, in the directory of scope.
-func (r *pageReader) readEntry(scope policy.Scope, id core.InodeID, path, name string) (*file, error) {
-	inode, err := r.view.GetInode(id, true)
-	if err != nil {
-		return nil, err
-	}
-	f := &file{inode: inode, path: path}
+// readEntry is readFile for a regular file whose inode and path are known, in the directory of scope.
+func (r *pageReader) readEntry(scope policy.Scope, inode *pb.Inode, path, name string) (f *file, err error) {
+	f = &file{inode: inode, path: path}
 	if inode.GetLinkCount() > 1 {
-		f.linkPaths, err = r.view.GetPaths(id)
+		f.linkPaths, err = r.view.GetPaths(core.InodeID(inode.GetId()))
 		f.objective = r.policy.EvaluateLinks(f.linkPaths, policy.GetAttributes(inode), r.now)
 	} else {
 		f.objective = scope.EvaluateEntry(name, policy.GetAttributes(inode), r.now)

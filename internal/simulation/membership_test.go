@@ -81,7 +81,17 @@ func TestInvalidRetirementFencesNobody(t *testing.T) {
 	s.lon.makeDirectory(s.van.directory, "shot")
 }
 
-func TestNewSiteCopiesAStateOfSeveralPagesAcrossAnInterruption(t *testing.T) {
+func TestNewSiteResumesItsCopyAfterAnOutage(t *testing.T) {
+	checkCopyResumes(t, func(added *site) { added.schedule(2*outageDuration, added.isolateSite(added)) })
+}
+
+func TestNewSiteResumesItsCopyAfterALeaderChange(t *testing.T) {
+	checkCopyResumes(t, func(added *site) { added.schedule(0, func() { added.replaceLeader()() }) })
+}
+
+// checkCopyResumes calls interrupt while a new site copies a state of several pages.
+func checkCopyResumes(t *testing.T, interrupt func(added *site)) {
+	const interruptedPageIndex = 20
 	s := newScenario(t)
 	value := &pb.Xattr{Name: []byte("user.padding"), Value: make([]byte, core.MaxXattrValueSize)}
 	for index := range 100 {
@@ -90,17 +100,20 @@ func TestNewSiteCopiesAStateOfSeveralPagesAcrossAnInterruption(t *testing.T) {
 		s.lon.requireSuccess(create)
 	}
 	s.faultsStopped = true
-	added, firstPageCount := s.addSite(), 0
+	added, firstPageCount, isInterrupted := s.addSite(), 0, false
 	s.dropsMessage = func(_ link, envelope *pb.Envelope) bool {
-		if page := envelope.GetResponse().GetStatePage(); page.GetFirst() && !page.GetLast() {
+		if page := envelope.GetResponse().GetStatePage(); page.GetFirst() {
 			firstPageCount++
-			s.schedule(2*outageDuration, s.isolateSite(added))
+		} else if page.GetPosition().GetPageIndex() == interruptedPageIndex && !isInterrupted {
+			isInterrupted = true
+			interrupt(added)
 		}
 		return false
 	}
 	// addSite asks a random site. If that is the new one, the transfer starts only after a timeout.
 	s.lon.requireAdministration(&pb.Mutation{Operation: &pb.Mutation_AddSite{AddSite: &pb.AddSite{Site: uint32(added.id), Name: added.getName()}}})
 	s.runFor(4 * outageDuration)
+	require.True(t, isInterrupted)
 	require.Equal(t, 1, firstPageCount)
 	actor{client: added.connectClient(), t: t}.makeDirectory(s.lon.directory, "shot")
 }

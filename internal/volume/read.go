@@ -94,7 +94,9 @@ func (s *server) ReadChunk(request *pb.ReadChunkRequest, stream pb.Volume_ReadCh
 	if scope == scopeGlobal && !r.viaPrimary {
 		s.mirrorIfHot(ctx, r)
 	}
-	if request.GetPrefetch() {
+	if request.GetPrefetch() && request.GetCheckOnly() {
+		return s.checkCached(r)
+	} else if request.GetPrefetch() {
 		return s.prefetchRange(ctx, r, time.Duration(request.GetPinNanoseconds()))
 	}
 	referral, err := s.findReferral(ctx, request, r)
@@ -213,14 +215,18 @@ func (s *server) prefetchRange(ctx context.Context, r chunkRange, pinDuration ti
 	if err := s.readRange(ctx, r, func(core.Blocks) error { return nil }); err != nil || isStored() {
 		return err
 	}
-	cacheLimit := s.disk.getSpace().cacheLimit
-	if r.getBlocks()&^s.disk.cache.GetBlocks(r.chunk) != 0 {
-		return core.Errorf(core.KindNoSpace, "chunk %v does not fit in the %d bytes of cache of volume %s", r.getID(), max(cacheLimit, 0), s.node.Name)
+	if err := s.checkCached(r); err != nil || pinDuration <= 0 {
+		return err
 	}
-	if pinDuration <= 0 {
+	return s.disk.cache.Pin(r.chunk, time.Now().Add(pinDuration), s.disk.getSpace().cacheLimit)
+}
+
+// checkCached fails with KindNoSpace unless this volume holds r, which it has fetched.
+func (s *server) checkCached(r chunkRange) error {
+	if _, err := s.disk.findCopy(r.chunk); err == nil || r.getBlocks()&^s.disk.cache.GetBlocks(r.chunk) == 0 {
 		return nil
 	}
-	return s.disk.cache.Pin(r.chunk, time.Now().Add(pinDuration), cacheLimit)
+	return core.Errorf(core.KindNoSpace, "chunk %v does not fit in the %d bytes of cache of volume %s", r.getID(), max(s.disk.getSpace().cacheLimit, 0), s.node.Name)
 }
 
 // fetchMissingBlocks serves a mount's read-ahead. It reads no cached block: thousands of

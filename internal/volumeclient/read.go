@@ -128,3 +128,10 @@ func (c *Client) Prefetch(ctx context.Context, chunk *pb.Chunk, allowed core.Loc
 	_, err := c.readFromPrimary(ctx, chunk.GetId(), request)
 	return err
 }
+
+// CheckPrefetched fails with KindNoSpace if a prefetched chunk has been evicted since.
+func (c *Client) CheckPrefetched(ctx context.Context, chunk *pb.Chunk, allowed core.LocationSet) error {
+	request := &pb.ReadChunkRequest{Chunk: chunk, AllowedLocations: uint64(allowed), Length: chunk.GetLength(), Prefetch: true, CheckOnly: true}
+	_, err := c.readFromPrimary(ctx, chunk.GetId(), request)
+	return err
+}

@@ -558,6 +558,7 @@ type InstallCommand struct {
 	First         bool                   `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"` // Clears the shared state; sets recovering and installing.
 	Pairs         []*StatePair           `protobuf:"bytes,2,rep,name=pairs,proto3" json:"pairs,omitempty"`
 	Last          bool                   `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"` // Clears installing. The site remains recovering.
+	Position      *InstallPosition       `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +614,74 @@ func (x *InstallCommand) GetLast() bool {
 	return false
 }
 
+func (x *InstallCommand) GetPosition() *InstallPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+// InstallPosition identifies one page of a peer's snapshot.
+type InstallPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        uint32                 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
+	ExportId      uint64                 `protobuf:"fixed64,2,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
+	PageIndex     uint32                 `protobuf:"varint,3,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InstallPosition) Reset() {
+	*x = InstallPosition{}
+	mi := &file_record_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstallPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstallPosition) ProtoMessage() {}
+
+func (x *InstallPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstallPosition.ProtoReflect.Descriptor instead.
+func (*InstallPosition) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *InstallPosition) GetSource() uint32 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
+
+func (x *InstallPosition) GetExportId() uint64 {
+	if x != nil {
+		return x.ExportId
+	}
+	return 0
+}
+
+func (x *InstallPosition) GetPageIndex() uint32 {
+	if x != nil {
+		return x.PageIndex
+	}
+	return 0
+}
+
 type StatePair struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -623,7 +692,7 @@ type StatePair struct {
 
 func (x *StatePair) Reset() {
 	*x = StatePair{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +704,7 @@ func (x *StatePair) String() string {
 func (*StatePair) ProtoMessage() {}
 
 func (x *StatePair) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +717,7 @@ func (x *StatePair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatePair.ProtoReflect.Descriptor instead.
 func (*StatePair) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StatePair) GetKey() []byte {
@@ -687,7 +756,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +768,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +781,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Record) GetFormat() uint32 {
@@ -808,7 +877,7 @@ type RecordEvent struct {
 
 func (x *RecordEvent) Reset() {
 	*x = RecordEvent{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +889,7 @@ func (x *RecordEvent) String() string {
 func (*RecordEvent) ProtoMessage() {}
 
 func (x *RecordEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +902,7 @@ func (x *RecordEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEvent.ProtoReflect.Descriptor instead.
 func (*RecordEvent) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecordEvent) GetType() WatchEventType {
@@ -920,7 +989,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1001,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1014,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Effect) GetInode() uint64 {
@@ -1307,7 +1376,7 @@ type CreateEffect struct {
 
 func (x *CreateEffect) Reset() {
 	*x = CreateEffect{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1388,7 @@ func (x *CreateEffect) String() string {
 func (*CreateEffect) ProtoMessage() {}
 
 func (x *CreateEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1401,7 @@ func (x *CreateEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateEffect.ProtoReflect.Descriptor instead.
 func (*CreateEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateEffect) GetType() FileType {
@@ -1371,7 +1440,7 @@ type VersionEffect struct {
 
 func (x *VersionEffect) Reset() {
 	*x = VersionEffect{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1452,7 @@ func (x *VersionEffect) String() string {
 func (*VersionEffect) ProtoMessage() {}
 
 func (x *VersionEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1465,7 @@ func (x *VersionEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionEffect.ProtoReflect.Descriptor instead.
 func (*VersionEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VersionEffect) GetVersion() *Version {
@@ -1439,7 +1508,7 @@ type DeleteEffect struct {
 
 func (x *DeleteEffect) Reset() {
 	*x = DeleteEffect{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1520,7 @@ func (x *DeleteEffect) String() string {
 func (*DeleteEffect) ProtoMessage() {}
 
 func (x *DeleteEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1533,7 @@ func (x *DeleteEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteEffect.ProtoReflect.Descriptor instead.
 func (*DeleteEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeleteEffect) GetPath() []byte {
@@ -1501,7 +1570,7 @@ type ExpiryEffect struct {
 
 func (x *ExpiryEffect) Reset() {
 	*x = ExpiryEffect{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1582,7 @@ func (x *ExpiryEffect) String() string {
 func (*ExpiryEffect) ProtoMessage() {}
 
 func (x *ExpiryEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1595,7 @@ func (x *ExpiryEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryEffect.ProtoReflect.Descriptor instead.
 func (*ExpiryEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExpiryEffect) GetVersionNumber() uint64 {
@@ -1553,7 +1622,7 @@ type OwnerEffect struct {
 
 func (x *OwnerEffect) Reset() {
 	*x = OwnerEffect{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1634,7 @@ func (x *OwnerEffect) String() string {
 func (*OwnerEffect) ProtoMessage() {}
 
 func (x *OwnerEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1647,7 @@ func (x *OwnerEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerEffect.ProtoReflect.Descriptor instead.
 func (*OwnerEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OwnerEffect) GetOwner() uint32 {
@@ -1606,7 +1675,7 @@ type ReservationEffect struct {
 
 func (x *ReservationEffect) Reset() {
 	*x = ReservationEffect{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1687,7 @@ func (x *ReservationEffect) String() string {
 func (*ReservationEffect) ProtoMessage() {}
 
 func (x *ReservationEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1700,7 @@ func (x *ReservationEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationEffect.ProtoReflect.Descriptor instead.
 func (*ReservationEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReservationEffect) GetLink() *Link {
@@ -1666,7 +1735,7 @@ type LockEffect struct {
 
 func (x *LockEffect) Reset() {
 	*x = LockEffect{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1747,7 @@ func (x *LockEffect) String() string {
 func (*LockEffect) ProtoMessage() {}
 
 func (x *LockEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1760,7 @@ func (x *LockEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockEffect.ProtoReflect.Descriptor instead.
 func (*LockEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LockEffect) GetLease() uint64 {
@@ -1718,7 +1787,7 @@ type PolicyEffect struct {
 
 func (x *PolicyEffect) Reset() {
 	*x = PolicyEffect{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1799,7 @@ func (x *PolicyEffect) String() string {
 func (*PolicyEffect) ProtoMessage() {}
 
 func (x *PolicyEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1812,7 @@ func (x *PolicyEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyEffect.ProtoReflect.Descriptor instead.
 func (*PolicyEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PolicyEffect) GetDocument() *PolicyDocument {
@@ -1771,7 +1840,7 @@ type RequestEffect struct {
 
 func (x *RequestEffect) Reset() {
 	*x = RequestEffect{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1852,7 @@ func (x *RequestEffect) String() string {
 func (*RequestEffect) ProtoMessage() {}
 
 func (x *RequestEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1865,7 @@ func (x *RequestEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestEffect.ProtoReflect.Descriptor instead.
 func (*RequestEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RequestEffect) GetId() *RequestId {
@@ -1828,7 +1897,7 @@ type RequestOutcome struct {
 
 func (x *RequestOutcome) Reset() {
 	*x = RequestOutcome{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1909,7 @@ func (x *RequestOutcome) String() string {
 func (*RequestOutcome) ProtoMessage() {}
 
 func (x *RequestOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1922,7 @@ func (x *RequestOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestOutcome.ProtoReflect.Descriptor instead.
 func (*RequestOutcome) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RequestOutcome) GetInode() uint64 {
@@ -1937,11 +2006,17 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"pin_vector\x18\x02 \x03(\x04R\tpinVector\x12\"\n" +
 	"\x04pins\x18\x03 \x03(\v2\x0e.shotfs.v1.PinR\x04pins\x12(\n" +
-	"\x10trim_before_time\x18\x04 \x01(\x03R\x0etrimBeforeTime\"f\n" +
+	"\x10trim_before_time\x18\x04 \x01(\x03R\x0etrimBeforeTime\"\x9e\x01\n" +
 	"\x0eInstallCommand\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\bR\x05first\x12*\n" +
 	"\x05pairs\x18\x02 \x03(\v2\x14.shotfs.v1.StatePairR\x05pairs\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"3\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\x126\n" +
+	"\bposition\x18\x04 \x01(\v2\x1a.shotfs.v1.InstallPositionR\bposition\"e\n" +
+	"\x0fInstallPosition\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\rR\x06source\x12\x1b\n" +
+	"\texport_id\x18\x02 \x01(\x06R\bexportId\x12\x1d\n" +
+	"\n" +
+	"page_index\x18\x03 \x01(\rR\tpageIndex\"3\n" +
 	"\tStatePair\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\xd7\x02\n" +
@@ -2056,7 +2131,7 @@ func file_record_proto_rawDescGZIP() []byte {
 	return file_record_proto_rawDescData
 }
 
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_record_proto_goTypes = []any{
 	(*Command)(nil),           // 0: shotfs.v1.Command
 	(*BootstrapCommand)(nil),  // 1: shotfs.v1.BootstrapCommand
@@ -2066,96 +2141,98 @@ var file_record_proto_goTypes = []any{
 	(*RecoveryCommand)(nil),   // 5: shotfs.v1.RecoveryCommand
 	(*StabilityCommand)(nil),  // 6: shotfs.v1.StabilityCommand
 	(*InstallCommand)(nil),    // 7: shotfs.v1.InstallCommand
-	(*StatePair)(nil),         // 8: shotfs.v1.StatePair
-	(*Record)(nil),            // 9: shotfs.v1.Record
-	(*RecordEvent)(nil),       // 10: shotfs.v1.RecordEvent
-	(*Effect)(nil),            // 11: shotfs.v1.Effect
-	(*CreateEffect)(nil),      // 12: shotfs.v1.CreateEffect
-	(*VersionEffect)(nil),     // 13: shotfs.v1.VersionEffect
-	(*DeleteEffect)(nil),      // 14: shotfs.v1.DeleteEffect
-	(*ExpiryEffect)(nil),      // 15: shotfs.v1.ExpiryEffect
-	(*OwnerEffect)(nil),       // 16: shotfs.v1.OwnerEffect
-	(*ReservationEffect)(nil), // 17: shotfs.v1.ReservationEffect
-	(*LockEffect)(nil),        // 18: shotfs.v1.LockEffect
-	(*PolicyEffect)(nil),      // 19: shotfs.v1.PolicyEffect
-	(*RequestEffect)(nil),     // 20: shotfs.v1.RequestEffect
-	(*RequestOutcome)(nil),    // 21: shotfs.v1.RequestOutcome
-	(*Mutation)(nil),          // 22: shotfs.v1.Mutation
-	(*RetireSite)(nil),        // 23: shotfs.v1.RetireSite
-	(*SiteInfo)(nil),          // 24: shotfs.v1.SiteInfo
-	(*Pin)(nil),               // 25: shotfs.v1.Pin
-	(WatchEventType)(0),       // 26: shotfs.v1.WatchEventType
-	(*Link)(nil),              // 27: shotfs.v1.Link
-	(FileType)(0),             // 28: shotfs.v1.FileType
-	(*AttributeChange)(nil),   // 29: shotfs.v1.AttributeChange
-	(*LocationChange)(nil),    // 30: shotfs.v1.LocationChange
-	(*Lease)(nil),             // 31: shotfs.v1.Lease
-	(*SetNodeState)(nil),      // 32: shotfs.v1.SetNodeState
-	(*AddSite)(nil),           // 33: shotfs.v1.AddSite
-	(*Version)(nil),           // 34: shotfs.v1.Version
-	(*Chunk)(nil),             // 35: shotfs.v1.Chunk
-	(*Lock)(nil),              // 36: shotfs.v1.Lock
-	(*PolicyDocument)(nil),    // 37: shotfs.v1.PolicyDocument
-	(*RequestId)(nil),         // 38: shotfs.v1.RequestId
-	(*Error)(nil),             // 39: shotfs.v1.Error
+	(*InstallPosition)(nil),   // 8: shotfs.v1.InstallPosition
+	(*StatePair)(nil),         // 9: shotfs.v1.StatePair
+	(*Record)(nil),            // 10: shotfs.v1.Record
+	(*RecordEvent)(nil),       // 11: shotfs.v1.RecordEvent
+	(*Effect)(nil),            // 12: shotfs.v1.Effect
+	(*CreateEffect)(nil),      // 13: shotfs.v1.CreateEffect
+	(*VersionEffect)(nil),     // 14: shotfs.v1.VersionEffect
+	(*DeleteEffect)(nil),      // 15: shotfs.v1.DeleteEffect
+	(*ExpiryEffect)(nil),      // 16: shotfs.v1.ExpiryEffect
+	(*OwnerEffect)(nil),       // 17: shotfs.v1.OwnerEffect
+	(*ReservationEffect)(nil), // 18: shotfs.v1.ReservationEffect
+	(*LockEffect)(nil),        // 19: shotfs.v1.LockEffect
+	(*PolicyEffect)(nil),      // 20: shotfs.v1.PolicyEffect
+	(*RequestEffect)(nil),     // 21: shotfs.v1.RequestEffect
+	(*RequestOutcome)(nil),    // 22: shotfs.v1.RequestOutcome
+	(*Mutation)(nil),          // 23: shotfs.v1.Mutation
+	(*RetireSite)(nil),        // 24: shotfs.v1.RetireSite
+	(*SiteInfo)(nil),          // 25: shotfs.v1.SiteInfo
+	(*Pin)(nil),               // 26: shotfs.v1.Pin
+	(WatchEventType)(0),       // 27: shotfs.v1.WatchEventType
+	(*Link)(nil),              // 28: shotfs.v1.Link
+	(FileType)(0),             // 29: shotfs.v1.FileType
+	(*AttributeChange)(nil),   // 30: shotfs.v1.AttributeChange
+	(*LocationChange)(nil),    // 31: shotfs.v1.LocationChange
+	(*Lease)(nil),             // 32: shotfs.v1.Lease
+	(*SetNodeState)(nil),      // 33: shotfs.v1.SetNodeState
+	(*AddSite)(nil),           // 34: shotfs.v1.AddSite
+	(*Version)(nil),           // 35: shotfs.v1.Version
+	(*Chunk)(nil),             // 36: shotfs.v1.Chunk
+	(*Lock)(nil),              // 37: shotfs.v1.Lock
+	(*PolicyDocument)(nil),    // 38: shotfs.v1.PolicyDocument
+	(*RequestId)(nil),         // 39: shotfs.v1.RequestId
+	(*Error)(nil),             // 40: shotfs.v1.Error
 }
 var file_record_proto_depIdxs = []int32{
 	1,  // 0: shotfs.v1.Command.bootstrap:type_name -> shotfs.v1.BootstrapCommand
-	22, // 1: shotfs.v1.Command.mutation:type_name -> shotfs.v1.Mutation
+	23, // 1: shotfs.v1.Command.mutation:type_name -> shotfs.v1.Mutation
 	2,  // 2: shotfs.v1.Command.import:type_name -> shotfs.v1.ImportCommand
 	3,  // 3: shotfs.v1.Command.transfer:type_name -> shotfs.v1.TransferCommand
 	4,  // 4: shotfs.v1.Command.fence:type_name -> shotfs.v1.FenceCommand
-	23, // 5: shotfs.v1.Command.retire:type_name -> shotfs.v1.RetireSite
+	24, // 5: shotfs.v1.Command.retire:type_name -> shotfs.v1.RetireSite
 	5,  // 6: shotfs.v1.Command.recovery:type_name -> shotfs.v1.RecoveryCommand
 	6,  // 7: shotfs.v1.Command.stability:type_name -> shotfs.v1.StabilityCommand
 	7,  // 8: shotfs.v1.Command.install:type_name -> shotfs.v1.InstallCommand
-	24, // 9: shotfs.v1.BootstrapCommand.sites:type_name -> shotfs.v1.SiteInfo
-	9,  // 10: shotfs.v1.ImportCommand.records:type_name -> shotfs.v1.Record
-	25, // 11: shotfs.v1.StabilityCommand.pins:type_name -> shotfs.v1.Pin
-	8,  // 12: shotfs.v1.InstallCommand.pairs:type_name -> shotfs.v1.StatePair
-	11, // 13: shotfs.v1.Record.effects:type_name -> shotfs.v1.Effect
-	10, // 14: shotfs.v1.Record.events:type_name -> shotfs.v1.RecordEvent
-	26, // 15: shotfs.v1.RecordEvent.type:type_name -> shotfs.v1.WatchEventType
-	27, // 16: shotfs.v1.RecordEvent.link:type_name -> shotfs.v1.Link
-	27, // 17: shotfs.v1.RecordEvent.previous_link:type_name -> shotfs.v1.Link
-	28, // 18: shotfs.v1.RecordEvent.file_type:type_name -> shotfs.v1.FileType
-	12, // 19: shotfs.v1.Effect.create:type_name -> shotfs.v1.CreateEffect
-	29, // 20: shotfs.v1.Effect.set_attributes:type_name -> shotfs.v1.AttributeChange
-	27, // 21: shotfs.v1.Effect.add_link:type_name -> shotfs.v1.Link
-	27, // 22: shotfs.v1.Effect.remove_link:type_name -> shotfs.v1.Link
-	13, // 23: shotfs.v1.Effect.add_version:type_name -> shotfs.v1.VersionEffect
-	14, // 24: shotfs.v1.Effect.delete:type_name -> shotfs.v1.DeleteEffect
-	20, // 25: shotfs.v1.Effect.complete_request:type_name -> shotfs.v1.RequestEffect
-	30, // 26: shotfs.v1.Effect.add_location:type_name -> shotfs.v1.LocationChange
-	30, // 27: shotfs.v1.Effect.drop_location:type_name -> shotfs.v1.LocationChange
-	15, // 28: shotfs.v1.Effect.expire:type_name -> shotfs.v1.ExpiryEffect
-	15, // 29: shotfs.v1.Effect.reschedule:type_name -> shotfs.v1.ExpiryEffect
-	16, // 30: shotfs.v1.Effect.set_owner:type_name -> shotfs.v1.OwnerEffect
-	17, // 31: shotfs.v1.Effect.set_reservation:type_name -> shotfs.v1.ReservationEffect
-	18, // 32: shotfs.v1.Effect.set_locks:type_name -> shotfs.v1.LockEffect
-	16, // 33: shotfs.v1.Effect.mark_hard_linked:type_name -> shotfs.v1.OwnerEffect
-	31, // 34: shotfs.v1.Effect.grant_lease:type_name -> shotfs.v1.Lease
-	19, // 35: shotfs.v1.Effect.set_policy:type_name -> shotfs.v1.PolicyEffect
-	32, // 36: shotfs.v1.Effect.set_node_state:type_name -> shotfs.v1.SetNodeState
-	33, // 37: shotfs.v1.Effect.add_site:type_name -> shotfs.v1.AddSite
-	23, // 38: shotfs.v1.Effect.retire_site:type_name -> shotfs.v1.RetireSite
-	28, // 39: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
-	34, // 40: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
-	35, // 41: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
-	27, // 42: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
-	36, // 43: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
-	37, // 44: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
-	24, // 45: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
-	38, // 46: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
-	21, // 47: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
-	36, // 48: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
-	39, // 49: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
-	31, // 50: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	25, // 9: shotfs.v1.BootstrapCommand.sites:type_name -> shotfs.v1.SiteInfo
+	10, // 10: shotfs.v1.ImportCommand.records:type_name -> shotfs.v1.Record
+	26, // 11: shotfs.v1.StabilityCommand.pins:type_name -> shotfs.v1.Pin
+	9,  // 12: shotfs.v1.InstallCommand.pairs:type_name -> shotfs.v1.StatePair
+	8,  // 13: shotfs.v1.InstallCommand.position:type_name -> shotfs.v1.InstallPosition
+	12, // 14: shotfs.v1.Record.effects:type_name -> shotfs.v1.Effect
+	11, // 15: shotfs.v1.Record.events:type_name -> shotfs.v1.RecordEvent
+	27, // 16: shotfs.v1.RecordEvent.type:type_name -> shotfs.v1.WatchEventType
+	28, // 17: shotfs.v1.RecordEvent.link:type_name -> shotfs.v1.Link
+	28, // 18: shotfs.v1.RecordEvent.previous_link:type_name -> shotfs.v1.Link
+	29, // 19: shotfs.v1.RecordEvent.file_type:type_name -> shotfs.v1.FileType
+	13, // 20: shotfs.v1.Effect.create:type_name -> shotfs.v1.CreateEffect
+	30, // 21: shotfs.v1.Effect.set_attributes:type_name -> shotfs.v1.AttributeChange
+	28, // 22: shotfs.v1.Effect.add_link:type_name -> shotfs.v1.Link
+	28, // 23: shotfs.v1.Effect.remove_link:type_name -> shotfs.v1.Link
+	14, // 24: shotfs.v1.Effect.add_version:type_name -> shotfs.v1.VersionEffect
+	15, // 25: shotfs.v1.Effect.delete:type_name -> shotfs.v1.DeleteEffect
+	21, // 26: shotfs.v1.Effect.complete_request:type_name -> shotfs.v1.RequestEffect
+	31, // 27: shotfs.v1.Effect.add_location:type_name -> shotfs.v1.LocationChange
+	31, // 28: shotfs.v1.Effect.drop_location:type_name -> shotfs.v1.LocationChange
+	16, // 29: shotfs.v1.Effect.expire:type_name -> shotfs.v1.ExpiryEffect
+	16, // 30: shotfs.v1.Effect.reschedule:type_name -> shotfs.v1.ExpiryEffect
+	17, // 31: shotfs.v1.Effect.set_owner:type_name -> shotfs.v1.OwnerEffect
+	18, // 32: shotfs.v1.Effect.set_reservation:type_name -> shotfs.v1.ReservationEffect
+	19, // 33: shotfs.v1.Effect.set_locks:type_name -> shotfs.v1.LockEffect
+	17, // 34: shotfs.v1.Effect.mark_hard_linked:type_name -> shotfs.v1.OwnerEffect
+	32, // 35: shotfs.v1.Effect.grant_lease:type_name -> shotfs.v1.Lease
+	20, // 36: shotfs.v1.Effect.set_policy:type_name -> shotfs.v1.PolicyEffect
+	33, // 37: shotfs.v1.Effect.set_node_state:type_name -> shotfs.v1.SetNodeState
+	34, // 38: shotfs.v1.Effect.add_site:type_name -> shotfs.v1.AddSite
+	24, // 39: shotfs.v1.Effect.retire_site:type_name -> shotfs.v1.RetireSite
+	29, // 40: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
+	35, // 41: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
+	36, // 42: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
+	28, // 43: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
+	37, // 44: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
+	38, // 45: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
+	25, // 46: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
+	39, // 47: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
+	22, // 48: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
+	37, // 49: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
+	40, // 50: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
+	32, // 51: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2177,7 +2254,7 @@ func file_record_proto_init() {
 		(*Command_Stability)(nil),
 		(*Command_Install)(nil),
 	}
-	file_record_proto_msgTypes[11].OneofWrappers = []any{
+	file_record_proto_msgTypes[12].OneofWrappers = []any{
 		(*Effect_Create)(nil),
 		(*Effect_SetAttributes)(nil),
 		(*Effect_AddLink)(nil),
@@ -2207,7 +2284,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

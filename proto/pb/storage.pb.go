@@ -990,6 +990,7 @@ type StoredLocalState struct {
 	LastDeletionSequence    uint64                 `protobuf:"varint,7,opt,name=last_deletion_sequence,json=lastDeletionSequence,proto3" json:"last_deletion_sequence,omitempty"`
 	TrimmedDeletionSequence uint64                 `protobuf:"varint,8,opt,name=trimmed_deletion_sequence,json=trimmedDeletionSequence,proto3" json:"trimmed_deletion_sequence,omitempty"`
 	DeletionCursors         map[string]uint64      `protobuf:"bytes,9,rep,name=deletion_cursors,json=deletionCursors,proto3" json:"deletion_cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	InstallPosition         *InstallPosition       `protobuf:"bytes,15,opt,name=install_position,json=installPosition,proto3" json:"install_position,omitempty"` // While installing: the last page installed.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1087,11 +1088,18 @@ func (x *StoredLocalState) GetDeletionCursors() map[string]uint64 {
 	return nil
 }
 
+func (x *StoredLocalState) GetInstallPosition() *InstallPosition {
+	if x != nil {
+		return x.InstallPosition
+	}
+	return nil
+}
+
 var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\"\xb5\a\n" +
+	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\frecord.proto\"\xb5\a\n" +
 	"\vStoredInode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.shotfs.v1.FileTypeR\x04type\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -1183,7 +1191,7 @@ const file_storage_proto_rawDesc = "" +
 	"\bdeletion\x18\x01 \x01(\v2\x18.shotfs.v1.ChunkDeletionR\bdeletion\x12!\n" +
 	"\ffrom_volumes\x18\x02 \x01(\bR\vfromVolumes\x12\x1f\n" +
 	"\vfrom_bucket\x18\x03 \x01(\bR\n" +
-	"fromBucket\"\xfc\x04\n" +
+	"fromBucket\"\xc3\x05\n" +
 	"\x10StoredLocalState\x12!\n" +
 	"\ffenced_sites\x18\x01 \x01(\x04R\vfencedSites\x12\x1e\n" +
 	"\n" +
@@ -1197,7 +1205,8 @@ const file_storage_proto_rawDesc = "" +
 	"\x0fgarbage_cursors\x18\x06 \x03(\v2/.shotfs.v1.StoredLocalState.GarbageCursorsEntryR\x0egarbageCursors\x124\n" +
 	"\x16last_deletion_sequence\x18\a \x01(\x04R\x14lastDeletionSequence\x12:\n" +
 	"\x19trimmed_deletion_sequence\x18\b \x01(\x04R\x17trimmedDeletionSequence\x12[\n" +
-	"\x10deletion_cursors\x18\t \x03(\v20.shotfs.v1.StoredLocalState.DeletionCursorsEntryR\x0fdeletionCursors\x1aA\n" +
+	"\x10deletion_cursors\x18\t \x03(\v20.shotfs.v1.StoredLocalState.DeletionCursorsEntryR\x0fdeletionCursors\x12E\n" +
+	"\x10install_position\x18\x0f \x01(\v2\x1a.shotfs.v1.InstallPositionR\x0finstallPosition\x1aA\n" +
 	"\x13GarbageCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aB\n" +
@@ -1242,7 +1251,8 @@ var file_storage_proto_goTypes = []any{
 	(*Lease)(nil),                // 20: shotfs.v1.Lease
 	(*SiteInfo)(nil),             // 21: shotfs.v1.SiteInfo
 	(*ChunkDeletion)(nil),        // 22: shotfs.v1.ChunkDeletion
-	(NodeState)(0),               // 23: shotfs.v1.NodeState
+	(*InstallPosition)(nil),      // 23: shotfs.v1.InstallPosition
+	(NodeState)(0),               // 24: shotfs.v1.NodeState
 }
 var file_storage_proto_depIdxs = []int32{
 	16, // 0: shotfs.v1.StoredInode.type:type_name -> shotfs.v1.FileType
@@ -1260,12 +1270,13 @@ var file_storage_proto_depIdxs = []int32{
 	22, // 12: shotfs.v1.StoredQueuedDeletion.deletion:type_name -> shotfs.v1.ChunkDeletion
 	14, // 13: shotfs.v1.StoredLocalState.garbage_cursors:type_name -> shotfs.v1.StoredLocalState.GarbageCursorsEntry
 	15, // 14: shotfs.v1.StoredLocalState.deletion_cursors:type_name -> shotfs.v1.StoredLocalState.DeletionCursorsEntry
-	23, // 15: shotfs.v1.StoredSite.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	23, // 15: shotfs.v1.StoredLocalState.install_position:type_name -> shotfs.v1.InstallPosition
+	24, // 16: shotfs.v1.StoredSite.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -1275,6 +1286,7 @@ func file_storage_proto_init() {
 	}
 	file_common_proto_init()
 	file_mutation_proto_init()
+	file_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -365,6 +365,7 @@ type ReadChunkRequest struct {
 	// The caller accepts a referral, and serves the range to other mounts at this port.
 	FanoutPort        uint32 `protobuf:"varint,10,opt,name=fanout_port,json=fanoutPort,proto3" json:"fanout_port,omitempty"`
 	FailedPeerAddress string `protobuf:"bytes,11,opt,name=failed_peer_address,json=failedPeerAddress,proto3" json:"failed_peer_address,omitempty"` // Of a referral whose mount was silent, slow or sent wrong bytes.
+	CheckOnly         bool   `protobuf:"varint,15,opt,name=check_only,json=checkOnly,proto3" json:"check_only,omitempty"`                          // With prefetch: fetch nothing, and fail unless the volume holds the range.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -474,6 +475,13 @@ func (x *ReadChunkRequest) GetFailedPeerAddress() string {
 		return x.FailedPeerAddress
 	}
 	return ""
+}
+
+func (x *ReadChunkRequest) GetCheckOnly() bool {
+	if x != nil {
+		return x.CheckOnly
+	}
+	return false
 }
 
 // ReadChunkResponse is the next piece of the requested range.
@@ -1333,7 +1341,7 @@ const file_volume_proto_rawDesc = "" +
 	"\tsite_only\x18\x05 \x01(\bR\bsiteOnly\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\"1\n" +
 	"\x11SaveChunkResponse\x12\x1c\n" +
-	"\tlocations\x18\x01 \x01(\x04R\tlocations\"\xc2\x03\n" +
+	"\tlocations\x18\x01 \x01(\x04R\tlocations\"\xe1\x03\n" +
 	"\x10ReadChunkRequest\x12&\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12+\n" +
 	"\x11allowed_locations\x18\x02 \x01(\x04R\x10allowedLocations\x12\x16\n" +
@@ -1347,7 +1355,9 @@ const file_volume_proto_rawDesc = "" +
 	"\vfanout_port\x18\n" +
 	" \x01(\rR\n" +
 	"fanoutPort\x12.\n" +
-	"\x13failed_peer_address\x18\v \x01(\tR\x11failedPeerAddress\"\x9b\x01\n" +
+	"\x13failed_peer_address\x18\v \x01(\tR\x11failedPeerAddress\x12\x1d\n" +
+	"\n" +
+	"check_only\x18\x0f \x01(\bR\tcheckOnly\"\x9b\x01\n" +
 	"\x11ReadChunkResponse\x12%\n" +
 	"\x0echecksum_table\x18\x01 \x01(\fR\rchecksumTable\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +

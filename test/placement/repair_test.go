@@ -79,3 +79,14 @@ func TestFullSiteEvictsCacheThenReportsUnmetObjectives(t *testing.T) {
 	c.requireInstances("excess/9.exr", "lon", "mum")
 	c.Run(t, "fsck")
 }
+
+func TestPrefetchLargerThanTheCacheFails(t *testing.T) {
+	c := startCluster(t, devcluster.Options{CacheSize: 16 << 20})
+	c.applyPolicy("match: /**, durability: site")
+	c.writeFiles("lon", "fits", largeSize)
+	c.writeFiles("lon", "excess", slices.Repeat([]int{largeSize}, 8)...)
+	c.Run(t, "prefetch", c.GetPath("lon", "fits"), "--site", "mum")
+	result := c.runCommand("prefetch", c.GetPath("lon", "excess"), "--site", "mum")
+	require.Equal(t, 1, result.ExitCode)
+	require.Contains(t, result.Stdout+result.Stderr, "does not fit")
+}

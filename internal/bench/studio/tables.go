@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -22,6 +23,9 @@ import (
 
 // pairsPerTable gives tables of 2 to 40 MB, like those that compactions write.
 const pairsPerTable = 500_000
+
+// maxExistingBytes bounds the state that a load holds in memory.
+const maxExistingBytes = 1 << 20
 
 // encodeFunc returns the pair with the given rank in one key range.
 type encodeFunc func(encoder *namespace.BulkEncoder, rank uint64) (key, value []byte, err error)
@@ -96,5 +100,36 @@ func (t *Tree) IngestTables(ctx context.Context, database *pebble.DB, paths []st
 			return err
 		}
 	}
-	return database.Ingest(ctx, links)
+	return ingestIntoLastLevel(ctx, database, links)
+}
+
+// ingestIntoLastLevel empties database during the ingestion. Otherwise the tables would
+// enter level 0, and compactions would replace each hard link with a private copy.
+func ingestIntoLastLevel(ctx context.Context, database *pebble.DB, paths []string) error {
+	if size := database.Metrics().Total().TablesSize; size > maxExistingBytes {
+		return core.Errorf(core.KindInvalid, "the store has %d bytes, expected a new one of at most %d", size, maxExistingBytes)
+	}
+	iterator, err := database.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	existing := map[string][]byte{}
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		existing[string(iterator.Key())] = slices.Clone(iterator.Value())
+	}
+	if err := iterator.Close(); err != nil {
+		return err
+	}
+	start, end := []byte{0}, []byte{0xff}
+	err = errors.Join(database.Excise(ctx, pebble.KeyRange{Start: start, End: end}), database.Ingest(ctx, paths))
+	for key, value := range existing {
+		_, closer, readErr := database.Get([]byte(key))
+		if readErr == nil {
+			readErr = closer.Close() // The tables replace the tree's root.
+		} else if errors.Is(readErr, pebble.ErrNotFound) {
+			readErr = database.Set([]byte(key), value, pebble.NoSync)
+		}
+		err = errors.Join(err, readErr)
+	}
+	return errors.Join(err, database.Flush())
 }

@@ -98,6 +98,8 @@ func TestLoadedStateEqualsCommittedState(t *testing.T) {
 	require.ErrorContains(t, tree.IngestTables(t.Context(), loaded.databases[1], paths), "find /studio")
 	loaded.commitNode(node{})
 	require.NoError(t, tree.IngestTables(t.Context(), loaded.databases[1], paths))
+	levels := loaded.databases[1].Metrics().Levels
+	require.EqualValues(t, len(paths), levels[len(levels)-1].TablesIngested)
 
 	require.Equal(t, committed.computeFinalHash(), loaded.computeFinalHash())
 }

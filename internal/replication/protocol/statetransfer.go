@@ -11,9 +11,12 @@ import (
 )
 
 const (
-	statePageSize = 1 << 20
+	// statePageSize bounds how long reading one page delays the source's stream.
+	statePageSize = 256 << 10
 	// stateWindowLength is the number of pages that a state transfer moves per round trip.
-	stateWindowLength = 8
+	stateWindowLength = 64
+	// maxUncommittedPageCount is the number of pages in the Raft pipeline.
+	maxUncommittedPageCount = 16
 	// exportTimeout is the longest interruption after which a state transfer resumes.
 	exportTimeout = time.Minute
 )
@@ -81,7 +84,7 @@ func (t *task) installState() error {
 	}
 	t.recovery.importsPaused = true
 	t.resetInboxes()
-	if err := t.copyStatePages(source, required); err != nil {
+	if err := t.resumeOrStartCopy(source, required); err != nil {
 		return err
 	}
 	t.resetInboxes()
@@ -93,10 +96,25 @@ func (t *task) installState() error {
 	return nil
 }
 
-// copyStatePages commits each page while the following ones are in transit.
-func (t *task) copyStatePages(source core.SiteID, required core.Vector) error {
+// resumeOrStartCopy continues an interrupted copy, an earlier leader's too, if its source still has the snapshot.
+func (t *task) resumeOrStartCopy(source core.SiteID, required core.Vector) error {
+	last, err := readView(t.Engine, (*namespace.View).GetInstallPosition)
+	if err != nil {
+		return err
+	}
+	if last != nil {
+		if err = t.copyStatePages(core.SiteID(last.GetSource()), nil, last.GetExportId(), last.GetPageIndex()+1); err == nil {
+			return nil
+		}
+		t.Logger.Warn("cannot resume the copy of a peer's state, so it starts again", "page_index", last.GetPageIndex(), "error", err)
+	}
 	t.lastRequestID++
-	exportID := t.Incarnation + t.lastRequestID
+	return t.copyStatePages(source, required, t.Incarnation+t.lastRequestID, 0)
+}
+
+// copyStatePages commits each page, from firstIndex on, while the following ones are in transit.
+func (t *task) copyStatePages(source core.SiteID, required core.Vector, exportID uint64, firstIndex uint32) error {
+	var commits []func() (*namespace.Result, error)
 	var window []*pageFetch
 	defer func() {
 		for _, fetch := range window {
@@ -104,7 +122,7 @@ func (t *task) copyStatePages(source core.SiteID, required core.Vector) error {
 		}
 	}()
 	// The first page travels alone, because its query opens the snapshot.
-	for nextIndex, windowLength := uint32(0), 1; ; windowLength = stateWindowLength {
+	for nextIndex, windowLength := firstIndex, 1; ; windowLength = stateWindowLength {
 		for ; len(window) < windowLength; nextIndex++ {
 			fetch, query := &pageFetch{}, &pb.StatePageQuery{ExportId: exportID, PageIndex: nextIndex}
 			fetch.task = t.startTask(noDeadline, func(t *task) { fetch.page, fetch.err = t.fetchStatePage(source, required, query) })
@@ -115,8 +133,14 @@ func (t *task) copyStatePages(source core.SiteID, required core.Vector) error {
 			return cmp.Or(err, oldest.err)
 		}
 		window, t.recovery.installing = window[1:], true
-		if _, err := t.commitCommand(&pb.Command{Step: &pb.Command_Install{Install: oldest.page}}); err != nil || oldest.page.GetLast() {
-			return err
+		commits = append(commits, t.startCommand(&pb.Command{Step: &pb.Command_Install{Install: oldest.page}}))
+		for ; len(commits) > maxUncommittedPageCount || len(commits) > 0 && oldest.page.GetLast(); commits = commits[1:] {
+			if _, err := commits[0](); err != nil {
+				return err
+			}
+		}
+		if oldest.page.GetLast() {
+			return nil
 		}
 	}
 }
@@ -159,7 +183,8 @@ func (t *task) exportStatePage(site core.SiteID, query *pb.StatePageQuery) (*pb.
 	} else if index+1 == len(export.afterKeys) {
 		export.afterKeys = append(export.afterKeys, pairs[len(pairs)-1].GetKey())
 	}
-	return &pb.InstallCommand{First: index == 0, Pairs: pairs, Last: isLast}, nil
+	position := &pb.InstallPosition{Source: uint32(t.Site), ExportId: export.id, PageIndex: query.GetPageIndex()}
+	return &pb.InstallCommand{First: index == 0, Pairs: pairs, Last: isLast, Position: position}, nil
 }
 
 // openExport replaces any earlier export to site.
