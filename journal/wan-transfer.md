@@ -26,7 +26,7 @@ run each at load average 80 to 200. Times include the first round trip. The echo
 
 The save row is only 67% of its three links. It lasts 4 s and writes nearly 4 GB to one shared disk, so the disk is the
 suspect; that is not confirmed. The emulator has no TCP window, so the size of the connection pools (2 MiB per
-connection and round trip) is computed, not measured.
+connection and round trip) was computed; [bulk-transport.md](bulk-transport.md) has the later measurements.
 
 ## Slow or silent
 
