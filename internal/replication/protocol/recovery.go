@@ -79,6 +79,27 @@ func (e *Engine) compareOwnStream(site core.SiteID, head *pb.StreamHead) {
 	}
 }
 
+// compareOwnSuccessor checks the head of the own stream against a peer's record that follows it.
+func (e *Engine) compareOwnSuccessor(record *pb.Record) {
+	position := e.state.applied.Get(e.Site)
+	if core.SiteID(record.GetSite()) != e.Site || record.GetPosition() != position+1 {
+		return
+	}
+	switch hash, err := e.readHash(e.Site, position); {
+	case err != nil: // A state transfer is replacing the stream.
+	case bytes.Equal(hash, record.GetPreviousHash()):
+		e.replicatedPrefix = max(e.replicatedPrefix, position)
+	default:
+		e.reportBrokenChain(record)
+	}
+}
+
+// mayDependOnAnotherBranch reports whether record depends on positions of the own stream that no
+// peer has confirmed by hash. After an unannounced restore, those can hold other records.
+func (e *Engine) mayDependOnAnotherBranch(record *pb.Record) bool {
+	return e.isRecovering() && min(core.Vector(record.GetDependencies()).Get(e.Site), e.state.applied.Get(e.Site)) > e.replicatedPrefix
+}
+
 func (e *Engine) reportBrokenChain(record *pb.Record) {
 	stream := core.SiteID(record.GetSite())
 	e.Logger.Error("a record does not continue the hash chain of its stream", "stream", e.getSiteName(stream), "position", record.GetPosition())

@@ -47,6 +47,7 @@ func (e *Engine) receiveSegment(envelope *pb.Envelope) {
 	}
 	for _, record := range envelope.GetSegment().GetRecords() {
 		if stream := core.SiteID(record.GetSite()); e.canImport(stream) {
+			e.compareOwnSuccessor(record)
 			e.getInbox(stream).addRecord(record)
 		}
 	}
@@ -107,6 +108,9 @@ func (e *Engine) takeImportableRecords() []*pb.Record {
 }
 
 func (e *Engine) areDependenciesProposed(record *pb.Record) bool {
+	if e.mayDependOnAnotherBranch(record) {
+		return false
+	}
 	for stream, position := range record.GetDependencies() {
 		if position > e.state.applied.Get(core.SiteID(stream)) && (stream >= len(e.inboxes) || position > e.inboxes[stream].proposed) {
 			return false
@@ -128,6 +132,9 @@ func (e *Engine) finishImport(records []*pb.Record, err error) {
 			}
 			e.resetInboxes()
 			return
+		}
+		if stream == e.Site {
+			e.replicatedPrefix = max(e.replicatedPrefix, record.GetPosition())
 		}
 		e.unsentHeads[stream] = &pb.StreamHead{Site: record.GetSite(), Position: record.GetPosition(), Hash: record.GetHash()}
 	}
