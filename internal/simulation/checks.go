@@ -61,14 +61,29 @@ func (s *site) observeSuccess(tracked *request) {
 		s.failf("%v succeeded before site %d applied it", tracked.mutation, s.id)
 	}
 	hasSecondSite := slices.ContainsFunc(s.sites, func(other *site) bool { return other != s && hasApplied(other) })
-	hasPeers := slices.ContainsFunc(s.getStatus().Sites, func(peer *pb.SiteInfo) bool { return peer.GetId() != uint32(s.id) && !peer.GetRetired() })
-	if tracked.mutation.GetDurable() && hasPeers && !hasSecondSite {
+	wasPeer := func(peer *pb.SiteInfo) bool {
+		return peer.GetId() != uint32(s.id) && !peer.GetRetired() && !s.wasAddedAfter(peer, tracked)
+	}
+	if tracked.mutation.GetDurable() && !hasSecondSite && slices.ContainsFunc(s.getStatus().Sites, wasPeer) {
 		s.failf("%v succeeded before a second site applied it", tracked.mutation)
 	}
 	if commit := tracked.mutation.GetCommitFile(); commit.GetMode() == pb.CommitMode_COMMIT_MODE_APPEND {
 		directory := core.InodeID(commit.GetLink().GetParent())
 		s.acknowledgedLines[directory] = append(s.acknowledgedLines[directory], string(commit.GetVersion().GetChunks()[0].GetInlineData()))
 	}
+}
+
+// wasAddedAfter reports whether the addition of peer depends on the last execution of tracked.
+func (s *simulation) wasAddedAfter(peer *pb.SiteInfo, tracked *request) bool {
+	for _, record := range s.records {
+		if len(tracked.executions) > 0 && slices.ContainsFunc(record.GetEffects(), func(effect *pb.Effect) bool { return effect.GetAddSite().GetSite() == peer.GetId() }) {
+			execution := tracked.executions[len(tracked.executions)-1]
+			if core.Vector(record.GetDependencies()).Get(core.SiteID(execution.GetSite())) >= execution.GetPosition() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (s *site) hasLostState() bool { return s.retiring || s.restored }
