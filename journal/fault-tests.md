@@ -1,0 +1,48 @@
+# Single faults and long runs
+
+Random fault runs check promises. `test/faults` adds what they cannot see: time bounds, what the disks hold, and the
+operator's procedures. Most passed at once. These are the faults that the tests and the long runs found.
+
+| Found by | Fault | Fix |
+| --- | --- | --- |
+| 1 of the first 10,000 seeds | A restored site replayed appends whose earlier inline bytes its peers had collected, and held a log with lines missing. | First, answering such a fetch as trimmed, which forces a state transfer. It worked, but sending merged chunks whole (1343b04) needs no transfer, so that stayed. |
+| 1 of the first 10,000 | A site added another, and was restored before anyone else knew. It recovered without asking the new site, and forked. | A new site copies no state until a second site lists it (75e6e06). |
+| 2 of the next 4,400 | Chunks under a lease that a restore had lost stayed until the site granted another lease. | A recovery grants and ends one lease (b623380). |
+| 3 of the next 10,000 | After a restore without `--restored`, a site that had forked its stream imported other sites' records that depended on the lost branch. Applying them failed fatally. | While it recovers, such a record waits until a peer has confirmed the own stream by hash. |
+| 1 of those 10,000 | None: the only member acknowledged a commit, and a site was added before the check ran. | The check ignores a site whose addition depends on that commit. |
+| 1 of 65,938 lookups, under overload | `stat` returned size 0. A truncating open had failed with ESTALE, and the mount applied its retry to the thread's next call. | The mount checks the thread's system call (465b2f4). It cannot for a process that it may not inspect. The ESTALE itself probably came from a retry that expired during a long wait for a directory lock; a retry now lasts while its thread is in open, but that case was not reproduced. |
+| A full-disk test | A leader with a full disk returned ENOSPC although two voters had space. | It has the caller retry (b896a47). |
+| The same | A leader elected on full disks never served reads: followers refused its first entry, and replication proposed a bootstrap in every term. | Full followers accept a full leader's entries, and the bootstrap is proposed once. |
+| The same | Saves succeeded on a "full" disk. Under root, FUSE passthrough bypassed the injected write errors, so only `statfs` had ever been tested. | The injector clears the flag. A log write that gets ENOSPC now waits, as on a stalled disk, where Pebble would end the process. |
+
+The simulation kept stable records for 1 s and production keeps them for 10 minutes, which had made the first fault
+rare. Half of the seeds now keep them for 15 s.
+
+## Catch-up after a long cut
+
+400,000 bare records catch up in 19 to 22 s on 32 cores. Two runs through mounts were far slower per record.
+
+| Run | Backlog | Result |
+| --- | --- | --- |
+| Six sites on separate machines; the cut-off site's three meta nodes and three volumes share 4 vCPUs | 722,000 records | 2,700 records/s net; stopped after 3 minutes |
+| Three sites and the load on one machine with 8 vCPUs, placement paused | 142,000 records | 34 s, 4,200 records/s net |
+
+In the first, the returning site copied files by its outdated namespace, and every report of a copy timed out, because a
+forwarded change returns only after the catch-up. Placement now pauses while a peer is 20,000 records ahead (d3111d2).
+The runs differ in hardware, so that change's gain was not isolated, and neither was profiled.
+
+A wrong guess spoiled the first run: that `keep_inline: 0` makes small frames take the chunk path. They start inline and
+are then moved, which added location changes. `confine_to` does what was intended. In that run, the other sites were
+already at 85 to 90% of their processors. Around the tenth minute, when the lost site stops counting and repair starts,
+forwarded renames began to time out; over the whole run 341 of 6,600 publishes missed. Repair is paced by link, not by
+processor time.
+
+## The overwrite benchmark
+
+Its first version polled another site for each new generation. With 1,024 pollers, the machine managed about 6,000 of
+20,000 overwrites a minute. It now reads the previous generation, once.
+
+## A changed test
+
+The setup of `TestFullSiteEvictsCacheThenReportsUnmetObjectives` changed from prefetching to reading. With a volume that
+refuses copies instead of evicting its cache, it fails at its first `wait`, so it still tests eviction.
