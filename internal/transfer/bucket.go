@@ -64,9 +64,10 @@ type ObjectInfo struct {
 
 // Bucket stores chunks in S3. It does not retry. It is safe for concurrent use.
 type Bucket struct {
-	name          string
-	client        *minio.Core
-	httpTransport *http.Transport
+	name string
+	// probeClient has its own connection, so a probe waits behind neither requests nor their handshakes.
+	client, probeClient *minio.Core
+	httpTransports      []*http.Transport
 }
 
 // OpenBucket returns a client of the bucket in endpoint's configuration. It does no network I/O.
@@ -80,23 +81,34 @@ func OpenBucket(endpoint *transport.Endpoint) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	bucket := &Bucket{name: configured.Name, httpTransport: endpoint.NewBucketTransport()}
-	bucket.client, err = minio.NewCore(address.Host, &minio.Options{
-		Creds:      credentials.NewStaticV4(keys.AccessKey, keys.SecretKey, ""),
-		Secure:     address.Scheme == "https",
-		Region:     configured.Region,
-		Transport:  bucket.httpTransport,
-		MaxRetries: 1,
-	})
-	return bucket, err
+	bucket := &Bucket{name: configured.Name}
+	for _, client := range []**minio.Core{&bucket.client, &bucket.probeClient} {
+		httpTransport := endpoint.NewBucketTransport()
+		bucket.httpTransports = append(bucket.httpTransports, httpTransport)
+		*client, err = minio.NewCore(address.Host, &minio.Options{
+			Creds:      credentials.NewStaticV4(keys.AccessKey, keys.SecretKey, ""),
+			Secure:     address.Scheme == "https",
+			Region:     configured.Region,
+			Transport:  httpTransport,
+			MaxRetries: 1,
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return bucket, nil
 }
 
 // Close closes the idle connections.
-func (b *Bucket) Close() { b.httpTransport.CloseIdleConnections() }
+func (b *Bucket) Close() {
+	for _, httpTransport := range b.httpTransports {
+		httpTransport.CloseIdleConnections()
+	}
+}
 
 // Probe checks that the bucket answers.
 func (b *Bucket) Probe(ctx context.Context) error {
-	exists, err := b.client.BucketExists(ctx, b.name)
+	exists, err := b.probeClient.BucketExists(ctx, b.name)
 	if err == nil && !exists {
 		return core.Errorf(core.KindUnreachable, "bucket %q does not exist", b.name)
 	}

@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"net"
-	"net/http"
 	"time"
 
 	"golang.org/x/net/proxy"
@@ -28,9 +27,6 @@ const (
 	keepaliveInterval = 10 * time.Second // The minimum that gRPC allows.
 	keepaliveTimeout  = 10 * time.Second
 	connectTimeout    = 5 * time.Second
-
-	maxIdleBucketConnections = 256
-	bucketIdleTimeout        = 5 * time.Minute
 )
 
 var reconnectBackoff = backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.3, MaxDelay: 500 * time.Millisecond}
@@ -58,25 +54,6 @@ func (e *Endpoint) Connect(node config.Node, options ...grpc.DialOption) (*grpc.
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnectBackoff, MinConnectTimeout: connectTimeout}),
 		grpc.WithIdleTimeout(0),
 	}, options...)...)
-}
-
-// NewBucketTransport returns the HTTP transport for an S3 client of the configured bucket.
-func (e *Endpoint) NewBucketTransport() *http.Transport {
-	httpTransport := &http.Transport{
-		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-			defer cancel()
-			return e.dialLocation(ctx, core.LocationBucket, address)
-		},
-		TLSHandshakeTimeout: connectTimeout,
-		MaxIdleConnsPerHost: maxIdleBucketConnections,
-		IdleConnTimeout:     bucketIdleTimeout,
-		DisableCompression:  true,
-	}
-	if bucket := e.Config().Bucket; bucket != nil && bucket.MutualTLS {
-		httpTransport.TLSClientConfig = e.credentials.NewTLSConfig(config.BucketName)
-	}
-	return httpTransport
 }
 
 // dialLocation opens a TCP connection to an address at destination, through the
