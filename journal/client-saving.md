@@ -55,3 +55,9 @@ Most of the wrong first guesses were here.
 
 A failed `write` fails every later commit of that draft. With the kernel's writeback cache the
 application may never see the write's error, and its close would publish a file with a hole.
+
+## Many tiny chunks
+
+The upload budget counts bytes, so the close of a sparse file started 2,560 uploads of 4 KiB at once. On 2 cores that
+test took 36 s in one run, and in the next the volumes seemed unreachable and close failed. With at most 128 uploads per
+commit it took 10.1, 10.0 and 10.6 s, though that build had a few unrelated changes too.

@@ -46,12 +46,8 @@ func (b *Buffer) buildVersion(describe func(source *segment, offset int64) (*pb.
 // BuildVersion returns the content of a commit, without a version ID, once every
 // uncommitted byte is in a chunk stored for target.
 func (b *Buffer) BuildVersion(ctx context.Context, target Target) (*pb.Version, error) {
-	for _, current := range b.getCommitSegments() {
-		if current.committed == nil && !current.upload.isUsable(target) {
-			if err := b.startUpload(ctx, current, target); err != nil {
-				return nil, err
-			}
-		}
+	if err := b.startRemainingUploads(ctx, target); err != nil {
+		return nil, err
 	}
 	hasEarlyFailure := false
 	version, err := b.buildVersion(func(source *segment, _ int64) (*pb.Chunk, error) {

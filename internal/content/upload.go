@@ -15,6 +15,10 @@ import (
 // So the writer of a frame waits in close, and only that of a larger file in write.
 const maxDeferredOffset = 256 << 20
 
+// maxCommitUploadCount bounds the concurrent uploads of one commit. The budget counts only
+// bytes, and thousands of tiny chunks of a sparse file would delay the volumes' heartbeats.
+const maxCommitUploadCount = 128
+
 // upload stores a segment's bytes as a new chunk. Its goroutine owns chunk and
 // err until done is closed.
 type upload struct {
@@ -74,6 +78,32 @@ func (p *Pool) getUploadBudget(target Target) *semaphore.Weighted {
 		return p.siteUploads
 	}
 	return p.globalUploads
+}
+
+// startRemainingUploads uploads each segment that has no usable chunk for target.
+func (b *Buffer) startRemainingUploads(ctx context.Context, target Target) error {
+	var started []*upload
+	for _, current := range b.getCommitSegments() {
+		if current.committed != nil || current.upload.isUsable(target) {
+			continue
+		}
+		if err := b.startUpload(ctx, current, target); err != nil {
+			return err
+		}
+		if started = append(started, current.upload); len(started) < maxCommitUploadCount {
+			continue
+		}
+		select {
+		case <-started[0].done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if err := started[0].err; err != nil {
+			return err
+		}
+		started = started[1:]
+	}
+	return nil
 }
 
 // startUpload blocks while the pool's upload budget is exhausted, which slows a
