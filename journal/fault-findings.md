@@ -23,6 +23,7 @@ Each used `--faults 500 --seed 3`.
 | With the lease and inline fixes | 221, stopped | The stalled fetch below |
 | With every fix, but before the last blind spots were closed | 460, stopped | No wrong answer in the partial history. No audit, and errors of dead mounts were not matched to faults |
 | With those closed | 128, stopped | No violation until another program exhausted the machine's memory and froze it for 3 minutes. Then errors, timeouts and 4 reads over 5 s stale, but no other wrong answer |
+| 66d7e6b, repeated once that memory was free | 500 in 624 s | No violation; audit and `fsck` clean |
 
 ## Bugs
 
