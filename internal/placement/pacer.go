@@ -9,12 +9,14 @@ import (
 const (
 	minBatchInterval     = 10 * time.Millisecond
 	initialBatchInterval = 25 * time.Millisecond
-	// maxBatchInterval guarantees progress on a site that is always busy.
-	maxBatchInterval = 50 * time.Millisecond
+	// maxBatchInterval keeps up with twice the peak frame rate on a site that is always busy.
+	maxBatchInterval = 100 * time.Millisecond
 	// A batch is late if it takes targetQueueDelay longer than the fastest recent one.
-	targetQueueDelay = 50 * time.Millisecond
-	// A late batch lengthens the interval by 1/intervalStepDivisor, and any other shortens it by as much.
+	targetQueueDelay = 30 * time.Millisecond
+	// A late batch lengthens the interval by lateStepCount percent, and any other shortens it
+	// by one percent, so the interval settles where about one batch in ten is late.
 	intervalStepDivisor = 100
+	lateStepCount       = 9
 	// latencyWindow is how long a minimum latency counts, so that a slower route is not taken for a queue.
 	latencyWindow = time.Minute
 )
@@ -43,9 +45,9 @@ func (p *pacer) observeBatch(startTime, endTime time.Time) {
 		p.windowStartTime, p.previousMinLatency, p.minLatency = endTime, cmp.Or(p.minLatency, latency), latency
 	}
 	p.minLatency = min(p.minLatency, latency)
-	step := p.interval / intervalStepDivisor
-	if latency < min(p.minLatency, p.previousMinLatency)+targetQueueDelay {
-		step = -step
+	step := -p.interval / intervalStepDivisor
+	if latency >= min(p.minLatency, p.previousMinLatency)+targetQueueDelay {
+		step *= -lateStepCount
 	}
 	p.interval = min(max(p.interval+step, minBatchInterval), maxBatchInterval)
 }

@@ -21,9 +21,10 @@ const (
 	// sweepBatchSize is the number of copies that a periodic task holds in memory.
 	sweepBatchSize = 1024
 	// Each copy costs the meta nodes a random read. So past its first sweepBurst
-	// copies, a sweep checks sweepRate copies per second.
-	sweepRate  = 4096
-	sweepBurst = 128 * sweepBatchSize
+	// copies, a sweep checks sweepRate copies per second, and all of a site's together siteSweepRate.
+	sweepRate     = 4096
+	siteSweepRate = 16 * sweepRate
+	sweepBurst    = 128 * sweepBatchSize
 	// A complete sweep is followed by a pause of sweepPauseFactor times its duration,
 	// within these bounds, unless the site changes. A failed one is retried sooner.
 	sweepPauseFactor = 50
@@ -115,7 +116,8 @@ func (s *server) sweepDisk(ctx context.Context) error {
 		return err
 	}
 	var rebalanceErr error
-	limiter := rate.NewLimiter(sweepRate, sweepBurst)
+	volumeCount := max(len(s.network.List(s.node.Site)), 1)
+	limiter := rate.NewLimiter(min(sweepRate, siteSweepRate/rate.Limit(volumeCount)), sweepBurst)
 	err := s.scanInventory(ctx, nil, func(infos []store.Info) error {
 		if err := limiter.WaitN(ctx, len(infos)); err != nil {
 			return err
