@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -51,7 +52,7 @@ func (i FileInfo) Mode() fs.FileMode {
 func (i FileInfo) ModTime() time.Time { return time.Unix(0, i.inode.GetModifyTime()) }
 
 // IsDir implements fs.FileInfo.
-func (i FileInfo) IsDir() bool { return i.inode.GetType() == pb.FileType_FILE_TYPE_DIRECTORY }
+func (i FileInfo) IsDir() bool { return core.IsDirectory(i.inode) }
 
 // Sys implements fs.FileInfo. It returns nil.
 func (FileInfo) Sys() any { return nil }

@@ -61,7 +61,7 @@ func (c *Client) createDirectories(ctx context.Context, name string, mode fs.Fil
 
 func (c *Client) resolveDirectory(ctx context.Context, name string) (*fsclient.Entry, error) {
 	entry, err := c.inodes.Resolve(ctx, name, true)
-	if err == nil && entry.Inode.GetType() != pb.FileType_FILE_TYPE_DIRECTORY {
+	if err == nil && !core.IsDirectory(entry.Inode) {
 		return nil, core.Errorf(core.KindNotDirectory, "%q is not a directory", name)
 	}
 	return entry, err
@@ -94,7 +94,7 @@ func (c *Client) Remove(ctx context.Context, name string) (err error) {
 	if err != nil {
 		return err
 	}
-	return c.inodes.Remove(ctx, entry.Link, entry.Inode.GetType() == pb.FileType_FILE_TYPE_DIRECTORY)
+	return c.inodes.Remove(ctx, entry.Link, core.IsDirectory(entry.Inode))
 }
 
 // Rename moves a file or a directory, atomically across sites, replacing newName

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 const (
@@ -89,11 +88,11 @@ func (s *alignmentScan) scanDirectory(ctx context.Context, directory scannedDire
 		if err != nil {
 			return err
 		}
-		if entry.GetInode().GetType() == pb.FileType_FILE_TYPE_DIRECTORY {
+		if core.IsDirectory(entry.GetInode()) {
 			subdirectories = append(subdirectories, scannedDirectory{core.InodeID(entry.GetInode().GetId()), path.Join(directory.path, string(entry.GetName()))})
 		}
 		for _, chunk := range entry.GetInode().GetVersion().GetChunks() {
-			switch locations := core.LocationSet(chunk.GetLocations()); {
+			switch locations := core.GetLocations(chunk); {
 			case !locations.SurvivesSiteLoss():
 				return fmt.Errorf("%s/%s is in fewer than two failure domains: locations %b", directory.path, entry.GetName(), locations)
 			case locations&required == required && locations.Len() == 2 && !locations.Contains(core.LocationInline):

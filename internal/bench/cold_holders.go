@@ -88,7 +88,7 @@ func (s ColdShot) checkLocations(ctx context.Context, meta *metaclient.Client, e
 			return err
 		}
 		for _, chunk := range entry.Inode.GetVersion().GetChunks() {
-			if core.LocationSet(chunk.GetLocations()) != expected {
+			if core.GetLocations(chunk) != expected {
 				return fmt.Errorf("%s: %w: locations %b, expected %b", s.getFramePath(index), errMisplaced, chunk.GetLocations(), expected)
 			}
 		}

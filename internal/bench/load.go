@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/tallowmere/shotfs/internal/core"
 )
 
 // maxConcurrentOperations bounds the threads that one schedule blocks in system calls.
@@ -41,10 +43,5 @@ func (s schedule) runOperations(ctx context.Context, perSecond float64, operatio
 }
 
 func sleepUntil(ctx context.Context, deadline time.Time) error {
-	select {
-	case <-time.After(time.Until(deadline)):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return core.Sleep(ctx, time.Until(deadline))
 }

@@ -40,7 +40,7 @@ func runOwner(command *cobra.Command, client siteClient, path string) error {
 	if err != nil {
 		return err
 	}
-	if top.Inode.GetType() != pb.FileType_FILE_TYPE_DIRECTORY {
+	if !core.IsDirectory(top.Inode) {
 		return core.Errorf(core.KindInvalid, "%q is not a directory", path)
 	}
 	progress := startProgress(command, "Handing "+path+" to "+site.Name)
@@ -81,12 +81,12 @@ func transferTree(ctx context.Context, meta *metaclient.Client, top uint64, site
 			}
 			countDirectory()
 			for entry, err := range meta.ListAll(ctx, core.InodeID(next.inode), true) {
-				if core.GetKind(err) == core.KindNotFound {
+				if core.IsNotFound(err) {
 					break // The directory was removed meanwhile.
 				} else if err != nil {
 					return err
 				}
-				child := object{entry.GetInode().GetId(), entry.GetInode().GetType() == pb.FileType_FILE_TYPE_DIRECTORY}
+				child := object{entry.GetInode().GetId(), core.IsDirectory(entry.GetInode())}
 				if child.isDirectory || core.SiteID(entry.GetInode().GetOwnerSite()) != site {
 					pending = append(pending, child)
 				}

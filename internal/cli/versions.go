@@ -52,7 +52,7 @@ func runVersions(command *cobra.Command, client siteClient, filePath string) err
 	if entry.Deleted != nil {
 		report.addDeletion(filePath, entry.Deleted)
 	}
-	if inode := entry.GetLatest(); inode.GetType() == pb.FileType_FILE_TYPE_DIRECTORY {
+	if inode := entry.GetLatest(); core.IsDirectory(inode) {
 		err = report.addDeletedEntries(command.Context(), client.meta, filePath, inode)
 	} else {
 		err = report.addVersions(command.Context(), client, inode)
@@ -83,7 +83,7 @@ func (r *versionsReport) addDeletedEntries(ctx context.Context, meta *metaclient
 
 func (r *versionsReport) addDeletion(deletedPath string, inode *pb.Inode) {
 	r.Deleted = append(r.Deleted, deletionReport{
-		Path: deletedPath, Directory: inode.GetType() == pb.FileType_FILE_TYPE_DIRECTORY,
+		Path: deletedPath, Directory: core.IsDirectory(inode),
 		Size: inode.GetVersion().GetSize(), Time: time.Unix(0, inode.GetChangeTime()),
 	})
 }

@@ -111,7 +111,7 @@ func (d Duration) MarshalYAML() (any, error) { return d.String(), nil }
 func decodeScalar[T any](node *yaml.Node, target *T, parse func(string) (T, error)) error {
 	value, err := parse(node.Value)
 	if err != nil {
-		return newLineError(node.Line, err.Error())
+		return NewLineError(node.Line, "%v", err)
 	}
 	*target = value
 	return nil

@@ -44,7 +44,7 @@ func DecodeYAML(source []byte, target any) (*Document, error) {
 	for err == nil {
 		var extra yaml.Node
 		if err = decoder.Decode(&extra); err == nil && extra.Content[0].ShortTag() != "!!null" {
-			return nil, newLineError(extra.Line, "a second YAML document is not allowed")
+			return nil, NewLineError(extra.Line, "a second YAML document is not allowed")
 		}
 	}
 	if !errors.Is(err, io.EOF) {
@@ -106,11 +106,12 @@ func findChild(node *yaml.Node, element any) (child *yaml.Node, line int) {
 
 // Errorf returns an error of core.KindInvalid that names the line of the value at path.
 func (d *Document) Errorf(path Path, format string, arguments ...any) error {
-	return newLineError(d.FindLine(path), fmt.Sprintf(format, arguments...))
+	return NewLineError(d.FindLine(path), format, arguments...)
 }
 
-func newLineError(line int, message string) error {
-	return core.Errorf(core.KindInvalid, "line %d: %s", line, message)
+// NewLineError returns an error of core.KindInvalid that starts with "line N:".
+func NewLineError(line int, format string, arguments ...any) error {
+	return core.Errorf(core.KindInvalid, "line %d: %w", line, fmt.Errorf(format, arguments...))
 }
 
 // ReadFile returns the content of an input file of at most sizeLimit bytes.

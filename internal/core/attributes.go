@@ -105,3 +105,6 @@ func assignIfPresent[T any](field, value *T) {
 		*field = *value
 	}
 }
+
+// IsDirectory reports whether inode is a directory. It is false for nil.
+func IsDirectory(inode *pb.Inode) bool { return inode.GetType() == pb.FileType_FILE_TYPE_DIRECTORY }

@@ -112,6 +112,9 @@ func GetKind(err error) ErrorKind {
 	return KindInternal
 }
 
+// IsNotFound reports whether err has KindNotFound.
+func IsNotFound(err error) bool { return GetKind(err) == KindNotFound }
+
 // ConvertToErrno maps err to the errno that applications see: zero for nil, and
 // EIO for every kind without a POSIX meaning, so that a timeout is never ENOENT.
 func ConvertToErrno(err error) syscall.Errno {

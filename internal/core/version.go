@@ -15,6 +15,9 @@ func NewChunk(offset uint64, data []byte) *pb.Chunk {
 	}
 }
 
+// GetLocations returns the locations that chunk lists.
+func GetLocations(chunk *pb.Chunk) LocationSet { return LocationSet(chunk.GetLocations()) }
+
 // GetInstances returns the locations that hold every chunk of version. A version
 // without chunks is wholly inside its record, and therefore inline.
 func GetInstances(version *pb.Version) LocationSet {
@@ -23,7 +26,7 @@ func GetInstances(version *pb.Version) LocationSet {
 	}
 	instances := AllLocations
 	for _, chunk := range version.GetChunks() {
-		instances &= LocationSet(chunk.GetLocations())
+		instances &= GetLocations(chunk)
 	}
 	return instances
 }

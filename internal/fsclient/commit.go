@@ -62,10 +62,10 @@ func (f *File) commitWhileWaiting(ctx context.Context, attempt *save) error {
 		if core.GetKind(err) == core.KindTimeout && ctx.Err() == nil {
 			continue // The site's meta nodes may return within save_timeout.
 		}
-		if isNotFound(err) && f.isUnlinked {
+		if core.IsNotFound(err) && f.isUnlinked {
 			return nil // As in POSIX, writes to a file that this client deleted are lost with it.
 		}
-		if isNotFound(err) {
+		if core.IsNotFound(err) {
 			observed, err = f.observeAsNewFile(ctx)
 		}
 		if err != nil {
@@ -80,7 +80,7 @@ func (f *File) commitWhileWaiting(ctx context.Context, attempt *save) error {
 			f.adoptCommit(attempt.request, result)
 			return nil
 		}
-		if core.GetKind(err) != core.KindConflict && !isNotFound(err) {
+		if core.GetKind(err) != core.KindConflict && !core.IsNotFound(err) {
 			return err
 		}
 	}
@@ -103,7 +103,7 @@ func (f *File) observeAsNewFile(ctx context.Context) (*observation, error) {
 	}
 	f.initialAttributes, f.base, f.inode.Id = getCreationAttributes(f.inode), nil, uint64(id)
 	observed, err := f.store.refreshObservation(ctx)
-	if isNotFound(err) {
+	if core.IsNotFound(err) {
 		return nil, deletedError
 	}
 	return observed, err

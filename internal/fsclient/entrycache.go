@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/delegation"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -83,7 +84,7 @@ func (c *EntryCache) acquireGrants(link Link, expected *Entry) cachedEntry {
 // storeAnswer completes pending, the result of acquireGrants, with the answer to the query.
 func (c *EntryCache) storeAnswer(link Link, pending cachedEntry, entry *Entry, err error) {
 	switch {
-	case isNotFound(err):
+	case core.IsNotFound(err):
 		c.storeEntry(link, cachedEntry{notFound: err, nameGrant: pending.nameGrant})
 	case err == nil && isCacheable(entry.Inode):
 		if pending.entry == nil || pending.entry.ID() != entry.ID() {
@@ -118,7 +119,7 @@ func (c *EntryCache) preloadEntries(ctx context.Context, entries []*Entry) {
 // isCacheable excludes what can change without a recall: the times of a directory,
 // and a file that has another name.
 func isCacheable(inode *pb.Inode) bool {
-	return inode.GetType() != pb.FileType_FILE_TYPE_DIRECTORY && inode.GetLinkCount() == 1 && IsQuiet(inode)
+	return !core.IsDirectory(inode) && inode.GetLinkCount() == 1 && IsQuiet(inode)
 }
 
 func (e cachedEntry) isValid() bool {

@@ -206,7 +206,7 @@ func (c *Client) sendUnlock(ctx context.Context, inode core.InodeID, lock *pb.Lo
 		return nil
 	}
 	_, err := sendLock(ctx, holder.lease, inode, lock, false)
-	if isGone := holder.lease.HasEnded() || isNotFound(err); isGone {
+	if isGone := holder.lease.HasEnded() || core.IsNotFound(err); isGone {
 		err = nil
 	}
 	switch isWholeFile := lock.GetFlock() || (lock.GetStart() == 0 && lock.GetEnd() >= math.MaxInt64); {

@@ -57,8 +57,6 @@ func (c *Client) queryEntry(ctx context.Context, link Link, query *pb.Query) (*E
 	return decodeEntry(link, answers[0], index)
 }
 
-func isNotFound(err error) bool { return core.GetKind(err) == core.KindNotFound }
-
 // Barrier returns once Options.OnDirectoriesChanged has been told of every earlier change.
 func (c *Client) Barrier(ctx context.Context) error {
 	_, _, err := c.meta.Query(ctx)
@@ -80,7 +78,7 @@ func (c *Client) lookUpWithDrafts(link Link, lookUpCommitted func() (*Entry, err
 	switch {
 	case err == nil:
 		return overlayDrafts(slices.Concat(c.drafts.findByInode(committed.ID()), unnamed), committed), nil
-	case isNotFound(err) && len(unnamed) > 0:
+	case core.IsNotFound(err) && len(unnamed) > 0:
 		return overlayDrafts(unnamed, nil), nil
 	}
 	return nil, err
@@ -90,7 +88,7 @@ func (c *Client) lookUpWithDrafts(link Link, lookUpCommitted func() (*Entry, err
 func (c *Client) GetEntry(ctx context.Context, id core.InodeID) (*Entry, error) {
 	drafts := c.drafts.findByInode(id)
 	committed, err := c.queryEntry(ctx, Link{}, metaclient.NewInodeQuery(id))
-	if err == nil || (isNotFound(err) && len(drafts) > 0) {
+	if err == nil || (core.IsNotFound(err) && len(drafts) > 0) {
 		return overlayDrafts(drafts, committed), nil
 	}
 	return nil, err

@@ -98,7 +98,7 @@ func (c *Client) readNameStates(ctx context.Context, links ...Link) ([]nameState
 		state := &states[position]
 		if state.committed, err = decodeEntry(link, answers[2*position], index); err == nil {
 			state.drafts = sortFiles(slices.Concat(state.drafts, c.drafts.findByInode(state.committed.ID())))
-		} else if !isNotFound(err) {
+		} else if !core.IsNotFound(err) {
 			return nil, err
 		}
 		if state.path, err = link.joinPath(answers[2*position+1]); err != nil {

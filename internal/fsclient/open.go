@@ -65,7 +65,7 @@ func (c *Client) openUnnamed(ctx context.Context, entry *Entry, options OpenOpti
 	if err == nil {
 		return c.Open(ctx, committed, options)
 	}
-	if !isNotFound(err) || !options.Write {
+	if !core.IsNotFound(err) || !options.Write {
 		return nil, err
 	}
 	return c.Create(ctx, entry.Link, getCreationAttributes(entry.Inode), options)

@@ -87,7 +87,7 @@ func (s *save) retry(ctx context.Context) error {
 	}
 	versions, err := client.meta.ListVersions(ctx, inode)
 	switch {
-	case err != nil && !isNotFound(err):
+	case err != nil && !core.IsNotFound(err):
 		return err
 	case slices.ContainsFunc(versions, func(version *pb.Version) bool { return version.GetId() == s.request.GetVersion().GetId() }):
 		return client.SyncDirectory(ctx, inode)

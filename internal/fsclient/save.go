@@ -51,7 +51,7 @@ func (c *Client) observeName(ctx context.Context, link Link, size int64) (*obser
 		return nil, err
 	}
 	observed := &observation{}
-	if observed.current, err = decodeEntry(link, answers[0], index); err != nil && !isNotFound(err) {
+	if observed.current, err = decodeEntry(link, answers[0], index); err != nil && !core.IsNotFound(err) {
 		return nil, err
 	}
 	if observed.path, err = link.joinPath(answers[1]); err != nil {

@@ -37,7 +37,7 @@ func (c *Client) upgradeDurability(ctx context.Context, moved nameState, destina
 	if entry == nil {
 		return nil
 	}
-	if entry.Inode.GetType() != pb.FileType_FILE_TYPE_DIRECTORY {
+	if !core.IsDirectory(entry.Inode) {
 		return c.upgradeFile(ctx, entry.Inode, destinationPath)
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -56,7 +56,7 @@ func (u durabilityUpgrade) walkDirectory(ctx context.Context, directory core.Ino
 			return err
 		}
 		inode, name := entry.GetInode(), string(entry.GetName())
-		if inode.GetType() != pb.FileType_FILE_TYPE_DIRECTORY {
+		if !core.IsDirectory(inode) {
 			u.tasks.Go(func() error { return u.client.upgradeFile(ctx, inode, path.Join(destinationPath, name)) })
 		} else if err := u.walkDirectory(ctx, core.InodeID(inode.GetId()), path.Join(sourcePath, name), path.Join(destinationPath, name)); err != nil {
 			return err
@@ -66,7 +66,7 @@ func (u durabilityUpgrade) walkDirectory(ctx context.Context, directory core.Ino
 }
 
 func hasSingleLocation(chunk *pb.Chunk) bool {
-	return !core.LocationSet(chunk.GetLocations()).SurvivesSiteLoss()
+	return !core.GetLocations(chunk).SurvivesSiteLoss()
 }
 
 // upgradeFile commits the same content with the durability of destinationPath, if it has less.

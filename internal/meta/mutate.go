@@ -89,7 +89,7 @@ func (s *server) loadResultInode(result *pb.MutationResult) error {
 	}
 	return s.readLocal(func(view *namespace.View, index uint64) error {
 		inode, err := view.GetInode(core.InodeID(result.GetInode().GetId()), true)
-		if core.GetKind(err) == core.KindNotFound {
+		if core.IsNotFound(err) {
 			// Without this, the missing chunks would read as a hole.
 			result.Inode.Version, result.Inode.LinkCount = nil, 0
 			return nil

@@ -111,13 +111,13 @@ func (e queryExecutor) resolveNames(query *pb.ResolveQuery, withChunks bool) (*p
 	parent := query.GetStart()
 	for _, name := range query.GetNames() {
 		inode, err := e.lookUp(parent, name, withChunks)
-		if core.GetKind(err) == core.KindNotFound {
+		if core.IsNotFound(err) {
 			break
 		} else if err != nil {
 			return nil, err
 		}
 		answer.Entries = append(answer.Entries, &pb.DirectoryEntry{Name: name, Inode: inode})
-		if inode.GetType() != pb.FileType_FILE_TYPE_DIRECTORY {
+		if !core.IsDirectory(inode) {
 			allowed, err := e.applyResidency(inode)
 			answer.AllowedLocations = uint64(allowed)
 			return answer, err

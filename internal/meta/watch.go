@@ -143,7 +143,7 @@ func (w *watcher) expandEvent(event *pb.WatchEvent, emit func(*pb.WatchEvent) er
 			entries, hasMore, err = view.ListEntries(core.InodeID(event.GetInode()), afterName, core.MaxQueryCount, namespace.DetailAttributes)
 			return err
 		})
-		if err != nil && core.GetKind(err) != core.KindNotFound {
+		if err != nil && !core.IsNotFound(err) {
 			return err
 		}
 		for _, entry := range entries {

@@ -40,7 +40,7 @@ func (r *eventResolver) resolveLink(link *pb.Link) []byte {
 	directoryPath, isCached := r.directoryPaths[link.GetParent()]
 	if !isCached {
 		paths, err := r.view.GetPaths(core.InodeID(link.GetParent()))
-		if core.GetKind(err) != core.KindNotFound {
+		if !core.IsNotFound(err) {
 			r.err = cmp.Or(r.err, err)
 		}
 		directoryPath = cmp.Or(paths...)

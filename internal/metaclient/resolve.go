@@ -85,7 +85,7 @@ func (c *Client) resolvePrefix(ctx context.Context, cleanPath string) (resolved 
 		if position < len(entries) {
 			resolved.Inode = entries[position].GetInode()
 		}
-		if resolved.Inode.GetType() != pb.FileType_FILE_TYPE_DIRECTORY {
+		if !core.IsDirectory(resolved.Inode) {
 			return resolved, path.Join(names[position+1:]...), nil
 		}
 		parent = core.InodeID(resolved.Inode.GetId())
@@ -114,7 +114,7 @@ func newNotFoundError(absolutePath string) error {
 // SyncPath is Sync for a path that this site may not have heard of yet.
 func (c *Client) SyncPath(ctx context.Context, absolutePath string) error {
 	resolved, err := c.ResolvePath(ctx, absolutePath, true)
-	if parent := path.Dir(path.Join("/", absolutePath)); core.GetKind(err) == core.KindNotFound && parent != absolutePath {
+	if parent := path.Dir(path.Join("/", absolutePath)); core.IsNotFound(err) && parent != absolutePath {
 		if err := c.SyncPath(ctx, parent); err != nil {
 			return err
 		}

@@ -182,7 +182,7 @@ func (fs *fileSystem) verifyDirectory(n *node) (err error) {
 	} else {
 		entry, err = fs.client.Lookup(fs.ctx, parent.getChildLink(name))
 	}
-	if err != nil && core.GetKind(err) != core.KindNotFound {
+	if err != nil && !core.IsNotFound(err) {
 		return err
 	}
 	fs.mutex.Lock()

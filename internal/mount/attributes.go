@@ -120,7 +120,7 @@ func (fs *fileSystem) refreshAttributes(n *node, maxAge time.Duration) (*pb.Inod
 	switch {
 	case err == nil:
 		inode = entry.Inode
-	case core.GetKind(err) == core.KindNotFound:
+	case core.IsNotFound(err):
 		inode = proto.CloneOf(inode)
 		inode.LinkCount = 0
 	default:

@@ -94,14 +94,14 @@ func (fs *fileSystem) syncEntry(ctx context.Context, directory *node, name strin
 	inode := directory.inode
 	if name != "" {
 		entry, err := fs.client.Lookup(ctx, directory.getChildLink(name))
-		if err != nil && core.GetKind(err) != core.KindNotFound {
+		if err != nil && !core.IsNotFound(err) {
 			return err
 		}
 		if err == nil && entry.DraftID == 0 {
 			inode = core.InodeID(entry.Inode.GetId())
 		}
 	}
-	if err := fs.client.Meta().Sync(ctx, inode); err != nil && core.GetKind(err) != core.KindNotFound {
+	if err := fs.client.Meta().Sync(ctx, inode); err != nil && !core.IsNotFound(err) {
 		return err
 	}
 	return fs.refreshDirectories(ctx)

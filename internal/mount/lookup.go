@@ -73,7 +73,7 @@ func (fs *fileSystem) lookUpDelegatedDirectory(request entryRequest) (status fus
 // a draft that was closed meanwhile, whose commit the client's answer may lack.
 func (fs *fileSystem) lookUpEntry(request entryRequest, isLastAttempt bool) (status fuse.Status, draftClosed bool) {
 	entry, err := fs.findEntry(&request)
-	if err != nil && core.GetKind(err) != core.KindNotFound {
+	if err != nil && !core.IsNotFound(err) {
 		return fs.reportEntryError(request, "lookup", err), false
 	}
 	if status := fs.validateWalk(request.thread, request.parent, request.name); !status.Ok() {

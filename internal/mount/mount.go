@@ -20,7 +20,6 @@ import (
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mountpoint"
 	"github.com/tallowmere/shotfs/internal/transport"
-	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // maxBackgroundRequests bounds concurrent read-ahead, writeback and RELEASE requests.
@@ -95,7 +94,7 @@ func (fs *fileSystem) addRoot(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("open subtree %s: %w", subtree, err)
 	}
-	if entry.Inode.GetType() != pb.FileType_FILE_TYPE_DIRECTORY {
+	if !core.IsDirectory(entry.Inode) {
 		return core.Errorf(core.KindNotDirectory, "subtree %s is not a directory", subtree)
 	}
 	fs.runLocked(func() { // The first ID is fuse.FUSE_ROOT_ID.

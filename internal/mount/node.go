@@ -75,7 +75,7 @@ func (fs *fileSystem) addNodeLocked(entry *fsclient.Entry) *node {
 		kernelModifyTime: entry.Inode.GetModifyTime(),
 	}
 	n.setAttributes(entry.Inode)
-	if entry.Inode.GetType() == pb.FileType_FILE_TYPE_DIRECTORY {
+	if core.IsDirectory(entry.Inode) {
 		// A change reported before the node existed may be newer than entry.
 		n.directory = &directoryState{children: map[string]*node{}, changedEpoch: fs.directoryEpoch.Load()}
 	}

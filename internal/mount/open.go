@@ -210,7 +210,7 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 		return nil
 	}
 	file, err := fs.client.Open(fs.ctx, entry, fsclient.OpenOptions{Write: handle.isWriter, Truncate: access == accessTruncate})
-	if core.GetKind(err) == core.KindNotFound {
+	if core.IsNotFound(err) {
 		return errUnsuitableNode
 	}
 	if err != nil {

@@ -90,7 +90,7 @@ func (a *acl) addToChange(change *pb.AttributeChange, mode uint32) {
 // addModeChange makes change implement chmod on inode.
 func addModeChange(change *pb.AttributeChange, inode *pb.Inode, mode uint32) error {
 	change.Mode = &mode
-	encoded, exists := findXattr(inode, accessACLName)
+	encoded, exists := getXattrValue(inode, accessACLName)
 	if !exists {
 		return nil
 	}
@@ -131,7 +131,7 @@ func newInitialAttributes(parent *pb.Inode, creator fuse.Owner, mode, umask uint
 		}
 	}
 	change := &pb.AttributeChange{Uid: &creator.Uid, Gid: &creator.Gid, Mode: new(mode &^ umask)}
-	encoded, exists := findXattr(parent, defaultACLName)
+	encoded, exists := getXattrValue(parent, defaultACLName)
 	if !exists || fileType == syscall.S_IFLNK {
 		return change, nil
 	}
@@ -166,8 +166,8 @@ func (fs *fileSystem) removePrivileges(n *node) error {
 
 func haveEqualPermissions(a, b *pb.Inode) bool {
 	for _, name := range []string{accessACLName, defaultACLName} {
-		aclOfA, _ := findXattr(a, name)
-		aclOfB, _ := findXattr(b, name)
+		aclOfA, _ := getXattrValue(a, name)
+		aclOfB, _ := getXattrValue(b, name)
 		if !bytes.Equal(aclOfA, aclOfB) {
 			return false
 		}

@@ -11,7 +11,7 @@ import (
 
 const capabilityXattrName = "security.capability"
 
-func findXattr(inode *pb.Inode, name string) (value []byte, exists bool) {
+func getXattrValue(inode *pb.Inode, name string) (value []byte, exists bool) {
 	for _, xattr := range inode.GetXattrs() {
 		if string(xattr.GetName()) == name {
 			return xattr.GetValue(), true
@@ -35,7 +35,7 @@ func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 	if err != nil {
 		return 0, fs.reportError(header.Pid, "getxattr", n, err)
 	}
-	value, exists := findXattr(inode, name)
+	value, exists := getXattrValue(inode, name)
 	if !exists {
 		return 0, fuse.ENODATA
 	}
@@ -85,7 +85,7 @@ func (fs *fileSystem) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name
 		change := &pb.AttributeChange{RemoveXattrs: [][]byte{[]byte(name)}}
 		if !isACLName(name) {
 			change.XattrCondition = pb.XattrCondition_XATTR_CONDITION_PRESENT
-		} else if _, exists := findXattr(inode, name); !exists {
+		} else if _, exists := getXattrValue(inode, name); !exists {
 			change.RemoveXattrs = nil
 		}
 		return change, nil

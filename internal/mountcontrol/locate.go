@@ -28,7 +28,7 @@ type Path struct {
 // Contains reports whether namespacePath may be at or below p. A relative path
 // may: the mount reports one if it could not learn the directory.
 func (p *Path) Contains(namespacePath string) bool {
-	return !path.IsAbs(namespacePath) || strings.HasPrefix(namespacePath+"/", strings.TrimSuffix(p.NamespacePath, "/")+"/")
+	return !path.IsAbs(namespacePath) || core.IsWithin(namespacePath, p.NamespacePath)
 }
 
 // Locate asks the mount that contains localPath about it. The path need not

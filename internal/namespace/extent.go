@@ -41,9 +41,7 @@ func (e extent) hasKey(key *pb.StoredExtentKey) bool {
 // isEmbedded reports whether an extent is stored in its inode, which saves most files a key and a read.
 func isEmbedded(lastVersion, offset uint64) bool { return lastVersion == currentVersion && offset == 0 }
 
-func getLocations(chunk *pb.Chunk) core.LocationSet { return core.LocationSet(chunk.GetLocations()) }
-
-func isInline(chunk *pb.Chunk) bool { return getLocations(chunk).Contains(core.LocationInline) }
+func isInline(chunk *pb.Chunk) bool { return core.GetLocations(chunk).Contains(core.LocationInline) }
 
 // copyChunk returns the stored fields of chunk, at the given offset.
 func copyChunk(chunk *pb.Chunk, offset uint64) *pb.Chunk {
@@ -165,7 +163,7 @@ func (n *inode) countExtent(e extent, sign int) {
 	if isInline(e.Chunk) {
 		n.InlineSize += uint64(sign * int(e.Chunk.Length))
 	}
-	if !getLocations(e.Chunk).SurvivesSiteLoss() {
+	if !core.GetLocations(e.Chunk).SurvivesSiteLoss() {
 		n.UnprotectedExtentCount += uint32(sign)
 	}
 }

@@ -142,10 +142,10 @@ func TestDropRequiresOwnerAndTwoConfirmedDomains(t *testing.T) {
 	unconfirmed.Changes[0].ConfirmedLocations = uint64(lonVanLocations)
 	c.lon.requireSuccess(unconfirmed)
 	c.requireConvergence()
-	require.Equal(t, core.NewLocationSet(1, 2, 3), getLocations(c.lon.getFirstChunk("/frame")))
+	require.Equal(t, core.NewLocationSet(1, 2, 3), core.GetLocations(c.lon.getFirstChunk("/frame")))
 
 	c.lon.requireSuccess(&pb.DropLocations{Changes: append(c.lon.newLocationChanges("/frame", 1), c.lon.newLocationChanges("/frame", 2)...)})
-	require.Equal(t, core.NewLocationSet(2, 3), getLocations(c.lon.getFirstChunk("/frame")))
+	require.Equal(t, core.NewLocationSet(2, 3), core.GetLocations(c.lon.getFirstChunk("/frame")))
 }
 
 func TestGenerationsProtectNewerCopyFromLateDrop(t *testing.T) {
@@ -156,7 +156,7 @@ func TestGenerationsProtectNewerCopyFromLateDrop(t *testing.T) {
 	c.lon.requireSuccess(staleDrop)
 	require.Equal(t, verdictPending, c.lon.getVerdict(core.LocationBucket, &pb.ChunkStamp{Id: id}))
 	c.lon.requireSuccess(staleAdd)
-	require.Equal(t, lonVanLocations, getLocations(c.lon.getFirstChunk("/frame")))
+	require.Equal(t, lonVanLocations, core.GetLocations(c.lon.getFirstChunk("/frame")))
 
 	c.lon.requireSuccess(c.lon.newAddLocation("/frame", core.LocationBucket))
 	c.lon.requireSuccess(staleDrop)

@@ -46,7 +46,7 @@ func (p *planner) planAddLocations(request *pb.AddLocations) error {
 		if !(p.getObjective(node, p.now).Allowed & p.getActiveLocations()).Contains(location) {
 			continue
 		}
-		added := p.filterLocationChange(node, change, func(chunk *pb.Chunk) bool { return !getLocations(chunk).Contains(location) })
+		added := p.filterLocationChange(node, change, func(chunk *pb.Chunk) bool { return !core.GetLocations(chunk).Contains(location) })
 		if added != nil {
 			p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_AddLocation{AddLocation: added}})
 		}
@@ -68,7 +68,7 @@ func (p *planner) planDropLocations(request *pb.DropLocations) error {
 		}
 		confirmed := core.LocationSet(change.ConfirmedLocations).Without(location) & p.getActiveLocations()
 		dropped := p.filterLocationChange(node, change, func(chunk *pb.Chunk) bool {
-			locations := getLocations(chunk)
+			locations := core.GetLocations(chunk)
 			if droppedIDs[string(chunk.Id)] || !locations.Contains(location) || !(locations & confirmed).SurvivesSiteLoss() {
 				return false
 			}
@@ -97,7 +97,7 @@ func (t *transaction) addLocation(node *inode, change *pb.LocationChange) {
 	location := core.Location(change.GetLocation())
 	for _, stamp := range change.GetChunks() {
 		t.updateChunk(node, stamp.GetId(), func(chunk *pb.Chunk) {
-			chunk.Locations = uint64(getLocations(chunk).With(location))
+			chunk.Locations = uint64(core.GetLocations(chunk).With(location))
 			if location == core.LocationBucket {
 				chunk.BucketGeneration = chunk.Generation
 			}
@@ -110,7 +110,7 @@ func (t *transaction) dropLocation(node *inode, change *pb.LocationChange) {
 	for _, stamp := range change.GetChunks() {
 		garbage := &pb.StoredGarbage{Locations: uint64(core.NewLocationSet(location)), Inode: node.id}
 		for _, updated := range t.updateChunk(node, stamp.GetId(), func(chunk *pb.Chunk) {
-			chunk.Locations = uint64(getLocations(chunk).Without(location))
+			chunk.Locations = uint64(core.GetLocations(chunk).Without(location))
 			chunk.Generation++
 			garbage.Deletion = &pb.ChunkDeletion{Id: chunk.Id, BelowGeneration: chunk.Generation, BucketGeneration: chunk.BucketGeneration}
 		}) {

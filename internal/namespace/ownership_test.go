@@ -127,7 +127,7 @@ func TestHeirTakesWhatTheRetiredSiteOwnedOrWasBeingHanded(t *testing.T) {
 	c.requireConvergence()
 	require.EqualValues(t, c.mum.id, c.lon.statPath("/").OwnerSite)
 	require.EqualValues(t, c.mum.id, c.lon.statPath("/owned").OwnerSite)
-	require.Equal(t, lonLocations, getLocations(c.lon.getFirstChunk("/frame")))
+	require.Equal(t, lonLocations, core.GetLocations(c.lon.getFirstChunk("/frame")))
 	require.Nil(t, c.lon.requireSuccess(c.lon.newLock("/frame", pb.LockType_LOCK_TYPE_EXCLUSIVE, 0, 0)).ConflictingLock)
 
 	lateRecords := c.van.requireApply(c.van.newMutation(c.van.newMkdir("/owned/late"))).Records

@@ -34,7 +34,7 @@ func (v *View) checkRetainedChunk(location core.Location, stamp *pb.ChunkStamp, 
 	switch {
 	case stamp.Cached && isForbidden():
 		return pb.ChunkVerdict_CHUNK_VERDICT_FORBIDDEN
-	case getLocations(chunk).Contains(location) && (location != core.LocationBucket || stamp.Generation == chunk.BucketGeneration):
+	case core.GetLocations(chunk).Contains(location) && (location != core.LocationBucket || stamp.Generation == chunk.BucketGeneration):
 		return pb.ChunkVerdict_CHUNK_VERDICT_NEEDED
 	case stamp.Generation > chunk.Generation || v.isGarbagePending(makeChunkSubject(stamp.Id, location)):
 		return pb.ChunkVerdict_CHUNK_VERDICT_PENDING

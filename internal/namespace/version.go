@@ -93,7 +93,7 @@ func (p *versionPlan) addChunk(requested *pb.Chunk, offset uint64) error {
 	if err != nil {
 		return err
 	}
-	if forbidden := getLocations(chunk) &^ p.objective.Allowed; chunk.New && forbidden.Contains(core.LocationInline) {
+	if forbidden := core.GetLocations(chunk) &^ p.objective.Allowed; chunk.New && forbidden.Contains(core.LocationInline) {
 		return core.Errorf(core.KindInlineRefused, "a residency rule forbids inline bytes in %q", p.node.Name)
 	} else if chunk.New && forbidden != 0 {
 		return core.Errorf(core.KindUnprotected, "a residency rule forbids locations %#x for the chunk at offset %d of %q", forbidden, offset, p.node.Name)
@@ -125,7 +125,7 @@ func (p *versionPlan) resolveChunk(requested *pb.Chunk, offset uint64) (*pb.Chun
 
 // countChunk checks the durability of a chunk of the next version, and adds it to inlineSize.
 func (p *versionPlan) countChunk(chunk *pb.Chunk) error {
-	locations := getLocations(chunk) & p.getActiveLocations()
+	locations := core.GetLocations(chunk) & p.getActiveLocations()
 	if locations == 0 || (!locations.SurvivesSiteLoss() && !p.objective.SiteDurability) {
 		return core.Errorf(core.KindUnprotected, "the chunk at offset %d of %q is in %d failure domains, too few for its path", chunk.Offset, p.node.Name, locations.Len())
 	}
@@ -139,7 +139,7 @@ func (p *versionPlan) countChunk(chunk *pb.Chunk) error {
 // last chunk, if only the current version names that one. The record still has only the suffix.
 func (p *versionPlan) mergeTail() {
 	chunks, inlineOnly := p.effect.Version.Chunks, core.NewLocationSet(core.LocationInline)
-	if len(chunks) != 1 || !chunks[0].New || getLocations(chunks[0]) != inlineOnly || p.node.OtherExtentCount+1 < minMergeChunkCount {
+	if len(chunks) != 1 || !chunks[0].New || core.GetLocations(chunks[0]) != inlineOnly || p.node.OtherExtentCount+1 < minMergeChunkCount {
 		return
 	}
 	suffix := chunks[0]
@@ -149,7 +149,7 @@ func (p *versionPlan) mergeTail() {
 		return
 	}
 	tail := candidates[len(candidates)-1]
-	if getLocations(tail.Chunk) != inlineOnly || tail.getBirthVersion() != p.node.VersionNumber {
+	if core.GetLocations(tail.Chunk) != inlineOnly || tail.getBirthVersion() != p.node.VersionNumber {
 		return
 	}
 	data := slices.Concat(p.readBytes(makeInlineKey(p.node.id, tail.Chunk.Id)), p.record.InlineData[0])

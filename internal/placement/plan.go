@@ -48,7 +48,7 @@ func (f *file) getChangeTime() int64 {
 	changeTime := f.objective.ChangeTime
 	if endTime := f.getInlineEndTime(); endTime > f.readTime && (changeTime == 0 || endTime < changeTime) {
 		for _, chunk := range f.current.GetChunks() {
-			if core.LocationSet(chunk.GetLocations()).Contains(core.LocationInline) {
+			if core.GetLocations(chunk).Contains(core.LocationInline) {
 				return endTime
 			}
 		}
@@ -89,7 +89,7 @@ func (t topology) planChunks(f *file) iter.Seq[chunkPlan] {
 }
 
 func (t topology) planChunk(f *file, chunk *pb.Chunk, isCurrent bool) chunkPlan {
-	held := core.LocationSet(chunk.GetLocations()) & (t.existing | inlineSet)
+	held := core.GetLocations(chunk) & (t.existing | inlineSet)
 	allowed := f.objective.Allowed & (t.existing | inlineSet)
 
 	// A superseded version is never pre-synced. It keeps the copies that it has until it expires.

@@ -32,7 +32,7 @@ func TestRandomPlansConvergeSafely(t *testing.T) {
 		for range 20 {
 			for _, index := range random.Perm(4) {
 				view.self = core.Location(index + 1)
-				switch w, locations := view.planWork(f, 0), core.LocationSet(chunk.GetLocations()); {
+				switch w, locations := view.planWork(f, 0), core.GetLocations(chunk); {
 				case len(w.copies) > 0:
 					require.True(t, objective.Allowed.Contains(view.self), "seed %d: an excluded site handled the bytes", seed)
 					chunk.Locations, actionCount = uint64(locations.With(w.copies[0].location)), actionCount+1

@@ -120,7 +120,7 @@ func (r *reconciler) visitRemoteFiles(ctx context.Context, root core.InodeID, re
 			}
 			w := work{file: f, class: classHigh, pinDuration: r.pins.getPinDuration(f.path, f.readTime)}
 			for _, chunk := range f.current.GetChunks() {
-				if core.LocationSet(chunk.GetLocations())&inlineSet.With(r.site.Location()) == 0 {
+				if core.GetLocations(chunk)&inlineSet.With(r.site.Location()) == 0 {
 					w.prefetches = append(w.prefetches, chunkPlan{chunk: chunk})
 				}
 			}

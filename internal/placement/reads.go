@@ -27,7 +27,7 @@ func readView[T any](s *Service, read func(*namespace.View) (T, error)) (result 
 
 // ignoreNotFound is for inodes that may have expired since they were listed.
 func ignoreNotFound(err error) error {
-	if core.GetKind(err) == core.KindNotFound {
+	if core.IsNotFound(err) {
 		return nil
 	}
 	return err

@@ -45,8 +45,8 @@ func (c *testCluster) listTransfers() (transfers []copyKey) {
 type simulatedVolumes struct{ *testSite }
 
 func (v simulatedVolumes) findCopies(chunk *pb.Chunk) core.LocationSet {
-	found := core.LocationSet(chunk.GetLocations()) & inlineSet
-	for location := range core.LocationSet(chunk.GetLocations()).All() {
+	found := core.GetLocations(chunk) & inlineSet
+	for location := range core.GetLocations(chunk).All() {
 		if _, exists := v.generations[copyKey{core.ChunkID(chunk.GetId()), location}]; exists && v.canReach(location) {
 			found = found.With(location)
 		}

@@ -130,7 +130,7 @@ func (w *work) chooseClass() workClass {
 	return ""
 }
 
-func (f *file) isDirectory() bool { return f.inode.GetType() == pb.FileType_FILE_TYPE_DIRECTORY }
+func (f *file) isDirectory() bool { return core.IsDirectory(f.inode) }
 
 func (t topology) needsOwnerChange(f *file) bool {
 	return f.isDirectory() && f.inode.GetLinkCount() > 0 && t.existing.Contains(f.objective.Owner.Location()) && uint32(f.objective.Owner) != f.inode.GetOwnerSite()

@@ -1,13 +1,12 @@
 package policy
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/config"
 )
 
 // document reads a YAML syntax tree. Decoding into a struct would treat an empty
@@ -18,10 +17,6 @@ type document struct {
 }
 
 const maxScalarCount = 10 * MaxPatternCount
-
-func newLineError(line int, format string, arguments ...any) error {
-	return core.Errorf(core.KindInvalid, "line %d: %w", line, fmt.Errorf(format, arguments...))
-}
 
 func resolveAlias(node *yaml.Node) *yaml.Node {
 	if node.Kind == yaml.AliasNode {
@@ -35,16 +30,16 @@ func isNull(node *yaml.Node) bool { return node.ShortTag() == "!!null" }
 // visitMapping calls visit for each entry, in document order. Every key must be unique and in knownKeys.
 func visitMapping(node *yaml.Node, knownKeys []string, visit func(key string, value *yaml.Node) error) error {
 	if node = resolveAlias(node); node.Kind != yaml.MappingNode {
-		return newLineError(node.Line, "expected a mapping with the keys %s", strings.Join(knownKeys, ", "))
+		return config.NewLineError(node.Line, "expected a mapping with the keys %s", strings.Join(knownKeys, ", "))
 	}
 	lineByKey := map[string]int{}
 	for entry := range slices.Chunk(node.Content, 2) {
 		key, line := entry[0].Value, entry[0].Line
 		if !slices.Contains(knownKeys, key) {
-			return newLineError(line, "unknown key %q, expected one of %s", key, strings.Join(knownKeys, ", "))
+			return config.NewLineError(line, "unknown key %q, expected one of %s", key, strings.Join(knownKeys, ", "))
 		}
 		if firstLine, exists := lineByKey[key]; exists {
-			return newLineError(line, "key %q is already set at line %d", key, firstLine)
+			return config.NewLineError(line, "key %q is already set at line %d", key, firstLine)
 		}
 		lineByKey[key] = line
 		if err := visit(key, entry[1]); err != nil {
@@ -61,16 +56,16 @@ func (d *document) parseScalar(key string, node *yaml.Node, parse func(text stri
 	text := strings.TrimSpace(node.Value)
 	switch d.scalarCount++; {
 	case d.scalarCount > maxScalarCount:
-		return newLineError(line, "the policy has more than %d values after alias expansion", maxScalarCount)
+		return config.NewLineError(line, "the policy has more than %d values after alias expansion", maxScalarCount)
 	case node.Kind != yaml.ScalarNode:
-		return newLineError(line, "%s: expected a single value", key)
+		return config.NewLineError(line, "%s: expected a single value", key)
 	case isNull(node) || text == "":
-		return newLineError(line, "%s has no value", key)
+		return config.NewLineError(line, "%s has no value", key)
 	case len(text) > MaxValueLength:
-		return newLineError(line, "%s has %d bytes, the limit is %d", key, len(text), MaxValueLength)
+		return config.NewLineError(line, "%s has %d bytes, the limit is %d", key, len(text), MaxValueLength)
 	}
 	if err := parse(text); err != nil {
-		return newLineError(line, "%s: %w", key, err)
+		return config.NewLineError(line, "%s: %w", key, err)
 	}
 	return nil
 }
@@ -82,7 +77,7 @@ func (d *document) parseScalars(key string, node *yaml.Node, parse func(text str
 		return d.parseScalar(key, node, parse)
 	}
 	if len(sequence.Content) == 0 {
-		return newLineError(node.Line, "%s is an empty list", key)
+		return config.NewLineError(node.Line, "%s is an empty list", key)
 	}
 	for _, element := range sequence.Content {
 		if err := d.parseScalar(key, element, parse); err != nil {

@@ -68,7 +68,7 @@ func ParseCandidate(source []byte, sites []*pb.SiteInfo, hasBucket bool) (*Polic
 		return nil, err
 	}
 	if candidate == nil {
-		return nil, newLineError(1, `expected the key rules; write "rules: []" for a policy without rules`)
+		return nil, config.NewLineError(1, `expected the key rules; write "rules: []" for a policy without rules`)
 	}
 	return candidate, candidate.CheckLocations(GetAvailableLocations(sites, hasBucket))
 }
@@ -109,7 +109,7 @@ func (p *parser) parseRules(_ string, node *yaml.Node) error {
 		return nil
 	}
 	if node.Kind != yaml.SequenceNode {
-		return newLineError(node.Line, `rules: expected a list; start each rule with "- "`)
+		return config.NewLineError(node.Line, `rules: expected a list; start each rule with "- "`)
 	}
 	for _, element := range node.Content {
 		if err := p.parseRule(element); err != nil {

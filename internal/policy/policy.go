@@ -40,7 +40,7 @@ func GetAttributes(inode *pb.Inode) Attributes {
 	return Attributes{
 		Size:        inode.GetVersion().GetSize(),
 		ModifyTime:  inode.GetModifyTime(),
-		IsDirectory: inode.GetType() == pb.FileType_FILE_TYPE_DIRECTORY,
+		IsDirectory: core.IsDirectory(inode),
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
@@ -15,7 +16,7 @@ const minLocationCount = 2
 const maxOverlapComparisons = 20_000_000
 
 func (r *Rule) newError(format string, arguments ...any) error {
-	return newLineError(r.Line, "rule %q %w", r.Name, fmt.Errorf(format, arguments...))
+	return config.NewLineError(r.Line, "rule %q %w", r.Name, fmt.Errorf(format, arguments...))
 }
 
 // validateKeys checks that the rule's keys are consistent with each other.

@@ -60,7 +60,7 @@ func lookUpEntry(ctx context.Context, meta *metaclient.Client, link *pb.Link) (E
 	if err != nil {
 		return Entry{}, err
 	}
-	if err := core.DecodeError(answers[0].GetError()); err != nil && core.GetKind(err) != core.KindNotFound {
+	if err := core.DecodeError(answers[0].GetError()); err != nil && !core.IsNotFound(err) {
 		return Entry{}, err
 	}
 	// A certificate with a subtree may look up the subtree's ancestors but not list them.

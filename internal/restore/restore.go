@@ -89,7 +89,7 @@ func (r *restorer) restoreContent(ctx context.Context, target Entry) error {
 	switch inode := target.GetLatest(); {
 	case r.VersionNumber != 0:
 		return r.restoreVersion(ctx, inode, r.VersionNumber)
-	case isDirectory(inode):
+	case core.IsDirectory(inode):
 		return r.restoreTree(ctx, r.Path, inode)
 	case target.Live != nil:
 		return r.restorePreviousContent(ctx, target)
@@ -97,11 +97,9 @@ func (r *restorer) restoreContent(ctx context.Context, target Entry) error {
 	return nil
 }
 
-func isDirectory(inode *pb.Inode) bool { return inode.GetType() == pb.FileType_FILE_TYPE_DIRECTORY }
-
 // restorePreviousContent undoes the later of an overwrite in place and a replacement by rename.
 func (r *restorer) restorePreviousContent(ctx context.Context, target Entry) error {
-	if replaced := target.Deleted; replaced != nil && !isDirectory(replaced) {
+	if replaced := target.Deleted; replaced != nil && !core.IsDirectory(replaced) {
 		if current := target.Live.GetVersion(); current.GetNumber() <= 1 || replaced.GetChangeTime() >= current.GetCommitTime() {
 			return r.restoreReplacedFile(ctx, target)
 		}
@@ -126,7 +124,7 @@ func (r *restorer) restoreReplacedFile(ctx context.Context, target Entry) error 
 // restoreTree visits the live subdirectories first, so that it enters each restored one only once.
 func (r *restorer) restoreTree(ctx context.Context, directoryPath string, directory *pb.Inode) error {
 	for entry, err := range r.meta.ListAll(ctx, core.InodeID(directory.GetId()), true) {
-		if err == nil && isDirectory(entry.GetInode()) {
+		if err == nil && core.IsDirectory(entry.GetInode()) {
 			err = r.startWork(func() error {
 				return r.restoreTree(ctx, path.Join(directoryPath, string(entry.GetName())), entry.GetInode())
 			})
@@ -146,7 +144,7 @@ func (r *restorer) restoreTree(ctx context.Context, directoryPath string, direct
 				return nil
 			case err != nil:
 				return fmt.Errorf("restore %s: %w", entryPath, err)
-			case isDirectory(entry.GetInode()):
+			case core.IsDirectory(entry.GetInode()):
 				return r.restoreTree(ctx, entryPath, entry.GetInode())
 			}
 			return nil

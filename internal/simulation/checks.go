@@ -137,7 +137,7 @@ func (s *site) checkState() {
 		current, retained, err := view.ListChunks(core.InodeID(inode.GetId()))
 		s.checkError(err)
 		for _, chunk := range slices.Concat(current, retained) {
-			for location := range core.LocationSet(chunk.GetLocations()).Without(core.LocationInline).All() {
+			for location := range core.GetLocations(chunk).Without(core.LocationInline).All() {
 				wasErased := location.IsSite() && s.getSite(core.SiteID(location)).hasLostState()
 				if s.copies[copyKey{location, string(chunk.GetId())}] == nil && !wasErased {
 					s.failf("site %d references chunk %x at location %d, which has no copy", s.id, chunk.GetId(), location)

@@ -230,7 +230,7 @@ func (c *client) newAppend(directory core.InodeID) *pb.Mutation {
 // findInode returns nil if link names nothing.
 func (s *site) findInode(link *pb.Link) *pb.Inode {
 	inode, err := s.getView().Lookup(core.InodeID(link.GetParent()), link.GetName(), true)
-	if core.GetKind(err) != core.KindNotFound {
+	if !core.IsNotFound(err) {
 		s.checkError(err)
 	}
 	return inode

@@ -22,7 +22,7 @@ func (s *site) changeLocations(file *pb.Inode) {
 		return
 	}
 	chunk := drawElement(s.simulation, file.GetVersion().GetChunks())
-	locations, stamp := core.LocationSet(chunk.GetLocations()), &pb.ChunkStamp{Id: chunk.GetId(), Generation: chunk.GetGeneration()}
+	locations, stamp := core.GetLocations(chunk), &pb.ChunkStamp{Id: chunk.GetId(), Generation: chunk.GetGeneration()}
 	changes := []*pb.LocationChange{{Inode: file.GetId(), Location: uint32(s.id), Chunks: []*pb.ChunkStamp{stamp}}}
 	if !locations.Contains(s.id.Location()) {
 		s.copies[copyKey{s.id.Location(), string(chunk.GetId())}] = stamp
@@ -115,7 +115,7 @@ func (s *site) deleteCopy(key copyKey, reason string) {
 	s.countEvent(reason, "site", s.id, "location", key.location, "chunk", core.ChunkID([]byte(key.chunk)))
 	delete(s.copies, key)
 	namesCopy := func(chunk *pb.Chunk) bool {
-		return string(chunk.GetId()) == key.chunk && core.LocationSet(chunk.GetLocations()).Contains(key.location)
+		return string(chunk.GetId()) == key.chunk && core.GetLocations(chunk).Contains(key.location)
 	}
 	for _, other := range s.listTrustedSites() {
 		if chunk, _, err := other.getView().FindChunk(core.ChunkID([]byte(key.chunk))); err == nil && namesCopy(chunk) {

@@ -98,7 +98,7 @@ func (c *client) startOperation() {
 func (c *client) drawMutation() *pb.Mutation {
 	link := c.drawLink()
 	existing, choice := c.findInode(link), c.random.IntN(100)
-	isDirectory := existing.GetType() == pb.FileType_FILE_TYPE_DIRECTORY
+	isDirectory := core.IsDirectory(existing)
 	switch {
 	case choice < 15:
 		return c.newAppend(drawElement(c.simulation, c.fixtures))
@@ -138,7 +138,7 @@ func (c *client) drawDirectory() core.InodeID {
 		if c.checkError(err); len(entries) == 0 {
 			break
 		}
-		if child := drawElement(c.simulation, entries).GetInode(); child.GetType() == pb.FileType_FILE_TYPE_DIRECTORY {
+		if child := drawElement(c.simulation, entries).GetInode(); core.IsDirectory(child) {
 			directory = core.InodeID(child.GetId())
 		}
 	}

@@ -46,7 +46,7 @@ type exportTask struct {
 
 func (t *exportTask) getSourcePath() string { return t.sourcePath }
 
-func (t *exportTask) isDirectory() bool { return isDirectory(t.source) }
+func (t *exportTask) isDirectory() bool { return core.IsDirectory(t.source) }
 
 // createDirectory refuses a symbolic link, which would lead outside the destination tree.
 func (t *exportTask) createDirectory(context.Context) error {

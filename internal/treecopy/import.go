@@ -62,7 +62,7 @@ func (i *importer) newTask(sourcePath string, link fsclient.Link) *importTask {
 
 func (t *importTask) getSourcePath() string { return t.sourcePath }
 
-func (t *importTask) isDirectory() bool { return t.sourceError == nil && isDirectory(t.source) }
+func (t *importTask) isDirectory() bool { return t.sourceError == nil && core.IsDirectory(t.source) }
 
 // findDestination returns nil if the destination does not exist.
 func (t *importTask) findDestination(ctx context.Context) (*pb.Inode, error) {
@@ -92,7 +92,7 @@ func (t *importTask) buildAttributes(existing *pb.Inode) *pb.AttributeChange {
 
 func (t *importTask) createDirectory(ctx context.Context) error {
 	existing, err := t.findDestination(ctx)
-	if t.directory = core.InodeID(existing.GetId()); err != nil || isDirectory(existing) {
+	if t.directory = core.InodeID(existing.GetId()); err != nil || core.IsDirectory(existing) {
 		return err
 	}
 	entry, err := t.client.CreateInode(ctx, t.link, t.source.GetType(), t.buildAttributes(nil), "")

@@ -106,5 +106,3 @@ func isUpToDate(source, destination *pb.Inode, compareOwners bool) bool {
 		bytes.Equal(source.GetSymlinkTarget(), destination.GetSymlinkTarget()) &&
 		slices.EqualFunc(source.GetXattrs(), destination.GetXattrs(), func(a, b *pb.Xattr) bool { return proto.Equal(a, b) })
 }
-
-func isDirectory(inode *pb.Inode) bool { return inode.GetType() == pb.FileType_FILE_TYPE_DIRECTORY }

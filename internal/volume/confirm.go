@@ -83,7 +83,7 @@ func (s *server) ConfirmChunks(ctx context.Context, request *pb.ConfirmChunksReq
 	indexesByLocation := map[core.Location][]int{}
 	for index, chunk := range c.chunks {
 		c.locations[index] = chunk.GetLocations() & uint64(core.NewLocationSet(core.LocationInline))
-		for location := range (core.LocationSet(chunk.GetLocations()) & inScope).All() {
+		for location := range (core.GetLocations(chunk) & inScope).All() {
 			indexesByLocation[location] = append(indexesByLocation[location], index)
 		}
 	}

@@ -102,7 +102,7 @@ func (s *server) discardUncommitted(ctx context.Context, lease core.LeaseID, chu
 	chunksByLocation := map[core.Location][]*pb.Chunk{}
 	for index, chunk := range chunks {
 		// The chunk of a failed save lists no location, and may be at any.
-		for location := range (cmp.Or(core.LocationSet(chunk.GetLocations()), known) & known).All() {
+		for location := range (cmp.Or(core.GetLocations(chunk), known) & known).All() {
 			if verdicts[index] == pb.ChunkVerdict_CHUNK_VERDICT_UNCOMMITTED {
 				chunksByLocation[location] = append(chunksByLocation[location], chunk)
 			}

@@ -136,7 +136,7 @@ func deleteFromPeer(ctx context.Context, peer *peers.Peer, target pb.DeletionTar
 func describeChunks(chunks []*pb.Chunk) []*pb.Chunk {
 	descriptions := make([]*pb.Chunk, len(chunks))
 	for index, chunk := range chunks {
-		descriptions[index] = DescribeChunk(chunk, core.LocationSet(chunk.GetLocations()))
+		descriptions[index] = DescribeChunk(chunk, core.GetLocations(chunk))
 	}
 	return descriptions
 }

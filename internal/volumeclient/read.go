@@ -41,7 +41,7 @@ func (c *Client) Read(ctx context.Context, chunk *pb.Chunk, allowed core.Locatio
 // NewReadRequest returns a client's request for a run of whole blocks.
 func NewReadRequest(chunk *pb.Chunk, allowed core.LocationSet, offset, length int) *pb.ReadChunkRequest {
 	return &pb.ReadChunkRequest{
-		Chunk:            DescribeChunk(chunk, core.LocationSet(chunk.GetLocations())),
+		Chunk:            DescribeChunk(chunk, core.GetLocations(chunk)),
 		AllowedLocations: uint64(allowed),
 		Offset:           uint32(offset),
 		Length:           uint32(length),

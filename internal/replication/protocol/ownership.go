@@ -65,7 +65,7 @@ func (t *task) collectObjects(objects []namespace.Object, holds *holdList) error
 func (t *task) borrowObject(inode core.InodeID) error {
 	for {
 		object, err := readView(t.Engine, func(view *namespace.View) (namespace.Object, error) { return view.GetObject(inode) })
-		if core.GetKind(err) == core.KindNotFound {
+		if core.IsNotFound(err) {
 			return nil // The next attempt of the mutation no longer requires it.
 		}
 		if err != nil || object.Owner == t.Site || object.Inode != inode {
@@ -83,7 +83,7 @@ func (t *task) lendObject(site core.SiteID, inode core.InodeID) error {
 	// A local task that holds the object but does not have it yet may be waiting for site.
 	for t.isHeld(inode) {
 		object, err := readView(t.Engine, func(view *namespace.View) (namespace.Object, error) { return view.GetObject(inode) })
-		if core.GetKind(err) == core.KindNotFound || err == nil && object.Owner != t.Site {
+		if core.IsNotFound(err) || err == nil && object.Owner != t.Site {
 			return nil
 		}
 		if err := t.waitAtMost(retryInterval, func() bool { return !t.isHeld(inode) }); err != nil {

@@ -68,7 +68,7 @@ func (e *Engine) compareOwnStream(site core.SiteID, head *pb.StreamHead) {
 	}
 	hash, err := e.readHash(e.Site, head.GetPosition())
 	switch {
-	case core.GetKind(err) == core.KindNotFound:
+	case core.IsNotFound(err):
 		e.requireRecovery("a peer has more of this site's stream than this site", site)
 	case err != nil: // The position is trimmed, so the peer is the one that was restored.
 	case bytes.Equal(hash, head.GetHash()):
