@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/credentials"
@@ -26,12 +27,33 @@ const wireProtocol = "shotfs/1"
 type handshaker struct {
 	credentials *pki.Credentials
 	connections sync.Map // The keys are *trackedConnection.
+	readCounts  sync.Map // From a node's name to its *atomic.Uint64.
 }
 
 type trackedConnection struct {
 	*tls.Conn
 	handshaker      *handshaker
 	peerCertificate *x509.Certificate
+	readCount       *atomic.Uint64 // Nil for an accepted connection.
+}
+
+func (c *trackedConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	if byteCount > 0 && c.readCount != nil {
+		c.readCount.Add(1)
+	}
+	return byteCount, err
+}
+
+// GetReadCount returns a number that grows whenever bytes arrive on a connection
+// that this endpoint opened to the node called nodeName.
+func (e *Endpoint) GetReadCount(nodeName string) uint64 {
+	return e.handshaker.getReadCounter(nodeName).Load()
+}
+
+func (h *handshaker) getReadCounter(nodeName string) *atomic.Uint64 {
+	counter, _ := h.readCounts.LoadOrStore(nodeName, &atomic.Uint64{})
+	return counter.(*atomic.Uint64)
 }
 
 func (c *trackedConnection) Close() error {
@@ -58,12 +80,12 @@ func GetPeerIdentity(ctx context.Context) Identity {
 }
 
 func (h *handshaker) ClientHandshake(ctx context.Context, nodeName string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return h.authenticatePeer(ctx, tls.Client(connection, h.newTLSConfig(nodeName)))
+	return h.authenticatePeer(ctx, tls.Client(connection, h.newTLSConfig(nodeName)), h.getReadCounter(nodeName))
 }
 
 // ServerHandshake relies on the deadline that the gRPC server sets on connection.
 func (h *handshaker) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return h.authenticatePeer(context.Background(), tls.Server(connection, h.newTLSConfig("")))
+	return h.authenticatePeer(context.Background(), tls.Server(connection, h.newTLSConfig("")), nil)
 }
 
 func (h *handshaker) newTLSConfig(serverName string) *tls.Config {
@@ -72,14 +94,14 @@ func (h *handshaker) newTLSConfig(serverName string) *tls.Config {
 	return tlsConfig
 }
 
-func (h *handshaker) authenticatePeer(ctx context.Context, connection *tls.Conn) (net.Conn, credentials.AuthInfo, error) {
+func (h *handshaker) authenticatePeer(ctx context.Context, connection *tls.Conn, readCount *atomic.Uint64) (net.Conn, credentials.AuthInfo, error) {
 	identity, err := runHandshake(ctx, connection)
 	if err != nil {
 		failedHandshakes.Inc()
 		_ = connection.NetConn().Close()
 		return nil, nil, fmt.Errorf("handshake for wire version %s: %w", wireProtocol, err)
 	}
-	tracked := &trackedConnection{Conn: connection, handshaker: h, peerCertificate: connection.ConnectionState().PeerCertificates[0]}
+	tracked := &trackedConnection{Conn: connection, handshaker: h, peerCertificate: connection.ConnectionState().PeerCertificates[0], readCount: readCount}
 	h.connections.Store(tracked, nil)
 	openConnections.Inc()
 	return tracked, authInfo{identity}, nil

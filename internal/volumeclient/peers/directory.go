@@ -159,5 +159,6 @@ func (d *Directory) newPeer(node config.Node) (*Peer, error) {
 		}
 		return nil
 	})
+	peer.getReadCount = func() uint64 { return d.endpoint.GetReadCount(node.Name) }
 	return peer, nil
 }

@@ -13,13 +13,24 @@ import (
 )
 
 const (
-	// A peer is suspected once a probe is this much later than its round trip.
+	// Silence is counted in ticks. A ticker drops those that this process misses, so
+	// the time for which it is itself paused or starved does not count against a peer.
+	silenceTick = 50 * time.Millisecond
+	// A peer is suspected after this much silence beyond its round trip, and down after downDelay.
 	suspicionDelay = 500 * time.Millisecond
-	probeTimeout   = 2 * time.Second
-	// A peer is down after downDelay of silence and downFailureCount failed probes.
-	// One failure is not enough: it may be this process that was paused.
-	downDelay        = 4 * time.Second
+	downDelay      = 4 * time.Second
+	// probeTimeout of silence ends a probe. It exceeds downDelay, so that a late answer still counts.
+	probeTimeout = core.RemoteTimeout
+	// One failed probe proves no outage: a connection may have broken while this process was paused.
 	downFailureCount = 2
+
+	// Each long silence that turns out to be slowness raises a margin, which expires after marginLifetime.
+	// It replaces a shorter round trip, and extends downDelay by downMarginFactor times itself.
+	// maxMargin keeps a failover under 2 s and a failure within core.RemoteTimeout.
+	marginStep       = 250 * time.Millisecond
+	maxMargin        = 3 * marginStep
+	downMarginFactor = 4
+	marginLifetime   = 10 * time.Second
 )
 
 // health orders peers, best first.
@@ -35,10 +46,13 @@ const (
 var errDegraded = errors.New("the peer is degraded")
 
 // Monitor is the failure detector of one peer. It probes only when StartProbe is
-// called, so an idle client sends nothing. It is safe for concurrent use.
+// called, so an idle client sends nothing. A probe may queue behind chunk bytes or
+// other work, so the peer is silent only while a probe is unanswered and no other
+// bytes arrive from it either. It is safe for concurrent use.
 type Monitor struct {
-	name  string
-	probe func(context.Context) error
+	name         string
+	probe        func(context.Context) error
+	getReadCount func() uint64 // Its result changes when bytes arrive from the peer.
 
 	mutex        sync.Mutex
 	isProbing    bool
@@ -48,11 +62,14 @@ type Monitor struct {
 	failureCount int       // Since the latest answer.
 	roundTrip    time.Duration
 	sampleCount  int
+	silence      time.Duration // Within the running probe.
+	margin       time.Duration
+	marginTime   time.Time // When margin was last raised.
 }
 
 // NewMonitor returns a Monitor that calls probe. roundTrip is a first estimate, or zero.
 func NewMonitor(name string, roundTrip time.Duration, probe func(context.Context) error) *Monitor {
-	return &Monitor{name: name, probe: probe, roundTrip: roundTrip}
+	return &Monitor{name: name, probe: probe, getReadCount: func() uint64 { return 0 }, roundTrip: roundTrip}
 }
 
 // StartProbe probes in the background, unless a probe is running or has just started.
@@ -66,11 +83,57 @@ func (m *Monitor) StartProbe() {
 	if m.silentSince.IsZero() {
 		m.silentSince = m.probeTime
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout+m.roundTrip)
-	go func() {
-		defer cancel()
-		m.finishProbe(m.probe(ctx))
-	}()
+	go m.runProbe()
+}
+
+func (m *Monitor) runProbe() {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	result := make(chan error)
+	go func() { result <- m.probe(ctx) }()
+	ticker := time.NewTicker(silenceTick)
+	defer ticker.Stop()
+	for readCount := m.getReadCount(); ; {
+		select {
+		case err := <-result:
+			m.finishProbe(err)
+			return
+		case <-ticker.C:
+			previousCount := readCount
+			if readCount = m.getReadCount(); m.recordTick(readCount != previousCount) >= probeTimeout {
+				cancel()
+			}
+		}
+	}
+}
+
+// recordTick returns the silence so far.
+func (m *Monitor) recordTick(hasReceived bool) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if hasReceived {
+		m.endSilence()
+		m.silentSince = time.Now()
+	} else {
+		m.silence += silenceTick
+	}
+	return m.silence
+}
+
+// endSilence records that the peer is running. The caller holds mutex.
+func (m *Monitor) endSilence() {
+	if m.failureCount == 0 && m.silence > min(m.roundTrip, marginStep)+marginStep {
+		m.margin, m.marginTime = min(m.getMargin()+marginStep, maxMargin), time.Now()
+	}
+	m.silence, m.silentSince, m.failureCount = 0, time.Time{}, 0
+}
+
+// getMargin returns the margin unless it has expired. The caller holds mutex.
+func (m *Monitor) getMargin() time.Duration {
+	if m.margin == 0 || time.Since(m.marginTime)-m.silence > marginLifetime {
+		return 0
+	}
+	return m.margin
 }
 
 func (m *Monitor) finishProbe(err error) {
@@ -79,9 +142,13 @@ func (m *Monitor) finishProbe(err error) {
 	m.isProbing, m.isDegraded = false, errors.Is(err, errDegraded)
 	if err != nil && !m.isDegraded {
 		m.failureCount++
+		if m.hasExceededDownDelay() {
+			m.failureCount = max(m.failureCount, downFailureCount)
+		}
+		m.silence = 0
 		return
 	}
-	m.silentSince, m.failureCount = time.Time{}, 0
+	m.endSilence()
 	m.sampleCount++
 	// Handshakes and queues only add delay, so the estimate falls at once and rises slowly.
 	if sample := time.Since(m.probeTime); m.roundTrip == 0 || sample < m.roundTrip {
@@ -121,7 +188,7 @@ func (m *Monitor) getHealth() health {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	switch {
-	case m.failureCount > 0 || m.isProbing && time.Since(m.probeTime) > m.roundTrip+suspicionDelay:
+	case m.failureCount > 0 || m.silence > max(m.roundTrip, m.getMargin())+suspicionDelay:
 		return healthSilent
 	case m.isDegraded:
 		return healthDegraded
@@ -132,15 +199,27 @@ func (m *Monitor) getHealth() health {
 // IsSuspected reports whether the peer is silent or degraded.
 func (m *Monitor) IsSuspected() bool { return m.getHealth() != healthGood }
 
-// IsSilent reports whether the latest probe has failed or is overdue.
+// IsSilent reports whether the latest probe has failed, or is overdue while nothing else arrives.
 func (m *Monitor) IsSilent() bool { return m.getHealth() == healthSilent }
 
 // IsDown reports whether the peer's outage is known, so that calls to it fail at once.
-func (m *Monitor) IsDown() bool { return m.IsSilentFor(downDelay) }
+func (m *Monitor) IsDown() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.hasExceededDownDelay() || m.hasFailedFor(downDelay)
+}
+
+func (m *Monitor) hasExceededDownDelay() bool {
+	return m.silence >= downDelay+downMarginFactor*m.getMargin()
+}
 
 // IsSilentFor reports whether probes have been failing for at least duration.
 func (m *Monitor) IsSilentFor(duration time.Duration) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	return m.hasFailedFor(duration)
+}
+
+func (m *Monitor) hasFailedFor(duration time.Duration) bool {
 	return m.failureCount >= downFailureCount && time.Since(m.silentSince) >= duration
 }
