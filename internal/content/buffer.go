@@ -38,6 +38,7 @@ type Store interface {
 // successful upload, and committed. At most one of the last two is set.
 type segment struct {
 	offset, length int64
+	gapSize        int64 // An estimate of the bytes that writes have skipped and not yet filled.
 	data           []byte
 	isShared       bool // An upload may read data, so a write copies it first.
 	isSpilled      bool
@@ -46,6 +47,14 @@ type segment struct {
 }
 
 func (s *segment) getEnd() int64 { return s.offset + s.length }
+
+// updateGapSize precedes a write, and reports whether that write fills the last gap. The
+// kernel's concurrent writeback can deliver the end of a chunk before its other bytes.
+func (s *segment) updateGapSize(offset, length int64) bool {
+	hadGap := s.gapSize > 0
+	s.gapSize = max(s.gapSize+max(offset-s.getEnd(), -length), 0)
+	return hadGap && s.gapSize == 0
+}
 
 func (s *segment) isLocal() bool { return s.data != nil || s.isSpilled }
 
@@ -187,6 +196,7 @@ func (b *Buffer) write(ctx context.Context, data []byte, offset int64) error {
 	for len(data) > 0 {
 		index, limit := b.selectSegment(offset)
 		target, count := b.segments[index], min(int64(len(data)), limit-offset)
+		isGapFilled := target.updateGapSize(offset, count)
 		if err := b.writeSegment(ctx, target, data[:count], offset-target.offset); err != nil {
 			if target.length == 0 {
 				b.removeSegments(index, index+1)
@@ -196,7 +206,7 @@ func (b *Buffer) write(ctx context.Context, data []byte, offset int64) error {
 		data, offset = data[count:], offset+count
 		b.size = max(b.size, offset)
 		// Image writers finish with the header, so the first chunk waits for the commit.
-		if offset%core.MaxChunkSize == 0 && target.offset > 0 {
+		if (offset%core.MaxChunkSize == 0 || isGapFilled && target.getEnd()%core.MaxChunkSize == 0) && target.offset > 0 {
 			b.uploadEarly(ctx, target)
 		}
 	}

@@ -144,6 +144,19 @@ func TestFrameWithALateHeaderUploadsEachChunkOnce(t *testing.T) {
 	})
 }
 
+func TestReorderedWritesAreUploadedBeforeTheCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeSize = core.MaxChunkSize / 4
+		buffer := NewPool(t.TempDir(), 8*core.MaxChunkSize).NewBuffer(&memoryStore{}, nil)
+		defer buffer.Close()
+		for _, index := range []int64{5, 7, 4, 6} {
+			require.NoError(t, buffer.WriteAt(t.Context(), make([]byte, writeSize), index*writeSize))
+		}
+		synctest.Wait()
+		require.Len(t, buffer.ListStoredChunks(), 1)
+	})
+}
+
 func TestExhaustedUploadBudgetDelaysOnlyWritesOfLargeFiles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool, store := NewPool(t.TempDir(), 1<<30), &memoryStore{}
