@@ -6,14 +6,24 @@ find_tool = $(if $(findstring $(2),$(shell $(1) --version 2>/dev/null)),$(1),go 
 GOLANGCI_LINT = $(call find_tool,golangci-lint,$(GOLANGCI_LINT_VERSION),github.com/golangci/golangci-lint/v2/cmd/golangci-lint)
 BUF = $(call find_tool,buf,$(BUF_VERSION),github.com/bufbuild/buf/cmd/buf)
 
-.PHONY: build test lint generate dist clean
+# A test under test/ runs about 23 processes and may check time bounds, so few run at once.
+CORE_COUNT := $(shell nproc)
+CLUSTER_PACKAGE_COUNT ?= $(shell expr 1 + $(CORE_COUNT) / 12)
+CLUSTER_TEST_COUNT ?= $(shell expr 2 + $(CORE_COUNT) / 5)
+
+.PHONY: build test test-unit test-cluster lint generate dist clean
 
 build:
 	go build -o bin/shotfs ./cmd/shotfs
 
 # -count=1: the test cache does not track the source of the binary that cluster tests run.
-test:
-	go test -count=1 -timeout=12m ./...
+test: test-unit test-cluster
+
+test-unit:
+	go test -count=1 $$(go list ./... | grep -v /shotfs/test/)
+
+test-cluster:
+	go test -count=1 -timeout=30m -p $(CLUSTER_PACKAGE_COUNT) -parallel $(CLUSTER_TEST_COUNT) ./test/...
 
 lint:
 	go vet ./...

@@ -30,10 +30,10 @@ func TestTopologyErrorsNameLineAndCause(t *testing.T) {
 	for expected, replacements := range map[string][]string{
 		`line 2: the name lon is already used`:                       {"mum]", "LON]"},
 		`line 3: invalid rate "fast"`:                                {"1Gbit/s", "fast"},
-		`line 4: "lon" and "sof" are not two of`:                     {"van: 160", "sof: 160"},
-		`line 4: round trip -1 is not between`:                       {"160", "-1"},
-		`line 5: round_trip_ms has no value for van and mum`:         {"mum: 250, ", ""},
-		`line 6: the round trip between mum and lon is both 80 and `: {"mum: {", "mum: {lon: 81, "},
+		`line 5: "lon" and "sof" are not two of`:                     {"van: 160", "sof: 160"},
+		`line 5: round trip -1 is not between`:                       {"160", "-1"},
+		`line 6: round_trip_ms has no value for van and mum`:         {"mum: 250, ", ""},
+		`line 7: the round trip between mum and lon is both 80 and `: {"mum: {", "mum: {lon: 81, "},
 		`line 3: meta_nodes is -1`:                                   {"bandwidth:", "meta_nodes: -1\nbandwidth:"},
 	} {
 		_, err := parseEditedTopology(replacements...)

@@ -92,11 +92,16 @@ func (c *Cluster) GetPath(site string, elements ...string) string {
 func WaitUntil(t testing.TB, check func() error) {
 	t.Helper()
 	deadline := time.Now().Add(WaitTimeout)
-	for err := check(); err != nil; err = check() {
+	for {
+		startTime := time.Now()
+		err := check()
+		if err == nil {
+			return
+		}
 		if time.Now().After(deadline) {
 			t.Fatalf("condition not met within %v: %v", WaitTimeout, err)
 		}
-		time.Sleep(pollInterval)
+		time.Sleep(pollInterval + min(time.Since(startTime), time.Second)) // An expensive check must not starve the cluster.
 	}
 }
 
