@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/client"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/test/inprocess"
 )
 
@@ -31,7 +32,7 @@ func TestFSConformsToIOFS(t *testing.T) {
 	london, vancouver := connectToTwoSites(t)
 	ctx := t.Context()
 	require.NoError(t, london.Publish(ctx, "/shot/v001/manifest.json", []byte("{}")))
-	require.NoError(t, london.WriteFile(ctx, "/shot/v001/프레임 1.exr", inprocess.GenerateData(70_000), 0o600))
+	require.NoError(t, london.WriteFile(ctx, "/shot/v001/프레임 1.exr", coretest.GenerateData(70_000), 0o600))
 	require.NoError(t, london.WriteFile(ctx, "/shot/empty", nil, 0o644))
 	require.NoError(t, london.Symlink(ctx, "v001/manifest.json", "/shot/latest"))
 	require.NoError(t, vancouver.Sync(ctx, "/shot"))

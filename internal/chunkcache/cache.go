@@ -108,7 +108,7 @@ func (c *Cache) Read(ctx context.Context, byteRange Range, buffer []byte) error 
 	}
 	offset := byteRange.Offset % core.BlockSize
 	for _, block := range blocks {
-		if err := block.wait(ctx); err != nil {
+		if err := block.waitUntilLoaded(ctx); err != nil {
 			return err
 		}
 		buffer, offset = buffer[copy(buffer, block.data[offset:]):], 0
@@ -134,7 +134,7 @@ func (c *Cache) ReadCachedPrefix(ctx context.Context, byteRange Range) ([]byte, 
 		c.mutex.Lock()
 		entry, ok := c.blocks.Peek(blockKey{core.ChunkID(byteRange.Chunk.GetId()), offset / core.BlockSize})
 		c.mutex.Unlock()
-		if !ok || entry.wait(ctx) != nil {
+		if !ok || entry.waitUntilLoaded(ctx) != nil {
 			break
 		}
 		loaded = append(loaded, entry.data)
@@ -161,7 +161,7 @@ func (c *Cache) Evict(id core.ChunkID) error {
 	return c.disk.Remove(id)
 }
 
-func (b *block) wait(ctx context.Context) error {
+func (b *block) waitUntilLoaded(ctx context.Context) error {
 	select {
 	case <-b.loaded:
 		return b.err

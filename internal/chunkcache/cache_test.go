@@ -3,7 +3,6 @@ package chunkcache
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -27,8 +27,7 @@ type countingSource struct {
 }
 
 func newCountingSource() *countingSource {
-	source := &countingSource{data: make([]byte, testChunkSize)}
-	_, _ = rand.Read(source.data)
+	source := &countingSource{data: coretest.GenerateData(testChunkSize)}
 	return source
 }
 

@@ -43,7 +43,7 @@ that has one. With --site, give the roots of the mounts and the administrator's 
 				return err
 			}
 			progress := startProgress(command, "Placing")
-			options.ReportProgress = progress.update
+			options.ReportProgress = progress.setCompleted
 			options.ReportPhase = func(phase bench.ChurnPhaseReport, err error) {
 				fmt.Fprintf(command.ErrOrStderr(), "%s: aligned after %.0f s, publish p50 %.0f ms, p99 %.0f ms, errors: %v\n",
 					phase.Name, phase.AlignmentSeconds, phase.Publish.P50Milliseconds, phase.Publish.P99Milliseconds, cmp.Or[any](err, "none"))

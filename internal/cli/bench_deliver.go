@@ -55,7 +55,7 @@ after a stale, torn or dangling read, or an operation that failed or timed out.`
 		}
 		return targetFlags.runOnTarget(command, func(target bench.Target) error {
 			progress := startProgress(command, "Delivering")
-			options.ReportProgress = progress.update
+			options.ReportProgress = progress.setCompleted
 			report, err := bench.RunDeliver(command.Context(), target, options)
 			progress.stop()
 			if err != nil {

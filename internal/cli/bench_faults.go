@@ -74,7 +74,7 @@ func runFaults(command *cobra.Command, options faultrun.Options) (err error) {
 		return err
 	}
 	progress := startProgress(command, "Injecting faults")
-	options.ReportProgress = progress.update
+	options.ReportProgress = progress.setCompleted
 	report, err := faultrun.Run(command.Context(), options)
 	progress.stop()
 	if report == nil {

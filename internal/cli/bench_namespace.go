@@ -31,7 +31,7 @@ tables through hard links; a joining replica needs space for one more copy, and 
 		}
 		return targetFlags.runOnTarget(command, func(target bench.Target) error {
 			progress := startProgress(command, "Measuring")
-			options.ReportProgress = progress.update
+			options.ReportProgress = progress.setCompleted
 			report, err := bench.RunNamespace(command.Context(), target, options)
 			progress.stop()
 			if report == nil {

@@ -36,7 +36,7 @@ with keep_versions: 0, both level off once the caches are full and 10 minutes ha
 		}
 		return targetFlags.runOnTarget(command, func(target bench.Target) error {
 			progress := startProgress(command, "Overwriting")
-			options.Load.ReportProgress = progress.update
+			options.Load.ReportProgress = progress.setCompleted
 			report, err := bench.RunOverwrite(command.Context(), target, options)
 			progress.stop()
 			if err != nil {

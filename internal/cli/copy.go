@@ -83,7 +83,7 @@ func runCopy(command *cobra.Command, mountPath string, copyTree func(*fsclient.C
 	var statistics treecopy.Statistics
 	progress := startProgress(command, "Copying")
 	progressContext, stopUpdates := context.WithCancel(command.Context())
-	go core.RunPeriodically(progressContext, copyProgressInterval, func() { progress.update(0, 0, newCopyReport(&statistics).String()) })
+	go core.RunPeriodically(progressContext, copyProgressInterval, func() { progress.setCompleted(0, 0, newCopyReport(&statistics).String()) })
 	err = copyTree(client, located.NamespacePath, &statistics)
 	stopUpdates()
 	progress.stop()

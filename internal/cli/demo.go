@@ -62,7 +62,7 @@ func (p *demoPrinter) StartStep(description string) func(completed, total int) {
 	p.stopProgress()
 	p.progress = startProgress(p.command, description)
 	return func(completed, total int) {
-		p.progress.update(int64(completed), int64(total), fmt.Sprintf("%d/%d frames", completed, total))
+		p.progress.setCompleted(int64(completed), int64(total), fmt.Sprintf("%d/%d frames", completed, total))
 	}
 }
 

@@ -15,7 +15,7 @@ func init() { registerCommand(newMetaCommand) }
 func newMetaCommand() *cobra.Command {
 	var options meta.Options
 	run := func(ctx context.Context, endpoint *transport.Endpoint) error {
-		return meta.RunWithOptions(ctx, endpoint, options)
+		return meta.Run(ctx, endpoint, options)
 	}
 	command := newServerCommand(config.RoleMeta, "Run a meta node, which holds the namespace", run)
 	command.Flags().BoolVar(&options.Restored, "restored", false, "the whole site was restored from a backup: recover from every other site before serving")

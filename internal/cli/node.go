@@ -130,14 +130,14 @@ func (n managedNode) waitUntilDrained(ctx context.Context, initialBytes int64) e
 	for core.Sleep(ctx, drainPollInterval) == nil {
 		switch probe := monitor.ProbeNode(ctx, n.endpoint, n.Node); {
 		case probe.Err != nil:
-			progress.update(0, 0, probe.Err.Error())
+			progress.setCompleted(0, 0, probe.Err.Error())
 		case probe.Meta != nil && probe.Meta.GetReady() && !probe.Meta.GetVoter():
 			return nil
 		case probe.Volume.GetState() == pb.NodeState_NODE_STATE_DRAINING && probe.Volume.GetChunkCount() == 0:
 			return nil
 		case probe.Volume != nil:
 			remainingBytes := probe.Volume.GetStoredBytes()
-			progress.update(initialBytes-int64(remainingBytes), initialBytes, humanize.Bytes(remainingBytes)+" left")
+			progress.setCompleted(initialBytes-int64(remainingBytes), initialBytes, humanize.Bytes(remainingBytes)+" left")
 		}
 	}
 	return ctx.Err()

@@ -48,7 +48,7 @@ func runOwner(command *cobra.Command, client siteClient, path string) error {
 	report := ownerReport{Owner: site.Name}
 	err = transferTree(ctx, client.meta, top.Inode.GetId(), site.ID, func() {
 		report.DirectoryCount++
-		progress.update(report.DirectoryCount, 0, fmt.Sprintf("%d directories", report.DirectoryCount))
+		progress.setCompleted(report.DirectoryCount, 0, fmt.Sprintf("%d directories", report.DirectoryCount))
 	})
 	if err != nil {
 		return err

@@ -47,8 +47,8 @@ func fillIfTotalIsKnown(filler mpb.BarFiller) mpb.BarFiller {
 	})
 }
 
-// update shows detail, and a bar for completed out of total. A total of zero means unknown.
-func (p *progress) update(completed, total int64, detail string) {
+// setCompleted shows detail, and a bar for completed out of total. A total of zero means unknown.
+func (p *progress) setCompleted(completed, total int64, detail string) {
 	p.detail.Store(detail)
 	p.bar.SetTotal(total, false)
 	p.bar.SetCurrent(completed)

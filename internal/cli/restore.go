@@ -24,7 +24,7 @@ func newRestoreCommand() *cobra.Command {
 			describeCount := func(count int64) string { return english.Plural(int(count), "entry", "") }
 			restoredCount, err := restore.Run(command.Context(), client.meta, lease, restore.Request{
 				Path: path, VersionNumber: versionNumber, MaxAge: time.Duration(maxAge),
-				OnProgress: func(count int64) { progress.update(0, 0, describeCount(count)) },
+				OnProgress: func(count int64) { progress.setCompleted(0, 0, describeCount(count)) },
 			})
 			progress.stop()
 			if err != nil {

@@ -43,7 +43,7 @@ func runSurvey(command *cobra.Command, client siteClient, request *pb.SurveyRequ
 	progress := startProgress(command, "scanning")
 	defer progress.stop()
 	return client.placement.SurveyTree(command.Context(), request, func(survey *pb.Survey) {
-		progress.update(0, 0, newFileUsage(survey.GetTotal()).String())
+		progress.setCompleted(0, 0, newFileUsage(survey.GetTotal()).String())
 	})
 }
 
@@ -56,7 +56,7 @@ type treeReport struct {
 // reportTreeOperation shows the progress and the result of run. Any problem gives exit code 1.
 func reportTreeOperation(command *cobra.Command, run func(onProgress func(*pb.TreeProgress)) (*pb.TreeProgress, error)) error {
 	progress := startProgress(command, command.Name())
-	result, err := run(func(partial *pb.TreeProgress) { progress.update(0, 0, newFileUsage(partial.GetDone()).String()) })
+	result, err := run(func(partial *pb.TreeProgress) { progress.setCompleted(0, 0, newFileUsage(partial.GetDone()).String()) })
 	progress.stop()
 	if err != nil {
 		return err

@@ -26,7 +26,7 @@ check each frame sequence for missing and empty frames. The exit code is 1 if th
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		progress := startProgress(command, "Verifying "+arguments[0])
 		report, err := verify.CheckTree(command.Context(), arguments[0], frames, func(fileCount int, byteCount uint64) {
-			progress.update(int64(fileCount), 0, fmt.Sprintf("%d files, %s", fileCount, humanize.Bytes(byteCount)))
+			progress.setCompleted(int64(fileCount), 0, fmt.Sprintf("%d files, %s", fileCount, humanize.Bytes(byteCount)))
 		})
 		progress.stop()
 		if err != nil {

@@ -70,7 +70,7 @@ func (w *alignmentWaiter) waitForAlignment(ctx context.Context) (*pb.Survey, err
 			return survey, err
 		}
 		total := int64(survey.GetTotal().GetFileCount())
-		w.progress.update(total-int64(survey.GetMisaligned().GetFileCount()), total, w.remaining)
+		w.progress.setCompleted(total-int64(survey.GetMisaligned().GetFileCount()), total, w.remaining)
 		err = core.Sleep(ctx, max(alignmentPollInterval, 2*time.Since(startTime)))
 	}
 	return nil, err

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/pebbleio"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -67,7 +68,7 @@ func (g *Group) downloadCheckpoint(source string, checkpoint *pb.RaftCheckpoint)
 	if err := errors.Join(
 		removeEntries(fileSystem, g.options.Directory, isOtherDownload),
 		fileSystem.MkdirAll(directory, directoryMode),
-		syncDirectory(fileSystem, g.options.Directory),
+		pebbleio.SyncDirectory(fileSystem, g.options.Directory),
 		removeEntries(fileSystem, directory, isObsoleteFile),
 	); err != nil {
 		return err
@@ -84,7 +85,7 @@ func (g *Group) downloadCheckpoint(source string, checkpoint *pb.RaftCheckpoint)
 			return g.peers.useNewConnection(source, func(client pb.RaftClient) error { return g.downloadFile(ctx, client, request, path) })
 		})
 	}
-	return errors.Join(downloads.Wait(), syncDirectory(fileSystem, directory))
+	return errors.Join(downloads.Wait(), pebbleio.SyncDirectory(fileSystem, directory))
 }
 
 // downloadFile creates path only once the file is complete and durable.
@@ -145,7 +146,7 @@ func (g *Group) replaceState(checkpoint *pb.RaftCheckpoint) error {
 	if err := fileSystem.Rename(downloaded, g.joinPath(formatStateDirectory(checkpoint.GetIndex()))); err != nil {
 		return err
 	}
-	if err := syncDirectory(fileSystem, g.options.Directory); err != nil {
+	if err := pebbleio.SyncDirectory(fileSystem, g.options.Directory); err != nil {
 		return err
 	}
 	if err := g.openState(); err != nil {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/pebbleio"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -29,7 +30,7 @@ const (
 func newLogOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
 		FS:                    fileSystem,
-		Logger:                libraryLogger{logger},
+		Logger:                pebbleio.NewLogger(logger),
 		FormatMajorVersion:    pebbleFormat,
 		CacheSize:             32 << 20,
 		MemTableSize:          8 << 20,
@@ -46,7 +47,7 @@ func newLogOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 func NewStateOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
 		FS:                    fileSystem,
-		Logger:                libraryLogger{logger},
+		Logger:                pebbleio.NewLogger(logger),
 		FormatMajorVersion:    pebbleFormat,
 		DisableWAL:            true, // The Raft log is the write-ahead log.
 		CacheSize:             2 << 30,
@@ -99,14 +100,6 @@ func writeMessage(batch *pebble.Batch, key []byte, message proto.Message) error 
 		return fmt.Errorf("encode key %q: %w", key, err)
 	}
 	return batch.Set(key, value, nil)
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // removeEntries removes the entries of directory whose names satisfy isObsolete.

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/pebbleio"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -94,7 +95,7 @@ func (g *Group) prepareDirectory() error {
 	isObsolete := func(name string) bool {
 		return name == exportDirectory || strings.HasPrefix(name, stateDirectoryPrefix) && g.joinPath(name) != g.snapshot.Load().store.directory
 	}
-	return errors.Join(removeEntries(fileSystem, directory, isObsolete), syncDirectory(fileSystem, fileSystem.PathDir(directory)))
+	return errors.Join(removeEntries(fileSystem, directory, isObsolete), pebbleio.SyncDirectory(fileSystem, fileSystem.PathDir(directory)))
 }
 
 func (g *Group) joinPath(names ...string) string {

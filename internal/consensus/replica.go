@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/tallowmere/shotfs/internal/pebbleio"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -77,7 +78,7 @@ func (g *Group) startReplica(id uint64, membership *pb.RaftMembership) error {
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
-		Logger:                    libraryLogger{g.logger},
+		Logger:                    pebbleio.NewLogger(g.logger),
 		// Entries carry whole memberships, and reconcileMembership proposes one at a time.
 		DisableConfChangeValidation: true,
 	})

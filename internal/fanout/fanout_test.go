@@ -3,7 +3,6 @@ package fanout
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -13,6 +12,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/chunkcache"
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/internal/transport/transporttest"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
@@ -38,8 +38,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
-	data := make([]byte, core.MaxChunkSize-1)
-	_, _ = rand.Read(data)
+	data := coretest.GenerateData(core.MaxChunkSize - 1)
 	cluster := transporttest.NewCluster(t, transporttest.Options{Sites: []string{"lon", "mtl"}, VolumeCount: 1})
 	return &fixture{Cluster: cluster, t: t, data: data, chunk: core.NewChunk(0, data)}
 }

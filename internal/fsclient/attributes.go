@@ -22,7 +22,7 @@ func (c *Client) SetAttributes(ctx context.Context, id core.InodeID, change *pb.
 		}
 	}
 	operation := &pb.Mutation_SetAttributes{SetAttributes: &pb.SetAttributes{Inode: uint64(id), Attributes: change}}
-	result, err := c.mutate(ctx, &pb.Mutation{Operation: operation})
+	result, err := c.submitMutation(ctx, &pb.Mutation{Operation: operation})
 	if err != nil {
 		return nil, err
 	}

@@ -90,11 +90,11 @@ type Client struct {
 
 // Connect opens the cache directory and acquires a lease.
 func Connect(ctx context.Context, options Options) (*Client, error) {
-	return connect(ctx, options, options.Endpoint)
+	return connectWithMetaEndpoint(ctx, options, options.Endpoint)
 }
 
-// connect lets tests intercept the calls to meta nodes.
-func connect(ctx context.Context, options Options, metaEndpoint metaclient.Endpoint) (*Client, error) {
+// connectWithMetaEndpoint lets tests intercept the calls to meta nodes.
+func connectWithMetaEndpoint(ctx context.Context, options Options, metaEndpoint metaclient.Endpoint) (*Client, error) {
 	options.Site = cmp.Or(options.Site, options.Endpoint.Identity().Site)
 	options.DiskCacheSize = cmp.Or(options.DiskCacheSize, DefaultDiskCacheSize)
 	options.MemoryCacheSize = cmp.Or(options.MemoryCacheSize, DefaultMemoryCacheSize)
@@ -128,7 +128,7 @@ func (c *Client) openStorage() (err error) {
 		if c.cacheLock, err = lockDirectory(directory); err != nil {
 			return err
 		}
-		if err := c.failedSaves.load(filepath.Join(directory, "failed-saves")); err != nil {
+		if err := c.failedSaves.loadRecords(filepath.Join(directory, "failed-saves")); err != nil {
 			return err
 		}
 		cacheOptions.Directory = filepath.Join(directory, "chunks-v1")
@@ -236,8 +236,8 @@ func (c *Client) allocateInode(ctx context.Context) (core.InodeID, error) {
 	return lease.AllocateInode()
 }
 
-// mutate applies a mutation that depends on nothing that the lease holds.
-func (c *Client) mutate(ctx context.Context, mutation *pb.Mutation) (*pb.MutationResult, error) {
+// submitMutation applies a mutation that depends on nothing that the lease holds.
+func (c *Client) submitMutation(ctx context.Context, mutation *pb.Mutation) (*pb.MutationResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, metaclient.DefaultTimeout)
 	defer cancel()
 	for {

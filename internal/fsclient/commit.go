@@ -19,14 +19,14 @@ const pathQueryTimeout = 500 * time.Millisecond
 
 // The methods in this file need the exclusive lock of File.mutex.
 
-func (f *File) observe(ctx context.Context) (*observation, error) {
+func (f *File) observeTarget(ctx context.Context) (*observation, error) {
 	if f.base == nil {
 		return f.client.observeName(ctx, f.link, f.content.Size())
 	}
 	return f.client.observeInode(ctx, f.base.ID(), f.link, f.content.Size())
 }
 
-func (f *File) commit(ctx context.Context) error {
+func (f *File) commitDraft(ctx context.Context) error {
 	if f.commitError != nil && !f.isAbandoned {
 		return f.commitError
 	}
@@ -44,7 +44,7 @@ func (f *File) commit(ctx context.Context) error {
 		f.commitError = f.recordFailure(ctx, attempt, err)
 		return f.commitError
 	}
-	f.client.failedSaves.supersede(f.failedSaveID, f.link)
+	f.client.failedSaves.supersedeRecords(f.failedSaveID, f.link)
 	f.failedSaveID = ""
 	commitDuration.Observe(time.Since(startTime).Seconds())
 	return nil
@@ -75,7 +75,7 @@ func (f *File) commitWhileWaiting(ctx context.Context, attempt *save) error {
 			f.base = observed.current // Another draft, or a commit in doubt, created it.
 		}
 		attempt.request = f.buildRequest(observed.getVersion().GetId())
-		result, err := attempt.run(ctx)
+		result, err := attempt.commitContent(ctx)
 		if err == nil {
 			f.adoptCommit(attempt.request, result)
 			return nil
@@ -183,7 +183,7 @@ func (f *File) recordFailure(ctx context.Context, attempt *save, cause error) er
 	if f.writeError != nil {
 		record.Commit = nil // The content is incomplete.
 	}
-	id := f.client.failedSaves.add(ctx, record, f.content, f.failedSaveID)
+	id := f.client.failedSaves.addRecord(ctx, record, f.content, f.failedSaveID)
 	if f.failedSaveID = id; attempt.requestID != nil {
 		f.isCreationInDoubt = true
 		if f.content.MarkInDoubt(); !f.content.IsRewritten() {

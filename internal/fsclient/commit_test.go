@@ -11,15 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/proto/pb"
 	"github.com/tallowmere/shotfs/test/harness"
-	"github.com/tallowmere/shotfs/test/inprocess"
 )
 
 func TestSavedFilesOfEverySizeAreReadAtAnotherSite(t *testing.T) {
 	f := newFixture(t)
 	for _, size := range []int{0, 1, core.MaxInlineSize, core.MaxInlineSize + 1, core.MaxChunkSize, 2*core.MaxChunkSize + 1} {
-		name, data := fmt.Sprint("size-", size), inprocess.GenerateData(size)
+		name, data := fmt.Sprint("size-", size), coretest.GenerateData(size)
 		file := f.writer.startOverwrite(name, data)
 		f.neighbor.requireAbsent(name)
 		require.EqualValues(t, size, f.writer.getInode(name).GetVersion().GetSize())
@@ -32,7 +32,7 @@ func TestSavedFilesOfEverySizeAreReadAtAnotherSite(t *testing.T) {
 
 func TestChangingOneByteReplacesOneChunk(t *testing.T) {
 	f := newFixture(t)
-	data := inprocess.GenerateData(3 * core.MaxChunkSize)
+	data := coretest.GenerateData(3 * core.MaxChunkSize)
 	f.writer.writeFile("cache", data)
 	before := f.writer.getInode("cache").GetVersion().GetChunks()
 	file := f.remote.openFile("cache", OpenOptions{Write: true})
@@ -74,7 +74,7 @@ func TestDelayedCommitDoesNotReplaceALaterSave(t *testing.T) {
 	require.Error(t, file.Sync(t.Context()))
 	f.neighbor.writeFile("frame", []byte("re-render"))
 
-	requireKind(t, core.KindConflict, deliver())
+	coretest.RequireKind(t, core.KindConflict, deliver())
 	require.Error(t, file.Close(t.Context()), "the release of a descriptor has no waiting caller")
 	f.remote.requireContent("frame", []byte("re-render"))
 }
@@ -125,7 +125,7 @@ func waitForStoredChunk(t *testing.T, file *File) *pb.Chunk {
 
 func TestCloseRestoresAChunkThatLostItsSecondLocation(t *testing.T) {
 	f := newFixture(t)
-	data := inprocess.GenerateData(2 * core.MaxChunkSize)
+	data := coretest.GenerateData(2 * core.MaxChunkSize)
 	f.writer.writeFile("reused", data)
 	reused := f.writer.openFile("reused", OpenOptions{Write: true})
 	require.NoError(t, reused.WriteAt(t.Context(), []byte("x"), int64(len(data))))
@@ -146,7 +146,7 @@ func TestCloseRestoresAChunkThatLostItsSecondLocation(t *testing.T) {
 func TestReleasedChunkIsUploadedAgain(t *testing.T) {
 	f := newFixture(t)
 	f.applyPolicy(t, "rules: [{name: no-history, match: /**, keep_versions: 0}]")
-	data := inprocess.GenerateData(core.MaxChunkSize)
+	data := coretest.GenerateData(core.MaxChunkSize)
 	f.writer.writeFile("cache", data)
 	file := f.writer.openFile("cache", OpenOptions{Write: true})
 	require.NoError(t, file.WriteAt(t.Context(), []byte("x"), int64(len(data))))
@@ -165,7 +165,7 @@ func TestReleasedChunkIsUploadedAgain(t *testing.T) {
 
 func TestSaveOutlivesItsLease(t *testing.T) {
 	f := newFixture(t)
-	data := inprocess.GenerateData(2 * core.MaxChunkSize)
+	data := coretest.GenerateData(2 * core.MaxChunkSize)
 	file := f.writer.startOverwrite("frame", data)
 	orphan := waitForStoredChunk(t, file)
 	f.writer.expireLease()
@@ -197,7 +197,7 @@ func TestAttributeChangesAreFoldedIntoTheCommit(t *testing.T) {
 
 func TestFailedWriteFailsTheCommit(t *testing.T) {
 	f := newFixture(t)
-	data := inprocess.GenerateData(core.MaxChunkSize)
+	data := coretest.GenerateData(core.MaxChunkSize)
 	f.writer.writeFile("frame", data)
 	file := f.writer.openFile("frame", OpenOptions{Write: true, Uncached: true})
 	require.NoError(t, file.WriteAt(t.Context(), []byte("tail"), int64(len(data))))
@@ -206,13 +206,13 @@ func TestFailedWriteFailsTheCommit(t *testing.T) {
 	require.Error(t, file.WriteAt(canceled, []byte("header"), 0))
 	require.Error(t, file.Close(t.Context()))
 	f.remote.requireContent("frame", data)
-	requireKind(t, core.KindUnsupported, f.writer.retryOnlyFailedSave())
+	coretest.RequireKind(t, core.KindUnsupported, f.writer.retryOnlyFailedSave())
 }
 
 func TestFailedSaveBlocksRenameAndSurvivesARestart(t *testing.T) {
 	f := newFixture(t)
 	f.writer.writeFile("frame.tmp", []byte("stale"))
-	data := inprocess.GenerateData(2*core.MaxChunkSize + 1)
+	data := coretest.GenerateData(2*core.MaxChunkSize + 1)
 	f.StopNodes("van-volume-1", "van-volume-2")
 	f.setSaveTimeout(time.Second)
 	require.Error(t, f.writer.startOverwrite("frame.tmp", data).Close(t.Context()))
@@ -222,7 +222,7 @@ func TestFailedSaveBlocksRenameAndSurvivesARestart(t *testing.T) {
 	require.NoError(t, f.writer.Close())
 	f.setSaveTimeout(time.Minute)
 	f.StartNodes("van-volume-1", "van-volume-2")
-	restarted := f.connect(t, "lon", f.writer.options.CacheDirectory)
+	restarted := f.connectClient(t, "lon", f.writer.options.CacheDirectory)
 	require.ErrorContains(t, restarted.renameFile("frame.tmp", "frame"), "last save")
 	require.NoError(t, restarted.retryOnlyFailedSave())
 	require.Empty(t, restarted.ListFailedSaves())
@@ -237,7 +237,7 @@ func TestRetryNeverReplacesARerender(t *testing.T) {
 		require.Error(t, f.writer.startOverwrite(name, []byte("failed")).Close(t.Context()))
 		f.writer.writeFile(name, []byte("re-render"))
 		for range 2 {
-			requireKind(t, core.KindConflict, f.writer.retryOnlyFailedSave())
+			coretest.RequireKind(t, core.KindConflict, f.writer.retryOnlyFailedSave())
 		}
 		require.NoError(t, f.writer.renameFile(name, "final"))
 		f.remote.requireContent("final", []byte("re-render"))

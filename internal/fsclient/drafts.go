@@ -59,7 +59,7 @@ type draftKey struct {
 	unnamedLink Link
 }
 
-func (t *draftTable) move(file *File, from, to draftKey) {
+func (t *draftTable) moveDraft(file *File, from, to draftKey) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.byInode == nil {

@@ -50,7 +50,7 @@ type failedSaveStore struct {
 	blockedLinks map[Link][]string
 }
 
-func (s *failedSaveStore) load(directory string) error {
+func (s *failedSaveStore) loadRecords(directory string) error {
 	s.directory, s.records, s.blockedLinks = directory, map[string]*pb.FailedSaveRecord{}, map[Link][]string{}
 	entries, err := os.ReadDir(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -67,7 +67,7 @@ func (s *failedSaveStore) load(directory string) error {
 func (s *failedSaveStore) loadRecord(id string) error {
 	encoded, err := os.ReadFile(filepath.Join(s.directory, id, recordFileName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return s.remove(id)
+		return s.removeRecord(id)
 	}
 	if err != nil {
 		return err
@@ -96,9 +96,9 @@ func (s *failedSaveStore) indexRecord(id string, record *pb.FailedSaveRecord) {
 	}
 }
 
-// add lists a failure and returns its ID. If it can keep the bytes of buffer, it
+// addRecord lists a failure and returns its ID. If it can keep the bytes of buffer, it
 // removes the failed save previousID, which they supersede.
-func (s *failedSaveStore) add(ctx context.Context, record *pb.FailedSaveRecord, buffer *content.Buffer, previousID string) string {
+func (s *failedSaveStore) addRecord(ctx context.Context, record *pb.FailedSaveRecord, buffer *content.Buffer, previousID string) string {
 	if s.directory == "" {
 		return ""
 	}
@@ -110,7 +110,7 @@ func (s *failedSaveStore) add(ctx context.Context, record *pb.FailedSaveRecord, 
 		record.Commit = nil
 	}
 	if err = errors.Join(err, s.writeRecord(id, record)); err == nil && previousID != "" && record.GetCommit() != nil {
-		err = s.remove(previousID)
+		err = s.removeRecord(previousID)
 	}
 	if err != nil {
 		slog.Error("cannot keep a failed save", "path", string(record.GetPath()), "error", err)
@@ -157,7 +157,7 @@ func (s *failedSaveStore) updateRecord(id string, change func(*pb.FailedSaveReco
 	return s.writeRecord(id, s.records[id])
 }
 
-func (s *failedSaveStore) get(id string) (*pb.FailedSaveRecord, error) {
+func (s *failedSaveStore) getRecord(id string) (*pb.FailedSaveRecord, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.records[id] == nil {
@@ -166,7 +166,7 @@ func (s *failedSaveStore) get(id string) (*pb.FailedSaveRecord, error) {
 	return s.records[id], nil
 }
 
-func (s *failedSaveStore) remove(id string) error {
+func (s *failedSaveStore) removeRecord(id string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	link := decodeLink(s.records[id].GetLink())
@@ -177,12 +177,12 @@ func (s *failedSaveStore) remove(id string) error {
 	return os.RemoveAll(filepath.Join(s.directory, id))
 }
 
-// supersede records that link was saved or removed, so that its failed saves stop
+// supersedeRecords records that link was saved or removed, so that its failed saves stop
 // blocking a rename. They stay listed, except the one with the optional replacedID.
-func (s *failedSaveStore) supersede(replacedID string, link Link) {
+func (s *failedSaveStore) supersedeRecords(replacedID string, link Link) {
 	var err error
 	if replacedID != "" {
-		err = s.remove(replacedID)
+		err = s.removeRecord(replacedID)
 	}
 	s.mutex.Lock()
 	ids := s.blockedLinks[link]
@@ -228,8 +228,8 @@ func (c *Client) ListFailedSaves() []FailedSave {
 
 // DiscardFailedSave deletes a failed save and its bytes.
 func (c *Client) DiscardFailedSave(id string) error {
-	if _, err := c.failedSaves.get(id); err != nil {
+	if _, err := c.failedSaves.getRecord(id); err != nil {
 		return err
 	}
-	return c.failedSaves.remove(id)
+	return c.failedSaves.removeRecord(id)
 }

@@ -53,7 +53,7 @@ type File struct {
 
 func (c *Client) newFile(link Link, options OpenOptions) *File {
 	file := &File{client: c, options: options, link: link}
-	file.store = newChunkStore(c, file.observe)
+	file.store = newChunkStore(c, file.observeTarget)
 	file.store.isUncached = options.Uncached
 	if options.Write {
 		file.draftID = c.drafts.lastDraftID.Add(1)
@@ -112,7 +112,7 @@ func (f *File) publishAndUnlock() {
 		entry: entry, isNamed: f.base != nil, isDirty: f.isDirty(), replacesContent: f.content.IsChanged(), contentVersionID: f.contentVersionID,
 	})
 	if key != f.tableKey {
-		f.client.drafts.move(f, f.tableKey, key)
+		f.client.drafts.moveDraft(f, f.tableKey, key)
 		f.tableKey = key
 	}
 }
@@ -212,7 +212,7 @@ func (f *File) changeContent(change func() error) error {
 func (f *File) Sync(ctx context.Context) error {
 	f.mutex.Lock()
 	defer f.publishAndUnlock()
-	return f.commit(ctx)
+	return f.commitDraft(ctx)
 }
 
 // Abandon prevents every further commit, as when the writer was killed.
@@ -229,13 +229,13 @@ func (f *File) Close(ctx context.Context) error {
 	if f.isClosed {
 		return fs.ErrClosed
 	}
-	err := f.commit(ctx)
+	err := f.commitDraft(ctx)
 	f.cancelReservation(ctx)
-	f.release()
+	f.releaseResources()
 	return err
 }
 
-func (f *File) release() {
+func (f *File) releaseResources() {
 	f.isClosed = true
 	f.readAhead.stop()
 	f.content.Close()

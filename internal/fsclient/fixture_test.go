@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 	"github.com/tallowmere/shotfs/test/inprocess"
@@ -27,7 +28,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	f := &fixture{Cluster: inprocess.StartCluster(t, 1, "lon", "van")}
-	f.writer, f.neighbor, f.remote = f.connect(t, "lon", t.TempDir()), f.connect(t, "lon", t.TempDir()), f.connect(t, "van", t.TempDir())
+	f.writer, f.neighbor, f.remote = f.connectClient(t, "lon", t.TempDir()), f.connectClient(t, "lon", t.TempDir()), f.connectClient(t, "van", t.TempDir())
 	return f
 }
 
@@ -74,21 +75,15 @@ type testClient struct {
 	endpoint *interceptingEndpoint
 }
 
-func (f *fixture) connect(t *testing.T, site, cacheDirectory string) *testClient {
+func (f *fixture) connectClient(t *testing.T, site, cacheDirectory string) *testClient {
 	endpoint := &interceptingEndpoint{Endpoint: f.NewEndpoint(site + "-mount"), t: t}
-	client, err := connect(t.Context(), Options{Endpoint: endpoint.Endpoint, CacheDirectory: cacheDirectory}, endpoint)
+	client, err := connectWithMetaEndpoint(t.Context(), Options{Endpoint: endpoint.Endpoint, CacheDirectory: cacheDirectory}, endpoint)
 	require.NoError(t, err)
 	t.Cleanup(func() { client.Close() })
 	return &testClient{Client: client, t: t, endpoint: endpoint}
 }
 
 func getRootLink(name string) Link { return Link{Parent: core.RootInode, Name: name} }
-
-func requireKind(t *testing.T, expected core.ErrorKind, err error) {
-	t.Helper()
-	require.Error(t, err)
-	require.Equal(t, expected, core.GetKind(err), "error: %v", err)
-}
 
 func (c *testClient) interceptNextCommit(interceptor commitInterceptor) {
 	c.endpoint.interceptor.Store(&interceptor)
@@ -132,7 +127,7 @@ func (c *testClient) getInode(path string) *pb.Inode {
 func (c *testClient) requireAbsent(path string) {
 	c.t.Helper()
 	_, err := c.lookUp(path)
-	requireKind(c.t, core.KindNotFound, err)
+	coretest.RequireKind(c.t, core.KindNotFound, err)
 }
 
 // openFile creates the file if it does not exist.

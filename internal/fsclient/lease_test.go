@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -16,7 +17,7 @@ func TestRestartedClientEndsItsPreviousLease(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, f.writer.cacheLock.Close()) // As the kernel does when the process is killed.
 
-	f.connect(t, "lon", f.writer.options.CacheDirectory)
+	f.connectClient(t, "lon", f.writer.options.CacheDirectory)
 	_, err = f.neighbor.openFile("counter", OpenOptions{Write: true}).SetLock(t.Context(), lock, false)
 	require.NoError(t, err)
 }
@@ -36,7 +37,7 @@ func TestResentAppendIsNotRepeatedUnderANewLease(t *testing.T) {
 	f.writer.interceptNextCommit(f.writer.loseResponseAndLease)
 	err := f.writer.startAppend("log", "line").Close(t.Context())
 	f.neighbor.requireContent("log", []byte("line"))
-	requireKind(t, core.KindLeaseEnded, err)
+	coretest.RequireKind(t, core.KindLeaseEnded, err)
 	require.NoError(t, f.writer.retryOnlyFailedSave())
 	f.neighbor.requireContent("log", []byte("line"))
 }
@@ -48,5 +49,5 @@ func TestResentExchangeIsNotRepeatedUnderANewLease(t *testing.T) {
 	f.writer.interceptNextCommit(f.writer.loseResponseAndLease)
 	err := f.writer.Rename(t.Context(), getRootLink("staged"), getRootLink("published"), RenameOptions{Exchange: true})
 	f.neighbor.requireContent("published", []byte("new"))
-	requireKind(t, core.KindLeaseEnded, err)
+	coretest.RequireKind(t, core.KindLeaseEnded, err)
 }

@@ -43,15 +43,15 @@ type lockTable struct {
 	holders map[core.InodeID]map[holderKey]lockHolder
 }
 
-func (t *lockTable) get(inode core.InodeID, key holderKey) (lockHolder, bool) {
+func (t *lockTable) getHolder(inode core.InodeID, key holderKey) (lockHolder, bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	holder, ok := t.holders[inode][key]
 	return holder, ok
 }
 
-// set stores holder, or removes the key if holder has no lease.
-func (t *lockTable) set(inode core.InodeID, key holderKey, holder lockHolder) {
+// setHolder stores holder, or removes the key if holder has no lease.
+func (t *lockTable) setHolder(inode core.InodeID, key holderKey, holder lockHolder) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if holder.lease == nil {
@@ -162,7 +162,7 @@ func (c *Client) tryLock(ctx context.Context, inode core.InodeID, lock *pb.Lock)
 		if err != nil {
 			return err
 		}
-		holder, isKnown := c.locks.get(inode, getHolderKey(lock))
+		holder, isKnown := c.locks.getHolder(inode, getHolderKey(lock))
 		if isKnown && !holder.isReleasing && holder.lease != lease {
 			return newLostLockError()
 		}
@@ -174,7 +174,7 @@ func (c *Client) tryLock(ctx context.Context, inode core.InodeID, lock *pb.Lock)
 			return core.Errorf(core.KindWouldBlock, "process %d of lease %x holds a conflicting lock", conflict.GetPid(), conflict.GetLease())
 		case !isRefusal(err):
 			isExclusive := lock.GetType() == pb.LockType_LOCK_TYPE_EXCLUSIVE
-			c.locks.set(inode, getHolderKey(lock), lockHolder{lease: lease, wasExclusive: holder.wasExclusive || isExclusive})
+			c.locks.setHolder(inode, getHolderKey(lock), lockHolder{lease: lease, wasExclusive: holder.wasExclusive || isExclusive})
 		}
 		return err
 	}
@@ -184,7 +184,7 @@ func (c *Client) tryLock(ctx context.Context, inode core.InodeID, lock *pb.Lock)
 // exclusive lock, through this File or through another one.
 func (f *File) commitLockedWrites(ctx context.Context, lock *pb.Lock) error {
 	inode := f.GetEntry().ID()
-	if holder, _ := f.client.locks.get(inode, getHolderKey(lock)); !holder.wasExclusive {
+	if holder, _ := f.client.locks.getHolder(inode, getHolderKey(lock)); !holder.wasExclusive {
 		return nil
 	}
 	return syncFiles(ctx, append([]*File{f}, f.client.drafts.findByInode(inode)...))
@@ -193,7 +193,7 @@ func (f *File) commitLockedWrites(ctx context.Context, lock *pb.Lock) error {
 // releaseLock unlocks even if the commit fails: the holder may never ask again.
 func (f *File) releaseLock(ctx context.Context, lock *pb.Lock) error {
 	inode := f.GetEntry().ID()
-	if _, isKnown := f.client.locks.get(inode, getHolderKey(lock)); !isKnown {
+	if _, isKnown := f.client.locks.getHolder(inode, getHolderKey(lock)); !isKnown {
 		return nil
 	}
 	return errors.Join(f.commitLockedWrites(ctx, lock), f.client.sendUnlock(ctx, inode, lock, false))
@@ -201,7 +201,7 @@ func (f *File) releaseLock(ctx context.Context, lock *pb.Lock) error {
 
 func (c *Client) sendUnlock(ctx context.Context, inode core.InodeID, lock *pb.Lock, isRepetition bool) error {
 	defer c.locks.lockRequests(inode)()
-	holder, isKnown := c.locks.get(inode, getHolderKey(lock))
+	holder, isKnown := c.locks.getHolder(inode, getHolderKey(lock))
 	if !isKnown || holder.isReleasing != isRepetition {
 		return nil
 	}
@@ -211,9 +211,9 @@ func (c *Client) sendUnlock(ctx context.Context, inode core.InodeID, lock *pb.Lo
 	}
 	switch isWholeFile := lock.GetFlock() || (lock.GetStart() == 0 && lock.GetEnd() >= math.MaxInt64); {
 	case isWholeFile && err == nil:
-		c.locks.set(inode, getHolderKey(lock), lockHolder{})
+		c.locks.setHolder(inode, getHolderKey(lock), lockHolder{})
 	case isWholeFile:
-		c.locks.set(inode, getHolderKey(lock), lockHolder{lease: holder.lease, isReleasing: true})
+		c.locks.setHolder(inode, getHolderKey(lock), lockHolder{lease: holder.lease, isReleasing: true})
 		time.AfterFunc(core.LeaseRenewInterval, func() { _ = c.sendUnlock(c.lifetime, inode, lock, true) }) // It repeats itself on failure.
 	}
 	return err
@@ -234,7 +234,7 @@ func (f *File) commitName(ctx context.Context) error {
 	if _, err := f.store.refreshObservation(ctx); err != nil {
 		return err
 	}
-	result, err := f.client.mutate(ctx, &pb.Mutation{
+	result, err := f.client.submitMutation(ctx, &pb.Mutation{
 		Durable: !f.store.observed.objective.SiteDurability, Operation: &pb.Mutation_CommitFile{CommitFile: request},
 	})
 	if err != nil {
@@ -259,7 +259,7 @@ func (f *File) moveToCurrentVersion(ctx context.Context) (hasMoved bool, err err
 			return false, err
 		}
 		if f.isDirty() && f.commitError == nil && !f.isUnlinked { // Appends and attributes carry over.
-			if err := f.commit(ctx); err != nil {
+			if err := f.commitDraft(ctx); err != nil {
 				return false, err
 			}
 			continue

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -67,7 +68,7 @@ func TestLockMovesAReadDescriptorAndExcludesWriters(t *testing.T) {
 
 	writer, exclusive := f.writer.openFile("database", OpenOptions{Write: true}), newWholeFileLock(pb.LockType_LOCK_TYPE_EXCLUSIVE)
 	_, err = writer.SetLock(t.Context(), exclusive, false)
-	requireKind(t, core.KindWouldBlock, err)
+	coretest.RequireKind(t, core.KindWouldBlock, err)
 	conflict, err := writer.TestLock(t.Context(), exclusive)
 	require.NoError(t, err)
 	require.Equal(t, pb.LockType_LOCK_TYPE_SHARED, conflict.GetType())
@@ -82,9 +83,9 @@ func TestHolderThatLostItsLeaseCannotCommit(t *testing.T) {
 	f.writer.expireLease()
 	require.NoError(t, incrementUnderLock(t.Context(), f.remote.openFile("counter", OpenOptions{Write: true})))
 
-	requireKind(t, core.KindLeaseEnded, paused.ReleaseLocks(t.Context(), testHolder, false))
+	coretest.RequireKind(t, core.KindLeaseEnded, paused.ReleaseLocks(t.Context(), testHolder, false))
 	require.Error(t, paused.Sync(t.Context()))
-	requireKind(t, core.KindConflict, f.writer.retryOnlyFailedSave())
+	coretest.RequireKind(t, core.KindConflict, f.writer.retryOnlyFailedSave())
 	require.NoError(t, incrementUnderLock(t.Context(), paused))
 	f.remote.requireContent("counter", binary.BigEndian.AppendUint64(nil, 2))
 }

@@ -39,17 +39,17 @@ func (c *Client) createName(ctx context.Context, link Link, mutation *pb.Mutatio
 	if len(c.drafts.findUnnamed(link)) > 0 {
 		return nil, newExistsError(link)
 	}
-	result, err := c.mutate(ctx, mutation)
+	result, err := c.submitMutation(ctx, mutation)
 	if err != nil {
 		return nil, err
 	}
-	c.failedSaves.supersede("", link)
+	c.failedSaves.supersedeRecords("", link)
 	return &Entry{Link: link, Inode: result.GetInode()}, nil
 }
 
 // SyncDirectory returns once every change that this site has applied survives the loss of the site.
 func (c *Client) SyncDirectory(ctx context.Context, id core.InodeID) error {
-	_, err := c.mutate(ctx, &pb.Mutation{Durable: true, Operation: &pb.Mutation_Flush{Flush: &pb.Flush{Inode: uint64(id)}}})
+	_, err := c.submitMutation(ctx, &pb.Mutation{Durable: true, Operation: &pb.Mutation_Flush{Flush: &pb.Flush{Inode: uint64(id)}}})
 	return err
 }
 
@@ -136,7 +136,7 @@ func (c *Client) Remove(ctx context.Context, link Link, isDirectory bool) error 
 	isLocalName := state.committed == nil && len(state.drafts) > 0 && !slices.ContainsFunc(state.drafts, func(file *File) bool { return file.base != nil })
 	if !isLocalName {
 		operation := &pb.Mutation_RemoveEntry{RemoveEntry: &pb.RemoveEntry{Link: link.encode(), Directory: isDirectory}}
-		if _, err := c.mutate(ctx, &pb.Mutation{Operation: operation}); err != nil {
+		if _, err := c.submitMutation(ctx, &pb.Mutation{Operation: operation}); err != nil {
 			return err
 		}
 	}
@@ -146,7 +146,7 @@ func (c *Client) Remove(ctx context.Context, link Link, isDirectory bool) error 
 
 // markUnlinked records that a name no longer refers to its drafts, which must be locked.
 func (c *Client) markUnlinked(ctx context.Context, state nameState) {
-	c.failedSaves.supersede("", state.link)
+	c.failedSaves.supersedeRecords("", state.link)
 	for _, file := range state.drafts {
 		file.cancelReservation(ctx)
 		file.isUnlinked, file.inode.LinkCount = true, max(file.inode.GetLinkCount(), 1)-1
@@ -205,7 +205,7 @@ func (c *Client) commitRename(ctx context.Context, from, to nameState, options R
 	}
 	defer lockFiles(slices.Concat(from.drafts, to.drafts))()
 	rename := &pb.RenameEntry{Source: from.link.encode(), Destination: to.link.encode(), NoReplace: options.NoReplace, Exchange: options.Exchange}
-	if _, err := c.mutate(ctx, &pb.Mutation{Durable: isDurable, Operation: &pb.Mutation_RenameEntry{RenameEntry: rename}}); err != nil {
+	if _, err := c.submitMutation(ctx, &pb.Mutation{Durable: isDurable, Operation: &pb.Mutation_RenameEntry{RenameEntry: rename}}); err != nil {
 		return err
 	}
 	if from.link == to.link || (from.committed != nil && to.committed != nil && from.committed.ID() == to.committed.ID()) {

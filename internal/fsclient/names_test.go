@@ -7,13 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/test/harness"
 	"github.com/tallowmere/shotfs/test/inprocess"
 )
 
 func TestReadDescriptorKeepsItsVersion(t *testing.T) {
 	f := newFixture(t)
-	first, second := inprocess.GenerateData(100_000), inprocess.GenerateData(100_000)
+	first, second := coretest.GenerateData(100_000), coretest.GenerateData(100_000)
 	f.writer.writeFile("frame", first)
 	reader, cleanDraft := f.neighbor.openFile("frame", OpenOptions{}), f.neighbor.openFile("frame", OpenOptions{Write: true})
 	f.writer.writeFile("frame", second)
@@ -51,7 +52,7 @@ func TestExclusiveCreateReservesTheNameAcrossSites(t *testing.T) {
 	killed, err := createExclusively(f.writer)
 	require.NoError(t, err)
 	_, err = createExclusively(f.remote)
-	requireKind(t, core.KindExists, err)
+	coretest.RequireKind(t, core.KindExists, err)
 
 	killed.Abandon()
 	require.NoError(t, killed.Close(t.Context()))
@@ -86,7 +87,7 @@ func TestFileUnlinkedByItsOwnClientIsNotSaved(t *testing.T) {
 	f.writer.writeFile("tmp/committed", nil)
 	for _, path := range []string{"tmp/committed", "tmp/uncommitted"} {
 		file := f.writer.startOverwrite(path, []byte("scratch"))
-		requireKind(t, core.KindNotEmpty, f.writer.Remove(t.Context(), getRootLink("tmp"), true))
+		coretest.RequireKind(t, core.KindNotEmpty, f.writer.Remove(t.Context(), getRootLink("tmp"), true))
 		require.NoError(t, f.writer.Remove(t.Context(), f.writer.getLink(path), false))
 		require.Equal(t, "scratch", string(readAll(t, file)))
 		require.NoError(t, file.Close(t.Context()))
@@ -105,7 +106,7 @@ func TestFileDeletedByAnotherClientIsSavedOrReported(t *testing.T) {
 
 	require.NoError(t, overwritten.Close(t.Context()))
 	f.writer.requireContent("overwritten", []byte("new"))
-	requireKind(t, core.KindConflict, patched.Close(t.Context()))
+	coretest.RequireKind(t, core.KindConflict, patched.Close(t.Context()))
 	require.FileExists(t, f.remote.ListFailedSaves()[0].DataPath)
 }
 
@@ -115,7 +116,7 @@ func TestSiteDurabilityIsUpgradedByARenameIntoAProtectedPath(t *testing.T) {
 	f.writer.createDirectory("scratch")
 	f.writer.createDirectory("scratch/tree")
 	for _, move := range []struct{ name, file string }{{"frame", "frame"}, {"tree", "tree/frame"}} {
-		data := inprocess.GenerateData(100_000)
+		data := coretest.GenerateData(100_000)
 		f.writer.writeFile("scratch/"+move.file, data)
 		before := f.writer.getInode("scratch/" + move.file)
 		require.False(t, core.GetInstances(before.GetVersion()).SurvivesSiteLoss())
@@ -130,7 +131,7 @@ func TestSiteDurabilityIsUpgradedByARenameIntoAProtectedPath(t *testing.T) {
 func TestResidencyRuleDeniesAccessAndPurgesTheCache(t *testing.T) {
 	t.Parallel()
 	f := &fixture{Cluster: inprocess.StartCluster(t, 1, "lon", "van", "mum")}
-	writer, excluded := f.connect(t, "lon", t.TempDir()), f.connect(t, "mum", t.TempDir())
+	writer, excluded := f.connectClient(t, "lon", t.TempDir()), f.connectClient(t, "mum", t.TempDir())
 	waitForCacheSize := func(expectedCount int) {
 		harness.WaitUntil(t, func() error {
 			if len(excluded.cache.ListChunks()) != expectedCount {
@@ -139,7 +140,7 @@ func TestResidencyRuleDeniesAccessAndPurgesTheCache(t *testing.T) {
 			return nil
 		})
 	}
-	data := inprocess.GenerateData(100_000)
+	data := coretest.GenerateData(100_000)
 	writer.createDirectory("heron")
 	writer.writeFile("heron/frame", data)
 	excluded.requireContent("heron/frame", data)
@@ -151,8 +152,8 @@ func TestResidencyRuleDeniesAccessAndPurgesTheCache(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, entry.Inode.GetVersion().GetChunks()[0].GetInlineData())
 	_, err = excluded.Open(t.Context(), entry, OpenOptions{})
-	requireKind(t, core.KindPermission, err)
-	requireKind(t, core.KindPermission, excluded.startOverwrite("heron/new", data).Close(t.Context()))
+	coretest.RequireKind(t, core.KindPermission, err)
+	coretest.RequireKind(t, core.KindPermission, excluded.startOverwrite("heron/new", data).Close(t.Context()))
 	waitForCacheSize(0)
 }
 

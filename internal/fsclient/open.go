@@ -42,7 +42,7 @@ func (c *Client) Open(ctx context.Context, entry *Entry, options OpenOptions) (*
 	file := c.newFile(entry.Link, options)
 	file.adoptVersion(entry)
 	if err := c.checkResidency(entry.allowed, entry.Link.Name); err != nil {
-		file.release()
+		file.releaseResources()
 		return nil, err
 	}
 	return file, file.finishOpen(ctx)
@@ -125,7 +125,7 @@ func newReservation(link Link, cancel bool) *pb.Mutation {
 }
 
 func (c *Client) reserveName(ctx context.Context, link Link) error {
-	_, err := c.mutate(ctx, newReservation(link, false))
+	_, err := c.submitMutation(ctx, newReservation(link, false))
 	if err != nil && !isRefusal(err) {
 		c.cancelReservationLater(link)
 	}
@@ -146,7 +146,7 @@ func (f *File) cancelReservation(ctx context.Context) {
 
 // tryCancelReservation reports whether the owner answered.
 func (c *Client) tryCancelReservation(ctx context.Context, link Link) bool {
-	_, err := c.mutate(ctx, newReservation(link, true))
+	_, err := c.submitMutation(ctx, newReservation(link, true))
 	return err == nil || isRefusal(err)
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/chunkcache"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/test/harness"
 	"github.com/tallowmere/shotfs/test/inprocess"
 )
@@ -46,7 +47,7 @@ func waitForCount(t *testing.T, counter *atomic.Int64, expected int64) {
 func TestOnlyASequentialReaderFetchesAhead(t *testing.T) {
 	const size, tileCount = 3 * core.MaxChunkSize, 12
 	f := newFixture(t)
-	f.writer.writeFile("texture", inprocess.GenerateData(size))
+	f.writer.writeFile("texture", coretest.GenerateData(size))
 	readBlocks := func(client *testClient, stride int64) *atomic.Int64 {
 		fetchedBytes, file := client.countFetchedBytes(), client.openFile("texture", OpenOptions{})
 		for index := range int64(tileCount) {
@@ -63,7 +64,7 @@ func TestOnlyASequentialReaderFetchesAhead(t *testing.T) {
 func TestTwoFramesStartReadAheadThatServesNoStaleFrame(t *testing.T) {
 	const size, frameCount = 100_000, 6
 	f := newFixture(t)
-	data := inprocess.GenerateData(size)
+	data := coretest.GenerateData(size)
 	for index := range frameCount {
 		f.writer.writeFile(fmt.Sprintf("f.%04d.exr", index), data)
 	}
@@ -72,7 +73,7 @@ func TestTwoFramesStartReadAheadThatServesNoStaleFrame(t *testing.T) {
 	f.remote.requireContent("f.0001.exr", data)
 	waitForCount(t, fetchedBytes, size*frameCount)
 
-	data = inprocess.GenerateData(size)
+	data = coretest.GenerateData(size)
 	f.writer.writeFile("f.0002.exr", data)
 	f.remote.requireContent("f.0002.exr", data)
 }

@@ -19,7 +19,7 @@ import (
 func (c *Client) RetryFailedSave(ctx context.Context, id string) error {
 	c.failedSaves.retryMutex.Lock()
 	defer c.failedSaves.retryMutex.Unlock()
-	record, err := c.failedSaves.get(id)
+	record, err := c.failedSaves.getRecord(id)
 	if err != nil {
 		return err
 	}
@@ -33,13 +33,13 @@ func (c *Client) RetryFailedSave(ctx context.Context, id string) error {
 	defer attempt.content.Close()
 	ctx, cancel := attempt.store.withSaveTimeout(ctx)
 	defer cancel()
-	if err := attempt.retry(ctx); err != nil {
+	if err := attempt.retryCommit(ctx); err != nil {
 		attempt.content.RetainUploads()
 		return errors.Join(err, c.failedSaves.updateRecord(id, func(record *pb.FailedSaveRecord) {
 			record.RequestId, record.Commit, record.Error = attempt.requestID, attempt.request, core.EncodeError(err)
 		}))
 	}
-	return c.failedSaves.remove(id)
+	return c.failedSaves.removeRecord(id)
 }
 
 func (c *Client) restoreSave(ctx context.Context, id string, record *pb.FailedSaveRecord) (*save, error) {
@@ -63,13 +63,13 @@ func (c *Client) restoreSave(ctx context.Context, id string, record *pb.FailedSa
 	return &save{store: store, content: buffer, request: request, requestID: record.GetRequestId()}, err
 }
 
-// retry is run for a save that may already have taken effect. Once the owner has
+// retryCommit is run for a save that may already have taken effect. Once the owner has
 // forgotten its request ID, the file's versions tell instead.
-func (s *save) retry(ctx context.Context) error {
+func (s *save) retryCommit(ctx context.Context) error {
 	if s.requestID == nil {
 		return s.runAsNewRequest(ctx)
 	}
-	_, err := s.run(ctx)
+	_, err := s.commitContent(ctx)
 	if kind := core.GetKind(err); kind != core.KindRequestExpired && kind != core.KindLeaseEnded {
 		return err
 	}
@@ -101,6 +101,6 @@ func (s *save) runAsNewRequest(ctx context.Context) error {
 	if s.requestID = nil; s.request.GetLink() != nil {
 		s.request.Inode = 0 // A later commit of the same draft may have used the ID.
 	}
-	_, err := s.run(ctx)
+	_, err := s.commitContent(ctx)
 	return err
 }

@@ -118,8 +118,8 @@ type save struct {
 	isInlineRefused bool
 }
 
-// run commits the content. The store must have an observation.
-func (s *save) run(ctx context.Context) (*pb.MutationResult, error) {
+// commitContent commits the content. The store must have an observation.
+func (s *save) commitContent(ctx context.Context) (*pb.MutationResult, error) {
 	for {
 		lease, err := s.store.client.getLease(ctx)
 		if err == nil && s.checkLease != nil {
@@ -155,7 +155,7 @@ func (s *save) runUnderLease(ctx context.Context, lease *metaclient.Lease) (*pb.
 		if err != nil {
 			return nil, err
 		}
-		result, err := s.send(ctx, lease, requestID, version)
+		result, err := s.sendCommit(ctx, lease, requestID, version)
 		if err == nil {
 			s.content.MarkCommitted(version)
 			return result, nil
@@ -231,8 +231,8 @@ func isRefusal(err error) bool {
 	}
 }
 
-// send repeats one commit, under one request ID, until it has an outcome or ctx ends.
-func (s *save) send(ctx context.Context, lease *metaclient.Lease, requestID *pb.RequestId, version *pb.Version) (*pb.MutationResult, error) {
+// sendCommit repeats one commit, under one request ID, until it has an outcome or ctx ends.
+func (s *save) sendCommit(ctx context.Context, lease *metaclient.Lease, requestID *pb.RequestId, version *pb.Version) (*pb.MutationResult, error) {
 	request := proto.CloneOf(s.request)
 	request.Version.Size, request.Version.Chunks = version.GetSize(), version.GetChunks()
 	mutation := &pb.Mutation{

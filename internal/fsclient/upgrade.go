@@ -100,6 +100,6 @@ func (c *Client) upgradeFile(ctx context.Context, inode *pb.Inode, destinationPa
 	if err := attempt.content.Truncate(ctx, int64(version.GetSize())); err != nil {
 		return err
 	}
-	_, err = attempt.run(ctx)
+	_, err = attempt.commitContent(ctx)
 	return err
 }

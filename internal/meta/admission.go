@@ -50,8 +50,8 @@ func (c *counter) add(key uint64, delta int) int {
 	return count
 }
 
-// admit waits for the turn of a mutation. The caller must call release when it completes.
-func (q *admissionQueue) admit(ctx context.Context, key flow) (release func(), err error) {
+// admitMutation waits for the turn of a mutation. The caller must call release when it completes.
+func (q *admissionQueue) admitMutation(ctx context.Context, key flow) (release func(), err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.pendingByLease[key.lease] >= maxPendingCount {

@@ -14,7 +14,7 @@ import (
 func fillQueue(t *testing.T, queue *admissionQueue, key flow, count int) (releases []func()) {
 	t.Helper()
 	for range count {
-		release, err := queue.admit(t.Context(), key)
+		release, err := queue.admitMutation(t.Context(), key)
 		require.NoError(t, err)
 		releases = append(releases, release)
 	}
@@ -29,7 +29,7 @@ func TestBurstDoesNotDelayQuietClientOrDirectory(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, err := queue.admit(ctx, burst)
+		_, err := queue.admitMutation(ctx, burst)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 
 		releases = append(releases, fillQueue(t, &queue, flow{lease: 2, inode: 10}, 1)...)
@@ -54,7 +54,7 @@ func TestBulkFlowsAreServedRoundRobin(t *testing.T) {
 		admitted := make(chan flow)
 		for _, key := range []flow{first, first, first, second, second} {
 			go func() {
-				if _, err := queue.admit(t.Context(), key); err == nil {
+				if _, err := queue.admitMutation(t.Context(), key); err == nil {
 					admitted <- key
 				}
 			}()
@@ -73,12 +73,12 @@ func TestTinyFramesCannotSpendTheManifestsInlineBudget(t *testing.T) {
 	acceptedBytes := 0
 	for step := range seconds * 1000 {
 		now = now.Add(time.Millisecond)
-		if budget.spend(now, flow{lease: 1, inode: 10}, frameSize) == nil {
+		if budget.consumeBytes(now, flow{lease: 1, inode: 10}, frameSize) == nil {
 			acceptedBytes += frameSize
 		}
 		if step%1000 == 999 {
 			for _, key := range []flow{{lease: 2, inode: 20}, {lease: 1, inode: 30}, {lease: 3, inode: 10}} {
-				require.NoError(t, budget.spend(now, key, core.MaxInlineSize), "flow %v", key)
+				require.NoError(t, budget.consumeBytes(now, key, core.MaxInlineSize), "flow %v", key)
 			}
 		}
 	}

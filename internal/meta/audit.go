@@ -32,7 +32,7 @@ type auditEntry struct {
 	Error       string          `json:"error,omitempty"`
 }
 
-func (l *auditLog) append(entry auditEntry, event string, cause error) error {
+func (l *auditLog) appendEntry(entry auditEntry, event string, cause error) error {
 	entry.Time, entry.Event = time.Now().UTC(), event
 	if cause != nil {
 		entry.Error = cause.Error()
@@ -58,14 +58,14 @@ func (l *auditLog) append(entry auditEntry, event string, cause error) error {
 func (s *server) submitAudited(ctx context.Context, identity transport.Identity, mutation *pb.Mutation, refusal error) (*pb.MutationResult, error) {
 	entry := auditEntry{Certificate: identity.Name, Action: describeOperation(mutation).name}
 	if refusal != nil {
-		_ = s.auditLog.append(entry, "refused", refusal)
+		_ = s.auditLog.appendEntry(entry, "refused", refusal)
 		return nil, refusal
 	}
 	request, err := protojson.Marshal(mutation)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.auditLog.append(auditEntry{Certificate: entry.Certificate, Action: entry.Action, Request: request}, "requested", nil); err != nil {
+	if err := s.auditLog.appendEntry(auditEntry{Certificate: entry.Certificate, Action: entry.Action, Request: request}, "requested", nil); err != nil {
 		return nil, err
 	}
 	result, err := s.replicator.Submit(ctx, mutation)
@@ -73,6 +73,6 @@ func (s *server) submitAudited(ctx context.Context, identity transport.Identity,
 	if err != nil {
 		event = "failed"
 	}
-	_ = s.auditLog.append(entry, event, err)
+	_ = s.auditLog.appendEntry(entry, event, err)
 	return result, err
 }

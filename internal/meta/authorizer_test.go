@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -33,7 +34,7 @@ func TestMountCannotLeaveItsSubtree(t *testing.T) {
 		{Query: &pb.Query_Resolve{Resolve: &pb.ResolveQuery{Start: 1, Names: [][]byte{[]byte("shows"), []byte("kestrel2")}}}},
 	} {
 		_, err := mount.client.QueryOne(mount.ctx, query)
-		requireKind(t, core.KindPermission, err, query)
+		coretest.RequireKind(t, core.KindPermission, err, query)
 	}
 	for _, mutation := range []*pb.Mutation{
 		mount.newCommit(site.findLink("/shows/new")),
@@ -44,10 +45,10 @@ func TestMountCannotLeaveItsSubtree(t *testing.T) {
 		{Operation: &pb.Mutation_RemoveEntry{RemoveEntry: &pb.RemoveEntry{Link: site.findLink("/shows/kestrel2/secret")}}},
 		{Operation: &pb.Mutation_SetAttributes{SetAttributes: &pb.SetAttributes{Inode: secret}}},
 	} {
-		requireKind(t, core.KindPermission, mount.mutate(mutation), mutation)
+		coretest.RequireKind(t, core.KindPermission, mount.submitMutation(mutation), mutation)
 	}
 	err := mount.client.Watch(mount.ctx, &pb.WatchRequest{Path: []byte("/shows/kestrel/..")}, nil)
-	requireKind(t, core.KindPermission, err, "watch")
+	coretest.RequireKind(t, core.KindPermission, err, "watch")
 }
 
 func TestReadOnlyMountCannotWrite(t *testing.T) {
@@ -55,8 +56,8 @@ func TestReadOnlyMountCannotWrite(t *testing.T) {
 	site := startSite(t, 1)
 	site.createFiles("/frame")
 	mount := connectClient(t, site.IssueEndpoint(transport.Identity{Name: "review", Role: config.RoleMount, Site: 1, ReadOnly: true}))
-	requireKind(t, core.KindReadOnly, mount.mutate(mount.newCommit(mount.findLink("/new"))), "commit")
-	requireKind(t, core.KindReadOnly, mount.mutate(mount.newRename("/frame", "/new")), "rename")
+	coretest.RequireKind(t, core.KindReadOnly, mount.submitMutation(mount.newCommit(mount.findLink("/new"))), "commit")
+	coretest.RequireKind(t, core.KindReadOnly, mount.submitMutation(mount.newRename("/frame", "/new")), "rename")
 }
 
 func TestOnlyAdministratorsChangeTheClusterAndAreAudited(t *testing.T) {
@@ -74,9 +75,9 @@ func TestOnlyAdministratorsChangeTheClusterAndAreAudited(t *testing.T) {
 		{Operation: &pb.Mutation_EndLease{EndLease: &pb.EndLease{Leases: []uint64{uint64(site.lease.ID())}}}},
 		{RequestId: site.lease.BeginRequest(), Operation: &pb.Mutation_Flush{Flush: &pb.Flush{}}},
 	} {
-		requireKind(t, core.KindPermission, mount.mutate(mutation), mutation)
+		coretest.RequireKind(t, core.KindPermission, mount.submitMutation(mutation), mutation)
 	}
-	require.NoError(t, site.mutate(applyPolicy))
+	require.NoError(t, site.submitMutation(applyPolicy))
 
 	auditLog, err := os.ReadFile(filepath.Join(site.GetNode("lon-meta-1").DataDirectory, "audit.log"))
 	require.NoError(t, err)
@@ -89,19 +90,19 @@ func TestOversizedAndMalformedRequestsAreRefused(t *testing.T) {
 	t.Parallel()
 	site := startSite(t, 1)
 	_, err := site.client.QueryOne(site.ctx, &pb.Query{Query: &pb.Query_List{List: &pb.ListQuery{Directory: 1, Limit: core.MaxListCount + 1}}})
-	requireKind(t, core.KindTooLarge, err, "listing")
+	coretest.RequireKind(t, core.KindTooLarge, err, "listing")
 	_, err = site.client.QueryOne(site.ctx, &pb.Query{})
-	requireKind(t, core.KindUnsupported, err, "empty query")
+	coretest.RequireKind(t, core.KindUnsupported, err, "empty query")
 	_, err = site.client.CheckChunks(site.ctx, 1, make([]*pb.ChunkStamp, core.MaxListCount+1))
-	requireKind(t, core.KindTooLarge, err, "chunk check")
-	requireKind(t, core.KindInvalid, site.mutate(site.newCommit(&pb.Link{Parent: 1, Name: []byte("a/b")})), "name with a slash")
+	coretest.RequireKind(t, core.KindTooLarge, err, "chunk check")
+	coretest.RequireKind(t, core.KindInvalid, site.submitMutation(site.newCommit(&pb.Link{Parent: 1, Name: []byte("a/b")})), "name with a slash")
 
 	// An operation with no field set must not stop the state machine.
 	fields := (&pb.Mutation{}).ProtoReflect().Descriptor().Oneofs().ByName("operation").Fields()
 	for index := range fields.Len() {
 		mutation := &pb.Mutation{}
 		mutation.ProtoReflect().Mutable(fields.Get(index))
-		require.NotEqual(t, core.KindUnavailable, core.GetKind(site.mutate(mutation)), mutation)
+		require.NotEqual(t, core.KindUnavailable, core.GetKind(site.submitMutation(mutation)), mutation)
 	}
 	site.createFiles("/frame")
 }

@@ -25,13 +25,13 @@ type directoryChange struct {
 	directory core.InodeID
 }
 
-func (l *directoryLog) reset(index uint64) {
+func (l *directoryLog) resetToIndex(index uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.changes, l.startIndex = nil, index
 }
 
-func (l *directoryLog) append(index uint64, directories []core.InodeID) {
+func (l *directoryLog) appendChanges(index uint64, directories []core.InodeID) {
 	if len(directories) == 0 {
 		return
 	}

@@ -10,9 +10,9 @@ import (
 
 func TestDirectoryLogNeverOmitsAChange(t *testing.T) {
 	var log directoryLog
-	log.reset(10)
-	log.append(11, []core.InodeID{1, 2})
-	log.append(13, []core.InodeID{3})
+	log.resetToIndex(10)
+	log.appendChanges(11, []core.InodeID{1, 2})
+	log.appendChanges(13, []core.InodeID{3})
 
 	directories, isComplete := log.listChanges(10, 12)
 	require.True(t, isComplete)
@@ -25,7 +25,7 @@ func TestDirectoryLogNeverOmitsAChange(t *testing.T) {
 	_, isComplete = log.listChanges(20, 13)
 	require.False(t, isComplete, "an index from before a restore says nothing of this state")
 
-	log.append(14, make([]core.InodeID, directoryLogLength-2))
+	log.appendChanges(14, make([]core.InodeID, directoryLogLength-2))
 	_, isComplete = log.listChanges(10, 14)
 	require.False(t, isComplete, "one change of index 11 was evicted")
 	_, isComplete = log.listChanges(11, 14)

@@ -37,8 +37,8 @@ func newInlineBudget() *inlineBudget {
 	return &inlineBudget{site: rate.NewLimiter(inlineBytesPerSecond, 3*inlineReserve), flows: flows}
 }
 
-// spend takes byteCount from the budget, or fails with KindInlineRefused.
-func (b *inlineBudget) spend(now time.Time, key flow, byteCount int) error {
+// consumeBytes takes byteCount from the budget, or fails with KindInlineRefused.
+func (b *inlineBudget) consumeBytes(now time.Time, key flow, byteCount int) error {
 	if byteCount == 0 {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -37,16 +38,16 @@ func TestEveryReplicaRelaysOnlyValidRenewalsToTheLeader(t *testing.T) {
 	require.Equal(t, make([]error, 3), callEveryNode(config.AdminName, renewLease))
 	require.Contains(t, site.stopByName, response.GetLeader())
 	for _, err := range callEveryNode("lon-mount", renewLease) {
-		requireKind(t, core.KindPermission, err, "another certificate's lease")
+		coretest.RequireKind(t, core.KindPermission, err, "another certificate's lease")
 	}
 	for _, err := range callEveryNode("lon-mount", func(client pb.MetaClient) error {
 		_, err := client.RelayRenewals(site.ctx, &pb.RelayRenewalsRequest{Renewals: []*pb.RenewLeaseRequest{renewal}})
 		return err
 	}) {
-		requireKind(t, core.KindPermission, err, "a mount that relays")
+		coretest.RequireKind(t, core.KindPermission, err, "a mount that relays")
 	}
 	require.NoError(t, site.lease.End(site.ctx))
 	for _, err := range callEveryNode(config.AdminName, renewLease) {
-		requireKind(t, core.KindLeaseEnded, err, "an ended lease")
+		coretest.RequireKind(t, core.KindLeaseEnded, err, "an ended lease")
 	}
 }

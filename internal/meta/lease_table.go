@@ -64,8 +64,8 @@ func (t *leaseTable) recordRenewal(renewal *pb.RenewLeaseRequest) {
 	t.leases[core.LeaseID(renewal.GetLease())] = leaseState{renewal: renewal}
 }
 
-// tick ages activeLeases, which are the site's leases at current, and forgets all others.
-func (t *leaseTable) tick(activeLeases []*pb.Lease, current position) *leaseReport {
+// advanceClock ages activeLeases, which are the site's leases at current, and forgets all others.
+func (t *leaseTable) advanceClock(activeLeases []*pb.Lease, current position) *leaseReport {
 	states := t.ageLeases(activeLeases)
 	report := &leaseReport{leaseCount: len(states), purgedPolicyRevision: math.MaxUint64}
 	pinsIndex := current.index

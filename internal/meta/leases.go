@@ -76,7 +76,7 @@ func (s *server) buildLeaseReport(table *leaseTable) (report *leaseReport, err e
 		if err != nil {
 			return err
 		}
-		report = table.tick(leases, position{index: index, vector: vector})
+		report = table.advanceClock(leases, position{index: index, vector: vector})
 		// A version that is current now was not released within pinVector, so other sites need not hear of it.
 		report.pins = slices.DeleteFunc(report.pins, func(pin *pb.Pin) bool {
 			inode, err := view.GetInode(core.InodeID(pin.GetInode()), false)

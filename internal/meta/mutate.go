@@ -40,14 +40,14 @@ func (s *server) executeMutation(ctx context.Context, identity transport.Identit
 		mutationFlow.inode = operation.inodes[0]
 	}
 	// The client keeps the request ID after this refusal, so refusing a retry cannot commit twice.
-	if err := s.inlineBudget.spend(time.Now(), mutationFlow, countInlineBytes(mutation.GetCommitFile())); err != nil {
+	if err := s.inlineBudget.consumeBytes(time.Now(), mutationFlow, countInlineBytes(mutation.GetCommitFile())); err != nil {
 		return nil, err
 	}
 	queue := &s.localAdmission
 	if mutation.GetDurable() {
 		queue = &s.durableAdmission
 	}
-	release, err := queue.admit(ctx, mutationFlow)
+	release, err := queue.admitMutation(ctx, mutationFlow)
 	if err != nil {
 		return nil, err
 	}

@@ -56,13 +56,8 @@ type server struct {
 	renewals renewalRelay
 }
 
-// Run runs the meta node of endpoint, after a normal start, until ctx ends.
-func Run(ctx context.Context, endpoint *transport.Endpoint) error {
-	return RunWithOptions(ctx, endpoint, Options{})
-}
-
-// RunWithOptions runs the meta node of endpoint until ctx ends.
-func RunWithOptions(ctx context.Context, endpoint *transport.Endpoint, options Options) error {
+// Run runs the meta node of endpoint until ctx ends.
+func Run(ctx context.Context, endpoint *transport.Endpoint, options Options) error {
 	s, err := openServer(endpoint, options)
 	if err != nil {
 		return err

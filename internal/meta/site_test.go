@@ -36,7 +36,7 @@ func startSite(t *testing.T, metaCount int) *testSite {
 	site := &testSite{Cluster: transporttest.NewCluster(t, transporttest.Options{MetaCount: metaCount, VolumeCount: 2}), stopByName: map[string]func(){}}
 	for _, node := range site.Config().ListNodes(1, config.RoleMeta) {
 		endpoint := site.NewEndpoint(node.Name)
-		site.stopByName[node.Name] = site.Start(func(ctx context.Context) error { return Run(ctx, endpoint) })
+		site.stopByName[node.Name] = site.Start(func(ctx context.Context) error { return Run(ctx, endpoint, Options{}) })
 	}
 	site.testClient = connectClient(t, site.NewEndpoint(config.AdminName))
 	return site
@@ -53,7 +53,7 @@ func connectClient(t *testing.T, endpoint *transport.Endpoint) *testClient {
 	return &testClient{t: t, ctx: ctx, client: client, lease: lease}
 }
 
-func (c *testClient) mutate(mutation *pb.Mutation) error {
+func (c *testClient) submitMutation(mutation *pb.Mutation) error {
 	_, err := c.lease.Mutate(c.ctx, mutation)
 	return err
 }
@@ -75,7 +75,7 @@ func (c *testClient) createDirectories(paths ...string) {
 	for _, absolutePath := range paths {
 		inode, _ := c.lease.AllocateInode()
 		request := &pb.CreateInode{Link: c.findLink(absolutePath), Inode: uint64(inode), Type: pb.FileType_FILE_TYPE_DIRECTORY}
-		require.NoError(c.t, c.mutate(&pb.Mutation{Operation: &pb.Mutation_CreateInode{CreateInode: request}}))
+		require.NoError(c.t, c.submitMutation(&pb.Mutation{Operation: &pb.Mutation_CreateInode{CreateInode: request}}))
 	}
 }
 
@@ -88,7 +88,7 @@ func (c *testClient) newCommit(link *pb.Link) *pb.Mutation {
 func (c *testClient) createFiles(paths ...string) {
 	c.t.Helper()
 	for _, absolutePath := range paths {
-		require.NoError(c.t, c.mutate(c.newCommit(c.findLink(absolutePath))))
+		require.NoError(c.t, c.submitMutation(c.newCommit(c.findLink(absolutePath))))
 	}
 }
 
@@ -96,9 +96,4 @@ func (c *testClient) newRename(source, destination string) *pb.Mutation {
 	c.t.Helper()
 	request := &pb.RenameEntry{Source: c.findLink(source), Destination: c.findLink(destination)}
 	return &pb.Mutation{Operation: &pb.Mutation_RenameEntry{RenameEntry: request}}
-}
-
-func requireKind(t *testing.T, expected core.ErrorKind, err error, subject any) {
-	t.Helper()
-	require.Equal(t, expected, core.GetKind(err), "%v: err = %v", subject, err)
 }

@@ -42,9 +42,9 @@ func (m *stateMachine) Publish(index uint64, untypedResults []any) {
 		result, _ := untypedResult.(*namespace.Result)
 		results = append(results, result)
 		if result.StateReplaced {
-			m.directoryLog.reset(index)
+			m.directoryLog.resetToIndex(index)
 		}
-		m.directoryLog.append(index, result.ChangedDirectories)
+		m.directoryLog.appendChanges(index, result.ChangedDirectories)
 		hasRecords = hasRecords || len(result.Records) > 0
 	}
 	m.observeResults(results)
@@ -54,7 +54,7 @@ func (m *stateMachine) Publish(index uint64, untypedResults []any) {
 }
 
 func (m *stateMachine) Reset(reader pebble.Reader, index uint64) error {
-	m.directoryLog.reset(index)
+	m.directoryLog.resetToIndex(index)
 	if err := m.machine.Reset(reader); err != nil {
 		return err
 	}

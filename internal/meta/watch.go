@@ -49,7 +49,7 @@ func (s *server) Watch(request *pb.WatchRequest, stream pb.Meta_WatchServer) err
 			err = w.emitBatch(batch)
 		}
 		if err == nil && (len(w.events) > 0 || time.Since(lastSendTime) >= watchHeartbeatInterval) {
-			err, lastSendTime = w.flush(), time.Now()
+			err, lastSendTime = w.flushEvents(), time.Now()
 		}
 		if err != nil {
 			return err
@@ -109,11 +109,11 @@ func (w *watcher) emitBatch(batch []recordEvents) error {
 	for _, item := range batch {
 		var lastEvent *pb.WatchEvent
 		emit := func(event *pb.WatchEvent) (err error) {
-			if !w.filter.apply(event) {
+			if !w.filter.filterEvent(event) {
 				return nil
 			}
 			if len(w.events) >= core.MaxQueryCount {
-				err = w.flush()
+				err = w.flushEvents()
 			}
 			event.Cursor, lastEvent = formatCursor(w.vector), event
 			w.events = append(w.events, event)
@@ -156,7 +156,7 @@ func (w *watcher) expandEvent(event *pb.WatchEvent, emit func(*pb.WatchEvent) er
 	return emit(event)
 }
 
-func (w *watcher) flush() error {
+func (w *watcher) flushEvents() error {
 	events := w.events
 	w.events = nil
 	return w.send(&pb.WatchResponse{Events: events, Cursor: formatCursor(w.vector)})

@@ -69,7 +69,7 @@ type watchFilter struct {
 	root, pattern string
 }
 
-func (f watchFilter) matches(absolutePath string) bool {
+func (f watchFilter) matchesPath(absolutePath string) bool {
 	if !core.IsWithin(absolutePath, f.root) {
 		return false
 	}
@@ -85,16 +85,16 @@ func (f watchFilter) needsDescendants(directoryPath string) bool {
 	return core.IsWithin(f.root, directoryPath)
 }
 
-// apply reports whether the watcher gets event. It rewrites a rename from outside
+// filterEvent reports whether the watcher gets event. It rewrites a rename from outside
 // root as a save, and a rename to a path that is not selected as a removal.
-func (f watchFilter) apply(event *pb.WatchEvent) bool {
+func (f watchFilter) filterEvent(event *pb.WatchEvent) bool {
 	switch {
-	case f.matches(string(event.GetPath())):
+	case f.matchesPath(string(event.GetPath())):
 		if event.GetType() == pb.WatchEventType_WATCH_EVENT_TYPE_RENAMED && !core.IsWithin(string(event.GetPreviousPath()), f.root) {
 			event.Type, event.PreviousPath = pb.WatchEventType_WATCH_EVENT_TYPE_SAVED, nil
 		}
 		return true
-	case f.matches(string(event.GetPreviousPath())):
+	case f.matchesPath(string(event.GetPreviousPath())):
 		event.Type, event.Path, event.PreviousPath = pb.WatchEventType_WATCH_EVENT_TYPE_REMOVED, event.GetPreviousPath(), nil
 		return true
 	default:

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -39,7 +40,7 @@ func TestWatchResumesWithoutGapsAfterTheLeaderStops(t *testing.T) {
 	_, cursors := site.readEvents(newRequest(""), 0)
 
 	site.createFiles("/shots/frame.exr", "/shots/a.tmp", "/other.json", "/staging/v2/c.json")
-	require.NoError(t, site.mutate(site.newRename("/shots/a.tmp", "/shots/a.json")))
+	require.NoError(t, site.submitMutation(site.newRename("/shots/a.tmp", "/shots/a.json")))
 	site.createFiles("/shots/b.json")
 	events, cursors := site.readEvents(newRequest(cursors[0]), 2)
 	require.Equal(t, []string{"RENAMED /shots/a.json", "SAVED /shots/b.json"}, events)
@@ -47,11 +48,11 @@ func TestWatchResumesWithoutGapsAfterTheLeaderStops(t *testing.T) {
 	status, err := site.client.GetLeaderStatus(site.ctx)
 	require.NoError(t, err)
 	site.stopByName[status.GetLeader()]()
-	require.NoError(t, site.mutate(site.newRename("/shots/b.json", "/b.json")))
+	require.NoError(t, site.submitMutation(site.newRename("/shots/b.json", "/b.json")))
 	events, cursors = site.readEvents(newRequest(cursors[0]), 2)
 	require.Equal(t, []string{"SAVED /shots/b.json", "REMOVED /shots/b.json"}, events)
 
-	require.NoError(t, site.mutate(site.newRename("/staging", "/shots/sh010")))
+	require.NoError(t, site.submitMutation(site.newRename("/staging", "/shots/sh010")))
 	events, _ = site.readEvents(newRequest(cursors[1]), 1)
 	require.Equal(t, []string{"SAVED /shots/sh010/v2/c.json"}, events)
 }
@@ -63,7 +64,7 @@ func FuzzParseCursor(f *testing.F) {
 	f.Fuzz(func(t *testing.T, cursor string) {
 		vector, err := parseCursor(cursor)
 		if err != nil {
-			requireKind(t, core.KindInvalid, err, cursor)
+			coretest.RequireKind(t, core.KindInvalid, err, cursor)
 			return
 		}
 		reparsed, err := parseCursor(formatCursor(vector))

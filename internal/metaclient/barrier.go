@@ -162,7 +162,7 @@ func (c *Client) exchangeBatch(ctx context.Context, connection *grpc.ClientConn,
 		stream.ctx, stream.cancel = context.WithCancel(c.lifetime)
 	}
 	stopCancellation := context.AfterFunc(ctx, stream.close)
-	response, err := stream.exchange(request)
+	response, err := stream.exchangeMessages(request)
 	if stopCancellation() && err == nil {
 		stream = c.swapIdleStream(stream)
 	}
@@ -180,7 +180,7 @@ func (c *Client) exchangeOnIdleStream(request *pb.ReadRequest) *pb.ReadResponse 
 		return nil
 	}
 	timer := time.AfterFunc(hedgeDelay, stream.close)
-	response, err := stream.exchange(request)
+	response, err := stream.exchangeMessages(request)
 	if !timer.Stop() || err != nil {
 		stream.close()
 		c.replica.name.Store("")
@@ -203,7 +203,7 @@ func (s *readStream) close() {
 	}
 }
 
-func (s *readStream) exchange(request *pb.ReadRequest) (response *pb.ReadResponse, err error) {
+func (s *readStream) exchangeMessages(request *pb.ReadRequest) (response *pb.ReadResponse, err error) {
 	if s.stream == nil {
 		if s.stream, err = pb.NewMetaClient(s.connection).Read(s.ctx); err != nil {
 			return nil, err

@@ -89,7 +89,7 @@ func TestMutationPassesAPausedLeaderWithItsRequestID(t *testing.T) {
 	result, err := client.Mutate(t.Context(), &pb.Mutation{RequestId: &pb.RequestId{Sequence: 42}})
 	require.NoError(t, err)
 	require.EqualValues(t, 42, result.GetIndex())
-	require.Equal(t, leaderNode, client.leader.get())
+	require.Equal(t, leaderNode, client.leader.getName())
 }
 
 func TestBatchedQueriesGetTheirOwnAnswersFromALaterBarrier(t *testing.T) {

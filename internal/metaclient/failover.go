@@ -45,7 +45,7 @@ func CallReplica[Response any](ctx context.Context, client *Client, call Call[Re
 // preferredNode is the name of the node that answered last.
 type preferredNode struct{ name atomic.Value }
 
-func (p *preferredNode) get() string {
+func (p *preferredNode) getName() string {
 	name, _ := p.name.Load().(string)
 	return name
 }
@@ -73,8 +73,8 @@ func (r *nodeRotation) recordFailure(node config.Node, err error) string {
 	return leader
 }
 
-// take removes the node called name if it is idle, and otherwise the one idle for longest.
-func (r *nodeRotation) take(name string) (config.Node, bool) {
+// takeNode removes the node called name if it is idle, and otherwise the one idle for longest.
+func (r *nodeRotation) takeNode(name string) (config.Node, bool) {
 	if len(r.idle) == 0 {
 		return config.Node{}, false
 	}
@@ -110,11 +110,11 @@ func callWithFailover[Response any](
 	attempts := make(chan attempt[Response], len(nodes))
 	rotation := &nodeRotation{idle: nodes}
 	startAttempt := func(name string) {
-		if node, ok := rotation.take(name); ok {
+		if node, ok := rotation.takeNode(name); ok {
 			go func() { attempts <- runAttempt(ctx, client.endpoint, node, call) }()
 		}
 	}
-	startAttempt(preferred.get())
+	startAttempt(preferred.getName())
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	lastFailure, nextName, retryDelay := "no response", "", minRetryDelay

@@ -162,7 +162,7 @@ func (l *Lease) renewPeriodically(ctx context.Context, pins *PinSet, index uint6
 // meanwhile. That risks no lease: a new leader gives each a full timeout.
 func (c *Client) renewLease(ctx context.Context, request *pb.RenewLeaseRequest) (*pb.RenewLeaseResponse, error) {
 	call := bindRequest(pb.MetaClient.RenewLease, request)
-	if replica, err := c.Config().FindNode(c.replica.get()); err == nil {
+	if replica, err := c.Config().FindNode(c.replica.getName()); err == nil {
 		attemptContext, cancel := context.WithTimeout(ctx, core.LeaseRenewInterval)
 		defer cancel()
 		if result := runAttempt(attemptContext, c.endpoint, replica, call); !isNodeFailure(result.err) {

@@ -31,7 +31,7 @@ func (s *PinSet) TryAdd(pin Pin, index uint64) bool {
 	if index < s.reportedIndex && s.counts[pin] == 0 {
 		return false
 	}
-	s.increment(pin)
+	s.incrementCount(pin)
 	return true
 }
 
@@ -40,10 +40,10 @@ func (s *PinSet) TryAdd(pin Pin, index uint64) bool {
 func (s *PinSet) Add(pin Pin) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.increment(pin)
+	s.incrementCount(pin)
 }
 
-func (s *PinSet) increment(pin Pin) {
+func (s *PinSet) incrementCount(pin Pin) {
 	if s.counts == nil {
 		s.counts = map[Pin]int{}
 	}

@@ -15,7 +15,7 @@ import (
 // order, with the leader last. The first is its home replica. So readers spread evenly,
 // leave the leader to the writers, and always fail over to the same few nodes.
 func (c *Client) rankNodes() []config.Node {
-	nodes, leader := c.endpoint.Config().ListNodes(c.site, config.RoleMeta), c.leader.get()
+	nodes, leader := c.endpoint.Config().ListNodes(c.site, config.RoleMeta), c.leader.getName()
 	getCost := func(node config.Node) uint64 {
 		if node.Name == leader {
 			return math.MaxUint64
@@ -29,7 +29,7 @@ func (c *Client) rankNodes() []config.Node {
 // listLeaderCandidates returns the voters, after the replica that the client reads from,
 // which can name the leader without a new connection.
 func (c *Client) listLeaderCandidates() (candidates []config.Node) {
-	replica := c.replica.get()
+	replica := c.replica.getName()
 	for _, node := range c.rankNodes() {
 		if node.Name == replica {
 			candidates = slices.Insert(candidates, 0, node)
@@ -43,7 +43,7 @@ func (c *Client) listLeaderCandidates() (candidates []config.Node) {
 // returnToHomeReplica moves later reads to the home replica if it passes a barrier in time.
 // Without it, a replica that was added or restarted would get no share of running clients.
 func (c *Client) returnToHomeReplica(ctx context.Context) {
-	nodes, replica := c.rankNodes(), c.replica.get()
+	nodes, replica := c.rankNodes(), c.replica.getName()
 	if replica == "" || len(nodes) == 0 || nodes[0].Name == replica {
 		return
 	}

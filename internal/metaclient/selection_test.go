@@ -29,7 +29,7 @@ func TestReadsReturnToTheHomeReplicaOnlyIfItAnswers(t *testing.T) {
 		initialStream := client.idleStream
 		require.Eventually(t, func() bool {
 			client.returnToHomeReplica(t.Context())
-			return client.replica.get() == expectedName
+			return client.replica.getName() == expectedName
 		}, time.Minute, time.Millisecond)
 		_, _, err = client.Query(t.Context())
 		require.NoError(t, err)

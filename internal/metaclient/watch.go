@@ -29,7 +29,7 @@ func (c *Client) Watch(ctx context.Context, request *pb.WatchRequest, handle fun
 		if err != nil {
 			return err
 		}
-		for response := watch.first; err == nil; response, err = watch.receive() {
+		for response := watch.first; err == nil; response, err = watch.receiveResponse() {
 			if handleError := handle(response); handleError != nil {
 				watch.cancel()
 				return handleError
@@ -63,7 +63,7 @@ func (c *Client) openWatch(ctx context.Context, request *pb.WatchRequest) (*watc
 	return watch, err
 }
 
-func (w *watchStream) receive() (*pb.WatchResponse, error) {
+func (w *watchStream) receiveResponse() (*pb.WatchResponse, error) {
 	timer := time.AfterFunc(watchIdleTimeout, w.cancel)
 	defer timer.Stop()
 	response, err := w.stream.Recv()

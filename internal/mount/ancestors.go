@@ -112,7 +112,7 @@ func (fs *fileSystem) recordDirectoryLookupLocked(n *node, request entryRequest)
 func (fs *fileSystem) setChildLocked(parent *node, name string, child *node) {
 	previous := parent.directory.children[name]
 	if previous != nil && previous != child {
-		previous.displace()() // The reply itself makes the kernel drop the entry.
+		previous.displaceEntry()() // The reply itself makes the kernel drop the entry.
 	}
 	if child == nil {
 		return
@@ -140,9 +140,9 @@ func (n *node) removeChild(name string) *node {
 	return child
 }
 
-// displace unlinks a directory whose link is false. The caller calls the returned
+// displaceEntry unlinks a directory whose link is false. The caller calls the returned
 // function once the kernel has dropped the entry.
-func (n *node) displace() (confirmDropped func()) {
+func (n *node) displaceEntry() (confirmDropped func()) {
 	n.parent.directory.uncachedUntil = time.Now().Add(uncachedDuration)
 	n.parent.removeChild(n.name)
 	ctx, cancel := context.WithDeadline(context.Background(), n.directory.cachedUntil)
@@ -157,7 +157,7 @@ func (n *node) displace() (confirmDropped func()) {
 // on the parent's lock, which a request may hold, so it runs in the background.
 func (fs *fileSystem) dropEntryLocked(n *node) {
 	parentID, name, isCached := n.parent.id, n.name, time.Now().Before(n.directory.cachedUntil)
-	confirmDropped := n.displace()
+	confirmDropped := n.displaceEntry()
 	go func() {
 		if isCached {
 			fs.server.EntryNotify(parentID, name)

@@ -63,7 +63,7 @@ func Run(ctx context.Context, options Options) error {
 	if err := fs.addRoot(ctx); err != nil {
 		return err
 	}
-	return fs.serve(ctx)
+	return fs.serveRequests(ctx)
 }
 
 // prepareMountPoint detaches a mount whose process has died, and returns the absolute path.
@@ -128,7 +128,7 @@ func (fs *fileSystem) newMountOptions() *fuse.MountOptions {
 	}
 }
 
-func (fs *fileSystem) serve(ctx context.Context) error {
+func (fs *fileSystem) serveRequests(ctx context.Context) error {
 	server, err := fuse.NewServer(fs, fs.mountPoint, fs.newMountOptions())
 	if err != nil {
 		return fmt.Errorf("mount %s: %w", fs.mountPoint, cmp.Or(mountpoint.CheckAvailable(), err))

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -137,12 +138,6 @@ func setOneof[M proto.Message](container M, value proto.Message) M {
 	panic(fmt.Sprintf("%T has no field of type %T", container, value))
 }
 
-func requireKind(t testing.TB, expected core.ErrorKind, err error) {
-	t.Helper()
-	require.Error(t, err)
-	require.Equal(t, expected, core.GetKind(err), "error: %v", err)
-}
-
 func (s *testSite) newView() *View { return NewView(s.db) }
 
 func (s *testSite) getVector() core.Vector { return mustGet(s.newView().GetVector()) }
@@ -235,7 +230,7 @@ func (s *testSite) requireSuccess(operation proto.Message) *pb.MutationResult {
 func (s *testSite) requireRefusal(expected core.ErrorKind, operation proto.Message) {
 	s.t.Helper()
 	_, err := s.submitMutation(s.newMutation(operation))
-	requireKind(s.t, expected, err)
+	coretest.RequireKind(s.t, expected, err)
 }
 
 // statPath returns nil if path does not exist.

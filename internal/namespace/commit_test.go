@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -128,7 +129,7 @@ func TestMalformedCommitsAreRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			commit := s.newCommit("/file", s.newChunk("first", inlineLocations), s.newChunk("frame", lonVanLocations))
 			test.corrupt(commit.Version)
-			requireKind(t, test.expected, s.applyStep(s.newMutation(commit)).Refusal)
+			coretest.RequireKind(t, test.expected, s.applyStep(s.newMutation(commit)).Refusal)
 			require.Nil(t, s.statPath("/file"))
 		})
 	}

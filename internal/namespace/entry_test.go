@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -54,7 +55,7 @@ func TestRefusalsFollowPOSIX(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, err := s.submitMutation(s.newMutation(test.operation))
-			requireKind(t, test.expected, err)
+			coretest.RequireKind(t, test.expected, err)
 		})
 	}
 	c.requireConvergence()

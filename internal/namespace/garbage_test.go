@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/policy"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -129,7 +130,7 @@ func TestIncompleteScanGivesAnErrorInsteadOfAnAnswer(t *testing.T) {
 	require.ErrorIs(t, err, syscall.EIO)
 	require.Empty(t, verdicts)
 	_, err = NewView(failingReader{s.db, tableEntry}).Lookup(core.RootInode, []byte("frame"), true)
-	requireKind(t, core.KindInternal, err)
+	coretest.RequireKind(t, core.KindInternal, err)
 }
 
 func TestDropRequiresOwnerAndTwoConfirmedDomains(t *testing.T) {

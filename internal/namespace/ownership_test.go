@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -120,7 +121,7 @@ func TestHeirTakesWhatTheRetiredSiteOwnedOrWasBeingHanded(t *testing.T) {
 	c.van.makeDirectories("/owned")
 	c.van.saveFrame("/frame")
 	c.van.requireSuccess(c.van.newLock("/frame", pb.LockType_LOCK_TYPE_EXCLUSIVE, 0, 0))
-	requireKind(t, core.KindInvalid, c.mum.applyStep(&pb.RetireSite{Site: uint32(c.van.id), Heir: uint32(c.mum.id)}).Refusal)
+	coretest.RequireKind(t, core.KindInvalid, c.mum.applyStep(&pb.RetireSite{Site: uint32(c.van.id), Heir: uint32(c.mum.id)}).Refusal)
 
 	c.retireSite(c.van, c.mum)
 	c.lon.requireApply(&pb.TransferCommand{Inodes: []uint64{rootInode}, Site: uint32(c.van.id)})

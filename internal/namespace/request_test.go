@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -28,9 +29,9 @@ func TestRetryIsExactlyOnceAcrossOwners(t *testing.T) {
 func TestDuplicateOfRefusedUnlinkKeepsLaterFile(t *testing.T) {
 	s := newTestCluster(t).lon
 	unlink := s.newMutation(s.newRemove("/frame"))
-	requireKind(t, core.KindNotFound, s.applyStep(unlink).Refusal)
+	coretest.RequireKind(t, core.KindNotFound, s.applyStep(unlink).Refusal)
 	s.saveFrame("/frame")
-	requireKind(t, core.KindNotFound, s.applyStep(unlink).Refusal)
+	coretest.RequireKind(t, core.KindNotFound, s.applyStep(unlink).Refusal)
 	require.NotNil(t, s.statPath("/frame"))
 }
 
@@ -42,7 +43,7 @@ func TestCompletedRequestsAreTrimmedAndRefused(t *testing.T) {
 	second.RequestId.CompletedBelow = second.RequestId.Sequence
 	s.requireApply(second)
 	require.False(t, s.newView().hasKey(tableRequest.makeKey(s.lease.Id, first.RequestId.Sequence)))
-	requireKind(t, core.KindRequestExpired, s.applyStep(first).Refusal)
+	coretest.RequireKind(t, core.KindRequestExpired, s.applyStep(first).Refusal)
 }
 
 func TestLockHolderThatLostItsLeaseCannotCommit(t *testing.T) {
@@ -56,7 +57,7 @@ func TestLockHolderThatLostItsLeaseCannotCommit(t *testing.T) {
 	c.van.endLease()
 	c.replicateAll()
 	require.Nil(t, c.lon.requireSuccess(lock).ConflictingLock)
-	requireKind(t, core.KindLeaseEnded, c.lon.applyStep(commit).Refusal)
+	coretest.RequireKind(t, core.KindLeaseEnded, c.lon.applyStep(commit).Refusal)
 }
 
 func TestLeaseEndCommutesWithRequestsAtAnotherOwner(t *testing.T) {

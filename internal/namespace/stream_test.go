@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -36,10 +37,10 @@ func TestImportRejectsAlteredRecords(t *testing.T) {
 		require.Empty(t, result.Records)
 		return result.Refusal
 	}
-	requireKind(t, core.KindCorrupt, importAltered(func(r *pb.Record) { r.Effects = r.Effects[1:] }))
-	requireKind(t, core.KindCorrupt, importAltered(func(r *pb.Record) { r.InlineData[0][0]++ }))
-	requireKind(t, core.KindCorrupt, importAltered(func(r *pb.Record) { r.InlineData = nil }))
-	requireKind(t, core.KindUnsupported, importAltered(func(r *pb.Record) { r.Format++ }))
+	coretest.RequireKind(t, core.KindCorrupt, importAltered(func(r *pb.Record) { r.Effects = r.Effects[1:] }))
+	coretest.RequireKind(t, core.KindCorrupt, importAltered(func(r *pb.Record) { r.InlineData[0][0]++ }))
+	coretest.RequireKind(t, core.KindCorrupt, importAltered(func(r *pb.Record) { r.InlineData = nil }))
+	coretest.RequireKind(t, core.KindUnsupported, importAltered(func(r *pb.Record) { r.Format++ }))
 	require.NoError(t, importAltered(func(r *pb.Record) { r.PreviousHash[0]++ }), "expected a forked record to be skipped")
 }
 
@@ -60,9 +61,9 @@ func TestTrimmingKeepsUnstableAndRecentRecords(t *testing.T) {
 
 	c.lon.requireApply(&pb.StabilityCommand{TrimBeforeTime: c.now})
 	_, err := c.lon.newView().GetRecordsAfter(oldVector, math.MaxInt, 0)
-	requireKind(t, core.KindCursorExpired, err)
+	coretest.RequireKind(t, core.KindCursorExpired, err)
 	_, err = c.lon.newView().GetRecords(c.lon.id, oldVector.Get(c.lon.id), math.MaxInt, c.van.id)
-	requireKind(t, core.KindCursorExpired, err)
+	coretest.RequireKind(t, core.KindCursorExpired, err)
 
 	c.lon.restartMachine()
 	c.lon.saveFrame("/chained-to-the-trim-mark")
@@ -75,7 +76,7 @@ func (s *testSite) installFrom(donor *testSite) {
 		pairs, last, err := donor.newView().ExportState(afterKey, 200, s.id)
 		require.NoError(s.t, err)
 		s.requireApply(&pb.InstallCommand{First: afterKey == nil, Pairs: pairs, Last: last, Position: &pb.InstallPosition{PageIndex: index}})
-		requireKind(s.t, core.KindInvalid, s.applyStep(&pb.InstallCommand{Position: &pb.InstallPosition{PageIndex: index + 2}}).Refusal)
+		coretest.RequireKind(s.t, core.KindInvalid, s.applyStep(&pb.InstallCommand{Position: &pb.InstallPosition{PageIndex: index + 2}}).Refusal)
 		s.restartMachine()
 		afterKey, isLast = pairs[len(pairs)-1].Key, last
 	}
@@ -111,7 +112,7 @@ func TestRecoveringSiteOnlyImportsAndNeverReusesALease(t *testing.T) {
 	c.lon.installFrom(c.mum) // An old state, as from a backup.
 	c.lon.requireRefusal(core.KindUnavailable, &pb.GrantLease{})
 	_, err := c.lon.newView().CheckChunks(1, []*pb.ChunkStamp{{Id: chunk.Id}})
-	requireKind(t, core.KindUnavailable, err)
+	coretest.RequireKind(t, core.KindUnavailable, err)
 
 	c.lon.importFrom(c.van)
 	c.lon.requireApply(&pb.RecoveryCommand{})

@@ -51,18 +51,18 @@ type queuedEnvelope struct {
 // newLinkSet returns links that run until ctx ends.
 func newLinkSet(ctx context.Context, endpoint *transport.Endpoint) *linkSet {
 	var running sync.WaitGroup
-	startLink := func(l *link) { running.Go(func() { l.run(ctx, endpoint) }) }
+	startLink := func(l *link) { running.Go(func() { l.runSender(ctx, endpoint) }) }
 	return &linkSet{endpoint: endpoint, links: map[linkKey]*link{}, startLink: startLink, wait: running.Wait}
 }
 
 // Send implements protocol.Environment.
 func (s *linkSet) Send(site core.SiteID, node string, envelope *pb.Envelope) {
 	if node != "" {
-		s.getLink(node, envelope.GetChannel()).enqueue(envelope)
+		s.getLink(node, envelope.GetChannel()).enqueueEnvelope(envelope)
 		return
 	}
 	for _, voter := range listVoters(s.endpoint.Config(), site) {
-		s.getLink(voter.Name, envelope.GetChannel()).enqueue(envelope)
+		s.getLink(voter.Name, envelope.GetChannel()).enqueueEnvelope(envelope)
 	}
 }
 
@@ -75,7 +75,7 @@ func (s *linkSet) getLink(node string, channel uint32) *link {
 	return s.links[key]
 }
 
-func (l *link) enqueue(envelope *pb.Envelope) {
+func (l *link) enqueueEnvelope(envelope *pb.Envelope) {
 	if len(l.queue) == cap(l.queue) || l.queuedSize.Load() >= linkQueueSize {
 		droppedEnvelopes.Inc()
 		return
@@ -85,7 +85,7 @@ func (l *link) enqueue(envelope *pb.Envelope) {
 	l.queue <- queuedEnvelope{envelope, size}
 }
 
-func (l *link) run(ctx context.Context, endpoint *transport.Endpoint) {
+func (l *link) runSender(ctx context.Context, endpoint *transport.Endpoint) {
 	core.RunPeriodically(ctx, retryInterval, func() {
 		err := l.sendUntilError(ctx, endpoint)
 		slog.Debug("the stream to a peer ended", "node", l.node, "error", err)

@@ -164,7 +164,7 @@ func callEngine[T any](ctx context.Context, r *Replicator, start func(engine *pr
 	var cancel func()
 	finished := make(chan struct{})
 	current := r.runner.Load()
-	if current == nil || !current.enqueue(func() {
+	if current == nil || !current.enqueueEvent(func() {
 		cancel = start(current.engine, func(doneValue T, doneError error) {
 			value, err = doneValue, doneError
 			close(finished)
@@ -176,7 +176,7 @@ func callEngine[T any](ctx context.Context, r *Replicator, start func(engine *pr
 	case <-finished:
 		return value, err
 	case <-ctx.Done():
-		current.enqueue(func() {
+		current.enqueueEvent(func() {
 			if cancel != nil {
 				cancel()
 			}

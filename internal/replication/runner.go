@@ -159,20 +159,20 @@ func (r *runner) publishSummary() {
 	recordPeerMetrics(r.endpoint.Config(), peers)
 }
 
-func (r *runner) wake() {
+func (r *runner) wakeEventLoop() {
 	select {
 	case r.wakeup <- struct{}{}:
 	default:
 	}
 }
 
-// enqueue never blocks. If it returns true, event runs before the engine closes.
-func (r *runner) enqueue(event func()) bool {
+// enqueueEvent never blocks. If it returns true, event runs before the engine closes.
+func (r *runner) enqueueEvent(event func()) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !r.closed {
 		r.events = append(r.events, event)
-		r.wake()
+		r.wakeEventLoop()
 	}
 	return !r.closed
 }
@@ -187,10 +187,10 @@ func (r *runner) runEvents() {
 	}
 }
 
-func (r *runner) deliver(sender core.SiteID, envelope *pb.Envelope) {
+func (r *runner) deliverEnvelope(sender core.SiteID, envelope *pb.Envelope) {
 	select {
 	case r.deliveries <- delivery{sender, envelope}:
-		r.wake()
+		r.wakeEventLoop()
 	case <-r.stopping:
 	}
 }
@@ -209,7 +209,7 @@ func (r *runner) close() {
 func (r *runner) Propose(command *pb.Command, done func(*namespace.Result, error)) {
 	finish := func(value any, err error) {
 		result, _ := value.(*namespace.Result) // value is nil with an error.
-		r.enqueue(func() { done(result, err) })
+		r.enqueueEvent(func() { done(result, err) })
 	}
 	encoded, err := proto.Marshal(command)
 	if err != nil {

@@ -25,7 +25,7 @@ func (s peerService) Deliver(stream pb.Peer_DeliverServer) error {
 			return err
 		}
 		if current := s.replicator.runner.Load(); current != nil {
-			current.deliver(sender, envelope)
+			current.deliverEnvelope(sender, envelope)
 		}
 	}
 }

@@ -91,7 +91,7 @@ func (p *Predictor) BeginFile(name string, maxWindow int) bool {
 	}
 	if p.current != nil {
 		if index := slices.Index(p.current.names, name); index >= 0 {
-			p.advance(index, maxWindow)
+			p.advanceWindow(index, maxWindow)
 			return true
 		}
 	}
@@ -147,12 +147,12 @@ func (p *Predictor) startPrediction(name string, maxWindow int, listNext func(st
 	p.cancelPrediction()
 	p.current = &prediction{listNext: listNext, names: []string{name}, window: max(initialWindow, maxWindow/8) / 2}
 	p.current.ctx, p.current.cancel = context.WithCancel(p.lifetime)
-	p.advance(0, maxWindow)
+	p.advanceWindow(0, maxWindow)
 }
 
-// advance records that the reader began the predicted file at index. Names just
+// advanceWindow records that the reader began the predicted file at index. Names just
 // behind it are kept, because the threads of a reader begin files out of order.
-func (p *Predictor) advance(index, maxWindow int) {
+func (p *Predictor) advanceWindow(index, maxWindow int) {
 	current := p.current
 	if index < current.nextIndex {
 		return
@@ -163,7 +163,7 @@ func (p *Predictor) advance(index, maxWindow int) {
 	current.window = min(max(2*current.window, 1), max(slowStartLimit, current.hitCount), maxWindow)
 	if !current.isExtending && current.getShortfall() > 0 {
 		current.isExtending = true
-		go p.extend(current)
+		go p.extendPrediction(current)
 	}
 }
 
@@ -177,7 +177,7 @@ func (n *prediction) getShortfall() int {
 	return shortfall
 }
 
-func (p *Predictor) extend(current *prediction) {
+func (p *Predictor) extendPrediction(current *prediction) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for count := current.getShortfall(); count > 0; count = current.getShortfall() {

@@ -41,13 +41,13 @@ func (s *site) submitMutation(mutation *pb.Mutation, done completion) {
 	var attempt func()
 	finish := func(result *pb.MutationResult, err error) {
 		if core.GetKind(err) == core.KindUnavailable && s.now < deadline {
-			s.schedule(retryInterval, attempt)
+			s.scheduleEvent(retryInterval, attempt)
 			return
 		}
 		if s.now > deadline+retryInterval+maxTickInterval {
 			s.failf("%v took longer than its timeout of %v", mutation, saveTimeout)
 		}
-		s.schedule(0, func() {
+		s.scheduleEvent(0, func() {
 			s.activeCount--
 			done(result, err)
 		})
@@ -65,7 +65,7 @@ func (s *site) submitMutation(mutation *pb.Mutation, done completion) {
 				required, err = s.getView().GetRequiredObjects(mutation)
 				s.checkError(err)
 			}
-			current.step(func() { current.engine.Submit(mutation, required, deadline-s.now, finish) })
+			current.stepEngine(func() { current.engine.Submit(mutation, required, deadline-s.now, finish) })
 		}
 	}
 	attempt()
@@ -94,7 +94,7 @@ func (s *site) syncDirectory(directory core.InodeID, done completion) {
 		done(nil, errNoLeader)
 		return
 	}
-	current.step(func() {
+	current.stepEngine(func() {
 		current.engine.Sync(core.RemoteTimeout, func(unreachable []core.SiteID, err error) {
 			if err == nil {
 				err = protocol.CheckSynced(context.Background(), s.getView(), directory, unreachable)
@@ -103,13 +103,13 @@ func (s *site) syncDirectory(directory core.InodeID, done completion) {
 				s.countEvent("sync", "site", s.id, "unreachable", unreachable)
 				s.checkLog(directory, expectedLines)
 			}
-			s.schedule(0, func() { done(nil, err) })
+			s.scheduleEvent(0, func() { done(nil, err) })
 		})
 	})
 }
 
-// await runs the simulation until the operation that start begins has finished.
-func (s *simulation) await(start func(completion)) (result *pb.MutationResult, err error) {
+// awaitCompletion runs the simulation until the operation that start begins has finished.
+func (s *simulation) awaitCompletion(start func(completion)) (result *pb.MutationResult, err error) {
 	pending := errors.New("an operation has not finished")
 	start(func(doneResult *pb.MutationResult, doneError error) {
 		result, err, pending = doneResult, doneError, nil
@@ -119,11 +119,11 @@ func (s *simulation) await(start func(completion)) (result *pb.MutationResult, e
 }
 
 func (s *site) executeMutation(mutation *pb.Mutation) (*pb.MutationResult, error) {
-	return s.await(func(done completion) { s.submitMutation(mutation, done) })
+	return s.awaitCompletion(func(done completion) { s.submitMutation(mutation, done) })
 }
 
 func (c *client) executeRequest(mutation *pb.Mutation) (*pb.MutationResult, error) {
-	return c.await(func(done completion) { c.submitRequest(mutation, done) })
+	return c.awaitCompletion(func(done completion) { c.submitRequest(mutation, done) })
 }
 
 func newGrantLease() *pb.Mutation {
@@ -153,7 +153,7 @@ func (s *site) submitUntilSuccess(mutation *pb.Mutation) {
 		s.logEvent("response", "mutation", mutation, "error", err)
 		if err != nil && !s.retiring {
 			s.activeCount++
-			s.schedule(time.Second, func() {
+			s.scheduleEvent(time.Second, func() {
 				s.activeCount--
 				s.submitUntilSuccess(mutation)
 			})

@@ -20,15 +20,15 @@ func (s *simulation) startFaults() {
 	victim, delay := drawElement(s, s.sites), s.drawDuration(faultDuration/2)
 	switch s.random.IntN(6) {
 	case 0, 1:
-		s.schedule(delay, victim.injectRetirement)
+		s.scheduleEvent(delay, victim.injectRetirement)
 	case 2:
-		s.schedule(delay, victim.injectRetirement)
-		s.schedule(delay+s.drawDuration(2*time.Second), drawElement(s, s.sites).injectRetirement)
+		s.scheduleEvent(delay, victim.injectRetirement)
+		s.scheduleEvent(delay+s.drawDuration(2*time.Second), drawElement(s, s.sites).injectRetirement)
 	case 3, 4:
-		s.schedule(delay, victim.injectRestore)
+		s.scheduleEvent(delay, victim.injectRestore)
 	}
 	if s.drawChance(0.3) {
-		s.schedule(s.drawDuration(faultDuration/2), func() { s.addSite().startClients() })
+		s.scheduleEvent(s.drawDuration(faultDuration/2), func() { s.addSite().startClients() })
 	}
 }
 
@@ -49,7 +49,7 @@ func (s *site) injectTransientFault() {
 	}
 	fault := drawElement(s.simulation, faults)
 	s.countEvent(fault.name, "site", s.id, "duration", duration)
-	s.schedule(duration, fault.inject())
+	s.scheduleEvent(duration, fault.inject())
 }
 
 // replaceLeader elects a leader while its predecessor keeps running until stop is called.
@@ -89,10 +89,10 @@ func (s *site) injectRetirement() {
 	case 0:
 		s.destroy()
 	case 1:
-		s.schedule(s.drawDuration(faultDuration/2), s.isolateSite(s))
+		s.scheduleEvent(s.drawDuration(faultDuration/2), s.isolateSite(s))
 	}
 	for range 2 { // Two administrators, who may name different heirs.
-		s.administer(func() *pb.Mutation { return newRetireSite(s, drawElement(s.simulation, s.listSurvivors())) })
+		s.submitAdminMutation(func() *pb.Mutation { return newRetireSite(s, drawElement(s.simulation, s.listSurvivors())) })
 	}
 }
 
@@ -105,19 +105,19 @@ func (s *site) destroy() {
 	s.destroyed, s.retiring = true, true
 }
 
-// administer submits a mutation at random survivors until it succeeds.
-func (s *simulation) administer(newMutation func() *pb.Mutation) {
+// submitAdminMutation submits a mutation at random survivors until it succeeds.
+func (s *simulation) submitAdminMutation(newMutation func() *pb.Mutation) {
 	s.activeCount++
-	s.schedule(s.drawDuration(time.Second), func() {
+	s.scheduleEvent(s.drawDuration(time.Second), func() {
 		s.activeCount--
 		mutation, chosen := newMutation(), drawElement(s, s.listSurvivors())
 		chosen.submitMutation(mutation, func(_ *pb.MutationResult, err error) {
 			s.logEvent("response", "mutation", mutation, "error", err)
 			// A later retirement of the site that committed it can still void it, so it is repeated while faults last.
 			if err != nil {
-				s.administer(newMutation)
+				s.submitAdminMutation(newMutation)
 			} else if !s.faultsStopped {
-				s.schedule(5*time.Second, func() { s.administer(newMutation) })
+				s.scheduleEvent(5*time.Second, func() { s.submitAdminMutation(newMutation) })
 			}
 		})
 	})
@@ -128,7 +128,7 @@ func (s *simulation) addSite() *site {
 	s.countEvent("new site", "site", added.id)
 	added.electLeader()
 	added.startCollector()
-	s.administer(func() *pb.Mutation {
+	s.submitAdminMutation(func() *pb.Mutation {
 		return &pb.Mutation{Operation: &pb.Mutation_AddSite{AddSite: &pb.AddSite{Site: uint32(added.id), Name: added.getName()}}}
 	})
 	return added
@@ -137,7 +137,7 @@ func (s *simulation) addSite() *site {
 // injectRestore takes a backup now and restores it later.
 func (s *site) injectRestore() {
 	backup, position := s.createCheckpoint(), s.getStatus().Vector.Get(s.id)
-	s.schedule(s.drawDuration(drawElement(s.simulation, []time.Duration{2 * time.Second, faultDuration / 2})), func() {
+	s.scheduleEvent(s.drawDuration(drawElement(s.simulation, []time.Duration{2 * time.Second, faultDuration / 2})), func() {
 		// An unannounced restore is repairable only if no peer can accept the branch that it starts.
 		couldForkPeers := slices.ContainsFunc(s.sites, func(peer *site) bool { return peer.getStatus().Vector.Get(s.id) <= position })
 		s.restoreBackup(backup, couldForkPeers || s.drawChance(0.5))

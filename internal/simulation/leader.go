@@ -58,7 +58,7 @@ func (s *site) electLeader() {
 	s.leader = elected
 	s.logEvent("election", "site", s.id, "term", s.term)
 	s.scheduleRepeatedly(maxTickInterval, func() bool {
-		elected.step(func() {})
+		elected.stepEngine(func() {})
 		return !elected.stopped
 	})
 }
@@ -97,8 +97,8 @@ func (l *leader) stop() {
 	}
 }
 
-// step gives the engine one input.
-func (l *leader) step(input func()) {
+// stepEngine gives the engine one input.
+func (l *leader) stepEngine(input func()) {
 	if !l.stopped {
 		l.engine.SetUptime(l.now - l.startedAt)
 		input()
@@ -118,7 +118,7 @@ func (l *leader) Propose(command *pb.Command, done func(*namespace.Result, error
 	if l.drawChance(l.faultRate) {
 		maxDelay = 500 * time.Millisecond
 	}
-	l.schedule(l.drawDuration(maxDelay), l.commitOldestProposal)
+	l.scheduleEvent(l.drawDuration(maxDelay), l.commitOldestProposal)
 }
 
 func (l *leader) commitOldestProposal() {
@@ -129,10 +129,10 @@ func (l *leader) commitOldestProposal() {
 	l.proposals = l.proposals[1:]
 	result := l.commitCommand(oldest.command)
 	l.callbacks = append(l.callbacks, func() { oldest.done(result, nil) })
-	l.schedule(l.drawDuration(2*time.Millisecond), func() {
+	l.scheduleEvent(l.drawDuration(2*time.Millisecond), func() {
 		callback := l.callbacks[0]
 		l.callbacks = l.callbacks[1:]
-		l.step(callback)
+		l.stepEngine(callback)
 	})
 }
 

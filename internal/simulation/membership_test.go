@@ -15,7 +15,7 @@ func TestRetirementAdoptsTheLongestPrefix(t *testing.T) {
 	s.withholdStream(s.van, s.lon)
 	s.van.saveFile("frame")
 	s.van.destroy()
-	s.schedule(2*time.Second, func() { s.dropsMessage = nil })
+	s.scheduleEvent(2*time.Second, func() { s.dropsMessage = nil })
 	s.lon.requireAdministration(newRetireSite(s.van.site, s.syd.site))
 	require.NotNil(t, s.lon.findInode(newLink(s.van.directory, "frame")))
 	require.Equal(t, s.syd.id, s.lon.getOwner(s.van.directory))
@@ -82,11 +82,11 @@ func TestInvalidRetirementFencesNobody(t *testing.T) {
 }
 
 func TestNewSiteResumesItsCopyAfterAnOutage(t *testing.T) {
-	checkCopyResumes(t, func(added *site) { added.schedule(2*outageDuration, added.isolateSite(added)) })
+	checkCopyResumes(t, func(added *site) { added.scheduleEvent(2*outageDuration, added.isolateSite(added)) })
 }
 
 func TestNewSiteResumesItsCopyAfterALeaderChange(t *testing.T) {
-	checkCopyResumes(t, func(added *site) { added.schedule(0, func() { added.replaceLeader()() }) })
+	checkCopyResumes(t, func(added *site) { added.scheduleEvent(0, func() { added.replaceLeader()() }) })
 }
 
 // checkCopyResumes calls interrupt while a new site copies a state of several pages.

@@ -48,7 +48,7 @@ func (s *simulation) sendMessage(path link, node string, envelope *pb.Envelope) 
 	}
 	source := s.getSite(core.SiteID(envelope.GetSource()))
 	wasRestored := source.restored
-	s.schedule(delay, func() {
+	s.scheduleEvent(delay, func() {
 		if source.restored == wasRestored { // No message outlasts the restore of its source.
 			s.deliverMessage(path, node, envelope)
 		}
@@ -58,7 +58,7 @@ func (s *simulation) sendMessage(path link, node string, envelope *pb.Envelope) 
 func (s *simulation) deliverMessage(path link, node string, envelope *pb.Envelope) {
 	for _, receiver := range s.getSite(path.to).listLeaders() {
 		if node == "" || node == receiver.engine.Node {
-			receiver.step(func() { receiver.engine.Receive(path.from, envelope) })
+			receiver.stepEngine(func() { receiver.engine.Receive(path.from, envelope) })
 		}
 	}
 }

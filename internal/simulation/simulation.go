@@ -131,13 +131,13 @@ func (s *simulation) drawDuration(limit time.Duration) time.Duration {
 
 func drawElement[T any](s *simulation, elements []T) T { return elements[s.random.IntN(len(elements))] }
 
-func (s *simulation) schedule(delay time.Duration, action func()) {
+func (s *simulation) scheduleEvent(delay time.Duration, action func()) {
 	heap.Push(&s.events, event{time: s.now + delay, id: s.allocateID(), action: action})
 }
 
 // scheduleRepeatedly calls action at random intervals of up to maxInterval, until it returns false.
 func (s *simulation) scheduleRepeatedly(maxInterval time.Duration, action func() bool) {
-	s.schedule(s.drawDuration(maxInterval), func() {
+	s.scheduleEvent(s.drawDuration(maxInterval), func() {
 		if action() {
 			s.scheduleRepeatedly(maxInterval, action)
 		}

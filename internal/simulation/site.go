@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/internal/pebbleio"
 	"github.com/tallowmere/shotfs/internal/replication/protocol"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -146,7 +148,7 @@ func (s *site) loadCheckpoint(source checkpoint) {
 		s.checkError(s.store.Close())
 	}
 	var err error
-	s.store, err = pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger}})
+	s.store, err = pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: pebbleio.NewLogger(slog.Default())})
 	s.checkError(err)
 	if source.batch != nil {
 		var batch pebble.Batch
@@ -156,7 +158,3 @@ func (s *site) loadCheckpoint(source checkpoint) {
 	s.machine, s.checkpoint = namespace.NewMachine(s.id), source
 	s.checkError(s.machine.Reset(s.store))
 }
-
-type quietLogger struct{ pebble.Logger }
-
-func (quietLogger) Infof(string, ...any) {}

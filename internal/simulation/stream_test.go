@@ -54,7 +54,7 @@ func TestRemoteElectionStallsARequestBriefly(t *testing.T) {
 	const electionDuration = time.Second
 	s := newScenario(t)
 	s.van.stopLeaders()
-	s.schedule(electionDuration, s.van.electLeader)
+	s.scheduleEvent(electionDuration, s.van.electLeader)
 	duration := s.measureDuration(func() { s.lon.requireSuccess(s.lon.newAppend(s.van.directory)) })
 	require.Less(t, duration, electionDuration+2*roundTrip)
 }
@@ -109,7 +109,7 @@ func TestIsolatedSiteCommitsNoDurableChange(t *testing.T) {
 	require.GreaterOrEqual(t, s.measureDuration(func() { s.lon.requireFailure(core.KindUnreachable, s.lon.newAppend(s.lon.directory)) }), saveTimeout)
 	require.Equal(t, vector, s.lon.getStatus().Vector)
 
-	s.schedule(saveTimeout-2*time.Second, heal)
+	s.scheduleEvent(saveTimeout-2*time.Second, heal)
 	s.lon.saveFile("frame")
 }
 
@@ -142,7 +142,7 @@ func TestRecordsOfADeadSiteReachEverySurvivor(t *testing.T) {
 func TestSyncFailsOnlyIfAnUnreachableSiteIsAnOwner(t *testing.T) {
 	s := newScenario(t)
 	syncAtMum := func(directory core.InodeID) error {
-		_, err := s.await(func(done completion) { s.mum.syncDirectory(directory, done) })
+		_, err := s.awaitCompletion(func(done completion) { s.mum.syncDirectory(directory, done) })
 		return err
 	}
 	s.isolateSite(s.syd.site)

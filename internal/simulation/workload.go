@@ -61,7 +61,7 @@ func (c *client) scheduleOperation(result *pb.MutationResult, err error) {
 	} else if core.GetKind(err) == core.KindLeaseEnded {
 		c.abandonLease()
 	}
-	c.schedule(c.drawDuration(maxThinkTime), func() {
+	c.scheduleEvent(c.drawDuration(maxThinkTime), func() {
 		switch {
 		case c.workloadStopped || c.destroyed:
 			c.abandonLease()

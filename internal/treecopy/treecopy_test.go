@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/test/harness"
 	"github.com/tallowmere/shotfs/test/inprocess"
@@ -34,7 +35,7 @@ func createMixedTree(t *testing.T) string {
 	getPath := func(name string) string { return filepath.Join(root, name) }
 	require.NoError(t, errors.Join(
 		os.MkdirAll(getPath("a/b/empty"), 0o750),
-		os.WriteFile(getPath("a/frame \xff.exr"), inprocess.GenerateData(core.MaxChunkSize+1), 0o444),
+		os.WriteFile(getPath("a/frame \xff.exr"), coretest.GenerateData(core.MaxChunkSize+1), 0o444),
 		os.WriteFile(getPath("a/b/note"), []byte("note"), 0o600),
 		os.WriteFile(getPath("placeholder"), nil, 0o644),
 		os.WriteFile(getPath("sparse"), []byte("header"), 0o644),
@@ -95,7 +96,7 @@ func TestInterruptedImportResumes(t *testing.T) {
 	const fileCount = 2 * fileConcurrency
 	client, source := connectClient(t), t.TempDir()
 	for index := range fileCount {
-		require.NoError(t, os.WriteFile(filepath.Join(source, fmt.Sprint(index)), inprocess.GenerateData(index%20), 0o644))
+		require.NoError(t, os.WriteFile(filepath.Join(source, fmt.Sprint(index)), coretest.GenerateData(index%20), 0o644))
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var statistics Statistics

@@ -23,6 +23,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/devcluster/bucket"
 	"github.com/tallowmere/shotfs/internal/devcluster/emulator"
 	"github.com/tallowmere/shotfs/internal/transport/transporttest"
@@ -258,8 +259,7 @@ type testChunk struct {
 }
 
 func newTestChunk(length int) testChunk {
-	data := make([]byte, length)
-	_, _ = rand.Read(data)
+	data := coretest.GenerateData(length)
 	return testChunk{core.NewChunk(0, data), data}
 }
 
@@ -343,10 +343,4 @@ func flipBit(t testing.TB, directory string, chunk testChunk, offset int) {
 		require.NoError(t, err)
 		require.NoError(t, file.Close())
 	}
-}
-
-func requireKind(t testing.TB, expected core.ErrorKind, err error) {
-	t.Helper()
-	require.Error(t, err)
-	require.Equal(t, expected, core.GetKind(err), "error: %v", err)
 }

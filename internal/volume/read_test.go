@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/devcluster/emulator"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -108,9 +109,9 @@ func TestMetadataWithoutChunks(t *testing.T) {
 	require.NoError(t, c.checkRead(mtl, cached))
 	c.cutLink("mtl", emulator.Others)
 	start := time.Now()
-	requireKind(t, core.KindUnreachable, c.checkRead(mtl, cold))
-	requireKind(t, core.KindUnreachable, c.checkRead(mtl, cold))
-	requireKind(t, core.KindUnreachable, c.checkRead(mtl, cold))
+	coretest.RequireKind(t, core.KindUnreachable, c.checkRead(mtl, cold))
+	coretest.RequireKind(t, core.KindUnreachable, c.checkRead(mtl, cold))
+	coretest.RequireKind(t, core.KindUnreachable, c.checkRead(mtl, cold))
 	require.Less(t, time.Since(start), core.RemoteTimeout, "only the first read waits")
 
 	c.stopVolume("mtl-volume-1")
@@ -126,7 +127,7 @@ func TestLostChunkIsAnErrorButAMovedOneIsFound(t *testing.T) {
 	lost, moved := c.saveChunk(frameSize), c.saveChunk(frameSize)
 	require.NoError(t, c.newAdministrator(mtl).Replicate(t.Context(), moved.Chunk, core.AllLocations, mtl, classPresync))
 	c.wipeVolume("lon-volume-1")
-	requireKind(t, core.KindChunkMissing, c.checkRead(van, lost))
+	coretest.RequireKind(t, core.KindChunkMissing, c.checkRead(van, lost))
 	require.NoError(t, c.checkRead(van, moved))
 }
 
@@ -137,10 +138,10 @@ func TestRelayAroundADeadLinkObeysResidency(t *testing.T) {
 	c.cutLink("lon", "van")
 	confined := core.NewLocationSet(lon, van)
 	_, err := c.clients[van].Read(t.Context(), chunk.Chunk, confined, 0, 1)
-	requireKind(t, core.KindUnreachable, err)
+	coretest.RequireKind(t, core.KindUnreachable, err)
 	_, err = c.clients[mtl].Read(t.Context(), chunk.Chunk, confined, 0, 1)
-	requireKind(t, core.KindPermission, err)
-	requireKind(t, core.KindPermission, c.newAdministrator(mtl).Replicate(t.Context(), chunk.Chunk, confined, mtl, classPresync))
+	coretest.RequireKind(t, core.KindPermission, err)
+	coretest.RequireKind(t, core.KindPermission, c.newAdministrator(mtl).Replicate(t.Context(), chunk.Chunk, confined, mtl, classPresync))
 	require.Zero(t, c.getReceivedBytes(mtl, lon))
 
 	require.NoError(t, c.checkRead(van, chunk))
@@ -163,7 +164,7 @@ func TestCacheIsBoundedAndKeepsPinnedChunks(t *testing.T) {
 		require.LessOrEqual(t, volumeCache.GetSize(), int64(cacheSize))
 	}
 	large := c.saveChunk(core.MaxChunkSize)
-	requireKind(t, core.KindNoSpace, prefetchChunk(large, 0))
+	coretest.RequireKind(t, core.KindNoSpace, prefetchChunk(large, 0))
 	require.NoError(t, c.checkRead(mtl, large), "a read does not need the cache")
 	require.NotZero(t, volumeCache.GetBlocks(pinned.Chunk))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -71,7 +72,7 @@ func TestCorruptCopiesAreNeitherServedNorVerified(t *testing.T) {
 	require.Equal(t, core.NewLocationSet(lon), verifyChunk())
 	flipBit(t, c.GetNode("lon-volume-1").DataDirectory, chunk, 700_000)
 	require.Zero(t, verifyChunk())
-	requireKind(t, core.KindCorrupt, c.checkRead(lon, chunk))
+	coretest.RequireKind(t, core.KindCorrupt, c.checkRead(lon, chunk))
 	require.EqualValues(t, 1, c.servers["lon-volume-1"].getStatus(false).GetDamagedChunkCount())
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/devcluster/emulator"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -100,7 +101,7 @@ func TestSaveWhileCutOff(t *testing.T) {
 	waitingSave.Go(func() error { return c.trySave(t.Context(), newTestChunk(frameSize), mtl) })
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
-	requireKind(t, core.KindUnreachable, c.trySave(ctx, newTestChunk(frameSize), mtl))
+	coretest.RequireKind(t, core.KindUnreachable, c.trySave(ctx, newTestChunk(frameSize), mtl))
 	require.NoError(t, c.checkRead(lon, c.saveChunk(frameSize)), "durability: site")
 	c.healLinks()
 	require.NoError(t, waitingSave.Wait())
@@ -121,7 +122,7 @@ func TestDiskFull(t *testing.T) {
 	}
 	require.Zero(t, c.servers["mtl-volume-1"].disk.cache.GetSize(), "the cache yields to durable copies")
 	refused := newTestChunk(frameSize)
-	requireKind(t, core.KindNoSpace, c.trySave(t.Context(), refused, mtl))
+	coretest.RequireKind(t, core.KindNoSpace, c.trySave(t.Context(), refused, mtl))
 	for _, chunk := range saved {
 		require.NoError(t, c.checkRead(mtl, chunk))
 	}
@@ -135,9 +136,9 @@ func TestSaveCannotReplaceAChunk(t *testing.T) {
 	original, other := c.saveChunk(frameSize, core.LocationBucket), newTestChunk(frameSize)
 	other.Id = original.GetId()
 	require.NoError(t, c.trySave(t.Context(), original, core.LocationBucket), "a retry is idempotent")
-	requireKind(t, core.KindExists, c.trySave(t.Context(), other))
+	coretest.RequireKind(t, core.KindExists, c.trySave(t.Context(), other))
 	c.wipeVolume("lon-volume-1")
-	requireKind(t, core.KindExists, c.trySave(t.Context(), other, core.LocationBucket))
+	coretest.RequireKind(t, core.KindExists, c.trySave(t.Context(), other, core.LocationBucket))
 	require.NoError(t, c.checkRead(lon, original))
 }
 
@@ -161,19 +162,19 @@ func TestInvalidAndForbiddenRequestsAreRefused(t *testing.T) {
 		request := volumeclient.SaveRequest{Chunk: chunk.Chunk, Data: chunk.data, Lease: testLease, Allowed: core.AllLocations}
 		testCase.edit(&request)
 		_, err := c.clients[lon].Save(ctx, request)
-		requireKind(t, testCase.expected, err)
+		coretest.RequireKind(t, testCase.expected, err)
 	}
 
 	chunk, mount := c.saveChunk(frameSize, mtl), c.clients[lon]
-	requireKind(t, core.KindPermission, mount.DeleteFromVolume(ctx, "lon-volume-1", []*pb.ChunkDeletion{{Id: chunk.GetId()}}))
-	requireKind(t, core.KindPermission, mount.Replicate(ctx, chunk.Chunk, core.AllLocations, lon, classDemand))
+	coretest.RequireKind(t, core.KindPermission, mount.DeleteFromVolume(ctx, "lon-volume-1", []*pb.ChunkDeletion{{Id: chunk.GetId()}}))
+	coretest.RequireKind(t, core.KindPermission, mount.Replicate(ctx, chunk.Chunk, core.AllLocations, lon, classDemand))
 	readDirectly := func(site core.Location, scope pb.VolumeScope, offset int) error {
 		request := newChunkRange(chunk.Chunk, core.AllLocations, classDemand).skipBytes(offset).encodeRequest(scope, 0)
 		_, err := volumeclient.ReadBlocks(ctx, mount.GetDirectory().List(core.SiteID(site))[0].Control, request)
 		return err
 	}
 	require.NoError(t, readDirectly(lon, scopeGlobal, 0))
-	requireKind(t, core.KindInvalid, readDirectly(lon, scopeGlobal, 1))
-	requireKind(t, core.KindPermission, readDirectly(lon, scopeSite, 0))
-	requireKind(t, core.KindPermission, readDirectly(mtl, scopeGlobal, 0))
+	coretest.RequireKind(t, core.KindInvalid, readDirectly(lon, scopeGlobal, 1))
+	coretest.RequireKind(t, core.KindPermission, readDirectly(lon, scopeSite, 0))
+	coretest.RequireKind(t, core.KindPermission, readDirectly(mtl, scopeGlobal, 0))
 }

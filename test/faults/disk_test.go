@@ -13,10 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/devcluster"
 	"github.com/tallowmere/shotfs/internal/devcluster/faultydisk"
 	"github.com/tallowmere/shotfs/test/harness"
-	"github.com/tallowmere/shotfs/test/inprocess"
 )
 
 // attachDisks restarts nodes on disks whose faults the test controls.
@@ -103,7 +103,7 @@ func TestDiskFull(t *testing.T) {
 			c := startCluster(t, devcluster.Options{MountCount: 2})
 			disks := c.attachDisks("lon-"+role+"-1", "lon-"+role+"-2", "lon-"+role+"-3")
 			files := c.WriteFiles(t, "lon", "shot", frameSize)
-			content := inprocess.GenerateData(frameSize)
+			content := coretest.GenerateData(frameSize)
 			saveFile := func(path string) error {
 				return os.WriteFile(filepath.Join(c.GetMountPoint("lon", 2), path), content, 0o644)
 			}

@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/devcluster"
 	"github.com/tallowmere/shotfs/test/harness"
-	"github.com/tallowmere/shotfs/test/inprocess"
 )
 
 // startSave writes a file of several chunks, leaves it open, and waits until its middle chunk is stored off-site too.
@@ -20,7 +20,7 @@ func (c cluster) startSave(site, path string) (*os.File, harness.Contents) {
 	file, err := os.Create(c.GetPath(site, path))
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = file.Close() })
-	content := inprocess.GenerateData(2 * largeSize)
+	content := coretest.GenerateData(2 * largeSize)
 	_, err = file.Write(content)
 	require.NoError(c.t, err)
 	require.NoError(c.t, unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)) // Unlike fsync, it commits nothing.

@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/devcluster"
 	"github.com/tallowmere/shotfs/test/harness"
-	"github.com/tallowmere/shotfs/test/inprocess"
 )
 
 func TestCutOffSiteServesWhatItHoldsAndFailsInBoundedTime(t *testing.T) {
@@ -48,7 +48,7 @@ func TestCutOffSiteServesWhatItHoldsAndFailsInBoundedTime(t *testing.T) {
 		for name, size := range map[string]int{phase + "-inline": smallSize, phase + "-frame": frameSize, phase + "-large": largeSize} {
 			file, err := os.Create(c.GetPath("mum", "own", name))
 			require.NoError(t, err)
-			_, err = file.Write(inprocess.GenerateData(size))
+			_, err = file.Write(coretest.GenerateData(size))
 			require.NoError(t, err)
 			operations.Go(func() { c.assertFailure("close of "+name, saveTimeout, file.Close) })
 		}

@@ -3,7 +3,6 @@ package filesystem_test
 
 import (
 	"bytes"
-	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/devcluster"
 	"github.com/tallowmere/shotfs/internal/mountcontrol"
 	"github.com/tallowmere/shotfs/test/harness"
@@ -157,8 +157,4 @@ func writeString(t testing.TB, file *os.File, content string) {
 	require.NoError(t, err)
 }
 
-func generateContent(size int) string {
-	content := make([]byte, size)
-	_, _ = rand.Read(content)
-	return string(content)
-}
+func generateContent(size int) string { return string(coretest.GenerateData(size)) }

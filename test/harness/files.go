@@ -2,7 +2,6 @@ package harness
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 )
 
 // Contents maps the paths of files, relative to a mount, to their bytes.
@@ -24,8 +25,7 @@ func (c *Cluster) WriteFiles(t testing.TB, site, directory string, sizes ...int)
 	require.NoError(t, os.MkdirAll(c.GetPath(site, directory), 0o755))
 	files := Contents{}
 	for index, size := range sizes {
-		path, data := fmt.Sprintf("%s/%d.exr", directory, index), make([]byte, size)
-		_, _ = rand.Read(data)
+		path, data := fmt.Sprintf("%s/%d.exr", directory, index), coretest.GenerateData(size)
 		require.NoError(t, os.WriteFile(c.GetPath(site, path), data, 0o644))
 		files[path] = data
 	}

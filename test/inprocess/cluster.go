@@ -4,7 +4,6 @@ package inprocess
 
 import (
 	"context"
-	"crypto/rand"
 	"path/filepath"
 	"testing"
 
@@ -46,11 +45,13 @@ func StartCluster(t testing.TB, metaCount int, sites ...string) *Cluster {
 // StartNodes starts nodes that are not running, with the data that they had.
 func (c *Cluster) StartNodes(names ...string) {
 	for _, name := range names {
-		endpoint, run := c.NewEndpoint(name), volume.Run
-		if c.GetNode(name).Role == config.RoleMeta {
-			run = meta.Run
-		}
-		c.stopByNode[name] = c.Start(func(ctx context.Context) error { return run(ctx, endpoint) })
+		endpoint, role := c.NewEndpoint(name), c.GetNode(name).Role
+		c.stopByNode[name] = c.Start(func(ctx context.Context) error {
+			if role == config.RoleMeta {
+				return meta.Run(ctx, endpoint, meta.Options{})
+			}
+			return volume.Run(ctx, endpoint)
+		})
 	}
 }
 
@@ -66,11 +67,4 @@ func (c *Cluster) WriteConfig(t testing.TB) string {
 	path := filepath.Join(t.TempDir(), "shotfs.yaml")
 	require.NoError(t, config.WriteYAML(path, c.Config(), 0o600))
 	return path
-}
-
-// GenerateData returns size incompressible bytes.
-func GenerateData(size int) []byte {
-	data := make([]byte, size)
-	_, _ = rand.Read(data) // It never returns an error.
-	return data
 }

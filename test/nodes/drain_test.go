@@ -3,7 +3,6 @@ package nodes
 
 import (
 	"bytes"
-	"crypto/rand"
 	"fmt"
 	"os"
 	"testing"
@@ -11,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/devcluster"
 	"github.com/tallowmere/shotfs/internal/devcluster/emulator"
 	"github.com/tallowmere/shotfs/internal/monitor"
@@ -22,8 +22,7 @@ func TestSiteKeepsItsFilesWhileNodesAreReplaced(t *testing.T) {
 	cluster := harness.StartCluster(t, devcluster.Options{Topology: devcluster.NewUniformTopology(harness.DefaultRoundTrip, "lon", "van"), MountCount: 2})
 	contentByName := map[string][]byte{}
 	for frame := range frameCount {
-		name, content := fmt.Sprintf("frame.%d.exr", frame), make([]byte, 200_000)
-		_, _ = rand.Read(content)
+		name, content := fmt.Sprintf("frame.%d.exr", frame), coretest.GenerateData(200_000)
 		require.NoError(t, os.WriteFile(cluster.GetPath("lon", name), content, 0o644))
 		contentByName[name] = content
 	}

@@ -2,7 +2,6 @@ package operations
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -16,16 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/client"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/test/harness"
 )
 
 const frameSize = 200 << 10
 
-func generateFrame() []byte {
-	frame := make([]byte, frameSize)
-	_, _ = rand.Read(frame)
-	return frame
-}
+func generateFrame() []byte { return coretest.GenerateData(frameSize) }
 
 func runShotfs(t *testing.T, arguments ...string) string {
 	t.Helper()

@@ -2,7 +2,6 @@ package pipeline
 
 import (
 	"bytes"
-	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/devcluster"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/test/harness"
@@ -56,8 +56,7 @@ func TestSambaServesAMount(t *testing.T) {
 	arguments := startSamba(t, cluster.GetPath("lon"))
 	runClient := func(command string) string { return harness.RunProgram(t, "smbclient", append(arguments, command)...) }
 	writeRandomFile := func(path string) {
-		content := make([]byte, 5<<20)
-		_, _ = rand.Read(content)
+		content := coretest.GenerateData(5 << 20)
 		require.NoError(t, os.WriteFile(path, content, 0o644))
 	}
 	localPath, remotePath := filepath.Join(t.TempDir(), "frame"), cluster.GetPath("van", "sh010", "frame 1001.exr")

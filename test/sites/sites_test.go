@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/devcluster"
 	"github.com/tallowmere/shotfs/test/harness"
-	"github.com/tallowmere/shotfs/test/inprocess"
 )
 
 const frameSize = 200 << 10
@@ -25,7 +25,7 @@ func getOwner(t *testing.T, cluster *harness.Cluster, path string) string {
 // saveFrame writes shot/frame at site, which becomes the owner of a new shot.
 func saveFrame(t *testing.T, cluster *harness.Cluster, site string) []byte {
 	t.Helper()
-	frame := inprocess.GenerateData(frameSize)
+	frame := coretest.GenerateData(frameSize)
 	require.NoError(t, os.MkdirAll(cluster.GetPath(site, "shot"), 0o755))
 	require.NoError(t, os.WriteFile(cluster.GetPath(site, "shot", "frame"), frame, 0o644))
 	return frame

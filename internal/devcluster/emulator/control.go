@@ -17,7 +17,7 @@ const (
 // ServeHTTP is the control interface that Client calls. PUT adds partitions,
 // DELETE removes them, and every response is the resulting Status.
 func (e *Emulator) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	changes := map[string]func([]Partition){http.MethodPut: e.partitions.add, http.MethodDelete: e.partitions.remove}
+	changes := map[string]func([]Partition){http.MethodPut: e.partitions.addPartitions, http.MethodDelete: e.partitions.removePartitions}
 	if change := changes[request.Method]; change != nil {
 		var partitions []Partition
 		if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxControlRequestSize)).Decode(&partitions); err != nil {

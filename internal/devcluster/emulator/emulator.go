@@ -82,8 +82,8 @@ func (e *Emulator) relayConnection(ctx context.Context, client *net.TCPConn) {
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	writeSOCKSReply(client, replySucceeded)
 	var directions sync.WaitGroup
-	directions.Go(func() { e.newFlow(from, to).relay(ctx, client, server) })
-	e.newFlow(to, from).relay(ctx, server, client)
+	directions.Go(func() { e.newFlow(from, to).relayStream(ctx, client, server) })
+	e.newFlow(to, from).relayStream(ctx, server, client)
 	directions.Wait()
 }
 
@@ -155,7 +155,7 @@ type Status struct {
 // GetStatus returns the counters of all links and the active partitions.
 func (e *Emulator) GetStatus() Status {
 	cluster := e.source.Get()
-	status := Status{Partitions: e.partitions.list()}
+	status := Status{Partitions: e.partitions.listPartitions()}
 	for from := range cluster.GetLocations().All() {
 		for to := range cluster.GetLocations().Without(from).All() {
 			byteCount := e.getLink(from, to).deliveredBytes.Load()

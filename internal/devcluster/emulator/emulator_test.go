@@ -3,7 +3,6 @@ package emulator
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"io"
 	"net"
 	"net/http/httptest"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/net/proxy"
 
 	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/transport/transporttest"
 )
 
@@ -72,8 +72,7 @@ func (n *testNetwork) dialEchoServer(t testing.TB) net.Conn {
 
 func measureEcho(t testing.TB, connection net.Conn, size int) time.Duration {
 	t.Helper()
-	sent, received := make([]byte, size), make([]byte, size)
-	_, _ = rand.Read(sent)
+	sent, received := coretest.GenerateData(size), make([]byte, size)
 	start := time.Now()
 	go func() { _, _ = connection.Write(sent) }()
 	_, err := io.ReadFull(connection, received)
@@ -94,10 +93,10 @@ func TestRelayAppliesDelayAndBandwidthAndCountsBytes(t *testing.T) {
 
 func TestLinkIsOneBoundedQueuePerDirection(t *testing.T) {
 	emulator, now := startNetwork(t, 1_000_000).emulator, time.Now()
-	require.Less(t, emulator.getLink(1, 2).reserve(now, 60_000).admitTime, now)
-	require.Equal(t, 120*time.Millisecond-queueDuration, emulator.getLink(1, 2).reserve(now, 60_000).admitTime.Sub(now))
-	require.Equal(t, 121*time.Millisecond+testRoundTrip/2, emulator.getLink(1, 2).reserve(now, 1000).deliveryTime.Sub(now))
-	require.Equal(t, time.Millisecond+testRoundTrip/2, emulator.getLink(2, 1).reserve(now, 1000).deliveryTime.Sub(now))
+	require.Less(t, emulator.getLink(1, 2).reserveCapacity(now, 60_000).admitTime, now)
+	require.Equal(t, 120*time.Millisecond-queueDuration, emulator.getLink(1, 2).reserveCapacity(now, 60_000).admitTime.Sub(now))
+	require.Equal(t, 121*time.Millisecond+testRoundTrip/2, emulator.getLink(1, 2).reserveCapacity(now, 1000).deliveryTime.Sub(now))
+	require.Equal(t, time.Millisecond+testRoundTrip/2, emulator.getLink(2, 1).reserveCapacity(now, 1000).deliveryTime.Sub(now))
 }
 
 func TestPartitionIsSilentAndLosesNoBytes(t *testing.T) {
@@ -128,12 +127,12 @@ func TestPartitionIsSilentAndLosesNoBytes(t *testing.T) {
 
 func TestPartitionMatchesSitesAndNodes(t *testing.T) {
 	lon1, lon2, van := host{"lon-1", 1, "lon"}, host{"lon-2", 1, "lon"}, host{"van-1", 2, "van"}
-	require.True(t, Partition{"lon", Others}.blocks(lon1, van))
-	require.False(t, Partition{"lon", Others}.blocks(van, lon1))
-	require.False(t, Partition{"lon", Others}.blocks(lon1, lon2))
-	require.True(t, Partition{Others, "lon-1"}.blocks(lon2, lon1))
-	require.False(t, Partition{Others, "lon-1"}.blocks(van, lon2))
-	require.False(t, Partition{"lon", "bucket"}.blocks(lon1, van))
+	require.True(t, Partition{"lon", Others}.blocksTraffic(lon1, van))
+	require.False(t, Partition{"lon", Others}.blocksTraffic(van, lon1))
+	require.False(t, Partition{"lon", Others}.blocksTraffic(lon1, lon2))
+	require.True(t, Partition{Others, "lon-1"}.blocksTraffic(lon2, lon1))
+	require.False(t, Partition{Others, "lon-1"}.blocksTraffic(van, lon2))
+	require.False(t, Partition{"lon", "bucket"}.blocksTraffic(lon1, van))
 }
 
 func TestDialFailsForUnknownOrStoppedDestination(t *testing.T) {

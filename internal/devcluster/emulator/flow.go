@@ -35,8 +35,8 @@ type flow struct {
 	delivered     core.Signal
 }
 
-// relay copies from source to destination until the stream or ctx ends.
-func (f *flow) relay(ctx context.Context, source, destination *net.TCPConn) {
+// relayStream copies from source to destination until the stream or ctx ends.
+func (f *flow) relayStream(ctx context.Context, source, destination *net.TCPConn) {
 	var receiver sync.WaitGroup
 	receiver.Go(func() { f.receiveSegments(ctx, source) })
 	f.deliverSegments(ctx, destination)
@@ -56,7 +56,7 @@ func (f *flow) receiveSegments(ctx context.Context, source net.Conn) {
 		if f.waitUntilConnected(ctx) != nil {
 			return
 		}
-		schedule := f.link.reserve(time.Now(), size)
+		schedule := f.link.reserveCapacity(time.Now(), size)
 		f.enqueueSegment(segment{data, schedule.deliveryTime})
 		hasWindow := func() bool { return f.bufferedBytes.Load() < int64(schedule.windowSize) }
 		if size == 0 || sleepUntil(ctx, schedule.admitTime) != nil || f.delivered.WaitUntil(ctx, hasWindow) != nil {

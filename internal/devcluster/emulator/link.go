@@ -50,8 +50,8 @@ func (l *link) getDelay() time.Duration {
 	return time.Duration(l.getParametersLocked().RoundTrip) / 2
 }
 
-// reserve appends a segment of size bytes to the queue at time now.
-func (l *link) reserve(now time.Time, size int) reservation {
+// reserveCapacity appends a segment of size bytes to the queue at time now.
+func (l *link) reserveCapacity(now time.Time, size int) reservation {
 	if l.from == l.to {
 		return reservation{admitTime: now, deliveryTime: now, windowSize: receiveWindowSize}
 	}

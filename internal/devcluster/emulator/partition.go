@@ -19,7 +19,7 @@ type Partition struct {
 	To   string `json:"to"`
 }
 
-func (p Partition) blocks(from, to host) bool {
+func (p Partition) blocksTraffic(from, to host) bool {
 	return from.isOnSide(p.From, p.To) && to.isOnSide(p.To, p.From)
 }
 
@@ -36,13 +36,13 @@ type partitionTable struct {
 	healed     core.Signal
 }
 
-func (t *partitionTable) list() []Partition {
+func (t *partitionTable) listPartitions() []Partition {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return slices.Clip(t.partitions)
 }
 
-func (t *partitionTable) add(partitions []Partition) {
+func (t *partitionTable) addPartitions(partitions []Partition) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, partition := range partitions {
@@ -52,8 +52,8 @@ func (t *partitionTable) add(partitions []Partition) {
 	}
 }
 
-// remove ends partitions, or all if there are none.
-func (t *partitionTable) remove(partitions []Partition) {
+// removePartitions ends partitions, or all if there are none.
+func (t *partitionTable) removePartitions(partitions []Partition) {
 	t.mutex.Lock()
 	t.partitions = slices.DeleteFunc(slices.Clone(t.partitions), func(partition Partition) bool {
 		return len(partitions) == 0 || slices.Contains(partitions, partition)
@@ -64,6 +64,6 @@ func (t *partitionTable) remove(partitions []Partition) {
 
 func (t *partitionTable) waitUntilConnected(ctx context.Context, from, to host) error {
 	return t.healed.WaitUntil(ctx, func() bool {
-		return !slices.ContainsFunc(t.list(), func(partition Partition) bool { return partition.blocks(from, to) })
+		return !slices.ContainsFunc(t.listPartitions(), func(partition Partition) bool { return partition.blocksTraffic(from, to) })
 	})
 }

@@ -28,10 +28,10 @@ type servedRequest struct {
 	response *pb.PeerResponse // Nil while the request executes.
 }
 
-// call sends request to the leader of site and returns the response, whose own error it
+// callSite sends request to the leader of site and returns the response, whose own error it
 // leaves to the caller. It retransmits across lost messages, route changes and leader
 // changes. One leader executes a request at most once, but its successor may do so again.
-func (t *task) call(site core.SiteID, request *pb.PeerRequest) (*pb.PeerResponse, error) {
+func (t *task) callSite(site core.SiteID, request *pb.PeerRequest) (*pb.PeerResponse, error) {
 	t.lastRequestID++
 	id, pending, p := t.lastRequestID, &pendingCall{site: site}, &t.peers[site]
 	t.pendingCalls[id] = pending
@@ -72,7 +72,7 @@ func (t *task) call(site core.SiteID, request *pb.PeerRequest) (*pb.PeerResponse
 // callAndCatchUp is call that also applies everything that site had applied when it
 // answered, so that even a refusal is consistent with what this site shows afterwards.
 func (t *task) callAndCatchUp(site core.SiteID, request *pb.PeerRequest) (*pb.PeerResponse, error) {
-	response, err := t.call(site, request)
+	response, err := t.callSite(site, request)
 	if err != nil {
 		return nil, err
 	}

@@ -26,7 +26,7 @@ func (e *Engine) startFetches() {
 	}
 	var available core.Vector
 	for site := range e.knownSites.all() {
-		if e.wasHeardWithin(site, linkTimeout) {
+		if e.hasHeartbeatWithin(site, linkTimeout) {
 			available = available.Max(e.peers[site].applied)
 		}
 	}
@@ -62,7 +62,7 @@ func (e *Engine) chooseFetchSource(stream core.SiteID) core.SiteID {
 	var best core.SiteID
 	for site := range e.knownSites.all() {
 		position, bestPosition := e.peers[site].applied.Get(stream), e.peers[best].applied.Get(stream)
-		if position <= queue.received || !e.wasHeardWithin(site, linkTimeout) || !e.isReachable(site) {
+		if position <= queue.received || !e.hasHeartbeatWithin(site, linkTimeout) || !e.isReachable(site) {
 			continue
 		}
 		isBetter := position > bestPosition || position == bestPosition && site == stream
@@ -81,14 +81,14 @@ func (t *task) fetchRecords(stream core.SiteID) {
 	}
 	fetch := t.startTask(noDeadline, func(t *task) {
 		head := &pb.StreamHead{Site: uint32(stream), Position: after}
-		response, err := t.call(source, &pb.PeerRequest{Body: &pb.PeerRequest_FetchAfter{FetchAfter: head}})
+		response, err := t.callSite(source, &pb.PeerRequest{Body: &pb.PeerRequest_FetchAfter{FetchAfter: head}})
 		wasTrimmed := err == nil && core.GetKind(core.DecodeError(response.GetError())) == core.KindCursorExpired
 		if wasTrimmed && t.state.applied.Get(stream) <= after && !t.recovery.importsPaused {
 			t.recovery.needsState = true
 			t.requireRecovery("a peer has trimmed records that this site lacks", source)
 		}
 	})
-	hasEnded := func() bool { return fetch.finished || !t.wasHeardWithin(source, linkTimeout) }
+	hasEnded := func() bool { return fetch.finished || !t.hasHeartbeatWithin(source, linkTimeout) }
 	for received := after; t.waitAtMost(fetchStallTimeout, hasEnded) == nil && !hasEnded() && t.getInbox(stream).received > received; {
 		received = t.getInbox(stream).received
 	}

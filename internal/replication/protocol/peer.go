@@ -29,8 +29,8 @@ func (e *Engine) isReachable(site core.SiteID) bool {
 	return e.uptime-e.peers[site].contactTime < outageTimeout && !e.state.fenced.contains(site)
 }
 
-// wasHeardWithin reports whether a heartbeat of site arrived during the last duration.
-func (e *Engine) wasHeardWithin(site core.SiteID, duration time.Duration) bool {
+// hasHeartbeatWithin reports whether a heartbeat of site arrived during the last duration.
+func (e *Engine) hasHeartbeatWithin(site core.SiteID, duration time.Duration) bool {
 	p := &e.peers[site]
 	return p.heartbeat != nil && e.uptime-p.heartbeatTime < duration && !e.state.fenced.contains(site)
 }
@@ -106,7 +106,7 @@ func (e *Engine) sendHeartbeats() error {
 func (e *Engine) listHeardSites() []*pb.HeardSite {
 	var heardSites []*pb.HeardSite
 	for site := range e.knownSites.all() {
-		if p := &e.peers[site]; e.wasHeardWithin(site, 2*linkTimeout) {
+		if p := &e.peers[site]; e.hasHeartbeatWithin(site, 2*linkTimeout) {
 			heardSites = append(heardSites, &pb.HeardSite{
 				Site:         uint32(site),
 				Direct:       e.uptime < p.directUntil,
@@ -142,7 +142,7 @@ func (e *Engine) isNewHeartbeat(envelope *pb.Envelope) bool {
 	if envelope.GetIncarnation() == p.incarnation {
 		return heartbeat.GetUptime() > p.heartbeat.GetUptime()
 	}
-	return heartbeat.GetTerm() > p.heartbeat.GetTerm() || !e.wasHeardWithin(source, 2*linkTimeout)
+	return heartbeat.GetTerm() > p.heartbeat.GetTerm() || !e.hasHeartbeatWithin(source, 2*linkTimeout)
 }
 
 func (e *Engine) receiveHeartbeat(sender core.SiteID, envelope *pb.Envelope) {

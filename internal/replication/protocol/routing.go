@@ -24,7 +24,7 @@ func (e *Engine) computeRoutes() {
 	var unrouted siteSet
 	for site := range e.knownSites.all() {
 		e.peers[site].relay = 0
-		if e.wasHeardWithin(site, 2*linkTimeout) {
+		if e.hasHeartbeatWithin(site, 2*linkTimeout) {
 			unrouted = unrouted.with(site)
 		}
 	}
@@ -64,7 +64,7 @@ func (e *Engine) sendEnvelope(destination core.SiteID, envelope *pb.Envelope) {
 // transmitEnvelope uses the direct link to site. While its leader is in doubt, every voter gets a copy.
 func (e *Engine) transmitEnvelope(site core.SiteID, envelope *pb.Envelope) {
 	leader := ""
-	if e.wasHeardWithin(site, linkTimeout) {
+	if e.hasHeartbeatWithin(site, linkTimeout) {
 		leader = e.peers[site].heartbeat.GetLeader()
 	}
 	e.Environment.Send(site, leader, envelope)
@@ -81,7 +81,7 @@ func (e *Engine) relayEnvelope(envelope *pb.Envelope) {
 func (e *Engine) floodHeartbeat(sender core.SiteID, envelope *pb.Envelope) {
 	source := core.SiteID(envelope.GetSource())
 	for site := range e.getActivePeers().without(source).without(sender).all() {
-		if !e.wasHeardWithin(site, linkTimeout) || !e.peers[site].findHeardSite(source).GetDirect() {
+		if !e.hasHeartbeatWithin(site, linkTimeout) || !e.peers[site].findHeardSite(source).GetDirect() {
 			e.transmitEnvelope(site, copyForRelay(envelope, site))
 		}
 	}

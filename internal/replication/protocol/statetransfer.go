@@ -43,7 +43,7 @@ func (e *Engine) chooseStateSource() core.SiteID {
 	var best core.SiteID
 	for site := range e.knownSites.all() {
 		p := &e.peers[site]
-		if !e.wasHeardWithin(site, linkTimeout) || p.heartbeat.GetRecovering() || !parseSiteSet(p.heartbeat.GetMemberSites()).contains(e.Site) {
+		if !e.hasHeartbeatWithin(site, linkTimeout) || p.heartbeat.GetRecovering() || !parseSiteSet(p.heartbeat.GetMemberSites()).contains(e.Site) {
 			continue
 		}
 		position, bestPosition := p.applied.Get(e.Site), e.peers[best].applied.Get(e.Site)
@@ -148,7 +148,7 @@ func (t *task) copyStatePages(source core.SiteID, required core.Vector, exportID
 // fetchStatePage retries a page after the first for as long as the source keeps the snapshot.
 func (t *task) fetchStatePage(source core.SiteID, required core.Vector, query *pb.StatePageQuery) (*pb.InstallCommand, error) {
 	for end := t.uptime + exportTimeout; ; {
-		response, err := t.call(source, &pb.PeerRequest{Vector: required, Body: &pb.PeerRequest_StatePageQuery{StatePageQuery: query}})
+		response, err := t.callSite(source, &pb.PeerRequest{Vector: required, Body: &pb.PeerRequest_StatePageQuery{StatePageQuery: query}})
 		err = cmp.Or(err, core.DecodeError(response.GetError()))
 		isFinal := err == nil || core.GetKind(err) == core.KindCursorExpired || query.GetPageIndex() == 0
 		if isFinal || t.uptime >= end || t.state.fenced.contains(source) || t.sleep(retryInterval) != nil {

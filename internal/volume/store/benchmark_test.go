@@ -1,7 +1,6 @@
 package store
 
 import (
-	"crypto/rand"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 )
 
 func BenchmarkPut(b *testing.B) {
@@ -29,8 +29,7 @@ func BenchmarkPut(b *testing.B) {
 
 func measurePuts(b *testing.B, s *Store, length, writerCount int) {
 	b.Helper()
-	data := make([]byte, length)
-	_, _ = rand.Read(data)
+	data := coretest.GenerateData(length)
 	content := core.Blocks{Table: core.ComputeChecksumTable(data), Data: data}
 	latencies := make([]time.Duration, b.N)
 	var startedCount atomic.Int64

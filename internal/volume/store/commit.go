@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/pebbleio"
 )
 
 // A group ends at either limit, which bounds the latency of its first request.
@@ -147,7 +148,7 @@ func (g *group) openSegment(r *request) error {
 	}
 	g.segment = newSegmentWriter(segment, g.state.ActiveSize, g.store.writeBuffer)
 	if g.state.ActiveSize == 0 {
-		return syncDirectory(g.store.fileSystem, g.store.directory)
+		return pebbleio.SyncDirectory(g.store.fileSystem, g.store.directory)
 	}
 	return nil
 }

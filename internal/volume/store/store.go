@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/pebbleio"
 )
 
 const (
@@ -73,19 +74,12 @@ type Store struct {
 
 var errClosed = core.Errorf(core.KindUnavailable, "the chunk store is closed")
 
-// indexLogger demotes Pebble's informational messages.
-type indexLogger struct{ pebble.Logger }
-
-func (indexLogger) Infof(format string, arguments ...any) {
-	slog.Debug("chunk index", "message", fmt.Sprintf(format, arguments...))
-}
-
 // Open opens or creates the store in directory. Its cost does not depend on the number of chunks.
 func Open(fileSystem vfs.FS, directory string) (*Store, error) {
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	options := &pebble.Options{FS: fileSystem, CacheSize: indexCacheSize, Logger: indexLogger{pebble.DefaultLogger}}
+	options := &pebble.Options{FS: fileSystem, CacheSize: indexCacheSize, Logger: pebbleio.NewLogger(slog.With("database", "chunk index"))}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	index, err := pebble.Open(fileSystem.PathJoin(directory, "index"), options)
 	if err != nil {
@@ -137,7 +131,7 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	s.state.Store(&state)
-	return errors.Join(syncDirectory(s.fileSystem, s.fileSystem.PathDir(s.directory)), s.eraseUncommitted(), s.resumeErasure())
+	return errors.Join(pebbleio.SyncDirectory(s.fileSystem, s.fileSystem.PathDir(s.directory)), s.eraseUncommitted(), s.resumeErasure())
 }
 
 // Close waits for running operations. Later ones fail with KindUnavailable.
@@ -264,12 +258,4 @@ func getEntry(reader pebble.Reader, id core.ChunkID) (indexEntry, error) {
 		err = core.Errorf(core.KindChunkMissing, "no copy of chunk %v", id)
 	}
 	return entry, err
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
 	"io"
 	"maps"
@@ -22,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 )
 
 const memoryDirectory = "/chunks"
@@ -32,8 +32,7 @@ type testCopy struct {
 }
 
 func newTestCopy(length int) testCopy {
-	data := make([]byte, length)
-	_, _ = rand.Read(data)
+	data := coretest.GenerateData(length)
 	table := core.ComputeChecksumTable(data)
 	return testCopy{Info{ID: core.NewChunkID(), Length: uint32(length), Checksum: table.Digest()}, core.Blocks{Table: table, Data: data}}
 }

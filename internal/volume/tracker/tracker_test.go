@@ -1,7 +1,6 @@
 package tracker
 
 import (
-	"crypto/rand"
 	"errors"
 	"strconv"
 	"sync/atomic"
@@ -13,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/diskcache"
 )
 
@@ -75,8 +75,7 @@ func BenchmarkColdRead(b *testing.B) {
 }
 
 func TestConcurrentReferralsReadEachBlockOnce(t *testing.T) {
-	data := make([]byte, 3*core.BlockSize+1)
-	_, _ = rand.Read(data)
+	data := coretest.GenerateData(3*core.BlockSize + 1)
 	chunk, tail := New().GetChunk(core.NewChunk(0, data)), data[core.BlockSize:]
 	var readCount atomic.Int64
 	var referrals errgroup.Group
