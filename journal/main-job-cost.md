@@ -15,6 +15,7 @@ alternating. So short a run cannot reach 40,000: its last close counts in its du
 | `bef0289`: change 4, and delegations | 12 | 27,006; 31,753; 36,379 | 4,250; 901; 999 | 8.4, 8.9, 5.9 |
 | `1bc0c57`: change 5, and fewer renewals | 12 | 33,660; 33,683; 34,870 | 1,880; 2,230; 1,070 | 8.6, 8.9, 5.7 |
 | The same with change 6 | 12 | 38,459; 38,954 | 561; 513 | 8.5, 5.8, 5.2 |
+| `adcf09e`: change 7 | 12 | 38,882; 38,937; 38,706 | 554; 511; 522 | 8.0, 5.4, 5.1 |
 
 ## Changes
 
@@ -48,6 +49,14 @@ start at their floor. All writers shared one descriptor table, which a mount sca
 
 ## What remains
 
+- With a pre-sync of two links, 10 s at `09b2d80` gave a publish p99 of 605 ms. With one link, twice the publishes and
+  25 s at `adcf09e`, it was 5.7 s, and some closes took 18 s. That run was neither repeated nor profiled. All sites shared
+  one disk, and the backlog had just been written to it, but that is a guess.
+- On separate machines the p99 is 266 ms over the floor even at 5,000 frames/min, against 62 ms at 20,000 on the
+  emulator. Real TCP (a lost packet, or a small congestion window on a quiet stream) is the first suspect.
+- One shot of eleven took 8 s to deliver at 20,000 frames/min, where the median was 1 s. The cause is unknown.
+- Tiny files reached 91,000/min with 16 mounts per site and 137,000 with 32 and changes 4 to 6. The 18 meta nodes then used 12
+  cores, so 400,000 needs more than this machine.
 - One mount per site saved 16,700 frames/min at `09b2d80`. Creates in one directory are serial, and 500 a second leaves
   2 ms for three FUSE requests and a barrier. Answering the lookup without a barrier would skip the permission check
   on an existing file, so that was not built.
