@@ -1,0 +1,59 @@
+# Thousands of clients per site
+
+## Problem
+
+A site has 3,400 clients. `shotfs bench clients` runs them, each with its own connections and lease, beside
+`bench deliver` at peak. The leader is killed at second 8, and its successor is paused at second 24.
+
+The site had 5 voters, 4 read replicas and 3 volumes on 4-core virtual machines, and its clients (168 kernel mounts) on six
+8-core ones. Their network is a user-space tunnel: a packet costs more CPU than the lookup in it, and machines differ
+by up to a factor of two. Each row is one run of 40 s at 17,000 lookups/s, so only large differences mean anything.
+
+| Design | Elections after the kill | Seconds 8 to 17 with lookup p99 over 100 ms | Connections: leader, other voter | Lookup p99 / max, ms | Worst publish, ms |
+| --- | --- | --- | --- | --- | --- |
+| Random replica, try every voter in turn (85d7979) | 3 | 7 | 3,509, 3,358 | 1,950 / 2,830 | 3,830 |
+| Home replica, ask one follower (3cad7b9) | 1 | 10 | 3,507, 1,311 | 551 / 1,100 | 2,620 |
+| Renewals through the replica (fa947b1) | 1 | 3 | 1,485, 1,327 | 802 / 1,540 | 2,920 |
+
+The last row also has delegations, whose new leader waits 260 ms. Its connections include those of the start, not yet
+idle for a minute. In a steady state the leader of 3,400 clients, 190 of them writers, has 300 to 330.
+
+## What broke
+
+**The search for a leader overloaded the voters.** A failed call went to the next voter after 5 ms, so each voter got
+3,400 TLS handshakes during the election, and two winners were deposed within a second. Now a call polls the replica that
+it is connected to for one second, and only then asks others.
+
+**Clients never moved back.** Each stayed with the node that had answered last, so a restarted or added replica got no
+readers. Now each client ranks the nodes by rendezvous hashing, with the leader last, and returns to its first choice
+once that passes a barrier in the background. A fixed order also bounds the connections that failovers leave behind.
+
+**Every client needed the leader, only to renew its lease.** The first attempt spread the search for a new leader over 6 s.
+That was a wrong guess: it made the degradation milder and longer. Now replicas check renewals and relay them in batches of
+50 ms, so the leader gets at most 20 calls a second from each replica, where it got 1,700 from clients.
+
+**Connections cost memory and never closed.** gRPC's read buffer was 117 of the leader's 260 MB of heap, although TLS
+buffers each record already. Without it the leader's resident size fell from 584 to 454 MB. A mount now closes a connection
+that was idle for a minute, which also ends its redialing of dead nodes.
+
+**Delegations put every active mount back on the leader**, with ten renewals a second, even for one lookup a second:
+34,000 a second per site (computed). A mount now renews only if it is used often enough, and the leader limits the rate. The
+first threshold, 16 uses per 100 ms, was a mistake: at 10 ms per barrier, one thread without a delegation never reaches it. It is 6.
+
+**Pebble lookups were a third of a replica's CPU.** Requests behind one barrier share a snapshot, so a cache per snapshot
+needs no invalidation (8799c45). With two replicas of each kind in one run, their share fell from 34% to 15% and 18%. Under
+peak writes, where a snapshot lasts milliseconds, it fell from 21% and 24% to 18% and 22%. The gain in CPU per lookup was
+below the difference between machines.
+
+## Mistakes in the measurement
+
+- With two mounts at the rendering site, `bench deliver` reached 8,275 of 40,000 frames a minute. The kernel serializes
+  creates in one directory of one mount, and each passes a barrier, which takes about 10 ms on this network.
+- One thread per client cannot offer 60 lookups a second at such a latency. Clients now have eight.
+- The machines' clocks differed by up to 63 ms. From the third row on they were stepped first, which left about 1 ms.
+
+## Not solved
+
+- Granting and ending a lease still need a connection to the leader. When 3,400 clients closed in the same instant at
+  peak, hundreds exceeded the 2 s limit of Close. Their leases expire after 30 s.
+- A hedged grant can create a second lease (14 to 24 per 3,400), which also expires.
