@@ -79,7 +79,7 @@ func checkExpiredVersionsFreeTheirSpace(t *testing.T, c cluster) {
 
 	c.applyPolicy("match: /expiry/**, place_on: [van, bucket], keep_versions: 0")
 	harness.WaitUntil(t, func() error { return checkEqual(0, c.countRetainedBytes("expiry")) })
-	harness.WaitUntil(t, func() error { return checkEqual("[]", fmt.Sprint(c.searchDisks(expired, "van", "bucket"))) })
+	harness.WaitUntil(t, func() error { return checkEqual("map[]", fmt.Sprint(c.searchDisks(expired, "van", "bucket"))) })
 	require.Len(t, c.listVersions("expiry/0.exr").Versions, 1)
 	c.requireContents("van", current)
 }
