@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -34,10 +35,7 @@ func (r *ChurnReport) listRows() (rows []latencyRow) {
 
 // CheckResults returns an error if the run had a wrong read or a miss.
 func (r *ChurnReport) CheckResults() error {
-	if r.WrongReads != (WrongReads{}) {
-		return fmt.Errorf("the run is void: %s", r.WrongReads.First)
-	}
-	return errors.Join(r.loadErr, checkMisses(r.listRows()))
+	return cmp.Or(r.WrongReads.checkNone(), errors.Join(r.loadErr, checkMisses(r.listRows())))
 }
 
 // WriteText prints the report, with tab-separated columns.

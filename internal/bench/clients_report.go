@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"sync"
@@ -105,10 +106,7 @@ func (r *ClientsReport) listRows() []latencyRow {
 
 // CheckResults implements Report.
 func (r *ClientsReport) CheckResults() error {
-	if r.WrongReads != (WrongReads{}) {
-		return fmt.Errorf("the run is void: %s", r.WrongReads.First)
-	}
-	return checkMisses(r.listRows())
+	return cmp.Or(r.WrongReads.checkNone(), checkMisses(r.listRows()))
 }
 
 // WriteText implements Report.

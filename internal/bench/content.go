@@ -109,6 +109,14 @@ type WrongReads struct {
 	First    string `json:"first,omitempty"`
 }
 
+// checkNone returns an error if there was a wrong read.
+func (w WrongReads) checkNone() error {
+	if w != (WrongReads{}) {
+		return fmt.Errorf("the run is void: %s", w.First)
+	}
+	return nil
+}
+
 type wrongReadRecorder struct {
 	mutex  sync.Mutex
 	counts WrongReads

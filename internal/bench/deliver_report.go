@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 )
@@ -40,10 +41,7 @@ func (r *DeliverReport) listRows() []latencyRow {
 
 // CheckResults returns an error if the run had a wrong read or a miss.
 func (r *DeliverReport) CheckResults() error {
-	if r.WrongReads != (WrongReads{}) {
-		return fmt.Errorf("the run is void: %s", r.WrongReads.First)
-	}
-	return checkMisses(r.listRows())
+	return cmp.Or(r.WrongReads.checkNone(), checkMisses(r.listRows()))
 }
 
 // WriteText prints the report, with tab-separated columns.

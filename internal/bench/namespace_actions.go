@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -115,26 +114,15 @@ func (r *namespaceRun) interruptJoin(ctx context.Context, siteName, nodeName str
 	isReady := func(probe monitor.Probe) bool { return probe.Node.Name == nodeName && probe.Meta.GetReady() }
 	startTime, interruption := time.Now(), ""
 	for err == nil && !slices.ContainsFunc(monitor.ProbeNodes(ctx, r.endpoint, site), isReady) {
-		if size := measureDirectory(processes[0].DataDirectory); interruption == "" && size > r.report.DiskBytes/2 {
+		if size := uint64(sumOverFiles(processes[0].DataDirectory, fs.FileInfo.Size)); interruption == "" && size > r.report.DiskBytes/2 {
 			interruption = fmt.Sprintf(", killed after %.1f s with %.2f GB on disk", time.Since(startTime).Seconds(), float64(size)/1e9)
 			err = r.restartProcess(ctx, nodeName)
 		}
 		err = cmp.Or(err, core.Sleep(ctx, joinPollInterval))
 	}
-	if size := measureDirectory(processes[0].DataDirectory); err == nil && size < r.report.DiskBytes/2 {
+	if size := uint64(sumOverFiles(processes[0].DataDirectory, fs.FileInfo.Size)); err == nil && size < r.report.DiskBytes/2 {
 		return "", fmt.Errorf("%s serves with %d bytes on disk, expected about %d", nodeName, size, r.report.DiskBytes)
 	}
 	seconds := time.Since(startTime).Seconds()
 	return fmt.Sprintf("joined in %.1f s (%.0f MB/s of tables)%s", seconds, float64(r.report.DiskBytes)/seconds/1e6, interruption), err
-}
-
-// measureDirectory returns the size of the files below directory, without those that disappear meanwhile.
-func measureDirectory(directory string) (size uint64) {
-	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil {
-			size += uint64(info.Size())
-		}
-		return nil
-	})
-	return size
 }

@@ -1,17 +1,14 @@
 package bench
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -129,24 +126,9 @@ func (t Target) readFootprints() map[config.Role][]Footprint {
 	return footprints
 }
 
-// MeasureDiskUsage returns the bytes allocated below directory. It skips files that are deleted meanwhile.
-func MeasureDiskUsage(directory string) (byteCount int64) {
-	const statBlockSize = 512
-	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil {
-			byteCount += info.Sys().(*syscall.Stat_t).Blocks * statBlockSize
-		}
-		return nil
-	})
-	return byteCount
-}
-
 // CheckResults returns an error if the run had a wrong read or a miss.
 func (r *OverwriteReport) CheckResults() error {
-	if r.WrongReads != (WrongReads{}) {
-		return errors.New("the run is void: " + r.WrongReads.First)
-	}
-	return checkMisses([]latencyRow{{"overwrite", r.Overwrite}})
+	return cmp.Or(r.WrongReads.checkNone(), checkMisses([]latencyRow{{"overwrite", r.Overwrite}}))
 }
 
 // WriteText prints the report, with tab-separated columns.

@@ -110,3 +110,8 @@ func parseSiteDirectories(arguments []string) ([]bench.Site, error) {
 	}
 	return sites, nil
 }
+
+// printCheckedReport prints report, and also returns the error of its CheckResults.
+func printCheckedReport(command *cobra.Command, report bench.Report) error {
+	return errors.Join(printReport(command, report, report.WriteText), report.CheckResults())
+}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"time"
 
@@ -53,7 +52,7 @@ that has one. With --site, give the roots of the mounts and the administrator's 
 			if err != nil {
 				return err
 			}
-			return errors.Join(printReport(command, report, report.WriteText), report.CheckResults())
+			return printCheckedReport(command, report)
 		})
 	}
 	return command

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"slices"
 	"sync"
 
@@ -56,7 +55,7 @@ lease and cache. Run bench deliver at the same time to see the effect on the mai
 			if err != nil {
 				return err
 			}
-			return errors.Join(printReport(command, report, report.WriteText), report.CheckResults())
+			return printCheckedReport(command, report)
 		})
 	}
 	return command

@@ -80,7 +80,7 @@ func runFaults(command *cobra.Command, options faultrun.Options) (err error) {
 	if report == nil {
 		return err
 	}
-	return errors.Join(printReport(command, report, report.WriteText), err, report.CheckResults())
+	return errors.Join(err, printCheckedReport(command, report))
 }
 
 // newFaultsWorkerCommand returns a command that calls run for each mount point, concurrently.
@@ -165,7 +165,7 @@ no error and no delay.`,
 			return core.Errorf(core.KindInvalid, "%w", err)
 		}
 		report := history.Check(histories, faults, *uncertainty)
-		return errors.Join(printReport(command, report, report.WriteText), report.CheckResults())
+		return printCheckedReport(command, report)
 	}
 	return command
 }

@@ -37,7 +37,7 @@ tables through hard links; a joining replica needs space for one more copy, and 
 			if report == nil {
 				return err
 			}
-			return errors.Join(err, printReport(command, report, report.WriteText), report.CheckResults())
+			return errors.Join(err, printCheckedReport(command, report))
 		})
 	}
 	return command

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -42,7 +41,7 @@ with keep_versions: 0, both level off once the caches are full and 10 minutes ha
 			if err != nil {
 				return err
 			}
-			return errors.Join(printReport(command, report, report.WriteText), report.CheckResults())
+			return printCheckedReport(command, report)
 		})
 	}
 	return command

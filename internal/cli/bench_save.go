@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"errors"
-
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/bench"
@@ -35,7 +33,7 @@ cached twice. The exit code is 1 after a wrong read or a failed operation.`,
 			if err != nil {
 				return err
 			}
-			return errors.Join(printReport(command, report, report.WriteText), report.CheckResults())
+			return printCheckedReport(command, report)
 		})
 	}
 	return command

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -55,7 +54,7 @@ administrator's certificate to read the counters of the links.`,
 			if err != nil {
 				return err
 			}
-			return errors.Join(printReport(command, report, report.WriteText), report.CheckResults())
+			return printCheckedReport(command, report)
 		})
 	}
 	return command

@@ -141,7 +141,7 @@ func (b *Buffer) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, 
 
 func (b *Buffer) readSegment(ctx context.Context, source *segment, buffer []byte, offset int64) error {
 	if source.isLocal() {
-		return b.local.read(source, buffer, offset)
+		return b.local.readSegment(source, buffer, offset)
 	}
 	return b.store.ReadChunk(ctx, source.getChunk(), buffer, int(offset))
 }
@@ -180,7 +180,7 @@ func (b *Buffer) WriteAt(ctx context.Context, data []byte, offset int64) error {
 		return err
 	}
 	b.isRewritten = true
-	return b.write(ctx, data, offset)
+	return b.writeRange(ctx, data, offset)
 }
 
 // Append writes data at the end of the file. If a commit has no other change it
@@ -189,10 +189,10 @@ func (b *Buffer) Append(ctx context.Context, data []byte) error {
 	if err := validateRange(b.size, int64(len(data))); err != nil {
 		return err
 	}
-	return b.write(ctx, data, b.size)
+	return b.writeRange(ctx, data, b.size)
 }
 
-func (b *Buffer) write(ctx context.Context, data []byte, offset int64) error {
+func (b *Buffer) writeRange(ctx context.Context, data []byte, offset int64) error {
 	for len(data) > 0 {
 		index, limit := b.selectSegment(offset)
 		target, count := b.segments[index], min(int64(len(data)), limit-offset)
@@ -245,7 +245,7 @@ func (b *Buffer) writeSegment(ctx context.Context, target *segment, data []byte,
 			return err
 		}
 	}
-	err := b.local.write(target, data, offset)
+	err := b.local.writeSegment(target, data, offset)
 	if target.isLocal() {
 		b.detachChunks(target)
 	}
@@ -261,7 +261,7 @@ func (b *Buffer) loadSegment(ctx context.Context, target *segment) error {
 	if err != nil {
 		return err
 	}
-	return b.local.write(target, data, 0)
+	return b.local.writeSegment(target, data, 0)
 }
 
 // getSegmentData returns a segment's bytes, which the caller must not modify.
@@ -276,7 +276,7 @@ func (b *Buffer) getSegmentData(ctx context.Context, source *segment) ([]byte, e
 func (b *Buffer) removeSegments(first, end int) {
 	b.detachChunks(b.segments[first:end]...)
 	for _, removed := range b.segments[first:end] {
-		b.local.release(removed)
+		b.local.releaseSegment(removed)
 	}
 	b.segments = slices.Delete(b.segments, first, end)
 }

@@ -91,7 +91,7 @@ func (b *Buffer) mergeSegments(ctx context.Context) error {
 	if _, err := b.ReadAt(ctx, data, 0); err != nil {
 		return err
 	}
-	if err := b.local.write(merged, data, 0); err != nil {
+	if err := b.local.writeSegment(merged, data, 0); err != nil {
 		return err
 	}
 	b.removeSegments(0, len(b.segments))
@@ -140,7 +140,7 @@ func (b *Buffer) MarkCommitted(version *pb.Version) {
 	for index, current := range b.getCommitSegments() {
 		current.upload, current.committed = nil, proto.CloneOf(version.GetChunks()[index])
 		current.committed.New = false
-		b.local.release(current)
+		b.local.releaseSegment(current)
 	}
 	if !slices.ContainsFunc(b.segments, (*segment).isLocal) {
 		b.local.closeSpillFile()

@@ -47,7 +47,7 @@ type localStorage struct {
 	spilledBytes int64
 }
 
-func (l *localStorage) read(source *segment, buffer []byte, offset int64) error {
+func (l *localStorage) readSegment(source *segment, buffer []byte, offset int64) error {
 	if source.data != nil {
 		copy(buffer, source.data[offset:])
 		return nil
@@ -56,12 +56,12 @@ func (l *localStorage) read(source *segment, buffer []byte, offset int64) error 
 	return err
 }
 
-// write stores data at offset within target, which must be local unless data
+// writeSegment stores data at offset within target, which must be local unless data
 // replaces all of it. A gap after the segment's end is filled with zeros.
-func (l *localStorage) write(target *segment, data []byte, offset int64) error {
+func (l *localStorage) writeSegment(target *segment, data []byte, offset int64) error {
 	end := offset + int64(len(data))
 	if !target.isSpilled && end > int64(len(target.data)) {
-		if err := l.grow(target, end); err != nil {
+		if err := l.growSegment(target, end); err != nil {
 			return err
 		}
 	}
@@ -73,7 +73,7 @@ func (l *localStorage) write(target *segment, data []byte, offset int64) error {
 		clear(target.data[gapStart:offset])
 		copy(target.data[offset:], data)
 	} else {
-		if err := errors.Join(l.spill(make([]byte, offset-gapStart), target.offset+gapStart), l.spill(data, target.offset+offset)); err != nil {
+		if err := errors.Join(l.writeSpillFile(make([]byte, offset-gapStart), target.offset+gapStart), l.writeSpillFile(data, target.offset+offset)); err != nil {
 			return err
 		}
 		target.isSpilled = true
@@ -82,15 +82,15 @@ func (l *localStorage) write(target *segment, data []byte, offset int64) error {
 	return nil
 }
 
-// grow gives target at least size bytes of memory or, if the pool has none, no memory at all.
-func (l *localStorage) grow(target *segment, size int64) error {
+// growSegment gives target at least size bytes of memory or, if the pool has none, no memory at all.
+func (l *localStorage) growSegment(target *segment, size int64) error {
 	size = min(max(size, 4*int64(len(target.data)), target.offset/4), core.MaxChunkSize)
 	for !l.pool.memory.TryAcquire(size - int64(len(target.data))) {
 		if len(l.resident) == 0 {
 			return nil
 		}
 		oldest := l.resident[0]
-		if err := l.evict(oldest, oldest == target); err != nil || oldest == target {
+		if err := l.evictSegment(oldest, oldest == target); err != nil || oldest == target {
 			return err
 		}
 	}
@@ -103,19 +103,19 @@ func (l *localStorage) grow(target *segment, size int64) error {
 	return nil
 }
 
-func (l *localStorage) evict(victim *segment, mustStayLocal bool) error {
+func (l *localStorage) evictSegment(victim *segment, mustStayLocal bool) error {
 	needsSpill := mustStayLocal || l.spilledBytes < maxRedundantSpillSize || !victim.upload.hasSucceeded()
 	if needsSpill {
-		if err := l.spill(victim.data[:victim.length], victim.offset); err != nil {
+		if err := l.writeSpillFile(victim.data[:victim.length], victim.offset); err != nil {
 			return err
 		}
 	}
-	l.release(victim)
+	l.releaseSegment(victim)
 	victim.isSpilled = needsSpill
 	return nil
 }
 
-func (l *localStorage) spill(data []byte, fileOffset int64) error {
+func (l *localStorage) writeSpillFile(data []byte, fileOffset int64) error {
 	if l.spillFile == nil {
 		file, err := os.CreateTemp(l.pool.spillDirectory, "shotfs-spill-")
 		if err != nil {
@@ -131,8 +131,8 @@ func (l *localStorage) spill(data []byte, fileOffset int64) error {
 	return err
 }
 
-// release drops the local bytes of a segment.
-func (l *localStorage) release(target *segment) {
+// releaseSegment drops the local bytes of a segment.
+func (l *localStorage) releaseSegment(target *segment) {
 	if target.data != nil {
 		l.pool.memory.Release(int64(len(target.data)))
 		l.resident = slices.DeleteFunc(l.resident, func(other *segment) bool { return other == target })

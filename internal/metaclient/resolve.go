@@ -3,8 +3,6 @@ package metaclient
 import (
 	"context"
 	"path"
-	"slices"
-	"strings"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -65,7 +63,7 @@ func (c *Client) ResolveName(ctx context.Context, absolutePath string, followLas
 // resolvePrefix follows a clean absolute path up to its first element that is
 // missing or not a directory, and returns the rest of the path.
 func (c *Client) resolvePrefix(ctx context.Context, cleanPath string) (resolved *Resolved, remainder string, err error) {
-	names := slices.DeleteFunc(strings.Split(cleanPath, "/"), func(name string) bool { return name == "" })
+	names := core.SplitPath(cleanPath)
 	query, err := newResolveQuery(names)
 	if err != nil {
 		return nil, "", err

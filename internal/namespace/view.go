@@ -144,3 +144,12 @@ func collectPage[T any](pairs iter.Seq2[[]byte, []byte], limit int, decode func(
 	}
 	return page
 }
+
+// ReadView returns the result of read on the View that withView lends to its argument.
+func ReadView[T any](withView func(func(*View) error) error, read func(*View) (T, error)) (result T, err error) {
+	err = withView(func(view *View) (readError error) {
+		result, readError = read(view)
+		return readError
+	})
+	return result, err
+}

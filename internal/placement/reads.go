@@ -3,7 +3,6 @@ package placement
 import (
 	"cmp"
 	"context"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -16,14 +15,6 @@ import (
 
 // viewPollInterval is the wait for View to show a command that Observe has reported.
 const viewPollInterval = time.Millisecond
-
-func readView[T any](s *Service, read func(*namespace.View) (T, error)) (result T, err error) {
-	err = s.options.View(func(view *namespace.View) error {
-		result, err = read(view)
-		return err
-	})
-	return result, err
-}
 
 // ignoreNotFound is for inodes that may have expired since they were listed.
 func ignoreNotFound(err error) error {
@@ -45,7 +36,7 @@ type siteState struct {
 
 // readState fails with errNotRunning while the site's namespace is absent or may be outdated.
 func (s *Service) readState() (*siteState, error) {
-	return readView(s, func(view *namespace.View) (*siteState, error) {
+	return namespace.ReadView(s.options.View, func(view *namespace.View) (*siteState, error) {
 		status, statusErr := view.GetStatus()
 		state, stateErr := view.GetSiteState()
 		rules, policyErr := view.GetPolicy()
@@ -63,7 +54,7 @@ func (s *Service) readState() (*siteState, error) {
 func (s *Service) waitUntilApplied(ctx context.Context, isSufficient func(core.Vector) bool) error {
 	for {
 		applied := s.recordsApplied.Next()
-		vector, err := readView(s, (*namespace.View).GetVector)
+		vector, err := namespace.ReadView(s.options.View, (*namespace.View).GetVector)
 		if err != nil || isSufficient(vector) {
 			return err
 		}
@@ -88,16 +79,16 @@ func (s *Service) readLocalValue(key string, message proto.Message) error {
 }
 
 func (s *Service) listLocalValues(prefix, afterKey string, limit int) ([]namespace.LocalValue, error) {
-	return readView(s, func(view *namespace.View) ([]namespace.LocalValue, error) {
+	return namespace.ReadView(s.options.View, func(view *namespace.View) ([]namespace.LocalValue, error) {
 		return view.ListLocalValues(prefix, afterKey, limit)
 	})
 }
 
 // resolvePath returns zero if nothing has the absolute path.
 func (s *Service) resolvePath(path string) (core.InodeID, error) {
-	return readView(s, func(view *namespace.View) (core.InodeID, error) {
+	return namespace.ReadView(s.options.View, func(view *namespace.View) (core.InodeID, error) {
 		id := core.RootInode
-		for name := range strings.FieldsFuncSeq(path, func(character rune) bool { return character == '/' }) {
+		for _, name := range core.SplitPath(path) {
 			inode, err := view.Lookup(id, []byte(name), false)
 			if core.GetKind(err) == core.KindNotDirectory {
 				return 0, nil
@@ -113,7 +104,7 @@ func (s *Service) resolvePath(path string) (core.InodeID, error) {
 
 // loadFile returns nil if the inode does not exist.
 func (s *Service) loadFile(id core.InodeID) (*file, error) {
-	return readView(s, func(view *namespace.View) (*file, error) {
+	return namespace.ReadView(s.options.View, func(view *namespace.View) (*file, error) {
 		reader, err := newFileReader(view, nil)
 		if err != nil {
 			return nil, err

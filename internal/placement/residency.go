@@ -124,7 +124,7 @@ func (r *residencyRemoval) scanConfinedFiles(ctx context.Context) error {
 	if r.scan.forbiddenCount > 0 {
 		return fmt.Errorf("%d chunks still have an instance at a forbidden location", r.scan.forbiddenCount)
 	}
-	vector, err := readView(r.Service, (*namespace.View).GetVector)
+	vector, err := namespace.ReadView(r.options.View, (*namespace.View).GetVector)
 	if err == nil && r.barrier == nil {
 		r.barrier = &collector.DeletionBarrier{Vector: vector}
 	}

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"strings"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/metaclient"
@@ -38,7 +37,7 @@ func resolveEntries(ctx context.Context, meta *metaclient.Client, path string) (
 		return nil, err
 	}
 	entries := []Entry{{Live: root}}
-	for name := range strings.FieldsFuncSeq(path, func(character rune) bool { return character == '/' }) {
+	for _, name := range core.SplitPath(path) {
 		entry, err := lookUpEntry(ctx, meta, &pb.Link{Parent: entries[len(entries)-1].GetLatest().GetId(), Name: []byte(name)})
 		if err != nil {
 			return nil, err

@@ -105,7 +105,7 @@ func (t *task) serveFetch(site core.SiteID, after *pb.StreamHead) error {
 	stream, position := core.SiteID(after.GetSite()), after.GetPosition()
 	end := t.state.applied.Get(stream)
 	for size := 0; size < fetchSize && position < end; size += segmentSize {
-		records, err := readView(t.Engine, func(view *namespace.View) ([]*pb.Record, error) {
+		records, err := namespace.ReadView(t.Environment.View, func(view *namespace.View) ([]*pb.Record, error) {
 			return view.GetRecords(stream, position, segmentSize, site)
 		})
 		if err != nil || len(records) == 0 {

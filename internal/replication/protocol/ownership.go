@@ -64,7 +64,7 @@ func (t *task) collectObjects(objects []namespace.Object, holds *holdList) error
 
 func (t *task) borrowObject(inode core.InodeID) error {
 	for {
-		object, err := readView(t.Engine, func(view *namespace.View) (namespace.Object, error) { return view.GetObject(inode) })
+		object, err := namespace.ReadView(t.Environment.View, func(view *namespace.View) (namespace.Object, error) { return view.GetObject(inode) })
 		if core.IsNotFound(err) {
 			return nil // The next attempt of the mutation no longer requires it.
 		}
@@ -82,7 +82,7 @@ func (t *task) borrowObject(inode core.InodeID) error {
 func (t *task) lendObject(site core.SiteID, inode core.InodeID) error {
 	// A local task that holds the object but does not have it yet may be waiting for site.
 	for t.isHeld(inode) {
-		object, err := readView(t.Engine, func(view *namespace.View) (namespace.Object, error) { return view.GetObject(inode) })
+		object, err := namespace.ReadView(t.Environment.View, func(view *namespace.View) (namespace.Object, error) { return view.GetObject(inode) })
 		if core.IsNotFound(err) || err == nil && object.Owner != t.Site {
 			return nil
 		}
@@ -108,7 +108,7 @@ func (t *task) returnBorrowedObjects() error {
 	if err := t.waitUntil(func() bool { return t.borrowedScanDue && t.checkServing() == nil }); err != nil {
 		return err
 	}
-	objects, err := readView(t.Engine, func(view *namespace.View) ([]namespace.Object, error) { return view.ListBorrowed(t.Site) })
+	objects, err := namespace.ReadView(t.Environment.View, func(view *namespace.View) ([]namespace.Object, error) { return view.ListBorrowed(t.Site) })
 	t.borrowedScanDue = false
 	var transfers []func() (*namespace.Result, error)
 	for _, object := range objects {

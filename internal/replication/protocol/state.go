@@ -101,20 +101,11 @@ func (t *task) commitCommand(command *pb.Command) (*namespace.Result, error) {
 	return t.startCommand(command)()
 }
 
-// readView returns the result of one read of the applied state.
-func readView[T any](e *Engine, read func(*namespace.View) (T, error)) (value T, err error) {
-	err = e.Environment.View(func(view *namespace.View) (readError error) {
-		value, readError = read(view)
-		return readError
-	})
-	return value, err
-}
-
 func (e *Engine) readHeads() ([]*pb.StreamHead, error) {
 	if e.state.incomplete || e.recovery.installing {
 		return nil, nil
 	}
-	return readView(e, func(view *namespace.View) ([]*pb.StreamHead, error) {
+	return namespace.ReadView(e.Environment.View, func(view *namespace.View) ([]*pb.StreamHead, error) {
 		var heads []*pb.StreamHead
 		for stream := range (e.state.members | e.state.retired).all() {
 			position := e.state.applied.Get(stream)
@@ -130,7 +121,7 @@ func (e *Engine) readHeads() ([]*pb.StreamHead, error) {
 
 // readHash fails with core.KindNotFound for a position that this site has not reached.
 func (e *Engine) readHash(stream core.SiteID, position uint64) ([]byte, error) {
-	return readView(e, func(view *namespace.View) ([]byte, error) { return view.GetRecordHash(stream, position) })
+	return namespace.ReadView(e.Environment.View, func(view *namespace.View) ([]byte, error) { return view.GetRecordHash(stream, position) })
 }
 
 // CheckServing fails if the site must not answer from view.

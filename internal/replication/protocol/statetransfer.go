@@ -98,7 +98,7 @@ func (t *task) installState() error {
 
 // resumeOrStartCopy continues an interrupted copy, an earlier leader's too, if its source still has the snapshot.
 func (t *task) resumeOrStartCopy(source core.SiteID, required core.Vector) error {
-	last, err := readView(t.Engine, (*namespace.View).GetInstallPosition)
+	last, err := namespace.ReadView(t.Environment.View, (*namespace.View).GetInstallPosition)
 	if err != nil {
 		return err
 	}

@@ -65,7 +65,7 @@ func (t *task) executeAt(site core.SiteID, mutation *pb.Mutation) (outcome, erro
 		}
 		return local, t.waitUntilDurable(mutation)
 	}
-	vector, err := readView(t.Engine, (*namespace.View).GetVector) // Clients can see a commit before the engine does.
+	vector, err := namespace.ReadView(t.Environment.View, (*namespace.View).GetVector) // Clients can see a commit before the engine does.
 	if err != nil {
 		return outcome{}, err
 	}
