@@ -112,14 +112,16 @@ func (r *Replicator) predictRemoteObjects(ctx context.Context, mutation *pb.Muta
 // Sync returns once this site has every change at, above and below inode that any site made before the call.
 func (r *Replicator) Sync(ctx context.Context, inode core.InodeID) error {
 	timeout := limitTimeout(ctx, core.RemoteTimeout)
-	unreachable, err := callEngine(ctx, r, func(engine *protocol.Engine, done func([]core.SiteID, error)) func() {
+	unsynced, err := callEngine(ctx, r, func(engine *protocol.Engine, done func([]core.SiteID, error)) func() {
 		engine.Sync(timeout, done)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return r.viewNamespace(func(view *namespace.View) error { return protocol.CheckSynced(ctx, view, inode, unreachable) })
+	return r.viewNamespace(func(view *namespace.View) error {
+		return protocol.CheckSynced(ctx, view, inode, unsynced, r.GetPeerStatus())
+	})
 }
 
 // GetPeerStatus describes the other sites. It returns nil unless this node leads.

@@ -154,6 +154,15 @@ func TestSyncFailsOnlyIfAnUnreachableSiteIsAnOwner(t *testing.T) {
 	require.Equal(t, core.KindUnreachable, core.GetKind(syncAtMum(core.RootInode)))
 }
 
+func TestSyncThatTimesOutDuringCatchUpReportsTheBacklog(t *testing.T) {
+	s := newScenario(t)
+	s.withholdStream(s.van, s.mum)
+	s.van.createFiles(s.van.directory, 3)
+	_, err := s.awaitCompletion(func(done completion) { s.mum.syncDirectory(s.van.directory, done) })
+	require.Equal(t, core.KindWouldBlock, core.GetKind(err))
+	require.ErrorContains(t, err, "still 3 records behind")
+}
+
 func (a actor) createFiles(directory core.InodeID, count int) {
 	for index := range count {
 		commit := a.newCommit(newLink(directory, strconv.Itoa(index)), pb.CommitMode_COMMIT_MODE_EXCLUSIVE, nil, a.newInlineChunk())
