@@ -41,7 +41,7 @@ func (f *File) commitDraft(ctx context.Context) error {
 		if cause := context.Cause(saveContext); cause != nil {
 			err = core.Errorf(core.GetKind(cause), "%w: %w", cause, err)
 		}
-		f.commitError = f.recordFailure(ctx, attempt, err)
+		f.commitError = f.recordFailure(context.WithoutCancel(ctx), attempt, err)
 		return f.commitError
 	}
 	f.client.failedSaves.supersedeRecords(f.failedSaveID, f.link)

@@ -210,6 +210,8 @@ func (f *File) changeContent(change func() error) error {
 // It fails after save_timeout without progress. The client then keeps the bytes
 // as a failed save, and Sync returns the same error until the next write.
 func (f *File) Sync(ctx context.Context) error {
+	ctx, cancel := f.store.withSaveTimeout(ctx) // The wait for another caller's commit counts too.
+	defer cancel()
 	f.mutex.Lock()
 	defer f.publishAndUnlock()
 	return f.commitDraft(ctx)

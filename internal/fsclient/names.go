@@ -55,11 +55,37 @@ func (c *Client) SyncDirectory(ctx context.Context, id core.InodeID) error {
 
 func syncFiles(ctx context.Context, files []*File) error {
 	for _, file := range files {
-		if err := file.Sync(ctx); err != nil {
+		if err := file.syncWithinRemoteTimeout(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+var errRemoteTimeout = core.Errorf(core.KindTimeout, "the save before a rename, link or unlock made no progress for %v", core.RemoteTimeout)
+
+// syncWithinRemoteTimeout is Sync with the time bounds of a rename, whose caller holds the kernel's
+// directory lock. Unlike a commit, SyncDirectory fails at once at a site that is known to be cut off.
+func (f *File) syncWithinRemoteTimeout(ctx context.Context) error {
+	if !f.IsDirty() {
+		return f.Sync(ctx)
+	}
+	ctx, stop := f.store.withIdleTimeout(ctx, core.RemoteTimeout, errRemoteTimeout)
+	defer stop()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		if err := f.client.SyncDirectory(ctx, f.GetEntry().Link.Parent); core.GetKind(err) == core.KindUnreachable && !f.hasSiteDurability(ctx) {
+			cancel(err)
+		}
+	}()
+	return f.Sync(ctx)
+}
+
+func (f *File) hasSiteDurability(ctx context.Context) bool {
+	entry := f.GetEntry()
+	observed, err := f.client.observeName(ctx, entry.Link, int64(entry.Inode.GetVersion().GetSize()))
+	return err == nil && observed.objective.SiteDurability
 }
 
 // lockFiles keeps files from committing until the returned function is called.

@@ -90,14 +90,19 @@ func (c *Client) getSaveTimeout(percentage int64) time.Duration {
 // withSaveTimeout returns a context that ends once no chunk of store has been
 // saved for the save timeout, so that a large file on a slow link still succeeds.
 func (s *chunkStore) withSaveTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	timeout := s.client.getSaveTimeout(commitTimeoutPercentage)
+	return s.withIdleTimeout(ctx, s.client.getSaveTimeout(commitTimeoutPercentage), errSaveTimeout)
+}
+
+var errSaveTimeout = core.Errorf(core.KindTimeout, "the save did not become durable within save_timeout")
+
+func (s *chunkStore) withIdleTimeout(ctx context.Context, timeout time.Duration, cause error) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	s.lastSaveTime.Store(new(time.Now()))
+	s.lastSaveTime.CompareAndSwap(nil, new(time.Now()))
 	go func() {
 		for remaining := timeout; remaining > 0 && core.Sleep(ctx, remaining) == nil; {
 			remaining = timeout - time.Since(*s.lastSaveTime.Load())
 		}
-		cancel(core.Errorf(core.KindTimeout, "the save did not become durable within save_timeout"))
+		cancel(cause)
 	}()
 	return ctx, func() { cancel(nil) }
 }

@@ -16,6 +16,9 @@ func getFileSize(file *fsclient.File) int64 {
 func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	handle, file := fs.getFileHandle(input.Fh)
 	length, err := file.ReadAt(fs.ctx, buffer, int64(input.Offset))
+	if err == nil && length < len(buffer) {
+		err = handle.open.node.truncation.Load().waitUntilApplied(input.Pid)
+	}
 	if err != nil {
 		return nil, fs.reportError(input.Pid, "read", handle.open.node, err)
 	}
@@ -64,8 +67,13 @@ func (fs *fileSystem) writeDirect(open *openFile, input *fuse.WriteIn, data []by
 
 // truncateNode sets the size of n and calls changeAttributes. Without a handle,
 // that is a whole save: it needs a private node like an open, and commits.
-func (fs *fileSystem) truncateNode(n *node, input *fuse.SetAttrIn, changeAttributes func() fuse.Status) fuse.Status {
+func (fs *fileSystem) truncateNode(n *node, input *fuse.SetAttrIn, changeAttributes func() fuse.Status) (status fuse.Status) {
+	current := &truncation{thread: input.Pid, done: make(chan struct{})}
+	defer func() { current.finish(status) }()
 	truncate := func(file *fsclient.File) fuse.Status {
+		if int64(input.Size) < getFileSize(file) {
+			n.truncation.Store(current)
+		}
 		if err := file.Truncate(fs.ctx, int64(input.Size)); err != nil {
 			return fs.reportError(input.Pid, "truncate", n, err)
 		}

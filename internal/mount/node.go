@@ -4,6 +4,7 @@ import (
 	"iter"
 	"path"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -15,10 +16,11 @@ import (
 
 // node is one inode of the kernel.
 type node struct {
-	id        uint64
-	inode     core.InodeID    // The st_ino, which all nodes of a file share.
-	directory *directoryState // Nil unless the node is a directory.
-	openMutex sync.Mutex      // Serializes opens. Taken before fileSystem.mutex.
+	id         uint64
+	inode      core.InodeID               // The st_ino, which all nodes of a file share.
+	directory  *directoryState            // Nil unless the node is a directory.
+	openMutex  sync.Mutex                 // Serializes opens. Taken before fileSystem.mutex.
+	truncation atomic.Pointer[truncation] // The latest that reduced the size, or nil.
 
 	lookupCount uint64
 	keys        []nodeKey

@@ -57,6 +57,10 @@ func TestCutOffSiteServesWhatItHoldsAndFailsInBoundedTime(t *testing.T) {
 		for name, operation := range remoteOperations {
 			c.assertFailure(phase+", outage known: "+name, knownOutageBound, operation)
 		}
+		unsaved, err := os.Create(c.GetPath("mum", "own", phase+".tmp"))
+		require.NoError(t, err)
+		c.assertFailure("rename of an unsaved file", knownOutageBound, func() error { return os.Rename(unsaved.Name(), unsaved.Name()+".json") })
+		require.Error(t, unsaved.Close())
 		maps.Copy(held, c.WriteFiles(t, "mum", "own/scratch/"+phase, frameSize))
 		c.requireContents("mum", held)
 	}

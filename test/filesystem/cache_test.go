@@ -19,7 +19,7 @@ const repetitionCount = 1000
 
 func TestKernelCaches(t *testing.T) {
 	runInParallel(t, testSameSizeOverwrite, testSizeChange, testTwoVersionsOpen, testNotifyDeadlock,
-		testMissingNameIsNotCached, testMountSeesItsUncommittedWrites, testLastCloseWinsWhole)
+		testMissingNameIsNotCached, testMountSeesItsUncommittedWrites, testLastCloseWinsWhole, testReadDuringTruncationReturnsNoZeros)
 }
 
 func testSameSizeOverwrite(t *testing.T, w workspace) {
@@ -48,6 +48,20 @@ func testSizeChange(t *testing.T, w workspace) {
 		w.b.requireContent(t, "f", first+suffix)
 		w.a.writeFile(t, "f", suffix[:size/2])
 		w.b.requireContent(t, "f", suffix[:size/2])
+	}
+}
+
+func testReadDuringTruncationReturnsNoZeros(t *testing.T, w workspace) {
+	for range 10 {
+		w.a.writeFile(t, "f", "12345678")
+		result := make(chan error, 1)
+		go func() { result <- os.Truncate(w.a.getPath("f"), 4) }()
+		for len(result) == 0 {
+			content, err := os.ReadFile(w.a.getPath("f"))
+			require.NoError(t, err)
+			require.Contains(t, []string{"12345678", "1234"}, string(content))
+		}
+		require.NoError(t, <-result)
 	}
 }
 
