@@ -15,6 +15,14 @@ const (
 	LocationInline Location = 63
 )
 
+const (
+	// SiteCopyCount is the number of machines on which a site keeps each chunk.
+	SiteCopyCount = 2
+	// FailureDomainCount is the number of locations that protect a chunk. Residency
+	// must allow that many, and that many must confirm a chunk before a drop.
+	FailureDomainCount = 2
+)
+
 // Location returns the site as a Location.
 func (id SiteID) Location() Location { return Location(id) }
 
@@ -50,7 +58,9 @@ func (s LocationSet) Len() int { return bits.OnesCount64(uint64(s)) }
 
 // SurvivesSiteLoss reports whether copies at s span two failure domains. Inline
 // bytes do: they are at every site that has the version's record.
-func (s LocationSet) SurvivesSiteLoss() bool { return s.Len() >= 2 || s.Contains(LocationInline) }
+func (s LocationSet) SurvivesSiteLoss() bool {
+	return s.Len() >= FailureDomainCount || s.Contains(LocationInline)
+}
 
 // All yields the locations of s in ascending order.
 func (s LocationSet) All() iter.Seq[Location] {

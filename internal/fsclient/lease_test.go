@@ -13,12 +13,12 @@ import (
 func TestRestartedClientEndsItsPreviousLease(t *testing.T) {
 	f := newFixture(t)
 	lock := newWholeFileLock(pb.LockType_LOCK_TYPE_EXCLUSIVE)
-	_, err := f.writer.openFile("counter", OpenOptions{Write: true}).SetLock(t.Context(), lock, false)
+	_, err := f.writer.openFile("counter", OpenOptions{Write: true}).SetLock(t.Context(), lock)
 	require.NoError(t, err)
 	require.NoError(t, f.writer.cacheLock.Close()) // As the kernel does when the process is killed.
 
 	f.connectClient(t, "lon", f.writer.options.CacheDirectory)
-	_, err = f.neighbor.openFile("counter", OpenOptions{Write: true}).SetLock(t.Context(), lock, false)
+	_, err = f.neighbor.openFile("counter", OpenOptions{Write: true}).SetLock(t.Context(), lock)
 	require.NoError(t, err)
 }
 

@@ -15,10 +15,6 @@ import (
 )
 
 // A blocked lock request polls the owner, with a delay that doubles between these bounds.
-const (
-	minLockPollDelay = 5 * time.Millisecond
-	maxLockPollDelay = 200 * time.Millisecond
-)
 
 type holderKey struct {
 	holder  uint64
@@ -115,13 +111,12 @@ func (f *File) TestLock(ctx context.Context, lock *pb.Lock) (*pb.Lock, error) {
 	return sendLock(ctx, lease, f.GetEntry().ID(), lock, true)
 }
 
-// SetLock takes or releases a lock at the file's owner. A conflict gives
-// core.KindWouldBlock or, with wait, blocks until it ends or ctx does.
+// SetLock takes or releases a lock at the file's owner. A conflict gives core.KindWouldBlock.
 //
 // Taking a lock moves the file to the current version, unless it has uncommitted
 // writes that replace that version anyway; hasMoved reports a change of content.
 // Releasing a lock first commits what was written under it.
-func (f *File) SetLock(ctx context.Context, lock *pb.Lock, wait bool) (hasMoved bool, err error) {
+func (f *File) SetLock(ctx context.Context, lock *pb.Lock) (hasMoved bool, err error) {
 	if lock.GetType() == pb.LockType_LOCK_TYPE_UNLOCK {
 		return false, f.releaseLock(context.WithoutCancel(ctx), lock)
 	}
@@ -133,23 +128,15 @@ func (f *File) SetLock(ctx context.Context, lock *pb.Lock, wait bool) (hasMoved 
 			return false, err
 		}
 	}
-	for delay := minLockPollDelay; ; delay = min(2*delay, maxLockPollDelay) {
-		err := f.client.tryLock(ctx, f.GetEntry().ID(), lock)
-		if err == nil {
-			return f.moveToCurrentVersion(context.WithoutCancel(ctx))
-		}
-		if !wait || core.GetKind(err) != core.KindWouldBlock {
-			return false, err
-		}
-		if err := core.Sleep(ctx, delay); err != nil {
-			return false, err
-		}
+	if err := f.client.tryLock(ctx, f.GetEntry().ID(), lock); err != nil {
+		return false, err
 	}
+	return f.moveToCurrentVersion(context.WithoutCancel(ctx))
 }
 
 // ReleaseLocks releases all of a holder's locks of one kind. It needs no round trip if there are none.
 func (f *File) ReleaseLocks(ctx context.Context, holder uint64, isFlock bool) error {
-	_, err := f.SetLock(ctx, &pb.Lock{Type: pb.LockType_LOCK_TYPE_UNLOCK, End: math.MaxUint64, Holder: holder, Flock: isFlock}, false)
+	_, err := f.SetLock(ctx, &pb.Lock{Type: pb.LockType_LOCK_TYPE_UNLOCK, End: math.MaxUint64, Holder: holder, Flock: isFlock})
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -21,7 +22,7 @@ func newWholeFileLock(lockType pb.LockType) *pb.Lock {
 }
 
 func incrementUnderLock(ctx context.Context, file *File) error {
-	if _, err := file.SetLock(ctx, newWholeFileLock(pb.LockType_LOCK_TYPE_EXCLUSIVE), true); err != nil {
+	if err := waitForExclusiveLock(ctx, file); err != nil {
 		return err
 	}
 	counter := make([]byte, 8)
@@ -61,13 +62,13 @@ func TestLockMovesAReadDescriptorAndExcludesWriters(t *testing.T) {
 	f.writer.writeFile("database", []byte("old"))
 	reader := f.remote.openFile("database", OpenOptions{})
 	f.writer.writeFile("database", []byte("newer"))
-	hasMoved, err := reader.SetLock(t.Context(), newWholeFileLock(pb.LockType_LOCK_TYPE_SHARED), false)
+	hasMoved, err := reader.SetLock(t.Context(), newWholeFileLock(pb.LockType_LOCK_TYPE_SHARED))
 	require.NoError(t, err)
 	require.True(t, hasMoved)
 	require.Equal(t, "newer", string(readAll(t, reader)))
 
 	writer, exclusive := f.writer.openFile("database", OpenOptions{Write: true}), newWholeFileLock(pb.LockType_LOCK_TYPE_EXCLUSIVE)
-	_, err = writer.SetLock(t.Context(), exclusive, false)
+	_, err = writer.SetLock(t.Context(), exclusive)
 	coretest.RequireKind(t, core.KindWouldBlock, err)
 	conflict, err := writer.TestLock(t.Context(), exclusive)
 	require.NoError(t, err)
@@ -77,7 +78,7 @@ func TestLockMovesAReadDescriptorAndExcludesWriters(t *testing.T) {
 func TestHolderThatLostItsLeaseCannotCommit(t *testing.T) {
 	f := newFixture(t)
 	paused := f.writer.openFile("counter", OpenOptions{Write: true})
-	_, err := paused.SetLock(t.Context(), newWholeFileLock(pb.LockType_LOCK_TYPE_EXCLUSIVE), false)
+	_, err := paused.SetLock(t.Context(), newWholeFileLock(pb.LockType_LOCK_TYPE_EXCLUSIVE))
 	require.NoError(t, err)
 	require.NoError(t, paused.WriteAt(t.Context(), []byte("obsolete"), 0))
 	f.writer.expireLease()
@@ -88,4 +89,14 @@ func TestHolderThatLostItsLeaseCannotCommit(t *testing.T) {
 	coretest.RequireKind(t, core.KindConflict, f.writer.retryOnlyFailedSave())
 	require.NoError(t, incrementUnderLock(t.Context(), paused))
 	f.remote.requireContent("counter", binary.BigEndian.AppendUint64(nil, 2))
+}
+
+// waitForExclusiveLock polls for the lock, as a mount does.
+func waitForExclusiveLock(ctx context.Context, file *File) error {
+	for {
+		_, err := file.SetLock(ctx, newWholeFileLock(pb.LockType_LOCK_TYPE_EXCLUSIVE))
+		if core.GetKind(err) != core.KindWouldBlock || core.Sleep(ctx, 5*time.Millisecond) != nil {
+			return err
+		}
+	}
 }

@@ -84,7 +84,7 @@ func (s *server) RelayRenewals(_ context.Context, request *pb.RelayRenewalsReque
 		return nil, err
 	}
 	response := &pb.RelayRenewalsResponse{Common: &pb.RenewLeaseResponse{
-		Isolated: s.replicator.IsIsolated(), PolicyRevision: s.state.siteState.Load().GetPolicy().GetRevision(), Leader: s.node.Name,
+		PolicyRevision: s.state.siteState.Load().GetPolicy().GetRevision(), Leader: s.node.Name,
 	}}
 	err = s.readLocal(func(view *namespace.View, index uint64) error {
 		response.Common.Index = index

@@ -103,7 +103,7 @@ func (fs *fileSystem) setLock(handle *fileHandle, lock *pb.Lock) error {
 	}
 	fs.writeDirtyPages(open.node)
 	previous := contentFile.GetEntry().Inode.GetVersion()
-	moved, err := lockFile.SetLock(fs.ctx, lock, false)
+	moved, err := lockFile.SetLock(fs.ctx, lock)
 	if lockFile != contentFile && err == nil && lock.GetType() != pb.LockType_LOCK_TYPE_UNLOCK {
 		moved = lockFile.GetEntry().Inode.GetVersion().GetId() != previous.GetId()
 	}

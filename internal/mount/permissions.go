@@ -20,7 +20,6 @@ const (
 	defaultACLName = "system.posix_acl_default"
 
 	permissionBits = 0o777
-	modeBits       = 0o7777
 )
 
 // The layout of an ACL, from <linux/posix_acl_xattr.h>: a version, then entries
@@ -123,7 +122,7 @@ func newAccessACLChange(inode *pb.Inode, encoded []byte, clearSetgid bool) (*pb.
 // parent. mode includes the file type.
 func newInitialAttributes(parent *pb.Inode, creator fuse.Owner, mode, umask uint32) (*pb.AttributeChange, error) {
 	fileType := mode & syscall.S_IFMT
-	mode &= modeBits
+	mode &= core.ModeMask
 	if parent.GetMode()&syscall.S_ISGID != 0 {
 		creator.Gid = parent.GetGid()
 		if fileType == syscall.S_IFDIR {

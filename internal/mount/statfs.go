@@ -12,7 +12,6 @@ import (
 const (
 	capacityMaxAge  = 10 * time.Second
 	statfsBlockSize = 4096
-	copiesPerSite   = 2
 )
 
 // capacityCache keeps statfs, which some programs call for every file, away from the volumes.
@@ -30,8 +29,8 @@ func (fs *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.Stat
 	if time.Since(capacity.updateTime) > capacityMaxAge {
 		capacity.totalBytes, capacity.availableBytes = 0, 0
 		for _, volume := range fs.client.Volumes().GetStatus(fs.ctx) {
-			capacity.totalBytes += volume.Status.GetCapacityBytes() / copiesPerSite
-			capacity.availableBytes += volume.Status.GetAvailableBytes() / copiesPerSite
+			capacity.totalBytes += volume.Status.GetCapacityBytes() / core.SiteCopyCount
+			capacity.availableBytes += volume.Status.GetAvailableBytes() / core.SiteCopyCount
 		}
 		capacity.updateTime = time.Now()
 	}

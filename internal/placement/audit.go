@@ -37,7 +37,7 @@ func (r *reconciler) observeVolumes(volumes []volumeclient.NodeStatus) {
 			}
 		}
 		addedCount := max(len(incarnations)-len(checkpoint.GetVolumeIncarnations()), 0)
-		isAuditDue = changedCount+addedCount >= copiesPerSite || now-checkpoint.GetAuditTime() > int64(auditInterval)
+		isAuditDue = changedCount+addedCount >= core.SiteCopyCount || now-checkpoint.GetAuditTime() > int64(auditInterval)
 	})
 	if isAuditDue {
 		r.isRetryDue.Store(true)

@@ -56,7 +56,7 @@ type testSite struct {
 }
 
 func openEndpoints(t testing.TB) (endpoints []*transport.Endpoint) {
-	network := transporttest.NewCluster(t, transporttest.Options{Sites: []string{"lon", "van", "mum"}, VolumeCount: copiesPerSite})
+	network := transporttest.NewCluster(t, transporttest.Options{Sites: []string{"lon", "van", "mum"}, VolumeCount: core.SiteCopyCount})
 	for _, site := range testSites {
 		endpoints = append(endpoints, network.NewEndpoint(site.GetName()+"-volume-1"))
 	}

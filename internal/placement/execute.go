@@ -144,7 +144,7 @@ type dropRequest struct {
 	err error // Set if a chunk of this file alone was not confirmed.
 }
 
-var errUnconfirmed = core.Errorf(core.KindUnprotected, "a surplus copy is kept because fewer than %d other locations confirmed theirs", failureDomainCount)
+var errUnconfirmed = core.Errorf(core.KindUnprotected, "a surplus copy is kept because fewer than %d other locations confirmed theirs", core.FailureDomainCount)
 
 // dropConfirmedCopies drops each surplus copy whose chunk two of the remaining
 // locations confirm now. The namespace's list of locations is not evidence

@@ -12,9 +12,6 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// failureDomainCount is the number of locations that protect a chunk, and that must confirm it before a drop.
-const failureDomainCount = 2
-
 var (
 	inlineSet = core.NewLocationSet(core.LocationInline)
 	bucketSet = core.NewLocationSet(core.LocationBucket)
@@ -128,7 +125,7 @@ func (t topology) planChunk(f *file, chunk *pb.Chunk, isCurrent bool) chunkPlan 
 func (t topology) padLocations(desired, held, candidates core.LocationSet, seed uint64) core.LocationSet {
 	usable := t.counting & (held | ^t.full)
 	for _, preferred := range [...]core.LocationSet{held, core.AllLocations} {
-		for (desired&usable).Len() < failureDomainCount && candidates&usable&preferred&^desired != 0 {
+		for (desired&usable).Len() < core.FailureDomainCount && candidates&usable&preferred&^desired != 0 {
 			desired = desired.With(chooseLocation(candidates&usable&preferred&^desired, seed))
 		}
 	}

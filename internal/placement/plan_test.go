@@ -20,7 +20,7 @@ func TestRandomPlansConvergeSafely(t *testing.T) {
 		drawSet := func() core.LocationSet { return core.LocationSet(random.Uint64()) & existing }
 		drawSparseSet := func() core.LocationSet { return drawSet() & core.LocationSet(random.Uint64()) }
 		objective := policy.Objective{Allowed: core.AllLocations, EvictOrigin: random.IntN(2) == 0, SiteDurability: random.IntN(4) == 0}
-		if allowed := drawSet(); allowed.Len() >= failureDomainCount && random.IntN(2) == 0 {
+		if allowed := drawSet(); allowed.Len() >= core.FailureDomainCount && random.IntN(2) == 0 {
 			objective.Allowed, objective.Confined = allowed, true
 		}
 		objective.PlaceOn = drawSparseSet() & objective.Allowed

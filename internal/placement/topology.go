@@ -23,8 +23,6 @@ const (
 	// Placement leaves 1/reserveDivisor of each volume, at most maxReserve bytes, for saves.
 	reserveDivisor = 50
 	maxReserve     = 64 << 30
-	// copiesPerSite is the number of volumes that hold an instance.
-	copiesPerSite = 2
 	// maxBacklogRecords is far above the records in transit at ten times the peak rate.
 	maxBacklogRecords = 20_000
 )
@@ -119,7 +117,7 @@ func isSiteFull(volumes []volumeclient.NodeStatus, wasFull bool) bool {
 			fullCount++
 		}
 	}
-	return fullCount > 0 && len(volumes)-fullCount < copiesPerSite
+	return fullCount > 0 && len(volumes)-fullCount < core.SiteCopyCount
 }
 
 func (r *reconciler) setTopology(previous, next topology) {

@@ -100,7 +100,7 @@ func (v simulatedVolumes) GetStatus(context.Context) (statuses []volumeclient.No
 	if v.full.Contains(v.location) {
 		status.AvailableBytes = 0
 	}
-	for index := range copiesPerSite {
+	for index := range core.SiteCopyCount {
 		statuses = append(statuses, volumeclient.NodeStatus{Node: fmt.Sprint(index), Status: status})
 	}
 	return statuses

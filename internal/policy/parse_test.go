@@ -102,7 +102,7 @@ func FuzzParse(f *testing.F) {
 		if err != nil {
 			require.Equal(t, core.KindInvalid, core.GetKind(err))
 		} else if policy.CheckLocations(testLocations) == nil {
-			require.GreaterOrEqual(t, (policy.Evaluate(path, Attributes{}, now).Allowed & testLocations).Len(), minLocationCount)
+			require.GreaterOrEqual(t, (policy.Evaluate(path, Attributes{}, now).Allowed & testLocations).Len(), core.FailureDomainCount)
 		}
 	})
 }

@@ -9,9 +9,6 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
-// minLocationCount is the number of failure domains that residency must allow.
-const minLocationCount = 2
-
 // maxOverlapComparisons bounds the search for conflicting residency rules, which is exponential at worst.
 const maxOverlapComparisons = 20_000_000
 
@@ -51,8 +48,8 @@ func (p *Policy) CheckLocations(available core.LocationSet) error {
 			return rule.newError("names the bucket, but the cluster has none")
 		case missing != 0:
 			return rule.newError("names a retired site")
-		case rule.HasResidency() && (rule.allowed&available).Len() < minLocationCount:
-			return rule.newError("allows fewer than %d locations, so its files could not survive the loss of one", minLocationCount)
+		case rule.HasResidency() && (rule.allowed&available).Len() < core.FailureDomainCount:
+			return rule.newError("allows fewer than %d locations, so its files could not survive the loss of one", core.FailureDomainCount)
 		case rule.HasResidency():
 			residencyRules = append(residencyRules, rule)
 		}
@@ -69,13 +66,13 @@ func (s *overlapSearch) findConflict(chosen, candidates []*Rule, allowed core.Lo
 	for _, rule := range candidates {
 		narrowest &= rule.allowed
 	}
-	if narrowest.Len() >= minLocationCount {
+	if narrowest.Len() >= core.FailureDomainCount {
 		return nil
 	}
 	for index, rule := range candidates {
 		narrowed := allowed & rule.allowed
-		if narrowed.Len() < minLocationCount {
-			return rule.newError("overlaps %s, and together they allow fewer than %d locations", describeRules(chosen), minLocationCount)
+		if narrowed.Len() < core.FailureDomainCount {
+			return rule.newError("overlaps %s, and together they allow fewer than %d locations", describeRules(chosen), core.FailureDomainCount)
 		}
 		var overlapping []*Rule
 		for _, other := range candidates[index+1:] {

@@ -125,16 +125,11 @@ func (r *Replicator) Sync(ctx context.Context, inode core.InodeID) error {
 }
 
 // GetPeerStatus describes the other sites. It returns nil unless this node leads.
-func (r *Replicator) GetPeerStatus() []*pb.PeerStatus { return r.getSummary().peers }
-
-// IsIsolated reports whether this node leads and can reach no other site.
-func (r *Replicator) IsIsolated() bool { return r.getSummary().isolated }
-
-func (r *Replicator) getSummary() *summary {
+func (r *Replicator) GetPeerStatus() []*pb.PeerStatus {
 	if current := r.runner.Load(); current != nil {
-		return current.summary.Load()
+		return *current.peerStatus.Load()
 	}
-	return &summary{}
+	return nil
 }
 
 // CheckServing fails if this replica must not answer from view: the site has no state

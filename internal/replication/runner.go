@@ -18,8 +18,8 @@ import (
 
 const (
 	// tickInterval drives the engine's timeouts. Messages and commits never wait for a tick.
-	tickInterval    = 25 * time.Millisecond
-	summaryInterval = 100 * time.Millisecond
+	tickInterval       = 25 * time.Millisecond
+	peerStatusInterval = 100 * time.Millisecond
 	// recordRetention is how long a watch cursor stays valid.
 	recordRetention = 10 * time.Minute
 	// deliveryQueueLength bounds the envelopes that await the engine. Past it, flow control slows the senders.
@@ -32,7 +32,7 @@ type runner struct {
 
 	replicator *Replicator
 	engine     *protocol.Engine
-	summary    atomic.Pointer[summary]
+	peerStatus atomic.Pointer[[]*pb.PeerStatus] // An immutable copy of the engine's view of the other sites.
 	deliveries chan delivery
 	stopping   <-chan struct{}
 	wakeup     chan struct{}
@@ -45,12 +45,6 @@ type runner struct {
 type delivery struct {
 	sender   core.SiteID
 	envelope *pb.Envelope
-}
-
-// summary is an immutable copy of the engine's view of the other sites.
-type summary struct {
-	peers    []*pb.PeerStatus
-	isolated bool
 }
 
 // bootstrapNamespace creates the namespace of a founding site. A site that joins later copies a peer's instead.
@@ -97,7 +91,7 @@ func (r *Replicator) runTerm(ctx context.Context) error {
 		stopping:   ctx.Done(),
 		wakeup:     make(chan struct{}, 1),
 	}
-	current.summary.Store(&summary{})
+	current.peerStatus.Store(new([]*pb.PeerStatus))
 	var err error
 	current.engine, err = protocol.NewEngine(protocol.Options{
 		Environment:     current,
@@ -125,7 +119,7 @@ func (r *runner) runEventLoop(ctx context.Context) error {
 	defer ticker.Stop()
 	defer batchTimer.Stop()
 	start := time.Now()
-	for nextSummary := time.Duration(0); ; {
+	for nextPeerStatus := time.Duration(0); ; {
 		uptime := time.Since(start)
 		r.engine.SetUptime(uptime)
 		r.runEvents()
@@ -136,9 +130,9 @@ func (r *runner) runEventLoop(ctx context.Context) error {
 		if err := r.engine.Advance(uptime); err != nil {
 			return err
 		}
-		if uptime >= nextSummary {
-			nextSummary = uptime + summaryInterval
-			r.publishSummary()
+		if uptime >= nextPeerStatus {
+			nextPeerStatus = uptime + peerStatusInterval
+			r.publishPeerStatus()
 		}
 		if delay, isDeferred := r.engine.GetBatchDelay(); isDeferred {
 			batchTimer.Reset(delay)
@@ -153,9 +147,9 @@ func (r *runner) runEventLoop(ctx context.Context) error {
 	}
 }
 
-func (r *runner) publishSummary() {
+func (r *runner) publishPeerStatus() {
 	peers := r.engine.GetPeerStatus()
-	r.summary.Store(&summary{peers: peers, isolated: r.engine.IsIsolated()})
+	r.peerStatus.Store(&peers)
 	recordPeerMetrics(r.endpoint.Config(), peers)
 }
 

@@ -19,9 +19,6 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// siteCopyCount is the number of machines on which a site keeps each chunk.
-const siteCopyCount = 2
-
 // chunkCopy is a whole, verified chunk in memory, with the stamp to store it under.
 type chunkCopy struct {
 	store.Info
@@ -91,8 +88,10 @@ func selectMachines(volumes []*peers.Peer) []*peers.Peer {
 	})
 }
 
-// getCopyCount returns siteCopyCount, or fewer if volumes span fewer machines.
-func getCopyCount(volumes []*peers.Peer) int { return min(len(selectMachines(volumes)), siteCopyCount) }
+// getCopyCount returns core.SiteCopyCount, or fewer if volumes span fewer machines.
+func getCopyCount(volumes []*peers.Peer) int {
+	return min(len(selectMachines(volumes)), core.SiteCopyCount)
+}
 
 // storeInSite stores content on the first machines in its rendezvous order that can take it.
 func (s *server) storeInSite(ctx context.Context, content chunkCopy) error {

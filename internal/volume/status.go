@@ -28,7 +28,6 @@ func (s *server) getStatus(withLinks bool) *pb.VolumeStatus {
 		ChunkCount:          uint64(usage.ChunkCount),
 		CacheBytes:          uint64(s.disk.cache.GetSize()),
 		ReachableLocations:  uint64(reachable),
-		InventoryChecked:    s.isInventoryChecked.Load(),
 		SweptPolicyRevision: s.sweptPolicyRevision.Load(),
 		DamagedChunkCount:   uint64(s.repairs.getLength()),
 		DiskStalled:         s.disk.store.GetCommitDelay() > diskStallDelay,

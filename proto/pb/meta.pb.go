@@ -950,8 +950,7 @@ func (x *FailedSaveSummary) GetCertificate() string {
 
 type RenewLeaseResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Index          uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`       // The leader's applied index: a candidate for the next pins_index.
-	Isolated       bool                   `protobuf:"varint,2,opt,name=isolated,proto3" json:"isolated,omitempty"` // No other site is reachable.
+	Index          uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"` // The leader's applied index: a candidate for the next pins_index.
 	PolicyRevision uint64                 `protobuf:"varint,3,opt,name=policy_revision,json=policyRevision,proto3" json:"policy_revision,omitempty"`
 	Leader         string                 `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -993,13 +992,6 @@ func (x *RenewLeaseResponse) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
-}
-
-func (x *RenewLeaseResponse) GetIsolated() bool {
-	if x != nil {
-		return x.Isolated
-	}
-	return false
 }
 
 func (x *RenewLeaseResponse) GetPolicyRevision() uint64 {
@@ -1700,8 +1692,7 @@ type PeerStatus struct {
 	Reachable            bool                   `protobuf:"varint,2,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	RelaySite            uint32                 `protobuf:"varint,3,opt,name=relay_site,json=relaySite,proto3" json:"relay_site,omitempty"` // Zero if the direct link works.
 	RoundTripNanoseconds int64                  `protobuf:"varint,4,opt,name=round_trip_nanoseconds,json=roundTripNanoseconds,proto3" json:"round_trip_nanoseconds,omitempty"`
-	LagRecords           uint64                 `protobuf:"varint,5,opt,name=lag_records,json=lagRecords,proto3" json:"lag_records,omitempty"` // Records of this site that the peer has not applied.
-	LastContactTime      int64                  `protobuf:"varint,6,opt,name=last_contact_time,json=lastContactTime,proto3" json:"last_contact_time,omitempty"`
+	LagRecords           uint64                 `protobuf:"varint,5,opt,name=lag_records,json=lagRecords,proto3" json:"lag_records,omitempty"`             // Records of this site that the peer has not applied.
 	BacklogRecords       uint64                 `protobuf:"varint,7,opt,name=backlog_records,json=backlogRecords,proto3" json:"backlog_records,omitempty"` // Records of any site that the peer has applied and this site has not.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -1768,13 +1759,6 @@ func (x *PeerStatus) GetRoundTripNanoseconds() int64 {
 func (x *PeerStatus) GetLagRecords() uint64 {
 	if x != nil {
 		return x.LagRecords
-	}
-	return 0
-}
-
-func (x *PeerStatus) GetLastContactTime() int64 {
-	if x != nil {
-		return x.LastContactTime
 	}
 	return 0
 }
@@ -1861,12 +1845,11 @@ const file_meta_proto_rawDesc = "" +
 	"\flatest_error\x18\x04 \x01(\fR\vlatestError\x12\x1f\n" +
 	"\vlatest_time\x18\x05 \x01(\x03R\n" +
 	"latestTime\x12 \n" +
-	"\vcertificate\x18\x06 \x01(\tR\vcertificate\"\x87\x01\n" +
+	"\vcertificate\x18\x06 \x01(\tR\vcertificate\"q\n" +
 	"\x12RenewLeaseResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bisolated\x18\x02 \x01(\bR\bisolated\x12'\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12'\n" +
 	"\x0fpolicy_revision\x18\x03 \x01(\x04R\x0epolicyRevision\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\tR\x06leader\"P\n" +
+	"\x06leader\x18\x04 \x01(\tR\x06leaderJ\x04\b\x02\x10\x03\"P\n" +
 	"\x14RelayRenewalsRequest\x128\n" +
 	"\brenewals\x18\x01 \x03(\v2\x1c.shotfs.v1.RenewLeaseRequestR\brenewals\"u\n" +
 	"\x15RelayRenewalsResponse\x125\n" +
@@ -1921,7 +1904,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\f \x01(\bR\n" +
 	"recovering\x12?\n" +
-	"\ffailed_saves\x18\r \x03(\v2\x1c.shotfs.v1.FailedSaveSummaryR\vfailedSaves\"\x89\x02\n" +
+	"\ffailed_saves\x18\r \x03(\v2\x1c.shotfs.v1.FailedSaveSummaryR\vfailedSaves\"\xe3\x01\n" +
 	"\n" +
 	"PeerStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1c\n" +
@@ -1930,9 +1913,8 @@ const file_meta_proto_rawDesc = "" +
 	"relay_site\x18\x03 \x01(\rR\trelaySite\x124\n" +
 	"\x16round_trip_nanoseconds\x18\x04 \x01(\x03R\x14roundTripNanoseconds\x12\x1f\n" +
 	"\vlag_records\x18\x05 \x01(\x04R\n" +
-	"lagRecords\x12*\n" +
-	"\x11last_contact_time\x18\x06 \x01(\x03R\x0flastContactTime\x12'\n" +
-	"\x0fbacklog_records\x18\a \x01(\x04R\x0ebacklogRecords*\x8a\x01\n" +
+	"lagRecords\x12'\n" +
+	"\x0fbacklog_records\x18\a \x01(\x04R\x0ebacklogRecordsJ\x04\b\x06\x10\a*\x8a\x01\n" +
 	"\x0eWatchEventType\x12 \n" +
 	"\x1cWATCH_EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16WATCH_EVENT_TYPE_SAVED\x10\x01\x12\x1c\n" +

@@ -1113,7 +1113,6 @@ type VolumeStatus struct {
 	ChunkCount          uint64                 `protobuf:"varint,7,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
 	CacheBytes          uint64                 `protobuf:"varint,8,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
 	ReachableLocations  uint64                 `protobuf:"varint,9,opt,name=reachable_locations,json=reachableLocations,proto3" json:"reachable_locations,omitempty"` // Over direct links.
-	InventoryChecked    bool                   `protobuf:"varint,10,opt,name=inventory_checked,json=inventoryChecked,proto3" json:"inventory_checked,omitempty"`      // An inventory sweep has completed since the start.
 	DamagedChunkCount   uint64                 `protobuf:"varint,11,opt,name=damaged_chunk_count,json=damagedChunkCount,proto3" json:"damaged_chunk_count,omitempty"` // Corrupt copies that are not yet repaired.
 	Links               []*VolumeLinkStatus    `protobuf:"bytes,12,rep,name=links,proto3" json:"links,omitempty"`
 	DiskStalled         bool                   `protobuf:"varint,13,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`                           // A write is overdue: prefer another volume.
@@ -1213,13 +1212,6 @@ func (x *VolumeStatus) GetReachableLocations() uint64 {
 		return x.ReachableLocations
 	}
 	return 0
-}
-
-func (x *VolumeStatus) GetInventoryChecked() bool {
-	if x != nil {
-		return x.InventoryChecked
-	}
-	return false
 }
 
 func (x *VolumeStatus) GetDamagedChunkCount() uint64 {
@@ -1402,7 +1394,7 @@ const file_volume_proto_rawDesc = "" +
 	"\bchunk_id\x18\x05 \x01(\fR\achunkId\"4\n" +
 	"\x13VolumeStatusRequest\x12\x1d\n" +
 	"\n" +
-	"with_links\x18\x01 \x01(\bR\twithLinks\"\xbd\x04\n" +
+	"with_links\x18\x01 \x01(\bR\twithLinks\"\x96\x04\n" +
 	"\fVolumeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05state\x12 \n" +
@@ -1414,13 +1406,12 @@ const file_volume_proto_rawDesc = "" +
 	"chunkCount\x12\x1f\n" +
 	"\vcache_bytes\x18\b \x01(\x04R\n" +
 	"cacheBytes\x12/\n" +
-	"\x13reachable_locations\x18\t \x01(\x04R\x12reachableLocations\x12+\n" +
-	"\x11inventory_checked\x18\n" +
-	" \x01(\bR\x10inventoryChecked\x12.\n" +
+	"\x13reachable_locations\x18\t \x01(\x04R\x12reachableLocations\x12.\n" +
 	"\x13damaged_chunk_count\x18\v \x01(\x04R\x11damagedChunkCount\x121\n" +
 	"\x05links\x18\f \x03(\v2\x1b.shotfs.v1.VolumeLinkStatusR\x05links\x12!\n" +
 	"\fdisk_stalled\x18\r \x01(\bR\vdiskStalled\x122\n" +
-	"\x15swept_policy_revision\x18\x0e \x01(\x04R\x13sweptPolicyRevision\"\xc8\x01\n" +
+	"\x15swept_policy_revision\x18\x0e \x01(\x04R\x13sweptPolicyRevisionJ\x04\b\n" +
+	"\x10\v\"\xc8\x01\n" +
 	"\x10VolumeLinkStatus\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\rR\blocation\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x124\n" +

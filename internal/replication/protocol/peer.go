@@ -38,8 +38,8 @@ func (e *Engine) hasHeartbeatWithin(site core.SiteID, duration time.Duration) bo
 // getActivePeers returns the other sites that are neither retired nor fenced.
 func (e *Engine) getActivePeers() siteSet { return e.state.members.without(e.Site) &^ e.state.fenced }
 
-// IsIsolated reports whether other sites exist and none is reachable.
-func (e *Engine) IsIsolated() bool {
+// isIsolated reports whether other sites exist and none is reachable.
+func (e *Engine) isIsolated() bool {
 	for site := range e.getActivePeers().all() {
 		if e.isReachable(site) {
 			return false
@@ -65,9 +65,6 @@ func (e *Engine) GetPeerStatus() []*pb.PeerStatus {
 		}
 		for stream, peerPosition := range p.applied {
 			status.BacklogRecords += peerPosition - min(peerPosition, e.state.applied.Get(core.SiteID(stream)))
-		}
-		if p.contactTime > 0 {
-			status.LastContactTime = e.Environment.GetTime().Add(p.contactTime - e.uptime).UnixNano()
 		}
 		statuses = append(statuses, status)
 	}

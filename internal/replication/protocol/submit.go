@@ -37,7 +37,7 @@ func waitsForOutage(mutation *pb.Mutation) bool {
 
 func (t *task) submitMutation(mutation *pb.Mutation, required []namespace.Object) (*pb.MutationResult, error) {
 	if mutation.GetDurable() && mutation.GetFlush() == nil {
-		if err := t.requireSecondSite(mutation, func() bool { return !t.IsIsolated() }); err != nil {
+		if err := t.requireSecondSite(mutation, func() bool { return !t.isIsolated() }); err != nil {
 			return nil, err
 		}
 	}
@@ -85,8 +85,8 @@ func (t *task) waitUntilDurable(mutation *pb.Mutation) error {
 // requireSecondSite waits for a condition that only another site can make true.
 func (t *task) requireSecondSite(mutation *pb.Mutation, condition func() bool) error {
 	failsAtOnce := !waitsForOutage(mutation)
-	err := t.waitUntil(func() bool { return condition() || failsAtOnce && t.IsIsolated() })
-	if !condition() && t.IsIsolated() && !t.stopped {
+	err := t.waitUntil(func() bool { return condition() || failsAtOnce && t.isIsolated() })
+	if !condition() && t.isIsolated() && !t.stopped {
 		return core.Errorf(core.KindUnreachable, "no other site is reachable from site %s, so the change cannot be made durable", t.getSiteName(t.Site))
 	}
 	return err
