@@ -30,6 +30,11 @@ stall over 0.3 s, so stalls explain none of the times below.
 5. **Losing one link fails saves under residency.** With `confine_to: [lon, van]` and their link cut, close fails with
    EIO. Refusing the relay is correct, but the promise of availability stated no such limit.
 
+Commit 8db7f88 answers them. A short READ now waits until the kernel has had 100 ms to apply a truncation; keeping
+readers off the draft would have fixed `truncate` but not `ftruncate`. The save before a rename, link or unlock fails
+after 9 s without progress, and at once at a site known to be cut off. A close's timeout includes its wait for another
+caller's commit. Findings 4 and 5, and `truncate` failing after `save_timeout`, are now stated limits.
+
 ### Checks of the checker
 
 - A plain `mkdir`, which promises no durability, ran beside the P1 writers and was lost in every round, 56 times in all.
