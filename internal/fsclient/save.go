@@ -22,8 +22,10 @@ const resendDelay = 200 * time.Millisecond
 // A chunk times out before its commit, because its error names the cause. The
 // commit leaves time to keep the bytes before save_timeout has passed.
 const (
-	chunkTimeoutPercentage  = 93
-	commitTimeoutPercentage = 95
+	chunkTimeoutMargin  = 2500 * time.Millisecond
+	commitTimeoutMargin = 2 * time.Second
+	// A shorter save_timeout reduces the margins in proportion.
+	fullMarginTimeout = 10 * time.Second
 )
 
 // observation is the state of a file that is about to be saved, as of one barrier.
@@ -82,15 +84,16 @@ func (c *Client) observeInode(ctx context.Context, id core.InodeID, link Link, s
 	return &observation{current: current, path: paths[0], objective: objective}, err
 }
 
-// getSaveTimeout returns the given percentage of save_timeout.
-func (c *Client) getSaveTimeout(percentage int64) time.Duration {
-	return time.Duration(int64(c.options.Endpoint.Config().SaveTimeout) / 100 * percentage)
+// getSaveTimeout returns save_timeout less margin.
+func (c *Client) getSaveTimeout(margin time.Duration) time.Duration {
+	timeout := time.Duration(c.options.Endpoint.Config().SaveTimeout)
+	return timeout - min(margin, timeout/(fullMarginTimeout/margin))
 }
 
 // withSaveTimeout returns a context that ends once no chunk of store has been
 // saved for the save timeout, so that a large file on a slow link still succeeds.
 func (s *chunkStore) withSaveTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	return s.withIdleTimeout(ctx, s.client.getSaveTimeout(commitTimeoutPercentage), errSaveTimeout)
+	return s.withIdleTimeout(ctx, s.client.getSaveTimeout(commitTimeoutMargin), errSaveTimeout)
 }
 
 var errSaveTimeout = core.Errorf(core.KindTimeout, "the save did not become durable within save_timeout")

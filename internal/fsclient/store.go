@@ -63,7 +63,7 @@ func (s *chunkStore) GetTarget(ctx context.Context) (content.Target, error) {
 
 // SaveChunk implements content.Store.
 func (s *chunkStore) SaveChunk(ctx context.Context, target content.Target, chunk *pb.Chunk, data []byte) (core.LocationSet, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.client.getSaveTimeout(chunkTimeoutPercentage))
+	ctx, cancel := context.WithTimeout(ctx, s.client.getSaveTimeout(chunkTimeoutMargin))
 	defer cancel()
 	locations, err := s.client.volumes.Save(ctx, volumeclient.SaveRequest{
 		Chunk: chunk, Data: data, Lease: target.Lease, Allowed: target.Allowed, Preferred: target.Preferred, SiteOnly: target.SiteOnly,
