@@ -39,8 +39,7 @@ Failed fetches ended readers with EIO, so the first two rows are not rates. Thre
 
 - Volumes read 79 GB to send 5 GB. Every waiting read-ahead and referral read the range's cached pieces again. Since
   68da617 they wait only for missing blocks, and one referral reads for all. Its gain on those machines is not measured.
-- Running volumes were declared unreachable, in 24-volume saves too. The cause is not established. One candidate: a mount's
-  probes share a connection with its chunk bytes, and completed transfers do not count as evidence that a volume is up.
+- Running volumes were declared unreachable, in 24-volume saves too. See "False suspicion" below; those runs were not repeated.
 
 ## WAN bytes of tile readers
 
@@ -53,4 +52,30 @@ Failed fetches ended readers with EIO, so the first two rows are not rates. Thre
 
 The first guess was the kernel's read-ahead, but in the second row it explains under 1%. The last two rows ran at load
 averages of up to 1,000 on 32 cores, and 1.55 is more than the whole set, so some blocks crossed twice. The likely cause
-is false suspicion after 0.5 s, which makes a second volume act as primary or hedges a WAN request. That is not confirmed.
+is false suspicion after 0.5 s, which makes a second volume act as primary or hedges a WAN request.
+
+## False suspicion
+
+The failure detector judged a volume only by probes, which queue behind chunk bytes and other goroutines. A probe 0.5 s late
+hedged every running call to that volume, adding load. It was canceled after 2 s, so a volume that answered in 2.1 s stayed
+down. Time for which the observer itself was not scheduled counted too. 596224e makes four changes, measured only together:
+
+- Any byte from the volume, on any connection to it, ends a silence.
+- A probe lasts for 9 s of silence, so a late answer counts.
+- Silence is counted in ticks of 50 ms, and a starved observer misses ticks.
+- Each silence that turns out to be slowness widens the limits for 10 s, up to 1.25 s for suspicion and 7 s for failure.
+
+| Whole dev cluster on one core (`taskset`) of a loaded machine | Before | After |
+| --- | --- | --- |
+| `bench textures --mounts 4 --readers 40`, alternating: WAN bytes / unique bytes | 1.40, 1.18, 2.85 | 1.000, 1.031, 1.000 |
+| 16 files of 12 MiB saved, then read at another site: link bytes / file bytes (2 at most are needed) | 3.57, 5.62 | 1.96, 1.74 |
+| The same: seconds | 14, 25 | 13, 11 |
+
+With 60 busy loops on that core nearly all 16 closes fail, before and after. Before, some errors called a running volume
+unreachable. Now all are timeouts: the chunks share the core, and none of a file's finishes within `save_timeout`.
+
+3,000 readers of 4 tiles now move 1.003 x, and 1.036 to 1.045 x with a volume killed. This is not the change's gain: at the
+load of these runs the old detector gave 1.034 with a kill, so the 1.16 and 1.70 above were not reproduced.
+
+A separate connection for probes was rejected without a trial: it doubles the connections of 20,400 mounts, and does not
+help when the CPU is the queue.
