@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -29,6 +30,22 @@ func TestOpposedRenamesDoNotDeadlock(t *testing.T) {
 	require.Equal(t, &pendingRequest{finished: true}, second)
 	require.Equal(t, s.lon.id, s.mum.getOwner(s.lon.directory))
 	require.Equal(t, s.van.id, s.mum.getOwner(s.van.directory))
+}
+
+// The second rename starts as its site lends the lower directory, so it holds that one too late to keep it.
+func TestRenameThatLosesAHeldObjectDoesNotDeadlock(t *testing.T) {
+	s := newScenario(t)
+	for offset := -5 * time.Millisecond; offset < 10*time.Millisecond; offset += 100 * time.Microsecond {
+		a, b := fmt.Sprint("a", offset), fmt.Sprint("b", offset)
+		s.lon.saveFile(a)
+		s.van.saveFile(b)
+		first := s.van.startRequest(newRename(newLink(s.van.directory, b), newLink(s.lon.directory, b)))
+		s.runFor(roundTrip/2 + offset)
+		second := s.lon.startRequest(newRename(newLink(s.lon.directory, a), newLink(s.van.directory, a)))
+		s.runFor(10 * roundTrip)
+		require.Equal(t, &pendingRequest{finished: true}, first, "offset %v", offset)
+		require.Equal(t, &pendingRequest{finished: true}, second, "offset %v", offset)
+	}
 }
 
 func TestHeldObjectAcceptsChangesAndReturnsAfterAnAbort(t *testing.T) {

@@ -43,9 +43,9 @@ func (e *Engine) releaseHolds(holds *holdList) {
 // collectObjects holds objects and brings them to this site, in inode order. A task
 // therefore waits only for an object above all that it holds, which excludes deadlock.
 func (t *task) collectObjects(objects []namespace.Object, holds *holdList) error {
-	if !slices.EqualFunc(objects, *holds, func(object namespace.Object, held core.InodeID) bool { return object.Inode == held }) {
-		t.releaseHolds(holds)
-	}
+	// A loan that was proposed before the hold can take a held object away. Borrowing it
+	// back while holding higher ones would break the order, so every attempt starts anew.
+	t.releaseHolds(holds)
 	for _, object := range objects {
 		if object.Owner != t.Site && !t.isReachable(object.Owner) {
 			return t.newUnreachableError(object.Owner)
