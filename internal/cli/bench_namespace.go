@@ -45,6 +45,10 @@ tables through hard links; a joining replica needs space for one more copy, and 
 
 // addRoundFlags adds the flags of a workload that repeats rounds of the main job.
 func addRoundFlags(command *cobra.Command, load *bench.DeliverOptions) {
+	// The kernel locks a directory during a rename, so through one mount publishes queue behind each other.
+	mounts := command.Flags().Lookup("mounts")
+	mounts.DefValue = "4"
+	cobra.CheckErr(mounts.Value.Set(mounts.DefValue))
 	command.Flags().Var((*config.Duration)(&load.Duration), "round", "length of one round of load")
 	command.Flags().Float64Var(&load.FramesPerMinute, "rate", load.FramesPerMinute, "`FRAMES` per minute")
 }
