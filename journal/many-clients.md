@@ -45,6 +45,17 @@ needs no invalidation (8799c45). With two replicas of each kind in one run, thei
 peak writes, where a snapshot lasts milliseconds, it fell from 21% and 24% to 18% and 22%. The gain in CPU per lookup was
 below the difference between machines.
 
+## A deadlock of renames
+
+In the second fault run on over 300 machines, 11 clients that moved one directory at the same moment all got EIO after 9.7 s.
+A leader had been paused in that second, which looked like the cause. But its successor was elected 0.6 s later.
+
+A rename holds its objects in inode order. A loan that was proposed just before a hold still takes that object away. The
+commit then failed, and the task borrowed the lower object back while it kept the higher one, for which the other site was
+waiting. `TestRenameThatLosesAHeldObjectDoesNotDeadlock` reproduces this without any fault, by starting the second rename at
+150 offsets around the loan. Now every attempt releases its holds first (1be1f9f). The run's logs do not show holds, so that
+this deadlock caused its errors is an inference. The next run was clean, but so was the one before.
+
 ## Mistakes in the measurement
 
 - With two mounts at the rendering site, `bench deliver` reached 8,275 of 40,000 frames a minute. The kernel serializes
@@ -54,6 +65,9 @@ below the difference between machines.
 
 ## Not solved
 
+- Publish p99 with 20,400 clients stayed at 1.03 to 1.17 s, against 0.79 s with the mounts alone. A stat through a mount took
+  42 to 48 ms in place of 28, and a publish makes several in sequence. Neither the lower delegation threshold nor waiting
+  until the connections of the start had closed moved the p99. Most of the slowest publishes came from the rendering site.
 - Granting and ending a lease still need a connection to the leader. When 3,400 clients closed in the same instant at
   peak, hundreds exceeded the 2 s limit of Close. Their leases expire after 30 s.
 - A hedged grant can create a second lease (14 to 24 per 3,400), which also expires.
