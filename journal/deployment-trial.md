@@ -24,6 +24,5 @@ connection, so the server had more handshakes than it could finish in the 5 s ti
 failed too, which cancelled the requests, which reconnected. The dev cluster's bucket, on a large machine, had never shown it.
 
 Three changes went in together, so their separate gains are unknown: at most 8 handshakes at a time per volume, TLS
-session resumption, and a connection of its own for the probe. After the volumes restarted on that build, the tree was
-aligned and `fsck` was clean. That is weak evidence: the first check came five minutes after the failure and passed at once,
-so the old build may have finished the copies in between.
+session resumption, and a connection of its own for the probe. On that build and the same machines, a rule copied
+about 830 new frames to the bucket in 13 s.
