@@ -28,7 +28,7 @@ func isPending(err error) bool { return errors.Is(err, errPending) }
 
 // MembershipReport describes the addition of a volume to a site, and the repair of its loss.
 type MembershipReport struct {
-	StoredBytes     uint64  `json:"stored_bytes"`      // On all volumes.
+	StoredBytes     uint64  `json:"stored_bytes"`      // On all volumes, after the addition.
 	MovedBytes      uint64  `json:"moved_bytes"`       // To the added volume.
 	OtherMovedBytes uint64  `json:"other_moved_bytes"` // The growth of the other volumes between polls.
 	AddSeconds      float64 `json:"add_seconds"`
@@ -81,8 +81,9 @@ func (v spareVolume) setState(ctx context.Context, state pb.NodeState) error {
 
 func (v spareVolume) measureAddition(ctx context.Context, report *MembershipReport) error {
 	var previous []uint64
+	var initialTotal uint64 // It includes the surplus copies of hedged saves, which rebalancing deletes.
 	if _, err := v.waitForStoredBytes(ctx, v.nodes, func(storedBytes []uint64, total uint64) bool {
-		previous, report.StoredBytes = storedBytes, total
+		previous, initialTotal = storedBytes, total
 		return storedBytes[v.index] == 0
 	}); err != nil {
 		return err
@@ -96,8 +97,8 @@ func (v spareVolume) measureAddition(ctx context.Context, report *MembershipRepo
 				report.OtherMovedBytes += byteCount - previous[index]
 			}
 		}
-		previous, report.MovedBytes = storedBytes, storedBytes[v.index]
-		return report.MovedBytes > 0 && total <= report.StoredBytes
+		previous, report.MovedBytes, report.StoredBytes = storedBytes, storedBytes[v.index], total
+		return report.MovedBytes > 0 && total <= initialTotal
 	})
 	report.AddSeconds = duration.Seconds()
 	return err

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -18,6 +19,7 @@ const (
 	repairDelay = 10 * time.Minute
 	// maxConcurrentMoves bounds the share of the disk and the LAN that rebalancing takes.
 	maxConcurrentMoves = 8
+	queryRetryPause    = 100 * time.Millisecond
 )
 
 // holding is the fact that a volume has a copy of a chunk.
@@ -43,8 +45,15 @@ func selectHolders(candidates []*peers.Peer) []*peers.Peer {
 // copies, which is repair, rebalancing and drain in one, at the speed of all disks.
 func (s *server) rebalanceCopies(ctx context.Context, infos []store.Info) error {
 	infosByPeer := map[*peers.Peer][]store.Info{}
+	var surplus, retained []store.Info
 	for _, info := range infos {
-		for _, peer := range slices.DeleteFunc(selectHolders(s.listCandidates(info.ID)), s.network.isSelf) {
+		holders := selectHolders(s.listCandidates(info.ID))
+		if slices.ContainsFunc(holders, s.network.isSelf) {
+			retained = append(retained, info)
+		} else {
+			surplus = append(surplus, info)
+		}
+		for _, peer := range slices.DeleteFunc(holders, s.network.isSelf) {
 			infosByPeer[peer] = append(infosByPeer[peer], info)
 		}
 	}
@@ -54,6 +63,12 @@ func (s *server) rebalanceCopies(ctx context.Context, infos []store.Info) error 
 			isHeld[holding{peer, peerInfos[index].ID}] = hasCopy
 		}
 	}
+	// Both holders of a chunk see that an added volume lacks it. The displaced one
+	// sends it in the first call, so the other usually finds it there in the second.
+	return cmp.Or(s.rebalanceConcurrently(ctx, surplus, isHeld), s.rebalanceConcurrently(ctx, retained, isHeld))
+}
+
+func (s *server) rebalanceConcurrently(ctx context.Context, infos []store.Info, isHeld map[holding]bool) error {
 	var moves errgroup.Group
 	moves.SetLimit(maxConcurrentMoves)
 	for _, info := range infos {
@@ -69,7 +84,10 @@ func queryHoldings(ctx context.Context, peer *peers.Peer, infos []store.Info, ve
 	for _, info := range infos {
 		request.Chunks = append(request.Chunks, info.DescribeChunk())
 	}
-	response, _ := confirmOnSibling(ctx, peer, request)
+	response, err := confirmOnSibling(ctx, peer, request)
+	for core.GetKind(err) == core.KindCanceled && !peer.IsDown() && core.Sleep(ctx, queryRetryPause) == nil {
+		response, err = confirmOnSibling(ctx, peer, request) // Moves that saturate its link make a peer late.
+	}
 	var hasCopy []bool
 	for index, encoded := range response.GetStamps() {
 		stamp := store.Stamp{Lease: core.LeaseID(encoded.GetLease()), Generation: encoded.GetGeneration()}
@@ -87,7 +105,7 @@ func (s *server) rebalanceCopy(ctx context.Context, info store.Info, isHeld map[
 		if len(holders) == requiredCount || slices.ContainsFunc(holders, func(holder *peers.Peer) bool { return holder.Node.Machine == peer.Node.Machine }) {
 			continue
 		}
-		if peer.IsSilent() {
+		if peer.IsDown() {
 			return nil // Its return, or the end of repairDelay, starts another sweep.
 		}
 		switch err := s.ensureCopy(ctx, peer, info, isHeld); {
@@ -110,10 +128,10 @@ func (s *server) rebalanceCopy(ctx context.Context, info store.Info, isHeld map[
 	return s.deleteIfSurplus(ctx, info, holders)
 }
 
-// ensureCopy sends this volume's copy to peer unless peer has one.
+// ensureCopy sends this volume's copy to peer unless peer has one. It queries
+// peer again, because another volume may have sent a copy since isHeld was built.
 func (s *server) ensureCopy(ctx context.Context, peer *peers.Peer, info store.Info, isHeld map[holding]bool) error {
-	hasCopy, isKnown := isHeld[holding{peer, info.ID}]
-	if hasCopy || s.network.isSelf(peer) || !isKnown && slices.Contains(queryHoldings(ctx, peer, []store.Info{info}, false), true) {
+	if isHeld[holding{peer, info.ID}] || s.network.isSelf(peer) || slices.Contains(queryHoldings(ctx, peer, []store.Info{info}, false), true) {
 		return nil
 	}
 	if status := peer.GetStatus(); status != nil && status.GetAvailableBytes() < uint64(info.Length) {

@@ -125,6 +125,29 @@ func TestCopiesFollowAddedDrainedAndRemovedVolumes(t *testing.T) {
 	applyStates(map[string]pb.NodeState{"lon-volume-1": pb.NodeState_NODE_STATE_REMOVED, "lon-volume-2": pb.NodeState_NODE_STATE_REMOVED})
 }
 
+func TestRebalancingSkipsACopyThatArrivedAfterTheBatchQuery(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2})
+	chunk, sender := c.saveChunk(frameSize), c.servers["lon-volume-1"]
+	info, err := sender.disk.findCopy(chunk.Chunk)
+	require.NoError(t, err)
+	receiver := slices.DeleteFunc(sender.listCandidates(info.ID), sender.network.isSelf)[0]
+	flipBit(t, sender.node.DataDirectory, chunk, 0) // Any attempt to send this copy fails.
+	require.NoError(t, sender.ensureCopy(t.Context(), receiver, info, map[holding]bool{{receiver, info.ID}: false}))
+}
+
+func TestSweepThatSkipsABrieflySilentVolumeIsIncomplete(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2})
+	chunk, sender := c.saveChunk(frameSize), c.servers["lon-volume-1"]
+	receiver := slices.DeleteFunc(sender.listCandidates(core.ChunkID(chunk.GetId())), sender.network.isSelf)[0]
+	c.stopVolume("lon-volume-2")
+	c.waitUntil("lon-volume-2 is silent", receiver.IsSilent)
+	if err := sender.sweepDisk(t.Context()); err == nil {
+		require.True(t, receiver.IsDown(), "only the return of a volume that was down starts another sweep")
+	}
+}
+
 func TestVolumesThatRelyOnEachOtherKeepACopy(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2})
