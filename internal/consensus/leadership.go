@@ -120,15 +120,11 @@ func (r *replica) startCampaign() {
 	}
 }
 
-func (r *replica) forgetLeader() {
-	_ = r.node.ForgetLeader() // It returns nil in every state.
-}
-
-// detectLeaderFailure runs on each tick of a node that does not lead. Without it,
-// a node that cannot campaign would remember a failed leader indefinitely.
+// detectLeaderFailure runs on each tick of a node that does not lead. Raft's own
+// timeout is up to twice as long, and never expires on a node that cannot campaign.
 func (r *replica) detectLeaderFailure() {
 	if r.ticksSinceLeaderContact++; r.ticksSinceLeaderContact == electionTicks {
-		r.forgetLeader()
+		r.observeDisconnection(r.leaderID)
 	}
 	if r.ticksUntilCampaign > 0 {
 		if r.ticksUntilCampaign--; r.ticksUntilCampaign == 0 {
@@ -137,12 +133,12 @@ func (r *replica) detectLeaderFailure() {
 	}
 }
 
-// observeDisconnection skips the election timeout when the leader's stream closes,
+// observeDisconnection starts an election when the leader is silent or its stream closes,
 // as it does when its process dies. Voters campaign in turn to avoid a split vote.
 // If the leader is alive, the other voters ignore the PreVote.
 func (r *replica) observeDisconnection(id uint64) {
 	if id != raft.None && id == r.leaderID {
-		r.forgetLeader()
+		_ = r.node.ForgetLeader() // It returns nil in every state.
 		rank := slices.Index(slices.Sorted(maps.Keys(r.membership.GetVoters())), r.id)
 		r.ticksUntilCampaign = rank*heartbeatTicks + 1
 	}
