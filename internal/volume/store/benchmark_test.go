@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/coretest"
@@ -66,4 +67,25 @@ func measureListAndDelete(b *testing.B, s *Store) {
 	start = time.Now()
 	require.NoError(b, s.Delete(deletions))
 	b.ReportMetric(time.Since(start).Seconds()*1e6/float64(b.N), "delete-µs/chunk")
+}
+
+// BenchmarkPutDuringErasure measures the latency of Put while duplicate saves punch holes in the active segment.
+func BenchmarkPutDuringErasure(b *testing.B) {
+	s := openStore(b, vfs.Default, b.TempDir())
+	var isDone atomic.Bool
+	var duplicates errgroup.Group
+	for range 40 {
+		duplicates.Go(func() (err error) {
+			for c := newTestCopy(20_000); err == nil && !isDone.Load(); {
+				err = s.Put(c.Info, c.Blocks)
+			}
+			return err
+		})
+	}
+	for b.Loop() {
+		c := newTestCopy(20_000)
+		require.NoError(b, s.Put(c.Info, c.Blocks))
+	}
+	isDone.Store(true)
+	require.NoError(b, duplicates.Wait())
 }

@@ -86,7 +86,9 @@ func (s *Store) punchHoles(segment uint64, extents []extent) error {
 	}
 	for _, hole := range extents {
 		if hole.Size > 0 {
+			s.holeMutex.Lock()
 			err = errors.Join(err, punchHole(file, hole))
+			s.holeMutex.Unlock()
 		}
 	}
 	return errors.Join(err, file.SyncData(), file.Close())

@@ -70,6 +70,9 @@ type Store struct {
 	requests    chan *request
 	stopped     chan struct{}
 	closeMutex  sync.RWMutex // Shared by running operations. Close takes it and never releases it.
+	// holeMutex admits one punchHole at a time. Each holds its segment's inode lock, which
+	// appends need too, so a commit would otherwise wait for all that are queued in the kernel.
+	holeMutex sync.Mutex
 }
 
 var errClosed = core.Errorf(core.KindUnavailable, "the chunk store is closed")
