@@ -18,6 +18,9 @@ const (
 	transferWindow = 256 << 20
 	// minTransferWeight is the share of the window that a small file takes.
 	minTransferWeight = 128 << 10
+	// minRepairWeight replaces it in a repair, whose backlog is a whole site's files. With 2,048
+	// small ones in flight, saves queue behind them in the volumes (journal/fault-tests.md).
+	minRepairWeight = 2 << 20
 	// chunkConcurrency is the number of chunks in flight per file.
 	chunkConcurrency = 24
 )

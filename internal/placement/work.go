@@ -153,5 +153,8 @@ func (w *work) getWeight() int64 {
 	for _, plan := range w.prefetches {
 		byteCount += uint64(plan.chunk.GetLength())
 	}
+	if w.class == classRepair {
+		byteCount = max(byteCount, minRepairWeight)
+	}
 	return getTransferWeight(byteCount)
 }
