@@ -37,6 +37,43 @@ already at 85 to 90% of their processors. Around the tenth minute, when the lost
 forwarded renames began to time out; over the whole run 341 of 6,600 publishes missed. Repair is paced by link, not by
 processor time.
 
+A third run gave each of the returning site's meta nodes its own 8 vCPUs. The site was paused for 3.5 minutes while mounts
+elsewhere saved faster than the peak, and resumed under the peak: 477,000 records took 24 s, with no change to the import code.
+The guess that imports have a bottleneck under load was wrong. Profiles of the three nodes show 5.4 cores in use: 24% decodes
+protobuf (most of it in the leader's receive path), 17% is compaction, 16% applies records and 9% inserts into the memtable.
+The earlier runs did not have 5.4 cores to give. During a catch-up `sync` used to call the owner unreachable; it now reports
+the backlog (adb95ac).
+
+## Repair after a site stops counting
+
+The site nearest to the busiest one was killed with about 500,000 files in the namespace, and `locationTimeout` was set to 12 s.
+The other five ran the peak with 2 KB frames. One run each, the second row first:
+
+| Small files in flight per site | Processors, busiest machines | Close p50 / p99 | Publish p99 / longest | Repaired in 20 s |
+| --- | --- | --- | --- | --- |
+| 2,048, as for pre-sync | 80 to 90% | 1,250 / 2,180 ms | 756 / 1,070 ms | 720 MB |
+| 128 (ac45fa3) | 65 to 80% | 247 / 324 ms | 554 / 625 ms | 230 MB |
+
+The earlier timeouts did not recur in either; reports of copies had since been made to yield to publishes (3da274d). But saves
+waited behind the copies, because only links have priorities. The limit makes the repair of small files about three times
+slower, and does not affect files of 2 MiB or more.
+
+## A paused node
+
+Raft's randomized timeout started an election after 0.5 to 1 s. Voters now campaign in turn from 0.5 s, as after a closed
+stream (3d82557). The longest close went from 2.0 and 1.46 s to 1.38, 1.28 and 1.20 s. The cost: a leader that stalls for
+0.6 s is now always replaced.
+
+A paused volume had cost 3.6 s. After the failure detector changed (596224e), six runs gave 1.3 to 1.5 s and one gave 3.7 s.
+Goroutine dumps of five of the fast runs support neither of two guesses:
+
+| Guess | Observation |
+| --- | --- |
+| Timeouts add up over the hops. | The hops detect the pause concurrently. Saves are queued after 1 s and gone after 2 s. |
+| The sweep that starts when a volume is down overloads a full site. | Three runs after a bulk fill had such sweeps, and no longer stall. |
+
+In the slow run lookups took 1.2 s and inline publishes 3 s, although neither uses a volume. It has no dump, and its cause is unknown.
+
 ## The overwrite benchmark
 
 Its first version polled another site for each new generation. With 1,024 pollers, the machine managed about 6,000 of

@@ -19,6 +19,8 @@ so it would have cost determinism. Volumes and clients are models too.
 The wrong guess behind the third: that the hash chain alone exposes every fork. It protects imports, but vectors
 compare positions only, so each acknowledgement of durability needs a hash as well.
 
+After the further fixes in [fault-tests.md](fault-tests.md), seeds 1 to 10,000 passed at 7dd1001 and at 9d6f2be.
+
 ## What the random runs do not catch
 
 Each rule was removed in turn, and the 30 default seeds and the scenarios were run.
