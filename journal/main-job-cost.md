@@ -50,8 +50,7 @@ start at their floor. All writers shared one descriptor table, which a mount sca
 ## What remains
 
 - With a pre-sync of two links, 10 s at `09b2d80` gave a publish p99 of 605 ms. With one link, twice the publishes and
-  25 s at `adcf09e`, it was 5.7 s, and some closes took 18 s. That run was neither repeated nor profiled. All sites shared
-  one disk, and the backlog had just been written to it, but that is a guess.
+  25 s at `adcf09e`, it was 5.7 s, and some closes took 18 s. [Later runs](presync-at-peak.md) traced such failures to the shared disk.
 - On separate machines the p99 is 266 ms over the floor even at 5,000 frames/min, against 62 ms at 20,000 on the
   emulator. Real TCP (a lost packet, or a small congestion window on a quiet stream) is the first suspect.
 - One shot of eleven took 8 s to deliver at 20,000 frames/min, where the median was 1 s. The cause is unknown.

@@ -1,0 +1,40 @@
+# Publishing at peak during a pre-sync
+
+The first run of `bench deliver --topology six-sites.yaml --presync 1 --duration 25s --publish-rate 40` had a publish p99
+of 5.7 s, against 586 ms without the pre-sync. The suspects were the one disk that all 110 processes share, CPU, a queue
+on the link, location reports, recalls and the order of traffic classes.
+
+## Evidence
+
+These runs followed each other on a new 32-vCPU virtual machine, at `6fd24b8`. `/proc/stat`, `/proc/diskstats` and the
+metrics of lon and sel were sampled every 3 s. The last three columns are means over the worst such interval of the load.
+
+| Run | Data on | Frames/min | Link used | Publish p99, ms | Disk write, ms | Raft commit at lon, ms | Stolen cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | Disk | 22,449 | 72% | 4,560 | 39 | 373 | 11 |
+| 2 | tmpfs | 39,584 | 91% | 481 | | 2 | 0 |
+| 3 | Disk, with the throttle below | 31,211 | 69% | 4,350 | 42 | 607 | 1 |
+| 4 | Disk | 39,572 | 91% | 556 | 1 | 7 | 1 |
+
+- On tmpfs the link is as full as the pacer allows, and the p99 is 67 ms over the floor. Demand transfers waited 1 to 3 ms
+  for their links on average. That excludes the link queue, location reports, recalls and the order of classes.
+- The one disk takes what 36 would: 550 MB/s in 15,000 writes a second, and 250 MB/s of reads. It sustains that at times.
+  When a write takes 40 ms instead, a Raft commit takes 400 to 600 ms, at all sites together, and a publish needs several in a row.
+- In run 1 the host also withheld 5 to 11 cores throughout the load.
+- Why the virtual disk stalls is not established. Both long stalls began about 30 s after the backlog was written, which
+  suggests the host's writeback, but run 4 had none.
+
+## Changes
+
+- **Failed: throttling pre-sync by disk latency.** A volume doubled the interval between its background stores, up to 1 s,
+  after each that took over 150 ms. In run 3 reads fell from 265 to 61 MB/s, and the disk stalled all the same. It gave up
+  a quarter of the link for no gain, so it was not kept. It was tried once, and never on a disk that is steadily slow.
+- **Kept: one hole is punched at a time** (`9aade9a`). During a stall, one volume had 40 goroutines in `fallocate`. Nothing
+  is deleted in this load, so these were presumably hedged saves replacing each other's copies. Each takes the inode lock of
+  the segment that the committer appends to. In `BenchmarkPutDuringErasure`, alternating, a Put went from 23.8, 24.1 and
+  28.5 ms to 12.2, 13.1 and 14.8 ms. This does not prevent a stall.
+
+## What remains
+
+- The source reads about twice the bytes that it sends. The device's read-ahead of 8 MiB is the suspect.
+- A duplicate save rewrites its chunk, even if the stored copy is intact.
