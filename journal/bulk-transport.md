@@ -47,6 +47,13 @@ the configured rate and only backing off.
 | Frames wait for the upload budget in close, not in writeback (1d7da82) | With 40 writers on one mount and links of 100 Mbit/s, publish p99 was 1.3 s. The suspect was the mount's 64 writeback requests. That run was not repeated. With 4 mounts at 1 Gbit/s there was no difference: 530 and 518 ms. |
 | A backlogged pacer makes up for a timer that is up to 25 ms late (d87dd38) | Not measured alone. |
 
+## One workload at a time
+
+Two rows had missed their targets on shared or small machines. Alone on 32 cores (b0cf900, data on tmpfs, with memory
+written once beforehand), two holders took 0.583 to 0.585 x instead of 0.591 to 0.682 x, and small files arrived at 913 to
+988 a second instead of 379 to 546 on 8 cores. No change was made for either. Three runs of `bench save` in that series
+gave no figure: a guessed timeout of 55 s ended each before its report.
+
 ## Unresolved
 
 - Saving from three machines over five links of 500 Mbit/s reached 28% and 35% of their sum. One volume sent 24 to 39%
