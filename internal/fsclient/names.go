@@ -49,7 +49,11 @@ func (c *Client) createName(ctx context.Context, link Link, mutation *pb.Mutatio
 
 // SyncDirectory returns once every change that this site has applied survives the loss of the site.
 func (c *Client) SyncDirectory(ctx context.Context, id core.InodeID) error {
-	_, err := c.submitMutation(ctx, &pb.Mutation{Durable: true, Operation: &pb.Mutation_Flush{Flush: &pb.Flush{Inode: uint64(id)}}})
+	return c.submitFlush(ctx, &pb.Flush{Inode: uint64(id)})
+}
+
+func (c *Client) submitFlush(ctx context.Context, flush *pb.Flush) error {
+	_, err := c.submitMutation(ctx, &pb.Mutation{Durable: true, Operation: &pb.Mutation_Flush{Flush: flush}})
 	return err
 }
 
@@ -65,7 +69,7 @@ func syncFiles(ctx context.Context, files []*File) error {
 var errRemoteTimeout = core.Errorf(core.KindTimeout, "the save before a rename, link or unlock made no progress for %v", core.RemoteTimeout)
 
 // syncWithinRemoteTimeout is Sync with the time bounds of a rename, whose caller holds the kernel's
-// directory lock. Unlike a commit, SyncDirectory fails at once at a site that is known to be cut off.
+// directory lock. Unlike a commit, a flush fails at once at a site that is known to be cut off.
 func (f *File) syncWithinRemoteTimeout(ctx context.Context) error {
 	if !f.IsDirty() {
 		return f.Sync(ctx)
@@ -75,7 +79,7 @@ func (f *File) syncWithinRemoteTimeout(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
-		if err := f.client.SyncDirectory(ctx, f.GetEntry().Link.Parent); core.GetKind(err) == core.KindUnreachable && !f.hasSiteDurability(ctx) {
+		if err := f.client.submitFlush(ctx, &pb.Flush{RequireSecondSite: true}); core.GetKind(err) == core.KindUnreachable && !f.hasSiteDurability(ctx) {
 			cancel(err)
 		}
 	}()

@@ -1458,10 +1458,11 @@ func (x *RestoreEntry) GetInode() uint64 {
 // Flush changes nothing. With durable it waits until a second site has
 // everything that this site has applied, which implements directory fsync.
 type Flush struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"` // Under `durability: site` there is nothing to wait for.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Inode             uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`                                                    // Under `durability: site` there is nothing to wait for.
+	RequireSecondSite bool                   `protobuf:"varint,2,opt,name=require_second_site,json=requireSecondSite,proto3" json:"require_second_site,omitempty"` // Fail at a cut-off site even if it has nothing to replicate.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Flush) Reset() {
@@ -1499,6 +1500,13 @@ func (x *Flush) GetInode() uint64 {
 		return x.Inode
 	}
 	return 0
+}
+
+func (x *Flush) GetRequireSecondSite() bool {
+	if x != nil {
+		return x.RequireSecondSite
+	}
+	return false
 }
 
 type GrantLease struct {
@@ -2334,9 +2342,10 @@ const file_mutation_proto_rawDesc = "" +
 	"\x0enew_version_id\x18\x03 \x01(\x06R\fnewVersionId\"I\n" +
 	"\fRestoreEntry\x12#\n" +
 	"\x04link\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkR\x04link\x12\x14\n" +
-	"\x05inode\x18\x02 \x01(\x04R\x05inode\"\x1d\n" +
+	"\x05inode\x18\x02 \x01(\x04R\x05inode\"M\n" +
 	"\x05Flush\x12\x14\n" +
-	"\x05inode\x18\x01 \x01(\x04R\x05inode\"-\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12.\n" +
+	"\x13require_second_site\x18\x02 \x01(\bR\x11requireSecondSite\"-\n" +
 	"\n" +
 	"GrantLease\x12\x1f\n" +
 	"\vclient_name\x18\x01 \x01(\tR\n" +

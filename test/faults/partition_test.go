@@ -81,6 +81,18 @@ func TestCutOffSiteServesWhatItHoldsAndFailsInBoundedTime(t *testing.T) {
 	require.NoError(t, c.newRead("lon", "own/cut-large")())
 }
 
+func TestRenameOfAnUnsavedFileFailsAtOnceWithNothingLeftToReplicate(t *testing.T) {
+	c := startCluster(t, devcluster.Options{Topology: devcluster.NewUniformTopology(harness.DefaultRoundTrip, "lon", "mum")})
+	c.WriteFiles(t, "mum", "own", smallSize)
+	c.syncSites()
+	c.cutLink("mum", devcluster.Others)
+	c.assertFailure("forwarded mkdir", failureBound, func() error { return os.Mkdir(c.GetPath("mum", "new"), 0o755) })
+	unsaved, err := os.Create(c.GetPath("mum", "own/manifest.tmp"))
+	require.NoError(t, err)
+	c.assertFailure("rename", knownOutageBound, func() error { return os.Rename(unsaved.Name(), c.GetPath("mum", "own/manifest")) })
+	require.Error(t, unsaved.Close())
+}
+
 func TestTrafficIsRelayedAroundADeadLink(t *testing.T) {
 	c := startCluster(t, devcluster.Options{}, "match: /**, place_on: bucket")
 	files := c.WriteFiles(t, "lon", "shot", frameSize, largeSize)
