@@ -55,7 +55,9 @@ start at their floor. All writers shared one descriptor table, which a mount sca
   emulator. Real TCP (a lost packet, or a small congestion window on a quiet stream) is the first suspect.
 - One shot of eleven took 8 s to deliver at 20,000 frames/min, where the median was 1 s. The cause is unknown.
 - Tiny files reached 91,000/min with 16 mounts per site and 137,000 with 32 and changes 4 to 6. The 18 meta nodes then used 12
-  cores, so 400,000 needs more than this machine.
+  cores, so 400,000 needs more than this machine. At `9aade9a` on tmpfs, one run reached 190,000 with 27 cores busy: 12 in
+  meta nodes and 12 in mounts, but only 2 in the busiest process. That points to the machine's CPU rather than the leader.
+  The generator's limit of 1,024 saves in flight and the directory lock were not varied.
 - One mount per site saved 16,700 frames/min at `09b2d80`. Creates in one directory are serial, and 500 a second leaves
   2 ms for three FUSE requests and a barrier. Answering the lookup without a barrier would skip the permission check
   on an existing file, so that was not built.

@@ -6,7 +6,8 @@ on the link, location reports, recalls and the order of traffic classes.
 
 ## Evidence
 
-These runs followed each other on a new 32-vCPU virtual machine, at `6fd24b8`. `/proc/stat`, `/proc/diskstats` and the
+Runs 1 to 4 followed each other on a new 32-vCPU virtual machine, at `6fd24b8`. Runs 5 to 8 were at `9aade9a` on another,
+after filling and emptying tmpfs to exclude the first touch of memory. `/proc/stat`, `/proc/diskstats` and the
 metrics of lon and sel were sampled every 3 s. The last three columns are means over the worst such interval of the load.
 
 | Run | Data on | Frames/min | Link used | Publish p99, ms | Disk write, ms | Raft commit at lon, ms | Stolen cores |
@@ -15,14 +16,18 @@ metrics of lon and sel were sampled every 3 s. The last three columns are means 
 | 2 | tmpfs | 39,584 | 91% | 481 | | 2 | 0 |
 | 3 | Disk, with the throttle below | 31,211 | 69% | 4,350 | 42 | 607 | 1 |
 | 4 | Disk | 39,572 | 91% | 556 | 1 | 7 | 1 |
+| 5 | Disk | 23,788 | 70% | 4,990 | 40 | 415 | 6 |
+| 6 | Disk, `--kill leader` | 39,575 | 91% | 1,010; worst 1,650 | 1 | 7 | 2 |
+| 7 | Disk, `--kill volume` | 39,271 | 90% | 2,110; worst 2,650 | 14 | 155 | 3 |
+| 8 | tmpfs | 39,567 | 91% | 480 | | 2 | 0 |
 
 - On tmpfs the link is as full as the pacer allows, and the p99 is 67 ms over the floor. Demand transfers waited 1 to 3 ms
   for their links on average. That excludes the link queue, location reports, recalls and the order of classes.
 - The one disk takes what 36 would: 550 MB/s in 15,000 writes a second, and 250 MB/s of reads. It sustains that at times.
   When a write takes 40 ms instead, a Raft commit takes 400 to 600 ms, at all sites together, and a publish needs several in a row.
 - In run 1 the host also withheld 5 to 11 cores throughout the load.
-- Why the virtual disk stalls is not established. Both long stalls began about 30 s after the backlog was written, which
-  suggests the host's writeback, but run 4 had none.
+- Why the virtual disk stalls is not established. Stalls began 20 to 30 s after the backlog was written, which
+  suggests the host's writeback, but runs 4 and 6 had none. The guest's dirty pages kept growing as those of runs 5 and 7 began.
 
 ## Changes
 
@@ -32,7 +37,7 @@ metrics of lon and sel were sampled every 3 s. The last three columns are means 
 - **Kept: one hole is punched at a time** (`9aade9a`). During a stall, one volume had 40 goroutines in `fallocate`. Nothing
   is deleted in this load, so these were presumably hedged saves replacing each other's copies. Each takes the inode lock of
   the segment that the committer appends to. In `BenchmarkPutDuringErasure`, alternating, a Put went from 23.8, 24.1 and
-  28.5 ms to 12.2, 13.1 and 14.8 ms. This does not prevent a stall.
+  28.5 ms to 12.2, 13.1 and 14.8 ms. It made no visible difference to a whole run (run 5).
 
 ## What remains
 
