@@ -123,6 +123,13 @@ func TestResignationTransfersLeadership(t *testing.T) {
 	c := newTestCluster(t, 3)
 	expected := c.commitCommand("before")
 	leader := c.getProcess(c.waitForLeader())
+	c.waitUntil("the initial recovery has ended and the followers report healthy disks", func() (isEligible bool) {
+		leader.updateReplica(func(r *replica) { isEligible = !r.membership.GetProvisional() })
+		for _, name := range c.listOtherNodes(leader.options.Name) {
+			isEligible = isEligible && leader.peers.isHealthy(name)
+		}
+		return isEligible
+	})
 	leader.resignLeadership(testTimeout)
 	require.Contains(t, c.listOtherNodes(leader.options.Name), leader.GetLeader())
 	leader.cancel()
