@@ -20,6 +20,7 @@ metrics of lon and sel were sampled every 3 s. The last three columns are means 
 | 6 | Disk, `--kill leader` | 39,575 | 91% | 1,010; worst 1,650 | 1 | 7 | 2 |
 | 7 | Disk, `--kill volume` | 39,271 | 90% | 2,110; worst 2,650 | 14 | 155 | 3 |
 | 8 | tmpfs | 39,567 | 91% | 480 | | 2 | 0 |
+| 9 | tmpfs, on a third machine | 39,551 | 91% | 504 | | 3 | 4 |
 
 - On tmpfs the link is as full as the pacer allows, and the p99 is 67 ms over the floor. Demand transfers waited 1 to 3 ms
   for their links on average. That excludes the link queue, location reports, recalls and the order of classes.
