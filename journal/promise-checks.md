@@ -45,3 +45,48 @@ caller's commit. Findings 4 and 5, and `truncate` failing after `save_timeout`, 
 
 Not covered: destroyed or restored disks, retirement, the correctness of locks, races for one name, clock drift, power
 loss, and peak load.
+
+## Commits 9d6f2be and 88f0405
+
+The same scenarios ran unchanged on 9d6f2be, beside the six-site command of `docs/guarantees.md`. Finding 6 led to a
+fix, so that command and the two cut-off scenarios ran again on 88f0405. Each ran once per commit. During the first
+run the load average reached 242 on 32 cores, but the probe saw no scheduler or fsync stall over 0.3 s.
+
+| Promise | Result on 9d6f2be |
+| --- | --- |
+| All, by `bench faults` | No violation in 500 faults of 41 kinds and 297,529 operations, in 576 s. Slowest read 2.2 s, slowest save 12.4 s |
+| P1, P2 | All 1,276 acknowledged changes present after 16 site losses, each within 0.36 s of a return; no dangling name. The `mkdir` control was lost in every round, 50 times in all |
+| P3, P4, P6, P7 | 145,060 reads with 50 to 104 keys delegated; none stale, torn or failed |
+| P5, P8 | Held files served. Other reads and namespace calls fail within 5.3 s, or 0.05 s once the outage is known; close within 29.9 s. Sites converge. Findings 6 to 8 |
+| P7, available | 53 failed reads from peers; every surviving reader correct; those on untouched mounts within 1.9 s |
+| Residency | No marker at an excluded location |
+| Reads during a truncation | No zeros in 30 single cases and 336 reads of the loop. Finding 9 |
+
+Findings 4 and 5, and `truncate` failing after 28 s, occur as the guarantees now state. In one round, `shotfs sync` at both
+survivors reported the restarted site as unreachable 1.1 s after its start, within the 2 s allowed for a returning site.
+
+### Findings
+
+6. **The fix of finding 2 missed an idle site.** Renaming or linking an unsaved file took 9 s in a known outage. Two
+   renames in one directory took 18 s and blocked its reads for 16.5 s. The flush that was to detect the outage succeeds
+   when no record awaits replication. Fixed by cb9129f: on 88f0405 these calls fail within 0.05 s.
+7. **Finding 3 remains: a second appender fails after 56 s.** Timing each call showed 27 s in `write`, which waits for
+   the file's mutex during the first commit, and 28 s in its own close. A third appender adds nothing. Now a stated limit.
+8. **A read that overlaps a failed `truncate` gives EIO after 26 s**, although the site holds the file. On 3da274d it
+   gave zeros. A new open reads the file correctly. Now a stated limit.
+9. **Finding 1 is rarer, but not fixed.** The 100 ms delay assumes that the truncating thread gets a CPU in that time,
+   so a new scenario ran the `ftruncate` loop at nice 19 on a core with three busy processes. Of 59,213 reads on the same
+   mount, 444 had zeros past the new size; on the local disk, 0 of 2,519,558. The first took 0.109 s and the next ones
+   1 to 4 ms, which suggests that the padded pages stay cached until the thread runs. The final content was correct.
+   `truncate` by path at nice 19, beside one busy process, gave none in 123 trials. A fix needs evidence that the
+   kernel has applied the size, not a delay. Stated as a known defect.
+
+### Review of 9ad9373
+
+That commit makes the simulation's durability check ignore a peer whose addition depends on the request. A founding
+peer, or one added earlier or concurrently, still counts. The verdict therefore changes only if no such peer is left
+unretired at the response: in a cluster of one site, or if a site is added and every earlier peer is retired during one
+request. Both conditions were evaluated side by side on seeds 1 to 100, with two to six founding sites. With the wait
+for a second site removed, both flagged the same 5,258 acknowledgements; with it, neither flagged any.
+
+Not covered by this check: clock drift, the loss of unsynced writes in a power failure, and peak load.
