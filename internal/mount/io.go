@@ -68,7 +68,7 @@ func (fs *fileSystem) writeDirect(open *openFile, input *fuse.WriteIn, data []by
 // truncateNode sets the size of n and calls changeAttributes. Without a handle,
 // that is a whole save: it needs a private node like an open, and commits.
 func (fs *fileSystem) truncateNode(n *node, input *fuse.SetAttrIn, changeAttributes func() fuse.Status) (status fuse.Status) {
-	current := &truncation{thread: input.Pid, done: make(chan struct{})}
+	current := &truncation{thread: input.Pid, file: fileID{device: fs.device, inode: uint64(n.inode)}, size: input.Size, done: make(chan struct{})}
 	defer func() { current.finish(status) }()
 	truncate := func(file *fsclient.File) fuse.Status {
 		if int64(input.Size) < getFileSize(file) {

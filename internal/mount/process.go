@@ -3,6 +3,7 @@ package mount
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"os"
 	"strconv"
 	"strings"
@@ -104,7 +105,25 @@ type fileID struct{ device, inode uint64 }
 func getFileID(directoryDescriptor int, path string) (fileID, error) {
 	var status unix.Statx_t
 	err := unix.Statx(directoryDescriptor, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status)
-	return fileID{device: unix.Mkdev(status.Dev_major, status.Dev_minor), inode: status.Ino}, err
+	return newFileID(&status), err
+}
+
+func newFileID(status *unix.Statx_t) fileID {
+	return fileID{device: unix.Mkdev(status.Dev_major, status.Dev_minor), inode: status.Ino}
+}
+
+// listKernelSizes yields the size that the kernel has cached for each of thread's descriptors of file.
+func listKernelSizes(thread uint32, file fileID) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		descriptors, _ := os.ReadDir(getProcPath(thread, "fd"))
+		for _, descriptor := range descriptors {
+			var status unix.Statx_t
+			err := unix.Statx(unix.AT_FDCWD, getProcPath(thread, "fd/"+descriptor.Name()), unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_SIZE, &status)
+			if err == nil && newFileID(&status) == file && !yield(status.Size) {
+				return
+			}
+		}
+	}
 }
 
 // hasWriteDescriptor reports whether thread has file open for writing.

@@ -48,6 +48,7 @@ func (w *writerSet) countAddedBytes(previousSize, offset, length int64) {
 
 // recordWriter notes that thread changes n, if n is a draft.
 func (fs *fileSystem) recordWriter(n *node, thread uint32) {
+	n.truncation.Load().markApplied()
 	var writers *writerSet
 	fs.runLocked(func() {
 		if draft := n.getDraft(); draft != nil {
