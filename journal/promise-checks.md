@@ -46,7 +46,7 @@ caller's commit. Findings 4 and 5, and `truncate` failing after `save_timeout`, 
 Not covered: destroyed or restored disks, retirement, the correctness of locks, races for one name, clock drift, power
 loss, and peak load.
 
-## Commits 9d6f2be and 88f0405
+## Commits 9d6f2be, 88f0405 and 876fdf5
 
 The same scenarios ran unchanged on 9d6f2be, beside the six-site command of `docs/guarantees.md`. Finding 6 led to a
 fix, so that command and the two cut-off scenarios ran again on 88f0405. Each ran once per commit. During the first
@@ -79,7 +79,33 @@ survivors reported the restarted site as unreachable 1.1 s after its start, with
    mount, 444 had zeros past the new size; on the local disk, 0 of 2,519,558. The first took 0.109 s and the next ones
    1 to 4 ms, which suggests that the padded pages stay cached until the thread runs. The final content was correct.
    `truncate` by path at nice 19, beside one busy process, gave none in 123 trials. A fix needs evidence that the
-   kernel has applied the size, not a delay. Stated as a known defect.
+   kernel has applied the size, not a delay. Commit 876fdf5 reads that size with `statx`; the delay remains only
+   when `/proc` shows no descriptor of the file.
+
+### The failed run on 88f0405
+
+The six-site command exited with 1: one violation of availability in 309,992 operations, and none of another promise.
+An `O_EXCL` create at `mum` returned EIO after 10.5 s with "no meta node of site 5 answered". From the start of the call:
+
+| Time | Event at `mum` |
+| --- | --- |
+| 1.7 s | The leader is cut off one way. Its successor is elected at 3.4 s |
+| 4.1 s | The successor is paused. The third voter is elected at 5.9 s |
+| 8.1 s | That voter is elected again, three terms later, with no new fault at the site |
+
+Two other sites also changed leaders during the call. A second 500-fault run and three scenarios had joined the machine,
+and the load average was 500 to 590. Overload probably caused the third election, but that is not proven: the probe saw
+no stall over 0.3 s during the call, and fsync stalls of up to 0.64 s from 3 s after it. It therefore counts as a
+violation. It is not fixed; the guarantees now state that elections can exhaust a call's timeout.
+
+### Scenarios on 876fdf5
+
+| Scenario | Result |
+| --- | --- |
+| Reads during a truncation | No zeros in 45,262 reads of the loop at nice 19, 4,909 at normal priority, and 146 single cases. 18 reads after truncating and extending a file were correct and took at most 0.14 s |
+| P1, P2 | All 1,265 acknowledged changes present after 16 site losses; no dangling name. In three rounds `shotfs sync` failed within 1.8 s of the site's restart |
+| P3, P4, P6, P7 | 118,261 reads; none stale, torn or failed |
+| P5, P8 | As stated, except that opening, writing and closing 80 MiB twice took 30.9 s to fail, against the scenario's bound of 30.5 s, at a load average near 500. Close was not timed separately, so it is unknown whether it exceeded `save_timeout` |
 
 ### Review of 9ad9373
 
