@@ -43,12 +43,13 @@ func newFixture(t *testing.T) *fixture {
 	return &fixture{Cluster: cluster, t: t, data: data, chunk: core.NewChunk(0, data)}
 }
 
-func (f *fixture) ReadOrRefer(_ context.Context, request *pb.ReadChunkRequest) (volumeclient.ReadResult, error) {
+func (f *fixture) StreamOrRefer(_ context.Context, request *pb.ReadChunkRequest, consume func(core.Blocks)) (volumeclient.ReadResult, error) {
 	if request.GetFanoutPort() != 0 {
 		return volumeclient.ReadResult{Referral: f.referral}, nil
 	}
 	f.directRequest = request
-	return volumeclient.ReadResult{Blocks: core.Blocks{Data: f.data[request.GetOffset():][:request.GetLength()]}}, nil
+	consume(core.Blocks{Data: f.data[request.GetOffset():][:request.GetLength()]})
+	return volumeclient.ReadResult{}, nil
 }
 
 func (f *fixture) readCached(_ context.Context, byteRange chunkcache.Range) ([]byte, error) {

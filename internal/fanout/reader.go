@@ -33,7 +33,7 @@ const (
 
 // Volumes is the part of volumeclient.Client that a Reader uses.
 type Volumes interface {
-	ReadOrRefer(context.Context, *pb.ReadChunkRequest) (volumeclient.ReadResult, error)
+	StreamOrRefer(context.Context, *pb.ReadChunkRequest, func(core.Blocks)) (volumeclient.ReadResult, error)
 }
 
 // Reader implements chunkcache.Source. It is safe for concurrent use.
@@ -55,23 +55,22 @@ func (r *Reader) Close() { r.connections.closeAll() }
 func (r *Reader) ReadRange(ctx context.Context, byteRange chunkcache.Range, consume func(core.Blocks)) error {
 	request := newVolumeRequest(byteRange)
 	request.FanoutPort = uint32(r.port)
-	result, err := r.volumes.ReadOrRefer(ctx, request)
-	if referral := result.Referral; err == nil && referral != nil {
-		if byteRange, err = r.readFromPeer(ctx, referral, byteRange, consume); err == nil {
-			return nil
-		}
-		failedPeerReads.WithLabelValues(cmp.Or(causeByKind[core.GetKind(err)], "unavailable")).Inc()
-		slog.Debug("reading from the volumes instead of a peer", "peer", referral.GetAddress(), "error", err)
-		// This request accepts no second referral, which could name a mount that waits for this one.
-		request = newVolumeRequest(byteRange)
-		if core.GetKind(err) != core.KindChunkMissing {
-			request.FailedPeerAddress = referral.GetAddress()
-		}
-		result, err = r.volumes.ReadOrRefer(ctx, request)
+	result, err := r.volumes.StreamOrRefer(ctx, request, consume)
+	referral := result.Referral
+	if err != nil || referral == nil {
+		return err
 	}
-	if err == nil {
-		consume(result.Blocks)
+	if byteRange, err = r.readFromPeer(ctx, referral, byteRange, consume); err == nil {
+		return nil
 	}
+	failedPeerReads.WithLabelValues(cmp.Or(causeByKind[core.GetKind(err)], "unavailable")).Inc()
+	slog.Debug("reading from the volumes instead of a peer", "peer", referral.GetAddress(), "error", err)
+	// This request accepts no second referral, which could name a mount that waits for this one.
+	request = newVolumeRequest(byteRange)
+	if core.GetKind(err) != core.KindChunkMissing {
+		request.FailedPeerAddress = referral.GetAddress()
+	}
+	_, err = r.volumes.StreamOrRefer(ctx, request, consume)
 	return err
 }
 

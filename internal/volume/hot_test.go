@@ -24,8 +24,8 @@ type countingClient struct {
 	byteCount *atomic.Int64
 }
 
-func (c countingClient) ReadOrRefer(ctx context.Context, request *pb.ReadChunkRequest) (volumeclient.ReadResult, error) {
-	result, err := c.Client.ReadOrRefer(ctx, request)
+func (c countingClient) StreamOrRefer(ctx context.Context, request *pb.ReadChunkRequest, consume func(core.Blocks)) (volumeclient.ReadResult, error) {
+	result, err := c.Client.StreamOrRefer(ctx, request, consume)
 	c.byteCount.Add(int64(len(result.Data)))
 	return result, err
 }

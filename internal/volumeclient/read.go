@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -57,63 +59,96 @@ type ReadResult struct {
 
 // ReadOrRefer sends request to the chunk's primary, and follows a redirect to another volume.
 func (c *Client) ReadOrRefer(ctx context.Context, request *pb.ReadChunkRequest) (ReadResult, error) {
-	result, err := c.readFromPrimary(ctx, request.GetChunk().GetId(), request)
+	return c.StreamOrRefer(ctx, request, nil)
+}
+
+// StreamOrRefer is ReadOrRefer that also passes each verified block to consume: once, in order, as soon as it has arrived.
+func (c *Client) StreamOrRefer(ctx context.Context, request *pb.ReadChunkRequest, consume func(core.Blocks)) (ReadResult, error) {
+	progress := &readProgress{consume: consume}
+	defer progress.stop()
+	result, err := c.readFromPrimary(ctx, request.GetChunk().GetId(), request, progress)
 	if errors.Is(err, errRedirected) {
 		request = proto.CloneOf(request)
 		request.AcceptRedirect, request.FanoutPort = false, 0
 		randomKey := core.NewChunkID()
-		return c.readFromPrimary(ctx, randomKey[:], request)
+		return c.readFromPrimary(ctx, randomKey[:], request, progress)
 	}
 	return result, err
 }
 
+// readProgress merges the attempts of one read, which may run concurrently and outlive it.
+type readProgress struct {
+	mutex         sync.Mutex
+	consume       func(core.Blocks)
+	consumedBytes int
+}
+
+// reportPrefix passes on the part of a verified prefix of the range that no attempt has reported yet.
+func (p *readProgress) reportPrefix(prefix core.Blocks) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.consume != nil && len(prefix.Data) > p.consumedBytes {
+		p.consume(core.Blocks{Table: prefix.Table, Data: prefix.Data[p.consumedBytes:]})
+		p.consumedBytes = len(prefix.Data)
+	}
+}
+
+// stop returns once consume will not be called again.
+func (p *readProgress) stop() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.consume = nil
+}
+
 // readFromPrimary sends request to the first responsive volume in the rendezvous order of key.
-func (c *Client) readFromPrimary(ctx context.Context, key []byte, request *pb.ReadChunkRequest) (ReadResult, error) {
+func (c *Client) readFromPrimary(ctx context.Context, key []byte, request *pb.ReadChunkRequest, progress *readProgress) (ReadResult, error) {
 	return callPrimary(ctx, c, key, func(ctx context.Context, volume pb.VolumeClient) (ReadResult, error) {
-		return readFromVolume(ctx, volume, request)
+		return readFromVolume(ctx, volume, request, progress)
 	})
 }
 
 // ReadBlocks sends a request without a FanoutPort to one volume and returns the verified range.
 func ReadBlocks(ctx context.Context, volume pb.VolumeClient, request *pb.ReadChunkRequest) (core.Blocks, error) {
-	result, err := readFromVolume(ctx, volume, request)
+	result, err := readFromVolume(ctx, volume, request, &readProgress{})
 	return result.Blocks, err
 }
 
-func readFromVolume(ctx context.Context, volume pb.VolumeClient, request *pb.ReadChunkRequest) (ReadResult, error) {
+func readFromVolume(ctx context.Context, volume pb.VolumeClient, request *pb.ReadChunkRequest, progress *readProgress) (ReadResult, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := volume.ReadChunk(ctx, request)
 	if err != nil {
 		return ReadResult{}, err
 	}
-	var blocks core.Blocks
-	length := int(request.GetLength())
-	if !request.GetPrefetch() {
-		blocks.Data = make([]byte, 0, length)
+	offset, length := int(request.GetOffset()), int(request.GetLength())
+	if request.GetPrefetch() {
+		length = 0
 	}
-	for len(blocks.Data) <= length {
+	blocks := core.Blocks{Data: make([]byte, 0, min(length, PieceSize))} // A referral needs no more.
+	for {
 		response := &pb.ReadChunkResponse{}
 		payload := &transport.Payload{Message: response, Data: blocks.Data}
-		err := stream.RecvMsg(payload)
-		if errors.Is(err, io.EOF) {
-			break
+		switch err := stream.RecvMsg(payload); {
+		case errors.Is(err, io.EOF) && len(blocks.Data) == length:
+			return ReadResult{Blocks: blocks}, nil
+		case errors.Is(err, io.EOF) || len(payload.Data) > length:
+			return ReadResult{}, core.Errorf(core.KindCorrupt, "got %d bytes at offset %d, expected %d", len(payload.Data), offset, length)
+		case err != nil:
+			return ReadResult{}, err
+		case response.GetRedirect():
+			return ReadResult{}, errRedirected
+		case response.GetReferral() != nil && request.GetFanoutPort() != 0:
+			return ReadResult{Referral: response.GetReferral()}, nil
+		case length == 0:
+			continue // A relay answers an empty request with an empty piece.
 		}
-		if err != nil {
+		piece := core.Blocks{Table: response.GetChecksumTable(), Data: payload.Data[len(blocks.Data):]}
+		if err := piece.Verify(request.GetChunk(), offset+len(blocks.Data), len(piece.Data)); err != nil {
 			return ReadResult{}, err
 		}
-		if response.GetRedirect() {
-			return ReadResult{}, errRedirected
-		}
-		if referral := response.GetReferral(); referral != nil && request.GetFanoutPort() != 0 {
-			return ReadResult{Referral: referral}, nil
-		}
-		blocks = core.Blocks{Table: response.GetChecksumTable(), Data: payload.Data}
+		blocks = core.Blocks{Table: piece.Table, Data: slices.Grow(payload.Data, length-len(payload.Data))}
+		progress.reportPrefix(blocks)
 	}
-	if length == 0 || request.GetPrefetch() {
-		return ReadResult{}, nil
-	}
-	return ReadResult{Blocks: blocks}, blocks.Verify(request.GetChunk(), int(request.GetOffset()), length)
 }
 
 // Prefetch returns once the site holds all of chunk, at least in its cache. For
@@ -125,13 +160,13 @@ func (c *Client) Prefetch(ctx context.Context, chunk *pb.Chunk, allowed core.Loc
 	request := &pb.ReadChunkRequest{
 		Chunk: chunk, AllowedLocations: uint64(allowed), Length: chunk.GetLength(), TrafficClass: class, Prefetch: true, PinNanoseconds: int64(pinDuration),
 	}
-	_, err := c.readFromPrimary(ctx, chunk.GetId(), request)
+	_, err := c.readFromPrimary(ctx, chunk.GetId(), request, &readProgress{})
 	return err
 }
 
 // CheckPrefetched fails with KindNoSpace if a prefetched chunk has been evicted since.
 func (c *Client) CheckPrefetched(ctx context.Context, chunk *pb.Chunk, allowed core.LocationSet) error {
 	request := &pb.ReadChunkRequest{Chunk: chunk, AllowedLocations: uint64(allowed), Length: chunk.GetLength(), Prefetch: true, CheckOnly: true}
-	_, err := c.readFromPrimary(ctx, chunk.GetId(), request)
+	_, err := c.readFromPrimary(ctx, chunk.GetId(), request, &readProgress{})
 	return err
 }
