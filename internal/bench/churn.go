@@ -10,7 +10,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
@@ -22,6 +25,9 @@ import (
 
 // churnPolicyHeader identifies the policies of the churn workload.
 const churnPolicyHeader = "# shotfs bench churn\n"
+
+// churnBaselineName names the first and the last phase, which have the load and the kills of the others but move no file.
+const churnBaselineName = "no change"
 
 // ChurnOptions describes the churn workload.
 type ChurnOptions struct {
@@ -87,22 +93,28 @@ func RunChurn(ctx context.Context, target Target, configPath string, options Chu
 
 	origin, second, third := core.NewLocationSet(sites[0].ID.Location()), sites[1], sites[2]
 	phases := []churnPhase{
-		{"no change", "", origin},
+		{churnBaselineName, "", origin},
 		{"apply", "place_on: " + third.Name, origin.With(third.ID.Location())},
 		{"change", fmt.Sprintf("place_on: [%s, %s], evict_origin: true", second.Name, third.Name), core.NewLocationSet(second.ID.Location(), third.ID.Location())},
 		{"withdraw", "", origin},
-		{"no change", "", origin},
+		{churnBaselineName, "", origin},
 	}
 	if err := r.prepareFiles(ctx, phases[0]); err != nil {
 		return nil, err
 	}
 	report := &ChurnReport{Target: r.target, Offered: options}
+	baseline, changing := newChurnLatencies(options.Load.Timeout), newChurnLatencies(options.Load.Timeout)
 	for _, phase := range phases {
-		result, err := r.runPhase(ctx, phase)
+		total := changing
+		if phase.name == churnBaselineName {
+			total = baseline
+		}
+		result, err := r.runPhase(ctx, phase, total)
 		if err != nil {
 			return nil, fmt.Errorf("phase %q: %w", phase.name, err)
 		}
 		report.Phases = append(report.Phases, result)
+		report.Baseline, report.Changing = baseline.buildSummary(), changing.buildSummary()
 		report.WrongReads, report.KillCount, report.loadErr = r.wrongReads.counts, r.killCount, r.loadErr
 		if options.ReportPhase != nil {
 			options.ReportPhase(result, report.CheckResults())
@@ -142,7 +154,7 @@ func (r *churnRun) prepareFiles(ctx context.Context, initial churnPhase) error {
 	if err := r.createFiles(ctx); err != nil {
 		return fmt.Errorf("create the files: %w", err)
 	}
-	return r.waitForAlignment(ctx, churnDirectory, initial, churnFinalScanConcurrency)
+	return r.waitForAlignment(ctx, churnDirectory, initial, rate.Inf)
 }
 
 // applyPolicy confines the tree to all sites. That excludes only inline storage
@@ -168,22 +180,35 @@ func (r *churnRun) getPath(elements ...string) string {
 	return filepath.Join(churnDirectory, filepath.Join(elements...))
 }
 
-func (r *churnRun) runPhase(ctx context.Context, phase churnPhase) (ChurnPhaseReport, error) {
+// runPhase adds its samples to total.
+func (r *churnRun) runPhase(ctx context.Context, phase churnPhase, total *churnLatencies) (ChurnPhaseReport, error) {
 	report, startTime := ChurnPhaseReport{Name: phase.name}, time.Now()
 	if err := r.applyPolicy(ctx, phase); err != nil {
 		return report, err
 	}
-	publish, overwrite := latencyRecorder{timeout: r.options.Load.Timeout}, latencyRecorder{timeout: r.options.Load.Timeout}
+	latencies, roundCount := newChurnLatencies(r.options.Load.Timeout), 0
+	var alignmentTime atomic.Pointer[time.Time]
+	runRound := func(ctx context.Context) error {
+		roundCount++
+		return r.runRound(ctx, latencies, func(scheduledTime time.Time) bool {
+			return phase.name == churnBaselineName || alignmentTime.Load() == nil || scheduledTime.Before(*alignmentTime.Load())
+		})
+	}
 	err := runRoundsDuring(ctx, func(ctx context.Context) error {
-		err := r.waitForAlignment(ctx, r.getPath(churnBulkDirectory), phase, 1)
+		err := r.waitForAlignment(ctx, r.getPath(churnBulkDirectory), phase, churnScanRate)
+		alignmentTime.Store(new(time.Now()))
 		report.AlignmentSeconds = time.Since(startTime).Seconds()
 		return err
-	}, func(ctx context.Context) error { return r.runRound(ctx, &publish, &overwrite) })
+	}, runRound)
+	for err == nil && phase.name == churnBaselineName && roundCount%len(r.target.Sites) != 0 {
+		err = runRound(ctx) // The baseline has the same number of kills at each site.
+	}
 	if err != nil {
 		return report, err
 	}
-	report.Publish, report.Overwrite = publish.buildSummary(), overwrite.buildSummary()
-	return report, r.waitForAlignment(ctx, churnDirectory, phase, churnFinalScanConcurrency)
+	total.addLatencies(latencies)
+	report.ChurnLatencies = latencies.buildSummary()
+	return report, r.waitForAlignment(ctx, churnDirectory, phase, rate.Inf)
 }
 
 // verifyCopies checks that the volumes really hold what the namespace lists.

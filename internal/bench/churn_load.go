@@ -22,16 +22,49 @@ const (
 	churnKillDelay = 300 * time.Millisecond
 )
 
+// churnLatencies are the samples of one phase, or of several.
+type churnLatencies struct {
+	// steadyPublish has the publishes of the second half of each round. A kill, which is in
+	// the first half, decides the p99 of all publishes and would hide the effect of the rule change.
+	publish, steadyPublish, overwrite latencyRecorder
+}
+
+func newChurnLatencies(timeout time.Duration) *churnLatencies {
+	return &churnLatencies{latencyRecorder{timeout: timeout}, latencyRecorder{timeout: timeout}, latencyRecorder{timeout: timeout}}
+}
+
+// addLatencies must not run concurrently with a round.
+func (l *churnLatencies) addLatencies(other *churnLatencies) {
+	l.publish.histogram.addHistogram(other.publish.histogram)
+	l.steadyPublish.histogram.addHistogram(other.steadyPublish.histogram)
+	l.overwrite.histogram.addHistogram(other.overwrite.histogram)
+}
+
+func (l *churnLatencies) buildSummary() ChurnLatencies {
+	return ChurnLatencies{l.publish.buildSummary(), l.steadyPublish.buildSummary(), l.overwrite.buildSummary()}
+}
+
 // runRound runs the main job, the overwrites, the renames and at most one kill for options.Load.Duration.
-func (r *churnRun) runRound(ctx context.Context, publish, overwrite *latencyRecorder) error {
-	return runDeliverRound(ctx, r.target, r.options.Load, publish, &r.loadErr, func(ctx context.Context, load schedule, group *errgroup.Group) {
+// isMeasured selects publishes by their scheduled time. A miss of any other still fails the run.
+func (r *churnRun) runRound(ctx context.Context, latencies *churnLatencies, isMeasured func(time.Time) bool) error {
+	var middleTime time.Time
+	recordPublish := func(outcome publishOutcome) {
+		if isMeasured(outcome.scheduledTime) {
+			latencies.publish.recordPublish(outcome)
+			if outcome.scheduledTime.After(middleTime) || !r.options.KillNodes {
+				latencies.steadyPublish.recordPublish(outcome)
+			}
+		}
+	}
+	return runDeliverRound(ctx, r.target, r.options.Load, recordPublish, &r.loadErr, func(ctx context.Context, load schedule, group *errgroup.Group) {
+		middleTime = load.startTime.Add(load.duration / 2)
 		group.Go(func() error { return r.renameDirectories(ctx, load.startTime.Add(load.duration)) })
 		if r.options.KillNodes {
 			group.Go(func() error { return r.killNodes(ctx) })
 		}
 		load.runOperations(ctx, churnOverwritesPerSecond, func(ctx context.Context, index int, scheduledTime time.Time) {
 			err := r.wrongReads.recordResult(r.overwriteHotFile(ctx, index))
-			overwrite.recordSample(time.Since(scheduledTime), err)
+			latencies.overwrite.recordSample(time.Since(scheduledTime), err)
 		})
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 )
 
 // ChurnReport is the result of RunChurn.
@@ -14,21 +15,34 @@ type ChurnReport struct {
 	KillCount  int                `json:"kill_count"` // Each kill is of a meta leader and a volume.
 	WrongReads WrongReads         `json:"wrong_reads"`
 	Phases     []ChurnPhaseReport `json:"phases"`
+	// Baseline pools the phases without a rule change, and Changing the others.
+	Baseline ChurnLatencies `json:"baseline"`
+	Changing ChurnLatencies `json:"changing"`
 
 	loadErr error
 }
 
 // ChurnPhaseReport covers the rounds of load during which one policy was being met.
 type ChurnPhaseReport struct {
-	Name             string         `json:"name"`
-	AlignmentSeconds float64        `json:"alignment_seconds"`
-	Publish          LatencySummary `json:"publish"`
-	Overwrite        LatencySummary `json:"overwrite"` // Save, sync and verified read at another site.
+	Name             string  `json:"name"`
+	AlignmentSeconds float64 `json:"alignment_seconds"`
+	ChurnLatencies
+}
+
+// ChurnLatencies are the latencies of one phase, or of several.
+type ChurnLatencies struct {
+	Publish       LatencySummary `json:"publish"`
+	SteadyPublish LatencySummary `json:"steady_publish"` // Without the half of each round that has its kill.
+	Overwrite     LatencySummary `json:"overwrite"`      // Save, sync and verified read at another site.
+}
+
+func (l ChurnLatencies) listRows(name string) []latencyRow {
+	return []latencyRow{{name + ": publish", l.Publish}, {name + ": publish between kills", l.SteadyPublish}, {name + ": overwrite", l.Overwrite}}
 }
 
 func (r *ChurnReport) listRows() (rows []latencyRow) {
 	for _, phase := range r.Phases {
-		rows = append(rows, latencyRow{phase.Name + ": publish", phase.Publish}, latencyRow{phase.Name + ": overwrite", phase.Overwrite})
+		rows = append(rows, phase.listRows(phase.Name)...)
 	}
 	return rows
 }
@@ -46,5 +60,5 @@ func (r *ChurnReport) WriteText(writer io.Writer) {
 		fmt.Fprintf(writer, "%s: aligned after %.1f s\n", phase.Name, phase.AlignmentSeconds)
 	}
 	fmt.Fprintln(writer)
-	writeLatencyTable(writer, r.listRows())
+	writeLatencyTable(writer, slices.Concat(r.listRows(), r.Baseline.listRows("all without a change"), r.Changing.listRows("all with a change")))
 }

@@ -9,20 +9,23 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
 const (
-	churnScanInterval = 200 * time.Millisecond
-	// churnFinalScanConcurrency is the number of directories read at once while no latency is being measured.
-	churnFinalScanConcurrency = 8
+	churnScanInterval    = 200 * time.Millisecond
+	churnScanConcurrency = 8
+	// churnScanRate, in files per second, applies while latency is measured, so that the scan loads every phase alike.
+	churnScanRate = 50_000
 )
 
 // alignmentScan reads the namespace like any client, and shares no code with placement.
 type alignmentScan struct {
 	*churnRun
-	phase churnPhase
+	phase   churnPhase
+	limiter *rate.Limiter
 
 	mutex sync.Mutex
 	// pending has the directories that have not been read yet; misaligned, those to read again.
@@ -37,16 +40,17 @@ type scannedDirectory struct {
 
 // waitForAlignment scans a tree, and then its misaligned directories until none is left. It fails if
 // it sees a version in fewer than two failure domains, or if no file becomes aligned for two timeouts.
-func (r *churnRun) waitForAlignment(ctx context.Context, directory string, phase churnPhase, concurrency int) error {
+func (r *churnRun) waitForAlignment(ctx context.Context, directory string, phase churnPhase, filesPerSecond rate.Limit) error {
 	root, err := r.meta.ResolvePath(ctx, directory, false)
 	if err != nil {
 		return err
 	}
 	scan := alignmentScan{churnRun: r, phase: phase, misaligned: []scannedDirectory{{core.InodeID(root.Inode.GetId()), directory}}}
+	scan.limiter = rate.NewLimiter(filesPerSecond, churnDirectorySize)
 	lowestCount, progressTime := math.MaxInt, time.Now()
 	for err == nil {
 		startTime := time.Now()
-		if err := scan.runPass(ctx, concurrency); err != nil || scan.misalignedCount == 0 {
+		if err := scan.runPass(ctx); err != nil || scan.misalignedCount == 0 {
 			return err
 		}
 		r.reportProgress(scan.alignedCount, phase.name)
@@ -55,18 +59,18 @@ func (r *churnRun) waitForAlignment(ctx context.Context, directory string, phase
 		} else if startTime.Sub(progressTime) > 2*r.options.Load.Timeout {
 			return fmt.Errorf("%d files stay misaligned, some of them in %s", scan.misalignedCount, scan.misaligned[0].path)
 		}
-		err = core.Sleep(ctx, max(churnScanInterval, time.Since(startTime)))
+		err = core.Sleep(ctx, churnScanInterval)
 	}
 	return err
 }
 
-func (s *alignmentScan) runPass(ctx context.Context, concurrency int) error {
+func (s *alignmentScan) runPass(ctx context.Context) error {
 	s.pending, s.misaligned, s.misalignedCount = s.misaligned, nil, 0
 	for len(s.pending) > 0 {
 		level := s.pending
 		s.pending = nil
 		scans, ctx := errgroup.WithContext(ctx)
-		scans.SetLimit(concurrency)
+		scans.SetLimit(churnScanConcurrency)
 		for _, directory := range level {
 			scans.Go(func() error { return s.scanDirectory(ctx, directory) })
 		}
@@ -78,6 +82,9 @@ func (s *alignmentScan) runPass(ctx context.Context, concurrency int) error {
 }
 
 func (s *alignmentScan) scanDirectory(ctx context.Context, directory scannedDirectory) error {
+	if err := s.limiter.WaitN(ctx, churnDirectorySize); err != nil {
+		return err
+	}
 	required := core.NewLocationSet(s.meta.Site().Location())
 	if core.IsWithin(directory.path, s.getPath(churnMatchedDirectory)) {
 		required = s.phase.required

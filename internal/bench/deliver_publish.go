@@ -99,7 +99,9 @@ func (r *deliverRun) publishManifest(ctx context.Context, index int, scheduledTi
 	}
 	frames, kind := publisher.chooseManifestFrames(scheduledTime, r.options.DeliveryInterval)
 	err := writeManifest(publisher.GetPath(round, path), encodeManifest(path, frames))
-	r.publishes.addOutcome(filepath.Base(path), publishOutcome{Kind: kind, Floor: r.target.computePublishFloor(publisher.index, owner), Published: newSlowestResult(0, err)})
+	r.publishes.addOutcome(filepath.Base(path), publishOutcome{
+		Kind: kind, Floor: r.target.computePublishFloor(publisher.index, owner), Published: newSlowestResult(0, err), scheduledTime: scheduledTime,
+	})
 	if err != nil {
 		cancel()
 	} else if kind == manifestOfShot {

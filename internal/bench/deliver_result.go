@@ -60,6 +60,8 @@ type publishOutcome struct {
 	Floor     time.Duration `json:"floor_nanoseconds,omitempty"` // Set by the publisher, if it knows the round trips.
 	Published slowestResult `json:"published,omitzero"`
 	Delivered slowestResult `json:"delivered,omitzero"`
+
+	scheduledTime time.Time // Set by the publisher.
 }
 
 // publishRecorder combines the sites' outcomes of each publish. It is safe for concurrent use.
@@ -76,6 +78,7 @@ func (r *publishRecorder) addOutcome(manifestName string, other publishOutcome) 
 	}
 	outcome := r.outcomes[manifestName]
 	outcome.Kind, outcome.Floor = cmp.Or(outcome.Kind, other.Kind), cmp.Or(outcome.Floor, other.Floor)
+	outcome.scheduledTime = cmp.Or(outcome.scheduledTime, other.scheduledTime)
 	outcome.Published.addResult(other.Published)
 	outcome.Delivered.addResult(other.Delivered)
 	r.outcomes[manifestName] = outcome

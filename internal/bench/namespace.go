@@ -149,7 +149,7 @@ func (r *namespaceRun) runPhase(ctx context.Context, name string) error {
 		phase.Result, err = namespaceActions[name](r, ctx)
 		return err
 	}, func(ctx context.Context) error {
-		return runDeliverRound(ctx, r.target, r.options.Load, &publish, &r.report.loadErr, func(ctx context.Context, load schedule, _ *errgroup.Group) {
+		return runDeliverRound(ctx, r.target, r.options.Load, publish.recordPublish, &r.report.loadErr, func(ctx context.Context, load schedule, _ *errgroup.Group) {
 			load.runOperations(ctx, coldLookupsPerSecond, func(_ context.Context, index int, scheduledTime time.Time) {
 				err := r.checkRandomFile(index)
 				lookup.recordSample(time.Since(scheduledTime), err)

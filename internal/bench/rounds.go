@@ -29,7 +29,7 @@ func runRoundsDuring(ctx context.Context, action, runRound func(context.Context)
 // runDeliverRound runs the main job for options.Duration, beside addLoad and whatever that starts in
 // its group. The job's first miss or wrong read goes to loadErr, so that a long run still gets its report.
 func runDeliverRound(
-	ctx context.Context, target Target, options DeliverOptions, publish *latencyRecorder, loadErr *error,
+	ctx context.Context, target Target, options DeliverOptions, recordPublish func(publishOutcome), loadErr *error,
 	addLoad func(context.Context, schedule, *errgroup.Group),
 ) error {
 	job := newDeliverRun(target, options, Worker{Count: 1})
@@ -47,7 +47,11 @@ func runDeliverRound(
 	addLoad(ctx, schedule{startTime: time.Now(), duration: options.Duration, timeout: options.Timeout}, group)
 	err := group.Wait()
 	for _, outcome := range job.publishes.outcomes {
-		publish.recordSample(outcome.Published.Latency, outcome.Published.getError())
+		recordPublish(outcome)
 	}
 	return err
+}
+
+func (r *latencyRecorder) recordPublish(outcome publishOutcome) {
+	r.recordSample(outcome.Published.Latency, outcome.Published.getError())
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/bench"
+	"github.com/tallowmere/shotfs/internal/config"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchChurnCommand) }
@@ -29,8 +30,11 @@ that has one. With --site, give the roots of the mounts and the administrator's 
 	flags := command.Flags()
 	flags.IntVar(&options.FileCount, "files", 100_000, "`NUMBER` of files that the rule matches")
 	flags.BoolVar(&options.KillNodes, "kill", false, "kill a meta leader and a volume in every round")
+	frameSize := config.Size(options.Load.FrameSize)
+	flags.Var(&frameSize, "frame-size", "size of a frame and of an overwritten file")
 	addRoundFlags(command, &options.Load)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		options.Load.FrameSize = int64(frameSize)
 		if err := options.Load.Validate(); err != nil {
 			return err
 		}
@@ -44,8 +48,8 @@ that has one. With --site, give the roots of the mounts and the administrator's 
 			progress := startProgress(command, "Placing")
 			options.ReportProgress = progress.setCompleted
 			options.ReportPhase = func(phase bench.ChurnPhaseReport, err error) {
-				fmt.Fprintf(command.ErrOrStderr(), "%s: aligned after %.0f s, publish p50 %.0f ms, p99 %.0f ms, errors: %v\n",
-					phase.Name, phase.AlignmentSeconds, phase.Publish.P50Milliseconds, phase.Publish.P99Milliseconds, cmp.Or[any](err, "none"))
+				fmt.Fprintf(command.ErrOrStderr(), "%s: aligned after %.0f s, publish p50 %.0f ms, p99 %.0f ms (%.0f ms between kills), errors: %v\n",
+					phase.Name, phase.AlignmentSeconds, phase.Publish.P50Milliseconds, phase.Publish.P99Milliseconds, phase.SteadyPublish.P99Milliseconds, cmp.Or[any](err, "none"))
 			}
 			report, err := bench.RunChurn(command.Context(), target, configPath, options)
 			progress.stop()

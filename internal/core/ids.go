@@ -4,8 +4,10 @@ package core
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"encoding/hex"
 	mathrand "math/rand/v2"
+	"time"
 )
 
 // SiteID identifies a site. IDs run from 1 to MaxSiteID and are never reused.
@@ -33,12 +35,18 @@ func (id LeaseID) Site() SiteID { return SiteID(id >> SiteShift) }
 // permission to read the chunk.
 type ChunkID [16]byte
 
-// NewChunkID returns a random ChunkID.
+// NewChunkID returns 32 bits of time, in units of 64 ms, followed by 96 random bits. Chunks that
+// were saved together are then adjacent in every index, which turns the random reads and
+// compactions of placement and sweeps into nearly sequential ones. Nothing interprets the time.
 func NewChunkID() ChunkID {
 	var id ChunkID
-	_, _ = rand.Read(id[:]) // crypto/rand.Read never returns an error.
+	binary.BigEndian.PutUint32(id[:], uint32(time.Now().UnixMilli()/64))
+	_, _ = rand.Read(id[4:]) // crypto/rand.Read never returns an error.
 	return id
 }
+
+// GetShard returns a uniformly distributed byte of id.
+func (id ChunkID) GetShard() byte { return id[len(id)-1] }
 
 // ParseChunkID converts the wire form of a ChunkID.
 func ParseChunkID(encoded []byte) (ChunkID, error) {

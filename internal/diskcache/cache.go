@@ -107,8 +107,8 @@ func (c *Cache) setEntry(id core.ChunkID, e entry) (existed bool) {
 }
 
 func (c *Cache) lockChunk(id core.ChunkID) (unlock func()) {
-	c.chunkMutexes[id[0]].Lock()
-	return c.chunkMutexes[id[0]].Unlock
+	c.chunkMutexes[id.GetShard()].Lock()
+	return c.chunkMutexes[id.GetShard()].Unlock
 }
 
 // Read returns the longest verified prefix of a range, or false if its first block is not cached.

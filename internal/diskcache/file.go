@@ -35,7 +35,11 @@ func (e entry) getFileSize() int64 {
 }
 
 func (c *Cache) getPath(id core.ChunkID) string {
-	return filepath.Join(c.directory, fmt.Sprintf("%02x", id[0]), id.String())
+	return filepath.Join(c.getShardDirectory(id.GetShard()), id.String())
+}
+
+func (c *Cache) getShardDirectory(shard byte) string {
+	return filepath.Join(c.directory, fmt.Sprintf("%02x", shard))
 }
 
 // storedEntry is an entry as found on disk.
@@ -52,7 +56,7 @@ func (c *Cache) loadEntries() error {
 	loads.SetLimit(maxConcurrentLoads)
 	for index := range directoryCount {
 		loads.Go(func() (err error) {
-			entriesByDirectory[index], err = c.readEntries(filepath.Dir(c.getPath(core.ChunkID{byte(index)})))
+			entriesByDirectory[index], err = c.readEntries(c.getShardDirectory(byte(index)))
 			return err
 		})
 	}

@@ -1,14 +1,11 @@
 package namespace
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
 	"iter"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -124,27 +121,16 @@ func (v *View) ExpandEntries(entries []*pb.DirectoryEntry, detail Detail) error 
 	return v.err
 }
 
-// expandEntries moves one iterator forward. One client gives its files consecutive
-// IDs, and a step to the next key costs far less than a point read.
 func (v *View) expandEntries(entries []*pb.DirectoryEntry, detail Detail) {
-	if len(entries) == 0 {
-		return
-	}
-	iterator, err := v.reader.NewIter(&pebble.IterOptions{LowerBound: tableInode.makeKey(), UpperBound: getPrefixEnd(tableInode.makeKey())})
-	if err != nil {
-		v.recordError(err)
-		return
-	}
-	defer func() { v.recordError(iterator.Close()) }()
+	cursor := inodeCursor{view: v}
+	defer cursor.close()
 	for _, entry := range slices.SortedFunc(slices.Values(entries), func(a, b *pb.DirectoryEntry) int { return cmp.Compare(a.Inode.Id, b.Inode.Id) }) {
-		id, key := entry.Inode.Id, tableInode.makeKey(entry.Inode.Id)
-		if !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) {
-			v.recordError(cmp.Or(iterator.Error(), fmt.Errorf("inode %d of entry %q is missing", id, entry.Name)))
+		node := cursor.findInode(entry.Inode.Id)
+		if node == nil {
+			v.recordError(fmt.Errorf("inode %d of entry %q is missing", entry.Inode.Id, entry.Name))
 			return
 		}
-		value, err := iterator.ValueAndErr()
-		v.recordError(err)
-		entry.Inode = v.exportInode(v.decodeInode(id, value), detail == DetailChunks)
+		entry.Inode = v.exportInode(node, detail == DetailChunks)
 	}
 }
 

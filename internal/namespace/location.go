@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"bytes"
 	"cmp"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -29,10 +30,31 @@ func (p *planner) filterLocationChange(node *inode, change *pb.LocationChange, i
 	if len(filtered.Chunks) == 0 {
 		return nil
 	}
+	if len(filtered.Chunks) == 1 && bytes.Equal(filtered.Chunks[0].Id, node.FirstExtent.GetChunk().GetId()) {
+		filtered.Chunks = nil // See listChangedChunks.
+	}
 	return filtered
 }
 
+// listChangedChunks returns the chunks of an effect. One that lists none names the file's
+// first chunk: an ID is incompressible, and would be more than half of the effect.
+func listChangedChunks(node *inode, change *pb.LocationChange) []*pb.ChunkStamp {
+	if len(change.GetChunks()) == 0 {
+		return []*pb.ChunkStamp{{Id: node.FirstExtent.GetChunk().GetId()}}
+	}
+	return change.Chunks
+}
+
+func (p *planner) preloadChangedInodes(changes []*pb.LocationChange) {
+	ids := make([]core.InodeID, len(changes))
+	for index, change := range changes {
+		ids[index] = core.InodeID(change.GetInode())
+	}
+	p.PreloadInodes(ids)
+}
+
 func (p *planner) planAddLocations(request *pb.AddLocations) error {
+	p.preloadChangedInodes(request.GetChanges())
 	owned, others, err := splitByOwner(p, request.GetChanges(), (*pb.LocationChange).GetInode)
 	if err := cmp.Or(validateLocationChanges(request.GetChanges(), core.LocationBucket), err); err != nil {
 		return err
@@ -59,6 +81,7 @@ func (p *planner) planDropLocations(request *pb.DropLocations) error {
 	if err := validateLocationChanges(request.GetChanges(), core.LocationInline); err != nil {
 		return err
 	}
+	p.preloadChangedInodes(request.GetChanges())
 	// A drop increments the generation, which voids the other drops of that chunk in this request.
 	droppedIDs := map[string]bool{}
 	for _, change := range request.GetChanges() {
@@ -95,7 +118,7 @@ func (t *transaction) updateChunk(node *inode, chunkID []byte, update func(*pb.C
 
 func (t *transaction) addLocation(node *inode, change *pb.LocationChange) {
 	location := core.Location(change.GetLocation())
-	for _, stamp := range change.GetChunks() {
+	for _, stamp := range listChangedChunks(node, change) {
 		t.updateChunk(node, stamp.GetId(), func(chunk *pb.Chunk) {
 			chunk.Locations = uint64(core.GetLocations(chunk).With(location))
 			if location == core.LocationBucket {
@@ -107,7 +130,7 @@ func (t *transaction) addLocation(node *inode, change *pb.LocationChange) {
 
 func (t *transaction) dropLocation(node *inode, change *pb.LocationChange) {
 	location := core.Location(change.GetLocation())
-	for _, stamp := range change.GetChunks() {
+	for _, stamp := range listChangedChunks(node, change) {
 		garbage := &pb.StoredGarbage{Locations: uint64(core.NewLocationSet(location)), Inode: node.id}
 		for _, updated := range t.updateChunk(node, stamp.GetId(), func(chunk *pb.Chunk) {
 			chunk.Locations = uint64(core.GetLocations(chunk).Without(location))

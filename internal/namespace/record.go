@@ -114,6 +114,9 @@ func (t *transaction) applyRecord(record *pb.Record, value []byte) {
 			t.writeBytes(makeInlineKey(chunk.inode, chunk.Id), data)
 		}
 	}
+	if len(record.Effects) >= minPreloadCount {
+		t.PreloadInodes(ListChangedInodes(record))
+	}
 	for _, effect := range record.Effects {
 		t.applyEffect(effect)
 	}

@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volumeclient"
 )
 
 // Background changes share each site's Raft log and stream with publishes. A small
 // batch bounds the delay of a publish queued behind one, and a pacer keeps the queues short.
 const (
-	maxBatchSize = 128
+	maxBatchSize = volumeclient.MaxBatchCount
 	// MaxChangeRate is the highest number of files per second that a site reports to one owner.
 	MaxChangeRate = maxBatchSize * float64(time.Second/minBatchInterval)
 	// maxBatchesInFlight sustains that rate over a round trip of 320 ms.
@@ -25,24 +26,24 @@ type batcher[T any] struct {
 	items chan batchItem[T]
 }
 
+type processFunc[T any] = func(context.Context, *pacer, []T) error
+
 type batchItem[T any] struct {
 	value  T
 	result chan<- error
 }
 
 // startBatcher runs a batcher in group until ctx ends. process may run concurrently with itself.
-func startBatcher[T any](ctx context.Context, group *sync.WaitGroup, process func(context.Context, []T) error) *batcher[T] {
+// It starts batches as often as the pacer allows, to which process reports the delays that it meets.
+func startBatcher[T any](ctx context.Context, group *sync.WaitGroup, process processFunc[T]) *batcher[T] {
 	b := &batcher[T]{items: make(chan batchItem[T], maxBatchSize)}
 	slots := make(chan struct{}, maxBatchesInFlight)
 	group.Go(func() {
-		pace := &pacer{interval: initialBatchInterval}
-		for batch := b.receiveBatch(ctx); batch != nil; batch = b.receiveBatch(ctx) {
+		pace := &pacer{interval: minBatchInterval}
+		for batch := receiveBatch(ctx, b.items); batch != nil; batch = receiveBatch(ctx, b.items) {
 			slots <- struct{}{}
-			startTime := time.Now()
 			group.Go(func() {
-				if processBatch(ctx, batch, process) == nil {
-					pace.observeBatch(startTime, time.Now())
-				}
+				processBatch(ctx, pace, batch, process)
 				<-slots
 			})
 			_ = core.Sleep(ctx, pace.getInterval()) // receiveBatch notices the end of ctx.
@@ -52,31 +53,31 @@ func startBatcher[T any](ctx context.Context, group *sync.WaitGroup, process fun
 }
 
 // receiveBatch waits for one item and adds those already queued. It returns nil if ctx ends.
-func (b *batcher[T]) receiveBatch(ctx context.Context) []batchItem[T] {
+// items must have no other receiver.
+func receiveBatch[T any](ctx context.Context, items <-chan T) []T {
 	select {
 	case <-ctx.Done():
 		return nil
-	case first := <-b.items:
-		batch := []batchItem[T]{first}
-		for range min(len(b.items), maxBatchSize-1) {
-			batch = append(batch, <-b.items)
+	case first := <-items:
+		batch := []T{first}
+		for range min(len(items), maxBatchSize-1) {
+			batch = append(batch, <-items)
 		}
 		return batch
 	}
 }
 
-func processBatch[T any](ctx context.Context, batch []batchItem[T], process func(context.Context, []T) error) error {
+func processBatch[T any](ctx context.Context, pace *pacer, batch []batchItem[T], process processFunc[T]) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	values := make([]T, len(batch))
 	for index, item := range batch {
 		values[index] = item.value
 	}
-	err := process(ctx, values)
+	err := process(ctx, pace, values)
 	for _, item := range batch {
 		item.result <- err
 	}
-	return err
 }
 
 // submitItems returns once every value has been processed, or with the first error.

@@ -94,7 +94,7 @@ func newTestCluster(t testing.TB, endpoints []*transport.Endpoint) *testCluster 
 			Endpoint: endpoint, View: site.readSnapshot, Submit: site.submitMutation, GetPeerStatus: site.getPeerStatus,
 			GetPurgedPolicyRevision: func() uint64 { return math.MaxUint64 },
 		})
-		site.service.queueCapacity, site.service.transferWindow = 8, 2*minTransferWeight
+		site.service.queueCapacity, site.service.transferWindow = 8, 2*batchedWeight
 		site.applyCommand(&pb.Command{Step: &pb.Command_Bootstrap{Bootstrap: &pb.BootstrapCommand{Sites: testSites}}})
 		c.sites[site.location] = site
 	}

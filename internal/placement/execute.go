@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,12 +22,17 @@ const (
 	// minRepairWeight replaces it in a repair, whose backlog is a whole site's files. With 2,048
 	// small ones in flight, saves queue behind them in the volumes (journal/fault-tests.md).
 	minRepairWeight = 2 << 20
+	// batchedWeight replaces both for a chunk that shares its calls with a batch of others.
+	batchedWeight = 32 << 10
 	// chunkConcurrency is the number of chunks in flight per file.
 	chunkConcurrency = 24
 )
 
 // getTransferWeight returns the share of transferWindow that a file with byteCount bytes to move takes.
-func getTransferWeight(byteCount uint64) int64 {
+func getTransferWeight(class workClass, byteCount uint64) int64 {
+	if class == classRepair {
+		byteCount = max(byteCount, minRepairWeight)
+	}
 	return int64(min(max(byteCount, minTransferWeight), chunkConcurrency*core.MaxChunkSize))
 }
 
@@ -41,21 +47,25 @@ type executor struct {
 	service        *Service
 	volumes        volumeClient
 	confirmations  *batcher[*dropRequest]
+	copierByClass  map[workClass]*batchCopier
 	batchersBySite [core.MaxSiteID + 1]func() ownerBatchers
 }
 
 // startExecutor returns an executor whose goroutines run in group until ctx ends.
 func startExecutor(ctx context.Context, group *sync.WaitGroup, service *Service, volumes volumeClient) *executor {
-	e := &executor{service: service, volumes: volumes}
+	e := &executor{service: service, volumes: volumes, copierByClass: map[workClass]*batchCopier{}}
+	for class := range trafficClassByWorkClass {
+		e.copierByClass[class] = startBatchCopier(ctx, group, volumes, class)
+	}
 	e.confirmations = startBatcher(ctx, group, e.dropConfirmedCopies)
 	for site := range e.batchersBySite {
 		e.batchersBySite[site] = sync.OnceValue(func() ownerBatchers {
 			return ownerBatchers{
-				additions: startBatcher(ctx, group, func(ctx context.Context, changes []*pb.LocationChange) error {
-					return e.submitMutation(ctx, &pb.Mutation{Operation: &pb.Mutation_AddLocations{AddLocations: &pb.AddLocations{Changes: changes}}})
+				additions: startBatcher(ctx, group, func(ctx context.Context, pace *pacer, changes []*pb.LocationChange) error {
+					return e.submitMutation(ctx, pace, &pb.Mutation{Operation: &pb.Mutation_AddLocations{AddLocations: &pb.AddLocations{Changes: changes}}})
 				}),
-				transfers: startBatcher(ctx, group, func(ctx context.Context, inodes []uint64) error {
-					return e.submitMutation(ctx, &pb.Mutation{Operation: &pb.Mutation_SetOwner{SetOwner: &pb.SetOwner{Inodes: inodes, Site: uint32(site)}}})
+				transfers: startBatcher(ctx, group, func(ctx context.Context, pace *pacer, inodes []uint64) error {
+					return e.submitMutation(ctx, pace, &pb.Mutation{Operation: &pb.Mutation_SetOwner{SetOwner: &pb.SetOwner{Inodes: inodes, Site: uint32(site)}}})
 				}),
 			}
 		})
@@ -63,14 +73,23 @@ func startExecutor(ctx context.Context, group *sync.WaitGroup, service *Service,
 	return e
 }
 
-func (e *executor) submitMutation(ctx context.Context, mutation *pb.Mutation) error {
+// submitMutation gives pace the latency of the mutation alone. A confirmation's depends on the distance of the
+// locations that it asks, which pace would take for queueing.
+func (e *executor) submitMutation(ctx context.Context, pace *pacer, mutation *pb.Mutation) error {
+	startTime := time.Now()
 	_, err := e.service.options.Submit(ctx, mutation)
+	if err == nil {
+		pace.observeBatch(startTime, time.Now())
+	}
 	return err
 }
 
 // transferChunks performs the copies and prefetches of w. It returns the copies
 // that are durable, also together with an error.
 func (e *executor) transferChunks(ctx context.Context, w work) ([]*pb.LocationChange, error) {
+	if w.isBatchable() {
+		return e.copierByClass[w.class].copyChunk(ctx, w)
+	}
 	volumes, allowed, class := e.volumes, w.file.objective.Allowed, trafficClassByWorkClass[w.class]
 	var transfers errgroup.Group
 	transfers.SetLimit(chunkConcurrency)
@@ -153,7 +172,7 @@ var errUnconfirmed = core.Errorf(core.KindUnprotected, "a surplus copy is kept b
 // locations confirm now. The namespace's list of locations is not evidence
 // enough: a listed copy may have been lost since. The generation, which was read
 // before the confirmation, makes the owner skip a drop that another has overtaken.
-func (e *executor) dropConfirmedCopies(ctx context.Context, requests []*dropRequest) error {
+func (e *executor) dropConfirmedCopies(ctx context.Context, pace *pacer, requests []*dropRequest) error {
 	var chunks []*pb.Chunk
 	for _, request := range requests {
 		for _, action := range request.drops {
@@ -179,5 +198,5 @@ func (e *executor) dropConfirmedCopies(ctx context.Context, requests []*dropRequ
 	if len(changes) == 0 {
 		return nil
 	}
-	return e.submitMutation(ctx, &pb.Mutation{Operation: &pb.Mutation_DropLocations{DropLocations: &pb.DropLocations{Changes: changes}}})
+	return e.submitMutation(ctx, pace, &pb.Mutation{Operation: &pb.Mutation_DropLocations{DropLocations: &pb.DropLocations{Changes: changes}}})
 }

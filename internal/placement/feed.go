@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	feedPageBytes = 256 << 10
+	feedPageBytes = 64 << 10
 	// feedInterval lets a busy feed process several records per snapshot.
 	feedInterval = 20 * time.Millisecond
 	// takeoverDelay merges the scans of a directory that renames keep borrowing and returning.
@@ -64,7 +64,9 @@ func (c *changeFeed) processPage(view *namespace.View) error {
 		if err := c.scheduleScans(record, reader); err != nil {
 			return err
 		}
-		for _, id := range namespace.ListChangedInodes(record) {
+		ids := namespace.ListChangedInodes(record)
+		view.PreloadInodes(ids)
+		for _, id := range ids {
 			if isOffered[id] {
 				continue
 			}

@@ -7,9 +7,8 @@ import (
 )
 
 const (
-	minBatchInterval     = 10 * time.Millisecond
-	initialBatchInterval = 25 * time.Millisecond
-	// maxBatchInterval keeps up with twice the peak frame rate on a site that is always busy.
+	minBatchInterval = 10 * time.Millisecond
+	// maxBatchInterval keeps up with four times the peak frame rate on a site that is always busy.
 	maxBatchInterval = 100 * time.Millisecond
 	// A batch is late if it takes targetQueueDelay longer than the fastest recent one.
 	targetQueueDelay = 30 * time.Millisecond

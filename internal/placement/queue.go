@@ -8,7 +8,7 @@ import (
 
 // queueCapacity bounds the files of one class that are in memory, running ones
 // included. The rest wait on disk, as one task per directory.
-const queueCapacity = 8192
+const queueCapacity = 16384
 
 // queueEntry names a file, not a version: the version is read when its turn comes.
 type queueEntry struct {

@@ -16,6 +16,9 @@ import (
 // viewPollInterval is the wait for View to show a command that Observe has reported.
 const viewPollInterval = time.Millisecond
 
+// maxLoadedChunkCount keeps a batch of very large files from being read, and read again, together.
+const maxLoadedChunkCount = 1024
+
 // ignoreNotFound is for inodes that may have expired since they were listed.
 func ignoreNotFound(err error) error {
 	if core.IsNotFound(err) {
@@ -104,12 +107,26 @@ func (s *Service) resolvePath(path string) (core.InodeID, error) {
 
 // loadFile returns nil if the inode does not exist.
 func (s *Service) loadFile(id core.InodeID) (*file, error) {
-	return namespace.ReadView(s.options.View, func(view *namespace.View) (*file, error) {
+	files, err := s.loadFiles([]core.InodeID{id})
+	if err != nil {
+		return nil, err
+	}
+	return files[0], nil
+}
+
+// loadFiles is loadFile for a prefix of ids, which ends with the file that reaches maxLoadedChunkCount.
+func (s *Service) loadFiles(ids []core.InodeID) ([]*file, error) {
+	return namespace.ReadView(s.options.View, func(view *namespace.View) (files []*file, err error) {
 		reader, err := newFileReader(view, nil)
-		if err != nil {
-			return nil, err
+		view.PreloadInodes(ids)
+		for chunkCount := 0; err == nil && len(files) < len(ids) && chunkCount < maxLoadedChunkCount; {
+			var f *file
+			if f, err = reader.readFile(ids[len(files)]); f != nil {
+				chunkCount += len(f.current.GetChunks()) + len(f.retained)
+			}
+			files = append(files, f)
 		}
-		return reader.readFile(id)
+		return files, err
 	})
 }
 

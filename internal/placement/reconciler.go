@@ -25,6 +25,9 @@ const (
 	maxRetryDelay = 10 * time.Minute
 )
 
+// maxPlanAge is the longest wait after which a file is started without being read again.
+const maxPlanAge = 100 * time.Millisecond
+
 // reconciler is the background work of one term as leader. The change feed and
 // tree walks offer files; queues feed them to the executor.
 type reconciler struct {
@@ -199,50 +202,54 @@ func getRetrySecond(failureCount uint32) int64 {
 // dispatchQueue starts the files of one class in order, as the class's transfer window allows.
 func (r *reconciler) dispatchQueue(ctx context.Context, class workClass) error {
 	window := semaphore.NewWeighted(r.transferWindow)
-	for r.waitForCatchUp(ctx) == nil {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case entry := <-r.queues[class].ready:
-			if err := r.startEntry(ctx, class, entry, window); err != nil {
-				return err
-			}
+	var entries []queueEntry
+	var err error
+	for err == nil && r.waitForCatchUp(ctx) == nil && ctx.Err() == nil {
+		if len(entries) == 0 {
+			entries = receiveBatch(ctx, r.queues[class].ready)
 		}
+		entries, err = r.startEntries(ctx, class, entries, window)
 	}
-	return ctx.Err()
+	return cmp.Or(err, ctx.Err())
 }
 
-func (r *reconciler) startEntry(ctx context.Context, class workClass, entry queueEntry, window *semaphore.Weighted) error {
+// startEntries reads entries from one snapshot, and returns those that waited too long for
+// the window to be started from it: their versions may have been superseded.
+func (r *reconciler) startEntries(ctx context.Context, class workClass, entries []queueEntry, window *semaphore.Weighted) ([]queueEntry, error) {
+	ids := make([]core.InodeID, len(entries))
+	for index, entry := range entries {
+		ids[index] = entry.inode
+	}
+	files, err := r.loadFiles(ids)
 	queue := r.queues[class]
-	for {
-		f, err := r.loadFile(entry.inode)
-		if err != nil {
-			return err
-		}
+	for index, f := range files {
+		entry := entries[index]
 		if f == nil {
 			queue.finishEntry(entry.inode)
-			return nil
+			continue
 		}
 		w := r.planWork(f)
 		if w.class != class {
 			r.offerFile(f, entry.failureCount)
 			queue.finishEntry(entry.inode)
-			return nil
+			continue
 		}
 		weight := min(w.getWeight(), r.transferWindow)
-		if window.TryAcquire(weight) {
-			r.group.Go(func() {
-				additions, err := r.executor.transferChunks(ctx, w)
+		if !window.TryAcquire(weight) {
+			if err := window.Acquire(ctx, weight); err != nil {
+				return nil, err
+			}
+			if time.Since(time.Unix(0, f.readTime)) > maxPlanAge {
 				window.Release(weight)
-				r.recordOutcome(f, entry.failureCount, cmp.Or(r.executor.commitWork(ctx, w, additions), err, w.blocker))
-				queue.finishEntry(entry.inode)
-			})
-			return nil
+				return entries[index:], nil
+			}
 		}
-		// The version may be superseded during this wait, so the file is planned again after it.
-		if err := window.Acquire(ctx, weight); err != nil {
-			return err
-		}
-		window.Release(weight)
+		r.group.Go(func() {
+			additions, err := r.executor.transferChunks(ctx, w)
+			window.Release(weight)
+			r.recordOutcome(f, entry.failureCount, cmp.Or(r.executor.commitWork(ctx, w, additions), err, w.blocker))
+			queue.finishEntry(entry.inode)
+		})
 	}
+	return entries[len(files):], err
 }

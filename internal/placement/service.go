@@ -46,6 +46,7 @@ type Options struct {
 type volumeClient interface {
 	collector.Volumes
 	Replicate(ctx context.Context, chunk *pb.Chunk, allowed core.LocationSet, target core.Location, class pb.TrafficClass) error
+	ReplicateBatch(ctx context.Context, chunks []*pb.Chunk, class pb.TrafficClass) ([]bool, error)
 	CheckPrefetched(ctx context.Context, chunk *pb.Chunk, allowed core.LocationSet) error
 	Prefetch(ctx context.Context, chunk *pb.Chunk, allowed core.LocationSet, class pb.TrafficClass, pinDuration time.Duration) error
 	Confirm(context.Context, []*pb.Chunk) ([]core.LocationSet, error)

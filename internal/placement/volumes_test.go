@@ -58,6 +58,20 @@ func (v simulatedVolumes) Replicate(ctx context.Context, chunk *pb.Chunk, _ core
 	if err := core.Sleep(ctx, transferDuration); err != nil {
 		return err
 	}
+	return v.storeCopy(chunk, target)
+}
+
+func (v simulatedVolumes) ReplicateBatch(ctx context.Context, chunks []*pb.Chunk, _ pb.TrafficClass) (results []bool, _ error) {
+	if err := core.Sleep(ctx, transferDuration); err != nil {
+		return nil, err
+	}
+	for _, chunk := range chunks {
+		results = append(results, v.storeCopy(chunk, v.location) == nil)
+	}
+	return results, nil
+}
+
+func (v simulatedVolumes) storeCopy(chunk *pb.Chunk, target core.Location) error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.findCopies(chunk) == 0 {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/policy"
+	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -144,8 +145,16 @@ func (f *file) getTaskDirectory() core.InodeID {
 	return core.InodeID(f.inode.GetParent())
 }
 
+// isBatchable reports whether the only transfer of w is the copy of one small chunk to this site.
+func (w *work) isBatchable() bool {
+	return len(w.copies) == 1 && len(w.prefetches) == 0 && w.copies[0].location.IsSite() && w.copies[0].chunk.GetLength() <= volumeclient.MaxBatchedChunkSize
+}
+
 // getWeight returns the share of transferWindow that w takes.
 func (w *work) getWeight() int64 {
+	if w.isBatchable() {
+		return batchedWeight
+	}
 	var byteCount uint64
 	for _, action := range w.copies {
 		byteCount += uint64(action.chunk.GetLength())
@@ -153,8 +162,5 @@ func (w *work) getWeight() int64 {
 	for _, plan := range w.prefetches {
 		byteCount += uint64(plan.chunk.GetLength())
 	}
-	if w.class == classRepair {
-		byteCount = max(byteCount, minRepairWeight)
-	}
-	return getTransferWeight(byteCount)
+	return getTransferWeight(w.class, byteCount)
 }

@@ -40,12 +40,12 @@ type ObjectKey struct {
 }
 
 func (k ObjectKey) String() string {
-	return fmt.Sprintf("%s%02x/%s.%d", keyPrefix, k.ID[0], k.ID, k.Generation)
+	return fmt.Sprintf("%s%02x/%s.%d", keyPrefix, k.ID.GetShard(), k.ID, k.Generation)
 }
 
 func parseObjectKey(name string) (key ObjectKey, ok bool) {
-	var firstByte, id []byte
-	_, err := fmt.Sscanf(name, keyPrefix+"%x/%x.%d", &firstByte, &id, &key.Generation)
+	var shard, id []byte
+	_, err := fmt.Sscanf(name, keyPrefix+"%x/%x.%d", &shard, &id, &key.Generation)
 	copy(key.ID[:], id)
 	return key, err == nil && key.String() == name
 }
@@ -192,11 +192,11 @@ func (b *Bucket) Delete(ctx context.Context, keys []ObjectKey) error {
 	return requests.Wait()
 }
 
-// List yields the chunks whose ID starts with firstByte, holding one page in memory.
+// List yields the chunks of one shard, holding one page in memory.
 // An error ends the sequence.
-func (b *Bucket) List(ctx context.Context, firstByte byte) iter.Seq2[ObjectKey, error] {
+func (b *Bucket) List(ctx context.Context, shard byte) iter.Seq2[ObjectKey, error] {
 	return func(yield func(ObjectKey, error) bool) {
-		options := minio.ListObjectsOptions{Prefix: fmt.Sprintf("%s%02x/", keyPrefix, firstByte), Recursive: true}
+		options := minio.ListObjectsOptions{Prefix: fmt.Sprintf("%s%02x/", keyPrefix, shard), Recursive: true}
 		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 			if object.Err != nil {
 				yield(ObjectKey{}, b.convertError(object.Err))

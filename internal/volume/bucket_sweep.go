@@ -31,17 +31,17 @@ func (s *server) runBucketSweeps(ctx context.Context) {
 func (s *server) sweepBucket(ctx context.Context) error {
 	listings, ctx := errgroup.WithContext(ctx)
 	listings.SetLimit(maxConcurrentListings)
-	for firstByte := range math.MaxUint8 + 1 {
-		if slices.IndexFunc(s.network.RankByHealth(s.node.Site, []byte{byte(firstByte)}), s.network.isSelf) == 0 {
-			listings.Go(func() error { return s.sweepBucketPrefix(ctx, byte(firstByte)) })
+	for shard := range math.MaxUint8 + 1 {
+		if slices.IndexFunc(s.network.RankByHealth(s.node.Site, []byte{byte(shard)}), s.network.isSelf) == 0 {
+			listings.Go(func() error { return s.sweepBucketPrefix(ctx, byte(shard)) })
 		}
 	}
 	return listings.Wait()
 }
 
-func (s *server) sweepBucketPrefix(ctx context.Context, firstByte byte) error {
+func (s *server) sweepBucketPrefix(ctx context.Context, shard byte) error {
 	var keys []transfer.ObjectKey
-	for key, err := range s.network.bucket.List(ctx, firstByte) {
+	for key, err := range s.network.bucket.List(ctx, shard) {
 		if err == nil && len(keys) == sweepBatchSize {
 			keys, err = nil, s.collectObjects(ctx, keys)
 		}

@@ -19,16 +19,12 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// chunkCopy is a whole, verified chunk in memory, with the stamp to store it under.
-type chunkCopy struct {
-	store.Info
-	core.Blocks
-}
+type chunkCopy = store.Copy
 
 func newChunkCopy(chunk *pb.Chunk, stamp store.Stamp, data []byte) (chunkCopy, error) {
 	content := chunkCopy{
-		store.Info{ID: core.ChunkID(chunk.GetId()), Length: chunk.GetLength(), Checksum: chunk.GetChecksum(), Stamp: stamp},
-		core.Blocks{Table: core.ComputeChecksumTable(data), Data: data},
+		Info:   store.Info{ID: core.ChunkID(chunk.GetId()), Length: chunk.GetLength(), Checksum: chunk.GetChecksum(), Stamp: stamp},
+		Blocks: core.Blocks{Table: core.ComputeChecksumTable(data), Data: data},
 	}
 	if len(data) != int(content.Length) {
 		return chunkCopy{}, core.Errorf(core.KindInvalid, "got %d bytes for chunk %v, expected %d", len(data), content.ID, content.Length)
@@ -93,13 +89,17 @@ func getCopyCount(volumes []*peers.Peer) int {
 	return min(len(selectMachines(volumes)), core.SiteCopyCount)
 }
 
+// rankForStoring returns one active volume per machine, in the order in which they are offered a copy of id.
+func (s *server) rankForStoring(id core.ChunkID) []*peers.Peer {
+	return selectMachines(peers.MoveToEnd(slices.DeleteFunc(s.network.Rank(s.node.Site, id[:]), s.network.isInactive), isUnableToStore))
+}
+
 // storeInSite stores content on the first machines in its rendezvous order that can take it.
 func (s *server) storeInSite(ctx context.Context, content chunkCopy) error {
-	volumes := slices.DeleteFunc(s.network.Rank(s.node.Site, content.ID[:]), s.network.isInactive)
+	volumes := s.rankForStoring(content.ID)
 	if len(volumes) == 0 {
 		return core.Errorf(core.KindNoSpace, "every volume of site %d is draining or removed", s.node.Site)
 	}
-	volumes = selectMachines(peers.MoveToEnd(volumes, isUnableToStore))
 	_, err := peers.HedgeQuorum(ctx, getCopyCount(volumes), peers.NewAttempts(volumes, func(ctx context.Context, peer *peers.Peer) (struct{}, error) {
 		if s.network.isSelf(peer) {
 			return struct{}{}, s.disk.putCopy(content)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -70,18 +71,24 @@ func (d *disk) trimCache() {
 	}
 }
 
-// putCopy stores a durable copy, or fails with KindNoSpace. It does not refuse
+// putCopy stores each of copies durably, or fails with KindNoSpace. It does not refuse
 // to replace a copy, so a full volume can still repair and restamp.
-func (d *disk) putCopy(content chunkCopy) error {
-	d.pendingBytes.Add(int64(content.Length))
-	defer d.pendingBytes.Add(-int64(content.Length))
-	if d.getSpace().available < 0 {
-		if _, err := d.store.GetInfo(content.ID); err != nil {
-			return core.Errorf(core.KindNoSpace, "volume %s has no space for %d bytes", d.node.Name, content.Length)
-		}
+func (d *disk) putCopy(copies ...chunkCopy) error {
+	var byteCount int64
+	for _, content := range copies {
+		byteCount += int64(content.Length)
+	}
+	d.pendingBytes.Add(byteCount)
+	defer d.pendingBytes.Add(-byteCount)
+	isNew := func(content chunkCopy) bool {
+		_, err := d.store.GetInfo(content.ID)
+		return err != nil
+	}
+	if d.getSpace().available < 0 && slices.ContainsFunc(copies, isNew) {
+		return core.Errorf(core.KindNoSpace, "volume %s has no space for %d bytes", d.node.Name, byteCount)
 	}
 	d.trimCache()
-	return d.store.Put(content.Info, content.Blocks)
+	return d.store.Put(copies...)
 }
 
 // findCopy returns the durable copy that has chunk's content, or fails with KindChunkMissing.

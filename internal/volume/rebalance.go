@@ -139,7 +139,7 @@ func (s *server) ensureCopy(ctx context.Context, peer *peers.Peer, info store.In
 	}
 	blocks, err := s.readDurableCopy(newChunkRange(info.DescribeChunk(), 0, classRepair))
 	if err == nil {
-		err = s.network.sendCopyUnlessDown(ctx, route{s.location, peer, scopeNode}, chunkCopy{info, blocks}, classRepair)
+		err = s.network.sendCopyUnlessDown(ctx, route{s.location, peer, scopeNode}, chunkCopy{Info: info, Blocks: blocks}, classRepair)
 	}
 	if err == nil {
 		maintainedChunks.WithLabelValues("copied").Inc()

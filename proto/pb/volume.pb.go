@@ -862,6 +862,146 @@ func (x *ReplicateChunkRequest) GetTrafficClass() TrafficClass {
 	return TrafficClass_TRAFFIC_CLASS_DEMAND
 }
 
+type ChunkBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chunks        []*Chunk               `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"` // See volumeclient.MaxBatchCount and MaxBatchedChunkSize.
+	TrafficClass  TrafficClass           `protobuf:"varint,2,opt,name=traffic_class,json=trafficClass,proto3,enum=shotfs.v1.TrafficClass" json:"traffic_class,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkBatch) Reset() {
+	*x = ChunkBatch{}
+	mi := &file_volume_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkBatch) ProtoMessage() {}
+
+func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkBatch.ProtoReflect.Descriptor instead.
+func (*ChunkBatch) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ChunkBatch) GetChunks() []*Chunk {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+func (x *ChunkBatch) GetTrafficClass() TrafficClass {
+	if x != nil {
+		return x.TrafficClass
+	}
+	return TrafficClass_TRAFFIC_CLASS_DEMAND
+}
+
+type ReplicateBatchResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Durable       []bool                 `protobuf:"varint,1,rep,packed,name=durable,proto3" json:"durable,omitempty"` // One for each chunk.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicateBatchResponse) Reset() {
+	*x = ReplicateBatchResponse{}
+	mi := &file_volume_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicateBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicateBatchResponse) ProtoMessage() {}
+
+func (x *ReplicateBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicateBatchResponse.ProtoReflect.Descriptor instead.
+func (*ReplicateBatchResponse) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReplicateBatchResponse) GetDurable() []bool {
+	if x != nil {
+		return x.Durable
+	}
+	return nil
+}
+
+type ReadBatchResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Contents      [][]byte               `protobuf:"bytes,1,rep,name=contents,proto3" json:"contents,omitempty"` // One for each chunk; empty if the volume has no intact copy.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadBatchResponse) Reset() {
+	*x = ReadBatchResponse{}
+	mi := &file_volume_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadBatchResponse) ProtoMessage() {}
+
+func (x *ReadBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadBatchResponse.ProtoReflect.Descriptor instead.
+func (*ReadBatchResponse) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReadBatchResponse) GetContents() [][]byte {
+	if x != nil {
+		return x.Contents
+	}
+	return nil
+}
+
 type DeleteChunksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Target        DeletionTarget         `protobuf:"varint,1,opt,name=target,proto3,enum=shotfs.v1.DeletionTarget" json:"target,omitempty"`
@@ -872,7 +1012,7 @@ type DeleteChunksRequest struct {
 
 func (x *DeleteChunksRequest) Reset() {
 	*x = DeleteChunksRequest{}
-	mi := &file_volume_proto_msgTypes[10]
+	mi := &file_volume_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +1024,7 @@ func (x *DeleteChunksRequest) String() string {
 func (*DeleteChunksRequest) ProtoMessage() {}
 
 func (x *DeleteChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[10]
+	mi := &file_volume_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1037,7 @@ func (x *DeleteChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteChunksRequest.ProtoReflect.Descriptor instead.
 func (*DeleteChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{10}
+	return file_volume_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteChunksRequest) GetTarget() DeletionTarget {
@@ -926,7 +1066,7 @@ type StoreChunkRequest struct {
 
 func (x *StoreChunkRequest) Reset() {
 	*x = StoreChunkRequest{}
-	mi := &file_volume_proto_msgTypes[11]
+	mi := &file_volume_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1078,7 @@ func (x *StoreChunkRequest) String() string {
 func (*StoreChunkRequest) ProtoMessage() {}
 
 func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[11]
+	mi := &file_volume_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1091,7 @@ func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreChunkRequest.ProtoReflect.Descriptor instead.
 func (*StoreChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{11}
+	return file_volume_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoreChunkRequest) GetChunk() *Chunk {
@@ -995,7 +1135,7 @@ type AcquireBandwidthRequest struct {
 
 func (x *AcquireBandwidthRequest) Reset() {
 	*x = AcquireBandwidthRequest{}
-	mi := &file_volume_proto_msgTypes[12]
+	mi := &file_volume_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1147,7 @@ func (x *AcquireBandwidthRequest) String() string {
 func (*AcquireBandwidthRequest) ProtoMessage() {}
 
 func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[12]
+	mi := &file_volume_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1160,7 @@ func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireBandwidthRequest.ProtoReflect.Descriptor instead.
 func (*AcquireBandwidthRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{12}
+	return file_volume_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AcquireBandwidthRequest) GetLocation() uint32 {
@@ -1067,7 +1207,7 @@ type VolumeStatusRequest struct {
 
 func (x *VolumeStatusRequest) Reset() {
 	*x = VolumeStatusRequest{}
-	mi := &file_volume_proto_msgTypes[13]
+	mi := &file_volume_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1219,7 @@ func (x *VolumeStatusRequest) String() string {
 func (*VolumeStatusRequest) ProtoMessage() {}
 
 func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[13]
+	mi := &file_volume_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1232,7 @@ func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatusRequest.ProtoReflect.Descriptor instead.
 func (*VolumeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{13}
+	return file_volume_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *VolumeStatusRequest) GetWithLinks() bool {
@@ -1123,7 +1263,7 @@ type VolumeStatus struct {
 
 func (x *VolumeStatus) Reset() {
 	*x = VolumeStatus{}
-	mi := &file_volume_proto_msgTypes[14]
+	mi := &file_volume_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1275,7 @@ func (x *VolumeStatus) String() string {
 func (*VolumeStatus) ProtoMessage() {}
 
 func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[14]
+	mi := &file_volume_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1288,7 @@ func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatus.ProtoReflect.Descriptor instead.
 func (*VolumeStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{14}
+	return file_volume_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VolumeStatus) GetNode() string {
@@ -1256,7 +1396,7 @@ type VolumeLinkStatus struct {
 
 func (x *VolumeLinkStatus) Reset() {
 	*x = VolumeLinkStatus{}
-	mi := &file_volume_proto_msgTypes[15]
+	mi := &file_volume_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1408,7 @@ func (x *VolumeLinkStatus) String() string {
 func (*VolumeLinkStatus) ProtoMessage() {}
 
 func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[15]
+	mi := &file_volume_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1421,7 @@ func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeLinkStatus.ProtoReflect.Descriptor instead.
 func (*VolumeLinkStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{15}
+	return file_volume_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VolumeLinkStatus) GetLocation() uint32 {
@@ -1376,7 +1516,15 @@ const file_volume_proto_rawDesc = "" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12+\n" +
 	"\x11allowed_locations\x18\x02 \x01(\x04R\x10allowedLocations\x12\x16\n" +
 	"\x06target\x18\x03 \x01(\rR\x06target\x12<\n" +
-	"\rtraffic_class\x18\x04 \x01(\x0e2\x17.shotfs.v1.TrafficClassR\ftrafficClass\"\x80\x01\n" +
+	"\rtraffic_class\x18\x04 \x01(\x0e2\x17.shotfs.v1.TrafficClassR\ftrafficClass\"t\n" +
+	"\n" +
+	"ChunkBatch\x12(\n" +
+	"\x06chunks\x18\x01 \x03(\v2\x10.shotfs.v1.ChunkR\x06chunks\x12<\n" +
+	"\rtraffic_class\x18\x02 \x01(\x0e2\x17.shotfs.v1.TrafficClassR\ftrafficClass\"2\n" +
+	"\x16ReplicateBatchResponse\x12\x18\n" +
+	"\adurable\x18\x01 \x03(\bR\adurable\"/\n" +
+	"\x11ReadBatchResponse\x12\x1a\n" +
+	"\bcontents\x18\x01 \x03(\fR\bcontents\"\x80\x01\n" +
 	"\x13DeleteChunksRequest\x121\n" +
 	"\x06target\x18\x01 \x01(\x0e2\x19.shotfs.v1.DeletionTargetR\x06target\x126\n" +
 	"\tdeletions\x18\x02 \x03(\v2\x18.shotfs.v1.ChunkDeletionR\tdeletions\"\x93\x01\n" +
@@ -1434,17 +1582,21 @@ const file_volume_proto_rawDesc = "" +
 	"\x0eDeletionTarget\x12\x19\n" +
 	"\x15DELETION_TARGET_CACHE\x10\x00\x12\x1a\n" +
 	"\x16DELETION_TARGET_VOLUME\x10\x01\x12\x1a\n" +
-	"\x16DELETION_TARGET_BUCKET\x10\x022\xe4\x05\n" +
+	"\x16DELETION_TARGET_BUCKET\x10\x022\xb9\a\n" +
 	"\x06Volume\x12J\n" +
 	"\tSaveChunk\x12\x1b.shotfs.v1.SaveChunkRequest\x1a\x1c.shotfs.v1.SaveChunkResponse(\x010\x01\x12H\n" +
 	"\tReadChunk\x12\x1b.shotfs.v1.ReadChunkRequest\x1a\x1c.shotfs.v1.ReadChunkResponse0\x01\x12R\n" +
 	"\rConfirmChunks\x12\x1f.shotfs.v1.ConfirmChunksRequest\x1a .shotfs.v1.ConfirmChunksResponse\x12R\n" +
 	"\rDiscardChunks\x12\x1f.shotfs.v1.DiscardChunksRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12J\n" +
 	"\x0fGetVolumeStatus\x12\x1e.shotfs.v1.VolumeStatusRequest\x1a\x17.shotfs.v1.VolumeStatus\x12T\n" +
-	"\x0eReplicateChunk\x12 .shotfs.v1.ReplicateChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12P\n" +
+	"\x0eReplicateChunk\x12 .shotfs.v1.ReplicateChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12J\n" +
+	"\x0eReplicateBatch\x12\x15.shotfs.v1.ChunkBatch\x1a!.shotfs.v1.ReplicateBatchResponse\x12P\n" +
 	"\fDeleteChunks\x12\x1e.shotfs.v1.DeleteChunksRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12N\n" +
 	"\n" +
-	"StoreChunk\x12\x1c.shotfs.v1.StoreChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement(\x01\x12X\n" +
+	"StoreChunk\x12\x1c.shotfs.v1.StoreChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement(\x01\x12@\n" +
+	"\tReadBatch\x12\x15.shotfs.v1.ChunkBatch\x1a\x1c.shotfs.v1.ReadBatchResponse\x12E\n" +
+	"\n" +
+	"StoreBatch\x12\x15.shotfs.v1.ChunkBatch\x1a .shotfs.v1.VolumeAcknowledgement\x12X\n" +
 	"\x10AcquireBandwidth\x12\".shotfs.v1.AcquireBandwidthRequest\x1a .shotfs.v1.VolumeAcknowledgementB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
@@ -1460,7 +1612,7 @@ func file_volume_proto_rawDescGZIP() []byte {
 }
 
 var file_volume_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_volume_proto_goTypes = []any{
 	(TrafficClass)(0),               // 0: shotfs.v1.TrafficClass
 	(VolumeScope)(0),                // 1: shotfs.v1.VolumeScope
@@ -1475,60 +1627,71 @@ var file_volume_proto_goTypes = []any{
 	(*ConfirmChunksResponse)(nil),   // 10: shotfs.v1.ConfirmChunksResponse
 	(*DiscardChunksRequest)(nil),    // 11: shotfs.v1.DiscardChunksRequest
 	(*ReplicateChunkRequest)(nil),   // 12: shotfs.v1.ReplicateChunkRequest
-	(*DeleteChunksRequest)(nil),     // 13: shotfs.v1.DeleteChunksRequest
-	(*StoreChunkRequest)(nil),       // 14: shotfs.v1.StoreChunkRequest
-	(*AcquireBandwidthRequest)(nil), // 15: shotfs.v1.AcquireBandwidthRequest
-	(*VolumeStatusRequest)(nil),     // 16: shotfs.v1.VolumeStatusRequest
-	(*VolumeStatus)(nil),            // 17: shotfs.v1.VolumeStatus
-	(*VolumeLinkStatus)(nil),        // 18: shotfs.v1.VolumeLinkStatus
-	(*Chunk)(nil),                   // 19: shotfs.v1.Chunk
-	(*ChunkStamp)(nil),              // 20: shotfs.v1.ChunkStamp
-	(*ChunkDeletion)(nil),           // 21: shotfs.v1.ChunkDeletion
-	(NodeState)(0),                  // 22: shotfs.v1.NodeState
+	(*ChunkBatch)(nil),              // 13: shotfs.v1.ChunkBatch
+	(*ReplicateBatchResponse)(nil),  // 14: shotfs.v1.ReplicateBatchResponse
+	(*ReadBatchResponse)(nil),       // 15: shotfs.v1.ReadBatchResponse
+	(*DeleteChunksRequest)(nil),     // 16: shotfs.v1.DeleteChunksRequest
+	(*StoreChunkRequest)(nil),       // 17: shotfs.v1.StoreChunkRequest
+	(*AcquireBandwidthRequest)(nil), // 18: shotfs.v1.AcquireBandwidthRequest
+	(*VolumeStatusRequest)(nil),     // 19: shotfs.v1.VolumeStatusRequest
+	(*VolumeStatus)(nil),            // 20: shotfs.v1.VolumeStatus
+	(*VolumeLinkStatus)(nil),        // 21: shotfs.v1.VolumeLinkStatus
+	(*Chunk)(nil),                   // 22: shotfs.v1.Chunk
+	(*ChunkStamp)(nil),              // 23: shotfs.v1.ChunkStamp
+	(*ChunkDeletion)(nil),           // 24: shotfs.v1.ChunkDeletion
+	(NodeState)(0),                  // 25: shotfs.v1.NodeState
 }
 var file_volume_proto_depIdxs = []int32{
-	19, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	19, // 1: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	22, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	22, // 1: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	0,  // 2: shotfs.v1.ReadChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
 	1,  // 3: shotfs.v1.ReadChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
 	8,  // 4: shotfs.v1.ReadChunkResponse.referral:type_name -> shotfs.v1.Referral
-	19, // 5: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	22, // 5: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
 	1,  // 6: shotfs.v1.ConfirmChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	20, // 7: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
-	19, // 8: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	23, // 7: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
+	22, // 8: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
 	1,  // 9: shotfs.v1.DiscardChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	19, // 10: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	22, // 10: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	0,  // 11: shotfs.v1.ReplicateChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	2,  // 12: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
-	21, // 13: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
-	19, // 14: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	1,  // 15: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	0,  // 16: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	22, // 17: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
-	18, // 18: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
-	4,  // 19: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
-	6,  // 20: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
-	9,  // 21: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
-	11, // 22: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
-	16, // 23: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
-	12, // 24: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
-	13, // 25: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
-	14, // 26: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
-	15, // 27: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
-	5,  // 28: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
-	7,  // 29: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
-	10, // 30: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
-	3,  // 31: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	17, // 32: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
-	3,  // 33: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 34: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 35: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 36: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
-	28, // [28:37] is the sub-list for method output_type
-	19, // [19:28] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	22, // 12: shotfs.v1.ChunkBatch.chunks:type_name -> shotfs.v1.Chunk
+	0,  // 13: shotfs.v1.ChunkBatch.traffic_class:type_name -> shotfs.v1.TrafficClass
+	2,  // 14: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
+	24, // 15: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
+	22, // 16: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	1,  // 17: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
+	0,  // 18: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	25, // 19: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
+	21, // 20: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
+	4,  // 21: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
+	6,  // 22: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
+	9,  // 23: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
+	11, // 24: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
+	19, // 25: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
+	12, // 26: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
+	13, // 27: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
+	16, // 28: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
+	17, // 29: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
+	13, // 30: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
+	13, // 31: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
+	18, // 32: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
+	5,  // 33: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
+	7,  // 34: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
+	10, // 35: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
+	3,  // 36: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	20, // 37: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
+	3,  // 38: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	14, // 39: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
+	3,  // 40: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	3,  // 41: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	15, // 42: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
+	3,  // 43: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
+	3,  // 44: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
+	33, // [33:45] is the sub-list for method output_type
+	21, // [21:33] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_volume_proto_init() }
@@ -1543,7 +1706,7 @@ func file_volume_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_volume_proto_rawDesc), len(file_volume_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

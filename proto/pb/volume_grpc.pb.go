@@ -27,8 +27,11 @@ const (
 	Volume_DiscardChunks_FullMethodName    = "/shotfs.v1.Volume/DiscardChunks"
 	Volume_GetVolumeStatus_FullMethodName  = "/shotfs.v1.Volume/GetVolumeStatus"
 	Volume_ReplicateChunk_FullMethodName   = "/shotfs.v1.Volume/ReplicateChunk"
+	Volume_ReplicateBatch_FullMethodName   = "/shotfs.v1.Volume/ReplicateBatch"
 	Volume_DeleteChunks_FullMethodName     = "/shotfs.v1.Volume/DeleteChunks"
 	Volume_StoreChunk_FullMethodName       = "/shotfs.v1.Volume/StoreChunk"
+	Volume_ReadBatch_FullMethodName        = "/shotfs.v1.Volume/ReadBatch"
+	Volume_StoreBatch_FullMethodName       = "/shotfs.v1.Volume/StoreBatch"
 	Volume_AcquireBandwidth_FullMethodName = "/shotfs.v1.Volume/AcquireBandwidth"
 )
 
@@ -47,9 +50,16 @@ type VolumeClient interface {
 	GetVolumeStatus(ctx context.Context, in *VolumeStatusRequest, opts ...grpc.CallOption) (*VolumeStatus, error)
 	// For meta nodes and administrators.
 	ReplicateChunk(ctx context.Context, in *ReplicateChunkRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
+	// ReplicateBatch is ReplicateChunk for many small chunks, to the receiver's site. It tries one
+	// source and one pair of volumes for each; the caller repeats the rest with ReplicateChunk.
+	ReplicateBatch(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*ReplicateBatchResponse, error)
 	DeleteChunks(ctx context.Context, in *DeleteChunksRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
 	// For volumes.
 	StoreChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreChunkRequest, VolumeAcknowledgement], error)
+	// ReadBatch reads the receiver's own durable copies.
+	ReadBatch(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*ReadBatchResponse, error)
+	// StoreBatch stores the inline_data of each chunk on the receiver, stamped with its generation.
+	StoreBatch(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
 	// AcquireBandwidth returns when the caller may put the bytes on the link.
 	AcquireBandwidth(ctx context.Context, in *AcquireBandwidthRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
 }
@@ -134,6 +144,16 @@ func (c *volumeClient) ReplicateChunk(ctx context.Context, in *ReplicateChunkReq
 	return out, nil
 }
 
+func (c *volumeClient) ReplicateBatch(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*ReplicateBatchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReplicateBatchResponse)
+	err := c.cc.Invoke(ctx, Volume_ReplicateBatch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *volumeClient) DeleteChunks(ctx context.Context, in *DeleteChunksRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(VolumeAcknowledgement)
@@ -156,6 +176,26 @@ func (c *volumeClient) StoreChunk(ctx context.Context, opts ...grpc.CallOption) 
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Volume_StoreChunkClient = grpc.ClientStreamingClient[StoreChunkRequest, VolumeAcknowledgement]
+
+func (c *volumeClient) ReadBatch(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*ReadBatchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadBatchResponse)
+	err := c.cc.Invoke(ctx, Volume_ReadBatch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *volumeClient) StoreBatch(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*VolumeAcknowledgement, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VolumeAcknowledgement)
+	err := c.cc.Invoke(ctx, Volume_StoreBatch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *volumeClient) AcquireBandwidth(ctx context.Context, in *AcquireBandwidthRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -182,9 +222,16 @@ type VolumeServer interface {
 	GetVolumeStatus(context.Context, *VolumeStatusRequest) (*VolumeStatus, error)
 	// For meta nodes and administrators.
 	ReplicateChunk(context.Context, *ReplicateChunkRequest) (*VolumeAcknowledgement, error)
+	// ReplicateBatch is ReplicateChunk for many small chunks, to the receiver's site. It tries one
+	// source and one pair of volumes for each; the caller repeats the rest with ReplicateChunk.
+	ReplicateBatch(context.Context, *ChunkBatch) (*ReplicateBatchResponse, error)
 	DeleteChunks(context.Context, *DeleteChunksRequest) (*VolumeAcknowledgement, error)
 	// For volumes.
 	StoreChunk(grpc.ClientStreamingServer[StoreChunkRequest, VolumeAcknowledgement]) error
+	// ReadBatch reads the receiver's own durable copies.
+	ReadBatch(context.Context, *ChunkBatch) (*ReadBatchResponse, error)
+	// StoreBatch stores the inline_data of each chunk on the receiver, stamped with its generation.
+	StoreBatch(context.Context, *ChunkBatch) (*VolumeAcknowledgement, error)
 	// AcquireBandwidth returns when the caller may put the bytes on the link.
 	AcquireBandwidth(context.Context, *AcquireBandwidthRequest) (*VolumeAcknowledgement, error)
 	mustEmbedUnimplementedVolumeServer()
@@ -215,11 +262,20 @@ func (UnimplementedVolumeServer) GetVolumeStatus(context.Context, *VolumeStatusR
 func (UnimplementedVolumeServer) ReplicateChunk(context.Context, *ReplicateChunkRequest) (*VolumeAcknowledgement, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReplicateChunk not implemented")
 }
+func (UnimplementedVolumeServer) ReplicateBatch(context.Context, *ChunkBatch) (*ReplicateBatchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReplicateBatch not implemented")
+}
 func (UnimplementedVolumeServer) DeleteChunks(context.Context, *DeleteChunksRequest) (*VolumeAcknowledgement, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteChunks not implemented")
 }
 func (UnimplementedVolumeServer) StoreChunk(grpc.ClientStreamingServer[StoreChunkRequest, VolumeAcknowledgement]) error {
 	return status.Error(codes.Unimplemented, "method StoreChunk not implemented")
+}
+func (UnimplementedVolumeServer) ReadBatch(context.Context, *ChunkBatch) (*ReadBatchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadBatch not implemented")
+}
+func (UnimplementedVolumeServer) StoreBatch(context.Context, *ChunkBatch) (*VolumeAcknowledgement, error) {
+	return nil, status.Error(codes.Unimplemented, "method StoreBatch not implemented")
 }
 func (UnimplementedVolumeServer) AcquireBandwidth(context.Context, *AcquireBandwidthRequest) (*VolumeAcknowledgement, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcquireBandwidth not implemented")
@@ -335,6 +391,24 @@ func _Volume_ReplicateChunk_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Volume_ReplicateBatch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChunkBatch)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServer).ReplicateBatch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Volume_ReplicateBatch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServer).ReplicateBatch(ctx, req.(*ChunkBatch))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Volume_DeleteChunks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DeleteChunksRequest)
 	if err := dec(in); err != nil {
@@ -359,6 +433,42 @@ func _Volume_StoreChunk_Handler(srv interface{}, stream grpc.ServerStream) error
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Volume_StoreChunkServer = grpc.ClientStreamingServer[StoreChunkRequest, VolumeAcknowledgement]
+
+func _Volume_ReadBatch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChunkBatch)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServer).ReadBatch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Volume_ReadBatch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServer).ReadBatch(ctx, req.(*ChunkBatch))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Volume_StoreBatch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChunkBatch)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServer).StoreBatch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Volume_StoreBatch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServer).StoreBatch(ctx, req.(*ChunkBatch))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Volume_AcquireBandwidth_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AcquireBandwidthRequest)
@@ -402,8 +512,20 @@ var Volume_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Volume_ReplicateChunk_Handler,
 		},
 		{
+			MethodName: "ReplicateBatch",
+			Handler:    _Volume_ReplicateBatch_Handler,
+		},
+		{
 			MethodName: "DeleteChunks",
 			Handler:    _Volume_DeleteChunks_Handler,
+		},
+		{
+			MethodName: "ReadBatch",
+			Handler:    _Volume_ReadBatch_Handler,
+		},
+		{
+			MethodName: "StoreBatch",
+			Handler:    _Volume_StoreBatch_Handler,
 		},
 		{
 			MethodName: "AcquireBandwidth",

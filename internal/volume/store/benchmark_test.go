@@ -41,7 +41,7 @@ func measurePuts(b *testing.B, s *Store, length, writerCount int) {
 		writers.Go(func() {
 			for count := startedCount.Add(1); count <= int64(b.N); count = startedCount.Add(1) {
 				start := time.Now()
-				if err := s.Put(Info{ID: core.NewChunkID(), Length: uint32(length), Checksum: content.Table.Digest()}, content); err != nil {
+				if err := s.Put(Copy{Info{ID: core.NewChunkID(), Length: uint32(length), Checksum: content.Table.Digest()}, content}); err != nil {
 					b.Error(err)
 				}
 				latencies[count-1] = time.Since(start)
@@ -77,14 +77,14 @@ func BenchmarkPutDuringErasure(b *testing.B) {
 	for range 40 {
 		duplicates.Go(func() (err error) {
 			for c := newTestCopy(20_000); err == nil && !isDone.Load(); {
-				err = s.Put(c.Info, c.Blocks)
+				err = s.Put(c)
 			}
 			return err
 		})
 	}
 	for b.Loop() {
 		c := newTestCopy(20_000)
-		require.NoError(b, s.Put(c.Info, c.Blocks))
+		require.NoError(b, s.Put(c))
 	}
 	isDone.Store(true)
 	require.NoError(b, duplicates.Wait())

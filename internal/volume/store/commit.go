@@ -25,10 +25,9 @@ const (
 	smallGroupInterval = 8 * time.Millisecond
 )
 
-// request is one call of Delete if deletions is set, and of Put otherwise.
+// request is one call of Put or Delete.
 type request struct {
-	info      Info
-	content   core.Blocks
+	copies    []Copy
 	deletions []Deletion
 
 	freedExtents []extent
@@ -58,7 +57,7 @@ func (s *Store) runCommitter() {
 	for first := range s.requests {
 		startTime := time.Now()
 		s.groupStart.Store(&startTime)
-		g := &group{store: s, batch: s.index.NewIndexedBatch(), state: *s.state.Load()}
+		g := &group{store: s, batch: s.index.NewIndexedBatch(), state: *s.state.Load(), recordCountChanges: map[uint64]int64{}}
 		err := g.addRequest(first)
 		for err == nil && len(s.requests) > 0 && len(g.requests) < maxGroupRequestCount && g.size < maxGroupSize {
 			err = g.addRequest(<-s.requests)
@@ -84,13 +83,17 @@ type group struct {
 	segment  *segmentWriter // Nil until the first record.
 	size     int64
 	requests []*request
+
+	recordCountChanges map[uint64]int64 // By segment.
 }
 
 // addRequest stages r. An error that concerns only r goes to r.err; a returned one fails the group.
 func (g *group) addRequest(r *request) error {
 	g.requests = append(g.requests, r)
-	if r.deletions == nil {
-		return g.addPut(r)
+	for _, content := range r.copies {
+		if err := g.addCopy(r, content); err != nil {
+			return err
+		}
 	}
 	for _, deletion := range r.deletions {
 		entry, err := getEntry(g.batch, deletion.ID)
@@ -104,29 +107,27 @@ func (g *group) addRequest(r *request) error {
 	return nil
 }
 
-func (g *group) addPut(r *request) error {
-	existing, err := getEntry(g.batch, r.info.ID)
+func (g *group) addCopy(r *request, content Copy) error {
+	existing, err := getEntry(g.batch, content.ID)
 	if err == nil {
-		if r.info, r.err = r.info.mergeWith(existing.Info); r.err == nil {
-			err = g.removeEntry(r, existing)
+		if content.Info, err = content.mergeWith(existing.Info); err != nil {
+			r.err = err
+			return nil //nolint:nilerr // The conflict fails only r.
 		}
-	} else if core.GetKind(err) == core.KindChunkMissing {
-		err = nil
+		err = g.removeEntry(r, existing)
 	}
-	if err != nil || r.err != nil {
+	if err != nil && core.GetKind(err) != core.KindChunkMissing {
 		return err
 	}
 	if err := g.openSegment(r); err != nil {
 		return err
 	}
-	entry := indexEntry{Info: r.info, Extent: extent{g.state.ActiveSegment, g.state.ActiveSize, r.info.getRecordSize()}}
-	g.state.ActiveSize += entry.Extent.Size
+	position, err := g.segment.appendRecord(content)
+	entry := indexEntry{Info: content.Info, Extent: extent{g.state.ActiveSegment, position, content.getRecordSize()}}
+	g.state.ActiveSize = roundUpToBlock(position + entry.Extent.Size)
 	g.size += entry.Extent.Size
-	return errors.Join(
-		g.segment.appendRecord(r.info, r.content),
-		g.batch.Set(encodeKey(prefixChunk, r.info.ID[:]), encodeFixed(nil, entry), nil),
-		g.countRecord(entry.Extent, 1),
-	)
+	g.countRecord(entry.Extent, 1)
+	return errors.Join(err, g.batch.Set(encodeKey(prefixChunk, content.ID[:]), encodeFixed(nil, entry), nil))
 }
 
 // openSegment opens the active segment, after replacing it if it is full.
@@ -154,11 +155,8 @@ func (g *group) openSegment(r *request) error {
 }
 
 func (g *group) removeEntry(r *request, entry indexEntry) error {
-	return errors.Join(
-		g.batch.Delete(encodeKey(prefixChunk, entry.Info.ID[:]), nil),
-		g.countRecord(entry.Extent, -1),
-		g.freeExtent(r, entry.Extent),
-	)
+	g.countRecord(entry.Extent, -1)
+	return errors.Join(g.batch.Delete(encodeKey(prefixChunk, entry.Info.ID[:]), nil), g.freeExtent(r, entry.Extent))
 }
 
 func (g *group) freeExtent(r *request, freed extent) error {
@@ -167,18 +165,27 @@ func (g *group) freeExtent(r *request, freed extent) error {
 }
 
 // countRecord adds (delta 1) or subtracts (delta -1) a record in the usage and in its segment's count.
-func (g *group) countRecord(record extent, delta int64) error {
+func (g *group) countRecord(record extent, delta int64) {
 	g.state.Usage.Bytes += delta * record.Size
 	g.state.Usage.ChunkCount += delta
-	key := encodeKey(prefixSegment, record.Segment)
-	var recordCount int64
-	if _, err := getValue(g.batch, key, &recordCount); err != nil {
-		return err
+	g.recordCountChanges[record.Segment] += delta
+}
+
+func (g *group) stageRecordCounts() error {
+	for segment, delta := range g.recordCountChanges {
+		key := encodeKey(prefixSegment, segment)
+		var recordCount int64
+		_, err := getValue(g.batch, key, &recordCount)
+		if err == nil && recordCount+delta == 0 {
+			err = g.batch.Delete(key, nil)
+		} else if err == nil {
+			err = g.batch.Set(key, encodeFixed(nil, recordCount+delta), nil)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if recordCount+delta == 0 {
-		return g.batch.Delete(key, nil)
-	}
-	return g.batch.Set(key, encodeFixed(nil, recordCount+delta), nil)
+	return nil
 }
 
 // finishCommit makes the group durable, or rolls it back if stagingErr is set or the segment cannot be synced.
@@ -186,6 +193,9 @@ func (g *group) finishCommit(stagingErr error) error {
 	defer g.batch.Close()
 	if g.segment != nil {
 		stagingErr = errors.Join(stagingErr, g.segment.syncAndClose())
+	}
+	if stagingErr == nil {
+		stagingErr = g.stageRecordCounts()
 	}
 	if stagingErr != nil {
 		return errors.Join(stagingErr, g.store.eraseUncommitted())

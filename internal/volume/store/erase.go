@@ -1,8 +1,11 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -84,17 +87,46 @@ func (s *Store) punchHoles(segment uint64, extents []extent) error {
 	if err != nil {
 		return err
 	}
-	for _, hole := range extents {
-		if hole.Size > 0 {
-			s.holeMutex.Lock()
-			err = errors.Join(err, punchHole(file, hole))
-			s.holeMutex.Unlock()
-		}
+	for _, hole := range mergeExtents(extents) {
+		s.holeMutex.Lock()
+		err = errors.Join(err, punchHole(file, extendOverZeros(file, hole)))
+		s.holeMutex.Unlock()
 	}
 	return errors.Join(err, file.SyncData(), file.Close())
 }
 
-// punchHole deallocates an extent. A file system without holes gets zeros instead,
+// mergeExtents joins the adjacent extents of one segment and omits empty ones. It reorders extents.
+func mergeExtents(extents []extent) (merged []extent) {
+	slices.SortFunc(extents, func(a, b extent) int { return cmp.Compare(a.Position, b.Position) })
+	for _, next := range extents {
+		if last := len(merged) - 1; last >= 0 && merged[last].Position+merged[last].Size == next.Position {
+			merged[last].Size += next.Size
+		} else if next.Size > 0 {
+			merged = append(merged, next)
+		}
+	}
+	return merged
+}
+
+// extendOverZeros extends each end of hole to its block's boundary if only zeros are in between,
+// so that the last record of a shared block frees it. A record starts with recordMagic, which is not zero.
+func extendOverZeros(file vfs.File, hole extent) extent {
+	isZero := func(start, end int64) bool {
+		data := make([]byte, end-start)
+		_, err := file.ReadAt(data, start)
+		return err == nil && bytes.Count(data, []byte{0}) == len(data)
+	}
+	start, end := hole.Position, hole.Position+hole.Size
+	if blockStart := start - start%recordAlignment; blockStart < start && isZero(blockStart, start) {
+		start = blockStart
+	}
+	if blockEnd := roundUpToBlock(end); end < blockEnd && isZero(end, blockEnd) {
+		end = blockEnd
+	}
+	return extent{hole.Segment, start, end - start}
+}
+
+// punchHole zeroes an extent and deallocates its whole blocks. A file system without holes gets zeros instead,
 // because residency rules require the bytes to be gone; it frees whole segments only.
 func punchHole(file vfs.File, hole extent) error {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {

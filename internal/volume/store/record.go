@@ -2,7 +2,6 @@
 package store
 
 import (
-	"bytes"
 	"encoding/binary"
 	"io"
 
@@ -42,6 +41,12 @@ func (i Info) EncodeStamp() *pb.ChunkStamp {
 	return &pb.ChunkStamp{Id: i.ID[:], Lease: uint64(i.Stamp.Lease), Generation: i.Stamp.Generation}
 }
 
+// Copy is a whole, verified chunk in memory, with the stamp to store it under.
+type Copy struct {
+	Info
+	core.Blocks
+}
+
 // Deletion removes the copy of ID if Condition holds for its stamp. Evaluating
 // the condition and removing the copy are atomic with respect to Put.
 type Deletion struct {
@@ -61,7 +66,8 @@ type recordHeader struct {
 	Info  Info
 }
 
-// recordAlignment is the block size of the underlying file system.
+// recordAlignment is the block size of the underlying file system. A record either starts
+// at a block and has its blocks to itself, or shares one block with others of its group.
 const recordAlignment = 4096
 
 var (
@@ -72,6 +78,13 @@ var (
 // getRecordSize returns the disk space of the copy's record.
 func (i Info) getRecordSize() int64 {
 	size := int64(recordHeaderSize+core.GetChecksumTableSize(int(i.Length))) + int64(i.Length)
+	if size < recordAlignment {
+		return size
+	}
+	return roundUpToBlock(size)
+}
+
+func roundUpToBlock(size int64) int64 {
 	return (size + recordAlignment - 1) / recordAlignment * recordAlignment
 }
 
@@ -96,7 +109,7 @@ func encodeFixed(prefix []byte, value any) []byte {
 }
 
 func decodeFixed(encoded []byte, value any) error {
-	if err := binary.Read(bytes.NewReader(encoded), binary.BigEndian, value); err != nil {
+	if _, err := binary.Decode(encoded, binary.BigEndian, value); err != nil {
 		return core.Errorf(core.KindCorrupt, "decode %T from %d bytes: %w", value, len(encoded), err)
 	}
 	return nil

@@ -29,19 +29,29 @@ func newSegmentWriter(file vfs.File, position int64, buffer []byte) *segmentWrit
 	return &segmentWriter{file: file, position: position, buffer: buffer[:0]}
 }
 
-func (w *segmentWriter) appendRecord(info Info, content core.Blocks) error {
-	recordSize := int(info.getRecordSize())
-	if len(w.buffer)+recordSize > cap(w.buffer) {
-		if err := w.flushBuffer(); err != nil {
-			return err
-		}
+// appendRecord returns the position of the record in the segment.
+func (w *segmentWriter) appendRecord(content Copy) (position int64, err error) {
+	recordSize := int(content.getRecordSize())
+	if len(w.buffer)%recordAlignment+recordSize > recordAlignment {
+		w.padBlock()
 	}
-	end := len(w.buffer) + recordSize
-	w.buffer = encodeFixed(w.buffer, recordHeader{Magic: recordMagic, Info: info})
+	if len(w.buffer)+recordSize > cap(w.buffer) {
+		err = w.flushBuffer()
+	}
+	position = w.position + int64(len(w.buffer))
+	w.buffer = encodeFixed(w.buffer, recordHeader{Magic: recordMagic, Info: content.Info})
 	w.buffer = append(append(w.buffer, content.Table...), content.Data...)
-	clear(w.buffer[len(w.buffer):end]) // The padding must not keep bytes of an earlier chunk.
+	if recordSize >= recordAlignment {
+		w.padBlock()
+	}
+	return position, err
+}
+
+// padBlock fills the rest of the last block with zeros: it must not keep bytes of an earlier chunk.
+func (w *segmentWriter) padBlock() {
+	end := roundUpToBlock(int64(len(w.buffer)))
+	clear(w.buffer[len(w.buffer):end])
 	w.buffer = w.buffer[:end]
-	return nil
 }
 
 func (w *segmentWriter) flushBuffer() error {
@@ -51,5 +61,6 @@ func (w *segmentWriter) flushBuffer() error {
 }
 
 func (w *segmentWriter) syncAndClose() error {
+	w.padBlock()
 	return errors.Join(w.flushBuffer(), w.file.SyncData(), w.file.Close())
 }

@@ -145,12 +145,9 @@ func (s *Store) Close() error {
 	return s.index.Close()
 }
 
-// Put durably stores a whole chunk that the caller has verified. Over an existing
-// copy it replaces the bytes and keeps the stamp that covers the other one; it
-// fails with KindExists if that copy has another length or checksum.
-func (s *Store) Put(info Info, content core.Blocks) error {
-	return s.submitRequest(&request{info: info, content: content})
-}
+// Put durably stores copies. Over an existing copy it replaces the bytes and keeps the stamp
+// that covers the other one; it fails with KindExists if that copy has another length or checksum.
+func (s *Store) Put(copies ...Copy) error { return s.submitRequest(&request{copies: copies}) }
 
 // Delete durably removes copies and frees their space. Absent copies are skipped.
 func (s *Store) Delete(deletions []Deletion) error {

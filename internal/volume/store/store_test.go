@@ -26,15 +26,10 @@ import (
 
 const memoryDirectory = "/chunks"
 
-type testCopy struct {
-	Info
-	core.Blocks
-}
-
-func newTestCopy(length int) testCopy {
+func newTestCopy(length int) Copy {
 	data := coretest.GenerateData(length)
 	table := core.ComputeChecksumTable(data)
-	return testCopy{Info{ID: core.NewChunkID(), Length: uint32(length), Checksum: table.Digest()}, core.Blocks{Table: table, Data: data}}
+	return Copy{Info{ID: core.NewChunkID(), Length: uint32(length), Checksum: table.Digest()}, core.Blocks{Table: table, Data: data}}
 }
 
 func openStore(t testing.TB, fileSystem vfs.FS, directory string) *Store {
@@ -53,7 +48,7 @@ func deleteCopies(s *Store, infos ...Info) error {
 	return s.Delete(deletions)
 }
 
-func requireContent(t *testing.T, s *Store, expected testCopy) {
+func requireContent(t *testing.T, s *Store, expected Copy) {
 	t.Helper()
 	blocks, err := s.Read(expected.ID, 0, len(expected.Data))
 	require.NoError(t, err)
@@ -91,14 +86,14 @@ func TestPowerLoss(t *testing.T) {
 		return nil
 	})), memoryDirectory)
 	s.segmentSize = 3 * recordAlignment
-	applyChange := func(c testCopy, isPut bool) {
+	applyChange := func(c Copy, isPut bool) {
 		mutex.Lock()
 		if isStored[c.ID] != isPut {
 			delete(isStored, c.ID)
 		}
 		mutex.Unlock()
 		if isPut {
-			require.NoError(t, s.Put(c.Info, c.Blocks))
+			require.NoError(t, s.Put(c))
 		} else {
 			require.NoError(t, deleteCopies(s, c.Info))
 		}
@@ -106,7 +101,7 @@ func TestPowerLoss(t *testing.T) {
 		defer mutex.Unlock()
 		isStored[c.ID] = isPut
 	}
-	var copies []testCopy
+	var copies []Copy
 	for index := range 8 {
 		copies = append(copies, newTestCopy(5000))
 		applyChange(copies[index], true)
@@ -142,13 +137,13 @@ func TestFailedWriteStoresNothingAndCanBeRetried(t *testing.T) {
 			return nil
 		})), memoryDirectory)
 		earlier, refused := newTestCopy(100), newTestCopy(100)
-		require.NoError(t, s.Put(earlier.Info, earlier.Blocks))
+		require.NoError(t, s.Put(earlier))
 		isFailing.Store(true)
-		require.Equal(t, core.KindNoSpace, core.GetKind(s.Put(refused.Info, refused.Blocks)))
-		require.Equal(t, core.KindNoSpace, core.GetKind(s.Put(earlier.Info, earlier.Blocks)))
+		require.Equal(t, core.KindNoSpace, core.GetKind(s.Put(refused)))
+		require.Equal(t, core.KindNoSpace, core.GetKind(s.Put(earlier)))
 		require.EqualValues(t, 1, s.GetUsage().ChunkCount)
 		isFailing.Store(false)
-		require.NoError(t, s.Put(refused.Info, refused.Blocks))
+		require.NoError(t, s.Put(refused))
 		requireContent(t, s, earlier)
 		requireContent(t, s, refused)
 	}
@@ -168,13 +163,13 @@ func TestDeletionReclaimsSpace(t *testing.T) {
 		}
 		return len(paths), allocatedBytes
 	}
-	copyByID := map[core.ChunkID]testCopy{}
+	copyByID := map[core.ChunkID]Copy{}
 	var puts errgroup.Group
 	puts.SetLimit(8)
 	for range copyCount {
 		c := newTestCopy(100_000)
 		copyByID[c.ID] = c
-		puts.Go(func() error { return s.Put(c.Info, c.Blocks) })
+		puts.Go(func() error { return s.Put(c) })
 	}
 	require.NoError(t, puts.Wait())
 	firstHalf, err := s.List(nil, copyCount/2)
@@ -205,7 +200,7 @@ func TestPutNeverWeakensAStamp(t *testing.T) {
 		{Stamp{Generation: 1}, Stamp{Generation: 2}},
 	} {
 		c.Stamp = step.stamp
-		require.NoError(t, s.Put(c.Info, c.Blocks))
+		require.NoError(t, s.Put(c))
 		info, err := s.GetInfo(c.ID)
 		require.NoError(t, err)
 		require.Equal(t, step.expected, info.Stamp)
@@ -225,7 +220,7 @@ func TestReadDuringReplacementSeesNoCorruption(t *testing.T) {
 		return err
 	})
 	for range 100 {
-		require.NoError(t, s.Put(c.Info, c.Blocks))
+		require.NoError(t, s.Put(c))
 	}
 	isDone.Store(true)
 	require.NoError(t, reader.Wait())
@@ -241,7 +236,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 
 func TestSegmentsWithoutTheirIndexAreRefusedAndKept(t *testing.T) {
 	memory, c := vfs.NewCrashableMem(), newTestCopy(100)
-	require.NoError(t, openStore(t, memory, memoryDirectory).Put(c.Info, c.Blocks))
+	require.NoError(t, openStore(t, memory, memoryDirectory).Put(c))
 	damaged := memory.CrashClone(vfs.CrashCloneCfg{})
 	require.NoError(t, damaged.RemoveAll(memoryDirectory+"/index"))
 	for range 2 {
@@ -260,4 +255,41 @@ func FuzzReadRecord(f *testing.F) {
 			require.Equal(t, data[offset:offset+length], blocks.Data)
 		}
 	})
+}
+
+func TestSmallCopiesShareBlocksAndAreErasedIndividually(t *testing.T) {
+	s := openStore(t, vfs.Default, t.TempDir())
+	getAllocatedBytes := func() int64 {
+		var status syscall.Stat_t
+		require.NoError(t, syscall.Stat(s.getSegmentPath(0), &status))
+		return status.Blocks * 512
+	}
+	var copies []Copy
+	for index := range 1000 {
+		copies = append(copies, newTestCopy(1+index%500))
+	}
+	zeros := make([]byte, 300)
+	table := core.ComputeChecksumTable(zeros)
+	copies[4] = Copy{Info{ID: core.NewChunkID(), Length: 300, Checksum: table.Digest()}, core.Blocks{Table: table, Data: zeros}}
+	copies[100], copies[200] = newTestCopy(recordAlignment), newTestCopy(recordAlignment-100)
+	require.NoError(t, s.Put(copies...))
+	require.InEpsilon(t, s.GetUsage().Bytes, getAllocatedBytes(), 0.15)
+
+	const roundCount = 3
+	for round := range roundCount {
+		var deleted []Info
+		for index := round; index < len(copies); index += roundCount {
+			deleted = append(deleted, copies[index].Info)
+		}
+		require.NoError(t, deleteCopies(s, deleted...))
+		segments := readSegments(t, s)
+		for index, content := range copies {
+			if index%roundCount > round {
+				requireContent(t, s, content)
+			} else {
+				require.False(t, bytes.Contains(segments, slices.Concat([]byte(content.Table), content.Data)))
+			}
+		}
+	}
+	require.LessOrEqual(t, getAllocatedBytes(), int64(recordAlignment), "at most a block of the file system's extent tree remains")
 }
