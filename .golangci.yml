@@ -47,6 +47,7 @@ linters:
             - github.com/tallowmere/shotfs/internal/core
             - github.com/tallowmere/shotfs/internal/config
             - github.com/tallowmere/shotfs/internal/policy
+            - github.com/tallowmere/shotfs/internal/pebbleio
         transport:
           list-mode: lax
           files: ["**/internal/pki/*.go", "**/internal/transport/*.go", "**/internal/{delegation,diskcache,mountpoint,pebbleio}/*.go", "!$test"]

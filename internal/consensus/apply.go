@@ -3,7 +3,6 @@ package consensus
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,10 +28,12 @@ func (g *Group) appendMessages(messages []*raftpb.Message) error {
 // applyMessages applies committed entries. Raft passes only entries that are
 // durable in the local log, so the state itself needs no fsync.
 func (g *Group) applyMessages(messages []*raftpb.Message) error {
-	for entries := range slices.Chunk(collectEntries(messages), maxBatchEntryCount) {
-		if err := g.applyEntries(entries); err != nil {
+	for entries := collectEntries(messages); len(entries) > 0; {
+		appliedCount, err := g.applyEntries(entries[:min(len(entries), maxBatchEntryCount)])
+		if err != nil {
 			return err
 		}
+		entries = entries[appliedCount:]
 	}
 	g.deliverResponses(messages)
 	return nil
@@ -48,45 +49,57 @@ func (g *Group) deliverResponses(messages []*raftpb.Message) {
 	})
 }
 
-// applyEntries commits one batch. Its effects become visible in this order: to
-// StateMachine.Publish, to readers, to proposers, and to the Raft node.
-func (g *Group) applyEntries(entries []*raftpb.Entry) error {
+// applyEntries commits one batch, which ends early at a StorageAction. Its effects become
+// visible in this order: to StateMachine.Publish, to readers, to proposers, and to the Raft node.
+func (g *Group) applyEntries(entries []*raftpb.Entry) (appliedCount int, err error) {
 	previous := g.snapshot.Load()
 	update := stateUpdate{
-		machine:    g.options.StateMachine,
+		group:      g,
 		batch:      previous.store.database.NewIndexedBatch(),
 		position:   previous.position,
 		membership: previous.membership,
 	}
 	if err := errors.Join(update.commitEntries(entries), update.batch.Close()); err != nil {
-		return err
+		return 0, err
 	}
 	g.unflushedBytes.Add(update.entryBytes)
 	appliedEntriesCounter.Add(float64(len(entries)))
 	g.options.StateMachine.Publish(update.position.GetIndex(), update.results)
 	g.replaceSnapshot(newStateSnapshot(previous.store, update.position, update.membership))
+	if err := g.finishStorageAction(update.action); err != nil {
+		return 0, err
+	}
 	for resultIndex, entry := range update.commands {
 		g.proposals.completeProposal(entry, update.results[resultIndex])
 	}
 	g.updateReplica(func(r *replica) { r.observeAppliedState(update.position, update.membership) })
-	return nil
+	return int(update.position.GetIndex()-entries[0].GetIndex()) + 1, nil
 }
 
 // stateUpdate accumulates the effects of consecutive entries.
 type stateUpdate struct {
-	machine    StateMachine
+	group      *Group
 	batch      *pebble.Batch
 	position   *pb.RaftPosition
 	membership *pb.RaftMembership
 	commands   []*raftpb.Entry
 	results    []any // One for each of commands.
 	entryBytes uint64
+	action     StorageAction // Of the last entry.
 }
 
 func (u *stateUpdate) commitEntries(entries []*raftpb.Entry) error {
 	for _, entry := range entries {
 		if err := u.applyEntry(entry); err != nil {
 			return fmt.Errorf("apply Raft entry %d: %w", entry.GetIndex(), err)
+		}
+		if u.action != (StorageAction{}) {
+			break
+		}
+	}
+	if replacement, g := u.action.Replacement, u.group; replacement != nil {
+		if err := replacement.Apply(g.snapshot.Load().store.database, g.options.FileSystem, g.joinPath(replacementFileName)); err != nil {
+			return fmt.Errorf("ingest the table of Raft entry %d: %w", u.position.GetIndex(), err)
 		}
 	}
 	if err := writeMessage(u.batch, []byte(appliedStateKey), &pb.RaftAppliedState{FormatVersion: formatVersion, Position: u.position}); err != nil {
@@ -108,7 +121,10 @@ func (u *stateUpdate) applyEntry(entry *raftpb.Entry) (err error) {
 		}
 		return writeMessage(u.batch, []byte(membershipKey), u.membership)
 	}
-	result, err := u.machine.Apply(u.batch, entry.GetIndex(), entry.GetData())
+	result, err := u.group.options.StateMachine.Apply(u.batch, entry.GetIndex(), entry.GetData())
+	if getAction := u.group.options.GetStorageAction; getAction != nil && err == nil {
+		u.action = getAction(result)
+	}
 	u.commands, u.results = append(u.commands, entry), append(u.results, result)
 	return err
 }

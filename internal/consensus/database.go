@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
@@ -21,8 +22,6 @@ import (
 const (
 	// formatVersion covers the log and this package's keys in the state.
 	formatVersion = 1
-	// pebbleFormat is explicit so that a library upgrade never changes the stored format.
-	pebbleFormat  = pebble.FormatTableFormatV6
 	directoryMode = 0o700
 )
 
@@ -31,7 +30,7 @@ func newLogOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
 		FS:                    fileSystem,
 		Logger:                pebbleio.NewLogger(logger),
-		FormatMajorVersion:    pebbleFormat,
+		FormatMajorVersion:    pebbleio.Format,
 		CacheSize:             32 << 20,
 		MemTableSize:          8 << 20,
 		L0StopWritesThreshold: 1000,
@@ -48,7 +47,7 @@ func NewStateOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
 		FS:                    fileSystem,
 		Logger:                pebbleio.NewLogger(logger),
-		FormatMajorVersion:    pebbleFormat,
+		FormatMajorVersion:    pebbleio.Format,
 		DisableWAL:            true, // The Raft log is the write-ahead log.
 		CacheSize:             2 << 30,
 		MemTableSize:          64 << 20,
@@ -68,6 +67,13 @@ func NewStateOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionBalanced })
 	return options
+}
+
+// NewTableOptions returns the options of a table in the last level of the state.
+func NewTableOptions() sstable.WriterOptions {
+	options := NewStateOptions(vfs.Default, slog.Default())
+	options.EnsureDefaults()
+	return options.MakeWriterOptions(len(options.Levels)-1, options.FormatMajorVersion.MaxTableFormat())
 }
 
 func checkFormatVersion(directory string, version uint32) error {

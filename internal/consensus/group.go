@@ -50,6 +50,7 @@ type Group struct {
 	unflushedBytes          atomic.Uint64
 	disk                    diskStatus
 	export                  checkpointExport
+	retained                retainedSnapshots
 	requiredCheckpointIndex atomic.Uint64 // Where the leader's log starts, if this node is behind that.
 
 	peers            *peerSet
@@ -66,6 +67,7 @@ func Open(options Options) (*Group, error) {
 	options.FileSystem = retryingFileSystem{cmp.Or(options.FileSystem, vfs.Default)}
 	g := &Group{options: options, logger: cmp.Or(options.Logger, slog.Default()), membershipWakeup: make(wakeupChannel, 1)}
 	g.proposals.wakeup = make(wakeupChannel, 1)
+	g.retained.bySlot = map[uint32]*retainedSnapshot{}
 	g.forceRecovery.Store(options.ForceRecovery)
 	var err error
 	if err = options.FileSystem.MkdirAll(options.Directory, directoryMode); err != nil {
@@ -143,7 +145,10 @@ func (g *Group) startWorkers() {
 	g.startPeriodicWorker(diskCheckInterval, nil, g.checkFreeSpace)
 	g.startPeriodicWorker(diskCheckInterval, nil, g.compactLogIfDue)
 	g.startPeriodicWorker(time.Second, nil, g.measureDiskUsage)
-	g.startPeriodicWorker(time.Second, nil, func() error { return g.expireCheckpoint(exportIdleTimeout) })
+	g.startPeriodicWorker(time.Second, nil, func() error {
+		g.retained.releaseSnapshots(retentionTimeout)
+		return g.expireCheckpoint(exportIdleTimeout)
+	})
 }
 
 // startWorker runs work in a goroutine that Run waits for. An error stops the group.
@@ -186,6 +191,7 @@ func (g *Group) startPeriodicWorker(interval time.Duration, wakeup wakeupChannel
 func (g *Group) closeStorage() error {
 	store := g.snapshot.Load().store
 	g.replaceSnapshot(nil)
+	g.retained.releaseSnapshots(0)
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownFlushTimeout)
 	defer cancel()
 	if err := flushDatabase(ctx, store.database); err != nil {

@@ -48,6 +48,8 @@ type Options struct {
 	// PrepareCommand is optional, and runs in each call of ProposeAsync. If it returns a
 	// function, the command and all later ones enter the log only once that has returned.
 	PrepareCommand func(command []byte) (waitUntilPrepared func())
+	// GetStorageAction is optional, and is called with each result of StateMachine.Apply.
+	GetStorageAction func(result any) StorageAction
 	// LeaderDelay is how long after its election a leader appends no command.
 	LeaderDelay time.Duration
 

@@ -38,6 +38,8 @@ type stateStore struct {
 	sourceID  uint64         // See pb.RaftCheckpoint.
 	snapshots sync.WaitGroup // Counts the open stateSnapshots.
 	readCache readCache
+	// replacementIndex is that of the last StorageAction.BeginsReplacement. Earlier snapshots may lack keys.
+	replacementIndex atomic.Uint64
 }
 
 // closeWhenUnused waits for the readers of a store that is no longer current.
@@ -68,6 +70,15 @@ func (s *stateSnapshot) releaseReference() {
 		_ = s.reader.Close() // Closing a Pebble snapshot cannot fail.
 		s.store.snapshots.Done()
 	}
+}
+
+// runRead voids the outcome of read if a replacement may have removed keys from the snapshot.
+func (s *stateSnapshot) runRead(read func(reader pebble.Reader, appliedIndex uint64) error) error {
+	err := read(s.reader, s.position.GetIndex())
+	if s.position.GetIndex() < s.store.replacementIndex.Load() {
+		return errStateReplaced
+	}
+	return err
 }
 
 // findTerm returns the term of the applied entry at index, which may have left the log.
@@ -130,6 +141,7 @@ func (g *Group) openState() error {
 	}
 	store := &stateStore{database: database, directory: directory, sourceID: generateID()}
 	g.replaceSnapshot(newStateSnapshot(store, applied.GetPosition(), membership))
+	g.retained.releaseSnapshots(0)
 	return nil
 }
 
@@ -166,5 +178,5 @@ func (g *Group) acquireSnapshot() *stateSnapshot {
 // View calls read with a snapshot of the state at appliedIndex. It takes no lock and
 // passes no barrier. reader is valid only during the call.
 func (g *Group) View(read func(reader pebble.Reader, appliedIndex uint64) error) error {
-	return g.useSnapshot(func(snapshot *stateSnapshot) error { return read(snapshot.reader, snapshot.position.GetIndex()) })
+	return g.useSnapshot(func(snapshot *stateSnapshot) error { return snapshot.runRead(read) })
 }

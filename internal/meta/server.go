@@ -103,14 +103,15 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 		inlineBudget: newInlineBudget(),
 	}
 	s.group, err = consensus.Open(consensus.Options{
-		Name:           node.Name,
-		Directory:      GetRaftDirectory(node),
-		StateMachine:   s.state,
-		GetMembers:     s.listMembers,
-		Connect:        s.connectToMember,
-		ForceRecovery:  options.ForceRecovery,
-		PrepareCommand: s.delegations.RecallKeys,
-		LeaderDelay:    delegation.MaxRecallDuration,
+		Name:             node.Name,
+		Directory:        GetRaftDirectory(node),
+		StateMachine:     s.state,
+		GetStorageAction: getStorageAction,
+		GetMembers:       s.listMembers,
+		Connect:          s.connectToMember,
+		ForceRecovery:    options.ForceRecovery,
+		PrepareCommand:   s.delegations.RecallKeys,
+		LeaderDelay:      delegation.MaxRecallDuration,
 	})
 	if err != nil {
 		return nil, err

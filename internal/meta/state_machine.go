@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallowmere/shotfs/internal/consensus"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/namespace"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -33,6 +34,15 @@ func (m *stateMachine) Apply(batch *pebble.Batch, index uint64, encodedCommand [
 		err = m.loadSiteState(batch)
 	}
 	return result, err
+}
+
+func getStorageAction(untypedResult any) consensus.StorageAction {
+	result, _ := untypedResult.(*namespace.Result)
+	action := consensus.StorageAction{BeginsReplacement: result.InstallBegan, Replacement: result.Replacement}
+	if export := result.Export; export != nil {
+		action.Retention = &consensus.Retention{Slot: export.GetRecipient(), ID: export.GetExportId(), IsRenewal: export.GetRenewal()}
+	}
+	return action
 }
 
 func (m *stateMachine) Publish(index uint64, untypedResults []any) {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/coretest"
+	"github.com/tallowmere/shotfs/internal/pebbleio"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -37,9 +38,10 @@ type testCluster struct {
 // testSite is one site's state machine, with one client.
 type testSite struct {
 	*testCluster
-	id      core.SiteID
-	db      *pebble.DB
-	machine *Machine
+	id         core.SiteID
+	db         *pebble.DB
+	fileSystem vfs.FS
+	machine    *Machine
 
 	lease                    *pb.Lease
 	sequence, usedInodeCount uint64
@@ -66,11 +68,11 @@ func (c *testCluster) openSite(id core.SiteID) *testSite {
 }
 
 func (c *testCluster) openSiteWithOptions(id core.SiteID, directory string, options *pebble.Options) *testSite {
-	options.Logger = quietLogger{pebble.DefaultLogger}
+	options.Logger, options.FormatMajorVersion = quietLogger{pebble.DefaultLogger}, pebbleio.Format
 	db, err := pebble.Open(directory, options)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { require.NoError(c.t, db.Close()) })
-	site := &testSite{testCluster: c, id: id, db: db, machine: NewMachine(id)}
+	site := &testSite{testCluster: c, id: id, db: db, fileSystem: options.FS, machine: NewMachine(id)}
 	c.sites = append(c.sites, site)
 	return site
 }
@@ -149,6 +151,9 @@ func (s *testSite) applyStep(step proto.Message) *Result {
 	defer batch.Close()
 	result, err := s.machine.Apply(batch, 1, setOneof(&pb.Command{Time: s.now}, proto.Clone(step)))
 	require.NoError(s.t, err)
+	if result.Replacement != nil {
+		require.NoError(s.t, result.Replacement.Apply(s.db, s.fileSystem, "page"))
+	}
 	require.NoError(s.t, batch.Commit(pebble.NoSync))
 	return result
 }

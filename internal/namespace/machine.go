@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/pebbleio"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -43,8 +44,12 @@ type Result struct {
 	// ControlChanged reports a change to what GetStatus, GetSiteState or ListBorrowed return,
 	// other than the vectors.
 	ControlChanged bool
-	// StateReplaced reports an InstallCommand: anything may have changed.
-	StateReplaced bool
+	// StateReplaced reports the beginning or the end of an installation: anything may have changed.
+	StateReplaced, InstallBegan bool
+	// Replacement is an installed page. The caller must apply it before it commits the batch.
+	Replacement *pebbleio.RangeReplacement
+	// Export is an accepted command. The caller must retain the state after it.
+	Export *pb.ExportCommand
 	// MoreGarbage reports that a StabilityCommand reached its work limit and should be repeated.
 	MoreGarbage bool
 }
@@ -135,6 +140,8 @@ func (t *transaction) applyCommand(command *pb.Command) error {
 		return t.advanceStability(step.Stability)
 	case *pb.Command_Install:
 		return t.installState(step.Install)
+	case *pb.Command_Export:
+		return t.exportState(step.Export)
 	}
 	// Skipping the entry would make this replica diverge from those that understand it.
 	t.recordError(errors.New("the Raft log has a command of an unknown type: upgrade shotfs on this node"))

@@ -17,7 +17,7 @@ const rootMode = 0o777
 // Status is the state that the replication protocol acts on.
 type Status struct {
 	// Bootstrapped is false until a BootstrapCommand or a complete InstallCommand.
-	Bootstrapped, Recovering, Installing bool
+	Bootstrapped, Recovering bool
 	// Sites are ordered by ID, and include the retired ones.
 	Sites                []*pb.SiteInfo
 	FencedSites          core.LocationSet
@@ -28,7 +28,7 @@ type Status struct {
 func (v *View) GetStatus() (Status, error) {
 	local := v.loadLocalState()
 	return finishRead(v, Status{
-		Bootstrapped: v.isBootstrapped(), Recovering: local.Recovering, Installing: local.Installing,
+		Bootstrapped: v.isBootstrapped(), Recovering: local.Recovering,
 		Sites: v.listSites(), FencedSites: core.LocationSet(local.FencedSites),
 		Vector: v.readVector(), StableVector: local.StableVector,
 	}, nil)
@@ -75,7 +75,7 @@ func (t *transaction) publishSettings() {
 }
 
 func (v *View) isBootstrapped() bool {
-	return v.loadSettings().Format != 0 && !v.loadLocalState().Installing
+	return v.loadSettings().Format != 0 && !v.isInstalling()
 }
 
 // checkActive refuses while the state may lack records that this site has applied before.
@@ -163,7 +163,7 @@ func checkNewSite(sites []*pb.SiteInfo, id uint32, name string) error {
 
 // bootstrapSite writes no time, so that all founding sites start from the same state without communicating.
 func (t *transaction) bootstrapSite(command *pb.BootstrapCommand) error {
-	if t.isBootstrapped() || t.loadLocalState().Installing {
+	if t.isBootstrapped() || t.isInstalling() {
 		return nil
 	}
 	sites := slices.SortedFunc(slices.Values(command.GetSites()), func(a, b *pb.SiteInfo) int { return cmp.Compare(a.GetId(), b.GetId()) })

@@ -70,18 +70,6 @@ func TestTrimmingKeepsUnstableAndRecentRecords(t *testing.T) {
 	c.requireConvergence()
 }
 
-func (s *testSite) installFrom(donor *testSite) {
-	var afterKey []byte
-	for index, isLast := uint32(0), false; !isLast; index++ {
-		pairs, last, err := donor.newView().ExportState(afterKey, 200, s.id)
-		require.NoError(s.t, err)
-		s.requireApply(&pb.InstallCommand{First: afterKey == nil, Pairs: pairs, Last: last, Position: &pb.InstallPosition{PageIndex: index}})
-		coretest.RequireKind(s.t, core.KindInvalid, s.applyStep(&pb.InstallCommand{Position: &pb.InstallPosition{PageIndex: index + 2}}).Refusal)
-		s.restartMachine()
-		afterKey, isLast = pairs[len(pairs)-1].Key, last
-	}
-}
-
 func TestAddedSiteInstallsStateAndJoins(t *testing.T) {
 	c := newTestCluster(t)
 	c.van.applyPolicy(embargoRule)

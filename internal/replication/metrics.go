@@ -18,6 +18,9 @@ var (
 	droppedEnvelopes = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shotfs_replication_dropped_messages_total", Help: "Messages dropped because a link was down or its queue was full.",
 	})
+	installedBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shotfs_replication_installed_bytes_total", Help: "Bytes of another site's state that this node has committed as the leader.",
+	})
 	peerReachable = newPeerGauge("shotfs_peer_reachable", "1 if the site is reachable over any route.")
 	peerLag       = newPeerGauge("shotfs_peer_lag_records", "Records of this site that the other site has not applied.")
 	peerRoundTrip = newPeerGauge("shotfs_peer_round_trip_seconds", "Round trip of heartbeats to the site.")

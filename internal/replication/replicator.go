@@ -57,7 +57,7 @@ func New(options Options) *Replicator {
 
 // Register adds the service named ServiceName to server.
 func (r *Replicator) Register(server grpc.ServiceRegistrar) {
-	pb.RegisterPeerServer(server, peerService{replicator: r})
+	pb.RegisterPeerServer(server, peerService{replicator: r, exporter: newStateExporter(r)})
 }
 
 // Run works until ctx ends. Call it on every replica.

@@ -65,7 +65,12 @@ func (r *Replicator) bootstrapNamespace(ctx context.Context) error {
 			return nil
 		}
 	}
-	encoded, err := proto.Marshal(&pb.Command{Step: &pb.Command_Bootstrap{Bootstrap: bootstrap}})
+	return r.commitCommand(ctx, &pb.Command{Step: &pb.Command_Bootstrap{Bootstrap: bootstrap}})
+}
+
+// commitCommand bypasses the engine, which does not learn of the result. A refusal is returned as the error.
+func (r *Replicator) commitCommand(ctx context.Context, command *pb.Command) error {
+	encoded, err := proto.Marshal(command)
 	if err != nil {
 		return err
 	}
@@ -221,22 +226,9 @@ func (r *runner) View(read func(*namespace.View) error) error {
 	return r.replicator.viewNamespace(read)
 }
 
-// OpenSnapshot implements protocol.Environment with a goroutine that stays inside a View.
-func (r *runner) OpenSnapshot() (*namespace.View, func(), error) {
-	opened, failed, released := make(chan *namespace.View), make(chan error, 1), make(chan struct{})
-	go func() {
-		failed <- r.View(func(view *namespace.View) error {
-			opened <- view
-			<-released
-			return nil
-		})
-	}()
-	select {
-	case view := <-opened:
-		return view, func() { close(released) }, nil
-	case err := <-failed:
-		return nil, nil, err
-	}
+// ListSplitKeys implements protocol.Environment.
+func (r *runner) ListSplitKeys(rangeCount int) ([][]byte, error) {
+	return r.replicator.options.Group.ListSplitKeys(rangeCount)
 }
 
 // GetPinReport implements protocol.Environment.

@@ -15,6 +15,7 @@ type peerService struct {
 	pb.UnimplementedPeerServer
 
 	replicator *Replicator
+	exporter   *stateExporter
 }
 
 func (s peerService) Deliver(stream pb.Peer_DeliverServer) error {

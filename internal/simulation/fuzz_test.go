@@ -28,7 +28,7 @@ func FuzzEnvelope(f *testing.F) {
 		newRequest(&pb.PeerRequest{Body: &pb.PeerRequest_Mutation{Mutation: newRename(nil, nil)}}),
 		newRequest(&pb.PeerRequest{Body: &pb.PeerRequest_BorrowInode{BorrowInode: 99}}),
 		newRequest(&pb.PeerRequest{Body: &pb.PeerRequest_FetchAfter{FetchAfter: invalidHead}}),
-		newRequest(&pb.PeerRequest{Body: &pb.PeerRequest_StatePageQuery{StatePageQuery: &pb.StatePageQuery{PageIndex: math.MaxUint32}}}),
+		newRequest(&pb.PeerRequest{Body: &pb.PeerRequest_ExportId{ExportId: math.MaxUint32}}),
 	} {
 		encoded, err := proto.Marshal(envelope)
 		require.NoError(f, err)

@@ -25,7 +25,7 @@ type leader struct {
 
 	engine      *protocol.Engine
 	startedAt   time.Duration
-	frozenState *pebble.Snapshot // What a deposed leader sees.
+	frozenState *pebble.EventuallyFileOnlySnapshot // What a deposed leader sees. Unlike a plain snapshot, it outlasts an installation.
 	stopped     bool
 	proposals   []proposal // Not committed yet.
 	callbacks   []func()   // Of committed proposals. The state is ahead of them.
@@ -76,7 +76,7 @@ func (s *site) deposeLeader() {
 		s.deposed.stop()
 	}
 	s.leader, s.deposed = nil, s.leader
-	s.deposed.frozenState = s.store.NewSnapshot()
+	s.deposed.frozenState = s.store.NewEventuallyFileOnlySnapshot([]pebble.KeyRange{{Start: []byte{0}, End: []byte{0xff}}})
 	for _, survivor := range s.deposed.proposals[:s.random.IntN(len(s.deposed.proposals)+1)] {
 		s.commitCommand(survivor.command)
 	}
@@ -141,14 +141,6 @@ func (l *leader) View(read func(*namespace.View) error) error {
 		return read(namespace.NewView(l.frozenState))
 	}
 	return read(l.getView())
-}
-
-func (l *leader) OpenSnapshot() (*namespace.View, func(), error) {
-	if l.frozenState != nil {
-		return namespace.NewView(l.frozenState), func() {}, nil
-	}
-	snapshot := l.store.NewSnapshot()
-	return namespace.NewView(snapshot), func() { l.checkError(snapshot.Close()) }, nil
 }
 
 func (l *leader) GetTime() time.Time { return startTime.Add(l.now + l.clockSkew) }

@@ -82,39 +82,39 @@ func TestInvalidRetirementFencesNobody(t *testing.T) {
 }
 
 func TestNewSiteResumesItsCopyAfterAnOutage(t *testing.T) {
-	checkCopyResumes(t, func(added *site) { added.scheduleEvent(2*outageDuration, added.isolateSite(added)) })
+	checkInterruptedCopy(t, 1, func(added, _ *site) { added.scheduleEvent(2*outageDuration, added.isolateSite(added)) })
 }
 
 func TestNewSiteResumesItsCopyAfterALeaderChange(t *testing.T) {
-	checkCopyResumes(t, func(added *site) { added.scheduleEvent(0, func() { added.replaceLeader()() }) })
+	checkInterruptedCopy(t, 1, func(added, _ *site) { added.replaceLeader()() })
 }
 
-// checkCopyResumes calls interrupt while a new site copies a state of several pages.
-func checkCopyResumes(t *testing.T, interrupt func(added *site)) {
-	const interruptedPageIndex = 20
+func TestNewSiteResumesItsCopyAfterALeaderChangeAtTheSource(t *testing.T) {
+	checkInterruptedCopy(t, 1, func(_, source *site) { source.replaceLeader()() })
+}
+
+func TestNewSiteStartsAgainIfTheSourceLosesItsSnapshot(t *testing.T) {
+	checkInterruptedCopy(t, 2, func(_, source *site) { source.releaseExports() })
+}
+
+// checkInterruptedCopy calls interrupt once a new site has installed a part of the state.
+func checkInterruptedCopy(t *testing.T, expectedInstallationCount int, interrupt func(added, source *site)) {
 	s := newScenario(t)
-	value := &pb.Xattr{Name: []byte("user.padding"), Value: make([]byte, core.MaxXattrValueSize)}
-	for index := range 100 {
-		create := s.lon.newMakeDirectory(newLink(s.lon.directory, string(rune('0'+index))))
-		create.GetCreateInode().Attributes = &pb.AttributeChange{SetXattrs: []*pb.Xattr{value}}
-		s.lon.requireSuccess(create)
-	}
 	s.faultsStopped = true
-	added, firstPageCount, isInterrupted := s.addSite(), 0, false
-	s.dropsMessage = func(_ link, envelope *pb.Envelope) bool {
-		if page := envelope.GetResponse().GetStatePage(); page.GetFirst() {
-			firstPageCount++
-		} else if page.GetPosition().GetPageIndex() == interruptedPageIndex && !isInterrupted {
-			isInterrupted = true
-			interrupt(added)
+	added, isInterrupted := s.addSite(), false
+	s.scheduleRepeatedly(time.Millisecond, func() bool {
+		progress, err := added.getView().GetInstallProgress()
+		require.NoError(t, err)
+		if isInterrupted = len(progress.GetMissingRanges()) == 2; isInterrupted {
+			interrupt(added, s.getSite(core.SiteID(progress.GetSource())))
 		}
-		return false
-	}
+		return !isInterrupted
+	})
 	// addSite asks a random site. If that is the new one, the transfer starts only after a timeout.
 	s.lon.requireAdministration(&pb.Mutation{Operation: &pb.Mutation_AddSite{AddSite: &pb.AddSite{Site: uint32(added.id), Name: added.getName()}}})
 	s.runFor(4 * outageDuration)
 	require.True(t, isInterrupted)
-	require.Equal(t, 1, firstPageCount)
+	require.Equal(t, expectedInstallationCount, s.counts["installation"])
 	actor{client: added.connectClient(), t: t}.makeDirectory(s.lon.directory, "shot")
 }
 

@@ -92,6 +92,7 @@ func newSimulation(seed uint64, siteCount int, logger *slog.Logger) *simulation 
 func (s *simulation) close() {
 	for _, closed := range s.sites {
 		closed.stopLeaders()
+		closed.releaseExports()
 		s.checkError(closed.store.Close())
 	}
 }

@@ -23,7 +23,9 @@ type site struct {
 
 	id         core.SiteID
 	clockSkew  time.Duration
+	fileSystem vfs.FS
 	store      *pebble.DB
+	exports    map[core.SiteID]stateExport // By recipient. A power loss clears it.
 	machine    *namespace.Machine
 	log        [][]byte   // The committed commands, which are durable.
 	checkpoint checkpoint // What a power loss leaves of store.
@@ -108,8 +110,11 @@ func (s *site) commitCommand(command *pb.Command) *namespace.Result {
 		s.outdated = false
 		s.countEvent("recovery", "site", s.id)
 	}
-	if command.GetInstall().GetLast() {
+	if command.GetInstall().GetEnd() {
 		s.countEvent("state transfer", "site", s.id)
+	}
+	if result.InstallBegan {
+		s.countEvent("installation", "site", s.id)
 	}
 	if command.GetImport() == nil {
 		for _, record := range result.Records {
@@ -128,7 +133,11 @@ func (s *site) applyEntry(index int) *namespace.Result {
 		s.failf("site %d cannot apply %v: %w", s.id, command, err)
 		return &namespace.Result{Refusal: err}
 	}
+	if result.Replacement != nil {
+		s.checkError(result.Replacement.Apply(s.store, s.fileSystem, "page"))
+	}
 	s.checkError(batch.Commit(pebble.NoSync))
+	s.updateExports(result)
 	return result
 }
 
@@ -145,10 +154,12 @@ func (s *site) createCheckpoint() checkpoint {
 
 func (s *site) loadCheckpoint(source checkpoint) {
 	if s.store != nil {
+		s.releaseExports()
 		s.checkError(s.store.Close())
 	}
 	var err error
-	s.store, err = pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: pebbleio.NewLogger(slog.Default())})
+	s.fileSystem, s.exports = vfs.NewMem(), map[core.SiteID]stateExport{}
+	s.store, err = pebble.Open("", &pebble.Options{FS: s.fileSystem, FormatMajorVersion: pebbleio.Format, DisableWAL: true, Logger: pebbleio.NewLogger(slog.Default())})
 	s.checkError(err)
 	if source.batch != nil {
 		var batch pebble.Batch

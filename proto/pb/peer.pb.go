@@ -131,6 +131,111 @@ func (*BeginRecoveryResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{2}
 }
 
+type ReadStateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ExportId      uint64                 `protobuf:"fixed64,1,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
+	Keys          *KeyRange              `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadStateRequest) Reset() {
+	*x = ReadStateRequest{}
+	mi := &file_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadStateRequest) ProtoMessage() {}
+
+func (x *ReadStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadStateRequest.ProtoReflect.Descriptor instead.
+func (*ReadStateRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReadStateRequest) GetExportId() uint64 {
+	if x != nil {
+		return x.ExportId
+	}
+	return 0
+}
+
+func (x *ReadStateRequest) GetKeys() *KeyRange {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// StatePiece is a part of the table of a StatePage.
+type StatePiece struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	EndKey        []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"` // Set in the last piece of a page.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatePiece) Reset() {
+	*x = StatePiece{}
+	mi := &file_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatePiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatePiece) ProtoMessage() {}
+
+func (x *StatePiece) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatePiece.ProtoReflect.Descriptor instead.
+func (*StatePiece) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StatePiece) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *StatePiece) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
 // Envelope is one message. It may be lost, delayed, duplicated or reordered.
 type Envelope struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -154,7 +259,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -166,7 +271,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -179,7 +284,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Envelope) GetSource() uint32 {
@@ -330,7 +435,7 @@ type StreamHead struct {
 
 func (x *StreamHead) Reset() {
 	*x = StreamHead{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +447,7 @@ func (x *StreamHead) String() string {
 func (*StreamHead) ProtoMessage() {}
 
 func (x *StreamHead) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +460,7 @@ func (x *StreamHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHead.ProtoReflect.Descriptor instead.
 func (*StreamHead) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StreamHead) GetSite() uint32 {
@@ -389,7 +494,7 @@ type StreamSegment struct {
 
 func (x *StreamSegment) Reset() {
 	*x = StreamSegment{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +506,7 @@ func (x *StreamSegment) String() string {
 func (*StreamSegment) ProtoMessage() {}
 
 func (x *StreamSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +519,7 @@ func (x *StreamSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSegment.ProtoReflect.Descriptor instead.
 func (*StreamSegment) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamSegment) GetRecords() []*Record {
@@ -441,7 +546,7 @@ type SiteHeartbeat struct {
 
 func (x *SiteHeartbeat) Reset() {
 	*x = SiteHeartbeat{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +558,7 @@ func (x *SiteHeartbeat) String() string {
 func (*SiteHeartbeat) ProtoMessage() {}
 
 func (x *SiteHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +571,7 @@ func (x *SiteHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteHeartbeat.ProtoReflect.Descriptor instead.
 func (*SiteHeartbeat) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SiteHeartbeat) GetLeader() string {
@@ -539,7 +644,7 @@ type HeardSite struct {
 
 func (x *HeardSite) Reset() {
 	*x = HeardSite{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +656,7 @@ func (x *HeardSite) String() string {
 func (*HeardSite) ProtoMessage() {}
 
 func (x *HeardSite) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +669,7 @@ func (x *HeardSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeardSite.ProtoReflect.Descriptor instead.
 func (*HeardSite) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeardSite) GetSite() uint32 {
@@ -617,7 +722,7 @@ type PeerRequest struct {
 	//	*PeerRequest_BorrowInode
 	//	*PeerRequest_PositionQuery
 	//	*PeerRequest_FetchAfter
-	//	*PeerRequest_StatePageQuery
+	//	*PeerRequest_ExportId
 	Body          isPeerRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -625,7 +730,7 @@ type PeerRequest struct {
 
 func (x *PeerRequest) Reset() {
 	*x = PeerRequest{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +742,7 @@ func (x *PeerRequest) String() string {
 func (*PeerRequest) ProtoMessage() {}
 
 func (x *PeerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +755,7 @@ func (x *PeerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRequest.ProtoReflect.Descriptor instead.
 func (*PeerRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerRequest) GetId() uint64 {
@@ -731,13 +836,13 @@ func (x *PeerRequest) GetFetchAfter() *StreamHead {
 	return nil
 }
 
-func (x *PeerRequest) GetStatePageQuery() *StatePageQuery {
+func (x *PeerRequest) GetExportId() uint64 {
 	if x != nil {
-		if x, ok := x.Body.(*PeerRequest_StatePageQuery); ok {
-			return x.StatePageQuery
+		if x, ok := x.Body.(*PeerRequest_ExportId); ok {
+			return x.ExportId
 		}
 	}
-	return nil
+	return 0
 }
 
 type isPeerRequest_Body interface {
@@ -760,8 +865,8 @@ type PeerRequest_FetchAfter struct {
 	FetchAfter *StreamHead `protobuf:"bytes,13,opt,name=fetch_after,json=fetchAfter,proto3,oneof"` // Answered by segments, then an empty response.
 }
 
-type PeerRequest_StatePageQuery struct {
-	StatePageQuery *StatePageQuery `protobuf:"bytes,14,opt,name=state_page_query,json=statePageQuery,proto3,oneof"`
+type PeerRequest_ExportId struct {
+	ExportId uint64 `protobuf:"fixed64,14,opt,name=export_id,json=exportId,proto3,oneof"` // Renews this snapshot. Zero asks for a new one.
 }
 
 func (*PeerRequest_Mutation) isPeerRequest_Body() {}
@@ -772,7 +877,7 @@ func (*PeerRequest_PositionQuery) isPeerRequest_Body() {}
 
 func (*PeerRequest_FetchAfter) isPeerRequest_Body() {}
 
-func (*PeerRequest_StatePageQuery) isPeerRequest_Body() {}
+func (*PeerRequest_ExportId) isPeerRequest_Body() {}
 
 // PositionQuery asks for the applied vector after a Raft commit of the fenced sites.
 type PositionQuery struct {
@@ -784,7 +889,7 @@ type PositionQuery struct {
 
 func (x *PositionQuery) Reset() {
 	*x = PositionQuery{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +901,7 @@ func (x *PositionQuery) String() string {
 func (*PositionQuery) ProtoMessage() {}
 
 func (x *PositionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +914,7 @@ func (x *PositionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionQuery.ProtoReflect.Descriptor instead.
 func (*PositionQuery) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PositionQuery) GetForRecovery() bool {
@@ -817,58 +922,6 @@ func (x *PositionQuery) GetForRecovery() bool {
 		return x.ForRecovery
 	}
 	return false
-}
-
-type StatePageQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ExportId      uint64                 `protobuf:"fixed64,1,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`   // Queries with one ID read one snapshot.
-	PageIndex     uint32                 `protobuf:"varint,2,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"` // Zero opens the snapshot.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StatePageQuery) Reset() {
-	*x = StatePageQuery{}
-	mi := &file_peer_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StatePageQuery) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StatePageQuery) ProtoMessage() {}
-
-func (x *StatePageQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StatePageQuery.ProtoReflect.Descriptor instead.
-func (*StatePageQuery) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *StatePageQuery) GetExportId() uint64 {
-	if x != nil {
-		return x.ExportId
-	}
-	return 0
-}
-
-func (x *StatePageQuery) GetPageIndex() uint32 {
-	if x != nil {
-		return x.PageIndex
-	}
-	return 0
 }
 
 type PeerResponse struct {
@@ -880,7 +933,7 @@ type PeerResponse struct {
 	FencedSites            uint64                 `protobuf:"varint,5,opt,name=fenced_sites,json=fencedSites,proto3" json:"fenced_sites,omitempty"`
 	Result                 *MutationResult        `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`       // Absent if another site must execute the mutation.
 	Remainder              *Mutation              `protobuf:"bytes,7,opt,name=remainder,proto3" json:"remainder,omitempty"` // The independent parts of the mutation that other sites own.
-	StatePage              *InstallCommand        `protobuf:"bytes,8,opt,name=state_page,json=statePage,proto3" json:"state_page,omitempty"`
+	Export                 *InstallProgress       `protobuf:"bytes,8,opt,name=export,proto3" json:"export,omitempty"`
 	HeadHash               []byte                 `protobuf:"bytes,9,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"` // Of the source's own record in vector.
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
@@ -888,7 +941,7 @@ type PeerResponse struct {
 
 func (x *PeerResponse) Reset() {
 	*x = PeerResponse{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +953,7 @@ func (x *PeerResponse) String() string {
 func (*PeerResponse) ProtoMessage() {}
 
 func (x *PeerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +966,7 @@ func (x *PeerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerResponse.ProtoReflect.Descriptor instead.
 func (*PeerResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerResponse) GetId() uint64 {
@@ -965,9 +1018,9 @@ func (x *PeerResponse) GetRemainder() *Mutation {
 	return nil
 }
 
-func (x *PeerResponse) GetStatePage() *InstallCommand {
+func (x *PeerResponse) GetExport() *InstallProgress {
 	if x != nil {
-		return x.StatePage
+		return x.Export
 	}
 	return nil
 }
@@ -991,7 +1044,7 @@ type StabilityReport struct {
 
 func (x *StabilityReport) Reset() {
 	*x = StabilityReport{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1056,7 @@ func (x *StabilityReport) String() string {
 func (*StabilityReport) ProtoMessage() {}
 
 func (x *StabilityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1069,7 @@ func (x *StabilityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StabilityReport.ProtoReflect.Descriptor instead.
 func (*StabilityReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StabilityReport) GetAppliedVector() []uint64 {
@@ -1048,7 +1101,14 @@ const file_peer_proto_rawDesc = "" +
 	"peer.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\frecord.proto\"\x11\n" +
 	"\x0fDeliverResponse\"\x16\n" +
 	"\x14BeginRecoveryRequest\"\x17\n" +
-	"\x15BeginRecoveryResponse\"\x8c\x04\n" +
+	"\x15BeginRecoveryResponse\"X\n" +
+	"\x10ReadStateRequest\x12\x1b\n" +
+	"\texport_id\x18\x01 \x01(\x06R\bexportId\x12'\n" +
+	"\x04keys\x18\x02 \x01(\v2\x13.shotfs.v1.KeyRangeR\x04keys\"9\n" +
+	"\n" +
+	"StatePiece\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x17\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\x8c\x04\n" +
 	"\bEnvelope\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\rR\x06source\x12 \n" +
 	"\vdestination\x18\x02 \x01(\rR\vdestination\x12 \n" +
@@ -1088,7 +1148,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12#\n" +
 	"\rechoed_uptime\x18\x04 \x01(\x03R\fechoedUptime\x12\x1d\n" +
 	"\n" +
-	"round_trip\x18\x05 \x01(\x03R\troundTrip\"\xda\x03\n" +
+	"round_trip\x18\x05 \x01(\x03R\troundTrip\"\xb2\x03\n" +
 	"\vPeerRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x17destination_incarnation\x18\x02 \x01(\x06R\x16destinationIncarnation\x12#\n" +
@@ -1100,15 +1160,11 @@ const file_peer_proto_rawDesc = "" +
 	"\fborrow_inode\x18\v \x01(\x04H\x00R\vborrowInode\x12A\n" +
 	"\x0eposition_query\x18\f \x01(\v2\x18.shotfs.v1.PositionQueryH\x00R\rpositionQuery\x128\n" +
 	"\vfetch_after\x18\r \x01(\v2\x15.shotfs.v1.StreamHeadH\x00R\n" +
-	"fetchAfter\x12E\n" +
-	"\x10state_page_query\x18\x0e \x01(\v2\x19.shotfs.v1.StatePageQueryH\x00R\x0estatePageQueryB\x06\n" +
+	"fetchAfter\x12\x1d\n" +
+	"\texport_id\x18\x0e \x01(\x06H\x00R\bexportIdB\x06\n" +
 	"\x04body\"2\n" +
 	"\rPositionQuery\x12!\n" +
-	"\ffor_recovery\x18\x01 \x01(\bR\vforRecovery\"L\n" +
-	"\x0eStatePageQuery\x12\x1b\n" +
-	"\texport_id\x18\x01 \x01(\x06R\bexportId\x12\x1d\n" +
-	"\n" +
-	"page_index\x18\x02 \x01(\rR\tpageIndex\"\xf7\x02\n" +
+	"\ffor_recovery\x18\x01 \x01(\bR\vforRecovery\"\xf1\x02\n" +
 	"\fPeerResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x17destination_incarnation\x18\x02 \x01(\x06R\x16destinationIncarnation\x12&\n" +
@@ -1116,18 +1172,18 @@ const file_peer_proto_rawDesc = "" +
 	"\x06vector\x18\x04 \x03(\x04R\x06vector\x12!\n" +
 	"\ffenced_sites\x18\x05 \x01(\x04R\vfencedSites\x121\n" +
 	"\x06result\x18\x06 \x01(\v2\x19.shotfs.v1.MutationResultR\x06result\x121\n" +
-	"\tremainder\x18\a \x01(\v2\x13.shotfs.v1.MutationR\tremainder\x128\n" +
-	"\n" +
-	"state_page\x18\b \x01(\v2\x19.shotfs.v1.InstallCommandR\tstatePage\x12\x1b\n" +
+	"\tremainder\x18\a \x01(\v2\x13.shotfs.v1.MutationR\tremainder\x122\n" +
+	"\x06export\x18\b \x01(\v2\x1a.shotfs.v1.InstallProgressR\x06export\x12\x1b\n" +
 	"\thead_hash\x18\t \x01(\fR\bheadHash\"{\n" +
 	"\x0fStabilityReport\x12%\n" +
 	"\x0eapplied_vector\x18\x01 \x03(\x04R\rappliedVector\x12\x1d\n" +
 	"\n" +
 	"pin_vector\x18\x02 \x03(\x04R\tpinVector\x12\"\n" +
-	"\x04pins\x18\x03 \x03(\v2\x0e.shotfs.v1.PinR\x04pins2\x98\x01\n" +
+	"\x04pins\x18\x03 \x03(\v2\x0e.shotfs.v1.PinR\x04pins2\xdb\x01\n" +
 	"\x04Peer\x12<\n" +
 	"\aDeliver\x12\x13.shotfs.v1.Envelope\x1a\x1a.shotfs.v1.DeliverResponse(\x01\x12R\n" +
-	"\rBeginRecovery\x12\x1f.shotfs.v1.BeginRecoveryRequest\x1a .shotfs.v1.BeginRecoveryResponseB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
+	"\rBeginRecovery\x12\x1f.shotfs.v1.BeginRecoveryRequest\x1a .shotfs.v1.BeginRecoveryResponse\x12A\n" +
+	"\tReadState\x12\x1b.shotfs.v1.ReadStateRequest\x1a\x15.shotfs.v1.StatePiece0\x01B'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -1141,53 +1197,57 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_peer_proto_goTypes = []any{
 	(*DeliverResponse)(nil),       // 0: shotfs.v1.DeliverResponse
 	(*BeginRecoveryRequest)(nil),  // 1: shotfs.v1.BeginRecoveryRequest
 	(*BeginRecoveryResponse)(nil), // 2: shotfs.v1.BeginRecoveryResponse
-	(*Envelope)(nil),              // 3: shotfs.v1.Envelope
-	(*StreamHead)(nil),            // 4: shotfs.v1.StreamHead
-	(*StreamSegment)(nil),         // 5: shotfs.v1.StreamSegment
-	(*SiteHeartbeat)(nil),         // 6: shotfs.v1.SiteHeartbeat
-	(*HeardSite)(nil),             // 7: shotfs.v1.HeardSite
-	(*PeerRequest)(nil),           // 8: shotfs.v1.PeerRequest
-	(*PositionQuery)(nil),         // 9: shotfs.v1.PositionQuery
-	(*StatePageQuery)(nil),        // 10: shotfs.v1.StatePageQuery
-	(*PeerResponse)(nil),          // 11: shotfs.v1.PeerResponse
-	(*StabilityReport)(nil),       // 12: shotfs.v1.StabilityReport
-	(*Record)(nil),                // 13: shotfs.v1.Record
-	(*Mutation)(nil),              // 14: shotfs.v1.Mutation
-	(*Error)(nil),                 // 15: shotfs.v1.Error
-	(*MutationResult)(nil),        // 16: shotfs.v1.MutationResult
-	(*InstallCommand)(nil),        // 17: shotfs.v1.InstallCommand
-	(*Pin)(nil),                   // 18: shotfs.v1.Pin
+	(*ReadStateRequest)(nil),      // 3: shotfs.v1.ReadStateRequest
+	(*StatePiece)(nil),            // 4: shotfs.v1.StatePiece
+	(*Envelope)(nil),              // 5: shotfs.v1.Envelope
+	(*StreamHead)(nil),            // 6: shotfs.v1.StreamHead
+	(*StreamSegment)(nil),         // 7: shotfs.v1.StreamSegment
+	(*SiteHeartbeat)(nil),         // 8: shotfs.v1.SiteHeartbeat
+	(*HeardSite)(nil),             // 9: shotfs.v1.HeardSite
+	(*PeerRequest)(nil),           // 10: shotfs.v1.PeerRequest
+	(*PositionQuery)(nil),         // 11: shotfs.v1.PositionQuery
+	(*PeerResponse)(nil),          // 12: shotfs.v1.PeerResponse
+	(*StabilityReport)(nil),       // 13: shotfs.v1.StabilityReport
+	(*KeyRange)(nil),              // 14: shotfs.v1.KeyRange
+	(*Record)(nil),                // 15: shotfs.v1.Record
+	(*Mutation)(nil),              // 16: shotfs.v1.Mutation
+	(*Error)(nil),                 // 17: shotfs.v1.Error
+	(*MutationResult)(nil),        // 18: shotfs.v1.MutationResult
+	(*InstallProgress)(nil),       // 19: shotfs.v1.InstallProgress
+	(*Pin)(nil),                   // 20: shotfs.v1.Pin
 }
 var file_peer_proto_depIdxs = []int32{
-	6,  // 0: shotfs.v1.Envelope.heartbeat:type_name -> shotfs.v1.SiteHeartbeat
-	5,  // 1: shotfs.v1.Envelope.segment:type_name -> shotfs.v1.StreamSegment
-	4,  // 2: shotfs.v1.Envelope.acknowledgement:type_name -> shotfs.v1.StreamHead
-	8,  // 3: shotfs.v1.Envelope.request:type_name -> shotfs.v1.PeerRequest
-	11, // 4: shotfs.v1.Envelope.response:type_name -> shotfs.v1.PeerResponse
-	12, // 5: shotfs.v1.Envelope.stability_report:type_name -> shotfs.v1.StabilityReport
-	13, // 6: shotfs.v1.StreamSegment.records:type_name -> shotfs.v1.Record
-	4,  // 7: shotfs.v1.SiteHeartbeat.heads:type_name -> shotfs.v1.StreamHead
-	7,  // 8: shotfs.v1.SiteHeartbeat.heard_sites:type_name -> shotfs.v1.HeardSite
-	14, // 9: shotfs.v1.PeerRequest.mutation:type_name -> shotfs.v1.Mutation
-	9,  // 10: shotfs.v1.PeerRequest.position_query:type_name -> shotfs.v1.PositionQuery
-	4,  // 11: shotfs.v1.PeerRequest.fetch_after:type_name -> shotfs.v1.StreamHead
-	10, // 12: shotfs.v1.PeerRequest.state_page_query:type_name -> shotfs.v1.StatePageQuery
-	15, // 13: shotfs.v1.PeerResponse.error:type_name -> shotfs.v1.Error
-	16, // 14: shotfs.v1.PeerResponse.result:type_name -> shotfs.v1.MutationResult
-	14, // 15: shotfs.v1.PeerResponse.remainder:type_name -> shotfs.v1.Mutation
-	17, // 16: shotfs.v1.PeerResponse.state_page:type_name -> shotfs.v1.InstallCommand
-	18, // 17: shotfs.v1.StabilityReport.pins:type_name -> shotfs.v1.Pin
-	3,  // 18: shotfs.v1.Peer.Deliver:input_type -> shotfs.v1.Envelope
+	14, // 0: shotfs.v1.ReadStateRequest.keys:type_name -> shotfs.v1.KeyRange
+	8,  // 1: shotfs.v1.Envelope.heartbeat:type_name -> shotfs.v1.SiteHeartbeat
+	7,  // 2: shotfs.v1.Envelope.segment:type_name -> shotfs.v1.StreamSegment
+	6,  // 3: shotfs.v1.Envelope.acknowledgement:type_name -> shotfs.v1.StreamHead
+	10, // 4: shotfs.v1.Envelope.request:type_name -> shotfs.v1.PeerRequest
+	12, // 5: shotfs.v1.Envelope.response:type_name -> shotfs.v1.PeerResponse
+	13, // 6: shotfs.v1.Envelope.stability_report:type_name -> shotfs.v1.StabilityReport
+	15, // 7: shotfs.v1.StreamSegment.records:type_name -> shotfs.v1.Record
+	6,  // 8: shotfs.v1.SiteHeartbeat.heads:type_name -> shotfs.v1.StreamHead
+	9,  // 9: shotfs.v1.SiteHeartbeat.heard_sites:type_name -> shotfs.v1.HeardSite
+	16, // 10: shotfs.v1.PeerRequest.mutation:type_name -> shotfs.v1.Mutation
+	11, // 11: shotfs.v1.PeerRequest.position_query:type_name -> shotfs.v1.PositionQuery
+	6,  // 12: shotfs.v1.PeerRequest.fetch_after:type_name -> shotfs.v1.StreamHead
+	17, // 13: shotfs.v1.PeerResponse.error:type_name -> shotfs.v1.Error
+	18, // 14: shotfs.v1.PeerResponse.result:type_name -> shotfs.v1.MutationResult
+	16, // 15: shotfs.v1.PeerResponse.remainder:type_name -> shotfs.v1.Mutation
+	19, // 16: shotfs.v1.PeerResponse.export:type_name -> shotfs.v1.InstallProgress
+	20, // 17: shotfs.v1.StabilityReport.pins:type_name -> shotfs.v1.Pin
+	5,  // 18: shotfs.v1.Peer.Deliver:input_type -> shotfs.v1.Envelope
 	1,  // 19: shotfs.v1.Peer.BeginRecovery:input_type -> shotfs.v1.BeginRecoveryRequest
-	0,  // 20: shotfs.v1.Peer.Deliver:output_type -> shotfs.v1.DeliverResponse
-	2,  // 21: shotfs.v1.Peer.BeginRecovery:output_type -> shotfs.v1.BeginRecoveryResponse
-	20, // [20:22] is the sub-list for method output_type
-	18, // [18:20] is the sub-list for method input_type
+	3,  // 20: shotfs.v1.Peer.ReadState:input_type -> shotfs.v1.ReadStateRequest
+	0,  // 21: shotfs.v1.Peer.Deliver:output_type -> shotfs.v1.DeliverResponse
+	2,  // 22: shotfs.v1.Peer.BeginRecovery:output_type -> shotfs.v1.BeginRecoveryResponse
+	4,  // 23: shotfs.v1.Peer.ReadState:output_type -> shotfs.v1.StatePiece
+	21, // [21:24] is the sub-list for method output_type
+	18, // [18:21] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -1201,7 +1261,7 @@ func file_peer_proto_init() {
 	file_common_proto_init()
 	file_mutation_proto_init()
 	file_record_proto_init()
-	file_peer_proto_msgTypes[3].OneofWrappers = []any{
+	file_peer_proto_msgTypes[5].OneofWrappers = []any{
 		(*Envelope_Heartbeat)(nil),
 		(*Envelope_Segment)(nil),
 		(*Envelope_Acknowledgement)(nil),
@@ -1209,12 +1269,12 @@ func file_peer_proto_init() {
 		(*Envelope_Response)(nil),
 		(*Envelope_StabilityReport)(nil),
 	}
-	file_peer_proto_msgTypes[8].OneofWrappers = []any{
+	file_peer_proto_msgTypes[10].OneofWrappers = []any{
 		(*PeerRequest_Mutation)(nil),
 		(*PeerRequest_BorrowInode)(nil),
 		(*PeerRequest_PositionQuery)(nil),
 		(*PeerRequest_FetchAfter)(nil),
-		(*PeerRequest_StatePageQuery)(nil),
+		(*PeerRequest_ExportId)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1222,7 +1282,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

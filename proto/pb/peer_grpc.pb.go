@@ -23,6 +23,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Peer_Deliver_FullMethodName       = "/shotfs.v1.Peer/Deliver"
 	Peer_BeginRecovery_FullMethodName = "/shotfs.v1.Peer/BeginRecovery"
+	Peer_ReadState_FullMethodName     = "/shotfs.v1.Peer/ReadState"
 )
 
 // PeerClient is the client API for Peer service.
@@ -33,6 +34,8 @@ type PeerClient interface {
 	Deliver(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Envelope, DeliverResponse], error)
 	// BeginRecovery tells the leader of the caller's own site that the site was restored from a backup.
 	BeginRecovery(ctx context.Context, in *BeginRecoveryRequest, opts ...grpc.CallOption) (*BeginRecoveryResponse, error)
+	// ReadState returns consecutive pages of the snapshot that was exported for the caller's site. Any replica answers.
+	ReadState(ctx context.Context, in *ReadStateRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StatePiece], error)
 }
 
 type peerClient struct {
@@ -66,6 +69,25 @@ func (c *peerClient) BeginRecovery(ctx context.Context, in *BeginRecoveryRequest
 	return out, nil
 }
 
+func (c *peerClient) ReadState(ctx context.Context, in *ReadStateRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StatePiece], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[1], Peer_ReadState_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReadStateRequest, StatePiece]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Peer_ReadStateClient = grpc.ServerStreamingClient[StatePiece]
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -74,6 +96,8 @@ type PeerServer interface {
 	Deliver(grpc.ClientStreamingServer[Envelope, DeliverResponse]) error
 	// BeginRecovery tells the leader of the caller's own site that the site was restored from a backup.
 	BeginRecovery(context.Context, *BeginRecoveryRequest) (*BeginRecoveryResponse, error)
+	// ReadState returns consecutive pages of the snapshot that was exported for the caller's site. Any replica answers.
+	ReadState(*ReadStateRequest, grpc.ServerStreamingServer[StatePiece]) error
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -89,6 +113,9 @@ func (UnimplementedPeerServer) Deliver(grpc.ClientStreamingServer[Envelope, Deli
 }
 func (UnimplementedPeerServer) BeginRecovery(context.Context, *BeginRecoveryRequest) (*BeginRecoveryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method BeginRecovery not implemented")
+}
+func (UnimplementedPeerServer) ReadState(*ReadStateRequest, grpc.ServerStreamingServer[StatePiece]) error {
+	return status.Error(codes.Unimplemented, "method ReadState not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -136,6 +163,17 @@ func _Peer_BeginRecovery_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_ReadState_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReadStateRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(PeerServer).ReadState(m, &grpc.GenericServerStream[ReadStateRequest, StatePiece]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Peer_ReadStateServer = grpc.ServerStreamingServer[StatePiece]
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -153,6 +191,11 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Deliver",
 			Handler:       _Peer_Deliver_Handler,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "ReadState",
+			Handler:       _Peer_ReadState_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "peer.proto",

@@ -39,6 +39,7 @@ type Command struct {
 	//	*Command_Recovery
 	//	*Command_Stability
 	//	*Command_Install
+	//	*Command_Export
 	Step          isCommand_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -176,6 +177,15 @@ func (x *Command) GetInstall() *InstallCommand {
 	return nil
 }
 
+func (x *Command) GetExport() *ExportCommand {
+	if x != nil {
+		if x, ok := x.Step.(*Command_Export); ok {
+			return x.Export
+		}
+	}
+	return nil
+}
+
 type isCommand_Step interface {
 	isCommand_Step()
 }
@@ -218,6 +228,10 @@ type Command_Install struct {
 	Install *InstallCommand `protobuf:"bytes,10,opt,name=install,proto3,oneof"`
 }
 
+type Command_Export struct {
+	Export *ExportCommand `protobuf:"bytes,12,opt,name=export,proto3,oneof"`
+}
+
 func (*Command_Bootstrap) isCommand_Step() {}
 
 func (*Command_Mutation) isCommand_Step() {}
@@ -235,6 +249,8 @@ func (*Command_Recovery) isCommand_Step() {}
 func (*Command_Stability) isCommand_Step() {}
 
 func (*Command_Install) isCommand_Step() {}
+
+func (*Command_Export) isCommand_Step() {}
 
 // BootstrapCommand creates the root, owned by the site with the lowest ID. Every
 // founding site proposes the same list. It is ignored once the site has a namespace.
@@ -552,20 +568,83 @@ func (x *StabilityCommand) GetTrimBeforeTime() int64 {
 	return 0
 }
 
+// ExportCommand makes every replica retain the same snapshot, for another site to install.
+type ExportCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Recipient     uint32                 `protobuf:"varint,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	ExportId      uint64                 `protobuf:"fixed64,2,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
+	Renewal       bool                   `protobuf:"varint,3,opt,name=renewal,proto3" json:"renewal,omitempty"` // Retains the existing snapshot for longer.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportCommand) Reset() {
+	*x = ExportCommand{}
+	mi := &file_record_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportCommand) ProtoMessage() {}
+
+func (x *ExportCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportCommand.ProtoReflect.Descriptor instead.
+func (*ExportCommand) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ExportCommand) GetRecipient() uint32 {
+	if x != nil {
+		return x.Recipient
+	}
+	return 0
+}
+
+func (x *ExportCommand) GetExportId() uint64 {
+	if x != nil {
+		return x.ExportId
+	}
+	return 0
+}
+
+func (x *ExportCommand) GetRenewal() bool {
+	if x != nil {
+		return x.Renewal
+	}
+	return false
+}
+
 // InstallCommand replaces the shared state with pages exported from one snapshot of another site.
 type InstallCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         bool                   `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"` // Clears the shared state; sets recovering and installing.
-	Pairs         []*StatePair           `protobuf:"bytes,2,rep,name=pairs,proto3" json:"pairs,omitempty"`
-	Last          bool                   `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"` // Clears installing. The site remains recovering.
-	Position      *InstallPosition       `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Step:
+	//
+	//	*InstallCommand_Begin
+	//	*InstallCommand_Page
+	//	*InstallCommand_End
+	Step          isInstallCommand_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InstallCommand) Reset() {
 	*x = InstallCommand{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +656,7 @@ func (x *InstallCommand) String() string {
 func (*InstallCommand) ProtoMessage() {}
 
 func (x *InstallCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,62 +669,91 @@ func (x *InstallCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallCommand.ProtoReflect.Descriptor instead.
 func (*InstallCommand) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *InstallCommand) GetFirst() bool {
+func (x *InstallCommand) GetStep() isInstallCommand_Step {
 	if x != nil {
-		return x.First
-	}
-	return false
-}
-
-func (x *InstallCommand) GetPairs() []*StatePair {
-	if x != nil {
-		return x.Pairs
+		return x.Step
 	}
 	return nil
 }
 
-func (x *InstallCommand) GetLast() bool {
+func (x *InstallCommand) GetBegin() *InstallProgress {
 	if x != nil {
-		return x.Last
-	}
-	return false
-}
-
-func (x *InstallCommand) GetPosition() *InstallPosition {
-	if x != nil {
-		return x.Position
+		if x, ok := x.Step.(*InstallCommand_Begin); ok {
+			return x.Begin
+		}
 	}
 	return nil
 }
 
-// InstallPosition identifies one page of a peer's snapshot.
-type InstallPosition struct {
+func (x *InstallCommand) GetPage() *StatePage {
+	if x != nil {
+		if x, ok := x.Step.(*InstallCommand_Page); ok {
+			return x.Page
+		}
+	}
+	return nil
+}
+
+func (x *InstallCommand) GetEnd() bool {
+	if x != nil {
+		if x, ok := x.Step.(*InstallCommand_End); ok {
+			return x.End
+		}
+	}
+	return false
+}
+
+type isInstallCommand_Step interface {
+	isInstallCommand_Step()
+}
+
+type InstallCommand_Begin struct {
+	Begin *InstallProgress `protobuf:"bytes,1,opt,name=begin,proto3,oneof"` // Abandons the shared state; sets recovering.
+}
+
+type InstallCommand_Page struct {
+	Page *StatePage `protobuf:"bytes,2,opt,name=page,proto3,oneof"`
+}
+
+type InstallCommand_End struct {
+	End bool `protobuf:"varint,3,opt,name=end,proto3,oneof"` // Valid once no range is missing. The site remains recovering.
+}
+
+func (*InstallCommand_Begin) isInstallCommand_Step() {}
+
+func (*InstallCommand_Page) isInstallCommand_Step() {}
+
+func (*InstallCommand_End) isInstallCommand_Step() {}
+
+// InstallProgress is what a site still needs of a peer's snapshot.
+type InstallProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Source        uint32                 `protobuf:"varint,1,opt,name=source,proto3" json:"source,omitempty"`
-	ExportId      uint64                 `protobuf:"fixed64,2,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
-	PageIndex     uint32                 `protobuf:"varint,3,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
+	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"` // The storage format of the snapshot.
+	Source        uint32                 `protobuf:"varint,2,opt,name=source,proto3" json:"source,omitempty"`
+	ExportId      uint64                 `protobuf:"fixed64,3,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
+	MissingRanges []*KeyRange            `protobuf:"bytes,4,rep,name=missing_ranges,json=missingRanges,proto3" json:"missing_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *InstallPosition) Reset() {
-	*x = InstallPosition{}
-	mi := &file_record_proto_msgTypes[8]
+func (x *InstallProgress) Reset() {
+	*x = InstallProgress{}
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *InstallPosition) String() string {
+func (x *InstallProgress) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*InstallPosition) ProtoMessage() {}
+func (*InstallProgress) ProtoMessage() {}
 
-func (x *InstallPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+func (x *InstallProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,55 +764,62 @@ func (x *InstallPosition) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use InstallPosition.ProtoReflect.Descriptor instead.
-func (*InstallPosition) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+// Deprecated: Use InstallProgress.ProtoReflect.Descriptor instead.
+func (*InstallProgress) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *InstallPosition) GetSource() uint32 {
+func (x *InstallProgress) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *InstallProgress) GetSource() uint32 {
 	if x != nil {
 		return x.Source
 	}
 	return 0
 }
 
-func (x *InstallPosition) GetExportId() uint64 {
+func (x *InstallProgress) GetExportId() uint64 {
 	if x != nil {
 		return x.ExportId
 	}
 	return 0
 }
 
-func (x *InstallPosition) GetPageIndex() uint32 {
+func (x *InstallProgress) GetMissingRanges() []*KeyRange {
 	if x != nil {
-		return x.PageIndex
+		return x.MissingRanges
 	}
-	return 0
+	return nil
 }
 
-type StatePair struct {
+type KeyRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"` // Exclusive.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *StatePair) Reset() {
-	*x = StatePair{}
-	mi := &file_record_proto_msgTypes[9]
+func (x *KeyRange) Reset() {
+	*x = KeyRange{}
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StatePair) String() string {
+func (x *KeyRange) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StatePair) ProtoMessage() {}
+func (*KeyRange) ProtoMessage() {}
 
-func (x *StatePair) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+func (x *KeyRange) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,21 +830,82 @@ func (x *StatePair) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StatePair.ProtoReflect.Descriptor instead.
-func (*StatePair) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+// Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
+func (*KeyRange) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *StatePair) GetKey() []byte {
+func (x *KeyRange) GetStart() []byte {
 	if x != nil {
-		return x.Key
+		return x.Start
 	}
 	return nil
 }
 
-func (x *StatePair) GetValue() []byte {
+func (x *KeyRange) GetEnd() []byte {
 	if x != nil {
-		return x.Value
+		return x.End
+	}
+	return nil
+}
+
+// StatePage has all pairs of a snapshot within keys.
+type StatePage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ExportId      uint64                 `protobuf:"fixed64,1,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
+	Keys          *KeyRange              `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	Table         []byte                 `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"` // A Pebble table, or empty if there is no pair.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatePage) Reset() {
+	*x = StatePage{}
+	mi := &file_record_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatePage) ProtoMessage() {}
+
+func (x *StatePage) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatePage.ProtoReflect.Descriptor instead.
+func (*StatePage) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *StatePage) GetExportId() uint64 {
+	if x != nil {
+		return x.ExportId
+	}
+	return 0
+}
+
+func (x *StatePage) GetKeys() *KeyRange {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *StatePage) GetTable() []byte {
+	if x != nil {
+		return x.Table
 	}
 	return nil
 }
@@ -756,7 +932,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +944,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +957,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Record) GetFormat() uint32 {
@@ -877,7 +1053,7 @@ type RecordEvent struct {
 
 func (x *RecordEvent) Reset() {
 	*x = RecordEvent{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1065,7 @@ func (x *RecordEvent) String() string {
 func (*RecordEvent) ProtoMessage() {}
 
 func (x *RecordEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1078,7 @@ func (x *RecordEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordEvent.ProtoReflect.Descriptor instead.
 func (*RecordEvent) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecordEvent) GetType() WatchEventType {
@@ -989,7 +1165,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1177,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1190,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Effect) GetInode() uint64 {
@@ -1376,7 +1552,7 @@ type CreateEffect struct {
 
 func (x *CreateEffect) Reset() {
 	*x = CreateEffect{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1564,7 @@ func (x *CreateEffect) String() string {
 func (*CreateEffect) ProtoMessage() {}
 
 func (x *CreateEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1577,7 @@ func (x *CreateEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateEffect.ProtoReflect.Descriptor instead.
 func (*CreateEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreateEffect) GetType() FileType {
@@ -1440,7 +1616,7 @@ type VersionEffect struct {
 
 func (x *VersionEffect) Reset() {
 	*x = VersionEffect{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1628,7 @@ func (x *VersionEffect) String() string {
 func (*VersionEffect) ProtoMessage() {}
 
 func (x *VersionEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1641,7 @@ func (x *VersionEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionEffect.ProtoReflect.Descriptor instead.
 func (*VersionEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *VersionEffect) GetVersion() *Version {
@@ -1508,7 +1684,7 @@ type DeleteEffect struct {
 
 func (x *DeleteEffect) Reset() {
 	*x = DeleteEffect{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1696,7 @@ func (x *DeleteEffect) String() string {
 func (*DeleteEffect) ProtoMessage() {}
 
 func (x *DeleteEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1709,7 @@ func (x *DeleteEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteEffect.ProtoReflect.Descriptor instead.
 func (*DeleteEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeleteEffect) GetPath() []byte {
@@ -1570,7 +1746,7 @@ type ExpiryEffect struct {
 
 func (x *ExpiryEffect) Reset() {
 	*x = ExpiryEffect{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1758,7 @@ func (x *ExpiryEffect) String() string {
 func (*ExpiryEffect) ProtoMessage() {}
 
 func (x *ExpiryEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1771,7 @@ func (x *ExpiryEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryEffect.ProtoReflect.Descriptor instead.
 func (*ExpiryEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExpiryEffect) GetVersionNumber() uint64 {
@@ -1622,7 +1798,7 @@ type OwnerEffect struct {
 
 func (x *OwnerEffect) Reset() {
 	*x = OwnerEffect{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1810,7 @@ func (x *OwnerEffect) String() string {
 func (*OwnerEffect) ProtoMessage() {}
 
 func (x *OwnerEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1823,7 @@ func (x *OwnerEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerEffect.ProtoReflect.Descriptor instead.
 func (*OwnerEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OwnerEffect) GetOwner() uint32 {
@@ -1675,7 +1851,7 @@ type ReservationEffect struct {
 
 func (x *ReservationEffect) Reset() {
 	*x = ReservationEffect{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1863,7 @@ func (x *ReservationEffect) String() string {
 func (*ReservationEffect) ProtoMessage() {}
 
 func (x *ReservationEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1876,7 @@ func (x *ReservationEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationEffect.ProtoReflect.Descriptor instead.
 func (*ReservationEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReservationEffect) GetLink() *Link {
@@ -1735,7 +1911,7 @@ type LockEffect struct {
 
 func (x *LockEffect) Reset() {
 	*x = LockEffect{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1923,7 @@ func (x *LockEffect) String() string {
 func (*LockEffect) ProtoMessage() {}
 
 func (x *LockEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1936,7 @@ func (x *LockEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockEffect.ProtoReflect.Descriptor instead.
 func (*LockEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LockEffect) GetLease() uint64 {
@@ -1787,7 +1963,7 @@ type PolicyEffect struct {
 
 func (x *PolicyEffect) Reset() {
 	*x = PolicyEffect{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1975,7 @@ func (x *PolicyEffect) String() string {
 func (*PolicyEffect) ProtoMessage() {}
 
 func (x *PolicyEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1988,7 @@ func (x *PolicyEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyEffect.ProtoReflect.Descriptor instead.
 func (*PolicyEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PolicyEffect) GetDocument() *PolicyDocument {
@@ -1840,7 +2016,7 @@ type RequestEffect struct {
 
 func (x *RequestEffect) Reset() {
 	*x = RequestEffect{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2028,7 @@ func (x *RequestEffect) String() string {
 func (*RequestEffect) ProtoMessage() {}
 
 func (x *RequestEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2041,7 @@ func (x *RequestEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestEffect.ProtoReflect.Descriptor instead.
 func (*RequestEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RequestEffect) GetId() *RequestId {
@@ -1897,7 +2073,7 @@ type RequestOutcome struct {
 
 func (x *RequestOutcome) Reset() {
 	*x = RequestOutcome{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +2085,7 @@ func (x *RequestOutcome) String() string {
 func (*RequestOutcome) ProtoMessage() {}
 
 func (x *RequestOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2098,7 @@ func (x *RequestOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestOutcome.ProtoReflect.Descriptor instead.
 func (*RequestOutcome) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RequestOutcome) GetInode() uint64 {
@@ -1972,7 +2148,7 @@ var File_record_proto protoreflect.FileDescriptor
 const file_record_proto_rawDesc = "" +
 	"\n" +
 	"\frecord.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\n" +
-	"meta.proto\x1a\x0emutation.proto\"\xab\x04\n" +
+	"meta.proto\x1a\x0emutation.proto\"\xdf\x04\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06format\x18\x0f \x01(\rR\x06format\x12;\n" +
@@ -1985,7 +2161,8 @@ const file_record_proto_rawDesc = "" +
 	"\brecovery\x18\b \x01(\v2\x1a.shotfs.v1.RecoveryCommandH\x00R\brecovery\x12;\n" +
 	"\tstability\x18\t \x01(\v2\x1b.shotfs.v1.StabilityCommandH\x00R\tstability\x125\n" +
 	"\ainstall\x18\n" +
-	" \x01(\v2\x19.shotfs.v1.InstallCommandH\x00R\ainstallB\x06\n" +
+	" \x01(\v2\x19.shotfs.v1.InstallCommandH\x00R\ainstall\x122\n" +
+	"\x06export\x18\f \x01(\v2\x18.shotfs.v1.ExportCommandH\x00R\x06exportB\x06\n" +
 	"\x04step\"=\n" +
 	"\x10BootstrapCommand\x12)\n" +
 	"\x05sites\x18\x01 \x03(\v2\x13.shotfs.v1.SiteInfoR\x05sites\"<\n" +
@@ -2006,20 +2183,28 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"pin_vector\x18\x02 \x03(\x04R\tpinVector\x12\"\n" +
 	"\x04pins\x18\x03 \x03(\v2\x0e.shotfs.v1.PinR\x04pins\x12(\n" +
-	"\x10trim_before_time\x18\x04 \x01(\x03R\x0etrimBeforeTime\"\x9e\x01\n" +
-	"\x0eInstallCommand\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\bR\x05first\x12*\n" +
-	"\x05pairs\x18\x02 \x03(\v2\x14.shotfs.v1.StatePairR\x05pairs\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\x126\n" +
-	"\bposition\x18\x04 \x01(\v2\x1a.shotfs.v1.InstallPositionR\bposition\"e\n" +
-	"\x0fInstallPosition\x12\x16\n" +
-	"\x06source\x18\x01 \x01(\rR\x06source\x12\x1b\n" +
-	"\texport_id\x18\x02 \x01(\x06R\bexportId\x12\x1d\n" +
-	"\n" +
-	"page_index\x18\x03 \x01(\rR\tpageIndex\"3\n" +
-	"\tStatePair\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xd7\x02\n" +
+	"\x10trim_before_time\x18\x04 \x01(\x03R\x0etrimBeforeTime\"d\n" +
+	"\rExportCommand\x12\x1c\n" +
+	"\trecipient\x18\x01 \x01(\rR\trecipient\x12\x1b\n" +
+	"\texport_id\x18\x02 \x01(\x06R\bexportId\x12\x18\n" +
+	"\arenewal\x18\x03 \x01(\bR\arenewal\"\x8c\x01\n" +
+	"\x0eInstallCommand\x122\n" +
+	"\x05begin\x18\x01 \x01(\v2\x1a.shotfs.v1.InstallProgressH\x00R\x05begin\x12*\n" +
+	"\x04page\x18\x02 \x01(\v2\x14.shotfs.v1.StatePageH\x00R\x04page\x12\x12\n" +
+	"\x03end\x18\x03 \x01(\bH\x00R\x03endB\x06\n" +
+	"\x04step\"\x9a\x01\n" +
+	"\x0fInstallProgress\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\rR\x06source\x12\x1b\n" +
+	"\texport_id\x18\x03 \x01(\x06R\bexportId\x12:\n" +
+	"\x0emissing_ranges\x18\x04 \x03(\v2\x13.shotfs.v1.KeyRangeR\rmissingRanges\"2\n" +
+	"\bKeyRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"g\n" +
+	"\tStatePage\x12\x1b\n" +
+	"\texport_id\x18\x01 \x01(\x06R\bexportId\x12'\n" +
+	"\x04keys\x18\x02 \x01(\v2\x13.shotfs.v1.KeyRangeR\x04keys\x12\x14\n" +
+	"\x05table\x18\x03 \x01(\fR\x05table\"\xd7\x02\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
@@ -2131,7 +2316,7 @@ func file_record_proto_rawDescGZIP() []byte {
 	return file_record_proto_rawDescData
 }
 
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_record_proto_goTypes = []any{
 	(*Command)(nil),           // 0: shotfs.v1.Command
 	(*BootstrapCommand)(nil),  // 1: shotfs.v1.BootstrapCommand
@@ -2140,99 +2325,104 @@ var file_record_proto_goTypes = []any{
 	(*FenceCommand)(nil),      // 4: shotfs.v1.FenceCommand
 	(*RecoveryCommand)(nil),   // 5: shotfs.v1.RecoveryCommand
 	(*StabilityCommand)(nil),  // 6: shotfs.v1.StabilityCommand
-	(*InstallCommand)(nil),    // 7: shotfs.v1.InstallCommand
-	(*InstallPosition)(nil),   // 8: shotfs.v1.InstallPosition
-	(*StatePair)(nil),         // 9: shotfs.v1.StatePair
-	(*Record)(nil),            // 10: shotfs.v1.Record
-	(*RecordEvent)(nil),       // 11: shotfs.v1.RecordEvent
-	(*Effect)(nil),            // 12: shotfs.v1.Effect
-	(*CreateEffect)(nil),      // 13: shotfs.v1.CreateEffect
-	(*VersionEffect)(nil),     // 14: shotfs.v1.VersionEffect
-	(*DeleteEffect)(nil),      // 15: shotfs.v1.DeleteEffect
-	(*ExpiryEffect)(nil),      // 16: shotfs.v1.ExpiryEffect
-	(*OwnerEffect)(nil),       // 17: shotfs.v1.OwnerEffect
-	(*ReservationEffect)(nil), // 18: shotfs.v1.ReservationEffect
-	(*LockEffect)(nil),        // 19: shotfs.v1.LockEffect
-	(*PolicyEffect)(nil),      // 20: shotfs.v1.PolicyEffect
-	(*RequestEffect)(nil),     // 21: shotfs.v1.RequestEffect
-	(*RequestOutcome)(nil),    // 22: shotfs.v1.RequestOutcome
-	(*Mutation)(nil),          // 23: shotfs.v1.Mutation
-	(*RetireSite)(nil),        // 24: shotfs.v1.RetireSite
-	(*SiteInfo)(nil),          // 25: shotfs.v1.SiteInfo
-	(*Pin)(nil),               // 26: shotfs.v1.Pin
-	(WatchEventType)(0),       // 27: shotfs.v1.WatchEventType
-	(*Link)(nil),              // 28: shotfs.v1.Link
-	(FileType)(0),             // 29: shotfs.v1.FileType
-	(*AttributeChange)(nil),   // 30: shotfs.v1.AttributeChange
-	(*LocationChange)(nil),    // 31: shotfs.v1.LocationChange
-	(*Lease)(nil),             // 32: shotfs.v1.Lease
-	(*SetNodeState)(nil),      // 33: shotfs.v1.SetNodeState
-	(*AddSite)(nil),           // 34: shotfs.v1.AddSite
-	(*Version)(nil),           // 35: shotfs.v1.Version
-	(*Chunk)(nil),             // 36: shotfs.v1.Chunk
-	(*Lock)(nil),              // 37: shotfs.v1.Lock
-	(*PolicyDocument)(nil),    // 38: shotfs.v1.PolicyDocument
-	(*RequestId)(nil),         // 39: shotfs.v1.RequestId
-	(*Error)(nil),             // 40: shotfs.v1.Error
+	(*ExportCommand)(nil),     // 7: shotfs.v1.ExportCommand
+	(*InstallCommand)(nil),    // 8: shotfs.v1.InstallCommand
+	(*InstallProgress)(nil),   // 9: shotfs.v1.InstallProgress
+	(*KeyRange)(nil),          // 10: shotfs.v1.KeyRange
+	(*StatePage)(nil),         // 11: shotfs.v1.StatePage
+	(*Record)(nil),            // 12: shotfs.v1.Record
+	(*RecordEvent)(nil),       // 13: shotfs.v1.RecordEvent
+	(*Effect)(nil),            // 14: shotfs.v1.Effect
+	(*CreateEffect)(nil),      // 15: shotfs.v1.CreateEffect
+	(*VersionEffect)(nil),     // 16: shotfs.v1.VersionEffect
+	(*DeleteEffect)(nil),      // 17: shotfs.v1.DeleteEffect
+	(*ExpiryEffect)(nil),      // 18: shotfs.v1.ExpiryEffect
+	(*OwnerEffect)(nil),       // 19: shotfs.v1.OwnerEffect
+	(*ReservationEffect)(nil), // 20: shotfs.v1.ReservationEffect
+	(*LockEffect)(nil),        // 21: shotfs.v1.LockEffect
+	(*PolicyEffect)(nil),      // 22: shotfs.v1.PolicyEffect
+	(*RequestEffect)(nil),     // 23: shotfs.v1.RequestEffect
+	(*RequestOutcome)(nil),    // 24: shotfs.v1.RequestOutcome
+	(*Mutation)(nil),          // 25: shotfs.v1.Mutation
+	(*RetireSite)(nil),        // 26: shotfs.v1.RetireSite
+	(*SiteInfo)(nil),          // 27: shotfs.v1.SiteInfo
+	(*Pin)(nil),               // 28: shotfs.v1.Pin
+	(WatchEventType)(0),       // 29: shotfs.v1.WatchEventType
+	(*Link)(nil),              // 30: shotfs.v1.Link
+	(FileType)(0),             // 31: shotfs.v1.FileType
+	(*AttributeChange)(nil),   // 32: shotfs.v1.AttributeChange
+	(*LocationChange)(nil),    // 33: shotfs.v1.LocationChange
+	(*Lease)(nil),             // 34: shotfs.v1.Lease
+	(*SetNodeState)(nil),      // 35: shotfs.v1.SetNodeState
+	(*AddSite)(nil),           // 36: shotfs.v1.AddSite
+	(*Version)(nil),           // 37: shotfs.v1.Version
+	(*Chunk)(nil),             // 38: shotfs.v1.Chunk
+	(*Lock)(nil),              // 39: shotfs.v1.Lock
+	(*PolicyDocument)(nil),    // 40: shotfs.v1.PolicyDocument
+	(*RequestId)(nil),         // 41: shotfs.v1.RequestId
+	(*Error)(nil),             // 42: shotfs.v1.Error
 }
 var file_record_proto_depIdxs = []int32{
 	1,  // 0: shotfs.v1.Command.bootstrap:type_name -> shotfs.v1.BootstrapCommand
-	23, // 1: shotfs.v1.Command.mutation:type_name -> shotfs.v1.Mutation
+	25, // 1: shotfs.v1.Command.mutation:type_name -> shotfs.v1.Mutation
 	2,  // 2: shotfs.v1.Command.import:type_name -> shotfs.v1.ImportCommand
 	3,  // 3: shotfs.v1.Command.transfer:type_name -> shotfs.v1.TransferCommand
 	4,  // 4: shotfs.v1.Command.fence:type_name -> shotfs.v1.FenceCommand
-	24, // 5: shotfs.v1.Command.retire:type_name -> shotfs.v1.RetireSite
+	26, // 5: shotfs.v1.Command.retire:type_name -> shotfs.v1.RetireSite
 	5,  // 6: shotfs.v1.Command.recovery:type_name -> shotfs.v1.RecoveryCommand
 	6,  // 7: shotfs.v1.Command.stability:type_name -> shotfs.v1.StabilityCommand
-	7,  // 8: shotfs.v1.Command.install:type_name -> shotfs.v1.InstallCommand
-	25, // 9: shotfs.v1.BootstrapCommand.sites:type_name -> shotfs.v1.SiteInfo
-	10, // 10: shotfs.v1.ImportCommand.records:type_name -> shotfs.v1.Record
-	26, // 11: shotfs.v1.StabilityCommand.pins:type_name -> shotfs.v1.Pin
-	9,  // 12: shotfs.v1.InstallCommand.pairs:type_name -> shotfs.v1.StatePair
-	8,  // 13: shotfs.v1.InstallCommand.position:type_name -> shotfs.v1.InstallPosition
-	12, // 14: shotfs.v1.Record.effects:type_name -> shotfs.v1.Effect
-	11, // 15: shotfs.v1.Record.events:type_name -> shotfs.v1.RecordEvent
-	27, // 16: shotfs.v1.RecordEvent.type:type_name -> shotfs.v1.WatchEventType
-	28, // 17: shotfs.v1.RecordEvent.link:type_name -> shotfs.v1.Link
-	28, // 18: shotfs.v1.RecordEvent.previous_link:type_name -> shotfs.v1.Link
-	29, // 19: shotfs.v1.RecordEvent.file_type:type_name -> shotfs.v1.FileType
-	13, // 20: shotfs.v1.Effect.create:type_name -> shotfs.v1.CreateEffect
-	30, // 21: shotfs.v1.Effect.set_attributes:type_name -> shotfs.v1.AttributeChange
-	28, // 22: shotfs.v1.Effect.add_link:type_name -> shotfs.v1.Link
-	28, // 23: shotfs.v1.Effect.remove_link:type_name -> shotfs.v1.Link
-	14, // 24: shotfs.v1.Effect.add_version:type_name -> shotfs.v1.VersionEffect
-	15, // 25: shotfs.v1.Effect.delete:type_name -> shotfs.v1.DeleteEffect
-	21, // 26: shotfs.v1.Effect.complete_request:type_name -> shotfs.v1.RequestEffect
-	31, // 27: shotfs.v1.Effect.add_location:type_name -> shotfs.v1.LocationChange
-	31, // 28: shotfs.v1.Effect.drop_location:type_name -> shotfs.v1.LocationChange
-	16, // 29: shotfs.v1.Effect.expire:type_name -> shotfs.v1.ExpiryEffect
-	16, // 30: shotfs.v1.Effect.reschedule:type_name -> shotfs.v1.ExpiryEffect
-	17, // 31: shotfs.v1.Effect.set_owner:type_name -> shotfs.v1.OwnerEffect
-	18, // 32: shotfs.v1.Effect.set_reservation:type_name -> shotfs.v1.ReservationEffect
-	19, // 33: shotfs.v1.Effect.set_locks:type_name -> shotfs.v1.LockEffect
-	17, // 34: shotfs.v1.Effect.mark_hard_linked:type_name -> shotfs.v1.OwnerEffect
-	32, // 35: shotfs.v1.Effect.grant_lease:type_name -> shotfs.v1.Lease
-	20, // 36: shotfs.v1.Effect.set_policy:type_name -> shotfs.v1.PolicyEffect
-	33, // 37: shotfs.v1.Effect.set_node_state:type_name -> shotfs.v1.SetNodeState
-	34, // 38: shotfs.v1.Effect.add_site:type_name -> shotfs.v1.AddSite
-	24, // 39: shotfs.v1.Effect.retire_site:type_name -> shotfs.v1.RetireSite
-	29, // 40: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
-	35, // 41: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
-	36, // 42: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
-	28, // 43: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
-	37, // 44: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
-	38, // 45: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
-	25, // 46: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
-	39, // 47: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
-	22, // 48: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
-	37, // 49: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
-	40, // 50: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
-	32, // 51: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	8,  // 8: shotfs.v1.Command.install:type_name -> shotfs.v1.InstallCommand
+	7,  // 9: shotfs.v1.Command.export:type_name -> shotfs.v1.ExportCommand
+	27, // 10: shotfs.v1.BootstrapCommand.sites:type_name -> shotfs.v1.SiteInfo
+	12, // 11: shotfs.v1.ImportCommand.records:type_name -> shotfs.v1.Record
+	28, // 12: shotfs.v1.StabilityCommand.pins:type_name -> shotfs.v1.Pin
+	9,  // 13: shotfs.v1.InstallCommand.begin:type_name -> shotfs.v1.InstallProgress
+	11, // 14: shotfs.v1.InstallCommand.page:type_name -> shotfs.v1.StatePage
+	10, // 15: shotfs.v1.InstallProgress.missing_ranges:type_name -> shotfs.v1.KeyRange
+	10, // 16: shotfs.v1.StatePage.keys:type_name -> shotfs.v1.KeyRange
+	14, // 17: shotfs.v1.Record.effects:type_name -> shotfs.v1.Effect
+	13, // 18: shotfs.v1.Record.events:type_name -> shotfs.v1.RecordEvent
+	29, // 19: shotfs.v1.RecordEvent.type:type_name -> shotfs.v1.WatchEventType
+	30, // 20: shotfs.v1.RecordEvent.link:type_name -> shotfs.v1.Link
+	30, // 21: shotfs.v1.RecordEvent.previous_link:type_name -> shotfs.v1.Link
+	31, // 22: shotfs.v1.RecordEvent.file_type:type_name -> shotfs.v1.FileType
+	15, // 23: shotfs.v1.Effect.create:type_name -> shotfs.v1.CreateEffect
+	32, // 24: shotfs.v1.Effect.set_attributes:type_name -> shotfs.v1.AttributeChange
+	30, // 25: shotfs.v1.Effect.add_link:type_name -> shotfs.v1.Link
+	30, // 26: shotfs.v1.Effect.remove_link:type_name -> shotfs.v1.Link
+	16, // 27: shotfs.v1.Effect.add_version:type_name -> shotfs.v1.VersionEffect
+	17, // 28: shotfs.v1.Effect.delete:type_name -> shotfs.v1.DeleteEffect
+	23, // 29: shotfs.v1.Effect.complete_request:type_name -> shotfs.v1.RequestEffect
+	33, // 30: shotfs.v1.Effect.add_location:type_name -> shotfs.v1.LocationChange
+	33, // 31: shotfs.v1.Effect.drop_location:type_name -> shotfs.v1.LocationChange
+	18, // 32: shotfs.v1.Effect.expire:type_name -> shotfs.v1.ExpiryEffect
+	18, // 33: shotfs.v1.Effect.reschedule:type_name -> shotfs.v1.ExpiryEffect
+	19, // 34: shotfs.v1.Effect.set_owner:type_name -> shotfs.v1.OwnerEffect
+	20, // 35: shotfs.v1.Effect.set_reservation:type_name -> shotfs.v1.ReservationEffect
+	21, // 36: shotfs.v1.Effect.set_locks:type_name -> shotfs.v1.LockEffect
+	19, // 37: shotfs.v1.Effect.mark_hard_linked:type_name -> shotfs.v1.OwnerEffect
+	34, // 38: shotfs.v1.Effect.grant_lease:type_name -> shotfs.v1.Lease
+	22, // 39: shotfs.v1.Effect.set_policy:type_name -> shotfs.v1.PolicyEffect
+	35, // 40: shotfs.v1.Effect.set_node_state:type_name -> shotfs.v1.SetNodeState
+	36, // 41: shotfs.v1.Effect.add_site:type_name -> shotfs.v1.AddSite
+	26, // 42: shotfs.v1.Effect.retire_site:type_name -> shotfs.v1.RetireSite
+	31, // 43: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
+	37, // 44: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
+	38, // 45: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
+	30, // 46: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
+	39, // 47: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
+	40, // 48: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
+	27, // 49: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
+	41, // 50: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
+	24, // 51: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
+	39, // 52: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
+	42, // 53: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
+	34, // 54: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2253,8 +2443,14 @@ func file_record_proto_init() {
 		(*Command_Recovery)(nil),
 		(*Command_Stability)(nil),
 		(*Command_Install)(nil),
+		(*Command_Export)(nil),
 	}
-	file_record_proto_msgTypes[12].OneofWrappers = []any{
+	file_record_proto_msgTypes[8].OneofWrappers = []any{
+		(*InstallCommand_Begin)(nil),
+		(*InstallCommand_Page)(nil),
+		(*InstallCommand_End)(nil),
+	}
+	file_record_proto_msgTypes[14].OneofWrappers = []any{
 		(*Effect_Create)(nil),
 		(*Effect_SetAttributes)(nil),
 		(*Effect_AddLink)(nil),
@@ -2284,7 +2480,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

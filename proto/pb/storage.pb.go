@@ -983,14 +983,13 @@ type StoredLocalState struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
 	FencedSites             uint64                 `protobuf:"varint,1,opt,name=fenced_sites,json=fencedSites,proto3" json:"fenced_sites,omitempty"` // core.LocationSet
 	Recovering              bool                   `protobuf:"varint,2,opt,name=recovering,proto3" json:"recovering,omitempty"`
-	Installing              bool                   `protobuf:"varint,3,opt,name=installing,proto3" json:"installing,omitempty"`
 	MinimumLeaseNumber      uint64                 `protobuf:"varint,4,opt,name=minimum_lease_number,json=minimumLeaseNumber,proto3" json:"minimum_lease_number,omitempty"`
 	StableVector            []uint64               `protobuf:"varint,5,rep,packed,name=stable_vector,json=stableVector,proto3" json:"stable_vector,omitempty"`
 	GarbageCursors          map[uint32][]byte      `protobuf:"bytes,6,rep,name=garbage_cursors,json=garbageCursors,proto3" json:"garbage_cursors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // By stream: the key at which collection resumes.
 	LastDeletionSequence    uint64                 `protobuf:"varint,7,opt,name=last_deletion_sequence,json=lastDeletionSequence,proto3" json:"last_deletion_sequence,omitempty"`
 	TrimmedDeletionSequence uint64                 `protobuf:"varint,8,opt,name=trimmed_deletion_sequence,json=trimmedDeletionSequence,proto3" json:"trimmed_deletion_sequence,omitempty"`
 	DeletionCursors         map[string]uint64      `protobuf:"bytes,9,rep,name=deletion_cursors,json=deletionCursors,proto3" json:"deletion_cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	InstallPosition         *InstallPosition       `protobuf:"bytes,15,opt,name=install_position,json=installPosition,proto3" json:"install_position,omitempty"` // While installing: the last page installed.
+	InstallProgress         *InstallProgress       `protobuf:"bytes,15,opt,name=install_progress,json=installProgress,proto3" json:"install_progress,omitempty"` // Present while installing.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1039,13 +1038,6 @@ func (x *StoredLocalState) GetRecovering() bool {
 	return false
 }
 
-func (x *StoredLocalState) GetInstalling() bool {
-	if x != nil {
-		return x.Installing
-	}
-	return false
-}
-
 func (x *StoredLocalState) GetMinimumLeaseNumber() uint64 {
 	if x != nil {
 		return x.MinimumLeaseNumber
@@ -1088,9 +1080,9 @@ func (x *StoredLocalState) GetDeletionCursors() map[string]uint64 {
 	return nil
 }
 
-func (x *StoredLocalState) GetInstallPosition() *InstallPosition {
+func (x *StoredLocalState) GetInstallProgress() *InstallProgress {
 	if x != nil {
-		return x.InstallPosition
+		return x.InstallProgress
 	}
 	return nil
 }
@@ -1191,22 +1183,19 @@ const file_storage_proto_rawDesc = "" +
 	"\bdeletion\x18\x01 \x01(\v2\x18.shotfs.v1.ChunkDeletionR\bdeletion\x12!\n" +
 	"\ffrom_volumes\x18\x02 \x01(\bR\vfromVolumes\x12\x1f\n" +
 	"\vfrom_bucket\x18\x03 \x01(\bR\n" +
-	"fromBucket\"\xc3\x05\n" +
+	"fromBucket\"\xa3\x05\n" +
 	"\x10StoredLocalState\x12!\n" +
 	"\ffenced_sites\x18\x01 \x01(\x04R\vfencedSites\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x02 \x01(\bR\n" +
-	"recovering\x12\x1e\n" +
-	"\n" +
-	"installing\x18\x03 \x01(\bR\n" +
-	"installing\x120\n" +
+	"recovering\x120\n" +
 	"\x14minimum_lease_number\x18\x04 \x01(\x04R\x12minimumLeaseNumber\x12#\n" +
 	"\rstable_vector\x18\x05 \x03(\x04R\fstableVector\x12X\n" +
 	"\x0fgarbage_cursors\x18\x06 \x03(\v2/.shotfs.v1.StoredLocalState.GarbageCursorsEntryR\x0egarbageCursors\x124\n" +
 	"\x16last_deletion_sequence\x18\a \x01(\x04R\x14lastDeletionSequence\x12:\n" +
 	"\x19trimmed_deletion_sequence\x18\b \x01(\x04R\x17trimmedDeletionSequence\x12[\n" +
 	"\x10deletion_cursors\x18\t \x03(\v20.shotfs.v1.StoredLocalState.DeletionCursorsEntryR\x0fdeletionCursors\x12E\n" +
-	"\x10install_position\x18\x0f \x01(\v2\x1a.shotfs.v1.InstallPositionR\x0finstallPosition\x1aA\n" +
+	"\x10install_progress\x18\x0f \x01(\v2\x1a.shotfs.v1.InstallProgressR\x0finstallProgress\x1aA\n" +
 	"\x13GarbageCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aB\n" +
@@ -1251,7 +1240,7 @@ var file_storage_proto_goTypes = []any{
 	(*Lease)(nil),                // 20: shotfs.v1.Lease
 	(*SiteInfo)(nil),             // 21: shotfs.v1.SiteInfo
 	(*ChunkDeletion)(nil),        // 22: shotfs.v1.ChunkDeletion
-	(*InstallPosition)(nil),      // 23: shotfs.v1.InstallPosition
+	(*InstallProgress)(nil),      // 23: shotfs.v1.InstallProgress
 	(NodeState)(0),               // 24: shotfs.v1.NodeState
 }
 var file_storage_proto_depIdxs = []int32{
@@ -1270,7 +1259,7 @@ var file_storage_proto_depIdxs = []int32{
 	22, // 12: shotfs.v1.StoredQueuedDeletion.deletion:type_name -> shotfs.v1.ChunkDeletion
 	14, // 13: shotfs.v1.StoredLocalState.garbage_cursors:type_name -> shotfs.v1.StoredLocalState.GarbageCursorsEntry
 	15, // 14: shotfs.v1.StoredLocalState.deletion_cursors:type_name -> shotfs.v1.StoredLocalState.DeletionCursorsEntry
-	23, // 15: shotfs.v1.StoredLocalState.install_position:type_name -> shotfs.v1.InstallPosition
+	23, // 15: shotfs.v1.StoredLocalState.install_progress:type_name -> shotfs.v1.InstallProgress
 	24, // 16: shotfs.v1.StoredSite.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type

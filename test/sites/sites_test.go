@@ -2,8 +2,14 @@
 package sites
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -83,6 +89,44 @@ func TestLostSiteIsRetiredAndReplaced(t *testing.T) {
 	require.NoError(t, cluster.Start(t.Context(), "syd"))
 	requireFrame(t, cluster, "syd", frame)
 	requireFrame(t, cluster, "van", saveFrame(t, cluster, "syd"))
+}
+
+func TestNewSiteResumesItsCopyAtAnotherNodeOfTheSource(t *testing.T) {
+	const attributeCount, attributeSize = 64, 60 << 10
+	topology := devcluster.NewUniformTopology(harness.DefaultRoundTrip, "lon")
+	topology.Bandwidth = 1 << 20
+	cluster, ctx := harness.StartCluster(t, devcluster.Options{Topology: topology}), t.Context()
+	for index := range attributeCount {
+		path := cluster.GetPath("lon", strconv.Itoa(index))
+		require.NoError(t, os.Mkdir(path, 0o755))
+		require.NoError(t, syscall.Setxattr(path, "user.padding", coretest.GenerateData(attributeSize), 0))
+	}
+	require.NoError(t, cluster.AddSite(ctx, "syd", harness.DefaultRoundTrip))
+	addition := cluster.NewCommand(t, "site", "add", "syd")
+	require.NoError(t, addition.Start())
+	harness.WaitUntil(t, func() error {
+		status, err := cluster.GetStatus(ctx)
+		for _, link := range status.Links {
+			if link.To == "syd" && link.Bytes > attributeCount*attributeSize/8 {
+				return nil
+			}
+		}
+		return cmp.Or(err, errors.New("the copy has not started"))
+	})
+	leader, err := cluster.FindLeader(ctx, "lon")
+	require.NoError(t, err)
+	exporter := slices.DeleteFunc([]string{"lon-meta-1", "lon-meta-2"}, func(name string) bool { return name == leader })[0]
+	require.NoError(t, cluster.Kill(ctx, exporter))
+	require.NoError(t, addition.Wait())
+
+	var log strings.Builder
+	for _, process := range cluster.ListProcesses() {
+		log.WriteString(process.ReadLogTail(1000))
+	}
+	require.Contains(t, log.String(), "continues at its next node")
+	require.NotContains(t, log.String(), "starts again")
+	require.NoError(t, cluster.Start(ctx, "syd"))
+	require.DirExists(t, cluster.GetPath("syd", strconv.Itoa(attributeCount-1)))
 }
 
 func TestSiteRestoredFromBackupRecoversItsLaterSaves(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -48,9 +47,7 @@ func (t *Tree) encodeChunk(encoder *namespace.BulkEncoder, rank uint64) (key, va
 
 // WriteTables writes the tree as sorted tables with disjoint key ranges, on all processors, and returns their paths.
 func (t *Tree) WriteTables(ctx context.Context, directory string) (paths []string, err error) {
-	options := consensus.NewStateOptions(vfs.Default, slog.Default())
-	options.EnsureDefaults()
-	writerOptions := options.MakeWriterOptions(len(options.Levels)-1, options.FormatMajorVersion.MaxTableFormat())
+	writerOptions := consensus.NewTableOptions()
 	writers, ctx := errgroup.WithContext(ctx)
 	writers.SetLimit(runtime.GOMAXPROCS(0))
 	writeRange := func(encode encodeFunc, pairCount uint64) {

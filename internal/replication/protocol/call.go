@@ -133,17 +133,15 @@ func (e *Engine) receiveRequest(envelope *pb.Envelope) {
 		}
 		response.Error, response.Vector, response.FencedSites = core.EncodeError(err), e.state.applied, uint64(e.state.fenced)
 		response.HeadHash, _ = e.readHash(e.Site, e.state.applied.Get(e.Site)) // Without it the source retries.
-		if response.GetStatePage() == nil {                                    // A page is too large to retain; its caller repeats the call.
-			served.response = response
-		}
+		served.response = response
 		e.sendResponse(source, request, response)
 	})
 }
 
 func (e *Engine) sendResponse(site core.SiteID, request *pb.PeerRequest, response *pb.PeerResponse) {
 	envelope := &pb.Envelope{Body: &pb.Envelope_Response{Response: response}}
-	if request.GetFetchAfter() != nil || request.GetStatePageQuery() != nil {
-		envelope.Channel = bulkChannel + request.GetStatePageQuery().GetPageIndex()%bulkChannelCount
+	if request.GetFetchAfter() != nil {
+		envelope.Channel = bulkChannel
 	}
 	e.sendEnvelope(site, envelope)
 }
@@ -166,8 +164,8 @@ func (t *task) serveRequest(source core.SiteID, request *pb.PeerRequest, respons
 		err = t.servePositionQuery(source, body.PositionQuery)
 	case *pb.PeerRequest_FetchAfter:
 		err = t.serveFetch(source, body.FetchAfter)
-	case *pb.PeerRequest_StatePageQuery:
-		response.StatePage, err = t.exportStatePage(source, body.StatePageQuery)
+	case *pb.PeerRequest_ExportId:
+		response.Export, err = t.exportState(source, body.ExportId)
 	default:
 		err = core.Errorf(core.KindUnsupported, "site %s does not know the type of the request", t.getSiteName(t.Site))
 	}

@@ -35,8 +35,11 @@ type Environment interface {
 	Propose(command *pb.Command, done func(*namespace.Result, error))
 	// View calls read with the applied state.
 	View(read func(*namespace.View) error) error
-	// OpenSnapshot returns the applied state, which stays valid until release is called.
-	OpenSnapshot() (view *namespace.View, release func(), err error)
+	// ListSplitKeys returns ascending keys that divide the state into at most rangeCount ranges of similar size.
+	ListSplitKeys(rangeCount int) ([][]byte, error)
+	// CopyState commits every page that the installation in progress lacks, reading them from
+	// any node of source. The caller of the Engine's methods later calls done.
+	CopyState(source core.SiteID, sourceLeader string, done func(error)) (cancel func())
 	// GetTime returns the wall-clock time. It stamps commands; no timeout depends on it.
 	GetTime() time.Time
 	// GetPinReport returns the superseded versions that clients hold as of the vector.
@@ -85,7 +88,6 @@ type Engine struct {
 	heldObjects     map[core.InodeID]struct{}
 	borrowedScanDue bool
 
-	exports  map[core.SiteID]*stateExport
 	recovery recoveryState
 }
 
@@ -98,7 +100,6 @@ func NewEngine(options Options) (*Engine, error) {
 		pendingCalls:    map[uint64]*pendingCall{},
 		servedRequests:  map[requestKey]*servedRequest{},
 		heldObjects:     map[core.InodeID]struct{}{},
-		exports:         map[core.SiteID]*stateExport{},
 	}
 	if err := e.loadState(); err != nil {
 		return nil, err
@@ -126,7 +127,6 @@ func (e *Engine) Advance(uptime time.Duration) error {
 		}
 		e.startFetches()
 		e.expireServedRequests()
-		e.expireExports()
 	}
 	e.resumeTasks()
 	e.proposeBatch()
@@ -175,8 +175,4 @@ func (e *Engine) Close() {
 		e.tasks = e.tasks[1:]
 		stopped.stop()
 	}
-	for _, export := range e.exports {
-		export.release()
-	}
-	clear(e.exports)
 }

@@ -11,9 +11,8 @@ import (
 const (
 	// maxHopCount ends a routing loop while sites disagree about the links.
 	maxHopCount = 6
-	// Large transfers use their own channels, so that commits and heartbeats do not queue behind them.
-	bulkChannel      = 1
-	bulkChannelCount = 4
+	// Large transfers use their own channel, so that commits and heartbeats do not queue behind them.
+	bulkChannel = 1
 )
 
 // computeRoutes chooses for each site the route with the fewest hops, and of those
@@ -93,7 +92,7 @@ func copyForRelay(envelope *pb.Envelope, destination core.SiteID) *pb.Envelope {
 		Destination: uint32(destination),
 		Incarnation: envelope.GetIncarnation(),
 		HopCount:    envelope.GetHopCount() + 1,
-		Channel:     min(envelope.GetChannel(), bulkChannelCount),
+		Channel:     min(envelope.GetChannel(), bulkChannel),
 		Body:        envelope.GetBody(),
 	}
 }

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"cmp"
-	"maps"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -11,32 +10,11 @@ import (
 )
 
 const (
-	// statePageSize bounds how long reading one page delays the source's stream.
-	statePageSize = 256 << 10
-	// stateWindowLength is the number of pages that a state transfer moves per round trip.
-	stateWindowLength = 64
-	// maxUncommittedPageCount is the number of pages in the Raft pipeline.
-	maxUncommittedPageCount = 16
-	// exportTimeout is the longest interruption after which a state transfer resumes.
-	exportTimeout = time.Minute
+	// stateRangeCount is far above the number of ranges in transit, so that they end at about the same time.
+	stateRangeCount = 1024
+	// exportRenewalInterval is well below the time for which a source retains a snapshot.
+	exportRenewalInterval = time.Minute
 )
-
-// stateExport is a snapshot that another site is copying.
-type stateExport struct {
-	id        uint64
-	view      *namespace.View
-	release   func()
-	expiry    time.Duration
-	afterKeys [][]byte // By page index: the key that precedes the page.
-	complete  bool     // afterKeys has every page.
-}
-
-// pageFetch is a page in transit. Its result is set once task has finished.
-type pageFetch struct {
-	task *task
-	page *pb.InstallCommand
-	err  error
-}
 
 // chooseStateSource returns the serving site with the most of the own stream, and of those the nearest; or zero.
 func (e *Engine) chooseStateSource() core.SiteID {
@@ -47,11 +25,16 @@ func (e *Engine) chooseStateSource() core.SiteID {
 			continue
 		}
 		position, bestPosition := p.applied.Get(e.Site), e.peers[best].applied.Get(e.Site)
-		if best == 0 || position > bestPosition || position == bestPosition && p.roundTrip < e.peers[best].roundTrip {
+		if best == 0 || position > bestPosition || position == bestPosition && p.isNearerThan(&e.peers[best]) {
 			best = site
 		}
 	}
 	return best
+}
+
+// isNearerThan puts a direct link first, because pages are not relayed.
+func (p *peer) isNearerThan(other *peer) bool {
+	return cmp.Or(cmp.Compare(min(p.relay, 1), min(other.relay, 1)), cmp.Compare(p.roundTrip, other.roundTrip)) < 0
 }
 
 // isMembershipDurable reports whether a second site knows, like source, that this site is a member.
@@ -98,113 +81,65 @@ func (t *task) installState() error {
 
 // resumeOrStartCopy continues an interrupted copy, an earlier leader's too, if its source still has the snapshot.
 func (t *task) resumeOrStartCopy(source core.SiteID, required core.Vector) error {
-	last, err := namespace.ReadView(t.Environment.View, (*namespace.View).GetInstallPosition)
+	progress, err := namespace.ReadView(t.Environment.View, (*namespace.View).GetInstallProgress)
 	if err != nil {
 		return err
 	}
-	if last != nil {
-		if err = t.copyStatePages(core.SiteID(last.GetSource()), nil, last.GetExportId(), last.GetPageIndex()+1); err == nil {
-			return nil
+	if progress != nil {
+		if err = t.finishCopy(progress); err == nil || t.stopped {
+			return err
 		}
-		t.Logger.Warn("cannot resume the copy of a peer's state, so it starts again", "page_index", last.GetPageIndex(), "error", err)
+		t.Logger.Warn("cannot resume the copy of a peer's state, so it starts again", "missing_range_count", len(progress.GetMissingRanges()), "error", err)
 	}
-	t.lastRequestID++
-	return t.copyStatePages(source, required, t.Incarnation+t.lastRequestID, 0)
-}
-
-// copyStatePages commits each page, from firstIndex on, while the following ones are in transit.
-func (t *task) copyStatePages(source core.SiteID, required core.Vector, exportID uint64, firstIndex uint32) error {
-	var commits []func() (*namespace.Result, error)
-	var window []*pageFetch
-	defer func() {
-		for _, fetch := range window {
-			fetch.task.cancel()
-		}
-	}()
-	// The first page travels alone, because its query opens the snapshot.
-	for nextIndex, windowLength := firstIndex, 1; ; windowLength = stateWindowLength {
-		for ; len(window) < windowLength; nextIndex++ {
-			fetch, query := &pageFetch{}, &pb.StatePageQuery{ExportId: exportID, PageIndex: nextIndex}
-			fetch.task = t.startTask(noDeadline, func(t *task) { fetch.page, fetch.err = t.fetchStatePage(source, required, query) })
-			window = append(window, fetch)
-		}
-		oldest := window[0]
-		if err := t.waitUntil(func() bool { return oldest.task.finished }); err != nil || oldest.err != nil {
-			return cmp.Or(err, oldest.err)
-		}
-		window, t.recovery.installing = window[1:], true
-		commits = append(commits, t.startCommand(&pb.Command{Step: &pb.Command_Install{Install: oldest.page}}))
-		for ; len(commits) > maxUncommittedPageCount || len(commits) > 0 && oldest.page.GetLast(); commits = commits[1:] {
-			if _, err := commits[0](); err != nil {
-				return err
-			}
-		}
-		if oldest.page.GetLast() {
-			return nil
-		}
-	}
-}
-
-// fetchStatePage retries a page after the first for as long as the source keeps the snapshot.
-func (t *task) fetchStatePage(source core.SiteID, required core.Vector, query *pb.StatePageQuery) (*pb.InstallCommand, error) {
-	for end := t.uptime + exportTimeout; ; {
-		response, err := t.callSite(source, &pb.PeerRequest{Vector: required, Body: &pb.PeerRequest_StatePageQuery{StatePageQuery: query}})
-		err = cmp.Or(err, core.DecodeError(response.GetError()))
-		isFinal := err == nil || core.GetKind(err) == core.KindCursorExpired || query.GetPageIndex() == 0
-		if isFinal || t.uptime >= end || t.state.fenced.contains(source) || t.sleep(retryInterval) != nil {
-			return response.GetStatePage(), err
-		}
-	}
-}
-
-// exportStatePage waits until the previous page has been exported, which determines where this one starts.
-func (t *task) exportStatePage(site core.SiteID, query *pb.StatePageQuery) (*pb.InstallCommand, error) {
-	index := int(query.GetPageIndex())
-	isOpen := func() bool { return t.exports[site] != nil && t.exports[site].id == query.GetExportId() }
-	if index == 0 && !isOpen() && !t.isRecovering() && t.state.members.contains(site) {
-		if err := t.openExport(site, query.GetExportId()); err != nil {
-			return nil, err
-		}
-	}
-	export := t.exports[site]
-	if err := t.waitUntil(func() bool { return !isOpen() || export.complete || index < len(export.afterKeys) }); err != nil {
-		return nil, err
-	}
-	if !isOpen() || index >= len(export.afterKeys) {
-		return nil, core.Errorf(core.KindCursorExpired, "site %s has no page %d of a snapshot for site %s", t.getSiteName(t.Site), index, t.getSiteName(site))
-	}
-	export.expiry = t.uptime + exportTimeout
-	pairs, isLast, err := export.view.ExportState(export.afterKeys[index], statePageSize, site)
-	if err != nil {
-		return nil, err
-	}
-	if isLast {
-		export.complete = true
-	} else if index+1 == len(export.afterKeys) {
-		export.afterKeys = append(export.afterKeys, pairs[len(pairs)-1].GetKey())
-	}
-	position := &pb.InstallPosition{Source: uint32(t.Site), ExportId: export.id, PageIndex: query.GetPageIndex()}
-	return &pb.InstallCommand{First: index == 0, Pairs: pairs, Last: isLast, Position: position}, nil
-}
-
-// openExport replaces any earlier export to site.
-func (e *Engine) openExport(site core.SiteID, id uint64) error {
-	view, release, err := e.Environment.OpenSnapshot()
-	if err != nil {
+	response, err := t.callSite(source, &pb.PeerRequest{Vector: required, Body: &pb.PeerRequest_ExportId{}})
+	if err := cmp.Or(err, core.DecodeError(response.GetError())); err != nil {
 		return err
 	}
-	if previous := e.exports[site]; previous != nil {
-		previous.release()
+	t.recovery.installing = true
+	if err := t.commitInstallCommand(&pb.InstallCommand{Step: &pb.InstallCommand_Begin{Begin: response.GetExport()}}); err != nil {
+		return err
 	}
-	e.exports[site] = &stateExport{id: id, view: view, release: release, afterKeys: [][]byte{nil}}
-	return nil
+	return t.finishCopy(response.GetExport())
 }
 
-func (e *Engine) expireExports() {
-	maps.DeleteFunc(e.exports, func(_ core.SiteID, export *stateExport) bool {
-		if export.expiry <= e.uptime {
-			export.release()
+func (t *task) commitInstallCommand(install *pb.InstallCommand) error {
+	_, err := t.commitCommand(&pb.Command{Step: &pb.Command_Install{Install: install}})
+	return err
+}
+
+// finishCopy renews the source's snapshot until the Environment has committed every page.
+func (t *task) finishCopy(progress *pb.InstallProgress) error {
+	source, isFinished := core.SiteID(progress.GetSource()), false
+	var copyError error
+	cancel := t.Environment.CopyState(source, t.peers[source].heartbeat.GetLeader(), func(err error) { isFinished, copyError = true, err })
+	defer cancel()
+	renewal := t.startTask(noDeadline, func(t *task) {
+		for t.sleep(exportRenewalInterval) == nil {
+			// If every renewal fails, the copy reports that the snapshot has expired.
+			_, _ = t.callSite(source, &pb.PeerRequest{Body: &pb.PeerRequest_ExportId{ExportId: progress.GetExportId()}})
 		}
-		return export.expiry <= e.uptime
 	})
+	defer renewal.cancel()
+	if err := t.waitUntil(func() bool { return isFinished || t.state.fenced.contains(source) }); err != nil || copyError != nil {
+		return cmp.Or(err, copyError)
+	}
+	if t.state.fenced.contains(source) {
+		return t.newUnreachableError(source)
+	}
+	return t.commitInstallCommand(&pb.InstallCommand{Step: &pb.InstallCommand_End{End: true}})
+}
+
+// exportState renews the snapshot exportID of recipient. For zero it replaces that snapshot, and describes the new one.
+func (t *task) exportState(recipient core.SiteID, exportID uint64) (*pb.InstallProgress, error) {
+	if t.isRecovering() || !t.state.members.contains(recipient) {
+		return nil, core.Errorf(core.KindCursorExpired, "site %s has no snapshot for site %s", t.getSiteName(t.Site), t.getSiteName(recipient))
+	}
+	// This site chooses the ID, because a request that two leaders execute gives two snapshots.
+	t.lastRequestID++
+	export := &pb.ExportCommand{Recipient: uint32(recipient), ExportId: cmp.Or(exportID, t.Incarnation+t.lastRequestID), Renewal: exportID != 0}
+	if _, err := t.commitCommand(&pb.Command{Step: &pb.Command_Export{Export: export}}); err != nil || export.GetRenewal() {
+		return nil, err
+	}
+	splitKeys, err := t.Environment.ListSplitKeys(stateRangeCount)
+	return namespace.NewInstallProgress(t.Site, export.GetExportId(), splitKeys), err
 }
