@@ -128,16 +128,15 @@ func RunTexturesWorker(ctx context.Context, target Target, endpoint *transport.E
 	if err != nil {
 		return nil, err
 	}
-	result := &TexturesResult{Options: options}
-	if result.LinksBefore, err = readInboundLinks(ctx, endpoint, site.ID); err != nil {
-		return nil, err
-	}
+	beforeStart, cancel := context.WithDeadline(ctx, worker.StartTime)
+	defer cancel()
+	result := &TexturesResult{Options: options, LinksBefore: readInboundLinks(beforeStart, endpoint, site.ID)}
 	if err := sleepUntil(ctx, worker.StartTime); err != nil {
 		return nil, err
 	}
 	result.runReaders(ctx, target.getSite(worker.Site).Directories, worker)
-	result.LinksAfter, err = readInboundLinks(ctx, endpoint, site.ID)
-	return result, err
+	result.LinksAfter = readInboundLinks(ctx, endpoint, site.ID)
+	return result, ctx.Err()
 }
 
 func (r *TexturesResult) runReaders(ctx context.Context, clientDirectories []string, worker Worker) {
@@ -170,37 +169,38 @@ func (r *TexturesResult) runReaders(ctx context.Context, clientDirectories []str
 	}
 }
 
-// linkCounter is the state of the link from one site to the reading site.
+// linkCounter is what one volume has sent over the link from its site to the reading site.
 type linkCounter struct {
+	Site      core.SiteID `json:"site"`
 	Bandwidth config.Rate `json:"bandwidth_bytes_per_second"`
 	SentBytes uint64      `json:"sent_bytes"`
+	IsUnknown bool        `json:"is_unknown,omitempty"` // The volume did not answer.
 }
 
-// readInboundLinks asks the senders, whose counters survive the loss of a volume of the reading site.
-func readInboundLinks(ctx context.Context, endpoint *transport.Endpoint, reader core.SiteID) (map[string]linkCounter, error) {
-	counters := map[string]linkCounter{}
+// readInboundLinks returns the counter of each volume of the other sites, by name.
+// It asks the senders, whose counters survive the loss of a volume of the reading site.
+func readInboundLinks(ctx context.Context, endpoint *transport.Endpoint, reader core.SiteID) map[string]linkCounter {
+	var senders []config.Node
 	for _, site := range endpoint.Config().Sites {
-		if site.ID == reader {
-			continue
+		if site.ID != reader {
+			senders = append(senders, endpoint.Config().ListNodes(site.ID, config.RoleVolume)...)
 		}
-		statuses, err := readVolumeStatuses(ctx, endpoint, endpoint.Config().ListNodes(site.ID, config.RoleVolume))
-		if err != nil {
-			return nil, err
-		}
-		counter := linkCounter{Bandwidth: endpoint.Config().GetLink(site.ID.Location(), reader.Location()).Bandwidth}
-		for _, status := range statuses {
-			for _, link := range status.GetLinks() {
-				if core.Location(link.GetLocation()) == reader.Location() {
-					counter.SentBytes += link.GetSentBytes()
-				}
+	}
+	statuses, _ := readVolumeStatuses(ctx, endpoint, senders) // The report names the volumes that did not answer.
+	counters := map[string]linkCounter{}
+	for index, node := range senders {
+		counter := linkCounter{Site: node.Site, Bandwidth: endpoint.Config().GetLink(node.Site.Location(), reader.Location()).Bandwidth, IsUnknown: statuses[index] == nil}
+		for _, link := range statuses[index].GetLinks() {
+			if core.Location(link.GetLocation()) == reader.Location() {
+				counter.SentBytes = link.GetSentBytes()
 			}
 		}
-		counters[site.Name] = counter
+		counters[node.Name] = counter
 	}
-	return counters, nil
+	return counters
 }
 
-// readVolumeStatuses returns the status of each of nodes, or an error if any does not answer.
+// readVolumeStatuses returns the status of each of nodes. If one does not answer, its status is nil and the error is set.
 func readVolumeStatuses(ctx context.Context, endpoint *transport.Endpoint, nodes []config.Node) ([]*pb.VolumeStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, core.RemoteTimeout)
 	defer cancel()

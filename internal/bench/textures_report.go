@@ -3,10 +3,14 @@ package bench
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
 )
 
 func init() { registerMerger("textures", mergeTexturesResults) }
@@ -31,6 +35,8 @@ type TexturesReport struct {
 	UniqueBytes  int64           `json:"unique_bytes"`
 	ClientBytes  int64           `json:"client_bytes"`
 	WANBytes     int64           `json:"wan_bytes"` // From other sites; the bucket is not counted.
+	// UncountedVolumes were down before or after the run, or restarted, so WANBytes lacks what they sent.
+	UncountedVolumes []string `json:"uncounted_volumes,omitempty"`
 	// WANFloorSeconds is the time that the links which carried bytes need for UniqueBytes.
 	WANFloorSeconds float64 `json:"wan_floor_seconds"`
 	// LANFloorSeconds is the time that the busiest machine needs to receive its clients' bytes.
@@ -52,19 +58,37 @@ func mergeTexturesResults(results []*TexturesResult) (*TexturesReport, error) {
 		report.LANFloorSeconds = max(report.LANFloorSeconds, float64(result.ClientBytes)/float64(report.Options.LANBandwidth))
 	}
 	report.ReaderEnd, report.UniqueBytes = readerEnd.buildSummary(), int64(tiles.Count())*tileSize
+	report.countWANBytes(results)
+	return report, nil
+}
+
+// countWANBytes sums the growth of each sender's counter from its earliest to its latest reading.
+func (r *TexturesReport) countWANBytes(results []*TexturesResult) {
 	var bandwidth config.Rate
-	for site, link := range results[0].LinksBefore {
-		first, last := link.SentBytes, link.SentBytes
+	hasSent := map[core.SiteID]bool{}
+	for _, volume := range slices.Sorted(maps.Keys(results[0].LinksBefore)) {
+		var before, after []uint64
 		for _, result := range results {
-			first, last = min(first, result.LinksBefore[site].SentBytes), max(last, result.LinksAfter[site].SentBytes)
+			before, after = result.LinksBefore[volume].appendReading(before), result.LinksAfter[volume].appendReading(after)
 		}
-		if last > first {
-			report.WANBytes += int64(last - first)
+		if len(before) == 0 || len(after) == 0 || slices.Max(after) < slices.Min(before) {
+			r.UncountedVolumes = append(r.UncountedVolumes, volume)
+			continue
+		}
+		sentBytes, link := slices.Max(after)-slices.Min(before), results[0].LinksBefore[volume]
+		if r.WANBytes += int64(sentBytes); sentBytes > 0 && !hasSent[link.Site] {
+			hasSent[link.Site] = true
 			bandwidth += link.Bandwidth
-			report.WANFloorSeconds = float64(report.UniqueBytes) / float64(bandwidth)
+			r.WANFloorSeconds = float64(r.UniqueBytes) / float64(bandwidth)
 		}
 	}
-	return report, nil
+}
+
+func (c linkCounter) appendReading(readings []uint64) []uint64 {
+	if c.IsUnknown {
+		return readings
+	}
+	return append(readings, c.SentBytes)
 }
 
 func (r *TexturesReport) listRows() []latencyRow { return []latencyRow{{"reader", r.ReaderEnd}} }
@@ -78,6 +102,9 @@ func (r *TexturesReport) WriteText(writer io.Writer) {
 		r.Options.ReaderCount, r.ClientCount, r.MachineCount, float64(r.UniqueBytes)/1e6, float64(r.ClientBytes)/1e6)
 	writeLatencyTable(writer, r.listRows())
 	fmt.Fprintf(writer, "\nWAN bytes: %.3f x unique bytes\n", float64(r.WANBytes)/float64(r.UniqueBytes))
+	if len(r.UncountedVolumes) > 0 {
+		fmt.Fprintf(writer, "Not counted, because they were down or restarted: %s\n", strings.Join(r.UncountedVolumes, ", "))
+	}
 	fmt.Fprintf(writer, "Last reader: %.2f x the larger floor (WAN %.1f s; one machine at %v %.1f s)\n",
 		r.ReaderEnd.MaxMilliseconds/1000/max(r.WANFloorSeconds, r.LANFloorSeconds), r.WANFloorSeconds, r.Options.LANBandwidth, r.LANFloorSeconds)
 }

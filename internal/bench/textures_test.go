@@ -23,8 +23,8 @@ func TestTexturesReportMergesTheWorkersTilesAndLinkCounters(t *testing.T) {
 	for index := range results {
 		result := &TexturesResult{
 			Options:     options,
-			LinksBefore: map[string]linkCounter{"lon": {Bandwidth: tileSize, SentBytes: uint64(10 + index)}, "idle": {Bandwidth: tileSize}},
-			LinksAfter:  map[string]linkCounter{"lon": {SentBytes: uint64(100 + index)}},
+			LinksBefore: map[string]linkCounter{"lon": {Bandwidth: tileSize, SentBytes: uint64(10 + index)}, "idle": {Site: 2, Bandwidth: tileSize}, "down": {SentBytes: 5}},
+			LinksAfter:  map[string]linkCounter{"lon": {SentBytes: uint64(100 + index)}, "down": {IsUnknown: true}},
 		}
 		result.runReaders(t.Context(), site.Directories[:1], Worker{Index: index, Count: len(results), StartTime: time.Now()})
 		encoded, err := json.Marshal(result)
@@ -36,6 +36,7 @@ func TestTexturesReportMergesTheWorkersTilesAndLinkCounters(t *testing.T) {
 	require.NoError(t, report.CheckResults())
 	require.Equal(t, options.ReaderCount, report.ReaderEnd.Count)
 	require.Equal(t, []int64{12 * tileSize, 24 * tileSize, 91}, []int64{report.UniqueBytes, report.ClientBytes, report.WANBytes})
+	require.Equal(t, []string{"down"}, report.UncountedVolumes)
 	require.InDelta(t, 12, report.WANFloorSeconds, 0.001)
 }
 

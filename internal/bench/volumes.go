@@ -90,8 +90,15 @@ func RunVolumesWorker(ctx context.Context, target Target, endpoint *transport.En
 	if options.SpareVolume == "" || worker.Index > 0 {
 		return report, measureThroughput()
 	}
-	report.Membership, err = measureMembership(ctx, endpoint, site.ID, options.SpareVolume, measureThroughput, killSpare)
-	return report, err
+	spare, err := drainSpareVolume(ctx, endpoint, site.ID, options.SpareVolume)
+	if err != nil {
+		return nil, err
+	}
+	if err := measureThroughput(); err != nil {
+		return nil, err
+	}
+	report.Membership = spare.measureMembership(ctx, uint64(worker.Count*options.FrameCount)*uint64(options.FrameSize), killSpare)
+	return report, nil
 }
 
 func (r *VolumesReport) measureThroughput(ctx context.Context, site Site, worker Worker) error {
@@ -159,8 +166,13 @@ func mergeVolumesReports(reports []*VolumesReport) (*VolumesReport, error) {
 	return merged, nil
 }
 
-// CheckResults implements Report. A worker with a wrong read or an error has no result.
-func (*VolumesReport) CheckResults() error { return nil }
+// CheckResults implements Report. A worker with a wrong read or a failed save has no result.
+func (r *VolumesReport) CheckResults() error {
+	if r.Membership != nil && r.Membership.Error != "" {
+		return fmt.Errorf("the spare volume was not added and repaired: %s", r.Membership.Error)
+	}
+	return nil
+}
 
 // WriteText implements Report.
 func (r *VolumesReport) WriteText(writer io.Writer) {
@@ -171,7 +183,7 @@ func (r *VolumesReport) WriteText(writer io.Writer) {
 	}
 	writeRow("save", megabytes, r.SaveSeconds)
 	writeRow("read", megabytes, r.ReadSeconds)
-	if m := r.Membership; m != nil {
+	if m := r.Membership; m != nil && m.Error == "" {
 		writeRow("add a volume", float64(m.MovedBytes)/1e6, m.AddSeconds)
 		writeRow("repair its loss", float64(m.MovedBytes)/1e6, m.RepairSeconds)
 		fmt.Fprintf(writer, "\nThe added volume received %.0f MB, %.2f x its share; the others received %d bytes\n",

@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	// settleDuration is how long the stored bytes must be constant for rebalancing to count as finished.
-	settleDuration     = 5 * time.Second
+	// settleDuration is how long the expected bytes must be stored for rebalancing to count as finished.
+	settleDuration = 2 * time.Second
+	// stallTimeout is how long other amounts may stay constant.
+	stallTimeout       = time.Minute
 	statusPollInterval = 100 * time.Millisecond
 )
 
@@ -33,6 +35,7 @@ type MembershipReport struct {
 	OtherMovedBytes uint64  `json:"other_moved_bytes"` // The growth of the other volumes between polls.
 	AddSeconds      float64 `json:"add_seconds"`
 	RepairSeconds   float64 `json:"repair_seconds"`
+	Error           string  `json:"error,omitempty"`
 }
 
 // spareVolume is a running volume whose state in the namespace the workload changes.
@@ -40,65 +43,72 @@ type spareVolume struct {
 	nodes    []config.Node // All volumes of its site.
 	index    int
 	endpoint *transport.Endpoint
-	meta     *metaclient.Client
+	// initialBytes is what the volumes stored before the workload.
+	initialBytes uint64
 }
 
-// measureMembership calls fillSite without the volume called name, adds that volume,
-// calls killSpare, and removes the volume as `node remove --force` does.
-func measureMembership(ctx context.Context, endpoint *transport.Endpoint, site core.SiteID, name string, fillSite, killSpare func() error) (*MembershipReport, error) {
-	nodes := endpoint.Config().ListNodes(site, config.RoleVolume)
-	statuses, err := readVolumeStatuses(ctx, endpoint, nodes)
+// drainSpareVolume keeps new chunks off the volume called name.
+func drainSpareVolume(ctx context.Context, endpoint *transport.Endpoint, site core.SiteID, name string) (spareVolume, error) {
+	spare := spareVolume{nodes: endpoint.Config().ListNodes(site, config.RoleVolume), endpoint: endpoint}
+	stored, err := spare.readStoredBytes(ctx, spare.nodes)
 	if err != nil {
-		return nil, err
+		return spare, err
 	}
-	index := slices.IndexFunc(nodes, func(node config.Node) bool { return strings.EqualFold(node.Name, name) })
-	if index < 0 || len(nodes) < 3 || statuses[index].GetChunkCount() > 0 {
-		return nil, core.Errorf(core.KindInvalid, "the spare %q must be an empty volume of the site, beside two others", name)
+	spare.index = slices.IndexFunc(spare.nodes, func(node config.Node) bool { return strings.EqualFold(node.Name, name) })
+	if spare.index < 0 || len(spare.nodes) < 3 || stored[spare.index] > 0 {
+		return spare, core.Errorf(core.KindInvalid, "the spare %q must be an empty volume of the site, beside two others", name)
 	}
-	spare := spareVolume{nodes, index, endpoint, metaclient.New(endpoint, site, metaclient.Options{})}
-	defer spare.meta.Close()
-	if err := spare.setState(ctx, pb.NodeState_NODE_STATE_DRAINING); err != nil {
-		return nil, err
-	}
-	if err := fillSite(); err != nil {
-		return nil, err
-	}
+	spare.initialBytes = stored.getTotal()
+	return spare, spare.setState(ctx, pb.NodeState_NODE_STATE_DRAINING)
+}
+
+// measureMembership adds the volume to a site that has saved savedBytes since
+// drainSpareVolume, calls killSpare, and removes the volume as `node remove --force` does.
+func (v spareVolume) measureMembership(ctx context.Context, savedBytes uint64, killSpare func() error) *MembershipReport {
 	report := &MembershipReport{}
-	if err := spare.measureAddition(ctx, report); err != nil {
-		return nil, err
+	err := v.measureAddition(ctx, report, v.initialBytes+core.SiteCopyCount*savedBytes)
+	if err == nil {
+		err = killSpare()
 	}
-	if err := killSpare(); err != nil {
-		return nil, err
+	if err == nil {
+		err = v.measureRepair(ctx, report)
 	}
-	return report, spare.measureRepair(ctx, report)
+	if err != nil {
+		report.Error = err.Error()
+	}
+	return report
 }
 
 func (v spareVolume) setState(ctx context.Context, state pb.NodeState) error {
-	operation := &pb.Mutation_SetNodeState{SetNodeState: &pb.SetNodeState{Node: v.nodes[v.index].Name, State: state}}
-	_, err := v.meta.Mutate(ctx, &pb.Mutation{Operation: operation})
+	node := v.nodes[v.index]
+	meta := metaclient.New(v.endpoint, node.Site, metaclient.Options{})
+	defer meta.Close()
+	_, err := meta.Mutate(ctx, &pb.Mutation{Operation: &pb.Mutation_SetNodeState{SetNodeState: &pb.SetNodeState{Node: node.Name, State: state}}})
 	return err
 }
 
-func (v spareVolume) measureAddition(ctx context.Context, report *MembershipReport) error {
-	var previous []uint64
-	var initialTotal uint64 // It includes the surplus copies of hedged saves, which rebalancing deletes.
-	if _, err := v.waitForStoredBytes(ctx, v.nodes, func(storedBytes []uint64, total uint64) bool {
-		previous, initialTotal = storedBytes, total
-		return storedBytes[v.index] == 0
+// measureAddition ends once at most expectedBytes are stored. Until then there are
+// surplus copies, of hedged saves or of moves, which no repair would restore.
+func (v spareVolume) measureAddition(ctx context.Context, report *MembershipReport, expectedBytes uint64) error {
+	readStored := func() (storedBytes, error) { return v.readStoredBytes(ctx, v.nodes) }
+	var previous storedBytes
+	if _, err := waitForStoredBytes(ctx, readStored, func(stored storedBytes) bool {
+		previous = stored
+		return stored[v.index] == 0
 	}); err != nil {
 		return err
 	}
 	if err := v.setState(ctx, pb.NodeState_NODE_STATE_ACTIVE); err != nil {
 		return err
 	}
-	duration, err := v.waitForStoredBytes(ctx, v.nodes, func(storedBytes []uint64, total uint64) bool {
-		for index, byteCount := range storedBytes {
+	duration, err := waitForStoredBytes(ctx, readStored, func(stored storedBytes) bool {
+		for index, byteCount := range stored {
 			if index != v.index && byteCount > previous[index] {
 				report.OtherMovedBytes += byteCount - previous[index]
 			}
 		}
-		previous, report.MovedBytes, report.StoredBytes = storedBytes, storedBytes[v.index], total
-		return report.MovedBytes > 0 && total <= initialTotal
+		previous, report.MovedBytes, report.StoredBytes = stored, stored[v.index], stored.getTotal()
+		return report.MovedBytes > 0 && report.StoredBytes <= expectedBytes
 	})
 	report.AddSeconds = duration.Seconds()
 	return err
@@ -117,33 +127,45 @@ func (v spareVolume) measureRepair(ctx context.Context, report *MembershipReport
 		return err
 	}
 	others := slices.Delete(slices.Clone(v.nodes), v.index, v.index+1)
-	duration, err := v.waitForStoredBytes(ctx, others, func(_ []uint64, total uint64) bool { return total >= report.StoredBytes })
+	readStored := func() (storedBytes, error) { return v.readStoredBytes(ctx, others) }
+	duration, err := waitForStoredBytes(ctx, readStored, func(stored storedBytes) bool { return stored.getTotal() >= report.StoredBytes })
 	report.RepairSeconds = duration.Seconds()
 	return err
 }
 
-// waitForStoredBytes polls nodes until isComplete accepts their stored bytes and
-// those have settled. It returns the time from the call to the last change.
-func (v spareVolume) waitForStoredBytes(ctx context.Context, nodes []config.Node, isComplete func(storedBytes []uint64, total uint64) bool) (time.Duration, error) {
+// storedBytes has the size of the durable copies of each volume.
+type storedBytes []uint64
+
+func (s storedBytes) getTotal() (total uint64) {
+	for _, byteCount := range s {
+		total += byteCount
+	}
+	return total
+}
+
+func (v spareVolume) readStoredBytes(ctx context.Context, nodes []config.Node) (stored storedBytes, err error) {
+	statuses, err := readVolumeStatuses(ctx, v.endpoint, nodes)
+	for _, status := range statuses {
+		stored = append(stored, status.GetStoredBytes())
+	}
+	return stored, err
+}
+
+// waitForStoredBytes polls readStored until isComplete accepts its result and that has settled. It returns
+// the time from the call to the last change, and fails once nothing has changed for stallTimeout.
+func waitForStoredBytes(ctx context.Context, readStored func() (storedBytes, error), isComplete func(storedBytes) bool) (time.Duration, error) {
 	startTime, changeTime := time.Now(), time.Now()
-	var previous []uint64
-	err := retryWhile(ctx, isPending, func() error {
-		statuses, err := readVolumeStatuses(ctx, v.endpoint, nodes)
-		if err != nil {
-			return err
+	for previous := storedBytes(nil); core.Sleep(ctx, statusPollInterval) == nil; {
+		stored, err := readStored() // A status call may time out on a saturated link.
+		if err == nil && !slices.Equal(stored, previous) {
+			previous, changeTime = stored, time.Now()
 		}
-		storedBytes, total := make([]uint64, len(nodes)), uint64(0)
-		for index, status := range statuses {
-			storedBytes[index] = status.GetStoredBytes()
-			total += status.GetStoredBytes()
+		if err == nil && isComplete(stored) && time.Since(changeTime) >= settleDuration {
+			return changeTime.Sub(startTime), nil
 		}
-		if !slices.Equal(storedBytes, previous) {
-			previous, changeTime = storedBytes, time.Now()
+		if time.Since(changeTime) >= stallTimeout {
+			return 0, cmp.Or(err, fmt.Errorf("the volumes have stored %v bytes for %v", stored, stallTimeout))
 		}
-		if !isComplete(storedBytes, total) || time.Since(changeTime) < settleDuration {
-			return cmp.Or(core.Sleep(ctx, statusPollInterval), fmt.Errorf("%w: the volumes store %v bytes", errPending, storedBytes))
-		}
-		return nil
-	})
-	return changeTime.Sub(startTime), err
+	}
+	return 0, ctx.Err()
 }

@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -26,4 +28,21 @@ func TestVolumesWorkersReadEachOthersFrames(t *testing.T) {
 	reports[1].Options.FrameCount++
 	_, err = mergeVolumesReports(reports)
 	require.ErrorContains(t, err, "options")
+}
+
+func TestWaitForStoredBytesSurvivesAFailedPollAndReportsAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pollCount := uint64(0)
+		readStored := func() (storedBytes, error) {
+			if pollCount++; pollCount == 2 {
+				return nil, context.DeadlineExceeded
+			}
+			return storedBytes{min(pollCount, 5)}, nil
+		}
+		duration, err := waitForStoredBytes(t.Context(), readStored, func(stored storedBytes) bool { return stored.getTotal() == 5 })
+		require.NoError(t, err)
+		require.Equal(t, 5*statusPollInterval, duration)
+		_, err = waitForStoredBytes(t.Context(), readStored, func(stored storedBytes) bool { return stored.getTotal() == 6 })
+		require.ErrorContains(t, err, "stored [5] bytes for 1m0s")
+	})
 }

@@ -47,7 +47,7 @@ when worker 0 asks for it; that worker needs the administrator's certificate.`,
 			if err != nil {
 				return err
 			}
-			return printReport(command, report, report.WriteText)
+			return printCheckedReport(command, report)
 		})
 	}
 	return command
