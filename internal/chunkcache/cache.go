@@ -3,7 +3,6 @@
 package chunkcache
 
 import (
-	"bytes"
 	"context"
 	"sync"
 
@@ -18,6 +17,7 @@ import (
 // Source provides the blocks that are not cached.
 type Source interface {
 	// ReadRange passes a run of whole blocks to consume, verified, in order and in one or more pieces.
+	// It may reuse the data of a piece once consume has returned.
 	ReadRange(ctx context.Context, byteRange Range, consume func(core.Blocks)) error
 }
 
@@ -126,26 +126,19 @@ func (c *Cache) Preload(ctx context.Context, byteRange Range) error {
 	return c.Read(ctx, byteRange, nil)
 }
 
-// ReadCachedPrefix returns a non-empty prefix of a valid run of whole blocks. It waits
-// for a load of the first block that is in progress, and starts none.
-func (c *Cache) ReadCachedPrefix(ctx context.Context, byteRange Range) ([]byte, error) {
-	var loaded [][]byte
-	for offset := byteRange.Offset; offset < byteRange.Offset+byteRange.Length; offset += core.BlockSize {
-		c.mutex.Lock()
-		entry, ok := c.blocks.Peek(blockKey{core.ChunkID(byteRange.Chunk.GetId()), offset / core.BlockSize})
-		c.mutex.Unlock()
-		if !ok || entry.waitUntilLoaded(ctx) != nil {
-			break
-		}
-		loaded = append(loaded, entry.data)
-	}
-	if len(loaded) > 0 {
-		return bytes.Join(loaded, nil), nil
+// ReadCachedPrefix returns a non-empty prefix of a valid run of whole blocks, which the caller must
+// not modify. It waits only for a load of the first block that is in progress, and starts none.
+func (c *Cache) ReadCachedPrefix(ctx context.Context, byteRange Range) (data []byte, wasLoading bool, err error) {
+	c.mutex.Lock()
+	entry, ok := c.blocks.Peek(blockKey{core.ChunkID(byteRange.Chunk.GetId()), byteRange.Offset / core.BlockSize})
+	c.mutex.Unlock()
+	if wasLoading = ok && entry.isLoading(); ok && entry.waitUntilLoaded(ctx) == nil {
+		return entry.data, wasLoading, nil
 	}
 	if blocks, ok := c.readFromDisk(byteRange); ok {
-		return blocks.Data, nil
+		return blocks.Data, wasLoading, nil
 	}
-	return nil, core.Errorf(core.KindChunkMissing, "the block at offset %d is not cached", byteRange.Offset)
+	return nil, wasLoading, core.Errorf(core.KindChunkMissing, "the block at offset %d is not cached", byteRange.Offset)
 }
 
 // Evict removes a chunk from memory and disk.
@@ -159,6 +152,15 @@ func (c *Cache) Evict(id core.ChunkID) error {
 		return nil
 	}
 	return c.disk.Remove(id)
+}
+
+func (b *block) isLoading() bool {
+	select {
+	case <-b.loaded:
+		return false
+	default:
+		return true
+	}
 }
 
 func (b *block) waitUntilLoaded(ctx context.Context) error {

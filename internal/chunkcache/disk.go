@@ -1,6 +1,7 @@
 package chunkcache
 
 import (
+	"bytes"
 	"errors"
 	"log/slog"
 
@@ -26,17 +27,17 @@ func (c *Cache) readFromDisk(byteRange Range) (core.Blocks, bool) {
 	return c.disk.Read(byteRange.Chunk, byteRange.Offset, byteRange.Length)
 }
 
-// writeToDisk stores the consecutive pieces that make up byteRange. A failure only leaves them uncached.
-func (c *Cache) writeToDisk(byteRange Range, pieces []core.Blocks) {
-	if c.disk == nil || !c.writeBudget.TryAcquire(int64(byteRange.Length)) {
+// writeToDisk stores a run whose blocks have all been loaded. A failure only leaves them uncached.
+func (c *Cache) writeToDisk(run blockRun, table core.ChecksumTable) {
+	if c.disk == nil || !c.writeBudget.TryAcquire(int64(run.Length)) {
 		return
 	}
-	defer c.writeBudget.Release(int64(byteRange.Length))
-	var err error
-	for _, piece := range pieces {
-		err = errors.Join(err, c.disk.Write(byteRange.Chunk, byteRange.Offset, piece))
-		byteRange = byteRange.SkipBytes(len(piece.Data))
+	defer c.writeBudget.Release(int64(run.Length))
+	data := make([][]byte, len(run.blocks))
+	for index, block := range run.blocks {
+		data[index] = block.data
 	}
+	err := c.disk.Write(run.Chunk, run.Offset, core.Blocks{Table: table, Data: bytes.Join(data, nil)})
 	if err := errors.Join(err, c.disk.Trim(c.diskSize)); err != nil {
 		slog.Debug("cannot write to the disk cache", "error", err)
 	}

@@ -37,18 +37,18 @@ func (c *Cache) loadRun(run *blockRun) {
 			return
 		}
 	}
-	missing := run.Range
-	var pieces []core.Blocks
-	err := c.source.ReadRange(c.lifetime, missing, func(piece core.Blocks) {
+	missing := *run
+	var table core.ChecksumTable
+	err := c.source.ReadRange(c.lifetime, missing.Range, func(piece core.Blocks) {
 		run.completePrefix(piece.Data)
-		pieces = append(pieces, piece)
+		table = piece.Table
 	})
 	if err != nil {
 		c.failRun(run, err)
 		return
 	}
 	loadedBytes.WithLabelValues("network").Add(float64(missing.Length))
-	c.writeToDisk(missing, pieces)
+	c.writeToDisk(missing, table)
 }
 
 // failRun removes the run's blocks before their readers wake, so that a retry loads them again.

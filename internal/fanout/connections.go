@@ -34,6 +34,7 @@ type connectionPool struct {
 
 	mutex            sync.Mutex
 	connectionByPeer map[peerKey]*peerConnection
+	activePeerCount  int // Connections with a read in progress.
 }
 
 func newConnectionPool(endpoint *transport.Endpoint) *connectionPool {
@@ -56,19 +57,29 @@ func (p *connectionPool) acquireClient(referral *pb.Referral) (client pb.FanoutC
 		connection.idleTimer = time.AfterFunc(idleTimeout, func() { p.closeIfIdle(key) })
 		p.connectionByPeer[key] = connection
 	}
-	connection.readCount++
+	if connection.readCount++; connection.readCount == 1 {
+		p.activePeerCount++
+	}
 	return pb.NewFanoutClient(connection), func() { p.releaseConnection(connection) }, nil
 }
 
 func (p *connectionPool) releaseConnection(connection *peerConnection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	connection.readCount--
+	if connection.readCount--; connection.readCount == 0 {
+		p.activePeerCount--
+	}
 	if len(p.connectionByPeer) > maxConnectionCount {
 		connection.idleTimer.Reset(0)
 	} else {
 		connection.idleTimer.Reset(idleTimeout)
 	}
+}
+
+func (p *connectionPool) countActivePeers() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.activePeerCount
 }
 
 func (p *connectionPool) closeIfIdle(key peerKey) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,8 +23,9 @@ import (
 // cacheFunction implements Cache.
 type cacheFunction func(context.Context, chunkcache.Range) ([]byte, error)
 
-func (f cacheFunction) ReadCachedPrefix(ctx context.Context, byteRange chunkcache.Range) ([]byte, error) {
-	return f(ctx, byteRange)
+func (f cacheFunction) ReadCachedPrefix(ctx context.Context, byteRange chunkcache.Range) ([]byte, bool, error) {
+	data, err := f(ctx, byteRange)
+	return data, err != nil, err
 }
 
 // fixture has one chunk, and implements Volumes by referring every reader that accepts it to one peer.
@@ -34,6 +36,7 @@ type fixture struct {
 	chunk         *pb.Chunk
 	referral      *pb.Referral
 	directRequest *pb.ReadChunkRequest
+	hedgedSize    int // The bytes that arrive before the referral.
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -45,6 +48,7 @@ func newFixture(t *testing.T) *fixture {
 
 func (f *fixture) StreamOrRefer(_ context.Context, request *pb.ReadChunkRequest, consume func(core.Blocks)) (volumeclient.ReadResult, error) {
 	if request.GetFanoutPort() != 0 {
+		consume(core.Blocks{Data: f.data[:f.hedgedSize]})
 		return volumeclient.ReadResult{Referral: f.referral}, nil
 	}
 	f.directRequest = request
@@ -94,6 +98,42 @@ func TestReferredReadUsesOnlyThePeer(t *testing.T) {
 	f.startPeer(f.NewEndpoint("lon-mount"), f.readCached)
 	f.requireCorrectRead()
 	require.Nil(t, f.directRequest)
+}
+
+func TestReferralAfterBlocksOfAHedgedReadContinuesBehindThem(t *testing.T) {
+	f := newFixture(t)
+	for _, f.hedgedSize = range []int{volumeclient.PieceSize, len(f.data)} {
+		f.startPeer(f.NewEndpoint("lon-mount"), f.readCached)
+		f.requireCorrectRead()
+		require.Nil(t, f.directRequest)
+	}
+}
+
+func TestWatchdogChargesAPeerItsShareOfTheTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		isSilent, isLoading bool
+		activePeerCount     int
+		expectedKind        core.ErrorKind
+		expectedDuration    time.Duration
+	}{
+		"silent":            {true, false, 1, core.KindUnreachable, silenceTimeout},
+		"silent among many": {true, false, 100, core.KindUnreachable, maxLinkShareCount * silenceTimeout},
+		"slow":              {false, false, 1, core.KindTimeout, transferTimeout},
+		"slow among two":    {false, false, 2, core.KindTimeout, 2 * transferTimeout},
+		"loading":           {false, true, 1, core.KindChunkMissing, loadTimeout},
+	} {
+		var timeouts watchdog
+		var err error
+		var duration time.Duration
+		for ; err == nil; duration += watchdogTick {
+			if !test.isSilent {
+				timeouts.recordResponse(test.isLoading)
+			}
+			err = timeouts.chargeTick(test.activePeerCount)
+		}
+		require.Equal(t, test.expectedKind, core.GetKind(err), name)
+		require.Equal(t, test.expectedDuration, duration, name)
+	}
 }
 
 func TestVolumeCompletesWhatAPeerFailsToDeliver(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 )
 
 var causeByKind = map[core.ErrorKind]string{
-	core.KindChunkMissing: "missing", core.KindCorrupt: "corrupt", core.KindCanceled: "silent", core.KindTimeout: "slow",
+	core.KindChunkMissing: "missing", core.KindCorrupt: "corrupt", core.KindUnreachable: "silent", core.KindTimeout: "slow",
 }
 
 var (

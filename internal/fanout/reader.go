@@ -11,24 +11,12 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"time"
 
 	"github.com/tallowmere/shotfs/internal/chunkcache"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
-)
-
-const (
-	heartbeatInterval = 250 * time.Millisecond
-	// silenceTimeout is what a paused or unreachable peer costs.
-	silenceTimeout = time.Second
-	// loadTimeout is how long a mount lets a peer wait for blocks that it is itself
-	// loading. It is below transferTimeout, so that a slow source is not blamed on it.
-	loadTimeout = 3 * time.Second
-	// transferTimeout is the most that a slow peer costs.
-	transferTimeout = 4 * time.Second
 )
 
 // Volumes is the part of volumeclient.Client that a Reader uses.
@@ -55,12 +43,19 @@ func (r *Reader) Close() { r.connections.closeAll() }
 func (r *Reader) ReadRange(ctx context.Context, byteRange chunkcache.Range, consume func(core.Blocks)) error {
 	request := newVolumeRequest(byteRange)
 	request.FanoutPort = uint32(r.port)
-	result, err := r.volumes.StreamOrRefer(ctx, request, consume)
+	consumeAndSkip := func(piece core.Blocks) {
+		consume(piece)
+		byteRange = byteRange.SkipBytes(len(piece.Data))
+	}
+	result, err := r.volumes.StreamOrRefer(ctx, request, consumeAndSkip)
 	referral := result.Referral
-	if err != nil || referral == nil {
+	if err != nil || referral == nil || byteRange.Length == 0 {
 		return err
 	}
-	if byteRange, err = r.readFromPeer(ctx, referral, byteRange, consume); err == nil {
+	// If the read was hedged, one volume may have sent blocks before another sent the referral.
+	skippedSize := (byteRange.Offset - int(request.GetOffset())) / core.BlockSize * core.BlockDigestSize
+	referral.Digests = referral.GetDigests()[min(skippedSize, len(referral.GetDigests())):]
+	if err = r.readFromPeer(ctx, referral, byteRange, consumeAndSkip); err == nil {
 		return nil
 	}
 	failedPeerReads.WithLabelValues(cmp.Or(causeByKind[core.GetKind(err)], "unavailable")).Inc()
@@ -78,40 +73,42 @@ func newVolumeRequest(byteRange chunkcache.Range) *pb.ReadChunkRequest {
 	return volumeclient.NewReadRequest(byteRange.Chunk, byteRange.Allowed, byteRange.Offset, byteRange.Length)
 }
 
-// readFromPeer passes each verified piece to consume, and returns the rest of byteRange.
-func (r *Reader) readFromPeer(ctx context.Context, referral *pb.Referral, byteRange chunkcache.Range, consume func(core.Blocks)) (chunkcache.Range, error) {
+// readFromPeer passes each verified piece to consume.
+func (r *Reader) readFromPeer(ctx context.Context, referral *pb.Referral, byteRange chunkcache.Range, consume func(core.Blocks)) error {
 	peer, release, err := r.connections.acquireClient(referral)
 	if err != nil {
-		return byteRange, err
+		return err
 	}
 	defer release()
-	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
-	defer cancel()
-	silenceTimer := time.AfterFunc(silenceTimeout, cancel)
-	defer silenceTimer.Stop()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var timeouts watchdog
+	go timeouts.watchRead(ctx, cancel, r.connections.countActivePeers)
 	stream, err := peer.ReadCached(ctx, &pb.ReadCachedRequest{
 		Chunk: volumeclient.DescribeChunk(byteRange.Chunk, 0), Offset: uint32(byteRange.Offset), Length: uint32(byteRange.Length),
 	})
 	if err != nil {
-		return byteRange, err
+		return cmp.Or(context.Cause(ctx), err)
 	}
-	for digests := referral.GetDigests(); byteRange.Length > 0; silenceTimer.Reset(silenceTimeout) {
-		response, err := stream.Recv()
-		if err != nil {
-			return byteRange, err
+	response := &pb.ReadCachedResponse{}
+	payload := &transport.Payload{Message: response}
+	for digests := referral.GetDigests(); byteRange.Length > 0; payload.Data = payload.Data[:0] {
+		if err := stream.RecvMsg(payload); err != nil {
+			return cmp.Or(context.Cause(ctx), err)
 		}
-		data := response.GetData()
+		timeouts.recordResponse(response.GetIsLoading())
+		data := payload.Data
 		if len(data) == 0 {
 			continue
 		}
 		var isIntact bool
 		if digests, isIntact = bytes.CutPrefix(digests, core.ComputeBlockDigests(data)); !isIntact {
 			slog.Warn("a peer sent wrong bytes", "peer", referral.GetAddress())
-			return byteRange, core.Errorf(core.KindCorrupt, "digest mismatch in %d bytes at offset %d", len(data), byteRange.Offset)
+			return core.Errorf(core.KindCorrupt, "digest mismatch in %d bytes at offset %d", len(data), byteRange.Offset)
 		}
 		peerBytes.WithLabelValues("received").Add(float64(len(data)))
 		consume(core.Blocks{Table: referral.GetChecksumTable(), Data: data})
 		byteRange = byteRange.SkipBytes(len(data))
 	}
-	return byteRange, nil
+	return nil
 }

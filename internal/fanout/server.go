@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
@@ -27,7 +26,7 @@ const (
 
 // Cache is the part of chunkcache.Cache that a Server uses.
 type Cache interface {
-	ReadCachedPrefix(context.Context, chunkcache.Range) ([]byte, error)
+	ReadCachedPrefix(context.Context, chunkcache.Range) (data []byte, wasLoading bool, err error)
 }
 
 // Server serves a mount's cache to the other mounts of its site. As at a volume,
@@ -95,10 +94,10 @@ func (s *Server) ReadCached(request *pb.ReadCachedRequest, stream pb.Fanout_Read
 		return core.Errorf(core.KindUnavailable, "the mount has %d uploads in progress", maxConcurrentUploads)
 	}
 	defer s.uploads.Release(1)
-	for deadline := time.Now().Add(loadTimeout); byteRange.Length > 0; {
-		data, err := s.readPiece(stream.Context(), byteRange, deadline)
+	for byteRange.Length > 0 {
+		data, wasLoading, err := s.readPiece(stream.Context(), byteRange)
 		if err == nil {
-			err = stream.Send(&pb.ReadCachedResponse{Data: data})
+			err = stream.SendMsg(&transport.Payload{Message: &pb.ReadCachedResponse{IsLoading: wasLoading}, Data: data})
 		}
 		if err != nil {
 			return err
@@ -110,13 +109,12 @@ func (s *Server) ReadCached(request *pb.ReadCachedRequest, stream pb.Fanout_Read
 }
 
 // readPiece returns a prefix of byteRange, which is empty if a heartbeat is due.
-func (s *Server) readPiece(ctx context.Context, byteRange chunkcache.Range, deadline time.Time) ([]byte, error) {
+func (s *Server) readPiece(ctx context.Context, byteRange chunkcache.Range) (data []byte, wasLoading bool, err error) {
 	waitContext, cancel := context.WithTimeout(ctx, heartbeatInterval)
 	defer cancel()
 	byteRange.Length = min(byteRange.Length, volumeclient.PieceSize)
-	data, err := s.cache.ReadCachedPrefix(waitContext, byteRange)
-	if waitContext.Err() != nil && time.Now().Before(deadline) {
-		return data, ctx.Err()
+	if data, wasLoading, err = s.cache.ReadCachedPrefix(waitContext, byteRange); waitContext.Err() != nil {
+		err = ctx.Err()
 	}
-	return data, err
+	return data, wasLoading, err
 }

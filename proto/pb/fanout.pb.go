@@ -86,7 +86,8 @@ func (x *ReadCachedRequest) GetLength() uint32 {
 
 type ReadCachedResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"` // The next blocks. Empty in a heartbeat, which is sent while they are being loaded.
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`                             // The next blocks. Empty in a heartbeat, which is sent while they are being loaded.
+	IsLoading     bool                   `protobuf:"varint,2,opt,name=is_loading,json=isLoading,proto3" json:"is_loading,omitempty"` // The mount had to wait for its own source before this response.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +129,13 @@ func (x *ReadCachedResponse) GetData() []byte {
 	return nil
 }
 
+func (x *ReadCachedResponse) GetIsLoading() bool {
+	if x != nil {
+		return x.IsLoading
+	}
+	return false
+}
+
 var File_fanout_proto protoreflect.FileDescriptor
 
 const file_fanout_proto_rawDesc = "" +
@@ -136,9 +144,11 @@ const file_fanout_proto_rawDesc = "" +
 	"\x11ReadCachedRequest\x12&\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\"(\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\"G\n" +
 	"\x12ReadCachedResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2U\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1d\n" +
+	"\n" +
+	"is_loading\x18\x02 \x01(\bR\tisLoading2U\n" +
 	"\x06Fanout\x12K\n" +
 	"\n" +
 	"ReadCached\x12\x1c.shotfs.v1.ReadCachedRequest\x1a\x1d.shotfs.v1.ReadCachedResponse0\x01B'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
