@@ -51,3 +51,23 @@ The first 105 faults passed, which said more about the checker than about the sy
   lost update, but not as a violation of P1. The emulator delivers what a killed process had already sent, so that
   window is probably too short. Only power loss on real machines can widen it.
 - As root, FUSE passthrough bypassed the full disk's write errors, so early runs tested only a full `statfs`.
+
+## Errors under overload
+
+One 500-fault run at a load average of 600 failed a create across three elections. Two cheap setups reproduce such errors
+with `bench faults` on three sites: 60 busy loops on the cluster's two cores, and SIGSTOP of each process for up to 1.2 s
+about every 2 s, followed by two stops of all of them for 6 s.
+
+| Cause | Evidence | Fix and test |
+| --- | --- | --- |
+| Fixed election timeouts of 0.5 s. The suspect was the followers' early campaign, but PreVote refused most of those. The leader's quorum check did more harm: with one voter out, one late follower deposes it. | 9 leaders stepped down in 2 minutes; one node three times in 11 s | Each late health message slows Raft's clock, up to 4 times, for 10 s. `TestRepeatedStallsStopCausingElections` |
+| A handshake had to fit in a stream's 2 s timeout or a probe's 1 s, and was otherwise started again. | A voter stayed disconnected for 20 s after a cut of under 3 s | A handshake outlives the call that began it. `TestNodeRejoinsThroughSlowHandshakes` |
+| The bound for an unreachable site, 9.5 s, also applied to the mount's own site. | 42 lookups and stats failed for lack of a quorum | A mount waits `save_timeout` for its own meta nodes and volumes. `TestStalledServersCostTimeButNoError` |
+| A leader counted its own stall as silence of every other site. | "No other site is reachable" right after each 6 s stop | An outage also needs 40 unanswered heartbeats. The same test |
+| A volume was down after 4 s and a site after 5 s, although the promise allows 10 s. | Reads failed on saturated one-core machines | Both wait 7 s. `TestSlowPeerGetsABoundedMargin` |
+
+The stop-and-continue setup went from 4 violations and 13 terms to none and 6 terms; 3 terms are the minimum.
+
+Backing off after each election was rejected without being built: it would slow the failover after a real failure, and
+begins only once the harm is done. The costs of the choice: the first call in a new outage fails after 7 s instead of 5 s,
+and a leader that hangs within 10 s of another node's stall is replaced later.

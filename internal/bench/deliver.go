@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,8 +34,10 @@ type DeliverOptions struct {
 	Timeout          time.Duration `json:"timeout_nanoseconds"` // Of each operation.
 	// PresyncSiteCount is how many of the first site's links a pre-sync saturates. It needs a dev cluster.
 	PresyncSiteCount int `json:"presync_site_count,omitempty"`
-	// Kill is empty, KillLeader or KillVolume. It needs a dev cluster.
-	Kill string `json:"kill,omitempty"`
+	// Kill or Pause selects a node of FaultSite, by default the first site. They need a dev cluster.
+	Kill      string `json:"kill,omitempty"`
+	Pause     string `json:"pause,omitempty"`
+	FaultSite string `json:"fault_site,omitempty"`
 	// Watch, if set, measures how soon the change feed gives each manifest to the site that owns its directory.
 	Watch WatchFunc `json:"-"`
 	// ReportProgress, if set, is called concurrently with the frames saved or verified so far.
@@ -60,8 +63,8 @@ func (o DeliverOptions) Validate() error {
 	switch {
 	case o.Duration <= 0 || o.Timeout <= 0:
 		return core.Errorf(core.KindInvalid, "duration %v and timeout %v must be positive", o.Duration, o.Timeout)
-	case o.Kill != "" && o.Kill != KillLeader && o.Kill != KillVolume:
-		return core.Errorf(core.KindInvalid, "cannot kill %q, expected %s or %s", o.Kill, KillLeader, KillVolume)
+	case !slices.Contains([]string{"", nodeLeader, nodeFollower, nodeVolume}, o.getFailedNode()):
+		return core.Errorf(core.KindInvalid, "cannot kill or pause %q, expected %s, %s or %s", o.getFailedNode(), nodeLeader, nodeFollower, nodeVolume)
 	case o.PresyncSiteCount < 0:
 		return core.Errorf(core.KindInvalid, "the number of pre-synced sites is %d, expected 0 or more", o.PresyncSiteCount)
 	case o.FrameSize < contentHeaderSize:
@@ -112,8 +115,8 @@ func RunDeliverWorker(ctx context.Context, target Target, options DeliverOptions
 	if len(target.Sites) < 2 {
 		return nil, core.Errorf(core.KindInvalid, "the deliver workload needs at least 2 sites, got %d", len(target.Sites))
 	}
-	if target.DevCluster == nil && (options.Kill != "" || options.PresyncSiteCount > 0) {
-		return nil, core.Errorf(core.KindInvalid, "killing a node and pre-syncing need a dev cluster")
+	if target.DevCluster == nil && (options.getFailedNode() != "" || options.PresyncSiteCount > 0) {
+		return nil, core.Errorf(core.KindInvalid, "killing or pausing a node and pre-syncing need a dev cluster")
 	}
 	run := newDeliverRun(target, options, worker)
 	if err := run.createDirectories(ctx); err != nil {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,10 +19,11 @@ import (
 	"github.com/tallowmere/shotfs/internal/devcluster"
 )
 
-// Values of DeliverOptions.Kill.
+// Values of DeliverOptions.Kill and Pause.
 const (
-	KillLeader = "leader"
-	KillVolume = "volume"
+	nodeLeader   = "leader"
+	nodeFollower = "follower"
+	nodeVolume   = "volume"
 )
 
 // ClusterLoad is what a dev cluster did during the load.
@@ -29,15 +31,15 @@ type ClusterLoad struct {
 	Cores map[config.Role]float64 `json:"cores,omitempty"`
 	// PresyncLinkShare is the used fraction of the pre-synced links' bandwidth.
 	PresyncLinkShare float64 `json:"presync_link_share,omitempty"`
-	KilledNode       string  `json:"killed_node,omitempty"`
+	FailedNode       string  `json:"failed_node,omitempty"`
 }
 
 func (l ClusterLoad) writeText(writer io.Writer) {
 	if l.PresyncLinkShare > 0 {
 		fmt.Fprintf(writer, "Pre-synced links: %.0f%% used\n", 100*l.PresyncLinkShare)
 	}
-	if l.KilledNode != "" {
-		fmt.Fprintf(writer, "Killed halfway: %s\n", l.KilledNode)
+	if l.FailedNode != "" {
+		fmt.Fprintf(writer, "Failed halfway: %s\n", l.FailedNode)
 	}
 	var parts []string
 	for _, role := range slices.Sorted(maps.Keys(l.Cores)) {
@@ -86,21 +88,32 @@ func (r *deliverRun) readPresyncLinkSeconds(ctx context.Context) (seconds float6
 	return seconds, err
 }
 
-// killNode kills a node of the first site halfway through the load.
-func (r *deliverRun) killNode(ctx context.Context) (name string, err error) {
+func (o DeliverOptions) getFailedNode() string { return cmp.Or(o.Pause, o.Kill) }
+
+// failNode kills or pauses a node halfway through the load.
+func (r *deliverRun) failNode(ctx context.Context) (name string, err error) {
 	if err := core.Sleep(ctx, r.options.Duration/2); err != nil {
 		return "", err
 	}
-	name = devcluster.FormatName(r.sites[0].Name, config.RoleVolume, 1)
-	if r.options.Kill == KillLeader {
-		if name, err = r.target.DevCluster.FindLeader(ctx, r.sites[0].Name); err != nil {
-			return "", err
+	cluster, site := r.target.DevCluster, cmp.Or(r.options.FaultSite, r.sites[0].Name)
+	if name, err = cluster.FindLeader(ctx, site); err != nil {
+		return "", err
+	}
+	switch leader := name; r.options.getFailedNode() {
+	case nodeVolume:
+		name = devcluster.FormatName(site, config.RoleVolume, 1)
+	case nodeFollower:
+		for number := 1; name == leader; number++ {
+			name = devcluster.FormatName(site, config.RoleMeta, number)
 		}
 	}
-	return name, r.target.DevCluster.Kill(ctx, name)
+	if r.options.Pause != "" {
+		return name, cluster.Pause(ctx, name)
+	}
+	return name, cluster.Kill(ctx, name)
 }
 
-// stressCluster calls generateLoad under the requested pre-sync and fault. It restarts a killed node afterwards.
+// stressCluster calls generateLoad under the requested pre-sync and fault. It recovers the failed node afterwards.
 func (r *deliverRun) stressCluster(ctx context.Context, generateLoad func()) (load ClusterLoad, err error) {
 	if r.target.DevCluster == nil {
 		generateLoad()
@@ -113,9 +126,9 @@ func (r *deliverRun) stressCluster(ctx context.Context, generateLoad func()) (lo
 	}
 	initialSeconds, initialErr := r.readPresyncLinkSeconds(ctx)
 	var fault errgroup.Group
-	if r.options.Kill != "" {
+	if r.options.getFailedNode() != "" {
 		fault.Go(func() (err error) {
-			load.KilledNode, err = r.killNode(ctx)
+			load.FailedNode, err = r.failNode(ctx)
 			return err
 		})
 	}
@@ -127,9 +140,13 @@ func (r *deliverRun) stressCluster(ctx context.Context, generateLoad func()) (lo
 	for role, used := range usage {
 		load.Cores[role] = used.CPUSeconds / elapsedSeconds
 	}
-	if err = fault.Wait(); load.KilledNode != "" {
+	if err = fault.Wait(); load.FailedNode != "" {
 		load.Cores = nil // The killed process's CPU time is unknown.
-		err = errors.Join(err, r.target.DevCluster.Start(context.WithoutCancel(ctx), load.KilledNode))
+		recoverNode := r.target.DevCluster.Start
+		if r.options.Pause != "" {
+			recoverNode = r.target.DevCluster.Resume
+		}
+		err = errors.Join(err, recoverNode(context.WithoutCancel(ctx), load.FailedNode))
 	}
 	return load, errors.Join(err, initialErr, finalErr)
 }

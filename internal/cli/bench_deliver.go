@@ -37,7 +37,10 @@ after a stale, torn or dangling read, or an operation that failed or timed out.`
 	flags.Float64Var(&options.PublishesPerSecond, "publish-rate", options.PublishesPerSecond, "`MANIFESTS` per second")
 	flags.Float64Var(&options.LookupsPerSecond, "lookup-rate", options.LookupsPerSecond, "background `LOOKUPS` per second")
 	flags.IntVar(&options.PresyncSiteCount, "presync", 0, "saturate the first site's links to its `NUMBER` farthest sites with a pre-sync")
-	flags.StringVar(&options.Kill, "kill", "", "kill this `NODE` of the first site halfway: leader or volume")
+	flags.StringVar(&options.Kill, "kill", "", "kill this `NODE` halfway: leader, follower or volume")
+	flags.StringVar(&options.Pause, "pause", "", "pause this `NODE` from halfway until the load has ended")
+	flags.StringVar(&options.FaultSite, "fault-site", "", "`SITE` of the killed or paused node (default: the first)")
+	command.MarkFlagsMutuallyExclusive("kill", "pause")
 	watch := flags.Bool("watch", false, "also measure when the change feed reports each manifest at the site that owns it")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options.FrameSize = int64(frameSize)

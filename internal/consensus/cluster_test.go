@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/test/bufconn"
 
@@ -108,6 +109,8 @@ type testCluster struct {
 	t     testing.TB
 	names []string
 	disks map[string]*testDisk
+	// Traffic waits until stallEndTime, in Unix nanoseconds, and new connections for dialDelay.
+	stallEndTime, dialDelay atomic.Int64
 
 	mutex       sync.Mutex
 	members     []Member
@@ -148,6 +151,7 @@ func (c *testCluster) newOptions(name string) Options {
 		},
 		Connect: func(target string) (*grpc.ClientConn, error) {
 			return grpc.NewClient("passthrough:///"+target, grpc.WithTransportCredentials(insecure.NewCredentials()),
+				grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: handshakeTimeout + healthTimeout, Backoff: backoff.DefaultConfig}),
 				grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return c.dialNode(ctx, name, target) }))
 		},
 	}
@@ -214,11 +218,19 @@ func (c *testCluster) restartNodes(names ...string) {
 // partitionedConnection silently discards all traffic from the first write while either end is isolated.
 type partitionedConnection struct {
 	net.Conn
-	isBlocked func() bool
-	broken    atomic.Bool
+	isBlocked    func() bool
+	stallEndTime *atomic.Int64
+	broken       atomic.Bool
+}
+
+func (p *partitionedConnection) waitForStallEnd() {
+	if remaining := time.Until(time.Unix(0, p.stallEndTime.Load())); remaining > 0 {
+		_ = core.Sleep(context.Background(), remaining)
+	}
 }
 
 func (p *partitionedConnection) Write(data []byte) (int, error) {
+	p.waitForStallEnd()
 	if p.isBlocked() {
 		p.broken.Store(true)
 	}
@@ -231,6 +243,7 @@ func (p *partitionedConnection) Write(data []byte) (int, error) {
 func (p *partitionedConnection) Read(data []byte) (int, error) {
 	for {
 		count, err := p.Conn.Read(data)
+		p.waitForStallEnd()
 		if err != nil || !p.broken.Load() {
 			return count, err
 		}
@@ -240,7 +253,7 @@ func (p *partitionedConnection) Read(data []byte) (int, error) {
 func (c *testCluster) dialNode(ctx context.Context, source, target string) (net.Conn, error) {
 	errRefused := fmt.Errorf("connection from %s to %s refused", source, target)
 	process := c.getProcess(target)
-	if process == nil {
+	if process == nil || core.Sleep(ctx, time.Duration(c.dialDelay.Load())) != nil {
 		return nil, errRefused
 	}
 	connection, err := process.listener.DialContext(ctx)
@@ -254,7 +267,7 @@ func (c *testCluster) dialNode(ctx context.Context, source, target string) (net.
 	}
 	c.connections[source] = append(c.connections[source], connection)
 	c.connections[target] = append(c.connections[target], connection)
-	return &partitionedConnection{Conn: connection, isBlocked: func() bool {
+	return &partitionedConnection{Conn: connection, stallEndTime: &c.stallEndTime, isBlocked: func() bool {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		return c.isolated[source] || c.isolated[target]

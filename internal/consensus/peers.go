@@ -22,6 +22,9 @@ const (
 	// healthTimeout replaces a silent connection, which TCP's backoff could keep
 	// stalled long after a partition has healed.
 	healthTimeout = 2 * time.Second
+	// handshakeTimeout is added to the first timeout on a connection. On a starved
+	// machine a shorter one would abort every handshake, and the node would never reconnect.
+	handshakeTimeout = 3 * time.Second
 )
 
 // streamKey identifies a stream. Entries have their own connection to each peer,
@@ -37,6 +40,7 @@ type outgoingMessage struct {
 }
 
 type peerStream struct {
+	streamKey
 	queue   chan outgoingMessage
 	healthy atomic.Bool
 }
@@ -46,6 +50,7 @@ type peerSet struct {
 	lifetime context.Context
 	connect  func(name string) (*grpc.ClientConn, error)
 	logger   *slog.Logger
+	timeouts timeoutScale
 
 	mutex   sync.Mutex
 	streams map[streamKey]*peerStream
@@ -74,21 +79,21 @@ func (p *peerSet) getStream(key streamKey) *peerStream {
 	defer p.mutex.Unlock()
 	stream := p.streams[key]
 	if stream == nil {
-		stream = &peerStream{queue: make(chan outgoingMessage, streamQueueLength)}
+		stream = &peerStream{streamKey: key, queue: make(chan outgoingMessage, streamQueueLength)}
 		p.streams[key] = stream
-		go p.runStream(key, stream)
+		go p.runStream(stream)
 	}
 	return stream
 }
 
 // runStream serves stream until its connection fails, and then discards it with its queue.
-func (p *peerSet) runStream(key streamKey, stream *peerStream) {
-	err := p.useNewConnection(key.name, func(client pb.RaftClient) error { return stream.sendMessages(p.lifetime, client) })
-	p.logger.Debug("a Raft stream ended", "peer", key.name, "error", err)
+func (p *peerSet) runStream(stream *peerStream) {
+	err := p.useNewConnection(stream.name, func(client pb.RaftClient) error { return stream.sendMessages(p.lifetime, client, &p.timeouts) })
+	p.logger.Debug("a Raft stream ended", "peer", stream.name, "error", err)
 	time.AfterFunc(reconnectDelay, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		delete(p.streams, key)
+		delete(p.streams, stream.streamKey)
 	})
 }
 
@@ -105,10 +110,10 @@ func closeConnection(connection *grpc.ClientConn) {
 	_ = connection.Close() // It fails only if the connection is already closed.
 }
 
-func (s *peerStream) sendMessages(ctx context.Context, client pb.RaftClient) error {
+func (s *peerStream) sendMessages(ctx context.Context, client pb.RaftClient, timeouts *timeoutScale) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(healthTimeout, cancel)
+	watchdog := time.AfterFunc(handshakeTimeout+timeouts.scaleDuration(healthTimeout), cancel)
 	stream, err := client.Send(ctx)
 	if err != nil {
 		return err
@@ -116,8 +121,13 @@ func (s *peerStream) sendMessages(ctx context.Context, client pb.RaftClient) err
 	go func() {
 		defer cancel()
 		defer s.healthy.Store(false)
+		var healthTime time.Time
 		for health, err := stream.Recv(); err == nil; health, err = stream.Recv() {
-			watchdog.Reset(healthTimeout)
+			if !healthTime.IsZero() && !s.carriesEntries {
+				timeouts.observeHealthInterval(time.Since(healthTime))
+			}
+			healthTime = time.Now()
+			watchdog.Reset(timeouts.scaleDuration(healthTimeout))
 			s.healthy.Store(health.GetDiskHealthy())
 		}
 	}()
@@ -143,7 +153,8 @@ func (m outgoingMessage) writeToStream(stream pb.Raft_SendClient) error {
 	return stream.Send(m.envelope)
 }
 
-// callPeer makes a unary call. It keeps the connection for the next call unless it failed.
+// callPeer makes a unary call. It keeps the connection for the next call unless it failed or was
+// silent. A handshake in progress continues, because it may need longer than timeout.
 func callPeer[Response any](p *peerSet, name string, timeout time.Duration, call func(context.Context, pb.RaftClient) (*Response, error)) (response *Response, err error) {
 	p.mutex.Lock()
 	connection := p.idleConnections[name]
@@ -154,10 +165,11 @@ func callPeer[Response any](p *peerSet, name string, timeout time.Duration, call
 			return nil, err
 		}
 	}
-	ctx, cancel := context.WithTimeout(p.lifetime, timeout)
+	ctx, cancel := context.WithTimeout(p.lifetime, p.timeouts.scaleDuration(timeout))
 	defer cancel()
 	response, err = call(ctx, pb.NewRaftClient(connection))
-	if ctx.Err() != nil || connection.GetState() != connectivity.Ready || !p.storeIdleConnection(name, connection) {
+	state := connection.GetState()
+	if isUsable := state == connectivity.Connecting || state == connectivity.Ready && ctx.Err() == nil; !isUsable || !p.storeIdleConnection(name, connection) {
 		closeConnection(connection)
 	}
 	return response, err

@@ -42,7 +42,7 @@ func (s *leaderSearch) attemptRecovery(peerReports []*pb.RaftReport) error {
 	if s.recoverableSince.IsZero() {
 		s.recoverableSince = time.Now()
 	}
-	if (plan.forced || isElectionPossible(plan.reports)) && time.Since(s.recoverableSince) < recoveryDelay {
+	if (plan.forced || isElectionPossible(plan.reports)) && time.Since(s.recoverableSince) < s.group.peers.timeouts.scaleDuration(recoveryDelay) {
 		return nil
 	}
 	s.recoverableSince = time.Time{}

@@ -14,7 +14,7 @@ import (
 const (
 	tickInterval   = 25 * time.Millisecond
 	heartbeatTicks = 2
-	// A follower campaigns after between one and two times electionTicks without a leader.
+	// A follower campaigns after electionTicks without a leader. See timeoutScale.
 	electionTicks = 20
 )
 
@@ -35,6 +35,7 @@ type replica struct {
 	term, commitIndex, lastIndex, leaderID uint64
 
 	leaderChangeTime        time.Time
+	timeSinceRaftTick       time.Duration // A sum of tick intervals, so it omits stalls of this process.
 	ticksSinceLeaderContact int
 	ticksUntilCampaign      int         // Zero if no early campaign is scheduled.
 	leadership              *leadership // Set once this node leads and has applied an entry of its term.
@@ -212,7 +213,17 @@ func (r *replica) acceptsEntriesFrom(leaderID uint64) bool {
 	return isVoter && !disk.isStalled() && !r.group.peers.isHealthy(name)
 }
 
+// advanceClock runs every tickInterval. Raft's clock is slower by the timeout scale.
 func (r *replica) advanceClock() {
+	r.timeSinceRaftTick += tickInterval
+	if interval := r.group.peers.timeouts.scaleDuration(tickInterval); r.timeSinceRaftTick >= interval {
+		r.timeSinceRaftTick -= interval
+		r.advanceRaftClock()
+	}
+	r.sendBarrier()
+}
+
+func (r *replica) advanceRaftClock() {
 	if r.isLeader() {
 		r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if progress.State == tracker.StateSnapshot {
@@ -231,5 +242,4 @@ func (r *replica) advanceClock() {
 	if r.mayCampaign() && !isSyncingVote {
 		r.node.Tick()
 	}
-	r.sendBarrier()
 }

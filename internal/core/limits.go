@@ -38,6 +38,10 @@ const (
 // application gets its error within 10 s.
 const RemoteTimeout = 9 * time.Second
 
+// OutageTimeout is the silence after which a site or volume is unreachable, so that
+// calls fail. It is as long as RemoteTimeout permits, because an overloaded peer is silent too.
+const OutageTimeout = 7 * time.Second
+
 // ValidateName checks that name can be a directory entry. Names are bytes, with no encoding.
 func ValidateName(name []byte) error {
 	if len(name) > MaxNameLength {

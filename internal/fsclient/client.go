@@ -109,7 +109,7 @@ func connectWithMetaEndpoint(ctx context.Context, options Options, metaEndpoint 
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.meta = metaclient.New(metaEndpoint, options.Site, metaclient.Options{
 		OnDirectoriesChanged: options.OnDirectoriesChanged, OnSiteState: c.applySiteState, GetPurgedRevision: c.getPurgedRevision,
-		SummarizeFailedSaves: c.summarizeFailedSaves,
+		SummarizeFailedSaves: c.summarizeFailedSaves, WaitsForSaveTimeout: true,
 	})
 	err := c.openStorage()
 	if err == nil {
@@ -238,7 +238,7 @@ func (c *Client) allocateInode(ctx context.Context) (core.InodeID, error) {
 
 // submitMutation applies a mutation that depends on nothing that the lease holds.
 func (c *Client) submitMutation(ctx context.Context, mutation *pb.Mutation) (*pb.MutationResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, metaclient.DefaultTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.meta.GetTimeout())
 	defer cancel()
 	for {
 		lease, err := c.getLease(ctx)

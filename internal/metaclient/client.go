@@ -22,10 +22,14 @@ type Endpoint interface {
 	GetConnection(node config.Node) (*grpc.ClientConn, error)
 }
 
-// Options are the callbacks of a Client. They run one at a time, before the
+// Options configure a Client. The callbacks run one at a time, before the
 // answers of the barrier that caused them are delivered, so they must neither
 // block nor call the Client.
 type Options struct {
+	// WaitsForSaveTimeout extends DefaultTimeout to the configured save_timeout, so that
+	// repeated elections or an overload cost an application time instead of an error.
+	// A call that needs an unreachable site still fails within core.RemoteTimeout.
+	WaitsForSaveTimeout bool
 	// OnDirectoriesChanged receives the directories that were moved, removed or
 	// changed in permissions since the previous barrier. With all, any may have.
 	OnDirectoriesChanged func(directories []uint64, all bool)
@@ -39,7 +43,7 @@ type Options struct {
 }
 
 // Client is safe for concurrent use. While idle it runs no goroutine of its own.
-// A call whose context has no deadline fails after DefaultTimeout.
+// A call whose context has no deadline fails after GetTimeout.
 type Client struct {
 	endpoint Endpoint
 	site     core.SiteID

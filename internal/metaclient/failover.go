@@ -105,7 +105,7 @@ func callWithFailover[Response any](
 	if len(nodes) == 0 {
 		return response, core.Errorf(core.KindUnavailable, "the configuration lists no meta node of site %d", client.site)
 	}
-	ctx, cancel := withDefaultTimeout(ctx)
+	ctx, cancel := client.withDefaultTimeout(ctx)
 	defer cancel()
 	attempts := make(chan attempt[Response], len(nodes))
 	rotation := &nodeRotation{idle: nodes}
@@ -156,11 +156,19 @@ func isNodeFailure(err error) bool {
 	return kind == core.KindUnavailable || kind == core.KindNotLeader || kind == core.KindTimeout || kind == core.KindCanceled
 }
 
-func withDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+func (c *Client) withDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	if _, ok := ctx.Deadline(); ok {
 		return context.WithCancel(ctx)
 	}
-	return context.WithTimeout(ctx, DefaultTimeout)
+	return context.WithTimeout(ctx, c.GetTimeout())
+}
+
+// GetTimeout returns the timeout of a call whose context has no deadline.
+func (c *Client) GetTimeout() time.Duration {
+	if c.options.WaitsForSaveTimeout {
+		return max(DefaultTimeout, time.Duration(c.Config().SaveTimeout))
+	}
+	return DefaultTimeout
 }
 
 // addJitter returns 0.5 to 1.5 times delay, so that clients that failed together do not retry together.

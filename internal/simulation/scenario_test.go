@@ -15,7 +15,7 @@ const (
 	// commitAllowance is the virtual time that the Raft commits of one operation may take.
 	commitAllowance = 30 * time.Millisecond
 	// outageDuration is long enough for sites to know of an outage.
-	outageDuration = 6 * time.Second
+	outageDuration = core.OutageTimeout + time.Second
 )
 
 // scenario is a simulation without random faults or clients. Every link has roundTrip.

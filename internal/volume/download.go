@@ -12,8 +12,8 @@ import (
 )
 
 // transientRetryDuration is how long a fetch retries sources that refuse connections
-// or fail transiently. It leaves a margin within core.RemoteTimeout.
-const transientRetryDuration = core.RemoteTimeout * 2 / 3
+// or fail transiently. It ends once an outage is known, so that the next fetch fails at once.
+const transientRetryDuration = core.OutageTimeout + heartbeatInterval
 
 // downloadPiece gets the blocks of f from another volume, another site or the bucket.
 // Its error is never transient: callers would repeat the whole wait at the next volume.

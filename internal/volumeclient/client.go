@@ -16,13 +16,14 @@ import (
 // Client is safe for concurrent use. Its methods need no deadline to survive a
 // silent node, and never fail with KindNotFound.
 type Client struct {
+	endpoint  *transport.Endpoint
 	site      core.SiteID
 	directory *peers.Directory
 }
 
 // New returns a client of the volumes of site. It does no I/O.
 func New(endpoint *transport.Endpoint, site core.SiteID) *Client {
-	return &Client{site: site, directory: peers.NewDirectory(endpoint, site)}
+	return &Client{endpoint: endpoint, site: site, directory: peers.NewDirectory(endpoint, site)}
 }
 
 // GetDirectory returns the client's view of the volumes of all sites.
@@ -38,13 +39,14 @@ func (c *Client) SetNodeStates(stateByNode map[string]pb.NodeState) {
 
 // callPrimary calls the first responsive volume in the rendezvous order of key.
 // Any volume can serve any request, so only the failure of a volume itself is a
-// reason to call the next. Such failures are retried for core.RemoteTimeout.
+// reason to call the next. The own site may only be overloaded, so such failures are
+// retried for save_timeout, and for at least core.RemoteTimeout.
 func callPrimary[Result any](ctx context.Context, c *Client, key []byte, call func(context.Context, pb.VolumeClient) (Result, error)) (Result, error) {
 	type answer struct {
 		result Result
 		err    error
 	}
-	deadline := time.Now().Add(core.RemoteTimeout)
+	deadline := time.Now().Add(max(time.Duration(c.endpoint.Config().SaveTimeout), core.RemoteTimeout))
 	final, err := peers.Retry(ctx, func(error) bool { return time.Now().Before(deadline) }, func() (answer, error) {
 		return peers.Hedge(ctx, peers.NewAttempts(c.directory.RankByHealth(c.site, key), func(ctx context.Context, peer *peers.Peer) (answer, error) {
 			result, err := call(ctx, peer.Control)

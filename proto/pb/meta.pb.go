@@ -1692,8 +1692,9 @@ type PeerStatus struct {
 	Reachable            bool                   `protobuf:"varint,2,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	RelaySite            uint32                 `protobuf:"varint,3,opt,name=relay_site,json=relaySite,proto3" json:"relay_site,omitempty"` // Zero if the direct link works.
 	RoundTripNanoseconds int64                  `protobuf:"varint,4,opt,name=round_trip_nanoseconds,json=roundTripNanoseconds,proto3" json:"round_trip_nanoseconds,omitempty"`
-	LagRecords           uint64                 `protobuf:"varint,5,opt,name=lag_records,json=lagRecords,proto3" json:"lag_records,omitempty"`             // Records of this site that the peer has not applied.
-	BacklogRecords       uint64                 `protobuf:"varint,7,opt,name=backlog_records,json=backlogRecords,proto3" json:"backlog_records,omitempty"` // Records of any site that the peer has applied and this site has not.
+	LagRecords           uint64                 `protobuf:"varint,5,opt,name=lag_records,json=lagRecords,proto3" json:"lag_records,omitempty"`                         // Records of this site that the peer has not applied.
+	BacklogRecords       uint64                 `protobuf:"varint,7,opt,name=backlog_records,json=backlogRecords,proto3" json:"backlog_records,omitempty"`             // Records of any site that the peer has applied and this site has not.
+	SilenceNanoseconds   int64                  `protobuf:"varint,8,opt,name=silence_nanoseconds,json=silenceNanoseconds,proto3" json:"silence_nanoseconds,omitempty"` // Since messages last passed both ways, without the leader's own stalls.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1766,6 +1767,13 @@ func (x *PeerStatus) GetLagRecords() uint64 {
 func (x *PeerStatus) GetBacklogRecords() uint64 {
 	if x != nil {
 		return x.BacklogRecords
+	}
+	return 0
+}
+
+func (x *PeerStatus) GetSilenceNanoseconds() int64 {
+	if x != nil {
+		return x.SilenceNanoseconds
 	}
 	return 0
 }
@@ -1904,7 +1912,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\f \x01(\bR\n" +
 	"recovering\x12?\n" +
-	"\ffailed_saves\x18\r \x03(\v2\x1c.shotfs.v1.FailedSaveSummaryR\vfailedSaves\"\xe3\x01\n" +
+	"\ffailed_saves\x18\r \x03(\v2\x1c.shotfs.v1.FailedSaveSummaryR\vfailedSaves\"\x94\x02\n" +
 	"\n" +
 	"PeerStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1c\n" +
@@ -1914,7 +1922,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x16round_trip_nanoseconds\x18\x04 \x01(\x03R\x14roundTripNanoseconds\x12\x1f\n" +
 	"\vlag_records\x18\x05 \x01(\x04R\n" +
 	"lagRecords\x12'\n" +
-	"\x0fbacklog_records\x18\a \x01(\x04R\x0ebacklogRecordsJ\x04\b\x06\x10\a*\x8a\x01\n" +
+	"\x0fbacklog_records\x18\a \x01(\x04R\x0ebacklogRecords\x12/\n" +
+	"\x13silence_nanoseconds\x18\b \x01(\x03R\x12silenceNanosecondsJ\x04\b\x06\x10\a*\x8a\x01\n" +
 	"\x0eWatchEventType\x12 \n" +
 	"\x1cWATCH_EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16WATCH_EVENT_TYPE_SAVED\x10\x01\x12\x1c\n" +

@@ -139,7 +139,10 @@ func TestMetadataWithoutChunks(t *testing.T) {
 }
 
 func TestDeposedLeader(t *testing.T) {
-	c := startCluster(t, devcluster.Options{MountCount: 2, Topology: devcluster.Topology{IntraSite: true}})
+	c := startCluster(t, devcluster.Options{
+		MountCount: 2, Topology: devcluster.Topology{IntraSite: true},
+		Configure: func(cluster *config.Cluster) { cluster.SaveTimeout = config.DefaultSaveTimeout / 2 },
+	})
 	c.WriteFiles(t, "lon", "shot", smallSize)
 	secondMount := c.GetMountPoint("lon", 2) + "/"
 	require.FileExists(t, secondMount+"shot/0.exr")

@@ -7,6 +7,10 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
+// minUnansweredCount heartbeats must go unanswered before a site is unreachable. A stalled
+// leader sends none, so it does not mistake its own stall for an outage of every peer.
+const minUnansweredCount = 40
+
 // peer is what this leader knows of another site. Times are uptimes of this engine.
 type peer struct {
 	incarnation   uint64
@@ -15,18 +19,20 @@ type peer struct {
 	applied       core.Vector   // The positions of heartbeat's heads.
 	directUntil   time.Duration // The link from the peer counts as working until then.
 	// contactTime is the arrival of the last heartbeat which showed that the peer hears
-	// this site. Its zero value gives every site the benefit of one outageTimeout.
-	contactTime time.Duration
-	roundTrip   time.Duration
-	relay       core.SiteID // The first hop toward the peer; zero for the direct link.
-	forked      bool        // The peer has a different record at a position of the own stream.
+	// this site. Its zero value gives every site the benefit of one core.OutageTimeout.
+	contactTime     time.Duration
+	unansweredCount int // Heartbeats sent since the last such one arrived.
+	roundTrip       time.Duration
+	relay           core.SiteID // The first hop toward the peer; zero for the direct link.
+	forked          bool        // The peer has a different record at a position of the own stream.
 
 	pendingReport, coveredReport *pb.StabilityReport
 }
 
 // isReachable reports whether messages recently passed both ways, over any route.
 func (e *Engine) isReachable(site core.SiteID) bool {
-	return e.uptime-e.peers[site].contactTime < outageTimeout && !e.state.fenced.contains(site)
+	p := &e.peers[site]
+	return (e.uptime-p.contactTime < core.OutageTimeout || p.unansweredCount < minUnansweredCount) && !e.state.fenced.contains(site)
 }
 
 // hasHeartbeatWithin reports whether a heartbeat of site arrived during the last duration.
@@ -95,6 +101,7 @@ func (e *Engine) sendHeartbeats() error {
 		Recovering:  e.state.recovering,
 	}
 	for site := range (e.state.members | e.state.fenced | e.knownSites).without(e.Site).all() {
+		e.peers[site].unansweredCount++
 		e.transmitEnvelope(site, e.addressEnvelope(site, &pb.Envelope{Body: &pb.Envelope_Heartbeat{Heartbeat: heartbeat}}))
 	}
 	return nil
@@ -154,7 +161,7 @@ func (e *Engine) receiveHeartbeat(sender core.SiteID, envelope *pb.Envelope) {
 	e.knownSites = e.knownSites.with(source)
 	p.incarnation, p.heartbeat, p.heartbeatTime = envelope.GetIncarnation(), heartbeat, e.uptime
 	if heard := p.findHeardSite(e.Site); heard != nil {
-		p.contactTime = e.uptime
+		p.contactTime, p.unansweredCount = e.uptime, 0
 		if heard.GetIncarnation() == e.Incarnation {
 			p.roundTrip = max(e.uptime-time.Duration(heard.GetEchoedUptime()), 0)
 		}

@@ -16,21 +16,18 @@ const (
 	// Silence is counted in ticks. A ticker drops those that this process misses, so
 	// the time for which it is itself paused or starved does not count against a peer.
 	silenceTick = 50 * time.Millisecond
-	// A peer is suspected after this much silence beyond its round trip, and down after downDelay.
+	// A peer is suspected after this much silence beyond its round trip, and down after core.OutageTimeout.
 	suspicionDelay = 500 * time.Millisecond
-	downDelay      = 4 * time.Second
-	// probeTimeout of silence ends a probe. It exceeds downDelay, so that a late answer still counts.
+	// probeTimeout of silence ends a probe. It exceeds core.OutageTimeout, so that a late answer still counts.
 	probeTimeout = core.RemoteTimeout
 	// One failed probe proves no outage: a connection may have broken while this process was paused.
 	downFailureCount = 2
 
 	// Each long silence that turns out to be slowness raises a margin, which expires after marginLifetime.
-	// It replaces a shorter round trip, and extends downDelay by downMarginFactor times itself.
-	// maxMargin keeps a failover under 2 s and a failure within core.RemoteTimeout.
-	marginStep       = 250 * time.Millisecond
-	maxMargin        = 3 * marginStep
-	downMarginFactor = 4
-	marginLifetime   = 10 * time.Second
+	// It replaces a shorter round trip. maxMargin keeps a failover under 2 s.
+	marginStep     = 250 * time.Millisecond
+	maxMargin      = 3 * marginStep
+	marginLifetime = 10 * time.Second
 )
 
 // health orders peers, best first.
@@ -142,7 +139,7 @@ func (m *Monitor) finishProbe(err error) {
 	m.isProbing, m.isDegraded = false, errors.Is(err, errDegraded)
 	if err != nil && !m.isDegraded {
 		m.failureCount++
-		if m.hasExceededDownDelay() {
+		if m.silence >= core.OutageTimeout {
 			m.failureCount = max(m.failureCount, downFailureCount)
 		}
 		m.silence = 0
@@ -206,11 +203,7 @@ func (m *Monitor) IsSilent() bool { return m.getHealth() == healthSilent }
 func (m *Monitor) IsDown() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.hasExceededDownDelay() || m.hasFailedFor(downDelay)
-}
-
-func (m *Monitor) hasExceededDownDelay() bool {
-	return m.silence >= downDelay+downMarginFactor*m.getMargin()
+	return m.silence >= core.OutageTimeout || m.hasFailedFor(core.OutageTimeout)
 }
 
 // IsSilentFor reports whether probes have been failing for at least duration.

@@ -31,7 +31,7 @@ func TestSlowPeerGetsABoundedMargin(t *testing.T) {
 		var probeDelay atomic.Int64
 		slow, second := newFakePeer(t, 0, time.Minute), newFakePeer(t, 0, 0)
 		slow.probe = func(ctx context.Context) error { return core.Sleep(ctx, time.Duration(probeDelay.Load())) }
-		for _, delay := range []time.Duration{3 * time.Second, 6 * time.Second, time.Second} {
+		for _, delay := range []time.Duration{6 * time.Second, 3 * time.Second, time.Second} {
 			probeDelay.Store(int64(delay))
 			_, _, err := hedgePeers(t, 1, slow)
 			require.NoError(t, err, "with a probe delay of %v", delay)

@@ -1,0 +1,51 @@
+package consensus
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+func TestTimeoutScaleIsBoundedAndExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var scale timeoutScale
+		scale.observeHealthInterval(healthInterval)
+		require.Equal(t, time.Second, scale.scaleDuration(time.Second))
+		for range 100 {
+			scale.observeHealthInterval(lateHealthInterval)
+		}
+		require.Equal(t, maxTimeoutScale*time.Second, scale.scaleDuration(time.Second))
+		require.NoError(t, core.Sleep(t.Context(), timeoutScaleLifetime))
+		require.Equal(t, time.Second, scale.scaleDuration(time.Second))
+	})
+}
+
+func TestRepeatedStallsStopCausingElections(t *testing.T) {
+	t.Parallel()
+	// Without the scale, such a stall contains a whole period of the leader's quorum check.
+	const stallDuration = (2*electionTicks + 8) * tickInterval
+	c := newTestCluster(t, 3)
+	survivedCount := 0
+	c.waitUntil("a term outlasts two stalls", func() bool {
+		term := c.getProcess("a").GetStatus().Term
+		c.stallEndTime.Store(time.Now().Add(stallDuration).UnixNano())
+		c.requireState(c.commitCommand("during a stall"), c.names...)
+		if survivedCount++; c.getProcess("a").GetStatus().Term != term {
+			survivedCount = 0
+		}
+		return survivedCount == 2
+	})
+}
+
+func TestNodeRejoinsThroughSlowHandshakes(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	follower := c.listOtherNodes(c.waitForLeader())[0]
+	c.dialDelay.Store(int64(healthTimeout + healthInterval))
+	c.restartNodes(follower)
+	c.waitUntilReady(follower)
+}
