@@ -40,9 +40,7 @@ func (e *Endpoint) Connect(node config.Node, options ...grpc.DialOption) (*grpc.
 	return grpc.NewClient("passthrough:///"+node.Address, append([]grpc.DialOption{
 		grpc.WithTransportCredentials(e.handshaker),
 		grpc.WithAuthority(node.Name),
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			return e.dialLocation(ctx, node.Site.Location(), address)
-		}),
+		e.newDialerOption(node, systemCongestionControl),
 		grpc.WithChainUnaryInterceptor(decoder.interceptCall),
 		grpc.WithChainStreamInterceptor(decoder.interceptStream),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec), grpc.MaxCallRecvMsgSize(core.MaxMessageSize), grpc.MaxCallSendMsgSize(core.MaxMessageSize)),
@@ -56,13 +54,19 @@ func (e *Endpoint) Connect(node config.Node, options ...grpc.DialOption) (*grpc.
 	}, options...)...)
 }
 
+func (e *Endpoint) newDialerOption(node config.Node, algorithm congestionControl) grpc.DialOption {
+	return grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		return e.dialLocation(ctx, node.Site.Location(), address, algorithm)
+	})
+}
+
 // dialLocation opens a TCP connection to an address at destination, through the
 // link emulator if one is configured. An administrator is at no site, so it
 // reaches every site directly.
-func (e *Endpoint) dialLocation(ctx context.Context, destination core.Location, address string) (net.Conn, error) {
+func (e *Endpoint) dialLocation(ctx context.Context, destination core.Location, address string, algorithm congestionControl) (net.Conn, error) {
 	cluster, identity := e.Config(), e.Identity()
 	source := identity.Site.Location()
-	var direct net.Dialer
+	direct := net.Dialer{Control: algorithm.configureSocket}
 	if cluster.Proxy == nil || !source.IsSite() || source == destination && !cluster.Proxy.IntraSite {
 		return direct.DialContext(ctx, "tcp", address)
 	}

@@ -106,6 +106,7 @@ func (e *Endpoint) GetNode() (config.Node, error) {
 }
 
 // GetConnection returns the endpoint's shared connection to node. The caller must not close it.
+// Between sites it is tuned for latency, so bulk transfers open their own with Connect.
 func (e *Endpoint) GetConnection(node config.Node) (*grpc.ClientConn, error) {
 	key := connectionKey{node.Name, node.Address}
 	e.mutex.RLock()
@@ -120,7 +121,7 @@ func (e *Endpoint) GetConnection(node config.Node) (*grpc.ClientConn, error) {
 		return nil, core.Errorf(core.KindCanceled, "connect to %s: the endpoint is closed", node.Name)
 	}
 	if e.sharedConnections[key] == nil {
-		connection, err := e.Connect(node, grpc.WithIdleTimeout(idleTimeoutsByRole[e.Identity().Role]))
+		connection, err := e.Connect(node, e.newDialerOption(node, latencyCongestionControl), grpc.WithIdleTimeout(idleTimeoutsByRole[e.Identity().Role]))
 		if err != nil {
 			return nil, err
 		}

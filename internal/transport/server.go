@@ -72,7 +72,7 @@ func (e *Endpoint) Listen() (net.Listener, error) {
 	} else if host, port, _ := net.SplitHostPort(address); net.ParseIP(host) == nil && host != "localhost" {
 		address = ":" + port
 	}
-	return net.Listen("tcp", address)
+	return listenTCP(address)
 }
 
 // Serve runs server on this node's listener until ctx ends, and then returns nil

@@ -1,0 +1,54 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// minReceiveWindow exceeds what a sender's default buffer keeps in flight. Linux starts at
+	// 64 KiB, and its tuning took 5 to 40 round trips to open a new connection's window.
+	minReceiveWindow = 4 << 20
+
+	// systemCongestionControl keeps the algorithm that the administrator chose.
+	systemCongestionControl congestionControl = ""
+	// latencyCongestionControl is for connections with small, urgent messages. BBR paces them,
+	// and every 10 s allows only four packets in flight for 200 ms, which costs a publish a
+	// round trip. Reno does neither, and is the one algorithm that every process may select.
+	latencyCongestionControl congestionControl = "reno"
+)
+
+// congestionControl names a TCP congestion control algorithm of the kernel.
+type congestionControl string
+
+// configureSocket must run before connect or listen: the handshake announces the first
+// window, and BBR leaves pacing on once it has started. A refused option only costs speed.
+func (c congestionControl) configureSocket(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(descriptor uintptr) {
+		// Raising the low-water mark grows the receive buffer. Unlike SO_RCVBUF, that is
+		// not limited by net.core.rmem_max and leaves the kernel's tuning on.
+		err := errors.Join(
+			unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, minReceiveWindow),
+			unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1),
+		)
+		if c != systemCongestionControl {
+			err = errors.Join(err, unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, string(c)))
+		}
+		if err != nil {
+			slog.Debug("a socket keeps its default options", "error", err)
+		}
+	})
+}
+
+// listenTCP disables Multipath TCP, Go's default for listeners, whose sockets
+// do not pass their receive buffer on to the connections that they accept.
+func listenTCP(address string) (net.Listener, error) {
+	configuration := net.ListenConfig{Control: systemCongestionControl.configureSocket}
+	configuration.SetMultipathTCP(false)
+	return configuration.Listen(context.Background(), "tcp", address)
+}
