@@ -33,6 +33,8 @@ const churnBaselineName = "no change"
 type ChurnOptions struct {
 	FileCount int  `json:"file_count"`
 	KillNodes bool `json:"kill_nodes"`
+	// BulkLoad writes the files directly into the stores of a new dev cluster, instead of saving each.
+	BulkLoad bool `json:"bulk_load"`
 	// Load is one round of the main job. A phase runs rounds until its files are aligned.
 	Load DeliverOptions `json:"load"`
 	// ReportProgress is called concurrently with the files created or aligned so far.
@@ -50,6 +52,7 @@ type churnPhase struct {
 type churnRun struct {
 	configPath string
 	target     Target
+	endpoint   *transport.Endpoint
 	options    ChurnOptions
 	meta       *metaclient.Client // Of the first site, which writes every file.
 	id         uint64
@@ -73,8 +76,8 @@ func RunChurn(ctx context.Context, target Target, configPath string, options Chu
 	if len(target.Sites) < 3 || options.FileCount < 1 {
 		return nil, core.Errorf(core.KindInvalid, "the churn workload needs at least 3 sites and 1 file, got %d and %d", len(target.Sites), options.FileCount)
 	}
-	if options.KillNodes && target.DevCluster == nil {
-		return nil, core.Errorf(core.KindInvalid, "the churn workload can kill only the nodes of a dev cluster")
+	if (options.KillNodes || options.BulkLoad) && target.DevCluster == nil {
+		return nil, core.Errorf(core.KindInvalid, "the churn workload needs a dev cluster to kill nodes or to load files in bulk")
 	}
 	endpoint, err := transport.OpenEndpoint(configPath, "")
 	if err != nil {
@@ -86,7 +89,7 @@ func RunChurn(ctx context.Context, target Target, configPath string, options Chu
 		return nil, err
 	}
 	r := &churnRun{
-		target: target, configPath: configPath, options: options, id: rand.Uint64(),
+		target: target, endpoint: endpoint, configPath: configPath, options: options, id: rand.Uint64(),
 		meta: metaclient.New(endpoint, sites[0].ID, metaclient.Options{}),
 	}
 	defer r.meta.Close()
@@ -99,7 +102,7 @@ func RunChurn(ctx context.Context, target Target, configPath string, options Chu
 		{"withdraw", "", origin},
 		{churnBaselineName, "", origin},
 	}
-	if err := r.prepareFiles(ctx, phases[0]); err != nil {
+	if err := r.prepareFiles(ctx, phases[0], second.ID); err != nil {
 		return nil, err
 	}
 	report := &ChurnReport{Target: r.target, Offered: options}
@@ -140,13 +143,18 @@ func listSitesByDistance(cluster *config.Cluster, target Target) ([]config.Site,
 	return sites, nil
 }
 
-func (r *churnRun) prepareFiles(ctx context.Context, initial churnPhase) error {
+func (r *churnRun) prepareFiles(ctx context.Context, initial churnPhase, offSite core.SiteID) error {
 	state, err := r.meta.GetSiteState(ctx)
 	if err != nil {
 		return err
 	}
 	if state.GetPolicy().GetRevision() != 0 && !bytes.HasPrefix(state.GetPolicy().GetSource(), []byte(churnPolicyHeader)) {
 		return core.Errorf(core.KindInvalid, "the churn workload replaces the policy, so it needs a cluster that has never had one")
+	}
+	if r.options.BulkLoad && state.GetPolicy().GetRevision() == 0 {
+		if err := r.loadFiles(ctx, offSite); err != nil {
+			return fmt.Errorf("load the files: %w", err)
+		}
 	}
 	if err := r.applyPolicy(ctx, initial); err != nil {
 		return err

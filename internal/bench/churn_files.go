@@ -5,10 +5,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/client"
+	"github.com/tallowmere/shotfs/internal/bench/studio"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
 )
 
 // The tree of the churn workload. The rule matches churnMatchedDirectory.
@@ -32,6 +36,27 @@ func getMovingDirectoryName(index int) string {
 	return fmt.Sprint("moving-", index%churnMovingDirectoryCount)
 }
 
+// loadFiles gives every meta node and volume the state that saving a studio's tree would have left.
+// It must precede the first policy, whose residency rule would refuse the rename.
+func (r *churnRun) loadFiles(ctx context.Context, offSite core.SiteID) error {
+	r.reportProgress(0, "loading")
+	tree := studio.NewImportedTree(uint64(r.options.FileCount), churnFileSize, r.meta.Site(), offSite)
+	loader := treeLoader{target: r.target, cluster: r.target.DevCluster, tree: tree, meta: r.meta}
+	if err := loader.loadMetaNodes(ctx); err != nil {
+		return err
+	}
+	directory := peers.NewDirectory(r.endpoint, r.meta.Site())
+	defer directory.Close()
+	if err := errors.Join(loader.loadVolumes(ctx, directory), loader.startCluster(ctx)); err != nil {
+		return err
+	}
+	site := r.target.Sites[0]
+	if err := os.MkdirAll(site.GetPath(0, r.getPath(churnMatchedDirectory)), directoryMode); err != nil {
+		return err
+	}
+	return os.Rename(site.GetPath(0, studio.RootName), site.GetPath(0, r.getPath(churnBulkDirectory)))
+}
+
 // createFiles creates the files that do not exist yet. It uses the Go client, which sustains more concurrent saves than one mount.
 func (r *churnRun) createFiles(ctx context.Context) (err error) {
 	writer, err := client.Connect(ctx, client.Options{ConfigPath: r.configPath, Site: r.target.Sites[0].Name})
@@ -50,7 +75,7 @@ func (r *churnRun) createFiles(ctx context.Context) (err error) {
 			directories.Go(func() error { return r.fillDirectory(ctx, writer, r.getPath(name), churnMovingDirectorySize) })
 		}
 	}
-	for first := 0; first < r.options.FileCount && ctx.Err() == nil; first += churnDirectorySize {
+	for first := 0; first < r.options.FileCount && !r.options.BulkLoad && ctx.Err() == nil; first += churnDirectorySize {
 		directories.Go(func() error {
 			return r.fillDirectory(ctx, writer, r.getPath(churnBulkDirectory, fmt.Sprint(first)), min(churnDirectorySize, r.options.FileCount-first))
 		})

@@ -82,9 +82,6 @@ func (s *alignmentScan) runPass(ctx context.Context) error {
 }
 
 func (s *alignmentScan) scanDirectory(ctx context.Context, directory scannedDirectory) error {
-	if err := s.limiter.WaitN(ctx, churnDirectorySize); err != nil {
-		return err
-	}
 	required := core.NewLocationSet(s.meta.Site().Location())
 	if core.IsWithin(directory.path, s.getPath(churnMatchedDirectory)) {
 		required = s.phase.required
@@ -108,6 +105,9 @@ func (s *alignmentScan) scanDirectory(ctx context.Context, directory scannedDire
 				misalignedCount++
 			}
 		}
+	}
+	if err := s.limiter.WaitN(ctx, min(alignedCount+misalignedCount, churnDirectorySize)); err != nil {
+		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

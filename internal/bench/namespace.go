@@ -2,24 +2,19 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/bench/studio"
 	"github.com/tallowmere/shotfs/internal/config"
-	"github.com/tallowmere/shotfs/internal/consensus"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devcluster"
-	"github.com/tallowmere/shotfs/internal/meta"
 	"github.com/tallowmere/shotfs/internal/metaclient"
 	"github.com/tallowmere/shotfs/internal/transport"
-	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // coldLookupsPerSecond is the rate of lookups of uniformly random files, which no cache holds.
@@ -80,65 +75,19 @@ func RunNamespace(ctx context.Context, target Target, options NamespaceOptions) 
 	return r.report, nil
 }
 
-func (r *namespaceRun) loadTree(ctx context.Context) (err error) {
+func (r *namespaceRun) loadTree(ctx context.Context) error {
 	r.options.ReportProgress(0, 0, "loading")
-	startTime := time.Now()
-	directory, err := os.MkdirTemp(r.cluster.Directory(), "tables-")
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	if err := r.reserveInodes(ctx); err != nil {
-		return err
-	}
-	paths, err := r.tree.WriteTables(ctx, directory)
-	if err := errors.Join(err, r.cluster.WaitUntilReady(ctx), r.cluster.Down(ctx)); err != nil {
-		return err
-	}
-	for _, site := range r.tree.Sites {
-		for _, node := range r.cluster.Config().ListNodes(site, config.RoleMeta) {
-			if err := r.ingestTables(ctx, node, paths); err != nil {
-				return fmt.Errorf("%s: %w", node.Name, err)
-			}
-		}
-	}
-	r.report.LoadSeconds, startTime = time.Since(startTime).Seconds(), time.Now()
-	if err = r.cluster.Start(ctx, devcluster.AllProcesses); err == nil {
-		err = r.cluster.WaitUntilReady(ctx)
-	}
-	r.report.StartSeconds = time.Since(startTime).Seconds()
-	return err
-}
-
-// reserveInodes takes the tree's inode IDs from leases, so that no client is given them, and creates its root.
-func (r *namespaceRun) reserveInodes(ctx context.Context) error {
+	loader, startTime := treeLoader{target: r.target, cluster: r.cluster, tree: r.tree, meta: r.meta}, time.Now()
 	for _, site := range r.cluster.Config().Sites {
 		r.tree.Sites = append(r.tree.Sites, site.ID)
 	}
-	for index := range r.tree.GetLeaseCount() {
-		lease, err := r.meta.AcquireLease(ctx, nil)
-		if err != nil {
-			return err
-		}
-		first, err := lease.AllocateInode()
-		if r.tree.FirstInodes = append(r.tree.FirstInodes, uint64(first)); err == nil && index == 0 {
-			link := &pb.Link{Parent: uint64(core.RootInode), Name: []byte(studio.RootName)}
-			root := &pb.CreateInode{Link: link, Inode: uint64(first), Type: pb.FileType_FILE_TYPE_DIRECTORY}
-			_, err = lease.Mutate(ctx, &pb.Mutation{Operation: &pb.Mutation_CreateInode{CreateInode: root}})
-		}
-		if err := errors.Join(err, lease.End(ctx)); err != nil {
-			return err
-		}
-	}
-	return r.target.waitUntilVisible(ctx, studio.RootName)
-}
-
-func (r *namespaceRun) ingestTables(ctx context.Context, node config.Node, paths []string) error {
-	return consensus.EditStoppedState(meta.GetRaftDirectory(node), func(database *pebble.DB) error {
-		err := r.tree.IngestTables(ctx, database, paths)
-		r.report.DiskBytes = uint64(database.Metrics().Total().TablesSize)
+	if err := loader.loadMetaNodes(ctx); err != nil {
 		return err
-	})
+	}
+	r.report.DiskBytes, r.report.LoadSeconds, startTime = loader.diskBytes, time.Since(startTime).Seconds(), time.Now()
+	err := loader.startCluster(ctx)
+	r.report.StartSeconds = time.Since(startTime).Seconds()
+	return err
 }
 
 func (r *namespaceRun) runPhase(ctx context.Context, name string) error {

@@ -30,6 +30,7 @@ that has one. With --site, give the roots of the mounts and the administrator's 
 	flags := command.Flags()
 	flags.IntVar(&options.FileCount, "files", 100_000, "`NUMBER` of files that the rule matches")
 	flags.BoolVar(&options.KillNodes, "kill", false, "kill a meta leader and a volume in every round")
+	flags.BoolVar(&options.BulkLoad, "bulk-load", false, "write the files directly into the stores of a new dev cluster, instead of saving each")
 	frameSize := config.Size(options.Load.FrameSize)
 	flags.Var(&frameSize, "frame-size", "size of a frame and of an overwritten file")
 	addRoundFlags(command, &options.Load)

@@ -3,8 +3,10 @@
 package diskcache
 
 import (
+	"maps"
 	"math"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,11 +41,18 @@ type Cache struct {
 	pinned      *entryList
 	totalBytes  int64
 	pinnedBytes int64
+	loadsByID map[core.ChunkID]pendingLoads
+}
+
+// pendingLoads are the transfers of one chunk that will end in a Write.
+type pendingLoads struct {
+	count int
+	isRemoved bool
 }
 
 // Open opens or creates the cache in directory, keeping its content.
 func Open(directory string) (*Cache, error) {
-	c := &Cache{directory: directory}
+	c := &Cache{directory: directory, loadsByID: map[core.ChunkID]pendingLoads{}}
 	c.unpinned, _ = simplelru.NewLRU[core.ChunkID, entry](math.MaxInt, nil) // It fails only for a size below 1.
 	c.pinned, _ = simplelru.NewLRU[core.ChunkID, entry](math.MaxInt, nil)
 	return c, c.loadEntries()
@@ -56,11 +65,35 @@ func (c *Cache) GetSize() int64 {
 	return c.totalBytes
 }
 
-// ListChunks returns the IDs of the cached chunks: at most maxEntryCount.
+// ListChunks returns the IDs of the cached chunks, at most maxEntryCount, and of those being loaded.
 func (c *Cache) ListChunks() []core.ChunkID {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return append(c.unpinned.Keys(), c.pinned.Keys()...)
+	return slices.AppendSeq(append(c.unpinned.Keys(), c.pinned.Keys()...), maps.Keys(c.loadsByID))
+}
+
+// BeginLoad announces a transfer whose blocks the caller will Write before it calls end.
+// A residency purge that runs meanwhile then finds the chunk, and its Remove voids the Write.
+func (c *Cache) BeginLoad(id core.ChunkID) (end func()) {
+	c.updateLoads(id, func(loads *pendingLoads) { loads.count++ })
+	return func() { c.updateLoads(id, func(loads *pendingLoads) { loads.count-- }) }
+}
+
+func (c *Cache) updateLoads(id core.ChunkID, update func(*pendingLoads)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	loads := c.loadsByID[id]
+	if update(&loads); loads.count > 0 {
+		c.loadsByID[id] = loads
+	} else {
+		delete(c.loadsByID, id)
+	}
+}
+
+func (c *Cache) isRemovedDuringLoad(id core.ChunkID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.loadsByID[id].isRemoved
 }
 
 // GetBlocks returns the cached blocks of chunk and marks it as recently used.
@@ -119,7 +152,7 @@ func (c *Cache) Read(chunk *pb.Chunk, offset, length int) (core.Blocks, bool) {
 	}
 	blocks, err := c.readFile(chunk, offset, length)
 	if err != nil {
-		_ = c.Remove(core.ChunkID(chunk.GetId())) // The entry is gone even if the file is not.
+		_ = c.evictChunk(core.ChunkID(chunk.GetId())) // The entry is gone even if the file is not.
 	}
 	return blocks, err == nil
 }
@@ -128,6 +161,9 @@ func (c *Cache) Read(chunk *pb.Chunk, offset, length int) (core.Blocks, bool) {
 func (c *Cache) Write(chunk *pb.Chunk, offset int, blocks core.Blocks) error {
 	id := core.ChunkID(chunk.GetId())
 	defer c.lockChunk(id)()
+	if c.isRemovedDuringLoad(id) {
+		return nil
+	}
 	e := c.getEntry(chunk)
 	isNew := e.Blocks == 0
 	e.Blocks |= NewBlockMask(offset, len(blocks.Data))
@@ -175,8 +211,13 @@ func (c *Cache) ExpirePins(now time.Time) {
 	}
 }
 
-// Remove evicts a chunk, pinned or not.
+// Remove evicts a chunk, pinned or not, and keeps its running loads from writing it again.
 func (c *Cache) Remove(id core.ChunkID) error {
+	c.updateLoads(id, func(loads *pendingLoads) { loads.isRemoved = true })
+	return c.evictChunk(id)
+}
+
+func (c *Cache) evictChunk(id core.ChunkID) error {
 	defer c.lockChunk(id)()
 	if !c.setEntry(id, entry{}) {
 		return nil
@@ -197,7 +238,7 @@ func (c *Cache) Trim(sizeLimit int64) error {
 		if isWithinLimits || !ok {
 			return nil
 		}
-		if err := c.Remove(id); err != nil {
+		if err := c.evictChunk(id); err != nil {
 			return err
 		}
 	}

@@ -138,12 +138,16 @@ func (r *reconciler) requestAudits(ctx context.Context, directories []uint64) {
 	ctx, cancel := context.WithTimeout(ctx, core.RemoteTimeout)
 	defer cancel()
 	for site := range (r.getTopology().reachable &^ bucketSet).Without(r.site.Location()).All() {
-		peer, err := r.getPeer(site)
-		if err == nil {
-			_, err = callLeader(ctx, peer, pb.PlacementClient.AuditDirectories, &pb.AuditDirectoriesRequest{Directories: directories})
-		}
-		if err != nil {
+		if err := r.forwardAudit(ctx, &pb.AuditDirectoriesRequest{Directories: directories, Site: uint32(site)}); err != nil {
 			slog.Warn("cannot schedule an audit at another site", "site", site, "error", err)
 		}
 	}
+}
+
+func (r *reconciler) forwardAudit(ctx context.Context, request *pb.AuditDirectoriesRequest) error {
+	peer, err := r.getPeer(ctx, core.Location(request.GetSite()))
+	if err == nil {
+		_, err = callLeader(ctx, peer, pb.PlacementClient.AuditDirectories, request)
+	}
+	return err
 }

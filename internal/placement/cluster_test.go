@@ -83,9 +83,13 @@ func advanceTime(duration time.Duration) {
 }
 
 func newTestCluster(t testing.TB, endpoints []*transport.Endpoint) *testCluster {
+	return newTestClusterOn(t, endpoints, func() (*pebble.DB, error) { return pebble.Open("", &pebble.Options{FS: vfs.NewMem()}) })
+}
+
+func newTestClusterOn(t testing.TB, endpoints []*transport.Endpoint, openDatabase func() (*pebble.DB, error)) *testCluster {
 	c := &testCluster{t: t, sites: map[core.Location]*testSite{}, volumeState: volumeState{generations: map[copyKey]uint32{}, incarnation: 1}}
 	for _, endpoint := range endpoints {
-		database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), CacheSize: 256 << 20})
+		database, err := openDatabase()
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, database.Close()) })
 		id := endpoint.Identity().Site

@@ -45,7 +45,7 @@ func (s server) PrefetchTree(request *pb.PrefetchTreeRequest, stream grpc.Server
 	if err != nil {
 		return err
 	}
-	if site := core.SiteID(request.GetSite()); site != 0 && site != r.site {
+	if r.isOtherSite(request.GetSite()) {
 		return r.forwardPrefetch(request, stream)
 	}
 	if request.PinNanoseconds != nil {
@@ -92,7 +92,7 @@ func (r *reconciler) forwardPrefetch(request *pb.PrefetchTreeRequest, stream grp
 		return err
 	}
 	request.AppliedVector = state.vector
-	peer, err := r.getPeer(core.Location(request.GetSite()))
+	peer, err := r.getPeer(stream.Context(), core.Location(request.GetSite()))
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package placement
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -303,25 +302,4 @@ func TestNewerCheckpointFormatIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	_, err = loadReconciler(site.service, simulatedVolumes{site})
 	require.ErrorContains(t, err, "upgrade shotfs")
-}
-
-// BenchmarkScanWith1000Rules measures a whole scan: listing, decoding, evaluating and planning.
-func BenchmarkScanWith1000Rules(b *testing.B) {
-	const showCount, framesPerShow = 100, 1000
-	c := newTestCluster(b, openEndpoints(b)[:1])
-	for show := range showCount {
-		c.saveFrames(fmt.Sprintf("/shows/show%d/shots/sh010/lighting/render/v1", show), framesPerShow)
-	}
-	var rules []string
-	for index := range 1000 {
-		rules = append(rules, fmt.Sprintf("{match: /shows/show%d/shots/sh0%d0/**/*.exr, place_on: mum}", index/10, index%10))
-	}
-	c.applyPolicy(strings.Join(rules, ","))
-	require.NoError(b, c.sites[lon].database.Compact(b.Context(), []byte{0}, []byte{0xff}, false))
-	r, err := loadReconciler(c.sites[lon].service, simulatedVolumes{c.sites[lon]})
-	require.NoError(b, err)
-	for b.Loop() {
-		require.NoError(b, r.runTask(b.Context(), tablePolicy, newTreeTask(core.RootInode, nil), r.offerFiles))
-	}
-	b.ReportMetric(float64(b.N)*showCount*framesPerShow/b.Elapsed().Seconds(), "files/s")
 }

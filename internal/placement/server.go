@@ -135,6 +135,9 @@ func (s server) AuditDirectories(ctx context.Context, request *pb.AuditDirectori
 	if err != nil {
 		return nil, err
 	}
+	if r.isOtherSite(request.GetSite()) {
+		return &pb.PlacementAcknowledgement{}, r.forwardAudit(ctx, request)
+	}
 	r.scheduleAudits(request.GetDirectories())
 	return &pb.PlacementAcknowledgement{}, r.store.waitForFlush(ctx)
 }

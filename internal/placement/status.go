@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/metaclient"
 	"github.com/tallowmere/shotfs/internal/transport"
@@ -25,7 +26,7 @@ func (s server) GetPlacementStatus(ctx context.Context, request *pb.PlacementSta
 		latest := r.getLatestSurvey(ctx)
 		response.Survey, response.SurveyTime = latest.GetSurvey(), latest.GetSurveyTime()
 	}
-	status, err := r.getSiteStatus()
+	status, err := r.querySite(ctx, core.Location(request.GetSite()))
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +74,7 @@ func (r *reconciler) queryPeers(ctx context.Context) []*pb.SitePlacementStatus {
 	for index, site := range sites {
 		calls.Go(func() {
 			var err error
-			if statuses[index], err = r.queryPeer(ctx, site); err != nil {
+			if statuses[index], err = r.querySite(ctx, site); err != nil {
 				statuses[index] = &pb.SitePlacementStatus{Site: uint32(site), Error: err.Error()}
 			}
 		})
@@ -82,12 +83,15 @@ func (r *reconciler) queryPeers(ctx context.Context) []*pb.SitePlacementStatus {
 	return statuses
 }
 
-func (r *reconciler) queryPeer(ctx context.Context, site core.Location) (*pb.SitePlacementStatus, error) {
-	peer, err := r.getPeer(site)
+func (r *reconciler) querySite(ctx context.Context, site core.Location) (*pb.SitePlacementStatus, error) {
+	if !r.isOtherSite(uint32(site)) {
+		return r.getSiteStatus()
+	}
+	peer, err := r.getPeer(ctx, site)
 	if err != nil {
 		return nil, err
 	}
-	response, err := peer.GetStatus(ctx, &pb.PlacementStatusRequest{})
+	response, err := peer.GetStatus(ctx, &pb.PlacementStatusRequest{Site: uint32(site)})
 	if len(response.GetSites()) != 1 {
 		return nil, cmp.Or(err, core.Errorf(core.KindInternal, "response has %d sites, expected 1", len(response.GetSites())))
 	}
@@ -117,10 +121,20 @@ func (p *peerClients) closeClients() {
 	}
 }
 
-// getPeer returns a client of another site, unless that site is known to be unreachable.
-func (r *reconciler) getPeer(site core.Location) (Client, error) {
+// isOtherSite reports whether a request with the given site field must be passed on.
+func (r *reconciler) isOtherSite(site uint32) bool { return site != 0 && core.SiteID(site) != r.site }
+
+// getPeer returns the client for a request that names another site: that site's or, around a dead
+// link, that of the site which relays its stream. A request that is being relayed takes no second relay.
+func (r *reconciler) getPeer(ctx context.Context, site core.Location) (Client, error) {
 	if !site.IsSite() || !r.getTopology().reachable.Contains(site) {
 		return Client{}, core.Errorf(core.KindUnreachable, "site %s is unreachable", r.options.Endpoint.Config().GetLocationName(site))
 	}
-	return NewClient(r.peers.getClient(r.options.Endpoint, core.SiteID(site))), nil
+	nextHop := uint32(site)
+	for _, peer := range r.options.GetPeerStatus() {
+		if peer.GetSite() == uint32(site) && transport.GetPeerIdentity(ctx).Role != config.RoleMeta {
+			nextHop = cmp.Or(peer.GetRelaySite(), nextHop)
+		}
+	}
+	return NewClient(r.peers.getClient(r.options.Endpoint, core.SiteID(nextHop))), nil
 }

@@ -7,8 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/namespace"
@@ -17,8 +16,8 @@ import (
 )
 
 const (
-	// walkPageSize is the number of entries read from one snapshot. A walk's stack
-	// holds at most walkPageSize * maxWalkConcurrency positions per level of the tree.
+	// walkPageSize is the number of entries at which a page ends; it has fewer than twice as many.
+	// A walk's stack holds the positions of at most 2 * maxWalkConcurrency pages per level of the tree.
 	walkPageSize       = 256
 	maxWalkConcurrency = 8
 	// processorsPerReader leaves most processors to the node's clients.
@@ -33,65 +32,99 @@ func getWalkConcurrency() int {
 type treeWalk struct {
 	task   *pb.PlacementTask
 	policy *policy.Policy // Nil evaluates each page under the policy that is active then.
-	// concurrency is the number of pages read at one time. Zero means getWalkConcurrency.
+	// concurrency is the number of pages that are being read or await their visit. Zero keeps every reader busy.
 	concurrency int
 }
 
-// walkTree calls visit with the files of a few pages at a time, after advancing
-// walk.task past them. A directory is among the files of its own first page.
+// walkTree calls visit with the files of one page at a time, after advancing walk.task past
+// them. A directory is among the files of its own first page. Further pages are read
+// meanwhile; their positions stay in walk.task until they are visited.
 //
 // Each page has its own snapshot, so a walk can miss what is renamed while it
 // runs. The change feed reports every rename.
 func (s *Service) walkTree(ctx context.Context, walk treeWalk, visit func([]*file) error) error {
-	patterns := walk.task.GetPatterns()
-	if len(patterns) == 0 {
-		patterns = []string{"**"}
-	}
-	filter := policy.DecodePatterns(patterns)
-	for len(walk.task.GetStack()) > 0 {
-		files, err := s.readPages(ctx, walk, filter)
-		if err != nil {
-			return err
+	ctx, cancel := context.WithCancel(ctx)
+	w := s.newWalker(walk)
+	defer w.reads.Wait()
+	defer cancel()
+	for w.startReads(ctx); len(w.started) > 0; {
+		finished := <-w.finished
+		if finished.err != nil {
+			return finished.err
 		}
-		walkedFiles.Add(float64(len(files)))
-		if err := visit(files); err != nil {
+		w.started = slices.DeleteFunc(w.started, func(position *pb.WalkPosition) bool { return position == finished.start })
+		w.pending = append(w.pending, finished.following...)
+		w.startReads(ctx)
+		walk.task.Stack = slices.Concat(w.pending, w.started)
+		walkedFiles.Add(float64(len(finished.files)))
+		if err := visit(finished.files); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// readPages reads the top positions of the task's stack in parallel, and replaces them with those that follow.
-func (s *Service) readPages(ctx context.Context, walk treeWalk, filter *policy.Policy) ([]*file, error) {
-	firstIndex := max(len(walk.task.Stack)-cmp.Or(walk.concurrency, getWalkConcurrency()), 0)
-	positions := walk.task.Stack[firstIndex:]
-	readers, pages := make([]pageReader, len(positions)), make([][]*file, len(positions))
-	var reads errgroup.Group
-	for index, position := range positions {
-		reads.Go(func() error {
-			if err := s.walkSlots.Acquire(ctx, 1); err != nil {
-				return err
-			}
-			defer s.walkSlots.Release(1)
-			return s.options.View(func(view *namespace.View) error {
-				reader, err := newFileReader(view, walk.policy)
-				if err == nil {
-					readers[index] = pageReader{fileReader: reader, filter: filter, isRecursive: walk.task.GetRecursive()}
-					pages[index], err = readers[index].readPage(position)
-				}
-				return err
-			})
-		})
+// walker keeps the readers of one walk busy. It reads as many pages at a time as finished has capacity.
+type walker struct {
+	*Service
+	treeWalk
+	filter           *policy.Policy
+	pending, started []*pb.WalkPosition // The next pending position is the last.
+	finished         chan page
+	reads            sync.WaitGroup
+}
+
+type page struct {
+	start     *pb.WalkPosition
+	files     []*file
+	following []*pb.WalkPosition
+	err       error
+}
+
+func (s *Service) newWalker(walk treeWalk) *walker {
+	patterns := walk.task.GetPatterns()
+	if len(patterns) == 0 {
+		patterns = []string{"**"}
 	}
-	if err := reads.Wait(); err != nil {
-		return nil, err
+	return &walker{
+		Service: s, treeWalk: walk, filter: policy.DecodePatterns(patterns), pending: slices.Clone(walk.task.GetStack()),
+		finished: make(chan page, cmp.Or(walk.concurrency, 2*getWalkConcurrency())),
 	}
-	walk.task.Stack = walk.task.Stack[:firstIndex]
-	for _, reader := range readers {
-		walk.task.Stack = append(walk.task.Stack, reader.following...)
+}
+
+func (w *walker) startReads(ctx context.Context) {
+	for len(w.pending) > 0 && len(w.started) < cap(w.finished) {
+		start := popPosition(&w.pending)
+		w.started = append(w.started, start)
+		w.reads.Go(func() { w.finished <- w.readPage(ctx, start) })
 	}
-	slices.Reverse(pages)
-	return slices.Concat(pages...), nil
+}
+
+func popPosition(stack *[]*pb.WalkPosition) *pb.WalkPosition {
+	top := (*stack)[len(*stack)-1]
+	*stack = (*stack)[:len(*stack)-1]
+	return top
+}
+
+// readPage continues depth first from start, so that small directories share a snapshot and their ancestors.
+func (w *walker) readPage(ctx context.Context, start *pb.WalkPosition) page {
+	result := page{start: start}
+	if result.err = w.walkSlots.Acquire(ctx, 1); result.err != nil {
+		return result
+	}
+	defer w.walkSlots.Release(1)
+	result.err = w.options.View(func(view *namespace.View) (err error) {
+		reader := pageReader{filter: w.filter, isRecursive: w.task.GetRecursive(), following: []*pb.WalkPosition{start}}
+		reader.fileReader, err = newFileReader(view, w.policy)
+		for err == nil && len(reader.following) > 0 && reader.entryCount < walkPageSize {
+			var files []*file
+			files, err = reader.readPosition(popPosition(&reader.following))
+			result.files = append(result.files, files...)
+		}
+		result.following = reader.following
+		return err
+	})
+	return result
 }
 
 type pageReader struct {
@@ -100,13 +133,14 @@ type pageReader struct {
 	isRecursive bool
 	// following are the positions that the page leads to, the first last.
 	following []*pb.WalkPosition
+	entryCount int // Listed so far.
 }
 
 func (r *pageReader) isSelected(f *file) bool {
 	return len(r.filter.Evaluate(f.path, policy.GetAttributes(f.inode), 0).Rules) > 0
 }
 
-func (r *pageReader) readPage(position *pb.WalkPosition) ([]*file, error) {
+func (r *pageReader) readPosition(position *pb.WalkPosition) ([]*file, error) {
 	root, err := r.readFile(core.InodeID(position.GetInode()))
 	switch {
 	case err != nil || root == nil:
@@ -124,7 +158,7 @@ func (r *pageReader) readDirectoryPage(directory *file, afterName []byte) ([]*fi
 	if err != nil {
 		return nil, err
 	}
-	if hasMore {
+	if r.entryCount += len(entries); hasMore {
 		r.following = append(r.following, &pb.WalkPosition{Inode: directory.inode.GetId(), AfterName: entries[len(entries)-1].GetName()})
 	}
 	files := make([]*file, 0, len(entries)+1)
@@ -179,6 +213,7 @@ func (r *pageReader) readDeletedPage(root *file, after *pb.ExpiryPosition) ([]*f
 	if err != nil || len(expiries) == 0 {
 		return nil, err
 	}
+	r.entryCount += len(expiries)
 	if last := expiries[len(expiries)-1]; len(expiries) == walkPageSize {
 		next := &pb.ExpiryPosition{Time: last.Time, Inode: uint64(last.Inode), VersionNumber: last.VersionNumber}
 		r.following = append(r.following, &pb.WalkPosition{Inode: root.inode.GetId(), AfterExpiry: next})

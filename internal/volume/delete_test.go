@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -127,12 +128,31 @@ func TestForbiddenChunksLeaveTheCache(t *testing.T) {
 	}
 	require.NoError(t, c.newAdministrator(mtl).EvictFromCache(t.Context(), []core.ChunkID{core.ChunkID(evicted.GetId())}))
 	require.Empty(t, findPattern(t, s.node.DataDirectory, evicted.data[:32]))
+	c.waitUntil("a read-ahead returns before its cache write", func() bool { return s.disk.cache.GetBlocks(swept.Chunk) != 0 })
 	c.meta.setVerdict(verdictGarbage)
 	require.NoError(t, s.sweepDisk(t.Context()))
 	require.NotEmpty(t, findPattern(t, s.node.DataDirectory, swept.data[:32]))
 	c.meta.setVerdict(pb.ChunkVerdict_CHUNK_VERDICT_FORBIDDEN)
 	require.NoError(t, s.sweepDisk(t.Context()))
 	require.Empty(t, findPattern(t, s.node.DataDirectory, swept.data[:32]))
+}
+
+func TestFetchThatOutlivesAPurgeIsNotCached(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 1})
+	chunk, s, purged := newTestChunk(frameSize), c.servers["lon-volume-1"], make(chan struct{})
+	delayed := newFetcher(s.disk, func(context.Context, *fetch) (core.Blocks, error) {
+		<-purged
+		return core.Blocks{Table: core.ComputeChecksumTable(chunk.data), Data: chunk.data}, nil
+	})
+	delayed.lifetime = t.Context()
+	_, err := delayed.startFetches(t.Context(), newChunkRange(chunk.Chunk, core.AllLocations, classDemand))
+	require.NoError(t, err)
+	c.meta.setVerdict(pb.ChunkVerdict_CHUNK_VERDICT_FORBIDDEN)
+	require.NoError(t, s.sweepDisk(t.Context()))
+	close(purged)
+	delayed.goroutines.Wait()
+	require.Empty(t, findPattern(t, s.node.DataDirectory, chunk.data[:32]))
 }
 
 func TestBucketSweepDeletesOnlyItsOwnOrphans(t *testing.T) {

@@ -33,11 +33,16 @@ type disk struct {
 	pendingBytes atomic.Int64 // Of the durable copies that are being written.
 }
 
+// OpenStore opens the durable copies of a volume. It fails while that volume is running.
+func OpenStore(node config.Node) (*store.Store, error) {
+	return store.Open(vfs.Default, filepath.Join(node.DataDirectory, "chunks"))
+}
+
 func openDisk(node config.Node) (*disk, error) {
 	d := &disk{node: node}
 	var err error
 	// The store is first: its lock keeps a second process out of the directory.
-	if d.store, err = store.Open(vfs.Default, filepath.Join(node.DataDirectory, "chunks")); err != nil {
+	if d.store, err = OpenStore(node); err != nil {
 		return nil, err
 	}
 	if d.cache, err = diskcache.Open(filepath.Join(node.DataDirectory, "cache")); err != nil {

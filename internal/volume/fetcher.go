@@ -192,7 +192,11 @@ func (f *fetcher) joinFetches(r chunkRange, fetches []*fetch, missing diskcache.
 func (f *fetcher) startFetch(piece chunkRange) *fetch {
 	started := &fetch{chunkRange: piece, done: make(chan struct{}), urgentClass: piece.class}
 	f.fetchesByKey[piece.getFetchKey()] = append(f.fetchesByKey[piece.getFetchKey()], started)
-	f.goroutines.Go(func() { f.runFetch(started) })
+	endLoad := f.disk.cache.BeginLoad(piece.getID())
+	f.goroutines.Go(func() {
+		defer endLoad()
+		f.runFetch(started)
+	})
 	return started
 }
 

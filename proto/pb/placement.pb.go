@@ -98,6 +98,7 @@ func (*EraseDeletedDataRequest) Descriptor() ([]byte, []int) {
 type AuditDirectoriesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Directories   []uint64               `protobuf:"varint,1,rep,packed,name=directories,proto3" json:"directories,omitempty"` // At most core.MaxListCount.
+	Site          uint32                 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`                      // As in PlacementStatusRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +138,13 @@ func (x *AuditDirectoriesRequest) GetDirectories() []uint64 {
 		return x.Directories
 	}
 	return nil
+}
+
+func (x *AuditDirectoriesRequest) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
 }
 
 type FileUsage struct {
@@ -962,6 +970,7 @@ type PlacementStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AllSites      bool                   `protobuf:"varint,1,opt,name=all_sites,json=allSites,proto3" json:"all_sites,omitempty"`       // Also ask the other sites.
 	WithSurvey    bool                   `protobuf:"varint,2,opt,name=with_survey,json=withSurvey,proto3" json:"with_survey,omitempty"` // For administrators.
+	Site          uint32                 `protobuf:"varint,3,opt,name=site,proto3" json:"site,omitempty"`                               // Between sites: the receiver relays the request unless this is its own site or zero.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1008,6 +1017,13 @@ func (x *PlacementStatusRequest) GetWithSurvey() bool {
 		return x.WithSurvey
 	}
 	return false
+}
+
+func (x *PlacementStatusRequest) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
 }
 
 type PlacementStatus struct {
@@ -1641,9 +1657,10 @@ const file_placement_proto_rawDesc = "" +
 	"\n" +
 	"\x0fplacement.proto\x12\tshotfs.v1\"\x1a\n" +
 	"\x18PlacementAcknowledgement\"\x19\n" +
-	"\x17EraseDeletedDataRequest\";\n" +
+	"\x17EraseDeletedDataRequest\"O\n" +
 	"\x17AuditDirectoriesRequest\x12 \n" +
-	"\vdirectories\x18\x01 \x03(\x04R\vdirectories\"I\n" +
+	"\vdirectories\x18\x01 \x03(\x04R\vdirectories\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\rR\x04site\"I\n" +
 	"\tFileUsage\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12\x1d\n" +
@@ -1719,11 +1736,12 @@ const file_placement_proto_rawDesc = "" +
 	"\bproblems\x18\x03 \x03(\v2\x16.shotfs.v1.FileProblemR\bproblems\"9\n" +
 	"\vFileProblem\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"V\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"j\n" +
 	"\x16PlacementStatusRequest\x12\x1b\n" +
 	"\tall_sites\x18\x01 \x01(\bR\ballSites\x12\x1f\n" +
 	"\vwith_survey\x18\x02 \x01(\bR\n" +
-	"withSurvey\"\x93\x01\n" +
+	"withSurvey\x12\x12\n" +
+	"\x04site\x18\x03 \x01(\rR\x04site\"\x93\x01\n" +
 	"\x0fPlacementStatus\x124\n" +
 	"\x05sites\x18\x01 \x03(\v2\x1e.shotfs.v1.SitePlacementStatusR\x05sites\x12)\n" +
 	"\x06survey\x18\x02 \x01(\v2\x11.shotfs.v1.SurveyR\x06survey\x12\x1f\n" +

@@ -42,7 +42,7 @@ func (t *Tree) encodeEntry(encoder *namespace.BulkEncoder, rank uint64) (key, va
 
 func (t *Tree) encodeChunk(encoder *namespace.BulkEncoder, rank uint64) (key, value []byte, err error) {
 	index := t.chunkOrder.getIndex(rank)
-	return encoder.EncodeChunk(t.getInodeID(node{levelFrame, index}), t.getChunkID(index))
+	return encoder.EncodeChunk(t.getInodeID(node{levelFrame, index}), t.GetChunkID(index))
 }
 
 // WriteTables writes the tree as sorted tables with disjoint key ranges, on all processors, and returns their paths.

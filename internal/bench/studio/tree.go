@@ -1,5 +1,5 @@
 // Package studio generates a studio's directory tree of any size, and loads it
-// into the stores of stopped meta nodes. The files' chunks exist on no volume.
+// into the stores of stopped meta nodes. Only the files of an imported tree have content.
 package studio
 
 import (
@@ -57,9 +57,12 @@ type Tree struct {
 	FirstInodes []uint64
 	// Sites own the shots in turn. The first owns the directories above them.
 	Sites []core.SiteID
+	// Locations hold every chunk of an imported tree. It is empty for any other.
+	Locations core.LocationSet
 
 	nodeCounts            [levelCount]uint64
 	taskOrder, chunkOrder permutation
+	importedFileSize      uint64
 }
 
 // node is a directory or file, by its index among all nodes of its level in name order.
@@ -94,6 +97,25 @@ func NewTree(fileCount uint64) *Tree {
 	}
 	t.taskOrder, t.chunkOrder = newPermutation(fileCount/framesPerTask), newPermutation(fileCount)
 	return t
+}
+
+// NewImportedTree is NewTree for files of fileSize random bytes, which one client at origin saved in
+// the order of their paths, with a second copy at offSite.
+func NewImportedTree(fileCount, fileSize uint64, origin, offSite core.SiteID) *Tree {
+	t := NewTree(fileCount)
+	t.Sites, t.Locations, t.importedFileSize = []core.SiteID{origin}, core.NewLocationSet(origin.Location(), offSite.Location()), fileSize
+	t.taskOrder, t.chunkOrder = permutation{t.taskOrder.size, 1, 1}, permutation{t.chunkOrder.size, 1, 1}
+	return t
+}
+
+// GenerateContent returns the only chunk of a file of an imported tree.
+func (t *Tree) GenerateContent(fileIndex uint64) core.Blocks {
+	data, random := make([]byte, 0, t.importedFileSize), rand.NewPCG(fileIndex, levelCount+2)
+	for uint64(len(data)) < t.importedFileSize {
+		data = binary.BigEndian.AppendUint64(data, random.Uint64())
+	}
+	data = data[:t.importedFileSize]
+	return core.Blocks{Table: core.ComputeChecksumTable(data), Data: data}
 }
 
 // GetFileCount returns the number of regular files.
@@ -146,8 +168,8 @@ func (t *Tree) getInodeID(n node) uint64 {
 	return t.FirstInodes[rank/inodesPerLease] + rank%inodesPerLease
 }
 
-// getChunkID returns a random ID in the file's own slice of the ID space.
-func (t *Tree) getChunkID(fileIndex uint64) []byte {
+// GetChunkID returns a random ID in the file's own slice of the ID space.
+func (t *Tree) GetChunkID(fileIndex uint64) []byte {
 	random, sliceSize := rand.NewPCG(fileIndex, levelCount), math.MaxUint64/t.GetFileCount()
 	id := binary.BigEndian.AppendUint64(make([]byte, 0, len(core.ChunkID{})), t.chunkOrder.getRank(fileIndex)*sliceSize+random.Uint64()%sliceSize)
 	return binary.BigEndian.AppendUint64(id, random.Uint64())
@@ -239,8 +261,12 @@ func (t *Tree) buildInode(n node) *pb.StoredInode {
 	stored.VersionNumber, stored.VersionId, stored.Origin, stored.Size = 1, random.Uint64()|1, uint32(site), 1+random.Uint64()%core.MaxChunkSize
 	stored.ModifyTime -= int64(random.Uint64() % uint64(time.Second))
 	stored.FirstExtent = &pb.StoredExtent{FirstVersion: 1, Chunk: &pb.Chunk{
-		Id: t.getChunkID(n.index), Length: uint32(stored.Size), Checksum: random.Uint64(),
+		Id: t.GetChunkID(n.index), Length: uint32(stored.Size), Checksum: random.Uint64(),
 		Locations: uint64(core.NewLocationSet(site.Location(), t.getSite(n, 1).Location())),
 	}}
+	if chunk := stored.FirstExtent.Chunk; t.Locations != 0 {
+		stored.Size, chunk.Length = t.importedFileSize, uint32(t.importedFileSize)
+		chunk.Checksum, chunk.Locations = t.GenerateContent(n.index).Table.Digest(), uint64(t.Locations)
+	}
 	return stored
 }
