@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devcluster/emulator"
+	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -104,4 +105,26 @@ func BenchmarkSaveWithASilentVolume(b *testing.B) {
 			b.ReportMetric(longest.Seconds()*1e3, "transfer-max-ms")
 		})
 	}
+}
+
+// BenchmarkRebalancingScan measures the search for copies to repair, in a site of 48 volumes that has none.
+func BenchmarkRebalancingScan(b *testing.B) {
+	const copyCount = 20 * sweepBatchSize
+	c := startCluster(b, clusterOptions{siteCount: 1, volumeCount: 48})
+	s := c.servers["lon-volume-1"]
+	volumes := s.network.List(s.node.Site)
+	var writers errgroup.Group
+	writers.SetLimit(256)
+	for storedCount := 0; storedCount < copyCount; {
+		chunk := newTestChunk(1)
+		if holders := peers.SelectHolders(volumes, volumes, chunk.GetId()); slices.ContainsFunc(holders, s.network.isSelf) {
+			storedCount++
+			writers.Go(func() error { return c.trySave(b.Context(), chunk) })
+		}
+	}
+	require.NoError(b, writers.Wait())
+	for b.Loop() {
+		require.NoError(b, s.rebalanceDisk(b.Context()))
+	}
+	b.ReportMetric(float64(b.N*copyCount)/b.Elapsed().Seconds(), "copies/s")
 }

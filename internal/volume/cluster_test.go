@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"log"
@@ -240,7 +241,7 @@ func (c *testCluster) sweepUntil(description string, condition func() bool) {
 	c.t.Helper()
 	c.waitUntil(description, func() bool {
 		for name, s := range c.servers {
-			if err := s.sweepDisk(c.t.Context()); err != nil {
+			if err := errors.Join(s.sweepDisk(c.t.Context()), s.rebalanceDisk(c.t.Context())); err != nil {
 				c.t.Logf("sweep of %s: %v", name, err)
 			}
 		}

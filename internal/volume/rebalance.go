@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,47 +29,82 @@ type holding struct {
 	id   core.ChunkID
 }
 
+func (s *server) isUnavailable(peer *peers.Peer) bool {
+	return s.network.isInactive(peer) || peer.IsSilentFor(repairDelay)
+}
+
 // listCandidates returns, in rendezvous order, the volumes that may hold id.
 func (s *server) listCandidates(id core.ChunkID) []*peers.Peer {
-	return slices.DeleteFunc(s.network.Rank(s.node.Site, id[:]), func(peer *peers.Peer) bool {
-		return s.network.isInactive(peer) || peer.IsSilentFor(repairDelay)
-	})
+	return slices.DeleteFunc(s.network.Rank(s.node.Site, id[:]), s.isUnavailable)
 }
 
-// selectHolders returns the candidates that should have a copy.
-func selectHolders(candidates []*peers.Peer) []*peers.Peer {
-	return selectMachines(candidates)[:getCopyCount(candidates)]
-}
+func (s *server) runRebalances(ctx context.Context) { s.repeatPass(ctx, "rebalance", s.rebalanceDisk) }
 
-// rebalanceCopies sends each copy to the volumes that should hold it and do not,
+// rebalanceDisk sends each copy to the volumes that should hold it and do not,
 // and deletes it if this volume should not. Every volume does so for its own
 // copies, which is repair, rebalancing and drain in one, at the speed of all disks.
+// Only a copy that moves costs the meta nodes a read, so the pass has no rate limit.
+func (s *server) rebalanceDisk(ctx context.Context) error {
+	var batchErr error
+	err := s.scanInventory(ctx, nil, func(infos []store.Info) error {
+		batchErr = cmp.Or(batchErr, s.rebalanceCopies(ctx, infos))
+		return nil
+	})
+	return cmp.Or(err, batchErr)
+}
+
 func (s *server) rebalanceCopies(ctx context.Context, infos []store.Info) error {
-	infosByPeer := map[*peers.Peer][]store.Info{}
-	var surplus, retained []store.Info
+	volumes := s.network.List(s.node.Site)
+	candidates := slices.DeleteFunc(slices.Clone(volumes), s.isUnavailable)
+	infosByPeer, holdersByID := map[*peers.Peer][]store.Info{}, map[core.ChunkID][]*peers.Peer{}
 	for _, info := range infos {
-		holders := selectHolders(s.listCandidates(info.ID))
-		if slices.ContainsFunc(holders, s.network.isSelf) {
-			retained = append(retained, info)
-		} else {
-			surplus = append(surplus, info)
-		}
-		for _, peer := range slices.DeleteFunc(holders, s.network.isSelf) {
+		holdersByID[info.ID] = peers.SelectHolders(volumes, candidates, info.ID[:])
+		for _, peer := range holdersByID[info.ID] {
 			infosByPeer[peer] = append(infosByPeer[peer], info)
 		}
 	}
-	isHeld := map[holding]bool{}
-	for peer, peerInfos := range infosByPeer {
-		for index, hasCopy := range queryHoldings(ctx, peer, peerInfos, false) {
-			isHeld[holding{peer, peerInfos[index].ID}] = hasCopy
+	isHeld := s.queryAllHoldings(ctx, infosByPeer)
+	var surplus, underReplicated []store.Info
+	for _, info := range infos {
+		lacksCopy := func(peer *peers.Peer) bool { return !s.network.isSelf(peer) && !isHeld[holding{peer, info.ID}] }
+		if holders := holdersByID[info.ID]; !slices.ContainsFunc(holders, s.network.isSelf) {
+			surplus = append(surplus, info)
+		} else if slices.ContainsFunc(holders, lacksCopy) && !slices.ContainsFunc(holders, (*peers.Peer).IsDown) {
+			underReplicated = append(underReplicated, info)
 		}
 	}
 	// Both holders of a chunk see that an added volume lacks it. The displaced one
 	// sends it in the first call, so the other usually finds it there in the second.
-	return cmp.Or(s.rebalanceConcurrently(ctx, surplus, isHeld), s.rebalanceConcurrently(ctx, retained, isHeld))
+	return cmp.Or(s.rebalanceConcurrently(ctx, surplus, isHeld), s.rebalanceConcurrently(ctx, underReplicated, isHeld))
 }
 
+func (s *server) queryAllHoldings(ctx context.Context, infosByPeer map[*peers.Peer][]store.Info) map[holding]bool {
+	var queries sync.WaitGroup
+	var mutex sync.Mutex
+	isHeld := map[holding]bool{}
+	for peer, infos := range infosByPeer {
+		if s.network.isSelf(peer) || peer.IsDown() {
+			continue
+		}
+		queries.Go(func() {
+			hasCopies := queryHoldings(ctx, peer, infos, false)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for index, hasCopy := range hasCopies {
+				isHeld[holding{peer, infos[index].ID}] = hasCopy
+			}
+		})
+	}
+	queries.Wait()
+	return isHeld
+}
+
+// rebalanceConcurrently deletes the garbage among infos instead of spreading it.
 func (s *server) rebalanceConcurrently(ctx context.Context, infos []store.Info, isHeld map[holding]bool) error {
+	infos, err := s.collectGarbage(ctx, infos)
+	if err != nil {
+		return err
+	}
 	var moves errgroup.Group
 	moves.SetLimit(maxConcurrentMoves)
 	for _, info := range infos {
@@ -106,7 +142,7 @@ func (s *server) rebalanceCopy(ctx context.Context, info store.Info, isHeld map[
 			continue
 		}
 		if peer.IsDown() {
-			return nil // Its return, or the end of repairDelay, starts another sweep.
+			return nil // Its return, or the end of repairDelay, starts another pass.
 		}
 		switch err := s.ensureCopy(ctx, peer, info, isHeld); {
 		case err == nil:

@@ -3,8 +3,10 @@ package volume
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/config"
@@ -89,10 +91,37 @@ func TestVolumeWithAnEmptyDiskIsRefilled(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2})
 	chunk, survivor := c.saveChunk(frameSize), c.servers["lon-volume-1"]
-	c.Start(func(ctx context.Context) error { survivor.runSweeps(ctx); return nil })
-	c.waitUntil("the first sweep", survivor.isInventoryChecked.Load)
+	var hasRebalanced atomic.Bool
+	c.Start(func(ctx context.Context) error {
+		survivor.repeatPass(ctx, "rebalance", func(ctx context.Context) error {
+			defer hasRebalanced.Store(true)
+			return survivor.rebalanceDisk(ctx)
+		})
+		return nil
+	})
+	c.waitUntil("the first pass", hasRebalanced.Load)
 	c.wipeVolume("lon-volume-2")
 	c.waitForIntactCopy("lon-volume-2", chunk)
+}
+
+func TestRepairAsksTheNamespaceOnlyAboutMissingCopies(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2})
+	lost, garbage := c.saveChunk(1000), c.saveChunk(1000)
+	c.wipeVolume("lon-volume-2")
+	c.waitUntil("a chunk is saved on both volumes", func() bool { return len(c.listHolders(lon, c.saveChunk(1000))) == 2 })
+	intact := c.saveChunk(1000)
+	require.NoError(t, c.servers["lon-volume-2"].sweepDisk(t.Context()))
+	c.meta.setVerdictFunction(func(_ core.Location, stamp *pb.ChunkStamp) (pb.ChunkVerdict, error) {
+		assert.NotEqual(t, intact.GetId(), stamp.GetId())
+		if slices.Equal(stamp.GetId(), garbage.GetId()) {
+			return pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE, nil
+		}
+		return pb.ChunkVerdict_CHUNK_VERDICT_PENDING, nil
+	})
+	c.waitUntil("a complete pass", func() bool { return c.servers["lon-volume-1"].rebalanceDisk(t.Context()) == nil })
+	require.Len(t, c.listHolders(lon, lost), 2)
+	require.Empty(t, c.listHolders(lon, garbage))
 }
 
 func TestCopiesFollowAddedDrainedAndRemovedVolumes(t *testing.T) {
@@ -136,15 +165,15 @@ func TestRebalancingSkipsACopyThatArrivedAfterTheBatchQuery(t *testing.T) {
 	require.NoError(t, sender.ensureCopy(t.Context(), receiver, info, map[holding]bool{{receiver, info.ID}: false}))
 }
 
-func TestSweepThatSkipsABrieflySilentVolumeIsIncomplete(t *testing.T) {
+func TestRebalancingThatSkipsABrieflySilentVolumeIsIncomplete(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2})
 	chunk, sender := c.saveChunk(frameSize), c.servers["lon-volume-1"]
 	receiver := slices.DeleteFunc(sender.listCandidates(core.ChunkID(chunk.GetId())), sender.network.isSelf)[0]
 	c.stopVolume("lon-volume-2")
 	c.waitUntil("lon-volume-2 is silent", receiver.IsSilent)
-	if err := sender.sweepDisk(t.Context()); err == nil {
-		require.True(t, receiver.IsDown(), "only the return of a volume that was down starts another sweep")
+	if err := sender.rebalanceDisk(t.Context()); err == nil {
+		require.True(t, receiver.IsDown(), "only the return of a volume that was down starts another pass")
 	}
 }
 

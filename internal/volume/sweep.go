@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,8 +51,10 @@ func (s *server) checkChunks(ctx context.Context, location core.Location, stamps
 	return verdicts, nil
 }
 
-// runSweeps sweeps at the start, whenever getSiteFingerprint changes, and periodically.
-func (s *server) runSweeps(ctx context.Context) {
+func (s *server) runSweeps(ctx context.Context) { s.repeatPass(ctx, "sweep", s.sweepDisk) }
+
+// repeatPass calls runPass at the start, whenever getSiteFingerprint changes, and periodically.
+func (s *server) repeatPass(ctx context.Context, task string, runPass func(context.Context) error) {
 	var sweptFingerprint uint64
 	var nextSweepTime time.Time
 	core.RunPeriodically(ctx, heartbeatInterval/2, func() {
@@ -61,12 +62,12 @@ func (s *server) runSweeps(ctx context.Context) {
 		if s.network.siteState.Load() == nil || fingerprint == sweptFingerprint && start.Before(nextSweepTime) {
 			return
 		}
-		err := s.sweepDisk(ctx)
+		err := runPass(ctx)
 		pause := min(max(sweepPauseFactor*time.Since(start), minSweepPause), maxSweepPause)
 		if err != nil {
 			pause = max(time.Since(start), sweepRetryPause)
 		}
-		reportPass(ctx, "sweep", err)
+		reportPass(ctx, task, err)
 		sweptFingerprint, nextSweepTime = fingerprint, time.Now().Add(pause)
 	})
 }
@@ -107,30 +108,27 @@ func (s *server) scanInventory(ctx context.Context, after []byte, visit func([]s
 	return ctx.Err()
 }
 
-// sweepDisk deletes the copies that the namespace declares garbage, and restores the
-// redundancy and placement of the others within the site. A deletion needs an
-// explicit verdict on that copy, so a failed or partial check deletes nothing.
+// sweepDisk deletes the copies that the namespace declares garbage. A deletion needs
+// an explicit verdict on that copy, so a failed or partial check deletes nothing.
 func (s *server) sweepDisk(ctx context.Context) error {
 	policyRevision := s.network.siteState.Load().GetPolicy().GetRevision()
 	if err := s.sweepCache(ctx); err != nil {
 		return err
 	}
-	var rebalanceErr error
 	volumeCount := max(len(s.network.List(s.node.Site)), 1)
 	limiter := rate.NewLimiter(min(sweepRate, siteSweepRate/rate.Limit(volumeCount)), sweepBurst)
 	err := s.scanInventory(ctx, nil, func(infos []store.Info) error {
 		if err := limiter.WaitN(ctx, len(infos)); err != nil {
 			return err
 		}
-		kept, err := s.collectGarbage(ctx, infos)
-		rebalanceErr = cmp.Or(rebalanceErr, s.rebalanceCopies(ctx, kept))
+		_, err := s.collectGarbage(ctx, infos)
 		return err
 	})
 	if err == nil {
 		s.isInventoryChecked.Store(true)
 		s.sweptPolicyRevision.Store(policyRevision)
 	}
-	return errors.Join(err, rebalanceErr)
+	return err
 }
 
 // collectGarbage deletes the garbage among infos and returns the rest.

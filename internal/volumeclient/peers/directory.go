@@ -3,13 +3,10 @@ package peers
 import (
 	"context"
 	"log/slog"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
@@ -91,15 +88,7 @@ func (d *Directory) List(site core.SiteID) []*Peer {
 // last. Shares are proportional to capacity if every volume has one configured.
 func (d *Directory) Rank(site core.SiteID, key []byte) []*Peer {
 	peers := d.List(site)
-	isWeighted := !slices.ContainsFunc(peers, func(peer *Peer) bool { return peer.Node.Capacity == 0 })
-	SortByCost(peers, func(peer *Peer) float64 {
-		hash := xxhash.Sum64String(string(key) + peer.Node.Name)
-		cost := -math.Log(float64(hash) / math.MaxUint64)
-		if isWeighted {
-			cost /= float64(peer.Node.Capacity)
-		}
-		return cost
-	})
+	SortByCost(peers, newRendezvousCost(peers, key))
 	return MoveToEnd(peers, func(peer *Peer) bool { return d.GetState(peer) == pb.NodeState_NODE_STATE_DRAINING })
 }
 

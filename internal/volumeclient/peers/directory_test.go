@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 
@@ -38,4 +39,20 @@ func TestAddedVolumeTakesOnlyItsShareOfChunks(t *testing.T) {
 		}
 	}
 	require.InEpsilon(t, keyCount*2/10, movedCount, 0.1)
+}
+
+func TestHoldersAreTheFirstRankedVolumesOfDifferentMachines(t *testing.T) {
+	cluster := transporttest.NewCluster(t, transporttest.Options{VolumeCount: 9})
+	cluster.Update(func(edited *config.Cluster) {
+		for index := range edited.Sites[0].Nodes {
+			edited.Sites[0].Nodes[index].Machine = "machine-" + strconv.Itoa(index%3)
+		}
+	})
+	directory := NewDirectory(cluster.NewEndpoint("lon-mount"), 1)
+	for index := range 100 {
+		key := []byte(strconv.Itoa(index))
+		ranked := directory.Rank(1, key)
+		second := slices.IndexFunc(ranked, func(peer *Peer) bool { return peer.Node.Machine != ranked[0].Node.Machine })
+		require.Equal(t, []*Peer{ranked[0], ranked[second]}, SelectHolders(directory.List(1), directory.List(1), key))
+	}
 }
