@@ -7,6 +7,7 @@ import (
 	"context"
 	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -26,8 +27,11 @@ type Store interface {
 	ReadChunk(ctx context.Context, chunk *pb.Chunk, buffer []byte, offset int) error
 	// GetTarget returns the Target of chunks that are uploaded before the commit.
 	GetTarget(ctx context.Context) (Target, error)
-	// SaveChunk makes a chunk durable, in bounded time. Calls run concurrently.
-	SaveChunk(ctx context.Context, target Target, chunk *pb.Chunk, data []byte) (core.LocationSet, error)
+	// SaveChunk makes a chunk durable. It takes bounded time after the last call of
+	// onProgress, which means that the chunk is in a queue that moves. Calls run concurrently.
+	SaveChunk(ctx context.Context, target Target, chunk *pb.Chunk, data []byte, onProgress func()) (core.LocationSet, error)
+	// RecordProgress is called when an upload of the file advances, or one that it waits for.
+	RecordProgress()
 	// DiscardChunks deletes saved chunks that no commit names, without blocking.
 	DiscardChunks(lease core.LeaseID, chunks []*pb.Chunk)
 }
@@ -67,13 +71,16 @@ func (s *segment) getChunk() *pb.Chunk {
 }
 
 // Buffer is the content of one file. Size, ReadAt, FindData and FindHole may run
-// concurrently with each other; every other method needs exclusive access.
+// concurrently with each other and with the methods of a commit, which leave the
+// content as it is. Every other method needs exclusive access.
 //
 // New segments never cross a multiple of core.MaxChunkSize, so writes in any
 // order produce about size / core.MaxChunkSize chunks.
 type Buffer struct {
-	pool     *Pool
-	store    Store
+	pool  *Pool
+	store Store
+	// mutex keeps readers out while a commit changes where the bytes of segments are.
+	mutex    sync.RWMutex
 	size     int64
 	segments []*segment // Ordered by offset, without overlap.
 	local    localStorage
@@ -122,6 +129,8 @@ func (b *Buffer) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, 
 	if offset < 0 {
 		return 0, core.Errorf(core.KindInvalid, "negative offset %d", offset)
 	}
+	b.mutex.RLock()
+	defer b.mutex.RUnlock()
 	buffer = buffer[:max(min(int64(len(buffer)), b.size-offset), 0)]
 	position, end := offset, offset+int64(len(buffer))
 	for _, current := range b.segments[b.findSegment(offset):] {
@@ -148,6 +157,8 @@ func (b *Buffer) readSegment(ctx context.Context, source *segment, buffer []byte
 
 // FindData implements SEEK_DATA. It returns false if no data is at or after offset.
 func (b *Buffer) FindData(offset int64) (int64, bool) {
+	b.mutex.RLock()
+	defer b.mutex.RUnlock()
 	index := b.findSegment(offset)
 	if offset < 0 || index == len(b.segments) {
 		return 0, false
@@ -157,6 +168,8 @@ func (b *Buffer) FindData(offset int64) (int64, bool) {
 
 // FindHole implements SEEK_HOLE. It returns false if offset is outside the file.
 func (b *Buffer) FindHole(offset int64) (int64, bool) {
+	b.mutex.RLock()
+	defer b.mutex.RUnlock()
 	isInside := offset >= 0 && offset < b.size
 	for index := b.findSegment(offset); index < len(b.segments) && b.segments[index].offset <= offset; index++ {
 		offset = b.segments[index].getEnd()

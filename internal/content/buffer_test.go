@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -34,10 +35,12 @@ func (s *memoryStore) ReadChunk(_ context.Context, chunk *pb.Chunk, buffer []byt
 	return core.ComputeChecksumTable(data.([]byte)).Verify(int(chunk.GetLength()), chunk.GetChecksum())
 }
 
+func (*memoryStore) RecordProgress() {}
+
 func (*memoryStore) GetTarget(context.Context) (Target, error) { return Target{}, nil }
 
 // SaveChunk retains data itself, so that ReadChunk detects a later modification.
-func (s *memoryStore) SaveChunk(_ context.Context, _ Target, chunk *pb.Chunk, data []byte) (core.LocationSet, error) {
+func (s *memoryStore) SaveChunk(_ context.Context, _ Target, chunk *pb.Chunk, data []byte, _ func()) (core.LocationSet, error) {
 	if s.saveCount.Add(1); s.isDown.Load() {
 		return 0, errors.New("the store is down")
 	}
@@ -51,7 +54,11 @@ func (s *memoryStore) DiscardChunks(_ core.LeaseID, chunks []*pb.Chunk) {
 	}
 }
 
-func requireContent(t *testing.T, buffer *Buffer, expected []byte) {
+type contentReader interface {
+	ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error)
+}
+
+func requireContent(t *testing.T, buffer contentReader, expected []byte) {
 	t.Helper()
 	actual := bytes.Repeat([]byte{0xff}, len(expected)+1)
 	count, err := buffer.ReadAt(t.Context(), actual, 0)
@@ -76,31 +83,50 @@ func (m *modelTest) resizeModel(size int) {
 	m.model = append(m.model, make([]byte, max(size-len(m.model), 0))...)[:size]
 }
 
-func (m *modelTest) runOperation() {
-	ctx, offset := m.Context(), m.drawOffset()
+// drawChange returns a change that it has applied to the model.
+func (m *modelTest) drawChange() Change {
+	offset := m.drawOffset()
 	data := bytes.Repeat([]byte{byte(m.random.Int()), byte(m.random.Int()), 1}, []int{1, 700, 700, 1_500_000}[m.random.IntN(4)])
-	switch m.random.IntN(7) {
-	case 0, 1:
-		require.NoError(m, m.buffer.WriteAt(ctx, data, int64(offset)))
+	switch m.random.IntN(5) {
+	case 0:
+		m.model = append(m.model, data...)
+		return Change{Kind: KindAppend, Data: data}
+	case 1:
+		m.resizeModel(offset)
+		return Change{Kind: KindTruncate, Offset: int64(offset)}
+	case 2:
+		clear(m.model[min(offset, len(m.model)):min(offset+len(data), len(m.model))])
+		return Change{Kind: KindPunchHole, Offset: int64(offset), Length: int64(len(data))}
+	default:
 		m.resizeModel(max(len(m.model), offset+len(data)))
 		copy(m.model[offset:], data)
-	case 2:
-		require.NoError(m, m.buffer.Append(ctx, data))
-		m.model = append(m.model, data...)
-	case 3:
-		require.NoError(m, m.buffer.Truncate(ctx, int64(offset)))
-		m.resizeModel(offset)
-	case 4:
-		require.NoError(m, m.buffer.PunchHole(ctx, int64(offset), int64(len(data))))
-		clear(m.model[min(offset, len(m.model)):min(offset+len(data), len(m.model))])
-	default:
-		m.commitBuffer()
+		return Change{Kind: KindWrite, Offset: int64(offset), Data: data}
 	}
 }
 
-func (m *modelTest) commitBuffer() {
+func (m *modelTest) runOperation() {
+	if m.random.IntN(7) < 5 {
+		require.NoError(m, m.buffer.ApplyChange(m.Context(), m.drawChange()))
+		return
+	}
+	committed, backlog := bytes.Clone(m.model), m.buffer.NewBacklog()
+	for range m.random.IntN(4) {
+		isAdded, err := backlog.TryAdd(m.drawChange())
+		require.NoError(m, err)
+		require.True(m, isAdded)
+	}
+	var reader sync.WaitGroup
+	reader.Go(func() { requireContent(m.T, backlog, m.model) })
+	m.commitBuffer(committed)
+	reader.Wait()
+	for _, change := range backlog.TakeChanges() {
+		require.NoError(m, m.buffer.ApplyChange(m.Context(), change))
+	}
+}
+
+func (m *modelTest) commitBuffer(expected []byte) {
 	build := m.buffer.BuildInlineVersion
-	if len(m.model) > core.MaxInlineSize {
+	if len(expected) > core.MaxInlineSize {
 		build = func(ctx context.Context) (*pb.Version, error) { return m.buffer.BuildVersion(ctx, Target{}) }
 	}
 	version, err := build(m.Context())
@@ -112,7 +138,7 @@ func (m *modelTest) commitBuffer() {
 	}
 	require.LessOrEqual(m, previousEnd, version.GetSize())
 	m.buffer.MarkCommitted(version)
-	requireContent(m.T, m.buffer.pool.NewBuffer(m.buffer.store, version), m.model[len(m.model)-int(version.GetSize()):])
+	requireContent(m.T, m.buffer.pool.NewBuffer(m.buffer.store, version), expected[len(expected)-int(version.GetSize()):])
 }
 
 func TestRandomOperationsMatchAByteSlice(t *testing.T) {
@@ -120,6 +146,7 @@ func TestRandomOperationsMatchAByteSlice(t *testing.T) {
 		memorySize := []int64{0, core.MaxChunkSize + 5000, 1 << 30}[seed%3]
 		t.Logf("seed %d, memorySize %d", seed, memorySize)
 		pool := NewPool(t.TempDir(), memorySize)
+		pool.backlogs = semaphore.NewWeighted(1 << 30)
 		test := &modelTest{T: t, random: rand.New(rand.NewPCG(seed, 0)), buffer: pool.NewBuffer(&memoryStore{}, nil)}
 		for range 30 {
 			test.runOperation()

@@ -68,17 +68,15 @@ func (b *Buffer) BuildVersion(ctx context.Context, target Target) (*pb.Version, 
 // BuildInlineVersion is BuildVersion for a file of at most core.MaxInlineSize
 // bytes. It uploads nothing: the version carries the bytes in one chunk.
 func (b *Buffer) BuildInlineVersion(ctx context.Context) (*pb.Version, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	if b.isRewritten && len(b.segments) > 1 {
 		if err := b.mergeSegments(ctx); err != nil {
 			return nil, err
 		}
 	}
 	return b.buildVersion(func(source *segment, _ int64) (*pb.Chunk, error) {
-		if err := b.loadSegment(ctx, source); err != nil {
-			return nil, err
-		}
-		b.detachChunks(source)
-		data, err := b.getSegmentData(ctx, source)
+		data, err := b.detachSegment(ctx, source)
 		chunk := core.NewChunk(0, data)
 		chunk.InlineData, chunk.Locations = slices.Clone(data), uint64(core.NewLocationSet(core.LocationInline))
 		return chunk, err
@@ -109,9 +107,26 @@ func (b *Buffer) ListStoredChunks() (chunks []*pb.Chunk) {
 	return chunks
 }
 
+// ListCommittedChunks returns the chunks of the whole file that an earlier commit has named.
+func (b *Buffer) ListCommittedChunks() (chunks []*pb.Chunk) {
+	for _, current := range b.segments {
+		if current.committed != nil {
+			chunks = append(chunks, current.committed)
+		}
+	}
+	return chunks
+}
+
+// ReusesChunks reports whether the next commit names a chunk of an earlier one.
+func (b *Buffer) ReusesChunks() bool {
+	return slices.ContainsFunc(b.getCommitSegments(), func(current *segment) bool { return current.committed != nil })
+}
+
 // ReplaceChunks reads the selected ones of ListStoredChunks back, so that the next
 // commit stores their bytes under new IDs. It returns their number.
 func (b *Buffer) ReplaceChunks(ctx context.Context, isSelected func(*pb.Chunk) bool) (count int, err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	for _, current := range b.getCommitSegments() {
 		if chunk := current.getChunk(); chunk != nil && isSelected(chunk) {
 			if err := b.loadSegment(ctx, current); err != nil {
@@ -126,6 +141,8 @@ func (b *Buffer) ReplaceChunks(ctx context.Context, isSelected func(*pb.Chunk) b
 
 // UpdateLocations adopts the locations that a newer read of the file gives to its committed chunks.
 func (b *Buffer) UpdateLocations(version *pb.Version) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	for _, chunk := range version.GetChunks() {
 		index := b.findSegment(int64(chunk.GetOffset()))
 		if index < len(b.segments) && slices.Equal(b.segments[index].committed.GetId(), chunk.GetId()) {
@@ -137,9 +154,11 @@ func (b *Buffer) UpdateLocations(version *pb.Version) {
 // MarkCommitted records that version, the result of the last Build call, was
 // committed with no change since. It frees the local bytes.
 func (b *Buffer) MarkCommitted(version *pb.Version) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	for index, current := range b.getCommitSegments() {
 		current.upload, current.committed = nil, proto.CloneOf(version.GetChunks()[index])
-		current.committed.New = false
+		current.committed.Offset, current.committed.New = uint64(current.offset), false
 		b.local.releaseSegment(current)
 	}
 	if !slices.ContainsFunc(b.segments, (*segment).isLocal) {

@@ -17,22 +17,24 @@ const maxRedundantSpillSize = 2 << 30
 
 // Pool is the memory budget that all buffers of a client share.
 type Pool struct {
-	spillDirectory string
-	memory         *semaphore.Weighted
+	spillDirectory   string
+	memory, backlogs *semaphore.Weighted
 	// Uploads inside the site have their own budget, so that they continue while
 	// the site is cut off and the other uploads wait.
-	globalUploads, siteUploads *semaphore.Weighted
+	globalUploads, siteUploads *uploadBudget
 }
 
 // NewPool returns a pool that keeps at most memorySize uncommitted bytes in
-// memory, and half as many in uploads. An empty spillDirectory selects os.TempDir.
+// memory, half as many in uploads and a quarter as many in backlogs.
+// An empty spillDirectory selects os.TempDir.
 func NewPool(spillDirectory string, memorySize int64) *Pool {
 	uploadSize := max(memorySize/2, core.MaxChunkSize)
 	return &Pool{
 		spillDirectory: spillDirectory,
 		memory:         semaphore.NewWeighted(memorySize),
-		globalUploads:  semaphore.NewWeighted(uploadSize),
-		siteUploads:    semaphore.NewWeighted(uploadSize),
+		backlogs:       semaphore.NewWeighted(memorySize / 4),
+		globalUploads:  &uploadBudget{Weighted: semaphore.NewWeighted(uploadSize)},
+		siteUploads:    &uploadBudget{Weighted: semaphore.NewWeighted(uploadSize)},
 	}
 }
 

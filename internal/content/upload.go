@@ -19,6 +19,21 @@ const maxDeferredOffset = 256 << 20
 // bytes, and thousands of tiny chunks of a sparse file would delay the volumes' heartbeats.
 const maxCommitUploadCount = 128
 
+// uploadBudget bounds the bytes of the uploads in progress.
+type uploadBudget struct {
+	*semaphore.Weighted
+	progress core.Progress // Of any of those uploads.
+}
+
+// acquireBytes is Acquire that calls onProgress while the uploads ahead of the caller advance.
+func (u *uploadBudget) acquireBytes(ctx context.Context, byteCount int64, onProgress func()) error {
+	if u.TryAcquire(byteCount) {
+		return nil
+	}
+	defer core.WatchProgress(u.progress.GetTime, onProgress)()
+	return u.Acquire(ctx, byteCount)
+}
+
 // upload stores a segment's bytes as a new chunk. Its goroutine owns chunk and
 // err until done is closed.
 type upload struct {
@@ -73,7 +88,7 @@ func (b *Buffer) uploadEarly(ctx context.Context, source *segment) {
 	source.upload.isEarly = true
 }
 
-func (p *Pool) getUploadBudget(target Target) *semaphore.Weighted {
+func (p *Pool) getUploadBudget(target Target) *uploadBudget {
 	if target.SiteOnly {
 		return p.siteUploads
 	}
@@ -110,18 +125,20 @@ func (b *Buffer) startRemainingUploads(ctx context.Context, target Target) error
 // writer down to the rate of the links.
 func (b *Buffer) startUpload(ctx context.Context, source *segment, target Target) error {
 	budget, offset, length := b.pool.getUploadBudget(target), uint64(source.offset), source.length
-	if err := b.loadSegment(ctx, source); err != nil {
+	if err := budget.acquireBytes(ctx, length, b.store.RecordProgress); err != nil {
 		return err
 	}
-	if err := budget.Acquire(ctx, length); err != nil {
-		return err
-	}
-	data, err := b.getSegmentData(ctx, source)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	data, err := b.detachSegment(ctx, source)
 	if err != nil {
 		budget.Release(length)
 		return err
 	}
-	b.detachChunks(source)
+	recordProgress := func() {
+		budget.progress.Record()
+		b.store.RecordProgress()
+	}
 	ctx, cancel := context.WithCancel(context.Background()) // The upload outlives the call.
 	started := &upload{target: target, cancel: cancel, done: make(chan struct{})}
 	source.upload, source.isShared = started, true
@@ -130,14 +147,25 @@ func (b *Buffer) startUpload(ctx context.Context, source *segment, target Target
 		defer budget.Release(length)
 		defer close(started.done)
 		chunk := core.NewChunk(offset, data)
-		locations, err := b.store.SaveChunk(ctx, target, chunk, data)
-		if err != nil && ctx.Err() == nil {
+		locations, err := b.store.SaveChunk(ctx, target, chunk, data, recordProgress)
+		if err == nil {
+			recordProgress()
+		} else if ctx.Err() == nil {
 			b.hasUploadFailed.Store(true)
 		}
 		started.chunk, started.err = proto.CloneOf(chunk), err
 		started.chunk.Locations = uint64(locations)
 	}()
 	return nil
+}
+
+// detachSegment makes source local only, and returns its bytes for a new chunk.
+func (b *Buffer) detachSegment(ctx context.Context, source *segment) ([]byte, error) {
+	if err := b.loadSegment(ctx, source); err != nil {
+		return nil, err
+	}
+	b.detachChunks(source)
+	return b.getSegmentData(ctx, source)
 }
 
 // detachChunks records that no stored chunk has the bytes of segments any more.

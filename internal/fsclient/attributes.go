@@ -17,7 +17,7 @@ import (
 func (c *Client) SetAttributes(ctx context.Context, id core.InodeID, change *pb.AttributeChange) (*Entry, error) {
 	drafts := c.drafts.findByInode(id)
 	for _, file := range slices.Backward(drafts) {
-		if isFolded, err := file.foldAttributes(change); isFolded {
+		if isFolded, err := file.foldAttributes(ctx, change); isFolded || err != nil {
 			return file.GetEntry(), err
 		}
 	}
@@ -34,7 +34,7 @@ func (c *Client) SetAttributes(ctx context.Context, id core.InodeID, change *pb.
 
 // SetAttributes is Client.SetAttributes for the file's inode.
 func (f *File) SetAttributes(ctx context.Context, change *pb.AttributeChange) error {
-	if isFolded, err := f.foldAttributes(change); isFolded {
+	if isFolded, err := f.foldAttributes(ctx, change); isFolded || err != nil {
 		return err
 	}
 	entry, err := f.client.SetAttributes(ctx, f.GetEntry().ID(), change)
@@ -45,26 +45,43 @@ func (f *File) SetAttributes(ctx context.Context, change *pb.AttributeChange) er
 }
 
 // foldAttributes adds change to the next commit, if the file needs one anyway.
-func (f *File) foldAttributes(change *pb.AttributeChange) (isFolded bool, err error) {
+func (f *File) foldAttributes(ctx context.Context, change *pb.AttributeChange) (isFolded bool, err error) {
 	f.mutex.Lock()
-	defer f.publishAndUnlock()
+	defer f.mutex.Unlock()
+	if f.backlog != nil {
+		// The kernel sends the time of a write apart from its bytes, which the commit in progress may have.
+		if isWriteTime := proto.Equal(change, &pb.AttributeChange{ModifyTime: change.ModifyTime}); isWriteTime || !f.backlog.IsEmpty() {
+			return true, f.deferAttributes(change)
+		}
+		ctx, cancel := f.withOutageProbe(ctx)
+		defer cancel()
+		if err := f.waitForCommit(ctx); err != nil {
+			return false, err
+		}
+	}
 	if isDeleted := f.inode.GetLinkCount() == 0 && f.options.Write; !f.isDirty() && !isDeleted {
 		return false, nil
 	}
+	defer f.publishState()
+	return true, f.applyAttributes(change)
+}
+
+func (f *File) applyAttributes(change *pb.AttributeChange) error {
 	changed := proto.CloneOf(f.inode)
 	if err := core.ApplyAttributes(changed, change); err != nil {
-		return true, err
+		return err
 	}
 	changed.ChangeTime = time.Now().UnixNano()
 	f.inode, f.pendingAttributes = changed, mergeAttributeChanges(f.pendingAttributes, change)
-	return true, nil
+	return nil
 }
 
 func (f *File) refreshAttributes(inode *pb.Inode) {
 	f.mutex.Lock()
-	defer f.publishAndUnlock()
-	if !f.isDirty() {
+	defer f.mutex.Unlock()
+	if f.backlog == nil && !f.isDirty() {
 		f.inode = copyAttributes(inode)
+		f.publishState()
 	}
 }
 

@@ -71,6 +71,7 @@ type Client struct {
 	pins         metaclient.PinSet
 	entries      *EntryCache // Nil without StartEntryCache.
 	drafts       draftTable
+	unsynced     unsyncedTable
 	locks        lockTable
 	sequences    sequenceTable
 	policy       atomic.Pointer[activePolicy]
@@ -253,7 +254,13 @@ func (c *Client) submitMutation(ctx context.Context, mutation *pb.Mutation) (*pb
 			mutation = proto.CloneOf(mutation)
 			mutation.GetCreateInode().Inode = uint64(id)
 		}
-		if result, err := lease.Mutate(ctx, mutation); core.GetKind(err) != core.KindLeaseEnded || errors.Is(err, metaclient.ErrResent) {
+		result, err := lease.Mutate(ctx, mutation)
+		if err == nil {
+			for _, directory := range listChangedDirectories(mutation, result) {
+				c.recordUnsyncedChange(core.InodeID(directory), lease.ID())
+			}
+		}
+		if core.GetKind(err) != core.KindLeaseEnded || errors.Is(err, metaclient.ErrResent) {
 			return result, err
 		}
 	}

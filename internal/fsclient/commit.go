@@ -17,32 +17,47 @@ const reissueDelay = 10 * time.Millisecond
 
 const pathQueryTimeout = 500 * time.Millisecond
 
-// The methods in this file need the exclusive lock of File.mutex.
+// The methods in this file need File.operations, and either File.mutex or a backlog.
 
 func (f *File) observeTarget(ctx context.Context) (*observation, error) {
 	if f.base == nil {
-		return f.client.observeName(ctx, f.link, f.content.Size())
+		return f.client.observeName(ctx, f.link, f.content.Size(), f.content.ReusesChunks())
 	}
-	return f.client.observeInode(ctx, f.base.ID(), f.link, f.content.Size())
+	return f.client.observeInode(ctx, f.base.ID(), f.link, f.content.Size(), f.content.ReusesChunks())
 }
 
-func (f *File) commitDraft(ctx context.Context) error {
-	if f.commitError != nil && !f.isAbandoned {
-		return f.commitError
-	}
-	if !f.isDirty() || (f.isUnlinked && f.base == nil) {
+func (f *File) needsCommit() bool {
+	return f.commitError == nil && f.isDirty() && (!f.isUnlinked || f.base != nil)
+}
+
+func (f *File) getCommitError() error {
+	if f.isAbandoned {
 		return nil
 	}
+	return f.commitError
+}
+
+// commitDraft commits the file if necessary. The caller has started the save timeout.
+func (f *File) commitDraft(ctx context.Context) error {
+	if f.needsCommit() {
+		if failed := f.attemptCommit(ctx); failed != nil {
+			f.keepFailedSave(context.WithoutCancel(ctx), failed)
+		}
+	}
+	return f.getCommitError()
+}
+
+// attemptCommit returns nil on success. Otherwise it sets commitError, and returns the argument of keepFailedSave.
+func (f *File) attemptCommit(ctx context.Context) *pb.FailedSaveRecord {
 	startTime := time.Now()
-	saveContext, cancel := f.store.withSaveTimeout(ctx)
-	defer cancel()
 	attempt := &save{store: f.store, content: f.content, request: f.buildRequest(f.contentVersionID), checkLease: f.checkLocks}
-	if err := f.commitWhileWaiting(saveContext, attempt); err != nil {
-		if cause := context.Cause(saveContext); cause != nil {
+	if err := f.commitWhileWaiting(ctx, attempt); err != nil {
+		if cause := context.Cause(ctx); cause != nil {
 			err = core.Errorf(core.GetKind(cause), "%w: %w", cause, err)
 		}
-		f.commitError = f.recordFailure(context.WithoutCancel(ctx), attempt, err)
-		return f.commitError
+		failed := f.describeFailure(context.WithoutCancel(ctx), attempt, err)
+		f.commitError = fmt.Errorf("save %q: %w", failed.GetPath(), err)
+		return failed
 	}
 	f.client.failedSaves.supersedeRecords(f.failedSaveID, f.link)
 	f.failedSaveID = ""
@@ -144,7 +159,7 @@ func (f *File) adoptCommit(request *pb.CommitFile, result *pb.MutationResult) {
 	followsContent := result.GetVersionNumber() == f.pin.VersionNumber+1 && (f.base == nil || f.contentVersionID != 0)
 	f.contentVersionID = 0
 	if version.GetId() == request.GetVersion().GetId() && version.GetSize() == uint64(f.content.Size()) && (isReplacement || followsContent) {
-		f.contentVersionID = version.GetId()
+		f.contentVersionID, version.Chunks = version.GetId(), f.content.ListCommittedChunks() // For read-ahead.
 	}
 	f.adoptName(result)
 	f.pendingAttributes = nil
@@ -170,9 +185,7 @@ func (f *File) describePath(ctx context.Context) string {
 	return cmp.Or(path, f.link.Name)
 }
 
-// recordFailure keeps the bytes of a commit that failed, and returns the error for the caller.
-func (f *File) recordFailure(ctx context.Context, attempt *save, cause error) error {
-	failedSaveCount.Inc()
+func (f *File) describeFailure(ctx context.Context, attempt *save, cause error) *pb.FailedSaveRecord {
 	record := &pb.FailedSaveRecord{
 		Path: []byte(f.describePath(ctx)), Link: f.link.encode(), Error: core.EncodeError(cause), Time: time.Now().UnixNano(),
 		Commit: attempt.request, RequestId: attempt.requestID, BlocksRename: true,
@@ -183,12 +196,17 @@ func (f *File) recordFailure(ctx context.Context, attempt *save, cause error) er
 	if f.writeError != nil {
 		record.Commit = nil // The content is incomplete.
 	}
+	return record
+}
+
+// keepFailedSave stores record with the bytes of the commit that failed.
+func (f *File) keepFailedSave(ctx context.Context, record *pb.FailedSaveRecord) {
+	failedSaveCount.Inc()
 	id := f.client.failedSaves.addRecord(ctx, record, f.content, f.failedSaveID)
-	if f.failedSaveID = id; attempt.requestID != nil {
+	if f.failedSaveID = id; record.GetRequestId() != nil {
 		f.isCreationInDoubt = true
 		if f.content.MarkInDoubt(); !f.content.IsRewritten() {
 			f.failedSaveID = "" // Only its retry can append this suffix exactly once.
 		}
 	}
-	return fmt.Errorf("save %q: %w", record.GetPath(), cause)
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -263,4 +264,31 @@ func TestRetryAppendsExactlyOnce(t *testing.T) {
 			f.remote.requireContent(name, []byte(expected))
 		}
 	}
+}
+
+func TestWritesDuringACommitBelongToTheNext(t *testing.T) {
+	f := newFixture(t)
+	file := f.writer.startAppend("log", "first ")
+	f.writer.interceptNextCommit(func(_ *pb.Mutation, send func() error) error {
+		if err := file.Append(t.Context(), []byte("second")); err != nil {
+			return err
+		}
+		assert.Equal(t, "first second", string(readAll(t, file)))
+		return send()
+	})
+	require.NoError(t, file.Sync(t.Context()))
+	require.NoError(t, f.remote.startAppend("log", "remote ").Close(t.Context()))
+	require.NoError(t, file.Close(t.Context()))
+	f.remote.requireContent("log", []byte("first remote second"))
+}
+
+func TestResultOfAMutationListsNoChunks(t *testing.T) {
+	f := newFixture(t)
+	f.writer.writeFile("log", []byte("line"))
+	entry, err := f.writer.SetAttributes(t.Context(), core.InodeID(f.writer.getInode("log").GetId()), &pb.AttributeChange{Mode: new(uint32(0o600))})
+	require.NoError(t, err)
+	require.Empty(t, entry.Inode.GetVersion().GetChunks())
+	file, err := f.writer.Open(t.Context(), entry, OpenOptions{})
+	require.NoError(t, err)
+	require.Equal(t, "line", string(readAll(t, file)))
 }

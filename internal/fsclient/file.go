@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/content"
@@ -26,8 +27,17 @@ type File struct {
 	state     atomic.Pointer[draftState]
 	readAhead readAhead
 
-	// mutex guards the fields below. Reads share it; a commit holds it throughout.
-	mutex   sync.RWMutex
+	// operations serializes everything but reads and writes, in the order of arrival.
+	// It is taken before mutex, and a commit holds it throughout.
+	operations *semaphore.Weighted
+
+	// mutex guards the fields below. Reads share it.
+	mutex sync.RWMutex
+	// backlog is set while a commit runs without mutex. That commit then owns the
+	// fields after backlogAttributes, but changes neither isClosed nor the bytes of content.
+	backlog           *content.Backlog
+	backlogAttributes *pb.AttributeChange
+
 	content *content.Buffer
 	link    Link
 	inode   *pb.Inode // The attributes as this client shows them; no version.
@@ -52,7 +62,7 @@ type File struct {
 }
 
 func (c *Client) newFile(link Link, options OpenOptions) *File {
-	file := &File{client: c, options: options, link: link}
+	file := &File{client: c, options: options, link: link, operations: semaphore.NewWeighted(1)}
 	file.store = newChunkStore(c, file.observeTarget)
 	file.store.isUncached = options.Uncached
 	if options.Write {
@@ -89,15 +99,61 @@ func (f *File) isDirty() bool {
 	return !f.isAbandoned && !f.isClosed && (f.base == nil || f.pendingAttributes != nil || f.content.IsChanged())
 }
 
-// publishAndUnlock makes the changes made under the exclusive lock visible to lookups.
+// lockWithContext takes operations and mutex, unless ctx ends while it waits.
+func (f *File) lockWithContext(ctx context.Context) error {
+	if f.operations.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	f.mutex.Lock()
+	return nil
+}
+
+func (f *File) lock() { _ = f.lockWithContext(context.Background()) }
+
+// lockUnlessCutOff does not wait for a commit that is itself waiting for an outage to end.
+func (f *File) lockUnlessCutOff(ctx context.Context) error {
+	ctx, cancel := f.withOutageProbe(ctx)
+	defer cancel()
+	return f.lockWithContext(ctx)
+}
+
+func (f *File) unlock() {
+	f.mutex.Unlock()
+	f.operations.Release(1)
+}
+
+// waitForCommit needs mutex, which it releases until there is no backlog.
+func (f *File) waitForCommit(ctx context.Context) error {
+	if f.backlog == nil {
+		return nil
+	}
+	f.mutex.Unlock()
+	if err := f.lockWithContext(ctx); err != nil {
+		f.mutex.Lock()
+		return err
+	}
+	f.operations.Release(1)
+	return nil
+}
+
 func (f *File) publishAndUnlock() {
-	defer f.mutex.Unlock()
+	f.publishState()
+	f.unlock()
+}
+
+// resizeVersion describes uncommitted content of the given size that is based on version.
+func resizeVersion(version *pb.Version, size int64) *pb.Version {
+	return &pb.Version{Id: version.GetId(), Number: version.GetNumber(), Size: uint64(size)}
+}
+
+// publishState makes the changes made under the exclusive lock visible to lookups.
+func (f *File) publishState() {
 	entry := &Entry{Link: f.link, Inode: proto.CloneOf(f.inode), DraftID: f.draftID}
 	if f.base != nil {
 		entry.Inode.Version, entry.allowed, entry.index = f.base.Inode.GetVersion(), f.base.allowed, f.base.index
 	}
 	if version := entry.Inode.GetVersion(); f.base == nil || f.content.IsChanged() || version.GetId() != f.contentVersionID {
-		entry.Inode.Version = &pb.Version{Id: version.GetId(), Number: version.GetNumber(), Size: uint64(f.content.Size())}
+		entry.Inode.Version = resizeVersion(version, f.content.Size())
 	}
 	var key draftKey
 	if f.options.Write {
@@ -130,6 +186,9 @@ func (f *File) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, er
 	if f.isClosed {
 		return 0, fs.ErrClosed
 	}
+	if f.backlog != nil {
+		return f.backlog.ReadAt(ctx, buffer, offset)
+	}
 	total := 0
 	for piece := range slices.Chunk(buffer, core.MaxChunkSize) { // Read-ahead overlaps the pieces of a large read.
 		if f.base != nil && !f.options.Uncached && !f.content.IsRewritten() && offset >= 0 {
@@ -148,6 +207,9 @@ func (f *File) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, er
 func (f *File) FindData(offset int64) (int64, bool) {
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
+	if !f.backlog.IsEmpty() { // Holes may be reported as data.
+		return offset, offset >= 0 && offset < f.backlog.Size()
+	}
 	return f.content.FindData(offset)
 }
 
@@ -155,36 +217,50 @@ func (f *File) FindData(offset int64) (int64, bool) {
 func (f *File) FindHole(offset int64) (int64, bool) {
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
+	if !f.backlog.IsEmpty() {
+		return f.backlog.Size(), offset >= 0 && offset < f.backlog.Size()
+	}
 	return f.content.FindHole(offset)
 }
 
 // WriteAt writes data at offset. It blocks while uploads lag behind.
 func (f *File) WriteAt(ctx context.Context, data []byte, offset int64) error {
-	return f.changeContent(func() error { return f.content.WriteAt(ctx, data, offset) })
+	return f.changeContent(ctx, content.Change{Kind: content.KindWrite, Offset: offset, Data: data})
 }
 
 // Append writes data at the end of the file. If appends are the only writes since
 // the last commit, the owner appends them to whichever version is current then.
 func (f *File) Append(ctx context.Context, data []byte) error {
-	return f.changeContent(func() error { return f.content.Append(ctx, data) })
+	return f.changeContent(ctx, content.Change{Kind: content.KindAppend, Data: data})
 }
 
 // Truncate sets the size of the file.
 func (f *File) Truncate(ctx context.Context, size int64) error {
-	return f.changeContent(func() error { return f.content.Truncate(ctx, size) })
+	return f.changeContent(ctx, content.Change{Kind: content.KindTruncate, Offset: size})
 }
 
 // PunchHole zeroes a range without changing the size.
 func (f *File) PunchHole(ctx context.Context, offset, length int64) error {
-	return f.changeContent(func() error { return f.content.PunchHole(ctx, offset, length) })
+	return f.changeContent(ctx, content.Change{Kind: content.KindPunchHole, Offset: offset, Length: length})
 }
 
 // changeContent applies change. A failure other than a refusal of its arguments
 // also fails every later commit: applications ignore write errors, and their
 // incomplete file must not replace a complete one.
-func (f *File) changeContent(change func() error) error {
+func (f *File) changeContent(ctx context.Context, change content.Change) error {
 	f.mutex.Lock()
-	defer f.publishAndUnlock()
+	defer f.mutex.Unlock()
+	if isDeferred, err := f.tryDeferChange(change); isDeferred || err != nil {
+		return err
+	}
+	if err := f.waitForCommit(context.WithoutCancel(ctx)); err != nil {
+		return err
+	}
+	defer f.publishState()
+	return f.applyChange(ctx, change)
+}
+
+func (f *File) applyChange(ctx context.Context, change content.Change) error {
 	switch {
 	case f.isClosed:
 		return fs.ErrClosed
@@ -193,7 +269,7 @@ func (f *File) changeContent(change func() error) error {
 	case f.writeError != nil:
 		return f.writeError
 	}
-	err := change()
+	err := f.content.ApplyChange(ctx, change)
 	if kind := core.GetKind(err); kind == core.KindInvalid || kind == core.KindTooLarge {
 		return err
 	}
@@ -206,32 +282,23 @@ func (f *File) changeContent(change func() error) error {
 	return err
 }
 
-// Sync commits the file if it is dirty, and returns once the version is durable.
-// It fails after save_timeout without progress. The client then keeps the bytes
-// as a failed save, and Sync returns the same error until the next write.
-func (f *File) Sync(ctx context.Context) error {
-	ctx, cancel := f.store.withSaveTimeout(ctx) // The wait for another caller's commit counts too.
-	defer cancel()
-	f.mutex.Lock()
-	defer f.publishAndUnlock()
-	return f.commitDraft(ctx)
-}
-
 // Abandon prevents every further commit, as when the writer was killed.
 func (f *File) Abandon() {
-	f.mutex.Lock()
+	f.lock()
 	defer f.publishAndUnlock()
 	f.isAbandoned = true
 }
 
 // Close commits the file like Sync, and frees it even if that fails.
 func (f *File) Close(ctx context.Context) error {
-	f.mutex.Lock()
+	saveContext, cancel := f.store.withSaveTimeout(ctx)
+	defer cancel()
+	f.lock()
 	defer f.publishAndUnlock()
 	if f.isClosed {
 		return fs.ErrClosed
 	}
-	err := f.commitDraft(ctx)
+	err := f.commitDraft(saveContext)
 	f.cancelReservation(ctx)
 	f.releaseResources()
 	return err

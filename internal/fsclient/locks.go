@@ -14,8 +14,6 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// A blocked lock request polls the owner, with a delay that doubles between these bounds.
-
 type holderKey struct {
 	holder  uint64
 	isFlock bool
@@ -209,7 +207,12 @@ func (c *Client) sendUnlock(ctx context.Context, inode core.InodeID, lock *pb.Lo
 // commitName creates an uncommitted file, empty, at its owner, or joins the file
 // that has its name, so that all clients lock the same inode. Writes stay uncommitted.
 func (f *File) commitName(ctx context.Context) error {
-	f.mutex.Lock()
+	if f.state.Load().isNamed {
+		return nil
+	}
+	if err := f.lockUnlessCutOff(ctx); err != nil {
+		return err
+	}
 	defer f.publishAndUnlock()
 	if f.base != nil || f.isUnlinked {
 		return nil
@@ -235,22 +238,27 @@ func (f *File) commitName(ctx context.Context) error {
 }
 
 func (f *File) moveToCurrentVersion(ctx context.Context) (hasMoved bool, err error) {
-	f.mutex.Lock()
+	saveContext, cancel := f.withOutageProbe(ctx)
+	defer cancel()
+	if err := f.lockWithContext(saveContext); err != nil {
+		return false, err
+	}
 	defer f.publishAndUnlock()
 	if f.isClosed || (f.commitError == nil && f.content.IsRewritten()) {
 		return false, nil
 	}
 	for {
-		current, err := f.client.queryEntry(ctx, f.link, metaclient.NewInodeQuery(core.InodeID(f.inode.GetId())))
+		current, err := f.client.queryEntry(ctx, f.link, selectChunks(metaclient.NewInodeQuery(core.InodeID(f.inode.GetId())), false))
 		if err != nil || (f.commitError == nil && current.Inode.GetVersion().GetId() == f.contentVersionID) {
 			return false, err
 		}
 		if f.isDirty() && f.commitError == nil && !f.isUnlinked { // Appends and attributes carry over.
-			if err := f.commitDraft(ctx); err != nil {
+			if err := f.commitDraft(saveContext); err != nil {
 				return false, err
 			}
 			continue
 		}
+		current.index = 0 // It lacks the chunks, so pinEntry must read it again.
 		if current, err = f.client.pinEntry(ctx, current); err != nil {
 			return false, err
 		}

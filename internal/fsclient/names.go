@@ -47,62 +47,31 @@ func (c *Client) createName(ctx context.Context, link Link, mutation *pb.Mutatio
 	return &Entry{Link: link, Inode: result.GetInode()}, nil
 }
 
-// SyncDirectory returns once every change that this site has applied survives the loss of the site.
-func (c *Client) SyncDirectory(ctx context.Context, id core.InodeID) error {
-	return c.submitFlush(ctx, &pb.Flush{Inode: uint64(id)})
-}
-
-func (c *Client) submitFlush(ctx context.Context, flush *pb.Flush) error {
-	_, err := c.submitMutation(ctx, &pb.Mutation{Durable: true, Operation: &pb.Mutation_Flush{Flush: flush}})
-	return err
-}
-
 func syncFiles(ctx context.Context, files []*File) error {
 	for _, file := range files {
-		if err := file.syncWithinRemoteTimeout(ctx); err != nil {
+		if err := file.SyncUnlessCutOff(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-var errRemoteTimeout = core.Errorf(core.KindTimeout, "the save before a rename, link or unlock made no progress for %v", core.RemoteTimeout)
-
-// syncWithinRemoteTimeout is Sync with the time bounds of a rename, whose caller holds the kernel's
-// directory lock. Unlike a commit, a flush fails at once at a site that is known to be cut off.
-func (f *File) syncWithinRemoteTimeout(ctx context.Context) error {
-	if !f.IsDirty() {
-		return f.Sync(ctx)
-	}
-	ctx, stop := f.store.withIdleTimeout(ctx, core.RemoteTimeout, errRemoteTimeout)
-	defer stop()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() {
-		if err := f.client.submitFlush(ctx, &pb.Flush{RequireSecondSite: true}); core.GetKind(err) == core.KindUnreachable && !f.hasSiteDurability(ctx) {
-			cancel(err)
-		}
-	}()
-	return f.Sync(ctx)
-}
-
-func (f *File) hasSiteDurability(ctx context.Context) bool {
-	entry := f.GetEntry()
-	observed, err := f.client.observeName(ctx, entry.Link, int64(entry.Inode.GetVersion().GetSize()))
-	return err == nil && observed.objective.SiteDurability
-}
-
 // lockFiles keeps files from committing until the returned function is called.
-func lockFiles(files []*File) (unlock func()) {
-	files = sortFiles(slices.Clone(files))
-	for _, file := range files {
-		file.mutex.Lock()
-	}
-	return func() {
-		for _, file := range files {
+func lockFiles(ctx context.Context, files []*File) (unlock func(), err error) {
+	var locked []*File
+	unlock = func() {
+		for _, file := range locked {
 			file.publishAndUnlock()
 		}
 	}
+	for _, file := range sortFiles(slices.Clone(files)) {
+		if err := file.lockUnlessCutOff(ctx); err != nil {
+			unlock()
+			return nil, err
+		}
+		locked = append(locked, file)
+	}
+	return unlock, nil
 }
 
 // nameState is what a name refers to, for other clients and for this one.
@@ -162,7 +131,11 @@ func (c *Client) Remove(ctx context.Context, link Link, isDirectory bool) error 
 	if isDirectory && len(state.drafts) > 0 {
 		return core.Errorf(core.KindNotDirectory, "%q is not a directory", state.path)
 	}
-	defer lockFiles(state.drafts)()
+	unlock, err := lockFiles(ctx, state.drafts)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	isLocalName := state.committed == nil && len(state.drafts) > 0 && !slices.ContainsFunc(state.drafts, func(file *File) bool { return file.base != nil })
 	if !isLocalName {
 		operation := &pb.Mutation_RemoveEntry{RemoveEntry: &pb.RemoveEntry{Link: link.encode(), Directory: isDirectory}}
@@ -233,7 +206,11 @@ func (c *Client) commitRename(ctx context.Context, from, to nameState, options R
 		}
 		isDurable = isDurable || !objective.SiteDurability
 	}
-	defer lockFiles(slices.Concat(from.drafts, to.drafts))()
+	unlock, err := lockFiles(ctx, slices.Concat(from.drafts, to.drafts))
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	rename := &pb.RenameEntry{Source: from.link.encode(), Destination: to.link.encode(), NoReplace: options.NoReplace, Exchange: options.Exchange}
 	if _, err := c.submitMutation(ctx, &pb.Mutation{Durable: isDurable, Operation: &pb.Mutation_RenameEntry{RenameEntry: rename}}); err != nil {
 		return err

@@ -170,7 +170,7 @@ func (f *File) finishOpen(ctx context.Context) error {
 	if f.options.Write && f.options.Truncate {
 		return f.Truncate(ctx, 0)
 	}
-	f.mutex.Lock()
+	f.lock()
 	defer f.publishAndUnlock()
 	return nil
 }

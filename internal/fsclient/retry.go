@@ -47,9 +47,9 @@ func (c *Client) restoreSave(ctx context.Context, id string, record *pb.FailedSa
 	inode, size := core.InodeID(request.GetInode()), int64(request.GetVersion().GetSize())
 	store := newChunkStore(c, func(ctx context.Context) (*observation, error) {
 		if request.GetLink() != nil {
-			return c.observeName(ctx, link, size)
+			return c.observeName(ctx, link, size, true)
 		}
-		return c.observeInode(ctx, inode, link, size)
+		return c.observeInode(ctx, inode, link, size, true)
 	})
 	if _, err := store.refreshObservation(ctx); err != nil {
 		return nil, err

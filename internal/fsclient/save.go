@@ -24,13 +24,15 @@ const resendDelay = 200 * time.Millisecond
 const (
 	chunkTimeoutMargin  = 2500 * time.Millisecond
 	commitTimeoutMargin = 2 * time.Second
+	// keepTimeout is how much of that time Sync waits for the bytes to be kept.
+	keepTimeout = time.Second
 	// A shorter save_timeout reduces the margins in proportion.
 	fullMarginTimeout = 10 * time.Second
 )
 
 // observation is the state of a file that is about to be saved, as of one barrier.
 type observation struct {
-	current   *Entry // Nil if the name does not exist or the inode was deleted.
+	current   *Entry // Nil if the name does not exist or the inode was deleted. It lists chunks only if the save reuses some.
 	path      string
 	objective policy.Objective
 }
@@ -46,9 +48,14 @@ func (o *observation) getTarget(lease core.LeaseID) content.Target {
 	return content.Target{Lease: lease, Allowed: o.objective.Allowed, Preferred: o.objective.PlaceOn, SiteOnly: o.objective.SiteDurability}
 }
 
+func selectChunks(query *pb.Query, withChunks bool) *pb.Query {
+	query.OmitChunks = !withChunks
+	return query
+}
+
 // observeName observes the file that has the given name, if any does.
-func (c *Client) observeName(ctx context.Context, link Link, size int64) (*observation, error) {
-	answers, index, err := c.meta.Query(ctx, link.newLookupQuery(), metaclient.NewPathsQuery(link.Parent))
+func (c *Client) observeName(ctx context.Context, link Link, size int64, withChunks bool) (*observation, error) {
+	answers, index, err := c.meta.Query(ctx, selectChunks(link.newLookupQuery(), withChunks), metaclient.NewPathsQuery(link.Parent))
 	if err != nil {
 		return nil, err
 	}
@@ -64,8 +71,8 @@ func (c *Client) observeName(ctx context.Context, link Link, size int64) (*obser
 }
 
 // observeInode observes a committed file. It fails with core.KindNotFound if the file was deleted.
-func (c *Client) observeInode(ctx context.Context, id core.InodeID, link Link, size int64) (*observation, error) {
-	answers, index, err := c.meta.Query(ctx, metaclient.NewInodeQuery(id), metaclient.NewPathsQuery(id))
+func (c *Client) observeInode(ctx context.Context, id core.InodeID, link Link, size int64, withChunks bool) (*observation, error) {
+	answers, index, err := c.meta.Query(ctx, selectChunks(metaclient.NewInodeQuery(id), withChunks), metaclient.NewPathsQuery(id))
 	if err != nil {
 		return nil, err
 	}
@@ -86,29 +93,20 @@ func (c *Client) observeInode(ctx context.Context, id core.InodeID, link Link, s
 
 // getSaveTimeout returns save_timeout less margin.
 func (c *Client) getSaveTimeout(margin time.Duration) time.Duration {
-	timeout := time.Duration(c.options.Endpoint.Config().SaveTimeout)
-	return timeout - min(margin, timeout/(fullMarginTimeout/margin))
+	return time.Duration(c.options.Endpoint.Config().SaveTimeout) - c.scaleMargin(margin)
 }
 
-// withSaveTimeout returns a context that ends once no chunk of store has been
-// saved for the save timeout, so that a large file on a slow link still succeeds.
+func (c *Client) scaleMargin(margin time.Duration) time.Duration {
+	return min(margin, time.Duration(c.options.Endpoint.Config().SaveTimeout)/(fullMarginTimeout/margin))
+}
+
+// withSaveTimeout returns a context that ends once the uploads of s have made no progress for
+// the save timeout. A large file or an overloaded link therefore slows a save but does not fail it.
 func (s *chunkStore) withSaveTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	return s.withIdleTimeout(ctx, s.client.getSaveTimeout(commitTimeoutMargin), errSaveTimeout)
+	return s.progress.WithIdleTimeout(ctx, s.client.getSaveTimeout(commitTimeoutMargin), errSaveTimeout)
 }
 
 var errSaveTimeout = core.Errorf(core.KindTimeout, "the save did not become durable within save_timeout")
-
-func (s *chunkStore) withIdleTimeout(ctx context.Context, timeout time.Duration, cause error) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	s.lastSaveTime.CompareAndSwap(nil, new(time.Now()))
-	go func() {
-		for remaining := timeout; remaining > 0 && core.Sleep(ctx, remaining) == nil; {
-			remaining = timeout - time.Since(*s.lastSaveTime.Load())
-		}
-		cancel(cause)
-	}()
-	return ctx, func() { cancel(nil) }
-}
 
 // save is one commit of a buffer against one base version. It overcomes the
 // refusals that concern the representation of the content, but never a conflict.

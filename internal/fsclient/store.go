@@ -2,11 +2,10 @@ package fsclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -30,7 +29,7 @@ type chunkStore struct {
 
 	// relocatedChunks maps a chunk ID, as a string, to a newer *pb.Chunk than the pinned version has.
 	relocatedChunks sync.Map
-	lastSaveTime    atomic.Pointer[time.Time]
+	progress        core.Progress
 }
 
 func newChunkStore(client *Client, observe func(context.Context) (*observation, error)) *chunkStore {
@@ -62,18 +61,27 @@ func (s *chunkStore) GetTarget(ctx context.Context) (content.Target, error) {
 }
 
 // SaveChunk implements content.Store.
-func (s *chunkStore) SaveChunk(ctx context.Context, target content.Target, chunk *pb.Chunk, data []byte) (core.LocationSet, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.client.getSaveTimeout(chunkTimeoutMargin))
+func (s *chunkStore) SaveChunk(ctx context.Context, target content.Target, chunk *pb.Chunk, data []byte, onProgress func()) (core.LocationSet, error) {
+	var progress core.Progress
+	ctx, cancel := progress.WithIdleTimeout(ctx, s.client.getSaveTimeout(chunkTimeoutMargin), errSaveTimeout)
 	defer cancel()
 	locations, err := s.client.volumes.Save(ctx, volumeclient.SaveRequest{
 		Chunk: chunk, Data: data, Lease: target.Lease, Allowed: target.Allowed, Preferred: target.Preferred, SiteOnly: target.SiteOnly,
+		OnProgress: func() {
+			progress.Record()
+			onProgress()
+		},
 	})
 	if err == nil {
-		s.lastSaveTime.Store(new(time.Now()))
 		savedBytes.Add(float64(len(data)))
+	} else if core.GetKind(err) == core.KindCanceled {
+		err = cmp.Or(context.Cause(ctx), err)
 	}
 	return locations, err
 }
+
+// RecordProgress implements content.Store.
+func (s *chunkStore) RecordProgress() { s.progress.Record() }
 
 // DiscardChunks implements content.Store.
 func (s *chunkStore) DiscardChunks(lease core.LeaseID, chunks []*pb.Chunk) {

@@ -80,7 +80,7 @@ func (c *Client) upgradeFile(ctx context.Context, inode *pb.Inode, destinationPa
 		return err
 	}
 	store := newChunkStore(c, func(ctx context.Context) (*observation, error) {
-		observed, err := c.observeInode(ctx, core.InodeID(inode.GetId()), Link{}, int64(version.GetSize()))
+		observed, err := c.observeInode(ctx, core.InodeID(inode.GetId()), Link{}, int64(version.GetSize()), true)
 		if err == nil {
 			observed.objective.SiteDurability, observed.objective.PlaceOn = false, objective.PlaceOn&observed.objective.Allowed
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/namespace"
 	"github.com/tallowmere/shotfs/internal/policy"
 	"github.com/tallowmere/shotfs/internal/transport"
@@ -52,11 +51,7 @@ func (s *server) executeMutation(ctx context.Context, identity transport.Identit
 		return nil, err
 	}
 	defer release()
-	result, err := s.replicator.Submit(ctx, mutation)
-	if err != nil {
-		return nil, err
-	}
-	return result, s.loadResultInode(result)
+	return s.replicator.Submit(ctx, mutation)
 }
 
 // prepareMutation sets the fields that a client may not choose, and checks a
@@ -79,22 +74,4 @@ func (s *server) prepareMutation(view *namespace.View, identity transport.Identi
 	hasSiteDurability, err := view.HasSiteDurability(mutation)
 	mutation.Durable = !hasSiteDurability
 	return err
-}
-
-// loadResultInode replaces a result's regular file, which has no chunks, with its
-// current state. A file that is already deleted and expired keeps no chunks.
-func (s *server) loadResultInode(result *pb.MutationResult) error {
-	if result.GetInode().GetType() != pb.FileType_FILE_TYPE_REGULAR {
-		return nil
-	}
-	return s.readLocal(func(view *namespace.View, index uint64) error {
-		inode, err := view.GetInode(core.InodeID(result.GetInode().GetId()), true)
-		if core.IsNotFound(err) {
-			// Without this, the missing chunks would read as a hole.
-			result.Inode.Version, result.Inode.LinkCount = nil, 0
-			return nil
-		}
-		result.Inode, result.Index = inode, index
-		return err
-	})
 }

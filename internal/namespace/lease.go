@@ -82,6 +82,18 @@ func (t *transaction) grantLease(lease *pb.Lease) {
 	t.writeSettings()
 }
 
+// planFlush changes nothing. A recovery raises MinimumLeaseNumber above every earlier lease.
+func (p *planner) planFlush(request *pb.Flush) (err error) {
+	if lease := request.GetSinceLease(); lease != 0 && getLeaseNumber(lease) < p.loadLocalState().MinimumLeaseNumber {
+		return core.Errorf(core.KindConflict, "site %d was restored from a backup, which may have undone changes made under lease %d", p.site, lease)
+	}
+	if request.GetProbe() {
+		_, err = p.requireInode(request.GetInode())
+		p.outcome.Inode = 0 // A flush is not authorized to read the inode.
+	}
+	return err
+}
+
 func (p *planner) planEndLease(request *pb.EndLease) error {
 	for _, lease := range slices.Compact(slices.Sorted(slices.Values(request.GetLeases()))) {
 		if site := core.LeaseID(lease).Site(); site != p.site {

@@ -88,7 +88,7 @@ func (p *planner) planMutation(mutation *pb.Mutation) error {
 	p.origin = cmp.Or(core.SiteID(mutation.GetOrigin()), p.site)
 	switch operation := mutation.GetOperation().(type) {
 	case *pb.Mutation_Flush:
-		return nil
+		return p.planFlush(operation.Flush)
 	case *pb.Mutation_GrantLease:
 		return p.planGrantLease(operation.GrantLease)
 	case *pb.Mutation_EndLease:

@@ -21,6 +21,8 @@ const (
 	// Transfers below minGrantSize share one grant per sharedGrantSize bytes, because a grant costs a call.
 	minGrantSize    = 4 << 10
 	sharedGrantSize = 16 << 10
+	// minQueueDelay is the wait for a grant that shows a queue at the link.
+	minQueueDelay = 100 * time.Millisecond
 )
 
 // direction is relative to this site.
@@ -40,6 +42,8 @@ type link [2]struct {
 	bytesInFlight  atomic.Int64 // Of the transfers that this volume has started.
 	byteCount      atomic.Uint64
 	ungrantedBytes atomic.Int64 // Of the small transfers since the last shared grant.
+	// demandProgress advances when a save completes, or a piece of its class leaves a queue.
+	demandProgress core.Progress
 }
 
 func (n *network) getBandwidth(location core.Location) float64 {
@@ -108,6 +112,9 @@ func (n *network) requestGrant(ctx context.Context, location core.Location, d di
 		}
 		return peer.Control.AcquireBandwidth(ctx, request)
 	}))
+	if err == nil && class == classDemand && time.Since(start) > minQueueDelay {
+		n.links[location][d].demandProgress.Record()
+	}
 	linkWaitSeconds.WithLabelValues(classLabels[class]).Observe(time.Since(start).Seconds())
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -13,6 +14,9 @@ import (
 	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
+
+// queueReportDelay lets the heartbeats detect an outage before a save's wait is reported as a queue.
+const queueReportDelay = 2 * heartbeatInterval
 
 // SaveChunk implements pb.VolumeServer. The data is requested only once memory is
 // reserved for it, which is the backpressure on writers.
@@ -34,7 +38,11 @@ func (s *server) SaveChunk(stream pb.Volume_SaveChunkServer) error {
 			return err
 		}
 	}
-	if err := s.saveMemory.Acquire(ctx, int64(chunk.GetLength())); err != nil {
+	startTime := time.Now()
+	reportQueue := func() (stop func()) { return s.reportQueueProgress(stream, candidates, startTime) }
+	stopReports := reportQueue()
+	err = s.saveMemory.Acquire(ctx, int64(chunk.GetLength()))
+	if stopReports(); err != nil {
 		return err
 	}
 	defer s.saveMemory.Release(int64(chunk.GetLength()))
@@ -45,11 +53,27 @@ func (s *server) SaveChunk(stream pb.Volume_SaveChunkServer) error {
 	if err != nil {
 		return err
 	}
-	locations, err := s.saveCopy(ctx, content, candidates, core.LocationSet(header.GetPreferredLocations()))
+	locations, err := s.saveCopy(ctx, content, candidates, core.LocationSet(header.GetPreferredLocations()), reportQueue)
 	if err != nil {
 		return err
 	}
 	return stream.Send(&pb.SaveChunkResponse{Locations: uint64(locations)})
+}
+
+// reportQueueProgress tells the writer, until stop is called, whenever the saves to a reachable
+// one of candidates advance. That restarts the writer's timeout.
+func (s *server) reportQueueProgress(stream pb.Volume_SaveChunkServer, candidates core.LocationSet, startTime time.Time) (stop func()) {
+	return core.WatchProgress(func() (latest time.Time) {
+		if time.Since(startTime) < queueReportDelay {
+			return latest
+		}
+		for location := range (candidates & s.network.getReachableLocations()).All() {
+			if progressTime := s.network.links[location][outbound].demandProgress.GetTime(); progressTime.After(startTime) && progressTime.After(latest) {
+				latest = progressTime
+			}
+		}
+		return latest
+	}, func() { _ = stream.Send(&pb.SaveChunkResponse{Queued: true}) }) // A failure cancels the save.
 }
 
 // checkOffSiteCandidates fails before admission, so that the saves that wait out an
@@ -65,12 +89,13 @@ func (s *server) checkOffSiteCandidates(candidates core.LocationSet) error {
 }
 
 // saveCopy stores content in this site and, in parallel, at one of candidates if there are any.
-func (s *server) saveCopy(ctx context.Context, content chunkCopy, candidates, preferred core.LocationSet) (core.LocationSet, error) {
+func (s *server) saveCopy(ctx context.Context, content chunkCopy, candidates, preferred core.LocationSet, reportQueue func() (stop func())) (core.LocationSet, error) {
 	locations := core.NewLocationSet(s.location)
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.Go(func() error { return s.storeInSite(ctx, content) })
 	if candidates != 0 {
 		copies.Go(func() error {
+			defer reportQueue()()
 			routes := s.network.listDirectRoutes(s.sortSaveLocations(candidates, preferred), content.ID[:])
 			location, err := hedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r route) (core.Location, error) {
 				return r.location, s.network.sendCopy(ctx, r, content, classDemand)

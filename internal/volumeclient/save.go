@@ -26,6 +26,8 @@ type SaveRequest struct {
 	Preferred core.LocationSet
 	// SiteOnly omits the off-site copy, for `durability: site`.
 	SiteOnly bool
+	// OnProgress, if set, is called repeatedly while the chunk waits in a queue that moves.
+	OnProgress func()
 }
 
 // Save makes a chunk durable on two machines of this site and at one other
@@ -42,27 +44,40 @@ func (c *Client) Save(ctx context.Context, request SaveRequest) (core.LocationSe
 	isOutage := func(err error) bool { return peers.IsTransient(err) || core.GetKind(err) == core.KindUnreachable }
 	return peers.Retry(ctx, isOutage, func() (core.LocationSet, error) {
 		return callPrimary(ctx, c, header.GetChunk().GetId(), func(ctx context.Context, volume pb.VolumeClient) (core.LocationSet, error) {
-			return uploadChunk(ctx, volume, header, request.Data)
+			return uploadChunk(ctx, volume, header, request)
 		})
 	})
 }
 
-func uploadChunk(ctx context.Context, volume pb.VolumeClient, header *pb.SaveChunkRequest, data []byte) (core.LocationSet, error) {
+func uploadChunk(ctx context.Context, volume pb.VolumeClient, header *pb.SaveChunkRequest, request SaveRequest) (core.LocationSet, error) {
 	stream, err := volume.SaveChunk(ctx)
 	if err != nil {
 		return 0, err
 	}
 	// A failed Send aborts the stream, and Recv returns the cause.
 	_ = stream.Send(header)
-	if _, err := stream.Recv(); err != nil {
+	if _, err := receiveSaveResponse(stream, request.OnProgress); err != nil {
 		return 0, err
 	}
-	for piece := range slices.Chunk(data, PieceSize) {
+	for piece := range slices.Chunk(request.Data, PieceSize) {
 		_ = stream.SendMsg(&transport.Payload{Message: &pb.SaveChunkRequest{}, Data: piece})
 	}
 	_ = stream.CloseSend()
-	response, err := stream.Recv()
+	response, err := receiveSaveResponse(stream, request.OnProgress)
 	return core.LocationSet(response.GetLocations()), err
+}
+
+// receiveSaveResponse returns the next response that is not a report of progress.
+func receiveSaveResponse(stream pb.Volume_SaveChunkClient, onProgress func()) (*pb.SaveChunkResponse, error) {
+	for {
+		response, err := stream.Recv()
+		if !response.GetQueued() {
+			return response, err
+		}
+		if onProgress != nil {
+			onProgress()
+		}
+	}
 }
 
 // DescribeChunk returns a copy of chunk with the given locations and without its inline data.

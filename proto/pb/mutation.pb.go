@@ -636,8 +636,8 @@ func (*Mutation_SetLocalValue) isMutation_Operation() {}
 
 type MutationResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The inode that the mutation created or changed, as the caller's site has it
-	// after applying the mutation. A later change may already be included.
+	// The inode that the mutation created or changed, without its chunks.
+	// The answer to a retry may include a later change.
 	Inode           *Inode `protobuf:"bytes,1,opt,name=inode,proto3" json:"inode,omitempty"`
 	VersionNumber   uint64 `protobuf:"varint,2,opt,name=version_number,json=versionNumber,proto3" json:"version_number,omitempty"` // CommitFile and RestoreVersion: the number assigned.
 	Lease           *Lease `protobuf:"bytes,3,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -1458,11 +1458,13 @@ func (x *RestoreEntry) GetInode() uint64 {
 // Flush changes nothing. With durable it waits until a second site has
 // everything that this site has applied, which implements directory fsync.
 type Flush struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Inode             uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`                                                    // Under `durability: site` there is nothing to wait for.
-	RequireSecondSite bool                   `protobuf:"varint,2,opt,name=require_second_site,json=requireSecondSite,proto3" json:"require_second_site,omitempty"` // Fail at a cut-off site even if it has nothing to replicate.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Inode uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"` // Under `durability: site` there is nothing to wait for.
+	// Fail if the owner of inode is unreachable or, for a durable mutation, if this site is cut off.
+	Probe         bool   `protobuf:"varint,2,opt,name=probe,proto3" json:"probe,omitempty"`
+	SinceLease    uint64 `protobuf:"varint,3,opt,name=since_lease,json=sinceLease,proto3" json:"since_lease,omitempty"` // If nonzero, fail with KindConflict if the site was restored since this lease was granted.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Flush) Reset() {
@@ -1502,11 +1504,18 @@ func (x *Flush) GetInode() uint64 {
 	return 0
 }
 
-func (x *Flush) GetRequireSecondSite() bool {
+func (x *Flush) GetProbe() bool {
 	if x != nil {
-		return x.RequireSecondSite
+		return x.Probe
 	}
 	return false
+}
+
+func (x *Flush) GetSinceLease() uint64 {
+	if x != nil {
+		return x.SinceLease
+	}
+	return 0
 }
 
 type GrantLease struct {
@@ -2342,10 +2351,12 @@ const file_mutation_proto_rawDesc = "" +
 	"\x0enew_version_id\x18\x03 \x01(\x06R\fnewVersionId\"I\n" +
 	"\fRestoreEntry\x12#\n" +
 	"\x04link\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkR\x04link\x12\x14\n" +
-	"\x05inode\x18\x02 \x01(\x04R\x05inode\"M\n" +
+	"\x05inode\x18\x02 \x01(\x04R\x05inode\"T\n" +
 	"\x05Flush\x12\x14\n" +
-	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12.\n" +
-	"\x13require_second_site\x18\x02 \x01(\bR\x11requireSecondSite\"-\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x14\n" +
+	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x1f\n" +
+	"\vsince_lease\x18\x03 \x01(\x04R\n" +
+	"sinceLease\"-\n" +
 	"\n" +
 	"GrantLease\x12\x1f\n" +
 	"\vclient_name\x18\x01 \x01(\tR\n" +

@@ -308,6 +308,7 @@ func (x *SaveChunkRequest) GetData() []byte {
 type SaveChunkResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Locations     uint64                 `protobuf:"varint,1,opt,name=locations,proto3" json:"locations,omitempty"`
+	Queued        bool                   `protobuf:"varint,2,opt,name=queued,proto3" json:"queued,omitempty"` // An extra response, at any time: the chunk waits for a link whose queue has advanced.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +348,13 @@ func (x *SaveChunkResponse) GetLocations() uint64 {
 		return x.Locations
 	}
 	return 0
+}
+
+func (x *SaveChunkResponse) GetQueued() bool {
+	if x != nil {
+		return x.Queued
+	}
+	return false
 }
 
 type ReadChunkRequest struct {
@@ -1471,9 +1479,10 @@ const file_volume_proto_rawDesc = "" +
 	"\x11allowed_locations\x18\x03 \x01(\x04R\x10allowedLocations\x12/\n" +
 	"\x13preferred_locations\x18\x04 \x01(\x04R\x12preferredLocations\x12\x1b\n" +
 	"\tsite_only\x18\x05 \x01(\bR\bsiteOnly\x12\x12\n" +
-	"\x04data\x18\x06 \x01(\fR\x04data\"1\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\"I\n" +
 	"\x11SaveChunkResponse\x12\x1c\n" +
-	"\tlocations\x18\x01 \x01(\x04R\tlocations\"\xe1\x03\n" +
+	"\tlocations\x18\x01 \x01(\x04R\tlocations\x12\x16\n" +
+	"\x06queued\x18\x02 \x01(\bR\x06queued\"\xe1\x03\n" +
 	"\x10ReadChunkRequest\x12&\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12+\n" +
 	"\x11allowed_locations\x18\x02 \x01(\x04R\x10allowedLocations\x12\x16\n" +

@@ -36,7 +36,7 @@ func waitsForOutage(mutation *pb.Mutation) bool {
 }
 
 func (t *task) submitMutation(mutation *pb.Mutation, required []namespace.Object) (*pb.MutationResult, error) {
-	if mutation.GetDurable() && (mutation.GetFlush() == nil || mutation.GetFlush().GetRequireSecondSite()) {
+	if mutation.GetDurable() && (mutation.GetFlush() == nil || mutation.GetFlush().GetProbe()) {
 		if err := t.requireSecondSite(mutation, func() bool { return !t.isIsolated() }); err != nil {
 			return nil, err
 		}
