@@ -30,6 +30,8 @@ func newMountCommand() *cobra.Command {
 	metricsAddress := command.Flags().String("metrics-address", "", "serve Prometheus metrics at `HOST:PORT`")
 	fanoutPort := command.Flags().Uint16("fanout-port", 0, "`PORT` at which the site's other mounts read hot chunks from this one (default: any free port)")
 	isFanoutDisabled := command.Flags().Bool("no-fanout", false, "read only from volumes and open no port: for a mount behind NAT or a slow link")
+	allowsUninspectedWriters := command.Flags().Bool("allow-uninspected-writers", false,
+		"let processes write whose /proc entries the mount cannot read; each of their closes saves, even of a partial file")
 	command.MarkFlagsMutuallyExclusive("fanout-port", "no-fanout")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		endpoint, err := openEndpoint(command, *certificateName)
@@ -53,6 +55,7 @@ func newMountCommand() *cobra.Command {
 		}
 		return mount.Run(command.Context(), mount.Options{
 			Endpoint: endpoint, MountPoint: arguments[0], CacheDirectory: *cacheDirectory, CacheSize: int64(cacheSize), Fanout: fanout,
+			AllowUninspectedWriters: *allowsUninspectedWriters,
 		})
 	}
 	return command

@@ -39,6 +39,7 @@ type directoryState struct {
 	uncachedUntil       time.Time // Applies to children.
 	displacement        *displacement
 	lastCreatedHandleID uint64
+	lastRenameTime      time.Time
 
 	grant          *delegation.Grant // Of the current link, or nil.
 	grantKey       delegation.Key
@@ -67,6 +68,9 @@ func (d *directoryState) getDisplacement() *displacement {
 	return d.displacement
 }
 
+// mayBeCached allows for a reply that reached the kernel up to displacementDuration late.
+func (d *directoryState) mayBeCached() bool { return time.Since(d.cachedUntil) < displacementDuration }
+
 // markDirectoriesChanged runs before the answers of a barrier are delivered.
 func (fs *fileSystem) markDirectoriesChanged(inodes []uint64, all bool) {
 	if len(inodes) == 0 && !all {
@@ -84,7 +88,7 @@ func (fs *fileSystem) markDirectoriesChanged(inodes []uint64, all bool) {
 			continue
 		}
 		n.directory.changedEpoch = epoch
-		if time.Now().Before(n.directory.cachedUntil) {
+		if n.directory.mayBeCached() {
 			// stat and chdir of a cached directory send no request, so do not wait
 			// for one. After a failure the next request verifies again.
 			go func() { _ = fs.verifyDirectory(n) }()
@@ -156,7 +160,7 @@ func (n *node) displaceEntry() (confirmDropped func()) {
 // dropEntryLocked displaces n and removes its entry from the kernel. That blocks
 // on the parent's lock, which a request may hold, so it runs in the background.
 func (fs *fileSystem) dropEntryLocked(n *node) {
-	parentID, name, isCached := n.parent.id, n.name, time.Now().Before(n.directory.cachedUntil)
+	parentID, name, isCached := n.parent.id, n.name, n.directory.mayBeCached()
 	confirmDropped := n.displaceEntry()
 	go func() {
 		if isCached {
@@ -247,6 +251,7 @@ func (fs *fileSystem) validateWalk(thread uint32, directory *node, name string) 
 	for _, displacement := range displacements {
 		displacement.exemptThreads[thread] = true
 	}
+	*fs.getStaleWalkTimeLocked(thread) = time.Now()
 	return fs.startRetryLocked(thread, accessUnknown)
 }
 

@@ -133,8 +133,15 @@ func (fs *fileSystem) refreshAttributes(n *node, maxAge time.Duration) (*pb.Inod
 // GetAttr never returns ESTALE, which fstat would pass to the application.
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := fs.getNode(input.NodeId)
-	if _, err := fs.refreshAttributes(n, fs.getMaxStatAge(n)); err != nil {
-		return fs.reportError(input.Pid, "stat", n, err)
+	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+		fs.watchWriters(n, input.Pid)
+	}
+	if isRenaming, status := fs.advanceDeferredRename(input.Pid, n); !status.Ok() {
+		return status
+	} else if !isRenaming { // The first walk of a rename has checked its permissions.
+		if _, err := fs.refreshAttributes(n, fs.getMaxStatAge(n)); err != nil {
+			return fs.reportError(input.Pid, "stat", n, err)
+		}
 	}
 	fs.waitUntilUnblocked(n)
 	fs.runLocked(func() {

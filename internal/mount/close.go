@@ -2,9 +2,12 @@ package mount
 
 import (
 	"cmp"
+	"context"
 	"errors"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tallowmere/shotfs/internal/fsclient"
 )
 
 var errWriterKilled = errors.New("the writer was killed before it closed the file; the previous version remains")
@@ -16,15 +19,16 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 	handle, _ := fs.getFileHandle(input.Fh)
 	status := fuse.OK
 	if handle.isWriter {
-		if fs.isKilledWriter(handle, input.Pid) {
+		wasOnlyWriter := fs.isOnlyWriter(handle)
+		otherDescriptors, isRunning := listWriteDescriptors(input.Pid, fs.getNodeFileID(handle.open.node))
+		if !isRunning && fs.isKilledWriter(handle, input.Pid) {
 			fs.abandonDraft(handle, errWriterKilled)
 		}
-		if fs.hasOtherDescriptor(handle, input.Pid) {
-			fs.runLocked(handle.open.writers.expectNewWriter)
-			fs.invalidateAttributes(handle.open.node)
+		if wasOnlyWriter && (len(otherDescriptors) > 0 || fs.hasOpenerDescriptor(handle, input.Pid)) && fs.isOnlyWriter(handle) {
+			fs.expectNewWriter(handle.open)
 		} else {
 			fs.runLocked(func() { handle.isClosed = true })
-			status = fs.commitDraft(input.Pid, handle.open)
+			status = fs.commitDraft(input.Pid, handle.open, (*fsclient.File).Sync)
 		}
 	}
 	// Closing any descriptor of a file releases the process's fcntl locks on it.
@@ -35,25 +39,26 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 	return status
 }
 
-// hasOtherDescriptor reports whether the closer or the opener provably holds
-// another descriptor of handle.
-func (fs *fileSystem) hasOtherDescriptor(handle *fileHandle, closer uint32) bool {
-	// /proc tells which file a descriptor has, but not which handle. So a
-	// descriptor is proof only if the file has no other active writer.
-	isOnlyWriter := func() bool {
-		fs.mutex.Lock()
-		defer fs.mutex.Unlock()
-		for draft := range fs.drafts {
-			if draft.node.inode == handle.open.node.inode && draft.hasOtherWriter(handle) {
-				return false
-			}
-		}
-		return true
+// hasOpenerDescriptor reports whether the opener of handle is not the closer, and still has the file open for writing.
+func (fs *fileSystem) hasOpenerDescriptor(handle *fileHandle, closer uint32) bool {
+	if getProcessID(closer) == handle.opener {
+		return false
 	}
-	file := fileID{device: fs.device, inode: uint64(handle.open.node.inode)}
-	return isOnlyWriter() &&
-		(hasWriteDescriptor(closer, file) || getProcessID(closer) != handle.opener && hasWriteDescriptor(handle.opener, file)) &&
-		isOnlyWriter()
+	descriptors, _ := listWriteDescriptors(handle.opener, fs.getNodeFileID(handle.open.node))
+	return len(descriptors) > 0
+}
+
+// isOnlyWriter reports whether the file has no other active writer. /proc tells which file a
+// descriptor has, but not which handle, so only then is a descriptor known to be one of handle.
+func (fs *fileSystem) isOnlyWriter(handle *fileHandle) bool {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for draft := range fs.drafts {
+		if draft.node.inode == handle.open.node.inode && draft.hasOtherWriter(handle) {
+			return false
+		}
+	}
+	return true
 }
 
 func (o *openFile) hasOtherWriter(handle *fileHandle) bool {
@@ -92,14 +97,14 @@ func (fs *fileSystem) abandonDraft(handle *fileHandle, cause error) {
 	fs.recordFailure(handle.tasks, "save", open.node, "", cause)
 }
 
-// commitDraft commits the changes that the kernel has sent.
-func (fs *fileSystem) commitDraft(thread uint32, open *openFile) fuse.Status {
+// commitDraft commits the changes that the kernel has sent, by calling sync.
+func (fs *fileSystem) commitDraft(thread uint32, open *openFile, sync func(*fsclient.File, context.Context) error) fuse.Status {
 	fs.mutex.Lock()
 	file, isDraft, err := open.file, open.isDraft, open.failure
 	fs.mutex.Unlock()
 	if isDraft && err == nil {
 		isNewName := file.GetEntry().Committed == nil
-		if err = file.Sync(fs.ctx); isNewName {
+		if err = sync(file, fs.ctx); isNewName {
 			fs.runLocked(func() {
 				if parent := open.node.parent; !fs.hasPendingCreateLocked(parent) { // Otherwise that commit does it.
 					parent.expireAttributes()
@@ -112,7 +117,7 @@ func (fs *fileSystem) commitDraft(thread uint32, open *openFile) fuse.Status {
 
 func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	handle, _ := fs.getFileHandle(input.Fh)
-	return fs.commitDraft(input.Pid, handle.open)
+	return fs.commitDraft(input.Pid, handle.open, (*fsclient.File).Sync)
 }
 
 func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {

@@ -72,7 +72,8 @@ func (fs *fileSystem) recallDirectories(keys []delegation.Key) {
 	defer fs.mutex.Unlock()
 	for _, key := range keys {
 		// The reply to this mount's own rmdir drops the entry, so `rm -r` need not wait.
-		if n := fs.directoriesByGrantKey[key]; n != nil && !n.directory.isBeingRemoved {
+		if n := fs.directoriesByGrantKey[key]; n != nil && !n.directory.isBeingRemoved && n.directory.mayBeCached() {
+			n.directory.cachedUntil = time.Now().Add(delegation.MaxRecallDuration) // A delayed reply may have arrived just now.
 			fs.blockEntryLocked(n)
 		}
 	}

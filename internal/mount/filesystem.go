@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -43,6 +44,10 @@ type fileSystem struct {
 	readOnly    bool
 	capacity    capacityCache
 
+	deviceDescriptor         int // Of /dev/fuse.
+	allowsUninspectedWriters bool
+	writeWatcher             atomic.Pointer[writeWatcher] // Nil if fanotify is unavailable.
+
 	// directoryEpoch counts the barriers that reported changed directories.
 	directoryEpoch atomic.Uint64
 	// handleChanged is broadcast when a handle is released, locks or unlocks.
@@ -60,6 +65,7 @@ type fileSystem struct {
 	fileHandles           map[uint64]*fileHandle
 	directoryHandles      map[uint64]*directoryHandle
 	retriesByThread       map[uint32]*retry
+	staleWalkTimes        [256]time.Time
 	tasksByProcess        map[uint32]*task
 	unlockCounts          map[core.InodeID]int // RELEASE requests that are giving up locks.
 	allDirectoriesEpoch   uint64               // The last epoch at which any directory may have changed.

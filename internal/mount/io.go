@@ -17,7 +17,7 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 	handle, file := fs.getFileHandle(input.Fh)
 	length, err := file.ReadAt(fs.ctx, buffer, int64(input.Offset))
 	if err == nil && length < len(buffer) {
-		err = handle.open.node.truncation.Load().waitUntilApplied(input.Pid)
+		err = fs.waitForTruncation(handle.open.node, input.Pid)
 	}
 	if err != nil {
 		return nil, fs.reportError(input.Pid, "read", handle.open.node, err)
@@ -68,11 +68,15 @@ func (fs *fileSystem) writeDirect(open *openFile, input *fuse.WriteIn, data []by
 // truncateNode sets the size of n and calls changeAttributes. Without a handle,
 // that is a whole save: it needs a private node like an open, and commits.
 func (fs *fileSystem) truncateNode(n *node, input *fuse.SetAttrIn, changeAttributes func() fuse.Status) (status fuse.Status) {
-	current := &truncation{thread: input.Pid, file: fileID{device: fs.device, inode: uint64(n.inode)}, size: input.Size, done: make(chan struct{})}
-	defer func() { current.finish(status) }()
+	var current *truncation
+	defer func() {
+		if current != nil {
+			current.finish(status)
+		}
+	}()
 	truncate := func(file *fsclient.File) fuse.Status {
 		if int64(input.Size) < getFileSize(file) {
-			n.truncation.Store(current)
+			current = n.startTruncation(input.Pid, input.Size)
 		}
 		if err := file.Truncate(fs.ctx, int64(input.Size)); err != nil {
 			return fs.reportError(input.Pid, "truncate", n, err)
@@ -95,7 +99,7 @@ func (fs *fileSystem) truncateNode(n *node, input *fuse.SetAttrIn, changeAttribu
 	if !status.Ok() || hasOtherWriter {
 		return status
 	}
-	return fs.commitDraft(input.Pid, handle.open)
+	return fs.commitDraft(input.Pid, handle.open, (*fsclient.File).SyncUnlessCutOff)
 }
 
 // Fallocate reserves no space, since every write goes to new chunks.

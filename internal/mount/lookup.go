@@ -30,6 +30,9 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		return fuse.OK
 	}
 	request := fs.newEntryRequest(header, name, out)
+	if status, isAnswered := fs.lookUpRenamedEntry(request, header.Owner); isAnswered {
+		return status
+	}
 	if status := fs.startLookup(request); !status.Ok() {
 		return status
 	}
@@ -120,11 +123,7 @@ func (fs *fileSystem) selectFileNodeLocked(entry *fsclient.Entry, access accessM
 		}
 		return fs.getOrAddNodeLocked(key, entry)
 	default:
-		n := fs.addNodeLocked(entry)
-		// Otherwise a reader could join the draft before the kernel has applied
-		// the truncation, and would read zeros up to the old size.
-		n.awaitsTruncation = access == accessTruncate
-		return n
+		return fs.addNodeLocked(entry)
 	}
 }
 

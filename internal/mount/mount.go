@@ -36,15 +36,23 @@ type Options struct {
 	CacheDirectory string
 	CacheSize      int64                   // Zero selects fsclient.DefaultDiskCacheSize.
 	Fanout         *fsclient.FanoutOptions // Nil disables the sharing of hot chunks.
+	// AllowUninspectedWriters lets a process write although the mount cannot read its /proc entries.
+	// It is off because each close of such a process saves, even of a partial file. Turn it on
+	// only for writers that publish by rename (journal/last-close.md).
+	AllowUninspectedWriters bool
 }
 
 // Run mounts the file system and serves it until ctx ends or it is unmounted.
 func Run(ctx context.Context, options Options) error {
+	if err := checkProcNamespace(); err != nil {
+		return err
+	}
 	mountPoint, err := prepareMountPoint(options.MountPoint)
 	if err != nil {
 		return err
 	}
 	fs := newFileSystem(context.WithoutCancel(ctx), options.Endpoint, mountPoint)
+	fs.allowsUninspectedWriters = options.AllowUninspectedWriters
 	fs.client, err = fsclient.Connect(ctx, fsclient.Options{
 		Endpoint:             options.Endpoint,
 		CacheDirectory:       options.CacheDirectory,
@@ -138,6 +146,7 @@ func (fs *fileSystem) serveRequests(ctx context.Context) error {
 		return errors.Join(fmt.Errorf("statx %s: %w", fs.mountPoint, err), mountpoint.Detach(fs.mountPoint))
 	}
 	fs.device, fs.entries = root.device, fs.client.StartEntryCache(fs.delegations)
+	fs.deviceDescriptor = findDeviceDescriptor()
 	raiseDirtyPageLimit(root.device)
 	holderContext, stopHolder := context.WithCancel(ctx)
 	defer stopHolder()
@@ -147,6 +156,7 @@ func (fs *fileSystem) serveRequests(ctx context.Context) error {
 		defer close(unmounted)
 		server.Serve()
 	}()
+	go fs.startWriteWatcher()
 	slog.Info("mounted", "mount_point", fs.mountPoint)
 	select {
 	case <-unmounted:

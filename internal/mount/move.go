@@ -2,15 +2,10 @@ package mount
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"os"
-	"path/filepath"
-	"runtime"
 	"syscall"
 	"time"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tallowmere/shotfs/internal/fsclient"
 )
@@ -78,31 +73,12 @@ func (fs *fileSystem) moveNode(open *openFile, kernelSize int64) error {
 	return nil
 }
 
-// shrinkKernelFile calls truncate(2) on the node, which it reaches through an
-// unguessable name in the root. answerKernelUpdate recognizes the calling thread
-// and leaves the file unchanged. Meanwhile the node is writable for this process.
+// shrinkKernelFile calls truncate(2) on the node. answerKernelUpdate recognizes the calling
+// thread and leaves the file unchanged. Meanwhile the node is writable for this process.
 func (fs *fileSystem) shrinkKernelFile(open *openFile, size int64) error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	name := rand.Text()
-	fs.runLocked(func() { fs.nodesByHiddenName[name], open.shrinkingThread = open.node, uint32(syscall.Gettid()) })
-	err := os.Truncate(filepath.Join(fs.mountPoint, name), size)
-	fs.runLocked(func() {
-		delete(fs.nodesByHiddenName, name)
-		open.shrinkingThread = 0
+	return <-fs.startNodeAccess(open.node, func(path string) error {
+		fs.runLocked(func() { open.shrinkingThread = uint32(syscall.Gettid()) })
+		defer fs.runLocked(func() { open.shrinkingThread = 0 })
+		return os.Truncate(path, size)
 	})
-	go fs.server.EntryNotify(fuse.FUSE_ROOT_ID, name)
-	return err
-}
-
-func (fs *fileSystem) lookUpHiddenName(name string, out *fuse.EntryOut) bool {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	n := fs.nodesByHiddenName[name]
-	if n != nil {
-		n.lookupCount++
-		out.NodeId = n.id
-		n.fillAttributes(&out.Attr)
-	}
-	return n != nil
 }

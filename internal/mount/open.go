@@ -165,9 +165,20 @@ func (fs *fileSystem) fillOpenReply(out *fuse.OpenOut, handle *fileHandle, flags
 	}
 }
 
+// checkWriter refuses a write open whose closes the mount could not interpret.
+func (fs *fileSystem) checkWriter(thread, flags uint32) error {
+	if fs.allowsUninspectedWriters || fs.readOnly || getAccessMode(flags) == accessRead {
+		return nil
+	}
+	return checkInspectable(thread)
+}
+
 // Open passes no barrier: the LOOKUP that selected the node just did.
 func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	n := fs.getNode(input.NodeId)
+	if err := fs.checkWriter(input.Pid, input.Flags); err != nil {
+		return fs.reportError(input.Pid, "open", n, err)
+	}
 	handle, status := fs.openNode(input.Pid, n, getAccessMode(input.Flags))
 	if !status.Ok() {
 		return status
@@ -205,6 +216,7 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 	}
 	if handle.open != nil {
 		if access == accessTruncate {
+			defer n.startTruncation(thread, 0).finish(fuse.OK)
 			fs.abandonDraft(handle, handle.open.file.Truncate(fs.ctx, 0))
 		}
 		return nil
@@ -220,8 +232,12 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 		return errors.Join(errUnsuitableNode, file.Close(fs.ctx))
 	}
 	fs.runLocked(func() {
+		if access == accessTruncate && !n.awaitsTruncation {
+			n.startTruncation(thread, 0).finish(fuse.OK)
+		}
 		fs.attachFileLocked(n, file, handle.isWriter)
 		fs.attachHandleLocked(handle, n.open)
+		n.open.writers.expectsTruncation = access == accessTruncate
 	})
 	return nil
 }
@@ -253,6 +269,9 @@ func (fs *fileSystem) joinOpenFile(handle *fileHandle, thread uint32, n *node, a
 func (fs *fileSystem) Create(_ <-chan struct{}, input *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	if status := fs.checkCreateWalk(input.Pid, getAccessMode(input.Flags)); !status.Ok() {
 		return status
+	}
+	if err := fs.checkWriter(input.Pid, input.Flags); err != nil {
+		return fs.reportEntryError(fs.newEntryRequest(&input.InHeader, name, nil), "create", err)
 	}
 	return fs.createFile(input, name, out)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // retryTimeout ends a retry whose system call never sent an OPEN. It counts only
-// while the thread has no LOOKUP in progress, waits for no directory lock and is not seen in open.
+// while the thread has no LOOKUP in progress, waits for no directory lock and is not seen in open or rename.
 const retryTimeout = 10 * time.Second
 
 // maxRetryLookupCount ends such a retry if its thread goes on to poll the file. One
@@ -39,7 +39,12 @@ type retry struct {
 	fileLookupCount int
 	held            *openFile // Has one reference for this retry.
 
-	probe *restartProbe
+	// isInOpenCall means that the latest LOOKUP for accessTruncate is known to belong to an open. It may
+	// otherwise belong to a stat after that open failed, which must not see the size of a truncated file.
+	isInOpenCall bool
+
+	rename *deferredRename
+	probe  *restartProbe
 	// isRestartUncertain means that the walk has restarted unless it is that of an
 	// open with O_CREAT. So a CREATE or a write open gets ESTALE again.
 	isRestartUncertain bool
@@ -49,8 +54,8 @@ type retry struct {
 func (fs *fileSystem) startRetryLocked(thread uint32, access accessMode) fuse.Status {
 	fs.endRetryLocked(thread)
 	if thread == 0 && access == accessTruncate {
-		// All threads outside the mount's PID namespace have ID 0. None of the
-		// others may see the size of a node that awaits truncation.
+		// All threads outside the mount's PID namespace have ID 0. The first
+		// open of another must not pass for this repeated one.
 		access = accessUnknown
 	}
 	r := &retry{access: access}
@@ -61,7 +66,8 @@ func (fs *fileSystem) startRetryLocked(thread uint32, access accessMode) fuse.St
 }
 
 func (fs *fileSystem) expireRetry(thread uint32, r *retry) {
-	isBlocked := isInUninterruptibleWait(thread) || isInOpenCall(thread)
+	systemCall := readSyscall(thread)
+	isBlocked := isInUninterruptibleWait(thread) || isOpenCall(systemCall) || isRenameCall(systemCall)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	switch {
@@ -75,7 +81,7 @@ func (fs *fileSystem) expireRetry(thread uint32, r *retry) {
 
 // startLookup returns ESTALE if the kernel ignored the thread's last one.
 func (fs *fileSystem) startLookup(request entryRequest) fuse.Status {
-	fs.endAbandonedTruncation(request.thread)
+	fs.identifyTruncatingCall(request.thread)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	if r := fs.retriesByThread[request.thread]; r != nil {
@@ -87,14 +93,17 @@ func (fs *fileSystem) startLookup(request entryRequest) fuse.Status {
 	return fuse.OK
 }
 
-// endAbandonedTruncation ends the retry of an open that returned ESTALE to the application.
-// Otherwise the thread's next stat would get a node that awaits truncation, and see size zero.
-func (fs *fileSystem) endAbandonedTruncation(thread uint32) {
+func (fs *fileSystem) identifyTruncatingCall(thread uint32) {
 	var r *retry
-	fs.runLocked(func() { r = fs.retriesByThread[thread] })
-	if r != nil && r.access == accessTruncate && isInStatCall(thread) {
-		fs.runLocked(func() { fs.endRetryLocked(thread) })
+	if fs.runLocked(func() { r = fs.retriesByThread[thread] }); r != nil && r.access == accessTruncate {
+		isInOpenCall := isOpenCall(readSyscall(thread))
+		fs.runLocked(func() { r.isInOpenCall = isInOpenCall })
 	}
+}
+
+// getStaleWalkTimeLocked returns when a path walk of thread last got ESTALE. Threads may share the result.
+func (fs *fileSystem) getStaleWalkTimeLocked(thread uint32) *time.Time {
+	return &fs.staleWalkTimes[thread%uint32(len(fs.staleWalkTimes))]
 }
 
 // finishLookup ends the thread's retry if status ends its system call.
@@ -125,6 +134,7 @@ func (fs *fileSystem) endRetryLocked(thread uint32) {
 	if r := fs.retriesByThread[thread]; r != nil {
 		r.timer.Stop()
 		r.endProbe()
+		r.rename.endWalks()
 		fs.holdFileLocked(r, nil)
 		delete(fs.retriesByThread, thread)
 	}
@@ -152,6 +162,10 @@ func (fs *fileSystem) reserveFileNodeLocked(request entryRequest, entry *fsclien
 	r.fileLookupCount++
 	n := fs.selectFileNodeLocked(entry, r.access)
 	r.node = n
+	if n != nil && n.open == nil && r.access == accessTruncate {
+		// A reader can join the draft before the kernel has applied the truncation. See truncation.
+		n.awaitsTruncation = r.isInOpenCall
+	}
 	if n != nil && r.access != accessUnknown {
 		fs.holdFileLocked(r, n.open)
 	}

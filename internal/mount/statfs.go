@@ -22,7 +22,10 @@ type capacityCache struct {
 }
 
 // StatFs reports the usable space of this site's reachable volumes.
-func (fs *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	if isThreadOf(ownProcessID, header.Pid) {
+		return fuse.OK // fanotify_mark needs no figures, and a write waits for it.
+	}
 	capacity := &fs.capacity
 	capacity.mutex.Lock()
 	defer capacity.mutex.Unlock()

@@ -45,10 +45,7 @@ func findOpenFlagsArgument(syscallNumber int) (index int, found bool) {
 // reports true if the mount may not inspect the thread.
 func mayBeCreatingFile(thread uint32) bool {
 	fields := readSyscall(thread)
-	if len(fields) < syscallFieldCount {
-		return true
-	}
-	syscallNumber, _ := strconv.Atoi(fields[0])
+	syscallNumber := getSyscallNumber(fields)
 	index, found := findOpenFlagsArgument(syscallNumber)
 	if !found {
 		return syscallNumber != unix.SYS_TRUNCATE
@@ -57,9 +54,9 @@ func mayBeCreatingFile(thread uint32) bool {
 	return flags&unix.O_CREAT != 0
 }
 
-// readSyscallNumber returns -1 if thread is in no system call, or the mount may not inspect it.
-func readSyscallNumber(thread uint32) int {
-	fields := readSyscall(thread)
+// getSyscallNumber takes the result of readSyscall. It returns -1 if the thread is in
+// no system call, or the mount may not inspect it.
+func getSyscallNumber(fields []string) int {
 	if len(fields) < syscallFieldCount {
 		return -1
 	}
@@ -67,21 +64,21 @@ func readSyscallNumber(thread uint32) int {
 	return syscallNumber
 }
 
-func isInOpenCall(thread uint32) bool {
-	_, found := findOpenFlagsArgument(readSyscallNumber(thread))
+func isOpenCall(fields []string) bool {
+	_, found := findOpenFlagsArgument(getSyscallNumber(fields))
 	return found
 }
 
-func isInStatCall(thread uint32) bool {
-	const stat, lstat = 4, 6 // Newer architectures lack these calls.
-	number := readSyscallNumber(thread)
-	return number == unix.SYS_STATX || number == unix.SYS_NEWFSTATAT || runtime.GOARCH == "amd64" && (number == stat || number == lstat)
+func isRenameCall(fields []string) bool {
+	const rename = 82 // Newer architectures lack this call.
+	number := getSyscallNumber(fields)
+	return number == unix.SYS_RENAMEAT || number == unix.SYS_RENAMEAT2 || runtime.GOARCH == "amd64" && number == rename
 }
 
 // readSyscall returns the fields of /proc/thread/syscall: the call's number, then its arguments.
 func readSyscall(thread uint32) []string {
 	for range maxSyscallPollCount {
-		if content, _ := os.ReadFile(getProcPath(thread, "syscall")); !bytes.HasPrefix(content, []byte("running")) {
+		if content := readProcFile(thread, "syscall"); !bytes.HasPrefix(content, []byte("running")) {
 			return strings.Fields(string(content))
 		}
 		time.Sleep(syscallPollInterval)
@@ -93,10 +90,7 @@ func readSyscall(thread uint32) []string {
 // link that creates name. It reports false if the mount may not inspect the thread.
 func isCreatingName(thread uint32, name string) bool {
 	fields := readSyscall(thread)
-	if len(fields) < syscallFieldCount {
-		return false
-	}
-	syscallNumber, _ := strconv.Atoi(fields[0])
+	syscallNumber := getSyscallNumber(fields)
 	index, found := findNewPathArgument(syscallNumber)
 	if !found {
 		return false

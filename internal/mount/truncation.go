@@ -2,36 +2,40 @@ package mount
 
 import (
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 const (
-	// truncationApplyDelay is the time allowed for the kernel to act on the reply to a SETATTR if /proc shows no descriptor of the file.
-	truncationApplyDelay   = 100 * time.Millisecond
 	truncationApplyTimeout = 9 * time.Second
 	truncationPollInterval = time.Millisecond
 )
 
 var errTruncationFailed = errors.New("the read overlaps a truncation that failed; open the file again")
 
-// truncation is a SETATTR that reduces the size of a draft. The kernel keeps the old size
-// until it has the reply, and meanwhile pads a short READ with zeros up to that size.
+// truncation is a SETATTR or OPEN that reduces the size of a draft. The kernel keeps the old
+// size until it has the reply, and meanwhile pads a short READ with zeros up to that size.
 type truncation struct {
 	thread    uint32
-	file      fileID
 	size      uint64
 	isApplied atomic.Bool
 	done      chan struct{}
-	// These are valid once done is closed.
-	status    fuse.Status
-	replyTime time.Time
+	status    fuse.Status // Valid once done is closed.
+}
+
+// startTruncation precedes the change of the content. The caller must call finish.
+func (n *node) startTruncation(thread uint32, size uint64) *truncation {
+	started := &truncation{thread: thread, size: size, done: make(chan struct{})}
+	n.truncation.Store(started)
+	return started
 }
 
 func (t *truncation) finish(status fuse.Status) {
-	t.status, t.replyTime = status, time.Now()
+	t.status = status
 	close(t.done)
 }
 
@@ -47,35 +51,41 @@ func (t *truncation) markApplied() {
 	}
 }
 
-// waitUntilApplied returns nil once thread may be given a short READ. t may be nil.
-func (t *truncation) waitUntilApplied(thread uint32) error {
+// waitForTruncation returns nil once thread may be given a short READ of n.
+func (fs *fileSystem) waitForTruncation(n *node, thread uint32) error {
+	t := n.truncation.Load()
 	if t == nil {
 		return nil
 	}
 	if <-t.done; !t.status.Ok() {
 		return errTruncationFailed
 	}
-	for startTime := time.Now(); !t.isApplied.Load() && !t.checkApplied(thread); time.Sleep(truncationPollInterval) {
-		if time.Since(startTime) > truncationApplyTimeout {
-			return errTruncationFailed
-		}
+	if hasReturned := thread != 0 && thread == t.thread; hasReturned || t.isApplied.Load() {
+		t.markApplied()
+		return nil
 	}
-	t.markApplied()
-	return nil
+	select {
+	case err := <-fs.startNodeAccess(n, func(path string) error { return t.pollKernelSize(n, path) }):
+		if err != nil {
+			return fmt.Errorf("read the kernel's size after a truncation: %s", err.Error())
+		}
+		return nil
+	case <-time.After(truncationApplyTimeout): // The lookup of path needs the root's lock.
+		return errTruncationFailed
+	}
 }
 
-// checkApplied reads the kernel's size through the descriptors of the reader and of the truncating thread.
-func (t *truncation) checkApplied(reader uint32) bool {
-	if reader != 0 && reader == t.thread {
-		return true // It has returned from its call.
-	}
-	hasDescriptor := false
-	for _, thread := range []uint32{reader, t.thread} {
-		for size := range listKernelSizes(thread, t.file) {
-			if hasDescriptor = true; size == t.size {
-				return true
-			}
+// pollKernelSize returns once the kernel has applied t to n, which has the given path.
+func (t *truncation) pollKernelSize(n *node, path string) error {
+	for startTime := time.Now(); time.Since(startTime) < truncationApplyTimeout; time.Sleep(truncationPollInterval) {
+		var status unix.Statx_t
+		if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status); err != nil {
+			return err
+		}
+		if status.Size <= t.size || t.isApplied.Load() || n.truncation.Load() != t {
+			t.markApplied()
+			return nil
 		}
 	}
-	return !hasDescriptor && time.Since(t.replyTime) >= truncationApplyDelay
+	return errTruncationFailed
 }

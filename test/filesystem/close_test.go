@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -21,7 +22,7 @@ import (
 func TestClose(t *testing.T) {
 	runInParallel(t, testFlushFromDupOrFork, testShellRedirect, testReopenAfterClose, testSharedMapping, testInterrupts,
 		testKilledWriter, testKilledWriterWithThreads, testKilledChildThatWrote, testKilledChildThatWroteBriefly, testKilledChildThatDidNotWrite,
-		testKilledAppender, testCloseOnExec, testRenameAndLinkCommitOpenFile, testReopenThroughProc, testCloseOfSecondOpen)
+		testKilledChildThatOverwrote, testKilledAppender, testCloseOnExec, testRenameAndLinkCommitOpenFile, testReopenThroughProc, testCloseOfSecondOpen)
 }
 
 func testFlushFromDupOrFork(t *testing.T, w workspace) {
@@ -156,6 +157,33 @@ os.close(descriptor)'`
 		require.Contains(t, requireExitCode(t, w.a.newScript(t, fmt.Sprintf(script, "descriptor")), 1).Stderr, "Input/output error")
 		w.b.requireContent(t, "f", "old")
 		w.a.runScript(t, fmt.Sprintf(script, "1"))
+		w.b.requireContent(t, "f", "new")
+	}
+}
+
+// The file does not grow, and the parent has just written to it at a high rate.
+func testKilledChildThatOverwrote(t *testing.T, w workspace) {
+	harness.RequirePrograms(t, "python3")
+	processes, err := w.cluster.FindProcesses("lon-mount-1")
+	require.NoError(t, err)
+	if strings.Contains(processes[0].ReadLogTail(1000), "fanotify is unavailable") {
+		t.Skip("the mount cannot use fanotify")
+	}
+	const script = `python3 -c '
+import os, signal
+descriptor = os.open("f", os.O_WRONLY)
+for _ in range(%d):
+    os.pwrite(descriptor, b"new", 0)
+if os.fork() == 0:
+    os.write(%s, b"x")
+    os.kill(os.getpid(), signal.SIGKILL)
+os.wait()
+os.close(descriptor)'`
+	for _, writeCount := range []int{1, 2, 1000} {
+		w.a.writeFile(t, "f", "old")
+		require.Contains(t, requireExitCode(t, w.a.newScript(t, fmt.Sprintf(script, writeCount, "descriptor")), 1).Stderr, "Input/output error")
+		w.b.requireContent(t, "f", "old")
+		w.a.runScript(t, fmt.Sprintf(script, writeCount, "1"))
 		w.b.requireContent(t, "f", "new")
 	}
 }

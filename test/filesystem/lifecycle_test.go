@@ -34,6 +34,12 @@ type extraMount struct {
 }
 
 func startExtraMount(t *testing.T, w workspace, isReadOnly bool) *extraMount {
+	m := prepareExtraMount(t, w, isReadOnly)
+	m.startUntilCleanup(t)
+	return m
+}
+
+func prepareExtraMount(t *testing.T, w workspace, isReadOnly bool) *extraMount {
 	authority, err := pki.OpenAuthority(w.cluster.Config().CertificateDirectory)
 	require.NoError(t, err)
 	name := strings.ToLower(w.name)
@@ -45,12 +51,15 @@ func startExtraMount(t *testing.T, w workspace, isReadOnly bool) *extraMount {
 		return w.cluster.NewCommand(t, "mount", string(m.directory), "--name", name,
 			"--cache-dir", m.cacheDirectory, "--cache-size", config.Size(testCacheSize).String())
 	}
+	return m
+}
+
+func (m *extraMount) startUntilCleanup(t *testing.T) {
 	t.Cleanup(func() {
 		_ = m.command.Wait() // The end of the test has killed it.
 		require.NoError(t, mountpoint.Detach(string(m.directory)))
 	})
 	m.startProcess(t)
-	return m
 }
 
 func (m *extraMount) startProcess(t *testing.T) {

@@ -1,0 +1,70 @@
+package mount
+
+import (
+	"crypto/rand"
+	"path/filepath"
+	"runtime"
+	"strconv"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// No notification reads or reduces the size that the kernel has cached for a node, or watches
+// its writers. For those, the mount makes system calls on its own file system.
+
+// findDeviceDescriptor returns this process's descriptor of /dev/fuse, which go-fuse does not expose, or -1.
+func findDeviceDescriptor() int {
+	device, _ := getFileID(unix.AT_FDCWD, "/dev/fuse")
+	names, _ := listWriteDescriptors(ownProcessID, device)
+	if len(names) == 0 {
+		return -1
+	}
+	descriptor, _ := strconv.Atoi(names[0])
+	return descriptor
+}
+
+// startSelfAccess calls access on a thread whose descriptor table lacks /dev/fuse. If the process
+// is killed meanwhile, the connection then ends. Otherwise the thread would wait for its reply
+// forever, and keep the connection open. The descriptors that access opens close with the thread.
+func (fs *fileSystem) startSelfAccess(access func() error) <-chan error {
+	result := make(chan error, 1)
+	go func() {
+		runtime.LockOSThread()
+		if isMainThread := unix.Gettid() == int(ownProcessID); isMainThread { // It cannot end.
+			defer runtime.UnlockOSThread()
+			result <- <-fs.startSelfAccess(access)
+			return
+		}
+		if unix.Unshare(unix.CLONE_FILES) == nil {
+			_ = unix.Close(fs.deviceDescriptor)
+		}
+		result <- access()
+	}()
+	return result
+}
+
+// startNodeAccess is startSelfAccess with a path of n: an unguessable name in the root.
+func (fs *fileSystem) startNodeAccess(n *node, access func(path string) error) <-chan error {
+	return fs.startSelfAccess(func() error {
+		name := rand.Text()
+		fs.runLocked(func() { fs.nodesByHiddenName[name] = n })
+		err := access(filepath.Join(fs.mountPoint, name))
+		fs.runLocked(func() { delete(fs.nodesByHiddenName, name) })
+		go fs.server.EntryNotify(fuse.FUSE_ROOT_ID, name)
+		return err
+	})
+}
+
+func (fs *fileSystem) lookUpHiddenName(name string, out *fuse.EntryOut) bool {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	n := fs.nodesByHiddenName[name]
+	if n == nil || fs.nodes[n.id] == nil {
+		return false
+	}
+	n.lookupCount++
+	out.NodeId = n.id
+	n.fillAttributes(&out.Attr)
+	return true
+}
