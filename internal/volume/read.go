@@ -166,7 +166,11 @@ func (s *server) readDurableCopy(r chunkRange) (core.Blocks, error) {
 	if _, err := s.disk.findCopy(r.chunk); err != nil {
 		return core.Blocks{}, err
 	}
-	blocks, err := s.disk.store.Read(r.getID(), r.offset, r.length)
+	read := s.disk.store.Read
+	if r.class != classDemand {
+		read = s.disk.store.ReadUncached
+	}
+	blocks, err := read(r.getID(), r.offset, r.length)
 	if core.GetKind(err) == core.KindCorrupt {
 		s.repairs.addChunk(r.chunk, r.allowed, err)
 	}

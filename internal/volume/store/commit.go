@@ -29,6 +29,8 @@ const (
 type request struct {
 	copies    []Copy
 	deletions []Deletion
+	// intactExtents are stored records of copies that the caller has read and verified.
+	intactExtents map[extent]bool
 
 	freedExtents []extent
 	err          error
@@ -113,6 +115,9 @@ func (g *group) addCopy(r *request, content Copy) error {
 		if content.Info, err = content.mergeWith(existing.Info); err != nil {
 			r.err = err
 			return nil //nolint:nilerr // The conflict fails only r.
+		}
+		if content.Info == existing.Info && r.intactExtents[existing.Extent] {
+			return nil
 		}
 		err = g.removeEntry(r, existing)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/pebbleio"
@@ -145,9 +146,17 @@ func (s *Store) Close() error {
 	return s.index.Close()
 }
 
-// Put durably stores copies. Over an existing copy it replaces the bytes and keeps the stamp
+// Put durably stores copies. Over an existing copy it replaces corrupt bytes and keeps the stamp
 // that covers the other one; it fails with KindExists if that copy has another length or checksum.
-func (s *Store) Put(copies ...Copy) error { return s.submitRequest(&request{copies: copies}) }
+func (s *Store) Put(copies ...Copy) error {
+	intactExtents := map[extent]bool{}
+	for _, content := range copies {
+		if _, stored, err := s.readCopy(content.ID, 0, int(content.Length), true); err == nil {
+			intactExtents[stored] = true
+		}
+	}
+	return s.submitRequest(&request{copies: copies, intactExtents: intactExtents})
+}
 
 // Delete durably removes copies and frees their space. Absent copies are skipped.
 func (s *Store) Delete(deletions []Deletion) error {
@@ -180,8 +189,20 @@ func (s *Store) GetInfo(id core.ChunkID) (Info, error) {
 
 // Read returns a verified run of whole blocks. It fails with KindChunkMissing or KindCorrupt.
 func (s *Store) Read(id core.ChunkID, offset, length int) (core.Blocks, error) {
+	blocks, _, err := s.readCopy(id, offset, length, false)
+	return blocks, err
+}
+
+// ReadUncached is Read for bytes that no client waits for. It evicts them from the page cache.
+func (s *Store) ReadUncached(id core.ChunkID, offset, length int) (core.Blocks, error) {
+	blocks, _, err := s.readCopy(id, offset, length, true)
+	return blocks, err
+}
+
+// readCopy also returns the extent that it has read from.
+func (s *Store) readCopy(id core.ChunkID, offset, length int, evictsPages bool) (core.Blocks, extent, error) {
 	if !s.closeMutex.TryRLock() {
-		return core.Blocks{}, errClosed
+		return core.Blocks{}, extent{}, errClosed
 	}
 	defer s.closeMutex.RUnlock()
 	var failedExtent extent
@@ -189,27 +210,33 @@ func (s *Store) Read(id core.ChunkID, offset, length int) (core.Blocks, error) {
 	for {
 		entry, err := getEntry(s.index, id)
 		if err != nil {
-			return core.Blocks{}, err
+			return core.Blocks{}, extent{}, err
 		}
 		// A concurrent Delete or Put erases the extent, which is not corruption.
 		if entry.Extent == failedExtent {
-			return core.Blocks{}, readErr
+			return core.Blocks{}, extent{}, readErr
 		}
-		blocks, err := s.readEntry(entry, offset, length)
+		blocks, err := s.readEntry(entry, offset, length, evictsPages)
 		if err == nil {
-			return blocks, nil
+			return blocks, entry.Extent, nil
 		}
 		failedExtent, readErr = entry.Extent, err
 	}
 }
 
-func (s *Store) readEntry(entry indexEntry, offset, length int) (core.Blocks, error) {
-	file, err := s.fileSystem.Open(s.getSegmentPath(entry.Extent.Segment))
+// readEntry disables the kernel's read-ahead: the next record belongs to another
+// chunk, which is often read from its other copy or not at all.
+func (s *Store) readEntry(entry indexEntry, offset, length int, evictsPages bool) (core.Blocks, error) {
+	file, err := s.fileSystem.Open(s.getSegmentPath(entry.Extent.Segment), vfs.RandomReadsOption)
 	if err != nil {
 		return core.Blocks{}, core.Errorf(core.KindCorrupt, "copy of chunk %v: %s", entry.Info.ID, err.Error())
 	}
 	defer file.Close()
-	return readRecord(file, entry.Extent.Position, entry.Info, offset, length)
+	blocks, err := readRecord(file, entry.Extent.Position, entry.Info, offset, length)
+	if descriptor := file.Fd(); evictsPages && length > 0 && descriptor != vfs.InvalidFd {
+		_ = unix.Fadvise(int(descriptor), entry.Extent.Position+int64(offset), int64(length), unix.FADV_DONTNEED) // It is only advice.
+	}
+	return blocks, err
 }
 
 // List returns the first limit copies whose IDs sort after the given bytes, in order.

@@ -140,6 +140,7 @@ func TestFailedWriteStoresNothingAndCanBeRetried(t *testing.T) {
 		require.NoError(t, s.Put(earlier))
 		isFailing.Store(true)
 		require.Equal(t, core.KindNoSpace, core.GetKind(s.Put(refused)))
+		earlier.Stamp.Generation++
 		require.Equal(t, core.KindNoSpace, core.GetKind(s.Put(earlier)))
 		require.EqualValues(t, 1, s.GetUsage().ChunkCount)
 		isFailing.Store(false)
@@ -207,6 +208,16 @@ func TestPutNeverWeakensAStamp(t *testing.T) {
 	}
 }
 
+func TestDuplicatePutRewritesOnlyACorruptCopy(t *testing.T) {
+	s, c := openStore(t, vfs.Default, t.TempDir()), newTestCopy(100_000)
+	require.NoError(t, s.Put(c))
+	require.NoError(t, s.Put(c))
+	require.Equal(t, c.getRecordSize(), s.state.Load().ActiveSize)
+	require.NoError(t, s.punchHoles(0, []extent{{Position: recordAlignment, Size: recordAlignment}}))
+	require.NoError(t, s.Put(c))
+	requireContent(t, s, c)
+}
+
 func TestReadDuringReplacementSeesNoCorruption(t *testing.T) {
 	s, c := openStore(t, vfs.Default, t.TempDir()), newTestCopy(100_000)
 	var isDone atomic.Bool
@@ -220,6 +231,7 @@ func TestReadDuringReplacementSeesNoCorruption(t *testing.T) {
 		return err
 	})
 	for range 100 {
+		c.Stamp.Generation++
 		require.NoError(t, s.Put(c))
 	}
 	isDone.Store(true)
