@@ -8,32 +8,45 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// A Raft append costs every replica an fsync and four messages, however few records it has.
-// So imports and saves are proposed together, batchInterval apart. Urgent ones go earlier,
-// within a budget of the same rate.
+// A Raft append costs every replica an fsync and three messages, however few records it has. So imports
+// and saves are proposed together. What is waiting decides how long after the previous batch.
 const (
-	batchInterval    = 10 * time.Millisecond
-	urgentBatchBurst = 16
+	// acknowledgementInterval applies to records whose site waits for this one's acknowledgement.
+	acknowledgementInterval = 3 * time.Millisecond
+	saveInterval            = 8 * time.Millisecond
+	bulkInterval            = 25 * time.Millisecond
+	// Urgent batches go at once, within a budget of one per urgentBatchInterval.
+	urgentBatchInterval = 10 * time.Millisecond
+	urgentBatchBurst    = 16
 )
 
 // batchLimiter decides when the next batch may be proposed. Times are uptimes.
 type batchLimiter struct {
 	batchCount uint64
-	nextTime   time.Duration
+	lastTime   time.Duration
 	// urgentRefillTime is when the token bucket of urgent batches is full again.
 	urgentRefillTime time.Duration
 }
 
-func (l *batchLimiter) allowsBatch(now time.Duration, isUrgent bool) bool {
-	return now >= l.nextTime || isUrgent && l.urgentRefillTime-now <= (urgentBatchBurst-1)*batchInterval
+// batchDemand describes the work that waits for a batch.
+type batchDemand struct {
+	interval time.Duration
+	isUrgent bool
 }
 
-func (l *batchLimiter) recordBatch(now time.Duration) {
-	if now < l.nextTime {
-		l.urgentRefillTime = min(max(l.urgentRefillTime, now)+batchInterval, now+urgentBatchBurst*batchInterval)
+func (l *batchLimiter) getDueTime(demand batchDemand) time.Duration {
+	if demand.isUrgent {
+		return min(l.lastTime+demand.interval, l.urgentRefillTime-(urgentBatchBurst-1)*urgentBatchInterval)
+	}
+	return l.lastTime + demand.interval
+}
+
+func (l *batchLimiter) recordBatch(now time.Duration, demand batchDemand) {
+	if now < l.lastTime+demand.interval {
+		l.urgentRefillTime = max(l.urgentRefillTime, now) + urgentBatchInterval
 	}
 	l.batchCount++
-	l.nextTime = now + batchInterval
+	l.lastTime = now
 }
 
 // isBulkRecord reports whether record saves a file without inline bytes, or is the work of placement or expiry.
@@ -50,20 +63,31 @@ func (e *Engine) markUrgent(vector core.Vector) {
 	}
 }
 
-// isBatchDue never delays a full segment, so batching does not limit a catch-up.
-func (e *Engine) isBatchDue() bool {
-	size, isUrgent := 0, e.hasUrgentSave
+// getBatchDemand never delays a full segment, so batching does not limit a catch-up.
+func (e *Engine) getBatchDemand() (demand batchDemand, hasWork bool) {
+	demand, hasWork = batchDemand{interval: bulkInterval, isUrgent: e.hasUrgentSave}, e.hasWaitingSave
+	size := 0
 	for stream := range e.streams.all() {
-		queue := &e.inboxes[stream]
-		size, isUrgent = size+queue.size, isUrgent || queue.urgent > queue.proposed
+		if queue := &e.inboxes[stream]; queue.proposed < queue.received {
+			size, demand.isUrgent, hasWork = size+queue.size, demand.isUrgent || queue.urgent > queue.proposed, true
+			if e.acknowledgesStream(stream) {
+				demand.interval = acknowledgementInterval
+			}
+		}
 	}
-	return size >= segmentSize || e.batchLimiter.allowsBatch(e.uptime, isUrgent)
+	if size >= segmentSize {
+		demand.interval = 0
+	} else if e.hasWaitingSave || demand.isUrgent {
+		demand.interval = min(demand.interval, saveInterval)
+	}
+	return demand, hasWork
 }
 
 // proposeBatch proposes the waiting imports and releases the waiting saves, if a batch is due.
 func (e *Engine) proposeBatch() {
-	if e.isBatchDue() && (e.proposeImports() || e.hasWaitingSave) {
-		e.batchLimiter.recordBatch(e.uptime)
+	demand, hasWork := e.getBatchDemand()
+	if hasWork && e.uptime >= e.batchLimiter.getDueTime(demand) && (e.proposeImports() || e.hasWaitingSave) {
+		e.batchLimiter.recordBatch(e.uptime, demand)
 		e.hasWaitingSave, e.hasUrgentSave = false, false
 		e.resumeTasks()
 	}
@@ -86,9 +110,7 @@ func (t *task) waitForBatch(mutation *pb.Mutation) error {
 
 // GetBatchDelay returns the time until Advance can propose what it has deferred, if there is anything.
 func (e *Engine) GetBatchDelay() (delay time.Duration, isDeferred bool) {
-	isDeferred = e.hasWaitingSave
-	for stream := range e.streams.all() {
-		isDeferred = isDeferred || e.inboxes[stream].proposed < e.inboxes[stream].received
-	}
-	return e.batchLimiter.nextTime - e.uptime, isDeferred && e.uptime < e.batchLimiter.nextTime
+	demand, hasWork := e.getBatchDemand()
+	delay = e.batchLimiter.getDueTime(demand) - e.uptime
+	return delay, hasWork && delay > 0
 }

@@ -11,17 +11,34 @@ import (
 )
 
 func TestBatchRateIsBounded(t *testing.T) {
-	for isUrgent, maxCount := range map[bool]int{false: 100, true: 200 + urgentBatchBurst} {
+	const regularCount, urgentCount = int(time.Second / saveInterval), int(time.Second/urgentBatchInterval) + urgentBatchBurst
+	for isUrgent, maxCount := range map[bool]int{false: regularCount, true: regularCount + urgentCount} {
 		var limiter batchLimiter
-		count := 0
-		for now := time.Duration(0); now < time.Second; now += 100 * time.Microsecond {
-			if limiter.allowsBatch(now, isUrgent) {
-				limiter.recordBatch(now)
+		count, demand := 0, batchDemand{interval: saveInterval, isUrgent: isUrgent}
+		for now := time.Duration(0); now <= time.Second; now += 100 * time.Microsecond {
+			if now >= limiter.getDueTime(demand) {
+				limiter.recordBatch(now, demand)
 				count++
 			}
 		}
-		require.GreaterOrEqual(t, count, 100)
+		require.GreaterOrEqual(t, count, regularCount)
 		require.LessOrEqual(t, count, maxCount)
+	}
+}
+
+func TestOnlyTheNearestPeersImportPromptly(t *testing.T) {
+	const stream = core.SiteID(1)
+	heartbeat := &pb.SiteHeartbeat{HeardSites: []*pb.HeardSite{
+		{Site: 2, Direct: true, RoundTrip: 80}, {Site: 3, RoundTrip: 85}, {Site: 4, Direct: true, RoundTrip: 90}, {Site: 5, Direct: true, RoundTrip: 140},
+	}}
+	for site, expected := range map[core.SiteID]time.Duration{
+		2: acknowledgementInterval, 4: acknowledgementInterval, 5: bulkInterval, 6: acknowledgementInterval,
+	} {
+		engine := &Engine{Options: Options{Site: site}}
+		engine.peers[stream].heartbeat = heartbeat
+		engine.getInbox(stream).addRecord(&pb.Record{Position: 1, Effects: []*pb.Effect{{Change: &pb.Effect_AddVersion{AddVersion: &pb.VersionEffect{}}}}})
+		delay, _ := engine.GetBatchDelay()
+		require.Equal(t, expected, delay, "site %d", site)
 	}
 }
 
@@ -42,14 +59,13 @@ func TestOnlyBulkRecordsAreDeferred(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			engine := &Engine{}
-			engine.batchLimiter.recordBatch(0)
 			engine.SetUptime(time.Millisecond)
 			engine.getInbox(stream).addRecord(&pb.Record{Position: 1, Effects: save})
-			require.False(t, engine.isBatchDue())
-			delay, _ := engine.GetBatchDelay()
-			require.Equal(t, batchInterval-time.Millisecond, delay)
+			_, isDeferred := engine.GetBatchDelay()
+			require.True(t, isDeferred)
 			trigger(engine)
-			require.True(t, engine.isBatchDue())
+			_, isDeferred = engine.GetBatchDelay()
+			require.False(t, isDeferred)
 		})
 	}
 }

@@ -15,6 +15,9 @@ const (
 	segmentSize = 256 << 10
 	// maxImportsInFlight bounds how long a local commit queues behind a catch-up.
 	maxImportsInFlight = 4
+	// acknowledgingSiteCount is how many of a site's nearest peers acknowledge each import of its
+	// records. If they all fail, the heartbeats of the others report the same positions.
+	acknowledgingSiteCount = 2
 )
 
 // pushRecords sends newly committed records to every reachable site. The sender keeps
@@ -140,13 +143,25 @@ func (e *Engine) finishImport(records []*pb.Record, err error) {
 	}
 }
 
+// acknowledgesStream is false if the stream's site has reported enough peers that are nearer than this one.
+func (e *Engine) acknowledgesStream(stream core.SiteID) bool {
+	source := &e.peers[stream]
+	ownRoundTrip, nearerCount := source.findHeardSite(e.Site).GetRoundTrip(), 0
+	for _, heard := range source.heartbeat.GetHeardSites() {
+		if roundTrip := heard.GetRoundTrip(); heard.GetDirect() && roundTrip > 0 && roundTrip < ownRoundTrip {
+			nearerCount++
+		}
+	}
+	return nearerCount < acknowledgingSiteCount
+}
+
 // sendAcknowledgements tells each stream's site what was just imported: its durable commits wait for that.
 func (e *Engine) sendAcknowledgements() {
 	if len(e.unsentHeads) == 0 {
 		return
 	}
 	for site := range e.getActivePeers().all() {
-		if head := e.unsentHeads[site]; head != nil {
+		if head := e.unsentHeads[site]; head != nil && e.acknowledgesStream(site) {
 			e.sendEnvelope(site, &pb.Envelope{Body: &pb.Envelope_Acknowledgement{Acknowledgement: head}})
 		}
 	}
