@@ -57,7 +57,7 @@ func (g *Group) WaitForBarrier(ctx context.Context) (uint64, error) {
 // predate a commit that the caller has already observed elsewhere.
 func (g *Group) joinBarrier() *barrier {
 	g.mutex.Lock()
-	defer g.mutex.Unlock()
+	defer g.unlockAndSend()
 	queue := &g.barriers
 	if queue.unsent == nil {
 		queue.lastSequence++
@@ -87,7 +87,7 @@ func (r *replica) sendBarrier() {
 		if id != r.id && (asksAllVoters || isPreferred(id)) {
 			envelope := r.newEnvelope(id)
 			envelope.Payload = &pb.RaftEnvelope_BarrierRequest{BarrierRequest: queue.sent.sequence}
-			r.group.peers.sendEnvelope(name, envelope, nil)
+			r.sendEnvelope(name, envelope, nil)
 		}
 	}
 	r.recordBarrierResponse(r.id, r.answerBarrier(queue.sent.sequence))

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -41,8 +42,9 @@ type outgoingMessage struct {
 
 type peerStream struct {
 	streamKey
-	queue   chan outgoingMessage
-	healthy atomic.Bool
+	queue      chan outgoingMessage
+	healthy    atomic.Bool
+	openStream atomic.Pointer[pb.Raft_SendClient]
 }
 
 // peerSet holds the connections to the other members, each opened on first use.
@@ -58,14 +60,18 @@ type peerSet struct {
 	idleConnections map[string]*grpc.ClientConn
 }
 
-// sendEnvelope never blocks. It drops the envelope if the peer is unknown, unreachable or slow.
-func (p *peerSet) sendEnvelope(name string, envelope *pb.RaftEnvelope, message *raftpb.Message) {
-	if name == "" {
-		return
-	}
+// enqueueMessage never blocks. It drops the message if the peer is unreachable or slow.
+func (s *peerStream) enqueueMessage(message outgoingMessage) {
 	select {
-	case p.getStream(streamKey{name, message.GetType() == raftpb.MsgApp}).queue <- outgoingMessage{envelope, message}:
+	case s.queue <- message:
 	default:
+	}
+}
+
+// sendOrEnqueueMessage saves the wakeup of the stream's goroutine if it can. The message may overtake queued ones.
+func (s *peerStream) sendOrEnqueueMessage(message outgoingMessage) {
+	if stream := s.openStream.Load(); stream == nil || message.encodePayload() != nil || !transport.TrySend(*stream, message.envelope) {
+		s.enqueueMessage(message)
 	}
 }
 
@@ -118,6 +124,7 @@ func (s *peerStream) sendMessages(ctx context.Context, client pb.RaftClient, tim
 	if err != nil {
 		return err
 	}
+	s.openStream.Store(&stream)
 	go func() {
 		defer cancel()
 		defer s.healthy.Store(false)
@@ -134,7 +141,9 @@ func (s *peerStream) sendMessages(ctx context.Context, client pb.RaftClient, tim
 	for err == nil {
 		select {
 		case outgoing := <-s.queue:
-			err = outgoing.writeToStream(stream)
+			if err = outgoing.encodePayload(); err == nil {
+				err = stream.Send(outgoing.envelope)
+			}
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
@@ -142,15 +151,16 @@ func (s *peerStream) sendMessages(ctx context.Context, client pb.RaftClient, tim
 	return err
 }
 
-func (m outgoingMessage) writeToStream(stream pb.Raft_SendClient) error {
-	if m.message != nil {
-		encoded, err := proto.Marshal(m.message)
-		if err != nil {
-			return err
-		}
-		m.envelope.Payload = &pb.RaftEnvelope_Message{Message: encoded}
+// encodePayload moves m.message, if any, into the envelope.
+func (m *outgoingMessage) encodePayload() error {
+	if m.message == nil {
+		return nil
 	}
-	return stream.Send(m.envelope)
+	encoded, err := proto.Marshal(m.message)
+	if err == nil {
+		m.envelope.Payload, m.message = &pb.RaftEnvelope_Message{Message: encoded}, nil
+	}
+	return err
 }
 
 // callPeer makes a unary call. It keeps the connection for the next call unless it failed or was

@@ -30,6 +30,7 @@ type replica struct {
 	wasMember bool
 	// coordinatesRecovery permits campaigning under a provisional membership.
 	coordinatesRecovery bool
+	outbox              outbox
 
 	// The state of node as of the last Ready.
 	term, commitIndex, lastIndex, leaderID uint64
@@ -111,7 +112,7 @@ func (g *Group) detachReplica() *replica {
 // updateReplica calls update, unless no Raft node is running, and dispatches the work that results.
 func (g *Group) updateReplica(update func(*replica)) {
 	g.mutex.Lock()
-	defer g.mutex.Unlock()
+	defer g.unlockAndSend()
 	if g.replica == nil {
 		return
 	}
@@ -146,7 +147,7 @@ func (r *replica) routeMessage(message *raftpb.Message) {
 	case r.id:
 		r.stepNode(message)
 	default:
-		r.group.peers.sendEnvelope(r.findNodeName(to), r.newEnvelope(to), message)
+		r.sendEnvelope(r.findNodeName(to), r.newEnvelope(to), message)
 	}
 }
 
@@ -181,7 +182,7 @@ func (r *replica) receiveEnvelope(envelope *pb.RaftEnvelope, message *raftpb.Mes
 	case *pb.RaftEnvelope_BarrierRequest:
 		reply := r.newEnvelope(envelope.GetFromId())
 		reply.Payload = &pb.RaftEnvelope_BarrierResponse{BarrierResponse: r.answerBarrier(payload.BarrierRequest)}
-		r.group.peers.sendEnvelope(envelope.GetSender(), reply, nil)
+		r.sendEnvelope(envelope.GetSender(), reply, nil)
 	case *pb.RaftEnvelope_BarrierResponse:
 		r.recordBarrierResponse(envelope.GetFromId(), payload.BarrierResponse)
 	}
@@ -215,6 +216,7 @@ func (r *replica) acceptsEntriesFrom(leaderID uint64) bool {
 
 // advanceClock runs every tickInterval. Raft's clock is slower by the timeout scale.
 func (r *replica) advanceClock() {
+	r.outbox.lastAcknowledgement = acknowledgement{}
 	r.timeSinceRaftTick += tickInterval
 	if interval := r.group.peers.timeouts.scaleDuration(tickInterval); r.timeSinceRaftTick >= interval {
 		r.timeSinceRaftTick -= interval

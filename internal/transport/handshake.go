@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -28,21 +27,8 @@ type handshaker struct {
 	credentials *pki.Credentials
 	connections sync.Map // The keys are *trackedConnection.
 	readCounts  sync.Map // From a node's name to its *atomic.Uint64.
-}
-
-type trackedConnection struct {
-	*tls.Conn
-	handshaker      *handshaker
-	peerCertificate *x509.Certificate
-	readCount       *atomic.Uint64 // Nil for an accepted connection.
-}
-
-func (c *trackedConnection) Read(buffer []byte) (int, error) {
-	byteCount, err := c.Conn.Read(buffer)
-	if byteCount > 0 && c.readCount != nil {
-		c.readCount.Add(1)
-	}
-	return byteCount, err
+	// directStreams maps a streamID to its *directServerStream while the handler runs.
+	directStreams sync.Map
 }
 
 // GetReadCount returns a number that grows whenever bytes arrive on a connection
@@ -54,14 +40,6 @@ func (e *Endpoint) GetReadCount(nodeName string) uint64 {
 func (h *handshaker) getReadCounter(nodeName string) *atomic.Uint64 {
 	counter, _ := h.readCounts.LoadOrStore(nodeName, &atomic.Uint64{})
 	return counter.(*atomic.Uint64)
-}
-
-func (c *trackedConnection) Close() error {
-	if _, tracked := c.handshaker.connections.LoadAndDelete(c); tracked {
-		openConnections.Dec()
-	}
-	// tls.Conn.Close would block on sending an alert to an unresponsive peer.
-	return c.NetConn().Close()
 }
 
 type authInfo struct{ identity Identity }
@@ -79,32 +57,47 @@ func GetPeerIdentity(ctx context.Context) Identity {
 	return Identity{}
 }
 
-func (h *handshaker) ClientHandshake(ctx context.Context, nodeName string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return h.authenticatePeer(ctx, tls.Client(connection, h.newTLSConfig(nodeName)), h.getReadCounter(nodeName))
-}
-
-// ServerHandshake relies on the deadline that the gRPC server sets on connection.
-func (h *handshaker) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return h.authenticatePeer(context.Background(), tls.Server(connection, h.newTLSConfig("")), nil)
-}
-
-func (h *handshaker) newTLSConfig(serverName string) *tls.Config {
-	tlsConfig := h.credentials.NewTLSConfig(serverName)
-	tlsConfig.NextProtos = []string{wireProtocol}
-	return tlsConfig
-}
-
-func (h *handshaker) authenticatePeer(ctx context.Context, connection *tls.Conn, readCount *atomic.Uint64) (net.Conn, credentials.AuthInfo, error) {
-	identity, err := runHandshake(ctx, connection)
+func (h *handshaker) ClientHandshake(ctx context.Context, nodeName string, plain net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	connection, err := h.authenticatePeer(ctx, plain, nodeName, wireProtocol)
 	if err != nil {
-		failedHandshakes.Inc()
-		_ = connection.NetConn().Close()
-		return nil, nil, fmt.Errorf("handshake for wire version %s: %w", wireProtocol, err)
+		return nil, nil, err
 	}
-	tracked := &trackedConnection{Conn: connection, handshaker: h, peerCertificate: connection.ConnectionState().PeerCertificates[0], readCount: readCount}
+	return connection, authInfo{connection.identity}, nil
+}
+
+// ServerHandshake relies on the deadline that the gRPC server sets on plain.
+func (h *handshaker) ServerHandshake(plain net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	connection, err := h.authenticatePeer(context.Background(), plain, "", wireProtocol, directProtocol)
+	if err != nil {
+		return nil, nil, err
+	}
+	if connection.ConnectionState().NegotiatedProtocol == directProtocol {
+		h.acceptDirectConnection(newDirectConnection(connection))
+		return nil, nil, credentials.ErrConnDispatched
+	}
+	return connection, authInfo{connection.identity}, nil
+}
+
+// authenticatePeer acts as the client of serverName, or as a server if that is empty. It closes plain on failure.
+func (h *handshaker) authenticatePeer(ctx context.Context, plain net.Conn, serverName string, protocols ...string) (*trackedConnection, error) {
+	tlsConfig := h.credentials.NewTLSConfig(serverName)
+	tlsConfig.NextProtos = protocols
+	tracked := &trackedConnection{socket: newSocket(plain), handshaker: h}
+	if serverName == "" {
+		tracked.Conn = tls.Server(tracked.socket, tlsConfig)
+	} else {
+		tracked.Conn, tracked.readCount = tls.Client(tracked.socket, tlsConfig), h.getReadCounter(serverName)
+	}
+	var err error
+	if tracked.identity, err = runHandshake(ctx, tracked.Conn); err != nil {
+		failedHandshakes.Inc()
+		_ = plain.Close()
+		return nil, fmt.Errorf("handshake for wire version %s: %w", protocols[0], err)
+	}
+	tracked.peerCertificate = tracked.ConnectionState().PeerCertificates[0]
 	h.connections.Store(tracked, nil)
 	openConnections.Inc()
-	return tracked, authInfo{identity}, nil
+	return tracked, nil
 }
 
 func runHandshake(ctx context.Context, connection *tls.Conn) (Identity, error) {
@@ -112,7 +105,7 @@ func runHandshake(ctx context.Context, connection *tls.Conn) (Identity, error) {
 		return Identity{}, err
 	}
 	state := connection.ConnectionState()
-	if state.NegotiatedProtocol != wireProtocol {
+	if state.NegotiatedProtocol == "" {
 		return Identity{}, errors.New("the peer offered no wire version")
 	}
 	return pki.ParseIdentity(state.PeerCertificates[0])

@@ -14,6 +14,10 @@ var (
 		Name: "shotfs_transport_connections",
 		Help: "Open authenticated connections, inbound and outbound.",
 	})
+	directConnections = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shotfs_transport_direct_connections_total",
+		Help: "Connections opened for one busy stream each, inbound and outbound.",
+	})
 	failedHandshakes = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shotfs_transport_failed_handshakes_total",
 		Help: "TLS handshakes that failed, inbound and outbound.",

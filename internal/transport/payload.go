@@ -31,13 +31,16 @@ func (p *Payload) encodeDataTag() uint64 {
 	return protowire.EncodeTag(p.Message.ProtoReflect().Descriptor().Fields().ByName("data").Number(), protowire.BytesType)
 }
 
-// payloadCodec is the protobuf codec, extended to *Payload.
+// payloadCodec is the protobuf codec, extended to *Payload and switchMarker.
 type payloadCodec struct{ encoding.CodecV2 }
 
 var codec = payloadCodec{encoding.GetCodecV2(grpcproto.Name)}
 
 // Marshal puts the data field first, where Unmarshal looks for it.
 func (c payloadCodec) Marshal(value any) (mem.BufferSlice, error) {
+	if _, isMarker := value.(switchMarker); isMarker {
+		return mem.BufferSlice{mem.SliceBuffer{0}}, nil
+	}
 	payload, ok := value.(*Payload)
 	if !ok {
 		return c.CodecV2.Marshal(value)
@@ -48,6 +51,12 @@ func (c payloadCodec) Marshal(value any) (mem.BufferSlice, error) {
 }
 
 func (c payloadCodec) Unmarshal(encoded mem.BufferSlice, value any) error {
+	if received, ok := value.(*messageOrMarker); ok {
+		if received.isMarker = encoded.Len() == 1 && encoded.Materialize()[0] == 0; received.isMarker {
+			return nil
+		}
+		value = received.message
+	}
 	payload, ok := value.(*Payload)
 	if !ok {
 		return c.CodecV2.Unmarshal(encoded, value)

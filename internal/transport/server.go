@@ -45,7 +45,7 @@ func (e *Endpoint) NewServer(rules Rules, options ...grpc.ServerOption) *grpc.Se
 		grpc.ForceServerCodecV2(codec),
 		grpc.ConnectionTimeout(serverHandshakeTimeout),
 		grpc.ChainUnaryInterceptor(interceptor.interceptCall),
-		grpc.ChainStreamInterceptor(interceptor.interceptStream),
+		grpc.ChainStreamInterceptor(interceptor.interceptStream, e.handshaker.registerDirectStream),
 		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.MaxRecvMsgSize(core.MaxMessageSize),
 		grpc.MaxSendMsgSize(core.MaxMessageSize),

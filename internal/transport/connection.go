@@ -1,0 +1,70 @@
+package transport
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"slices"
+	"sync/atomic"
+)
+
+// trackedConnection is an authenticated connection.
+type trackedConnection struct {
+	*tls.Conn
+	socket          *socket
+	handshaker      *handshaker
+	identity        Identity
+	peerCertificate *x509.Certificate
+	readCount       *atomic.Uint64 // Nil for an accepted connection.
+}
+
+func (c *trackedConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	if byteCount > 0 && c.readCount != nil {
+		c.readCount.Add(1)
+	}
+	return byteCount, err
+}
+
+func (c *trackedConnection) Write(data []byte) (writtenCount int, err error) {
+	for part := range slices.Chunk(data, writeBufferSize) {
+		_, err = c.beginWrite(part)
+		if err = errors.Join(err, c.socket.flushBatch()); err != nil {
+			break
+		}
+		writtenCount += len(part)
+	}
+	return writtenCount, err
+}
+
+// beginWrite encrypts data and sends as much as it can without blocking. The caller must then flush the socket's batch.
+func (c *trackedConnection) beginWrite(data []byte) (isSent bool, err error) {
+	c.socket.beginBatch()
+	_, err = c.Conn.Write(data)
+	return c.socket.sendWithoutBlocking(), err
+}
+
+// startWrite is a Write that never waits for the peer and does not retain data. It calls onFinished,
+// from another goroutine if the kernel's buffer is full. A failure closes the connection.
+func (c *trackedConnection) startWrite(data []byte, onFinished func()) {
+	isSent, err := c.beginWrite(data)
+	finish := func() {
+		if errors.Join(err, c.socket.flushBatch()) != nil {
+			_ = c.Close()
+		}
+		onFinished()
+	}
+	if isSent {
+		finish()
+	} else {
+		go finish()
+	}
+}
+
+func (c *trackedConnection) Close() error {
+	if _, tracked := c.handshaker.connections.LoadAndDelete(c); tracked {
+		openConnections.Dec()
+	}
+	// tls.Conn.Close would block on sending an alert to an unresponsive peer.
+	return c.socket.Close()
+}
