@@ -23,7 +23,7 @@ func newPolicyCommand() *cobra.Command {
 		newPolicySubcommand("plan FILE", "Preview the files, bytes and time per link that a policy needs", cobra.ExactArgs(1), runPolicyPlan),
 		newPolicySubcommand("apply FILE", "Replace the active policy", cobra.ExactArgs(1), runPolicyApply),
 		newPolicySubcommand("show", "Print the active policy", cobra.NoArgs, runPolicyShow),
-		newPolicySubcommand("status", "Show how far files are aligned with each rule", cobra.NoArgs, runPolicyStatus),
+		makePathOptional(newPathCommand("status [PATH]", "Show how far a tree's files are aligned with each rule", runPolicyStatus)),
 	)
 	addConfigFlag(group)
 	addJSONFlag(group)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"maps"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/placement"
+	"github.com/tallowmere/shotfs/internal/policy"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -21,6 +23,13 @@ type planReport struct {
 	OwnerChanges uint64           `json:"owner_changes"`
 	Locations    []locationChange `json:"locations"`
 	Links        []linkTransfer   `json:"links"`
+	Rules        []ruleChange     `json:"rules"`
+}
+
+type ruleChange struct {
+	Name    string     `json:"name"`
+	Change  string     `json:"change"`            // "added", "changed" or "removed".
+	Matched *fileUsage `json:"matched,omitempty"` // Nil for a removed rule.
 }
 
 type locationChange struct {
@@ -45,7 +54,10 @@ func runPolicyPlan(command *cobra.Command, client siteClient) error {
 	if err != nil {
 		return err
 	}
-	report := planReport{newFileUsage(survey.GetTotal()), newFileUsage(survey.GetMisaligned()), survey.GetOwnerChangeCount(), []locationChange{}, []linkTransfer{}}
+	report := planReport{newFileUsage(survey.GetTotal()), newFileUsage(survey.GetMisaligned()), survey.GetOwnerChangeCount(), []locationChange{}, []linkTransfer{}, nil}
+	if report.Rules, err = listRuleChanges(command.Context(), client, source, survey); err != nil {
+		return err
+	}
 	for _, location := range slices.Sorted(maps.Keys(survey.GetLocations())) {
 		usage := survey.GetLocations()[location]
 		report.Locations = append(report.Locations, locationChange{client.getLocationName(location), newFileUsage(usage.GetToAdd()), newFileUsage(usage.GetToDrop())})
@@ -62,7 +74,56 @@ func runPolicyPlan(command *cobra.Command, client siteClient) error {
 	return printReport(command, report, report.printText)
 }
 
+// listRuleChanges compares source, whose plan is survey, with the active policy.
+func listRuleChanges(ctx context.Context, client siteClient, source []byte, survey *pb.Survey) ([]ruleChange, error) {
+	state, err := client.meta.GetSiteState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	active, activeErr := policy.Parse(state.GetPolicy().GetSource(), state.GetSites())
+	candidate, candidateErr := policy.Parse(source, state.GetSites())
+	if err := cmp.Or(activeErr, candidateErr); err != nil {
+		return nil, err
+	}
+	hasRule := func(rules *policy.Policy, name string) bool {
+		return slices.ContainsFunc(rules.Rules(), func(rule *policy.Rule) bool { return rule.Name == name })
+	}
+	changes, edited := []ruleChange{}, policy.Diff(active, candidate)
+	for _, rule := range survey.GetRules() {
+		change := ruleChange{rule.GetName(), "added", new(newFileUsage(rule.GetMatched()))}
+		if hasRule(active, change.Name) {
+			change.Change = "changed"
+		}
+		if hasRule(edited, change.Name) {
+			changes = append(changes, change)
+		}
+	}
+	for _, rule := range edited.Rules() {
+		if !hasRule(candidate, rule.Name) {
+			changes = append(changes, ruleChange{Name: rule.Name, Change: "removed"})
+		}
+	}
+	return changes, nil
+}
+
+func (c ruleChange) describeMatches() string {
+	switch {
+	case c.Matched == nil:
+		return ""
+	case c.Matched.Files == 0:
+		return "no file: a glob starts at the root of the file system, and a tree needs /**"
+	}
+	return c.Matched.String()
+}
+
 func (r planReport) printText(output io.Writer) {
+	if len(r.Rules) > 0 {
+		fmt.Fprintln(output, "RULE\tCHANGE\tMATCHES")
+		for _, rule := range r.Rules {
+			fmt.Fprintf(output, "%s\t%s\t%s\n", escapeText(rule.Name), rule.Change, rule.describeMatches())
+		}
+		fmt.Fprintln(output)
+	}
 	fmt.Fprintf(output, "changed rules cover:\t%s\nto copy or drop:\t%s\ndirectories to change owner:\t%d\n", r.Scanned, r.Affected, r.OwnerChanges)
 	if r.Affected.Files == 0 {
 		return

@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -46,8 +45,12 @@ type pinReport struct {
 	Until time.Time `json:"until"`
 }
 
-func runPolicyStatus(command *cobra.Command, client siteClient) error {
-	survey, err := runSurvey(command, client, &pb.SurveyRequest{Inode: uint64(core.RootInode)})
+func runPolicyStatus(command *cobra.Command, client siteClient, root string) error {
+	inode, err := client.resolveInode(command.Context(), root)
+	if err != nil {
+		return err
+	}
+	survey, err := runSurvey(command, client, &pb.SurveyRequest{Inode: inode})
 	if err != nil {
 		return err
 	}

@@ -58,11 +58,19 @@ func (c *Collector) drainDeletions(ctx context.Context) error {
 				progress.Cursors[name] = cursor
 			}
 		}
-		if len(progress.Cursors) > 0 || progress.TrimThrough > queue.TrimmedSequence {
-			_, err = c.options.Submit(ctx, &pb.Mutation{Operation: &pb.Mutation_AcknowledgeDeletions{AcknowledgeDeletions: progress}})
-		}
-		return err
+		return c.acknowledgeDeletions(ctx, progress, queue.TrimmedSequence)
 	})
+}
+
+// acknowledgeDeletions stores progress, in as many mutations as trimming the queue after trimmedSequence takes.
+func (c *Collector) acknowledgeDeletions(ctx context.Context, progress *pb.AcknowledgeDeletions, trimmedSequence uint64) error {
+	for ; len(progress.Cursors) > 0 || trimmedSequence < progress.TrimThrough; trimmedSequence += namespace.MaxDeletionTrimCount {
+		if _, err := c.options.Submit(ctx, &pb.Mutation{Operation: &pb.Mutation_AcknowledgeDeletions{AcknowledgeDeletions: progress}}); err != nil {
+			return err
+		}
+		progress = &pb.AcknowledgeDeletions{TrimThrough: progress.TrimThrough}
+	}
+	return nil
 }
 
 // readQueue returns the state of the deletion queue and the names of its consumers.

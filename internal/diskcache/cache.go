@@ -41,12 +41,12 @@ type Cache struct {
 	pinned      *entryList
 	totalBytes  int64
 	pinnedBytes int64
-	loadsByID map[core.ChunkID]pendingLoads
+	loadsByID   map[core.ChunkID]pendingLoads
 }
 
 // pendingLoads are the transfers of one chunk that will end in a Write.
 type pendingLoads struct {
-	count int
+	count     int
 	isRemoved bool
 }
 

@@ -8,8 +8,9 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// maxDeletionTrimCount bounds the queue entries that one AcknowledgeDeletions removes.
-const maxDeletionTrimCount = 1 << 16
+// MaxDeletionTrimCount bounds the queue entries that one AcknowledgeDeletions removes,
+// and so the delay of a publish that follows it in the Raft log.
+const MaxDeletionTrimCount = 1024
 
 func (v *View) loadLocalState() *pb.StoredLocalState {
 	if v.local == nil {
@@ -68,7 +69,7 @@ func (t *transaction) acknowledgeDeletions(request *pb.AcknowledgeDeletions) {
 		local.DeletionCursors = map[string]uint64{}
 	}
 	maps.Copy(local.DeletionCursors, request.GetCursors())
-	last := min(request.GetTrimThrough(), local.LastDeletionSequence, local.TrimmedDeletionSequence+maxDeletionTrimCount)
+	last := min(request.GetTrimThrough(), local.LastDeletionSequence, local.TrimmedDeletionSequence+MaxDeletionTrimCount)
 	for local.TrimmedDeletionSequence < last {
 		local.TrimmedDeletionSequence++
 		t.deleteKey(tableDeletion.makeKey(local.TrimmedDeletionSequence))

@@ -132,7 +132,7 @@ type pageReader struct {
 	filter      *policy.Policy
 	isRecursive bool
 	// following are the positions that the page leads to, the first last.
-	following []*pb.WalkPosition
+	following  []*pb.WalkPosition
 	entryCount int // Listed so far.
 }
 

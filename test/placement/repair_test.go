@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/bmatcuk/doublestar/v4"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/config"
@@ -89,4 +90,51 @@ func TestPrefetchLargerThanTheCacheFails(t *testing.T) {
 	result := c.runCommand("prefetch", c.GetPath("lon", "excess"), "--site", "mum")
 	require.Equal(t, 1, result.ExitCode)
 	require.Contains(t, result.Stdout+result.Stderr, "does not fit")
+}
+
+func TestFilesOfARetiredSiteGetAnotherInstance(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	c.applyPolicy("match: /**, exclude_from: bucket")
+	files := c.writeFiles("mum", "shot", frameSize, frameSize)
+	c.waitForAlignment("")
+	require.NoError(t, c.Kill(t.Context(), "mum"))
+	harness.WaitUntil(t, func() error { return checkEqual(0, c.runCommand("site", "retire", "mum", "--heir", "lon").ExitCode) })
+	c.waitForAlignment("shot")
+	c.requireInstances("shot/0.exr", "lon", "van")
+	c.requireInstances("shot/1.exr", "lon", "van")
+	c.Run(t, "fsck")
+	c.requireContents("van", files)
+}
+
+func TestLostBucketObjectsAreReplaced(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	c.applyPolicy("match: /**, place_on: bucket")
+	files := c.writeFiles("lon", "shot", frameSize, frameSize)
+	c.waitForAlignment("shot")
+	buckets, err := c.FindProcesses("bucket")
+	require.NoError(t, err)
+	objects, err := doublestar.FilepathGlob(buckets[0].DataDirectory+"/**/chunks-v1/*/*", doublestar.WithFilesOnly())
+	require.NoError(t, err)
+	require.Len(t, objects, len(files))
+	for _, path := range objects {
+		require.NoError(t, os.Remove(path))
+	}
+	require.Contains(t, c.runCommand("fsck").Stdout, "unreachable at bucket; repair is scheduled")
+	harness.WaitUntil(t, func() error { return checkEqual(0, c.runCommand("fsck").ExitCode) })
+}
+
+func TestStatusAndPrefetchAreRelayedAroundADeadLink(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	c.applyPolicy("match: /**, durability: site")
+	files := c.writeFiles("lon", "shot", frameSize)
+	require.NoError(t, c.Partition(t.Context(), "lon", "van"))
+	harness.WaitUntil(t, func() error {
+		var status struct{ Sites []struct{ State string } }
+		c.RunJSON(t, &status, "policy", "status")
+		require.Len(t, status.Sites, 3)
+		return checkEqual(false, slices.Contains(status.Sites, struct{ State string }{"unreachable"}))
+	})
+	c.Run(t, "prefetch", c.GetPath("lon", "shot"), "--site", "van")
+	require.NoError(t, c.Partition(t.Context(), "van", devcluster.Others))
+	c.requireContents("van", files)
 }

@@ -172,3 +172,27 @@ func checkPresyncedShotNeedsNoWAN(t *testing.T, c cluster) {
 	c.requireContents("mum", cutOff)
 	require.NoError(t, c.Heal(t.Context()))
 }
+
+func TestPlanNamesEditedRulesAndStatusCoversOneTree(t *testing.T) {
+	c := startCluster(t, devcluster.Options{})
+	c.writeFiles("lon", "a", smallSize)
+	c.writeFiles("lon", "b", smallSize, smallSize)
+	const keptRule = "name: kept, match: /a/**, place_on: van"
+	c.applyPolicy(keptRule, "name: edited, match: /b/**, place_on: van", "name: embargo, match: /c/**, confine_to: [lon, van]")
+
+	type ruleChange struct {
+		Name, Change string
+		Matched      usage
+	}
+	var plan struct{ Rules []ruleChange }
+	candidate := c.writePolicy(keptRule, "name: edited, match: /b/**, place_on: mum", "name: typo, match: /b, place_on: bucket")
+	c.RunJSON(t, &plan, "policy", "plan", candidate)
+	require.Equal(t, []ruleChange{{"edited", "changed", usage{2, 2 * smallSize}}, {"typo", "added", usage{}}, {"embargo", "removed", usage{}}}, plan.Rules)
+	require.Contains(t, c.runCommand("policy", "plan", candidate).Stdout, "no file: a glob starts at the root")
+
+	var status struct{ Total usage }
+	c.RunJSON(t, &status, "policy", "status", c.GetPath("lon", "a"))
+	require.Equal(t, usage{1, smallSize}, status.Total)
+	c.RunJSON(t, &status, "policy", "--config", c.ConfigPath(), "status")
+	require.Equal(t, 3, status.Total.Files)
+}
