@@ -131,6 +131,10 @@ func (b *Buffer) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, 
 	}
 	b.mutex.RLock()
 	defer b.mutex.RUnlock()
+	return b.readRange(ctx, buffer, offset)
+}
+
+func (b *Buffer) readRange(ctx context.Context, buffer []byte, offset int64) (int, error) {
 	buffer = buffer[:max(min(int64(len(buffer)), b.size-offset), 0)]
 	position, end := offset, offset+int64(len(buffer))
 	for _, current := range b.segments[b.findSegment(offset):] {

@@ -248,3 +248,14 @@ func TestImportRefusesCorruptBytes(t *testing.T) {
 	_, err = pool.Import(t.Context(), store, version, file)
 	require.Equal(t, core.KindCorrupt, core.GetKind(err))
 }
+
+func TestSmallFileWithSeveralChunksIsRewrittenAsOne(t *testing.T) {
+	test := &modelTest{T: t, buffer: NewPool(t.TempDir(), 1<<20).NewBuffer(&memoryStore{}, nil)}
+	for _, expected := range []string{"a", "aa"} {
+		require.NoError(t, test.buffer.Append(t.Context(), []byte("a")))
+		test.commitBuffer([]byte(expected))
+	}
+	require.NoError(t, test.buffer.WriteAt(t.Context(), []byte("b"), 0))
+	test.commitBuffer([]byte("ba"))
+	require.Len(t, test.buffer.ListCommittedChunks(), 1)
+}

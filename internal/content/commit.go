@@ -86,7 +86,7 @@ func (b *Buffer) BuildInlineVersion(ctx context.Context) (*pb.Version, error) {
 // mergeSegments replaces the segments of a small file with a single one.
 func (b *Buffer) mergeSegments(ctx context.Context) error {
 	data, merged := make([]byte, b.size), &segment{}
-	if _, err := b.ReadAt(ctx, data, 0); err != nil {
+	if _, err := b.readRange(ctx, data, 0); err != nil {
 		return err
 	}
 	if err := b.local.writeSegment(merged, data, 0); err != nil {
