@@ -97,7 +97,8 @@ func RunVolumesWorker(ctx context.Context, target Target, endpoint *transport.En
 	if err := measureThroughput(); err != nil {
 		return nil, err
 	}
-	report.Membership = spare.measureMembership(ctx, uint64(worker.Count*options.FrameCount)*uint64(options.FrameSize), killSpare)
+	chunksPerFrame := uint64((options.FrameSize + core.MaxChunkSize - 1) / core.MaxChunkSize)
+	report.Membership = spare.measureMembership(ctx, uint64(worker.Count*options.FrameCount)*chunksPerFrame, killSpare)
 	return report, nil
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// settleDuration is how long the expected bytes must be stored for rebalancing to count as finished.
+	// settleDuration is how long the expected copies must be stored for rebalancing to count as finished.
 	settleDuration = 2 * time.Second
 	// stallTimeout is how long other amounts may stay constant.
 	stallTimeout       = time.Minute
@@ -43,30 +43,30 @@ type spareVolume struct {
 	nodes    []config.Node // All volumes of its site.
 	index    int
 	endpoint *transport.Endpoint
-	// initialBytes is what the volumes stored before the workload.
-	initialBytes uint64
+	// initialCopyCount is the number of copies before the workload.
+	initialCopyCount uint64
 }
 
 // drainSpareVolume keeps new chunks off the volume called name.
 func drainSpareVolume(ctx context.Context, endpoint *transport.Endpoint, site core.SiteID, name string) (spareVolume, error) {
 	spare := spareVolume{nodes: endpoint.Config().ListNodes(site, config.RoleVolume), endpoint: endpoint}
-	stored, err := spare.readStoredBytes(ctx, spare.nodes)
+	usage, err := spare.readUsage(ctx, spare.nodes)
 	if err != nil {
 		return spare, err
 	}
 	spare.index = slices.IndexFunc(spare.nodes, func(node config.Node) bool { return strings.EqualFold(node.Name, name) })
-	if spare.index < 0 || len(spare.nodes) < 3 || stored[spare.index] > 0 {
+	if spare.index < 0 || len(spare.nodes) < 3 || usage.bytesByVolume[spare.index] > 0 {
 		return spare, core.Errorf(core.KindInvalid, "the spare %q must be an empty volume of the site, beside two others", name)
 	}
-	spare.initialBytes = stored.getTotal()
+	spare.initialCopyCount = usage.copyCount
 	return spare, spare.setState(ctx, pb.NodeState_NODE_STATE_DRAINING)
 }
 
-// measureMembership adds the volume to a site that has saved savedBytes since
+// measureMembership adds the volume to a site that has saved chunkCount chunks since
 // drainSpareVolume, calls killSpare, and removes the volume as `node remove --force` does.
-func (v spareVolume) measureMembership(ctx context.Context, savedBytes uint64, killSpare func() error) *MembershipReport {
+func (v spareVolume) measureMembership(ctx context.Context, chunkCount uint64, killSpare func() error) *MembershipReport {
 	report := &MembershipReport{}
-	err := v.measureAddition(ctx, report, v.initialBytes+core.SiteCopyCount*savedBytes)
+	err := v.measureAddition(ctx, report, v.initialCopyCount+core.SiteCopyCount*chunkCount)
 	if err == nil {
 		err = killSpare()
 	}
@@ -87,28 +87,28 @@ func (v spareVolume) setState(ctx context.Context, state pb.NodeState) error {
 	return err
 }
 
-// measureAddition ends once at most expectedBytes are stored. Until then there are
+// measureAddition ends once at most expectedCopyCount copies are stored. Until then there are
 // surplus copies, of hedged saves or of moves, which no repair would restore.
-func (v spareVolume) measureAddition(ctx context.Context, report *MembershipReport, expectedBytes uint64) error {
-	readStored := func() (storedBytes, error) { return v.readStoredBytes(ctx, v.nodes) }
-	var previous storedBytes
-	if _, err := waitForStoredBytes(ctx, readStored, func(stored storedBytes) bool {
-		previous = stored
-		return stored[v.index] == 0
+func (v spareVolume) measureAddition(ctx context.Context, report *MembershipReport, expectedCopyCount uint64) error {
+	readUsage := func() (siteUsage, error) { return v.readUsage(ctx, v.nodes) }
+	var previous []uint64
+	if _, err := waitForUsage(ctx, readUsage, func(usage siteUsage) bool {
+		previous = usage.bytesByVolume
+		return usage.bytesByVolume[v.index] == 0
 	}); err != nil {
 		return err
 	}
 	if err := v.setState(ctx, pb.NodeState_NODE_STATE_ACTIVE); err != nil {
 		return err
 	}
-	duration, err := waitForStoredBytes(ctx, readStored, func(stored storedBytes) bool {
-		for index, byteCount := range stored {
+	duration, err := waitForUsage(ctx, readUsage, func(usage siteUsage) bool {
+		for index, byteCount := range usage.bytesByVolume {
 			if index != v.index && byteCount > previous[index] {
 				report.OtherMovedBytes += byteCount - previous[index]
 			}
 		}
-		previous, report.MovedBytes, report.StoredBytes = stored, stored[v.index], stored.getTotal()
-		return report.MovedBytes > 0 && report.StoredBytes <= expectedBytes
+		previous, report.MovedBytes, report.StoredBytes = usage.bytesByVolume, usage.bytesByVolume[v.index], usage.totalBytes
+		return report.MovedBytes > 0 && usage.copyCount <= expectedCopyCount
 	})
 	report.AddSeconds = duration.Seconds()
 	return err
@@ -127,44 +127,40 @@ func (v spareVolume) measureRepair(ctx context.Context, report *MembershipReport
 		return err
 	}
 	others := slices.Delete(slices.Clone(v.nodes), v.index, v.index+1)
-	readStored := func() (storedBytes, error) { return v.readStoredBytes(ctx, others) }
-	duration, err := waitForStoredBytes(ctx, readStored, func(stored storedBytes) bool { return stored.getTotal() >= report.StoredBytes })
+	readUsage := func() (siteUsage, error) { return v.readUsage(ctx, others) }
+	duration, err := waitForUsage(ctx, readUsage, func(usage siteUsage) bool { return usage.totalBytes >= report.StoredBytes })
 	report.RepairSeconds = duration.Seconds()
 	return err
 }
 
-// storedBytes has the size of the durable copies of each volume.
-type storedBytes []uint64
-
-func (s storedBytes) getTotal() (total uint64) {
-	for _, byteCount := range s {
-		total += byteCount
-	}
-	return total
+// siteUsage describes the durable copies on a list of volumes.
+type siteUsage struct {
+	bytesByVolume         []uint64
+	totalBytes, copyCount uint64
 }
 
-func (v spareVolume) readStoredBytes(ctx context.Context, nodes []config.Node) (stored storedBytes, err error) {
+func (v spareVolume) readUsage(ctx context.Context, nodes []config.Node) (usage siteUsage, err error) {
 	statuses, err := readVolumeStatuses(ctx, v.endpoint, nodes)
 	for _, status := range statuses {
-		stored = append(stored, status.GetStoredBytes())
+		usage = siteUsage{append(usage.bytesByVolume, status.GetStoredBytes()), usage.totalBytes + status.GetStoredBytes(), usage.copyCount + status.GetChunkCount()}
 	}
-	return stored, err
+	return usage, err
 }
 
-// waitForStoredBytes polls readStored until isComplete accepts its result and that has settled. It returns
+// waitForUsage polls readUsage until isComplete accepts its result and that has settled. It returns
 // the time from the call to the last change, and fails once nothing has changed for stallTimeout.
-func waitForStoredBytes(ctx context.Context, readStored func() (storedBytes, error), isComplete func(storedBytes) bool) (time.Duration, error) {
+func waitForUsage(ctx context.Context, readUsage func() (siteUsage, error), isComplete func(siteUsage) bool) (time.Duration, error) {
 	startTime, changeTime := time.Now(), time.Now()
-	for previous := storedBytes(nil); core.Sleep(ctx, statusPollInterval) == nil; {
-		stored, err := readStored() // A status call may time out on a saturated link.
-		if err == nil && !slices.Equal(stored, previous) {
-			previous, changeTime = stored, time.Now()
+	for previous := []uint64(nil); core.Sleep(ctx, statusPollInterval) == nil; {
+		usage, err := readUsage() // A status call may time out on a saturated link.
+		if err == nil && !slices.Equal(usage.bytesByVolume, previous) {
+			previous, changeTime = usage.bytesByVolume, time.Now()
 		}
-		if err == nil && isComplete(stored) && time.Since(changeTime) >= settleDuration {
+		if err == nil && isComplete(usage) && time.Since(changeTime) >= settleDuration {
 			return changeTime.Sub(startTime), nil
 		}
 		if time.Since(changeTime) >= stallTimeout {
-			return 0, cmp.Or(err, fmt.Errorf("the volumes have stored %v bytes for %v", stored, stallTimeout))
+			return 0, cmp.Or(err, fmt.Errorf("the volumes have stored %v bytes for %v", usage.bytesByVolume, stallTimeout))
 		}
 	}
 	return 0, ctx.Err()

@@ -30,19 +30,19 @@ func TestVolumesWorkersReadEachOthersFrames(t *testing.T) {
 	require.ErrorContains(t, err, "options")
 }
 
-func TestWaitForStoredBytesSurvivesAFailedPollAndReportsAStall(t *testing.T) {
+func TestWaitForUsageSurvivesAFailedPollAndReportsAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pollCount := uint64(0)
-		readStored := func() (storedBytes, error) {
+		readUsage := func() (siteUsage, error) {
 			if pollCount++; pollCount == 2 {
-				return nil, context.DeadlineExceeded
+				return siteUsage{}, context.DeadlineExceeded
 			}
-			return storedBytes{min(pollCount, 5)}, nil
+			return siteUsage{bytesByVolume: []uint64{min(pollCount, 5)}}, nil
 		}
-		duration, err := waitForStoredBytes(t.Context(), readStored, func(stored storedBytes) bool { return stored.getTotal() == 5 })
+		duration, err := waitForUsage(t.Context(), readUsage, func(usage siteUsage) bool { return usage.bytesByVolume[0] == 5 })
 		require.NoError(t, err)
 		require.Equal(t, 5*statusPollInterval, duration)
-		_, err = waitForStoredBytes(t.Context(), readStored, func(stored storedBytes) bool { return stored.getTotal() == 6 })
+		_, err = waitForUsage(t.Context(), readUsage, func(usage siteUsage) bool { return usage.bytesByVolume[0] == 6 })
 		require.ErrorContains(t, err, "stored [5] bytes for 1m0s")
 	})
 }
