@@ -24,6 +24,7 @@ type countingSource struct {
 	data      []byte
 	readBytes atomic.Int64
 	err       error
+	onRead    func()
 }
 
 func newCountingSource() *countingSource {
@@ -33,6 +34,9 @@ func newCountingSource() *countingSource {
 
 func (s *countingSource) ReadRange(_ context.Context, byteRange Range, consume func(core.Blocks)) error {
 	s.readBytes.Add(int64(byteRange.Length))
+	if s.onRead != nil {
+		s.onRead()
+	}
 	if s.err == nil {
 		consume(core.Blocks{Table: core.ComputeChecksumTable(s.data), Data: s.data[byteRange.Offset:][:byteRange.Length]})
 	}
@@ -114,4 +118,19 @@ func TestDiskCacheStaysWithinItsSize(t *testing.T) {
 	require.Len(t, listFiles(t, directory), 3)
 	source.openCache(t, directory, 3*testChunkSize/2)
 	require.Len(t, listFiles(t, directory), 1)
+}
+
+func TestLoadInFlightDoesNotRefillAPurgedCache(t *testing.T) {
+	source, directory := newCountingSource(), t.TempDir()
+	cache := source.openCache(t, directory, 2*testChunkSize)
+	var purgeErr error
+	source.onRead = func() {
+		for _, id := range cache.ListChunks() {
+			purgeErr = errors.Join(purgeErr, cache.Evict(id))
+		}
+	}
+	require.NoError(t, source.checkRead(t.Context(), cache, core.NewChunk(0, source.data), 0, testChunkSize))
+	cache.Close()
+	require.NoError(t, purgeErr)
+	require.Empty(t, listFiles(t, directory))
 }

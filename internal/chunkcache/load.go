@@ -31,6 +31,9 @@ func (r *blockRun) completePrefix(data []byte) {
 }
 
 func (c *Cache) loadRun(run *blockRun) {
+	if c.disk != nil {
+		defer c.disk.BeginLoad(core.ChunkID(run.Chunk.GetId()))()
+	}
 	if blocks, ok := c.readFromDisk(run.Range); ok {
 		loadedBytes.WithLabelValues("disk").Add(float64(len(blocks.Data)))
 		if run.completePrefix(blocks.Data); run.Length == 0 {
