@@ -28,7 +28,7 @@ const (
 	exclusionDuration = 30 * time.Second
 	// branchProbability is the chance that a holder stays listed after a referral. With 0 the
 	// readers would form chains; with 0.5 a binary tree, whose inner nodes upload twice what they read.
-	branchProbability = 0.25
+	branchProbability = 0.05
 
 	// These bound the memory to about 150 MB. A chunk with one reader takes about 300 bytes.
 	maxChunkCount    = 8192

@@ -38,7 +38,7 @@ func TestReadersFormAShallowTreeOfEarlierReaders(t *testing.T) {
 		sourceIndex, _ := strconv.Atoi(source.Address)
 		require.Less(t, sourceIndex, index)
 		depths[index] = depths[sourceIndex] + 1
-		require.Less(t, depths[index], 100)
+		require.Less(t, depths[index], int(25/branchProbability))
 	}
 	require.LessOrEqual(t, len(chunk.holders), maxHolderCount)
 }
