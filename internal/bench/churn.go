@@ -173,6 +173,7 @@ func (r *churnRun) applyPolicy(ctx context.Context, phase churnPhase) error {
 		siteNames = append(siteNames, site.Name)
 	}
 	source := fmt.Appendf(nil, "%srules:\n- {match: %s/**, confine_to: [%s]}\n", churnPolicyHeader, churnDirectory, strings.Join(siteNames, ", "))
+	source = fmt.Appendf(source, "- {match: %s/**, keep_versions: 1m}\n", r.getPath(churnHotDirectory)) // This bounds the disk use.
 	if phase.rule != "" {
 		source = fmt.Appendf(source, "- {match: %s/**, %s}\n", r.getPath(churnMatchedDirectory), phase.rule)
 	}

@@ -111,7 +111,10 @@ func (p *planner) planApplyPolicy(request *pb.ApplyPolicy) error {
 	}
 	active := p.readPolicy().Document
 	p.outcome.PolicyRevision = active.GetRevision() + 1
-	document := &pb.PolicyDocument{Revision: p.outcome.PolicyRevision, Source: request.GetSource()}
+	document := &pb.PolicyDocument{Revision: p.outcome.PolicyRevision, Source: request.GetSource(), ResidencyRevision: active.GetResidencyRevision()}
+	if len(policy.SelectNewResidencyRules(p.loadPolicy(), rules).Rules()) > 0 {
+		document.ResidencyRevision = document.Revision
+	}
 	p.addEffect(&pb.Effect{Change: &pb.Effect_SetPolicy{SetPolicy: &pb.PolicyEffect{Document: document, Sites: sites}}})
 	return nil
 }

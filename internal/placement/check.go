@@ -17,7 +17,7 @@ import (
 
 const (
 	// checkBatchSize is the number of files, from any directories, that share a round trip to each location.
-	checkBatchSize = 256
+	checkBatchSize = 1024
 	// checkConcurrency is the number of batches in flight.
 	checkConcurrency = 16
 )

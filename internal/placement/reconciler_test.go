@@ -278,6 +278,19 @@ func TestResidencyIsReportedOnlyOnceEveryVolumeHasDeleted(t *testing.T) {
 	})
 }
 
+func TestOnlyANewResidencyRuleRequiresSweeps(t *testing.T) {
+	const embargo = "{match: /embargo/**, confine_to: [lon, van]}"
+	c := newTestCluster(t, openEndpoints(t)[:1])
+	var revisions []uint64
+	for _, rules := range []string{"{match: /a/**, place_on: van}", embargo, "{match: /a/**, place_on: mum}," + embargo, "", embargo} {
+		c.applyPolicy(rules)
+		state, err := c.sites[lon].service.readState()
+		require.NoError(t, err)
+		revisions = append(revisions, state.document.GetResidencyRevision())
+	}
+	require.Equal(t, []uint64{0, 2, 2, 2, 5}, revisions)
+}
+
 func TestEditedRetentionAppliesToRetainedVersions(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		c.applyPolicy("{match: /extended, keep_versions: 10s}")

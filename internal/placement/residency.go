@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/collector"
@@ -58,13 +57,14 @@ func (r *reconciler) enforceResidency(ctx context.Context) error {
 
 // selectNewResidencyRules returns the residency rules that have not been in force ever since enforced.
 func selectNewResidencyRules(enforced *pb.PolicyDocument, state *siteState) *policy.Policy {
-	rules := state.policy.SelectRules((*policy.Rule).HasResidency)
+	if state.document.GetResidencyRevision() <= enforced.GetRevision() {
+		return nil
+	}
 	previous, err := policy.Parse(enforced.GetSource(), state.sites)
 	if err != nil || state.document.GetRevision() != enforced.GetRevision()+1 {
-		return rules // A revision in between may have withdrawn any of them.
+		previous = nil // A revision in between may have withdrawn any of them.
 	}
-	changed := policy.Diff(previous.SelectRules((*policy.Rule).HasResidency), rules).Rules()
-	return rules.SelectRules(func(rule *policy.Rule) bool { return slices.Contains(changed, rule) })
+	return policy.SelectNewResidencyRules(previous, state.policy)
 }
 
 // residencyRemoval is the progress of enforcing one policy revision.
@@ -91,7 +91,7 @@ func (r *residencyRemoval) removeForbiddenBytes(ctx context.Context, state *site
 			return err
 		}
 	}
-	if err := cmp.Or(r.options.View(r.barrier.CheckProgress), r.checkSweeps(ctx)); err != nil {
+	if err := cmp.Or(r.options.View(r.barrier.CheckProgress), r.checkSweeps(ctx, state)); err != nil {
 		return err
 	}
 	// A transfer that was in flight during the first scan may have filled a cache since.
@@ -102,9 +102,9 @@ func (r *residencyRemoval) removeForbiddenBytes(ctx context.Context, state *site
 }
 
 // checkSweeps waits for the inventory sweeps, which delete the copies that the namespace never listed.
-func (r *residencyRemoval) checkSweeps(ctx context.Context) error {
+func (r *residencyRemoval) checkSweeps(ctx context.Context, state *siteState) error {
 	for _, volume := range r.volumes.GetStatus(ctx) {
-		if volume.Status.GetSweptPolicyRevision() < r.revision {
+		if volume.Status.GetSweptPolicyRevision() < state.document.GetResidencyRevision() {
 			return fmt.Errorf("volume %s has not yet checked its inventory against the rules", volume.Node)
 		}
 	}

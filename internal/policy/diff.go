@@ -2,6 +2,7 @@ package policy
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -43,6 +44,13 @@ func Diff(previous, current *Policy) *Policy {
 		}
 	}
 	return compileRules(changed)
+}
+
+// SelectNewResidencyRules returns the residency rules of current that previous does not have.
+func SelectNewResidencyRules(previous, current *Policy) *Policy {
+	rules := current.SelectRules((*Rule).HasResidency)
+	changed := Diff(previous.SelectRules((*Rule).HasResidency), rules).Rules()
+	return rules.SelectRules(func(rule *Rule) bool { return slices.Contains(changed, rule) })
 }
 
 // EncodePatterns returns the patterns of all rules, for DecodePatterns.

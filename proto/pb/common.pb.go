@@ -836,11 +836,13 @@ func (x *Lock) GetPid() uint32 {
 
 // PolicyDocument is the text of the active placement rules.
 type PolicyDocument struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // Zero until a policy is applied.
-	Source        []byte                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // Zero until a policy is applied.
+	Source   []byte                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	// The latest revision that added or edited a residency rule. Only that makes volumes check all their copies.
+	ResidencyRevision uint64 `protobuf:"varint,3,opt,name=residency_revision,json=residencyRevision,proto3" json:"residency_revision,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PolicyDocument) Reset() {
@@ -885,6 +887,13 @@ func (x *PolicyDocument) GetSource() []byte {
 		return x.Source
 	}
 	return nil
+}
+
+func (x *PolicyDocument) GetResidencyRevision() uint64 {
+	if x != nil {
+		return x.ResidencyRevision
+	}
+	return 0
 }
 
 // SiteInfo is a site as the namespace records it.
@@ -1148,10 +1157,11 @@ const file_common_proto_rawDesc = "" +
 	"\x05flock\x18\x04 \x01(\bR\x05flock\x12\x14\n" +
 	"\x05lease\x18\x05 \x01(\x04R\x05lease\x12\x16\n" +
 	"\x06holder\x18\x06 \x01(\x04R\x06holder\x12\x10\n" +
-	"\x03pid\x18\a \x01(\rR\x03pid\"D\n" +
+	"\x03pid\x18\a \x01(\rR\x03pid\"s\n" +
 	"\x0ePolicyDocument\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
-	"\x06source\x18\x02 \x01(\fR\x06source\"H\n" +
+	"\x06source\x18\x02 \x01(\fR\x06source\x12-\n" +
+	"\x12residency_revision\x18\x03 \x01(\x04R\x11residencyRevision\"H\n" +
 	"\bSiteInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
