@@ -42,7 +42,7 @@ Kinds of fault: ` + strings.Join(faultrun.ListKinds(), ", "),
 	flags.IntVar(&options.FaultCount, "faults", 50, "`NUMBER` of faults")
 	flags.StringSliceVar(&options.Kinds, "kinds", nil, "inject only these `KINDS` of fault")
 	flags.Uint64Var(&options.Seed, "seed", 1, "`NUMBER` that determines the schedule")
-	mountCount := flags.Uint16("mounts", 2, "`NUMBER` of mounts per site")
+	mountCount := flags.Uint16("mounts", 2, "`NUMBER` of mounts per site; with 4 or more they also read from each other")
 	flags.Float64Var(&options.Load, "load", 1, loadFlagUsage)
 	flags.StringVar(&options.Cluster.Directory, "output", "", "keep the cluster, its logs and the histories in `DIR` (default: keep them only after a failure)")
 	addJSONFlag(command)
@@ -107,11 +107,12 @@ func newFaultsWorkerCommand(name, description string, run func(context.Context, 
 }
 
 func newFaultsRecordCommand() *cobra.Command {
-	var workerCount uint16
+	var workerCount, burstRate uint16
 	var load float64
 	var duration time.Duration
 	command := newFaultsWorkerCommand("record", "Run the workload on this machine's mounts, and record it", func(ctx context.Context, options workload.Options) error {
 		options.Load, options.ClientCount = load, options.ClientCount*int(max(workerCount, 1))
+		options.BurstRate = int(burstRate)
 		if duration > 0 {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithDeadline(ctx, options.StartTime.Add(duration))
@@ -127,6 +128,7 @@ Give every worker the same number of mount points. First apply this policy:
 ` + workload.Policy
 	command.Flags().Uint16Var(&workerCount, "workers", 1, "`NUMBER` of machines that record")
 	command.Flags().Float64Var(&load, "load", 1, loadFlagUsage)
+	command.Flags().Uint16Var(&burstRate, "burst-rate", 0, "also save this many new `FRAMES` of 8 KiB a minute on each mount")
 	command.Flags().Var((*config.Duration)(&duration), "duration", "stop this long after the start (default: at SIGTERM or SIGINT)")
 	return command
 }
@@ -149,7 +151,7 @@ The intervals file has one JSON object per fault. Its end is when the recovery e
 "clients" lists the indexes of mounts that were. Add "partition": true if the site was
 only cut off, "loses_state": true if it was destroyed or restored, and "retires": true if
 it was retired. A fault that lists nothing, such as the loss of one node, permits
-no error and no delay.`,
+no error and no delay. For a meta node, "electing_site" extends that site's bounds of P5.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	intervalsPath := command.Flags().String("intervals", os.DevNull, "`FILE` with the intervals of the faults")

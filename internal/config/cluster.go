@@ -39,7 +39,9 @@ type Cluster struct {
 	CertificateDirectory string   `yaml:"certificate_directory,omitempty"`
 	Administrator        string   `yaml:"administrator,omitempty"` // The certificate of administrative commands.
 	SaveTimeout          Duration `yaml:"save_timeout,omitempty"`
-	Bandwidth            Rate     `yaml:"bandwidth,omitempty"` // Of every link without its own, per direction.
+	RepairDelay          Duration `yaml:"repair_delay,omitempty"`   // The silence after which a volume's or location's copies are replaced.
+	AuditInterval        Duration `yaml:"audit_interval,omitempty"` // Between checks that every listed instance exists.
+	Bandwidth            Rate     `yaml:"bandwidth,omitempty"`      // Of every link without its own, per direction.
 	Sites                []Site   `yaml:"sites"`
 	Bucket               *Bucket  `yaml:"bucket,omitempty"`
 	Links                []Link   `yaml:"links,omitempty"`

@@ -22,6 +22,8 @@ const FormatVersion = 1
 const (
 	DefaultCertificateDirectory = "certificates"
 	DefaultSaveTimeout          = Duration(30 * time.Second)
+	DefaultRepairDelay          = Duration(10 * time.Minute)
+	DefaultAuditInterval        = Duration(7 * 24 * time.Hour)
 	DefaultBandwidth            = Rate(1e9 / 8)
 	DefaultRegion               = "us-east-1"
 )
@@ -110,6 +112,8 @@ func (n *normalizer) normalizeCluster() error {
 	cluster.Version = FormatVersion
 	cluster.CertificateDirectory = n.resolvePath(cmp.Or(cluster.CertificateDirectory, DefaultCertificateDirectory))
 	cluster.SaveTimeout = cmp.Or(cluster.SaveTimeout, DefaultSaveTimeout)
+	cluster.RepairDelay = cmp.Or(cluster.RepairDelay, DefaultRepairDelay)
+	cluster.AuditInterval = cmp.Or(cluster.AuditInterval, DefaultAuditInterval)
 	cluster.Bandwidth = cmp.Or(cluster.Bandwidth, DefaultBandwidth)
 	var err error
 	cluster.Administrator, err = NormalizeName(cmp.Or(cluster.Administrator, AdminName))

@@ -10,13 +10,17 @@ import (
 const (
 	// VisibilityTimeout is the bound of P4.
 	VisibilityTimeout = 5 * time.Second
-	// OperationTimeout is the bound of P5 for one Operation. The longest are an open (10 s),
-	// a write and a close (the default save_timeout of 30 s each), and an unlock (10 s).
-	OperationTimeout = 80 * time.Second
+	// CallTimeout is the bound of P5 for a call that needs an unreachable site, and
+	// SaveTimeout, the default save_timeout, for one that saves.
+	CallTimeout = 10 * time.Second
+	SaveTimeout = 30 * time.Second
+	// OperationTimeout bounds any Operation. The longest have an open, a lock, a write and a close.
+	OperationTimeout = 2*CallTimeout + 2*SaveTimeout
 )
 
 type checker struct {
 	uncertainty time.Duration
+	faults      []Fault
 	outages     outageList
 	report      *Report
 
@@ -36,7 +40,7 @@ type checker struct {
 // Check checks histories against every promise. uncertainty bounds the difference
 // between any two clocks, those that timed faults included.
 func Check(histories []History, faults []Fault, uncertainty time.Duration) *Report {
-	c := &checker{uncertainty: uncertainty, outages: newOutageList(faults, uncertainty), report: newReport(faults, uncertainty)}
+	c := &checker{uncertainty: uncertainty, faults: faults, outages: newOutageList(faults, uncertainty), report: newReport(faults, uncertainty)}
 	c.mergeHistories(histories)
 	c.indexVersions()
 	c.collectAudits()

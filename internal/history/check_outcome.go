@@ -1,9 +1,6 @@
 package history
 
-import (
-	"path"
-	"time"
-)
+import "path"
 
 // checkOutcome checks what one operation shows by itself.
 func (c *checker) checkOutcome(operation *Operation) {
@@ -34,16 +31,6 @@ func (c *checker) hasChangedVersion(reread *Operation) bool {
 	return reread.Version != reread.Previous
 }
 
-func (c *checker) checkDuration(operation *Operation) {
-	duration := time.Duration(operation.End - operation.Start)
-	if duration >= OperationTimeout && !c.outages.selectDuring(operation).affectsClient(operation.Client) {
-		c.report.addViolation(PromiseCutOff, operation, "took %v, expected less than %v", duration, OperationTimeout)
-	}
-	if duration > c.report.MaxDurations[operation.Kind] && c.findPromiseOfSuccess(operation) != "" {
-		c.report.MaxDurations[operation.Kind] = duration
-	}
-}
-
 // checkOrigin checks that some write may have put version where reader found it.
 func (c *checker) checkOrigin(reader *Operation, version Version) {
 	switch write := c.writeByVersion[version]; {
@@ -67,7 +54,7 @@ func (c *checker) findPromiseOfSuccess(operation *Operation) Promise {
 	switch {
 	case operation.Kind == KindFinal || operation.Kind == KindAudit:
 		return PromiseNoDanglingName
-	case outages.affectsClient(operation.Client), outages.affectsLocation(operation.Site, func(outage outage) bool { return !outage.IsPartition }):
+	case outages.affectsClient(operation.Client), outages.stopsSite(operation.Site):
 		return ""
 	case isCutOff && (operation.Kind == KindStat || operation.IsHeld):
 		return PromiseCutOff

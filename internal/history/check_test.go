@@ -163,6 +163,12 @@ func TestPermittedHistoriesPass(t *testing.T) {
 			b.addSave(lon, 1)
 			b.setFinal("frame", &Operation{Version: Version{mum, convertSeconds(2)}})
 		},
+		"an open and a close each fail within their bound, which an election extends": func(b *builder) {
+			b.addFault(0, 60, "lon")
+			b.addFault(5, 7).ElectingSite = "van"
+			save := b.addOperation(van, 1, KindSave, "frame", OutcomeFailed)
+			save.LaterCalls, save.End = []Call{{Start: convertSeconds(12.9), Saves: true}}, convertSeconds(42.8)
+		},
 		"a killed mount fails reads": func(b *builder) {
 			b.addFault(1, 2).Clients = []int{van}
 			b.addOperation(van, 1, KindRead, "frame", OutcomeFailed)

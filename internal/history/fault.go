@@ -18,6 +18,8 @@ type Fault struct {
 	Locations []string `json:"locations,omitempty"`
 	// IsPartition means that the sites in Locations kept running, and so had to serve what they hold.
 	IsPartition bool `json:"partition,omitempty"`
+	// ElectingSite is the site of a failed meta node. The fault extends the bounds of P5 there.
+	ElectingSite string `json:"electing_site,omitempty"`
 	// Clients are those whose mount was killed, paused or cut off.
 	Clients []int `json:"clients,omitempty"`
 	// LosesState means that the sites in Locations were destroyed or restored from a
@@ -70,6 +72,11 @@ func (l outageList) affectsLocation(location string, conditions ...func(outage) 
 		return slices.Contains(candidate.Locations, location) &&
 			!slices.ContainsFunc(conditions, func(isSatisfied func(outage) bool) bool { return !isSatisfied(candidate) })
 	})
+}
+
+// stopsSite reports whether site was down or without a quorum, and not only cut off.
+func (l outageList) stopsSite(site string) bool {
+	return l.affectsLocation(site, func(outage outage) bool { return !outage.IsPartition })
 }
 
 func (l outageList) affectsAnySite() bool {

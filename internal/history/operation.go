@@ -77,6 +77,13 @@ const (
 	OutcomePending Outcome = "pending" // Indeterminate: it had not returned when recording ended.
 )
 
+// Call is one step of an Operation. It ends when the next one starts.
+type Call struct {
+	Start   Time `json:"start"`
+	Saves   bool `json:"saves,omitempty"` // It is a write or a close.
+	IsSleep bool `json:"sleep,omitempty"` // The client only holds a descriptor.
+}
+
 // Operation is one call, or a short sequence of calls, of one client. Its Kind says which fields apply.
 type Operation struct {
 	Client int    `json:"-"`
@@ -90,6 +97,8 @@ type Operation struct {
 	End     Time    `json:"end"`
 	Outcome Outcome `json:"outcome"`
 	Error   string  `json:"error,omitempty"`
+	// LaterCalls are the calls after the first. Opening and reading a file count as one.
+	LaterCalls []Call `json:"later_calls,omitempty"`
 
 	Version  Version   `json:"version,omitzero"` // For a log that was read, its last entry.
 	Previous Version   `json:"previous,omitzero"`

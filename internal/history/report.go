@@ -52,6 +52,11 @@ type Report struct {
 	OperationCounts        map[Kind]map[Outcome]int `json:"operation_counts"`
 	// MaxDurations has the longest operation of those that no fault permitted to fail.
 	MaxDurations map[Kind]time.Duration `json:"max_duration_nanoseconds"`
+	// The longest that one call waited during an outage, without and with a save.
+	MaxOutageWait     time.Duration `json:"max_outage_wait_nanoseconds"`
+	MaxOutageSaveWait time.Duration `json:"max_outage_save_wait_nanoseconds"`
+	// PeerBytes is what mounts read from each other since they last started. Check does not set it.
+	PeerBytes int64 `json:"peer_bytes,omitempty"`
 	// BoundReadCounts has the number of reads for which a promise excluded older versions.
 	BoundReadCounts map[Promise]int `json:"bound_read_counts"`
 	ViolationCounts map[Promise]int `json:"violation_counts"`
@@ -113,6 +118,10 @@ func (r *Report) WriteText(writer io.Writer) {
 			counts[OutcomeFailed]+counts[OutcomePending], r.MaxDurations[kind].Round(time.Millisecond))
 	}
 	fmt.Fprintf(writer, "\nReads checked against a lower bound: %v\n", r.BoundReadCounts)
+	fmt.Fprintf(writer, "Longest wait during an outage: %v; in a write or close %v\n", r.MaxOutageWait.Round(time.Millisecond), r.MaxOutageSaveWait.Round(time.Millisecond))
+	if r.PeerBytes > 0 {
+		fmt.Fprintf(writer, "Bytes read from other mounts: at least %d\n", r.PeerBytes)
+	}
 	printedCounts := map[Promise]int{}
 	for _, violation := range r.Violations {
 		promise := violation.Promise

@@ -105,6 +105,20 @@ func TestPlantedCutOffViolations(t *testing.T) {
 			b.addFault(0, 9, "van").IsPartition = true
 			b.addOperation(van, 1, KindRead, "frame", OutcomeFailed).IsHeld = true
 		},
+		"a fetch fails after 10 s": func(b *builder) {
+			b.addFault(0, 60, "van").IsPartition = true
+			b.addOperation(van, 1, KindRead, "frame", OutcomeFailed).End = convertSeconds(11.1)
+		},
+		"a create waits for its owner to return": func(b *builder) {
+			b.addFault(0, 12, "lon")
+			claim := b.addWrite(van, 1, KindClaim, "name")
+			claim.LaterCalls, claim.End = []Call{{Start: convertSeconds(13), Saves: true}}, convertSeconds(14)
+		},
+		"a close fails after save_timeout": func(b *builder) {
+			b.addFault(0, 60, "van").IsPartition = true
+			save := b.addOperation(van, 1, KindSave, "frame", OutcomeFailed)
+			save.LaterCalls, save.End = []Call{{Start: convertSeconds(2), Saves: true}}, convertSeconds(32.1)
+		},
 		"a call never returns": func(b *builder) {
 			b.addFault(0, 200, "van")
 			b.addOperation(van, 1, KindSave, "frame", OutcomePending).End = convertSeconds(100)

@@ -12,23 +12,20 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-const (
-	// auditInterval is the time between audits when no volume has failed.
-	auditInterval = 7 * 24 * time.Hour
-	// auditDelay lets restarted volumes check their inventory before an audit asks them.
-	auditDelay = 5 * time.Second
-)
+// auditDelay lets restarted volumes check their inventory before an audit asks them.
+const auditDelay = 5 * time.Second
 
 // observeVolumes schedules an audit once as many volumes have restarted or
 // stopped as hold one instance. Volumes restore a single lost copy from the
-// other; only the namespace knows of a chunk that has lost both.
+// other; only the namespace knows of a chunk that has lost both. The audit
+// of each audit_interval also checks the bucket.
 func (r *reconciler) observeVolumes(volumes []volumeclient.NodeStatus) {
 	incarnations := map[string]uint64{}
 	for _, volume := range volumes {
 		incarnations[volume.Node] = volume.Status.GetIncarnation()
 	}
 	now := time.Now().UnixNano()
-	var isAuditDue bool
+	var hasLostVolumes, isPeriodic bool
 	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) {
 		changedCount := 0
 		for name, incarnation := range checkpoint.GetVolumeIncarnations() {
@@ -37,13 +34,18 @@ func (r *reconciler) observeVolumes(volumes []volumeclient.NodeStatus) {
 			}
 		}
 		addedCount := max(len(incarnations)-len(checkpoint.GetVolumeIncarnations()), 0)
-		isAuditDue = changedCount+addedCount >= core.SiteCopyCount || now-checkpoint.GetAuditTime() > int64(auditInterval)
+		hasLostVolumes = changedCount+addedCount >= core.SiteCopyCount
+		isPeriodic = now-checkpoint.GetAuditTime() > int64(r.options.Endpoint.Config().AuditInterval)
 	})
-	if isAuditDue {
+	if hasLostVolumes || isPeriodic {
+		task := includeDeleted(newTreeTask(core.RootInode, nil))
+		task.CheckBucket = isPeriodic
 		r.isRetryDue.Store(true)
-		r.store.scheduleTask(tableAudit, roundDueTime(now+int64(auditDelay), now), includeDeleted(newTreeTask(core.RootInode, nil)))
+		r.store.scheduleTask(tableAudit, roundDueTime(now+int64(auditDelay), now), task)
 		r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) {
-			checkpoint.VolumeIncarnations, checkpoint.AuditTime = incarnations, now
+			if checkpoint.VolumeIncarnations = incarnations; isPeriodic {
+				checkpoint.AuditTime = now
+			}
 		})
 	}
 }
@@ -78,11 +80,12 @@ func (r *reconciler) findLostCopies(ctx context.Context, copies []listedCopies, 
 // auditFiles replaces the listed copies that this site is responsible for and has lost.
 func (r *reconciler) auditFiles(ctx context.Context, task *pb.PlacementTask, files []*file) error {
 	topology := r.getTopology()
+	includesBucket := task.GetVerify() || task.GetCheckBucket() && topology.reachable.Contains(core.LocationBucket)
 	var copies []listedCopies
 	for _, f := range files {
 		for plan := range topology.planChunks(f) {
 			locations := core.NewLocationSet(topology.self)
-			if task.GetVerify() && topology.chooseUploader(f, plan) == topology.self {
+			if includesBucket && topology.chooseUploader(f, plan) == topology.self {
 				locations |= bucketSet
 			}
 			if locations &= plan.held & plan.desired; locations != 0 {
@@ -124,7 +127,7 @@ func (r *reconciler) recordAuditOutcome(task *pb.PlacementTask, f *file, err err
 	r.problems.setProblem(f, err)
 	if err != nil {
 		retry := newDirectoryTask(f.getTaskDirectory())
-		retry.FailureCount, retry.Verify = task.GetFailureCount()+1, task.GetVerify()
+		retry.FailureCount, retry.Verify, retry.CheckBucket = task.GetFailureCount()+1, task.GetVerify(), task.GetCheckBucket()
 		r.store.scheduleTask(tableAudit, getRetrySecond(task.GetFailureCount()), retry)
 	}
 }

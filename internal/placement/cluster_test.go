@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/namespace"
 	"github.com/tallowmere/shotfs/internal/transport"
@@ -28,6 +29,8 @@ const (
 	van
 	mum
 )
+
+const locationTimeout = time.Duration(config.DefaultRepairDelay)
 
 var testSites = []*pb.SiteInfo{{Id: 1, Name: "lon"}, {Id: 2, Name: "van"}, {Id: 3, Name: "mum"}}
 

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// locationTimeout is the time after which an unreachable location stops counting as a failure domain.
-	locationTimeout      = 10 * time.Minute
 	topologyPollInterval = 500 * time.Millisecond
 	capacityPollInterval = 10 * time.Second
 	statusTimeout        = 3 * time.Second
@@ -32,7 +30,7 @@ type topology struct {
 	self      core.Location
 	existing  core.LocationSet // The unretired sites, and the bucket if there is one.
 	reachable core.LocationSet
-	counting  core.LocationSet // Reachable within locationTimeout.
+	counting  core.LocationSet // Reachable within repair_delay.
 	full      core.LocationSet
 }
 
@@ -56,11 +54,12 @@ func (r *reconciler) watchTopology(ctx context.Context) error {
 		volumes := r.volumes.GetStatus(ctx)
 		previous := r.getTopology()
 		next := topology{self: r.site.Location(), existing: state.locations, reachable: r.getReachable(volumes) & state.locations}
-		next.counting = (previous.counting | next.reachable) & next.existing
+		storing := next.reachable &^ r.findSitesWithoutVolumes(volumes)
+		next.counting = (previous.counting | storing) & next.existing
 		for location := range next.counting.All() {
-			if startTime, isKnown := outageStartTimes[location]; !isKnown || next.reachable.Contains(location) {
+			if startTime, isKnown := outageStartTimes[location]; !isKnown || storing.Contains(location) {
 				outageStartTimes[location] = time.Now()
-			} else if time.Since(startTime) > locationTimeout {
+			} else if time.Since(startTime) > time.Duration(r.options.Endpoint.Config().RepairDelay) {
 				next.counting = next.counting.Without(location)
 			}
 		}
@@ -88,6 +87,22 @@ func (r *reconciler) getReachable(volumes []volumeclient.NodeStatus) core.Locati
 		reachable |= core.LocationSet(volume.Status.GetReachableLocations()) & bucketSet
 	}
 	return reachable
+}
+
+// findSitesWithoutVolumes returns the sites whose meta nodes answer over the direct link, but none of their volumes.
+func (r *reconciler) findSitesWithoutVolumes(volumes []volumeclient.NodeStatus) (sites core.LocationSet) {
+	if !slices.ContainsFunc(volumes, func(volume volumeclient.NodeStatus) bool { return volume.Err == nil }) {
+		return 0
+	}
+	for _, peer := range r.options.GetPeerStatus() {
+		if peer.GetReachable() && peer.GetRelaySite() == 0 {
+			sites = sites.With(core.Location(peer.GetSite()))
+		}
+	}
+	for _, volume := range volumes {
+		sites &^= core.LocationSet(volume.Status.GetReachableLocations())
+	}
+	return sites
 }
 
 // waitForCatchUp pauses placement while this site is far behind another. It would copy

@@ -111,6 +111,7 @@ func (v simulatedVolumes) GetStatus(context.Context) (statuses []volumeclient.No
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	status := &pb.VolumeStatus{Incarnation: v.incarnation, CapacityBytes: 1 << 30, AvailableBytes: 1 << 30, SweptPolicyRevision: math.MaxUint64}
+	status.ReachableLocations = uint64(core.NewLocationSet(lon, van, mum))
 	if v.full.Contains(v.location) {
 		status.AvailableBytes = 0
 	}

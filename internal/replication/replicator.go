@@ -44,8 +44,9 @@ type Options struct {
 type Replicator struct {
 	options        Options
 	site           core.SiteID
-	runner         atomic.Pointer[runner] // Nil unless this node leads.
-	restorePending atomic.Bool            // Options.Restored has not reached the replicated state yet.
+	runner         atomic.Pointer[runner]        // Nil unless this node leads.
+	leaderStatus   atomic.Pointer[pb.MetaStatus] // The latest from pollLeader.
+	restorePending atomic.Bool                   // Options.Restored has not reached the replicated state yet.
 }
 
 // New returns a Replicator that does nothing until Run.
@@ -65,6 +66,7 @@ func (r *Replicator) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { core.RunPeriodically(ctx, config.ReloadInterval, r.warmConnections) })
+	tasks.Go(func() { core.RunPeriodically(ctx, leaderPollInterval, func() { r.pollLeader(ctx) }) })
 	tasks.Go(func() { r.announceRestore(ctx) })
 	r.options.Group.RunWhileLeader(ctx, func(ctx context.Context) {
 		core.RunPeriodically(ctx, retryInterval, func() {

@@ -104,6 +104,7 @@ func (r *Replicator) runTerm(ctx context.Context) error {
 		Node:            r.options.Endpoint.Identity().Name,
 		Term:            r.options.Group.GetStatus().Term,
 		Incarnation:     max(rand.Uint64(), 1),
+		PreviousPeers:   r.leaderStatus.Load().GetPeers(),
 		RecordRetention: recordRetention,
 		Logger:          slog.Default(),
 	})

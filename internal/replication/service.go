@@ -51,11 +51,7 @@ func (r *Replicator) announceRestore(ctx context.Context) {
 func (r *Replicator) requestRecovery(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, core.RemoteTimeout)
 	defer cancel()
-	leader, err := r.options.Endpoint.Config().FindNode(r.options.Group.GetLeader())
-	if err != nil {
-		return err
-	}
-	connection, err := r.options.Endpoint.GetConnection(leader)
+	connection, err := r.getLeaderConnection()
 	if err != nil {
 		return err
 	}

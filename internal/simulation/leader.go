@@ -42,6 +42,10 @@ func (s *site) electLeader() {
 	}
 	s.term++
 	elected := &leader{site: s, startedAt: s.now}
+	var previousPeers []*pb.PeerStatus
+	if s.deposed != nil {
+		previousPeers = s.deposed.engine.GetPeerStatus()
+	}
 	var err error
 	elected.engine, err = protocol.NewEngine(protocol.Options{
 		Environment:     elected,
@@ -49,6 +53,7 @@ func (s *site) electLeader() {
 		Node:            fmt.Sprintf("%s-meta-%d", s.getName(), s.term%3),
 		Term:            s.term,
 		Incarnation:     s.random.Uint64(),
+		PreviousPeers:   previousPeers,
 		RecordRetention: s.recordRetention,
 		Logger:          s.logger.With("engine", s.id),
 	})

@@ -97,6 +97,27 @@ func TestOutageFailsInBoundedTimeAndThenAtOnce(t *testing.T) {
 	require.Less(t, s.measureDuration(forward), commitAllowance)
 }
 
+func TestRequestsOfASiteThatHearsNothingDoNotHideItsOutage(t *testing.T) {
+	s := newScenario(t)
+	s.cutLinksWhere(func(path link) bool { return path.to == s.van.id })
+	s.scheduleEvent(core.OutageTimeout-time.Second, func() { s.van.startRequest(s.van.newAppend(s.lon.directory)) })
+	require.Less(t, s.measureDuration(func() { s.lon.requireFailure(core.KindUnreachable, s.lon.newAppend(s.van.directory)) }), core.RemoteTimeout)
+}
+
+func TestElectionDoesNotRestartTheDetectionOfAnOutage(t *testing.T) {
+	s := newScenario(t)
+	heal := s.isolateSite(s.van.site)
+	s.runFor(core.OutageTimeout - 2*time.Second)
+	s.lon.stopLeaders()
+	s.lon.electLeader()
+	require.Less(t, s.measureDuration(func() { s.lon.requireFailure(core.KindUnreachable, s.lon.newAppend(s.van.directory)) }), 3*time.Second)
+
+	s.lon.stopLeaders()
+	heal()
+	s.lon.electLeader()
+	s.lon.requireSuccess(s.lon.newAppend(s.van.directory))
+}
+
 func TestIsolatedSiteCommitsNoDurableChange(t *testing.T) {
 	s := newScenario(t)
 	s.lon.saveFile("frame")

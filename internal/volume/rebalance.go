@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// repairDelay is how long a volume may be silent, for a reboot, before the others replace its copies.
-	repairDelay = 10 * time.Minute
 	// maxConcurrentMoves bounds the share of the disk and the LAN that rebalancing takes.
 	maxConcurrentMoves = 8
 	queryRetryPause    = 100 * time.Millisecond
@@ -30,7 +28,12 @@ type holding struct {
 }
 
 func (s *server) isUnavailable(peer *peers.Peer) bool {
-	return s.network.isInactive(peer) || peer.IsSilentFor(repairDelay)
+	return s.network.isInactive(peer) || s.isLost(peer)
+}
+
+// isLost reports whether peer has been silent for longer than a reboot, so that its copies are replaced.
+func (s *server) isLost(peer *peers.Peer) bool {
+	return peer.IsSilentFor(time.Duration(s.endpoint.Config().RepairDelay))
 }
 
 // listCandidates returns, in rendezvous order, the volumes that may hold id.
@@ -142,7 +145,7 @@ func (s *server) rebalanceCopy(ctx context.Context, info store.Info, isHeld map[
 			continue
 		}
 		if peer.IsDown() {
-			return nil // Its return, or the end of repairDelay, starts another pass.
+			return nil // Its return, or the end of repair_delay, starts another pass.
 		}
 		switch err := s.ensureCopy(ctx, peer, info, isHeld); {
 		case err == nil:

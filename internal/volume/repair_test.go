@@ -49,6 +49,20 @@ func TestScrubRepairsTwoCorruptCopiesFromEachOther(t *testing.T) {
 	}
 }
 
+func TestScrubRepairsABlockThatBothCopiesLostFromAnotherSite(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{siteCount: 2, volumeCount: 2})
+	chunk := c.saveChunk(frameSize, mtl)
+	holders := c.listHolders(lon, chunk)
+	for _, name := range holders {
+		flipBit(t, c.GetNode(name).DataDirectory, chunk, 0)
+	}
+	for _, name := range holders {
+		require.NoError(t, c.servers[name].scrubDisk(t.Context()))
+		c.waitForIntactCopy(name, chunk)
+	}
+}
+
 func TestVerifyRepairsTheSecondLocalCopy(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2})

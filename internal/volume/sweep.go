@@ -88,7 +88,7 @@ func (s *server) getSiteFingerprint() uint64 {
 	hash := xxhash.New()
 	fmt.Fprintln(hash, s.network.siteState.Load().GetRevision())
 	for _, peer := range s.network.List(s.node.Site) {
-		fmt.Fprintln(hash, peer.Node, peer.GetStatus().GetIncarnation(), peer.IsDown(), peer.IsSilentFor(repairDelay))
+		fmt.Fprintln(hash, peer.Node, peer.GetStatus().GetIncarnation(), peer.IsDown(), s.isLost(peer))
 	}
 	return hash.Sum64()
 }

@@ -1263,7 +1263,8 @@ type PlacementTask struct {
 	Recursive     bool                   `protobuf:"varint,2,opt,name=recursive,proto3" json:"recursive,omitempty"`
 	Patterns      []string               `protobuf:"bytes,3,rep,name=patterns,proto3" json:"patterns,omitempty"` // If present, the walk enters only directories below which one can match.
 	FailureCount  uint32                 `protobuf:"varint,4,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
-	Verify        bool                   `protobuf:"varint,5,opt,name=verify,proto3" json:"verify,omitempty"` // For an audit: read each copy, the bucket's too.
+	Verify        bool                   `protobuf:"varint,5,opt,name=verify,proto3" json:"verify,omitempty"`                              // For an audit: read each copy, the bucket's too.
+	CheckBucket   bool                   `protobuf:"varint,6,opt,name=check_bucket,json=checkBucket,proto3" json:"check_bucket,omitempty"` // For an audit: also confirm the bucket's objects, at one request each.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1329,6 +1330,13 @@ func (x *PlacementTask) GetFailureCount() uint32 {
 func (x *PlacementTask) GetVerify() bool {
 	if x != nil {
 		return x.Verify
+	}
+	return false
+}
+
+func (x *PlacementTask) GetCheckBucket() bool {
+	if x != nil {
+		return x.CheckBucket
 	}
 	return false
 }
@@ -1761,13 +1769,14 @@ const file_placement_proto_rawDesc = "" +
 	" \x01(\tR\x10residencyBlocker\"<\n" +
 	"\vPrefetchPin\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x19\n" +
-	"\bend_time\x18\x02 \x01(\x03R\aendTime\"\xb5\x01\n" +
+	"\bend_time\x18\x02 \x01(\x03R\aendTime\"\xd8\x01\n" +
 	"\rPlacementTask\x12-\n" +
 	"\x05stack\x18\x01 \x03(\v2\x17.shotfs.v1.WalkPositionR\x05stack\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x1a\n" +
 	"\bpatterns\x18\x03 \x03(\tR\bpatterns\x12#\n" +
 	"\rfailure_count\x18\x04 \x01(\rR\ffailureCount\x12\x16\n" +
-	"\x06verify\x18\x05 \x01(\bR\x06verify\"\x81\x01\n" +
+	"\x06verify\x18\x05 \x01(\bR\x06verify\x12!\n" +
+	"\fcheck_bucket\x18\x06 \x01(\bR\vcheckBucket\"\x81\x01\n" +
 	"\fWalkPosition\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1d\n" +
 	"\n" +

@@ -3,10 +3,7 @@ package filesystem_test
 import (
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
-	"regexp"
 	"runtime"
 	"testing"
 
@@ -34,15 +31,12 @@ func waitUntilKernelCaches(t *testing.T, path string) {
 	})
 }
 
-func readDelegatedLookupCount(t *testing.T, w workspace) string {
+func readDelegatedLookupCount(t *testing.T, w workspace) float64 {
 	processes, err := w.cluster.FindProcesses(holderName)
 	require.NoError(t, err)
-	response, err := http.Get("http://" + processes[0].MetricsAddress + "/metrics")
+	count, err := processes[0].ReadMetric(t.Context(), "shotfs_client_delegated_lookups_total")
 	require.NoError(t, err)
-	defer response.Body.Close()
-	metrics, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	return string(regexp.MustCompile(`\nshotfs_client_delegated_lookups_total .*`).Find(metrics))
+	return count
 }
 
 // waitUntilDelegated returns once w.b, which must be otherwise idle, looks up name without a barrier.

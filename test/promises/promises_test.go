@@ -28,11 +28,12 @@ const (
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	harness.RequireFUSE(t)
 	output := harness.RunProgram(t, harness.BuildBinary(t), "bench", "faults", "--json", "--output", harness.CreateClusterDirectory(t),
-		"--faults", strconv.Itoa(faultCount), "--kinds", siteFaultKinds+","+nodeFaultKinds, "--load", "0.3")
+		"--faults", strconv.Itoa(faultCount), "--kinds", siteFaultKinds+","+nodeFaultKinds, "--load", "0.3", "--mounts", "4")
 	var report history.Report
 	require.NoError(t, json.Unmarshal([]byte(output), &report))
 	require.Equal(t, faultCount, report.FaultCount)
 	require.Len(t, report.AuditedSites, 3)
+	require.Positive(t, report.PeerBytes)
 	for _, promise := range []history.Promise{history.PromiseDurable, history.PromiseMonotonic, history.PromiseTimely, history.PromiseCausal} {
 		require.Positive(t, report.BoundReadCounts[promise], promise)
 	}

@@ -100,6 +100,9 @@ func (i *injection) selectProcess(isCandidate func(devcluster.Process) bool) {
 	candidates := i.listProcesses(isCandidate)
 	selected := candidates[i.choice%len(candidates)]
 	i.record.Target, i.processes = selected.Name, []devcluster.Process{selected}
+	if selected.Role == config.RoleMeta {
+		i.record.ElectingSite = i.site
+	}
 }
 
 // applyToTarget turns a method of devcluster.Cluster into a step.

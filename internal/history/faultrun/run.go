@@ -84,8 +84,10 @@ func Run(ctx context.Context, options Options) (*history.Report, error) {
 	r := &run{options: options, cluster: cluster, startTime: time.Now(), sites: slices.Clone(options.Cluster.Topology.Sites)}
 	// An interrupted fault may have left a mount paused, on which its client would wait.
 	err = errors.Join(r.injectFaults(ctx), cluster.Resume(context.WithoutCancel(ctx), devcluster.AllProcesses), r.clients.stopClients(r.sites...))
+	var peerBytes int64
 	if err == nil {
-		err = errors.Join(r.auditSites(ctx), r.retryCommand(ctx, "fsck"))
+		peerBytes, err = r.sumPeerBytes(ctx)
+		err = errors.Join(err, r.auditSites(ctx), r.retryCommand(ctx, "fsck"))
 	}
 	err = errors.Join(err, cluster.Down(ctx), cluster.FindCrashes())
 	if ctx.Err() != nil {
@@ -95,7 +97,24 @@ func Run(ctx context.Context, options Options) (*history.Report, error) {
 	if readErr != nil {
 		return nil, errors.Join(err, readErr)
 	}
-	return history.Check(histories, r.faults, 0), err
+	report := history.Check(histories, r.faults, 0)
+	report.PeerBytes = peerBytes
+	return report, err
+}
+
+func (r *run) sumPeerBytes(ctx context.Context) (sum int64, err error) {
+	for _, mount := range r.listRunningProcesses(config.RoleMount) {
+		byteCount, readErr := mount.ReadMetric(ctx, `shotfs_fanout_bytes_total{direction="received"}`)
+		sum, err = sum+int64(byteCount), errors.Join(err, readErr)
+	}
+	return sum, err
+}
+
+// listRunningProcesses omits retired sites.
+func (r *run) listRunningProcesses(role config.Role) []devcluster.Process {
+	return r.listProcesses(func(process devcluster.Process) bool {
+		return process.Role == role && slices.Contains(r.sites, process.Site)
+	})
 }
 
 func (r *run) getHistoryDirectory() string { return filepath.Join(r.cluster.Directory(), "history") }
@@ -179,9 +198,7 @@ func (r *run) retryCommand(ctx context.Context, arguments ...string) error {
 func (r *run) auditSites(ctx context.Context) error {
 	for _, role := range []config.Role{config.RoleMount, config.RoleVolume} {
 		var restarts errgroup.Group
-		for _, process := range r.listProcesses(func(process devcluster.Process) bool {
-			return process.Role == role && slices.Contains(r.sites, process.Site)
-		}) {
+		for _, process := range r.listRunningProcesses(role) {
 			restarts.Go(func() error {
 				return errors.Join(r.cluster.Stop(ctx, process.Name), os.RemoveAll(getCacheDirectory(process)), r.cluster.Start(ctx, process.Name))
 			})

@@ -14,7 +14,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/mountcontrol"
 )
 
-const maxConcurrentAuditReads = 64
+const maxConcurrentAuditReads = 256
 
 // Audit syncs the run's directory and then records a read of everything
 // in it. Every client must have stopped, and every fault must have ended.

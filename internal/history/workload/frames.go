@@ -9,6 +9,7 @@ import (
 	"path"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -29,7 +30,12 @@ const (
 	// sizeVariation lets the size that stat returns identify a version.
 	sizeVariation = 32 << 10
 
+	// burstSize exceeds the inline budget at the peak rate, so most frames of a burst are chunks.
+	burstSize           = 8 << 10
+	maxBurstConcurrency = 256
+
 	maxHoldDuration = 20 * time.Second
+	hotPeriod       = time.Second
 	// temporaryPeriod is the interval between a host's files that it later unlinks.
 	temporaryPeriod = 4 * time.Second
 )
@@ -45,7 +51,7 @@ func chooseFrameSize() int {
 }
 
 func writeFile(c call) error {
-	return os.WriteFile(c.getPath(), content{Version: c.Version, Size: c.Size}.encode(), 0o644)
+	return c.saveContent(c.getPath(), os.O_TRUNC, content{Version: c.Version, Size: c.Size})
 }
 
 func readFile(c call) error {
@@ -121,6 +127,13 @@ func (c *client) readFrame() {
 	})
 }
 
+// readHotFrame reads the frame that the clients of all groups read now. At a site
+// with more than three mounts, the later ones get it from the earlier ones.
+func (c *client) readHotFrame() {
+	period, _ := c.getPeriod(hotPeriod)
+	c.recordRead(newOperation(history.KindRead, period%c.options.ClientCount, framesDirectory, period/c.options.ClientCount%frameCount))
+}
+
 // publishManifest reads frames of any site and publishes their versions by rename.
 func (c *client) publishManifest() {
 	manifest := content{Size: inlineSize, References: map[string]history.Version{}}
@@ -176,7 +189,9 @@ func (c *client) holdDescriptor(ctx context.Context, read history.Operation, ide
 	}
 	reread := history.Operation{Kind: history.KindReread, Host: read.Host, Path: read.Path, Previous: read.Version, Size: read.Size}
 	c.recordOperation(reread, func(c call) error {
+		c.LaterCalls = append(c.LaterCalls, history.Call{Start: history.GetTime(), IsSleep: true})
 		_ = core.Sleep(ctx, rand.N(maxHoldDuration))
+		c.beginCall()
 		if err := unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
 			return err
 		}
@@ -213,15 +228,30 @@ func (c *client) saveAndUnlink(ctx context.Context) {
 		if err := unix.Unlink(c.getPath()); err != nil {
 			return err
 		}
+		c.beginCall()
 		return syncParent(c.getPath())
 	})
 }
 
 // saveNewFrame saves a file that is never overwritten, so that the audit shows
 // whether it survived all later faults.
-func (c *client) saveNewFrame() {
+func (c *client) saveNewFrame(size int) {
 	save := newOperation(history.KindSave, c.index, framesDirectory, "")
-	save.Version, save.Size = c.newVersion(), oneChunkSize
+	save.Version, save.Size = c.newVersion(), size
 	save.Path += fmt.Sprintf("permanent-%d", save.Version.Time)
 	c.recordOperation(save, writeFile)
+}
+
+// runBurst starts the saves of new frames on schedule, also while earlier ones are stalled.
+func (c *client) runBurst(ctx context.Context) {
+	var saves errgroup.Group
+	saves.SetLimit(maxBurstConcurrency)
+	interval := time.Minute / time.Duration(c.options.BurstRate)
+	for startTime := c.options.StartTime; core.Sleep(ctx, time.Until(startTime)) == nil && ctx.Err() == nil; startTime = startTime.Add(interval) {
+		saves.Go(func() error {
+			c.saveNewFrame(burstSize)
+			return nil
+		})
+	}
+	_ = saves.Wait() // The saves record their errors.
 }

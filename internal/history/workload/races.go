@@ -2,7 +2,6 @@ package workload
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -83,26 +82,24 @@ func createToken(c call, isDirectory bool) error {
 			return err
 		}
 		filePath = filepath.Join(temporaryPath, tokenFileName)
+		c.beginCall()
 	}
-	if err := os.WriteFile(filePath, content{Version: c.Version, Size: oneChunkSize}.encode(), 0o644); err != nil {
+	if err := c.saveContent(filePath, os.O_TRUNC, content{Version: c.Version, Size: oneChunkSize}); err != nil {
 		return err
 	}
+	c.beginCall()
 	return unix.Rename(temporaryPath, c.getPath())
 }
 
 func createExclusively(c call) error {
-	file, err := os.OpenFile(c.getPath(), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	if err != nil {
-		return convertToRefusal(err, unix.EEXIST)
-	}
-	_, err = file.Write(content{Version: c.Version, Size: c.Size}.encode())
-	return errors.Join(err, file.Close())
+	return c.saveContent(c.getPath(), os.O_EXCL, content{Version: c.Version, Size: c.Size})
 }
 
 func createDirectory(c call) error {
 	if err := os.Mkdir(c.getPath(), 0o755); err != nil {
 		return convertToRefusal(err, unix.EEXIST)
 	}
+	c.beginCall()
 	return syncParent(c.getPath())
 }
 
@@ -111,7 +108,7 @@ func (c *client) stageAndRename(directory string, staged content, rename history
 	staged.Version = c.newVersion()
 	stage := newOperation(history.KindStage, c.index, directory, fmt.Sprintf("staged-%d", staged.Version.Time))
 	stage.Version, rename.Version, rename.Source = staged.Version, staged.Version, stage.Path
-	result := c.recordOperation(stage, func(c call) error { return os.WriteFile(c.getPath(), staged.encode(), 0o644) })
+	result := c.recordOperation(stage, func(c call) error { return c.saveContent(c.getPath(), os.O_TRUNC, staged) })
 	if result.Outcome == history.OutcomeOK {
 		c.recordRename(rename, flags)
 	}

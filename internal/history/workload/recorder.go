@@ -3,6 +3,7 @@ package workload
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync"
 
@@ -34,6 +35,37 @@ type call struct {
 func (c call) getPath() string { return filepath.Join(c.root, c.Path) }
 
 func (c call) getSourcePath() string { return filepath.Join(c.root, c.Source) }
+
+// beginCall marks the start of the operation's next system call, which has a time bound of its own.
+func (c call) beginCall() {
+	c.LaterCalls = append(c.LaterCalls, history.Call{Start: history.GetTime()})
+}
+
+// beginSave is beginCall for a write or a close.
+func (c call) beginSave() {
+	c.LaterCalls = append(c.LaterCalls, history.Call{Start: history.GetTime(), Saves: true})
+}
+
+// editFile opens or creates path, calls edit and closes the file.
+func (c call) editFile(path string, flags int, edit func(*os.File) error) error {
+	file, err := os.OpenFile(path, flags|os.O_CREATE, 0o644)
+	if err != nil && flags&os.O_EXCL != 0 {
+		return convertToRefusal(err, unix.EEXIST)
+	} else if err != nil {
+		return err
+	}
+	err = edit(file)
+	c.beginSave()
+	return errors.Join(err, file.Close())
+}
+
+func (c call) saveContent(path string, flags int, saved content) error {
+	return c.editFile(path, flags|os.O_WRONLY, func(file *os.File) error {
+		c.beginSave()
+		_, err := file.Write(saved.encode())
+		return err
+	})
+}
 
 func (r *recorder) newVersion() history.Version {
 	r.versionMutex.Lock()

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -23,6 +22,7 @@ const (
 func (c *client) appendEntry() {
 	period, host := c.getPeriod(sharedPeriod)
 	c.recordSharedWrite(newOperation(history.KindAppend, host, logsDirectory, period), os.O_WRONLY|os.O_APPEND, func(c call, file *os.File) error {
+		c.beginSave()
 		_, err := file.Write(content{Version: c.Version, Size: entrySize}.encode())
 		return err
 	})
@@ -32,9 +32,11 @@ func (c *client) appendEntry() {
 func (c *client) updateCounter() {
 	_, host := c.getPeriod(sharedPeriod)
 	c.recordSharedWrite(newOperation(history.KindUpdate, host, sharedDirectory, counterName), os.O_RDWR, func(c call, file *os.File) error {
+		c.beginCall()
 		if err := lockFile(file, c.Host%2 == 0); err != nil {
 			return convertToRefusal(os.NewSyscallError("lock", err), unix.EAGAIN)
 		}
+		c.beginCall()
 		data, err := io.ReadAll(file)
 		if err == nil && len(data) > 0 {
 			var previous content
@@ -42,6 +44,7 @@ func (c *client) updateCounter() {
 			c.Previous = previous.Version
 		}
 		if err == nil {
+			c.beginSave()
 			_, err = file.WriteAt(content{Version: c.Version, Size: entrySize}.encode(), 0)
 		}
 		return err
@@ -62,11 +65,7 @@ func (c *client) recordSharedWrite(operation history.Operation, flags int, write
 	c.pathLocks.tryRun(operation.Path, func() {
 		operation.Version = c.newVersion()
 		c.recordOperation(operation, func(c call) error {
-			file, err := os.OpenFile(c.getPath(), flags|os.O_CREATE, 0o644)
-			if err != nil {
-				return err
-			}
-			return errors.Join(write(c, file), file.Close())
+			return c.editFile(c.getPath(), flags, func(file *os.File) error { return write(c, file) })
 		})
 	})
 }

@@ -47,6 +47,7 @@ type Options struct {
 	Index, ClientCount int
 	StartTime          time.Time // The same for all clients. It also names the run's directory.
 	Load               float64   // Scales the rate of every activity.
+	BurstRate          int       // Further new frames a minute.
 	OutputDirectory    string
 }
 
@@ -110,9 +111,10 @@ func (c *client) listActivities(ctx context.Context) []activity {
 	return []activity{
 		{300 * time.Millisecond, c.saveFrame},
 		{time.Second, c.saveSharedFrame},
-		{2 * time.Second, c.saveNewFrame},
+		{2 * time.Second, func() { c.saveNewFrame(oneChunkSize) }},
 		{500 * time.Millisecond, c.publishManifest},
 		{50 * time.Millisecond, c.readFrame},
+		{200 * time.Millisecond, c.readHotFrame},
 		{100 * time.Millisecond, c.readSharedFile},
 		{100 * time.Millisecond, c.followManifest},
 		{time.Second, func() { c.holdWarmDescriptor(ctx) }},
@@ -149,6 +151,9 @@ func Record(ctx context.Context, options Options) error {
 				delay = time.Duration(rand.ExpFloat64() * float64(activity.interval) / options.Load)
 			}
 		})
+	}
+	if options.BurstRate > 0 {
+		running.Go(func() { c.runBurst(ctx) })
 	}
 	<-ctx.Done()
 	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), history.OperationTimeout)

@@ -113,7 +113,9 @@ func (e *Engine) receiveRequest(envelope *pb.Envelope) {
 	if request.GetDestinationIncarnation() != e.Incarnation || expiry <= e.uptime || expiry > e.uptime+2*core.RemoteTimeout {
 		return
 	}
-	e.peers[source].contactTime = e.uptime // The source must have heard this incarnation.
+	// After an outage, a request can precede the first heartbeat. It counts only briefly,
+	// because a source that no longer hears this site also sends requests.
+	e.peers[source].contactTime = max(e.peers[source].contactTime, e.uptime+linkTimeout-core.OutageTimeout)
 	key := requestKey{source, envelope.GetIncarnation(), request.GetId()}
 	if served, isDuplicate := e.servedRequests[key]; isDuplicate {
 		if served.response != nil {

@@ -19,8 +19,6 @@ const (
 	heartbeatInterval = 100 * time.Millisecond
 	// linkTimeout is the silence after which traffic avoids a link.
 	linkTimeout = 700 * time.Millisecond
-	// outageTimeout is the silence after which a site is unreachable. It outlasts an election.
-	outageTimeout = 5 * time.Second
 	// retryInterval separates the attempts of a background task.
 	retryInterval = 200 * time.Millisecond
 )
@@ -55,7 +53,10 @@ type Options struct {
 	Incarnation uint64 // Random and nonzero: a restored site repeats terms.
 	// RecordRetention is how long a stable record remains, for watchers that resume from a cursor.
 	RecordRetention time.Duration
-	Logger          *slog.Logger
+	// PreviousPeers is a recent GetPeerStatus of the previous leader, if known. Without it,
+	// each election would delay the errors of an outage by core.OutageTimeout.
+	PreviousPeers []*pb.PeerStatus
+	Logger        *slog.Logger
 }
 
 // Engine is one site's side of the protocol. Its methods must not be called
@@ -104,6 +105,7 @@ func NewEngine(options Options) (*Engine, error) {
 	if err := e.loadState(); err != nil {
 		return nil, err
 	}
+	e.inheritSilence()
 	e.recovery.importsPaused = e.state.recovering
 	e.startLoop("return borrowed objects", (*task).returnBorrowedObjects)
 	e.startLoop("advance stability", new(stabilityTracker).advanceStability)

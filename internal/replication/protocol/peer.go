@@ -7,9 +7,13 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// minUnansweredCount heartbeats must go unanswered before a site is unreachable. A stalled
-// leader sends none, so it does not mistake its own stall for an outage of every peer.
-const minUnansweredCount = 40
+const (
+	// maxSilencePerHeartbeat limits a peer's silence by the number of unanswered heartbeats. A
+	// stalled leader sends none, so it does not mistake its own stall for an outage of every peer.
+	maxSilencePerHeartbeat = heartbeatInterval * 3 / 2
+	// firstContactTimeout is how long a new leader waits for a site that its predecessor could not reach.
+	firstContactTimeout = 1500 * time.Millisecond
+)
 
 // peer is what this leader knows of another site. Times are uptimes of this engine.
 type peer struct {
@@ -19,7 +23,7 @@ type peer struct {
 	applied       core.Vector   // The positions of heartbeat's heads.
 	directUntil   time.Duration // The link from the peer counts as working until then.
 	// contactTime is the arrival of the last heartbeat which showed that the peer hears
-	// this site. Its zero value gives every site the benefit of one core.OutageTimeout.
+	// this site. It is zero or negative until then.
 	contactTime     time.Duration
 	unansweredCount int // Heartbeats sent since the last such one arrived.
 	roundTrip       time.Duration
@@ -31,8 +35,20 @@ type peer struct {
 
 // isReachable reports whether messages recently passed both ways, over any route.
 func (e *Engine) isReachable(site core.SiteID) bool {
+	return (e.getSilence(site) < core.OutageTimeout || e.uptime < firstContactTimeout) && !e.state.fenced.contains(site)
+}
+
+func (e *Engine) getSilence(site core.SiteID) time.Duration {
 	p := &e.peers[site]
-	return (e.uptime-p.contactTime < core.OutageTimeout || p.unansweredCount < minUnansweredCount) && !e.state.fenced.contains(site)
+	return min(e.uptime-p.contactTime, time.Duration(p.unansweredCount)*maxSilencePerHeartbeat)
+}
+
+func (e *Engine) inheritSilence() {
+	for _, previous := range e.PreviousPeers {
+		if site, silence := previous.GetSite(), time.Duration(previous.GetSilenceNanoseconds()); int(site) < len(e.peers) {
+			e.peers[site].contactTime, e.peers[site].unansweredCount = -silence, int(silence/heartbeatInterval)
+		}
+	}
 }
 
 // hasHeartbeatWithin reports whether a heartbeat of site arrived during the last duration.
@@ -67,6 +83,7 @@ func (e *Engine) GetPeerStatus() []*pb.PeerStatus {
 			Reachable:            p.contactTime > 0 && e.isReachable(site),
 			RelaySite:            uint32(p.relay),
 			RoundTripNanoseconds: int64(p.roundTrip),
+			SilenceNanoseconds:   int64(e.getSilence(site)),
 			LagRecords:           position - min(position, p.applied.Get(e.Site)),
 		}
 		for stream, peerPosition := range p.applied {

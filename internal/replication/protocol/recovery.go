@@ -125,7 +125,7 @@ func (t *task) recoverSite() error {
 		}
 	}
 	// The backup may predate a fence, so import nothing until every peer has announced its fences.
-	if err := t.waitAtMost(outageTimeout, t.hearsAllPeers); err != nil {
+	if err := t.waitAtMost(core.OutageTimeout, t.hearsAllPeers); err != nil {
 		return err
 	}
 	if !t.hearsAllPeers() {

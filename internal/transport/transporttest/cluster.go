@@ -49,6 +49,8 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		CertificateDirectory: filepath.Join(cluster.directory, config.DefaultCertificateDirectory),
 		Administrator:        config.AdminName,
 		SaveTimeout:          config.DefaultSaveTimeout,
+		RepairDelay:          config.DefaultRepairDelay,
+		AuditInterval:        config.DefaultAuditInterval,
 		Bandwidth:            config.DefaultBandwidth,
 	}
 	if len(options.Sites) == 0 {

@@ -1,0 +1,33 @@
+package replication
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const leaderPollInterval = 500 * time.Millisecond
+
+// pollLeader keeps the leader's view of the other sites, for the case that this voter succeeds it.
+func (r *Replicator) pollLeader(ctx context.Context) {
+	connection, err := r.getLeaderConnection()
+	if err != nil || !r.options.Group.GetStatus().Voter {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, leaderPollInterval)
+	defer cancel()
+	if status, err := pb.NewMetaClient(connection).GetStatus(ctx, &pb.MetaStatusRequest{}); err == nil && len(status.GetPeers()) > 0 {
+		r.leaderStatus.Store(status)
+	}
+}
+
+func (r *Replicator) getLeaderConnection() (*grpc.ClientConn, error) {
+	leader, err := r.options.Endpoint.Config().FindNode(r.options.Group.GetLeader())
+	if err != nil {
+		return nil, err
+	}
+	return r.options.Endpoint.GetConnection(leader)
+}
