@@ -18,7 +18,7 @@ const (
 	maxGroupSize         = 32 << 20
 )
 
-// A group below smallGroupSize costs mostly its two syncs, so such groups start at least
+// A group below smallGroupSize costs mostly its sync, so such groups start at least
 // smallGroupInterval apart. A save spends far longer waiting for its off-site copy.
 const (
 	smallGroupSize     = 1 << 20
@@ -59,12 +59,12 @@ func (s *Store) runCommitter() {
 	for first := range s.requests {
 		startTime := time.Now()
 		s.groupStart.Store(&startTime)
-		g := &group{store: s, batch: s.index.NewIndexedBatch(), state: *s.state.Load(), recordCountChanges: map[uint64]int64{}}
+		g := s.newGroup()
 		err := g.addRequest(first)
 		for err == nil && len(s.requests) > 0 && len(g.requests) < maxGroupRequestCount && g.size < maxGroupSize {
 			err = g.addRequest(<-s.requests)
 		}
-		err = g.finishCommit(err)
+		err = errors.Join(g.finishCommit(err), g.batch.Close())
 		s.groupStart.Store(nil)
 		isConcurrent := len(g.requests) > 1 || len(s.requests) > 0 // A serial caller gains nothing by waiting.
 		for _, r := range g.requests {
@@ -77,7 +77,7 @@ func (s *Store) runCommitter() {
 	}
 }
 
-// group is the requests that share one segment sync and one index sync.
+// group is the requests that share one segment sync and one index batch.
 type group struct {
 	store    *Store
 	batch    *pebble.Batch
@@ -87,6 +87,12 @@ type group struct {
 	requests []*request
 
 	recordCountChanges map[uint64]int64 // By segment.
+	// needsIndexSync is set by the changes that replayRecords cannot repeat.
+	needsIndexSync bool
+}
+
+func (s *Store) newGroup() *group {
+	return &group{store: s, batch: s.index.NewIndexedBatch(), state: *s.state.Load(), recordCountChanges: map[uint64]int64{}}
 }
 
 // addRequest stages r. An error that concerns only r goes to r.err; a returned one fails the group.
@@ -128,11 +134,18 @@ func (g *group) addCopy(r *request, content Copy) error {
 		return err
 	}
 	position, err := g.segment.appendRecord(content)
-	entry := indexEntry{Info: content.Info, Extent: extent{g.state.ActiveSegment, position, content.getRecordSize()}}
-	g.state.ActiveSize = roundUpToBlock(position + entry.Extent.Size)
+	return errors.Join(err, g.addEntry(content.Info, position))
+}
+
+// addEntry indexes the record at position, the last in the active segment.
+func (g *group) addEntry(info Info, position int64) error {
+	entry := indexEntry{Info: info, Extent: extent{g.state.ActiveSegment, position, info.getRecordSize()}}
+	activeSize := roundUpToBlock(position + entry.Extent.Size)
+	g.needsIndexSync = g.needsIndexSync || activeSize/maxReplaySize != g.state.ActiveSize/maxReplaySize
+	g.state.ActiveSize = activeSize
 	g.size += entry.Extent.Size
 	g.countRecord(entry.Extent, 1)
-	return errors.Join(err, g.batch.Set(encodeKey(prefixChunk, content.ID[:]), encodeFixed(nil, entry), nil))
+	return g.batch.Set(encodeKey(prefixChunk, info.ID[:]), encodeFixed(nil, entry), nil)
 }
 
 // openSegment opens the active segment, after replacing it if it is full.
@@ -165,7 +178,7 @@ func (g *group) removeEntry(r *request, entry indexEntry) error {
 }
 
 func (g *group) freeExtent(r *request, freed extent) error {
-	r.freedExtents = append(r.freedExtents, freed)
+	r.freedExtents, g.needsIndexSync = append(r.freedExtents, freed), true
 	return g.batch.Set(encodeKey(prefixFree, freed), nil, nil)
 }
 
@@ -195,7 +208,6 @@ func (g *group) stageRecordCounts() error {
 
 // finishCommit makes the group durable, or rolls it back if stagingErr is set or the segment cannot be synced.
 func (g *group) finishCommit(stagingErr error) error {
-	defer g.batch.Close()
 	if g.segment != nil {
 		stagingErr = errors.Join(stagingErr, g.segment.syncAndClose())
 	}
@@ -211,7 +223,7 @@ func (g *group) finishCommit(stagingErr error) error {
 	if err := g.batch.Set([]byte{prefixState}, encodeFixed(nil, g.state), nil); err != nil {
 		return err
 	}
-	if err := g.batch.Commit(pebble.Sync); err != nil {
+	if err := g.batch.Commit(&pebble.WriteOptions{Sync: g.needsIndexSync}); err != nil {
 		return err
 	}
 	g.store.state.Store(new(g.state))

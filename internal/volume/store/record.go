@@ -3,6 +3,7 @@ package store
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"io"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -64,6 +65,12 @@ type Usage struct {
 type recordHeader struct {
 	Magic [8]byte
 	Info  Info
+	// InfoChecksum keeps replayRecords from indexing a copy under a corrupt ID or stamp.
+	InfoChecksum uint32
+}
+
+func newRecordHeader(info Info) recordHeader {
+	return recordHeader{recordMagic, info, crc32.ChecksumIEEE(encodeFixed(nil, info))}
 }
 
 // recordAlignment is the block size of the underlying file system. A record either starts

@@ -39,7 +39,7 @@ func (w *segmentWriter) appendRecord(content Copy) (position int64, err error) {
 		err = w.flushBuffer()
 	}
 	position = w.position + int64(len(w.buffer))
-	w.buffer = encodeFixed(w.buffer, recordHeader{Magic: recordMagic, Info: content.Info})
+	w.buffer = encodeFixed(w.buffer, newRecordHeader(content.Info))
 	w.buffer = append(append(w.buffer, content.Table...), content.Data...)
 	if recordSize >= recordAlignment {
 		w.padBlock()

@@ -47,8 +47,8 @@ type indexEntry struct {
 	Extent extent
 }
 
-// storeState is updated by every commit. Bytes of ActiveSegment from ActiveSize
-// on, and later segments, are uncommitted.
+// storeState is updated by every commit. After replayRecords, bytes of ActiveSegment
+// from ActiveSize on, and later segments, are uncommitted.
 type storeState struct {
 	ActiveSegment uint64
 	ActiveSize    int64
@@ -59,7 +59,8 @@ type storeState struct {
 // punches a hole, so live records are never moved. It is safe for concurrent use.
 //
 // Ordering: a record is synced before the index names it, and the index stops
-// naming it, durably, before it is erased. A committed extent is never reused.
+// naming it, durably, before it is erased. A committed extent is never reused. A new
+// record is acknowledged before its index entry is durable, because replayRecords finds it.
 type Store struct {
 	fileSystem  vfs.FS
 	directory   string
@@ -135,6 +136,9 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	s.state.Store(&state)
+	if err := s.replayRecords(); err != nil {
+		return err
+	}
 	return errors.Join(pebbleio.SyncDirectory(s.fileSystem, s.fileSystem.PathDir(s.directory)), s.eraseUncommitted(), s.resumeErasure())
 }
 

@@ -85,7 +85,7 @@ func TestPowerLoss(t *testing.T) {
 		}
 		return nil
 	})), memoryDirectory)
-	s.segmentSize = 3 * recordAlignment
+	s.segmentSize = 5 * recordAlignment
 	applyChange := func(c Copy, isPut bool) {
 		mutex.Lock()
 		if isStored[c.ID] != isPut {
@@ -102,7 +102,7 @@ func TestPowerLoss(t *testing.T) {
 		isStored[c.ID] = isPut
 	}
 	var copies []Copy
-	for index := range 8 {
+	for index := range 12 {
 		copies = append(copies, newTestCopy(5000))
 		applyChange(copies[index], true)
 		applyChange(copies[index/2], index%2 == 0)
@@ -125,6 +125,25 @@ func TestPowerLoss(t *testing.T) {
 		}
 		require.EqualValues(t, storedCount, recovered.GetUsage().ChunkCount)
 	}
+}
+
+func TestAcknowledgedRecordsAreReplayedAfterPowerLoss(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	s := openStore(t, memory, memoryDirectory)
+	var copies []Copy
+	// The first group leaves less padding than a header, and the second none.
+	blockCapacity := recordAlignment - recordHeaderSize - core.GetChecksumTableSize(1)
+	for _, lengths := range [][]int{{blockCapacity - 1}, {blockCapacity}, {100, 200, 3900, 100_000, 1}, {1}} {
+		for _, length := range lengths {
+			copies = append(copies, newTestCopy(length))
+		}
+		require.NoError(t, s.Put(copies[len(copies)-len(lengths):]...))
+	}
+	recovered := openStore(t, memory.CrashClone(vfs.CrashCloneCfg{}), memoryDirectory)
+	for _, c := range copies {
+		requireContent(t, recovered, c)
+	}
+	require.Equal(t, s.state.Load(), recovered.state.Load())
 }
 
 func TestFailedWriteStoresNothingAndCanBeRetried(t *testing.T) {
