@@ -99,7 +99,7 @@ func (t *transaction) installState(command *pb.InstallCommand) error {
 	t.writeLocalState()
 	t.result.ControlChanged, t.result.StateReplaced = true, true
 	if t.err == nil {
-		t.recordError(t.machine.Reset(t.batch))
+		t.recordError(t.machine.loadState(t.reader))
 	}
 	return nil
 }

@@ -64,6 +64,7 @@ type Machine struct {
 	headHashes map[core.SiteID][]byte
 
 	encodeBuffer []byte
+	writes       writeBuffer
 }
 
 // NewMachine returns the Machine of site for an empty store. For any other, call Reset first.
@@ -75,14 +76,16 @@ func NewMachine(site core.SiteID) *Machine {
 
 // Reset discards cached state. Call it at start and whenever the store has changed
 // other than by the batches given to Apply. It refuses a newer storage format.
-func (m *Machine) Reset(reader pebble.Reader) error {
+func (m *Machine) Reset(reader pebble.Reader) error { return m.loadState(reader) }
+
+func (m *Machine) loadState(reader storageReader) error {
 	m.clearCaches(reader)
 	m.view.loadSettings()
 	m.vector = m.view.readVector()
 	return m.view.err
 }
 
-func (m *Machine) clearCaches(reader pebble.Reader) {
+func (m *Machine) clearCaches(reader storageReader) {
 	m.view = View{reader: reader, cache: newInodeCache(), writtenLeases: map[uint64]*pb.StoredLease{}}
 	m.headHashes = map[core.SiteID][]byte{}
 }
@@ -93,8 +96,8 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, command *pb.Command) 
 	if err := checkFormat("a command in the Raft log", command.GetFormat(), storageFormat); err != nil {
 		return nil, err
 	}
-	m.view.reader = batch
-	t := &transaction{View: &m.view, machine: m, batch: batch, now: command.GetTime(), result: &Result{}}
+	m.writes.batch, m.view.reader = batch, &m.writes
+	t := &transaction{View: &m.view, machine: m, now: command.GetTime(), result: &Result{}}
 	t.result.Refusal = t.applyCommand(command)
 	if t.result.Outcome != nil {
 		t.result.Outcome.Index = index
@@ -103,6 +106,7 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, command *pb.Command) 
 	if len(t.result.Records) > 0 {
 		t.writeVector()
 	}
+	t.recordError(m.writes.flushWrites())
 	t.result.Vector = m.vector
 	return finishRead(t.View, t.result, nil)
 }
@@ -111,7 +115,6 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, command *pb.Command) 
 type transaction struct {
 	*View
 	machine *Machine
-	batch   *pebble.Batch
 	now     int64
 	result  *Result
 	// record is the record whose effects are being applied.
@@ -156,13 +159,13 @@ func (t *transaction) encodeMessage(message proto.Message) []byte {
 	return encoded
 }
 
-func (t *transaction) writeBytes(key, value []byte) { t.recordError(t.batch.Set(key, value, nil)) }
+func (t *transaction) writeBytes(key, value []byte) { t.machine.writes.addWrite(key, value, false) }
 
 func (t *transaction) writeMessage(key []byte, message proto.Message) {
 	t.writeBytes(key, t.encodeMessage(message))
 }
 
-func (t *transaction) deleteKey(key []byte) { t.recordError(t.batch.Delete(key, nil)) }
+func (t *transaction) deleteKey(key []byte) { t.machine.writes.addWrite(key, nil, true) }
 
 // setIndexKey adds or removes a key without a value.
 func (t *transaction) setIndexKey(key []byte, present bool) {

@@ -20,7 +20,7 @@ import (
 // The first storage error is sticky: unexported methods then report absent keys,
 // and every exported method returns that error, so it is never taken for KindNotFound.
 type View struct {
-	reader pebble.Reader
+	reader storageReader
 	err    error
 
 	// Loaded on first use.
