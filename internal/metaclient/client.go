@@ -8,6 +8,7 @@ import (
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -53,6 +54,7 @@ type Client struct {
 	rankSeed          maphash.Seed
 	hasReplicaChanged atomic.Bool // idleStream may lead to a node other than replica.
 	siteState         atomic.Pointer[pb.SiteState]
+	barrierTime       atomic.Pointer[time.Time] // When the last barrier was answered.
 
 	// lifetime bounds the barrier streams.
 	lifetime context.Context
