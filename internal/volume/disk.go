@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -31,6 +32,7 @@ type disk struct {
 	store        *store.Store
 	cache        *diskcache.Cache
 	pendingBytes atomic.Int64 // Of the durable copies that are being written.
+	backoff      presyncBackoff
 }
 
 // OpenStore opens the durable copies of a volume. It fails while that volume is running.
@@ -93,6 +95,9 @@ func (d *disk) putCopy(copies ...chunkCopy) error {
 		return core.Errorf(core.KindNoSpace, "volume %s has no space for %d bytes", d.node.Name, byteCount)
 	}
 	d.trimCache()
+	if isSave := len(copies) == 1 && copies[0].Stamp.Lease != 0; isSave {
+		defer d.backoff.observeSave(time.Now())
+	}
 	return d.store.Put(copies...)
 }
 

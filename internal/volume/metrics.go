@@ -45,6 +45,9 @@ var (
 	referredBytes = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shotfs_volume_referred_bytes_total", Help: "Bytes of hot chunks whose readers were referred to a mount.",
 	})
+	slowSaveWrites = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shotfs_volume_slow_save_writes_total", Help: "Saved chunks that waited so long for the disk that pre-sync was slowed.",
+	})
 	cacheWriteErrors = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shotfs_volume_cache_write_errors_total", Help: "Fetched pieces that could not be cached.",
 	})

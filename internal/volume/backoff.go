@@ -1,0 +1,71 @@
+package volume
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+const (
+	// A save's write is slow if it takes slowWriteDuration. The rate of pre-sync halves
+	// for each such period that a save waits, and doubles in each recoveryDuration.
+	slowWriteDuration = 100 * time.Millisecond
+	recoveryDuration  = 3 * time.Second
+	// A backoff starts from maxBackoffRate and ends at minBackoffRate, in bytes per second.
+	maxBackoffRate = 64 << 20
+	minBackoffRate = 1 << 20
+)
+
+// presyncBackoff limits the bytes that pre-sync stores while the disk is too slow for saves.
+// A queue in the device delays every sync behind it, so ordering the volume's own writes is not
+// enough. The zero value has no limit, and is safe for concurrent use. See journal/presync-at-peak.md.
+type presyncBackoff struct {
+	mutex         sync.Mutex
+	rate          float64 // As of reductionTime. Zero before the first slow write.
+	reductionTime time.Time
+	admissionTime time.Time
+	admittedBytes float64 // At admissionTime.
+}
+
+func (b *presyncBackoff) getRateLocked() float64 {
+	if b.rate == 0 {
+		return math.Inf(1)
+	}
+	return b.rate * math.Exp2(time.Since(b.reductionTime).Seconds()/recoveryDuration.Seconds())
+}
+
+// observeSave records the write of a save that has just ended. Overlapping writes count once.
+func (b *presyncBackoff) observeSave(startTime time.Time) {
+	if time.Since(startTime) < slowWriteDuration {
+		return
+	}
+	slowSaveWrites.Inc()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	halvingCount := min(time.Since(startTime), time.Since(b.reductionTime)).Seconds() / slowWriteDuration.Seconds()
+	b.rate = max(min(b.getRateLocked(), maxBackoffRate)/math.Exp2(halvingCount), minBackoffRate)
+	b.reductionTime = time.Now()
+}
+
+// waitForAdmission returns once the current rate has paid for the previous admission.
+func (b *presyncBackoff) waitForAdmission(ctx context.Context, byteCount int) error {
+	for delay := b.tryAdmission(byteCount); delay > 0; delay = b.tryAdmission(byteCount) {
+		if err := core.Sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *presyncBackoff) tryAdmission(byteCount int) (delay time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	delay = time.Duration(b.admittedBytes/b.getRateLocked()*float64(time.Second)) - time.Since(b.admissionTime)
+	if delay <= 0 {
+		b.admissionTime, b.admittedBytes = time.Now(), float64(byteCount)
+	}
+	return delay
+}
