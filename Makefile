@@ -14,7 +14,7 @@ CLUSTER_TEST_COUNT ?= $(shell expr 2 + $(CORE_COUNT) / 5)
 .PHONY: build test test-unit test-cluster lint generate dist clean
 
 build:
-	go build -o bin/shotfs ./cmd/shotfs
+	CGO_ENABLED=0 go build -o bin/shotfs ./cmd/shotfs
 
 # -count=1: the test cache does not track the source of the binary that cluster tests run.
 test: test-unit test-cluster

@@ -67,7 +67,7 @@ func (f *File) foldAttributes(ctx context.Context, change *pb.AttributeChange) (
 }
 
 func (f *File) applyAttributes(change *pb.AttributeChange) error {
-	changed := proto.CloneOf(f.inode)
+	changed := copyAttributes(f.inode)
 	if err := core.ApplyAttributes(changed, change); err != nil {
 		return err
 	}

@@ -17,9 +17,29 @@ const reissueDelay = 10 * time.Millisecond
 
 const pathQueryTimeout = 500 * time.Millisecond
 
+// maxOpenObservationAge is how long what an open saw can stand in for the barrier of a commit.
+const maxOpenObservationAge = 250 * time.Millisecond
+
 // The methods in this file need File.operations, and either File.mutex or a backlog.
 
+// takeOpenObservation returns what a recent open saw, at most once, or nil. If the file or
+// the policy has changed since, the owner refuses the commit, which then observes again.
+func (f *File) takeOpenObservation() *observation {
+	age := time.Since(f.openTime)
+	if f.openTime = (time.Time{}); f.options.Path == "" || age > maxOpenObservationAge || f.isUnlinked || f.content.ReusesChunks() {
+		return nil
+	}
+	objective, err := f.client.evaluatePolicy([]string{f.options.Path}, f.content.Size())
+	if err != nil || objective.SiteDurability {
+		return nil
+	}
+	return &observation{current: f.base, path: f.options.Path, objective: objective}
+}
+
 func (f *File) observeTarget(ctx context.Context) (*observation, error) {
+	if observed := f.takeOpenObservation(); observed != nil {
+		return observed, nil
+	}
 	if f.base == nil {
 		return f.client.observeName(ctx, f.link, f.content.Size(), f.content.ReusesChunks())
 	}

@@ -292,3 +292,17 @@ func TestResultOfAMutationListsNoChunks(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "line", string(readAll(t, file)))
 }
+
+func TestCommitWithoutABarrierRecoversFromAnOutdatedOpen(t *testing.T) {
+	f := newFixture(t)
+	file := f.writer.openFile("frame", OpenOptions{Write: true, Truncate: true, Path: "/frame"})
+	require.NoError(t, file.WriteAt(t.Context(), []byte("last"), 0))
+	f.neighbor.writeFile("frame", []byte("first"))
+	file.openTime = time.Now().Add(time.Hour) // It stays recent on a slow machine.
+	f.writer.interceptNextCommit(func(mutation *pb.Mutation, send func() error) error {
+		assert.Zero(t, mutation.GetCommitFile().GetBaseVersionId())
+		return send()
+	})
+	require.NoError(t, file.Close(t.Context()))
+	f.remote.requireContent("frame", []byte("last"))
+}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/content"
 	"github.com/tallowmere/shotfs/internal/core"
@@ -45,7 +44,9 @@ type File struct {
 	base             *Entry
 	pin              metaclient.Pin
 	contentVersionID uint64
-	tableKey         draftKey
+	// openTime is zero once the file may differ from what the open saw.
+	openTime time.Time
+	tableKey draftKey
 
 	initialAttributes *pb.AttributeChange
 	pendingAttributes *pb.AttributeChange // Nil if there are none.
@@ -62,7 +63,7 @@ type File struct {
 }
 
 func (c *Client) newFile(link Link, options OpenOptions) *File {
-	file := &File{client: c, options: options, link: link, operations: semaphore.NewWeighted(1)}
+	file := &File{client: c, options: options, link: link, openTime: time.Now(), operations: semaphore.NewWeighted(1)}
 	file.store = newChunkStore(c, file.observeTarget)
 	file.store.isUncached = options.Uncached
 	if options.Write {
@@ -148,7 +149,7 @@ func resizeVersion(version *pb.Version, size int64) *pb.Version {
 
 // publishState makes the changes made under the exclusive lock visible to lookups.
 func (f *File) publishState() {
-	entry := &Entry{Link: f.link, Inode: proto.CloneOf(f.inode), DraftID: f.draftID}
+	entry := &Entry{Link: f.link, Inode: copyAttributes(f.inode), DraftID: f.draftID}
 	if f.base != nil {
 		entry.Inode.Version, entry.allowed, entry.index = f.base.Inode.GetVersion(), f.base.allowed, f.base.index
 	}

@@ -3,6 +3,7 @@ package fsclient
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/metaclient"
@@ -229,6 +230,6 @@ func (c *Client) commitRename(ctx context.Context, from, to nameState, options R
 
 func setLinks(lockedFiles []*File, link Link) {
 	for _, file := range lockedFiles {
-		file.link, file.store.observed = link, nil
+		file.link, file.store.observed, file.openTime = link, nil, time.Time{}
 	}
 }

@@ -20,6 +20,9 @@ type OpenOptions struct {
 	Hidden bool
 	// Uncached reads from the volumes, past the client's caches and without read-ahead.
 	Uncached bool
+	// Path, if set, is the file's only path as of a barrier or delegation just before the call.
+	// It spares a barrier to a commit that follows at once.
+	Path string
 }
 
 // Open opens a regular file at the version in entry, or in entry.Committed if

@@ -177,7 +177,10 @@ func (s *save) runUnderLease(ctx context.Context, lease *metaclient.Lease) (*pb.
 // uploaded again if necessary.
 func (s *save) buildVersion(ctx context.Context, lease core.LeaseID) (*pb.Version, error) {
 	s.content.UpdateLocations(s.store.observed.getVersion())
-	stored := s.content.ListStoredChunks()
+	stored := slices.DeleteFunc(s.content.ListStoredChunks(), isInline)
+	if len(stored) == 0 {
+		return s.uploadContent(ctx, lease)
+	}
 	var unprotected map[string]bool
 	var confirmation errgroup.Group
 	confirmation.Go(func() (err error) {
@@ -214,9 +217,6 @@ func (s *save) isProtected(locations core.LocationSet) bool {
 
 // findUnprotectedChunks returns the IDs of the chunks that too few locations confirm.
 func (s *save) findUnprotectedChunks(ctx context.Context, chunks []*pb.Chunk) (map[string]bool, error) {
-	if chunks = slices.DeleteFunc(chunks, isInline); len(chunks) == 0 {
-		return nil, nil
-	}
 	confirmed, err := s.store.client.volumes.Confirm(ctx, chunks)
 	unprotected := map[string]bool{}
 	for index, locations := range confirmed {

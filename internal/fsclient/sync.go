@@ -5,8 +5,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tallowmere/shotfs/internal/content"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -124,7 +122,7 @@ func (f *File) tryDeferChange(change content.Change) (isDeferred bool, err error
 func (f *File) deferAttributes(change *pb.AttributeChange) error {
 	state := *f.state.Load()
 	entry := *state.entry
-	entry.Inode = proto.CloneOf(copyAttributes(entry.Inode))
+	entry.Inode = copyAttributes(entry.Inode)
 	if err := core.ApplyAttributes(entry.Inode, change); err != nil {
 		return err
 	}

@@ -107,36 +107,62 @@ func callWithFailover[Response any](
 	}
 	ctx, cancel := client.withDefaultTimeout(ctx)
 	defer cancel()
-	attempts := make(chan attempt[Response], len(nodes))
-	rotation := &nodeRotation{idle: nodes}
-	startAttempt := func(name string) {
-		if node, ok := rotation.takeNode(name); ok {
-			go func() { attempts <- runAttempt(ctx, client.endpoint, node, call) }()
-		}
+	f := &failover[Response]{client: client, preferred: preferred, call: call, rotation: nodeRotation{idle: nodes}, attempts: make(chan attempt[Response], len(nodes))}
+	node, _ := f.rotation.takeNode(preferred.getName())
+	// The first attempt runs on the caller's goroutine, which saves two handoffs and the growth of a stack.
+	isHedgeDone := make(chan struct{})
+	hedge := time.AfterFunc(hedgeDelay, func() {
+		defer close(isHedgeDone)
+		defer cancel()
+		response, err = f.waitForAnswer(ctx, 0)
+	})
+	f.attempts <- runAttempt(ctx, client.endpoint, node, call)
+	if hedge.Stop() {
+		return f.waitForAnswer(ctx, hedgeDelay)
 	}
-	startAttempt(preferred.getName())
-	timer := time.NewTimer(hedgeDelay)
+	<-isHedgeDone
+	return response, err
+}
+
+// failover is the state of one callWithFailover.
+type failover[Response any] struct {
+	client    *Client
+	preferred *preferredNode
+	call      Call[Response]
+	rotation  nodeRotation
+	attempts  chan attempt[Response]
+}
+
+func (f *failover[Response]) startAttempt(ctx context.Context, name string) {
+	if node, ok := f.rotation.takeNode(name); ok {
+		go func() { f.attempts <- runAttempt(ctx, f.client.endpoint, node, f.call) }()
+	}
+}
+
+// waitForAnswer follows the first attempt, and starts the second after delay at the latest.
+func (f *failover[Response]) waitForAnswer(ctx context.Context, delay time.Duration) (response Response, err error) {
+	timer := time.NewTimer(delay)
 	defer timer.Stop()
 	lastFailure, nextName, retryDelay := "no response", "", minRetryDelay
 	for {
 		select {
 		case <-timer.C:
 			retryCount.Inc()
-			startAttempt(nextName)
+			f.startAttempt(ctx, nextName)
 			timer.Reset(hedgeDelay)
-		case result := <-attempts:
+		case result := <-f.attempts:
 			if !isNodeFailure(result.err) {
-				preferred.name.Store(result.node.Name)
+				f.preferred.name.Store(result.node.Name)
 				return result.response, result.err
 			}
-			lastFailure, nextName = result.err.Error(), rotation.recordFailure(result.node, result.err)
-			if leader := core.EncodeError(result.err).GetLeader(); leader != "" && rotation.findIdle(leader) < 0 {
+			lastFailure, nextName = result.err.Error(), f.rotation.recordFailure(result.node, result.err)
+			if leader := core.EncodeError(result.err).GetLeader(); leader != "" && f.rotation.findIdle(leader) < 0 {
 				retryDelay = maxRetryDelay // The named leader already has the request.
 			}
 			timer.Reset(addJitter(retryDelay))
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 		case <-ctx.Done():
-			return response, core.Errorf(core.GetKind(ctx.Err()), "no meta node of site %d answered (%s): %w", client.site, lastFailure, ctx.Err())
+			return response, core.Errorf(core.GetKind(ctx.Err()), "no meta node of site %d answered (%s): %w", f.client.site, lastFailure, ctx.Err())
 		}
 	}
 }

@@ -167,3 +167,16 @@ func (n *node) getPath() string {
 	}
 	return result
 }
+
+// getVerifiedPathLocked returns the path of name in directory as of the last barrier, or "" if a link may be outdated.
+func (fs *fileSystem) getVerifiedPathLocked(directory *node, name string) string {
+	for ancestor := range directory.walkToRoot() {
+		if ancestor.id == fuse.FUSE_ROOT_ID && ancestor.name == "/" { // Nothing verifies the path of a subtree.
+			return path.Join(directory.getPath(), name)
+		}
+		if fs.needsVerificationLocked(ancestor) {
+			break
+		}
+	}
+	return ""
+}

@@ -221,7 +221,13 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 		}
 		return nil
 	}
-	file, err := fs.client.Open(fs.ctx, entry, fsclient.OpenOptions{Write: handle.isWriter, Truncate: access == accessTruncate})
+	options := fsclient.OpenOptions{Write: handle.isWriter, Truncate: access == accessTruncate}
+	fs.runLocked(func() {
+		if n.awaitsTruncation && entry.Inode.GetLinkCount() == 1 { // This open has just looked it up.
+			options.Path = fs.getVerifiedPathLocked(n.parent, n.name)
+		}
+	})
+	file, err := fs.client.Open(fs.ctx, entry, options)
 	if core.IsNotFound(err) {
 		return errUnsuitableNode
 	}
@@ -282,10 +288,13 @@ func (fs *fileSystem) createFile(input *fuse.CreateIn, name string, out *fuse.Cr
 	if err != nil {
 		return fs.reportEntryError(request, "create", err)
 	}
+	var path string
+	fs.runLocked(func() { path = fs.getVerifiedPathLocked(request.parent, name) })
 	file, err := fs.client.Create(fs.ctx, request.getLink(), attributes, fsclient.OpenOptions{
 		Write:     true,
 		Truncate:  input.Flags&syscall.O_TRUNC != 0,
 		Exclusive: input.Flags&syscall.O_EXCL != 0,
+		Path:      path,
 	})
 	if err != nil {
 		return fs.reportEntryError(request, "create", err)
