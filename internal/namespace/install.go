@@ -3,9 +3,9 @@ package namespace
 import (
 	"bytes"
 	"errors"
+	"io"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"google.golang.org/protobuf/proto"
 
@@ -33,32 +33,32 @@ func isSharedRange(keys *pb.KeyRange) bool {
 	return slices.IsSortedFunc(bounds, bytes.Compare) && !bytes.Equal(keys.GetStart(), keys.GetEnd())
 }
 
-// ExportState returns the first page of keys, for site recipient, without its ExportId. All pages of
-// an installation must come from one snapshot. A page ends with the pair at which its table reaches maxBytes.
-func (v *View) ExportState(keys *pb.KeyRange, maxBytes uint64, recipient core.SiteID, options sstable.WriterOptions) (*pb.StatePage, error) {
+// ExportState writes the table of the first page of keys, for site recipient, and returns the page's end. All pages
+// of an installation must come from one snapshot. A page ends with the pair at which its table reaches maxBytes.
+func (v *View) ExportState(keys *pb.KeyRange, maxBytes uint64, recipient core.SiteID, output io.Writer, options sstable.WriterOptions) (endKey []byte, err error) {
 	if !isSharedRange(keys) {
 		return nil, core.Errorf(core.KindInvalid, "keys %x to %x are not a range of the shared state", keys.GetStart(), keys.GetEnd())
 	}
-	var output objstorage.MemObj
-	var err error
-	writer, isEmpty := sstable.NewWriter(&output, options), true
-	page := &pb.StatePage{Keys: &pb.KeyRange{Start: keys.GetStart(), End: keys.GetEnd()}}
+	var writer *sstable.Writer // A page without pairs has no table.
+	endKey = keys.GetEnd()
 	for key, value := range v.scanRange(keys.GetStart(), keys.GetEnd()) {
 		if table(key[0]) == tableInline && v.isWithheld(getKeyNumber(key, 0), getKeySuffix(key, 1), recipient) {
 			continue
 		}
-		if !isEmpty && writer.Raw().EstimatedSize() >= maxBytes {
-			page.Keys.End = bytes.Clone(key)
+		if writer == nil {
+			writer = pebbleio.NewTableWriter(output, options)
+		} else if writer.Raw().EstimatedSize() >= maxBytes {
+			endKey = bytes.Clone(key)
 			break
 		}
-		if isEmpty, err = false, writer.Set(key, value); err != nil {
+		if err = writer.Set(key, value); err != nil {
 			break
 		}
 	}
-	if err = errors.Join(err, writer.Close()); !isEmpty {
-		page.Table = output.Data()
+	if writer != nil {
+		err = errors.Join(err, writer.Close())
 	}
-	return finishRead(v, page, err)
+	return finishRead(v, endKey, err)
 }
 
 // GetInstallProgress returns what the installation in progress still needs, or nil.

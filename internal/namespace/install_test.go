@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"bytes"
+	"io"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -28,8 +30,9 @@ func (s *testSite) newInstallPage(source *testSite) *pb.InstallCommand {
 		return nil
 	}
 	options := pebble.DefaultOptions().MakeWriterOptions(0, pebbleio.Format.MaxTableFormat())
-	page := mustGet(source.newView().ExportState(ranges[len(ranges)-1], 200, s.id, options))
-	page.ExportId = testExportID
+	keys, table := ranges[len(ranges)-1], &bytes.Buffer{}
+	keys.End = mustGet(source.newView().ExportState(keys, 200, s.id, table, options))
+	page := &pb.StatePage{ExportId: testExportID, Keys: keys, Table: table.Bytes()}
 	return &pb.InstallCommand{Step: &pb.InstallCommand_Page{Page: page}}
 }
 
@@ -82,6 +85,6 @@ func TestInvalidPageIsRefused(t *testing.T) {
 func TestLocalTablesAreNotExported(t *testing.T) {
 	c := newTestCluster(t)
 	keys := &pb.KeyRange{Start: tableInline.makeKey(), End: tableDeletion.makeKey()}
-	_, err := c.lon.newView().ExportState(keys, 200, c.van.id, pebble.DefaultOptions().MakeWriterOptions(0, pebbleio.Format.MaxTableFormat()))
+	_, err := c.lon.newView().ExportState(keys, 200, c.van.id, io.Discard, pebble.DefaultOptions().MakeWriterOptions(0, pebbleio.Format.MaxTableFormat()))
 	coretest.RequireKind(t, core.KindInvalid, err)
 }

@@ -1,10 +1,11 @@
 package replication
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"runtime"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
@@ -42,49 +43,53 @@ func newStateExporter(r *Replicator) *stateExporter {
 	return exporter
 }
 
-func (s peerService) ReadState(request *pb.ReadStateRequest, stream pb.Peer_ReadStateServer) error {
-	recipient := transport.GetPeerIdentity(stream.Context()).Site
-	for keys := request.GetKeys(); !bytes.Equal(keys.GetStart(), keys.GetEnd()); {
-		page, err := s.exporter.encodePage(stream.Context(), recipient, request.GetExportId(), keys)
-		if err != nil {
-			return err
-		}
-		if err := s.exporter.sendPage(stream, recipient, page); err != nil {
-			return err
-		}
-		keys.Start = page.GetKeys().GetEnd()
+func (s peerService) ReadState(request *pb.ReadStateRequest, stream pb.Peer_ReadStateServer) (err error) {
+	sender := pageSender{s.exporter, stream, transport.GetPeerIdentity(stream.Context()).Site}
+	for keys := request.GetKeys(); err == nil && !bytes.Equal(keys.GetStart(), keys.GetEnd()); {
+		keys.Start, err = sender.sendPage(request.GetExportId(), keys)
 	}
-	return nil
+	return err
 }
 
-func (e *stateExporter) encodePage(ctx context.Context, recipient core.SiteID, exportID uint64, keys *pb.KeyRange) (page *pb.StatePage, err error) {
-	if err := e.encoders.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer e.encoders.Release(1)
-	status, err := namespace.ReadView(e.replicator.viewNamespace, (*namespace.View).GetStatus)
+// pageSender serves one stream.
+type pageSender struct {
+	*stateExporter
+
+	stream    pb.Peer_ReadStateServer
+	recipient core.SiteID
+}
+
+// sendPage sends the first page of keys while it is encoded. If it sent only complete pages,
+// the streams that share a pacer would fall into step, and leave the link idle while they all encode.
+func (s pageSender) sendPage(exportID uint64, keys *pb.KeyRange) (endKey []byte, err error) {
+	status, err := namespace.ReadView(s.replicator.viewNamespace, (*namespace.View).GetStatus)
 	if err != nil {
 		return nil, err
 	}
-	if status.FencedSites.Contains(recipient.Location()) {
-		return nil, core.Errorf(core.KindPermission, "site %d is fenced, so it may not read the state", recipient)
+	if status.FencedSites.Contains(s.recipient.Location()) {
+		return nil, core.Errorf(core.KindPermission, "site %d is fenced, so it may not read the state", s.recipient)
 	}
-	err = e.replicator.options.Group.ViewRetained(uint32(recipient), exportID, func(reader pebble.Reader, _ uint64) (err error) {
-		page, err = namespace.NewView(reader).ExportState(keys, statePageSize, recipient, consensus.NewTableOptions())
-		return err
+	if err := s.encoders.Acquire(s.stream.Context(), 1); err != nil {
+		return nil, err
+	}
+	err = s.replicator.options.Group.ViewRetained(uint32(s.recipient), exportID, func(reader pebble.Reader, _ uint64) (err error) {
+		output := bufio.NewWriterSize(s, statePieceSize)
+		endKey, err = namespace.NewView(reader).ExportState(keys, statePageSize, s.recipient, output, consensus.NewTableOptions())
+		return cmp.Or(output.Flush(), err)
 	})
-	return page, err
+	if s.encoders.Release(1); err != nil {
+		return nil, err
+	}
+	return endKey, s.stream.Send(&pb.StatePiece{EndKey: endKey})
 }
 
-func (e *stateExporter) sendPage(stream pb.Peer_ReadStateServer, recipient core.SiteID, page *pb.StatePage) error {
-	for piece := range slices.Chunk(page.GetTable(), statePieceSize) {
-		if err := e.pacers[recipient].Acquire(stream.Context(), pb.TrafficClass_TRAFFIC_CLASS_REPAIR, core.ChunkID{}, len(piece)); err != nil {
-			return err
-		}
-		if err := stream.SendMsg(&transport.Payload{Message: &pb.StatePiece{}, Data: piece}); err != nil {
-			return err
-		}
-		sentBytes.Add(float64(len(piece)))
+// Write releases the stream's slot in encoders while it waits for the link.
+func (s pageSender) Write(piece []byte) (int, error) {
+	s.encoders.Release(1)
+	defer func() { _ = s.encoders.Acquire(context.Background(), 1) }() // It fails only if its context ends.
+	if err := s.pacers[s.recipient].Acquire(s.stream.Context(), pb.TrafficClass_TRAFFIC_CLASS_REPAIR, core.ChunkID{}, len(piece)); err != nil {
+		return 0, err
 	}
-	return stream.Send(&pb.StatePiece{EndKey: page.GetKeys().GetEnd()})
+	sentBytes.Add(float64(len(piece)))
+	return len(piece), s.stream.SendMsg(&transport.Payload{Message: &pb.StatePiece{}, Data: bytes.Clone(piece)})
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -80,11 +81,12 @@ func (c *stateCopy) copyPage(deadline time.Duration) {
 	case isCut || export.id != progress.GetExportId():
 		c.done(core.Errorf(core.KindCursorExpired, "site %d does not deliver snapshot %#x", c.source.id, progress.GetExportId()))
 	default:
-		page, err := namespace.NewView(export.snapshot).ExportState(progress.GetMissingRanges()[0], statePageSize, c.id, consensus.NewTableOptions())
+		keys, table := progress.GetMissingRanges()[0], &bytes.Buffer{}
+		keys.End, err = namespace.NewView(export.snapshot).ExportState(keys, statePageSize, c.id, table, consensus.NewTableOptions())
 		if c.checkError(err); err != nil {
 			return
 		}
-		page.ExportId = export.id
+		page := &pb.StatePage{ExportId: export.id, Keys: keys, Table: table.Bytes()}
 		install := &pb.InstallCommand{Step: &pb.InstallCommand_Page{Page: page}}
 		c.Propose(&pb.Command{Step: &pb.Command_Install{Install: install}}, func(*namespace.Result, error) { c.schedulePage(c.now + copyIdleTimeout) })
 	}
