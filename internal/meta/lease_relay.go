@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -13,77 +14,98 @@ import (
 )
 
 const (
-	relayDelay   = 50 * time.Millisecond
-	relayTimeout = time.Second
-	// A renewal joins a batch only if it is smaller than maxRelayBatchSize. With a
+	// relayInterval is the least time between two batches that are not full.
+	relayInterval  = 50 * time.Millisecond
+	renewalTimeout = time.Second
+	// A request joins a batch only if it is smaller than maxRelayBatchSize. With a
 	// renewal of maxPinCount pins, the batch is still below core.MaxMessageSize.
 	maxRelayBatchSize = 4 << 20
+	// maxConcurrentGrantCount bounds what one batch puts ahead of other mutations.
+	maxConcurrentGrantCount = 64
 )
 
-// renewalRelay batches the renewals that this replica's clients send to the leader. So the
-// leader's load does not grow with idle clients, and they need no connection to a new leader.
-type renewalRelay struct {
-	mutex  sync.Mutex
-	unsent *renewalBatch
+// leaseRelay batches the lease requests that this replica's clients send to the leader. So the leader's
+// load does not grow with clients that only read, and they never need a connection to it.
+type leaseRelay struct {
+	mutex    sync.Mutex
+	unsent   *leaseBatch
+	sendTime time.Time // Of the latest batch.
 }
 
-type renewalBatch struct {
-	request  pb.RelayRenewalsRequest
+type leaseBatch struct {
+	request  pb.RelayLeasesRequest
 	size     int
 	done     chan struct{} // Closed once response and err are set.
-	response *pb.RelayRenewalsResponse
+	response *pb.RelayLeasesResponse
 	err      error
 }
 
-// addRenewal returns the batch that has renewal. A new batch is passed to send after relayDelay.
-func (r *renewalRelay) addRenewal(renewal *pb.RenewLeaseRequest, send func(*pb.RelayRenewalsRequest) (*pb.RelayRenewalsResponse, error)) *renewalBatch {
-	size := proto.Size(renewal)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	batch := r.unsent
-	if batch == nil || batch.size >= maxRelayBatchSize {
-		batch = &renewalBatch{done: make(chan struct{})}
-		r.unsent = batch
-		time.AfterFunc(relayDelay, func() {
-			r.closeBatch(batch)
-			batch.response, batch.err = send(&batch.request)
-			close(batch.done)
-		})
+type relayFunc func(*pb.RelayLeasesRequest) (*pb.RelayLeasesResponse, error)
+
+// relayRequest passes a batch with request to send, and returns the response with only the grants of request.
+func (r *leaseRelay) relayRequest(request *pb.RelayLeasesRequest, send relayFunc) (*pb.RelayLeasesResponse, error) {
+	batch, grantIndex := r.addRequest(request, send)
+	if <-batch.done; batch.err != nil {
+		return nil, batch.err
 	}
-	batch.request.Renewals = append(batch.request.Renewals, renewal)
-	batch.size += size
-	return batch
+	grants := batch.response.GetGrants()[grantIndex:][:len(request.GetGrants())]
+	return &pb.RelayLeasesResponse{Common: batch.response.GetCommon(), UnknownLeases: batch.response.GetUnknownLeases(), Grants: grants}, nil
 }
 
-func (r *renewalRelay) closeBatch(batch *renewalBatch) {
+func (r *leaseRelay) addRequest(request *pb.RelayLeasesRequest, send relayFunc) (batch *leaseBatch, grantIndex int) {
+	size := proto.Size(request)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.unsent == batch {
+	if batch = r.unsent; batch == nil || batch.size >= maxRelayBatchSize {
+		created := &leaseBatch{done: make(chan struct{})}
+		batch, r.unsent = created, created
+		time.AfterFunc(time.Until(r.sendTime.Add(relayInterval)), func() {
+			r.closeBatch(created)
+			created.response, created.err = send(&created.request)
+			close(created.done)
+		})
+	}
+	grantIndex = len(batch.request.Grants)
+	batch.request.Renewals = append(batch.request.Renewals, request.GetRenewals()...)
+	batch.request.Grants = append(batch.request.Grants, request.GetGrants()...)
+	batch.request.EndedLeases = append(batch.request.EndedLeases, request.GetEndedLeases()...)
+	batch.size += size
+	return batch, grantIndex
+}
+
+func (r *leaseRelay) closeBatch(batch *leaseBatch) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.sendTime = time.Now(); r.unsent == batch {
 		r.unsent = nil
 	}
 }
 
-func (s *server) sendRenewals(request *pb.RelayRenewalsRequest) (*pb.RelayRenewalsResponse, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), relayTimeout)
+func (s *server) sendToLeader(request *pb.RelayLeasesRequest) (*pb.RelayLeasesResponse, error) {
+	timeout := barrierTimeout
+	if len(request.GetRenewals()) > 0 {
+		timeout = renewalTimeout
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	leader, err := s.endpoint.Config().FindNode(s.group.GetLeader())
 	if err != nil || leader.Name == s.node.Name {
-		return s.RelayRenewals(ctx, request)
+		return s.RelayLeases(ctx, request)
 	}
 	connection, err := s.endpoint.GetConnection(leader)
 	if err != nil {
 		return nil, err
 	}
-	return pb.NewMetaClient(connection).RelayRenewals(ctx, request)
+	return pb.NewMetaClient(connection).RelayLeases(ctx, request)
 }
 
-// RelayRenewals trusts the replica to have checked that each lease belongs to its client.
-func (s *server) RelayRenewals(_ context.Context, request *pb.RelayRenewalsRequest) (*pb.RelayRenewalsResponse, error) {
+// RelayLeases trusts the replica to have checked each request against its client's certificate.
+func (s *server) RelayLeases(ctx context.Context, request *pb.RelayLeasesRequest) (*pb.RelayLeasesResponse, error) {
 	table, err := s.getLeaseTable()
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.RelayRenewalsResponse{Common: &pb.RenewLeaseResponse{
+	response := &pb.RelayLeasesResponse{Common: &pb.RenewLeaseResponse{
 		PolicyRevision: s.state.siteState.Load().GetPolicy().GetRevision(), Leader: s.node.Name,
 	}}
 	err = s.readLocal(func(view *namespace.View, index uint64) error {
@@ -97,5 +119,24 @@ func (s *server) RelayRenewals(_ context.Context, request *pb.RelayRenewalsReque
 		}
 		return nil
 	})
+	if err == nil {
+		err = s.endLeases(ctx, request.GetEndedLeases())
+	}
+	if err == nil {
+		response.Grants, err = s.grantLeases(ctx, request.GetGrants())
+	}
 	return response, err
+}
+
+func (s *server) grantLeases(ctx context.Context, grants []*pb.GrantLease) ([]*pb.MutationResult, error) {
+	results := make([]*pb.MutationResult, len(grants))
+	var submissions errgroup.Group
+	submissions.SetLimit(maxConcurrentGrantCount)
+	for index, grant := range grants {
+		submissions.Go(func() (err error) {
+			results[index], err = s.replicator.Submit(ctx, &pb.Mutation{Origin: uint32(s.node.Site), Operation: &pb.Mutation_GrantLease{GrantLease: grant}})
+			return err
+		})
+	}
+	return results, submissions.Wait()
 }

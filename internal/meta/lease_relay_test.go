@@ -1,6 +1,8 @@
 package meta
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +14,7 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-func TestEveryReplicaRelaysOnlyValidRenewalsToTheLeader(t *testing.T) {
+func TestEveryReplicaRelaysOnlyValidLeaseRequestsToTheLeader(t *testing.T) {
 	site := startSite(t, 3)
 	renewal := &pb.RenewLeaseRequest{Lease: uint64(site.lease.ID())}
 	// callEveryNode retries the failures that an election causes.
@@ -41,11 +43,28 @@ func TestEveryReplicaRelaysOnlyValidRenewalsToTheLeader(t *testing.T) {
 		coretest.RequireKind(t, core.KindPermission, err, "another certificate's lease")
 	}
 	for _, err := range callEveryNode("lon-mount", func(client pb.MetaClient) error {
-		_, err := client.RelayRenewals(site.ctx, &pb.RelayRenewalsRequest{Renewals: []*pb.RenewLeaseRequest{renewal}})
+		_, err := client.RelayLeases(site.ctx, &pb.RelayLeasesRequest{Renewals: []*pb.RenewLeaseRequest{renewal}})
 		return err
 	}) {
 		coretest.RequireKind(t, core.KindPermission, err, "a mount that relays")
 	}
+	for _, err := range callEveryNode("lon-mount", func(client pb.MetaClient) error {
+		_, err := client.Mutate(site.ctx, &pb.Mutation{Operation: &pb.Mutation_EndLease{EndLease: &pb.EndLease{Leases: []uint64{renewal.GetLease()}}}})
+		return err
+	}) {
+		coretest.RequireKind(t, core.KindPermission, err, "the end of another certificate's lease")
+	}
+	certificateByLease := map[uint64]string{}
+	for _, certificate := range []string{"lon-mount", config.AdminName} {
+		require.Equal(t, make([]error, 3), callEveryNode(certificate, func(client pb.MetaClient) error {
+			result, err := client.Mutate(site.ctx, &pb.Mutation{Operation: &pb.Mutation_GrantLease{GrantLease: &pb.GrantLease{ClientName: "other", Nonce: 7}}})
+			if err == nil {
+				certificateByLease[result.GetLease().GetId()] = result.GetLease().GetClientName()
+			}
+			return err
+		}))
+	}
+	require.ElementsMatch(t, []string{"lon-mount", config.AdminName}, slices.Collect(maps.Values(certificateByLease)), "repeated grants")
 	require.NoError(t, site.lease.End(site.ctx))
 	for _, err := range callEveryNode(config.AdminName, renewLease) {
 		coretest.RequireKind(t, core.KindLeaseEnded, err, "an ended lease")

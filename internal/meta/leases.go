@@ -28,13 +28,36 @@ func (s *server) RenewLease(ctx context.Context, request *pb.RenewLeaseRequest) 
 	if summary := request.GetFailedSaves(); summary != nil {
 		request.FailedSaves = sanitizeFailedSaves(summary, transport.GetPeerIdentity(ctx).Name)
 	}
-	batch := s.renewals.addRenewal(request, s.sendRenewals)
-	<-batch.done
-	if slices.Contains(batch.response.GetUnknownLeases(), request.GetLease()) {
+	response, err := s.renewals.relayRequest(&pb.RelayLeasesRequest{Renewals: []*pb.RenewLeaseRequest{request}}, s.sendToLeader)
+	if slices.Contains(response.GetUnknownLeases(), request.GetLease()) {
 		// Only a barrier tells an ended lease from one that a deposed leader has not heard of.
 		return nil, cmp.Or(s.readAfterBarrier(ctx, checkLease), core.Errorf(core.KindUnavailable, "the leader does not know lease %#x", request.GetLease()))
 	}
-	return batch.response.GetCommon(), batch.err
+	return response.GetCommon(), err
+}
+
+// changeLease executes a GrantLease or an EndLease, on any replica.
+func (s *server) changeLease(ctx context.Context, identity transport.Identity, mutation *pb.Mutation, operation operationInfo) (*pb.MutationResult, error) {
+	// Without a barrier, another client's new lease would pass for an ended one.
+	if err := s.readAfterBarrier(ctx, func(view *namespace.View, _ uint64) error {
+		return authorizer{view: view, identity: identity}.checkMutation(mutation, operation)
+	}); err != nil {
+		return nil, err
+	}
+	request := &pb.RelayLeasesRequest{EndedLeases: mutation.GetEndLease().GetLeases()}
+	for _, lease := range request.GetEndedLeases() {
+		if core.LeaseID(lease).Site() != s.node.Site { // It would fail the whole batch.
+			return nil, core.Errorf(core.KindInvalid, "lease %#x was not granted by site %d", lease, s.node.Site)
+		}
+	}
+	if grant := mutation.GetGrantLease(); grant != nil {
+		request.Grants = []*pb.GrantLease{{ClientName: identity.Name, Nonce: grant.GetNonce()}}
+	}
+	response, err := s.leaseChanges.relayRequest(request, s.sendToLeader)
+	if grants := response.GetGrants(); len(grants) > 0 {
+		return grants[0], nil
+	}
+	return &pb.MutationResult{}, err
 }
 
 // sanitizeFailedSaves returns a copy of bounded size that names the verified certificate.
@@ -58,6 +81,9 @@ func (s *server) maintainLeases(ctx context.Context) {
 		if err == nil {
 			table.report.Store(report)
 			activeLeaseCount.Set(float64(report.leaseCount))
+		}
+		if err == nil && len(report.expiredLeases) > 0 {
+			slog.Info("ending expired leases", "count", len(report.expiredLeases))
 			err = s.endLeases(ctx, report.expiredLeases)
 		}
 		if err != nil && ctx.Err() == nil && core.GetKind(err) != core.KindUnavailable {
@@ -89,7 +115,6 @@ func (s *server) buildLeaseReport(table *leaseTable) (report *leaseReport, err e
 
 func (s *server) endLeases(ctx context.Context, leases []uint64) error {
 	for batch := range slices.Chunk(leases, core.MaxQueryCount) {
-		slog.Info("ending expired leases", "count", len(batch))
 		mutation := &pb.Mutation{Origin: uint32(s.node.Site), Operation: &pb.Mutation_EndLease{EndLease: &pb.EndLease{Leases: batch}}}
 		if _, err := s.replicator.Submit(ctx, mutation); err != nil {
 			return err

@@ -11,12 +11,15 @@ import (
 )
 
 func (s *server) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.MutationResult, error) {
-	if _, err := s.getLeaseTable(); err != nil {
+	execute := s.executeMutation
+	if mutation.GetGrantLease() != nil || mutation.GetEndLease() != nil {
+		execute = s.changeLease
+	} else if _, err := s.getLeaseTable(); err != nil {
 		return nil, err
 	}
 	startTime := time.Now()
 	identity, operation := transport.GetPeerIdentity(ctx), describeOperation(mutation)
-	result, err := s.executeMutation(ctx, identity, mutation, operation)
+	result, err := execute(ctx, identity, mutation, operation)
 	observeMutation(operation.name, time.Since(startTime), err)
 	return result, err
 }
@@ -26,7 +29,7 @@ func (s *server) executeMutation(ctx context.Context, identity transport.Identit
 		if err := (authorizer{view: view, identity: identity}).checkMutation(mutation, operation); err != nil {
 			return err
 		}
-		return s.prepareMutation(view, identity, mutation)
+		return s.prepareMutation(view, mutation)
 	})
 	if operation.class == classAdministrative {
 		return s.submitAudited(ctx, identity, mutation, err)
@@ -56,13 +59,10 @@ func (s *server) executeMutation(ctx context.Context, identity transport.Identit
 
 // prepareMutation sets the fields that a client may not choose, and checks a
 // policy against the configuration, which the namespace does not know.
-func (s *server) prepareMutation(view *namespace.View, identity transport.Identity, mutation *pb.Mutation) error {
+func (s *server) prepareMutation(view *namespace.View, mutation *pb.Mutation) error {
 	mutation.Origin = uint32(s.node.Site)
-	switch operation := mutation.GetOperation().(type) {
-	case *pb.Mutation_GrantLease:
-		operation.GrantLease = &pb.GrantLease{ClientName: identity.Name}
-	case *pb.Mutation_ApplyPolicy:
-		newPolicy, err := policy.Parse(operation.ApplyPolicy.GetSource(), s.state.siteState.Load().GetSites())
+	if request := mutation.GetApplyPolicy(); request != nil {
+		newPolicy, err := policy.Parse(request.GetSource(), s.state.siteState.Load().GetSites())
 		if err != nil {
 			return err
 		}

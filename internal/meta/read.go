@@ -14,19 +14,27 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// responseSizeLimit is the size after which a response takes no further answer.
-const responseSizeLimit = 4 << 20
+const (
+	// responseSizeLimit is the size after which a response takes no further answer.
+	responseSizeLimit = 4 << 20
+	// waitingNoticeDelay is well below the silence after which a client tries another node.
+	waitingNoticeDelay = 150 * time.Millisecond
+)
 
 func (s *server) Read(stream pb.Meta_ReadServer) error {
 	identity := transport.GetPeerIdentity(stream.Context())
-	for {
+	for responseTime := time.Now(); ; responseTime = time.Now() {
 		request, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		response, err := s.answerRequest(stream.Context(), identity, request)
+		passBarrier := s.passBarrierBriefly
+		if time.Since(responseTime) > sequenceGap {
+			passBarrier = s.barriers.passSharedBarrier
+		}
+		response, err := s.answerRequest(identity, request, func(read viewFunc) error { return s.readWithNotice(stream, passBarrier, read) })
 		if err != nil {
 			response = &pb.ReadResponse{Error: core.EncodeError(err)}
 		}
@@ -36,13 +44,32 @@ func (s *server) Read(stream pb.Meta_ReadServer) error {
 	}
 }
 
-func (s *server) answerRequest(ctx context.Context, identity transport.Identity, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+func (s *server) passBarrierBriefly() error {
+	ctx, cancel := context.WithTimeout(context.Background(), waitingNoticeDelay)
+	defer cancel()
+	_, err := s.group.WaitForBarrier(ctx)
+	return err
+}
+
+// readWithNotice is readAfterBarrier that tells the client if passBarrier times out. Otherwise each
+// election would make every client of the site connect to further nodes, none of which can answer.
+func (s *server) readWithNotice(stream pb.Meta_ReadServer, passBarrier func() error, read viewFunc) error {
+	if passBarrier() == nil {
+		return s.readLocal(read)
+	}
+	if err := stream.Send(&pb.ReadResponse{Waiting: true}); err != nil {
+		return err
+	}
+	return s.readAfterBarrier(stream.Context(), read)
+}
+
+func (s *server) answerRequest(identity transport.Identity, request *pb.ReadRequest, readAfterBarrier func(viewFunc) error) (*pb.ReadResponse, error) {
 	if len(request.GetQueries()) > core.MaxQueryCount {
 		return nil, core.Errorf(core.KindTooLarge, "request has %d queries, the limit is %d", len(request.GetQueries()), core.MaxQueryCount)
 	}
 	startTime := time.Now()
 	response := &pb.ReadResponse{}
-	err := s.readAfterBarrier(ctx, func(view *namespace.View, index uint64) error {
+	err := readAfterBarrier(func(view *namespace.View, index uint64) error {
 		directories, isComplete := s.state.directoryLog.listChanges(request.GetSinceIndex(), index)
 		response.Index, response.ChangedDirectories, response.AllDirectoriesChanged = index, directories, !isComplete
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"maps"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +46,7 @@ type server struct {
 	replicator *replication.Replicator
 	placement  *placement.Service
 	auditLog   *auditLog
+	barriers   *barrierLimiter
 
 	delegations  delegation.Table
 	inlineBudget *inlineBudget
@@ -52,8 +54,10 @@ type server struct {
 	// cannot fill the slots of those that a cut-off site can still complete.
 	durableAdmission, localAdmission admissionQueue
 	// leases is nil unless this node leads.
-	leases   atomic.Pointer[leaseTable]
-	renewals renewalRelay
+	leases atomic.Pointer[leaseTable]
+	// Renewals have their own batches, which wait for no commit.
+	renewals, leaseChanges leaseRelay
+	idleViews              sync.Pool // Of *checkedView.
 }
 
 // Run runs the meta node of endpoint until ctx ends.
@@ -119,6 +123,7 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 	s.replicator = replication.New(replication.Options{
 		Endpoint: endpoint, Group: s.group, GetPinReport: s.getPinReport, Restored: options.Restored,
 	})
+	s.barriers = newBarrierLimiter(s.passBarrierBriefly)
 	s.placement = s.newPlacement()
 	s.state.observeResults = s.placement.Observe
 	return s, nil
@@ -136,7 +141,7 @@ func buildAccessRules(others ...transport.Rules) transport.Rules {
 		pb.Meta_CheckChunks_FullMethodName: readers,
 		pb.Meta_GetStatus_FullMethodName:   readers,
 
-		pb.Meta_RelayRenewals_FullMethodName: {SameSite: []config.Role{config.RoleMeta}},
+		pb.Meta_RelayLeases_FullMethodName: {SameSite: []config.Role{config.RoleMeta}},
 	}
 	for _, other := range others {
 		maps.Copy(rules, other)
@@ -167,14 +172,28 @@ func (s *server) connectToMember(name string) (*grpc.ClientConn, error) {
 // viewFunc reads the namespace as of a Raft index.
 type viewFunc func(view *namespace.View, index uint64) error
 
+// checkedView is a view of reader that has passed CheckServing. The requests that one barrier
+// releases share a reader, so most of them reuse a view and what it has decoded.
+type checkedView struct {
+	reader pebble.Reader
+	view   *namespace.View
+}
+
 // readLocal calls read with this replica's state, which may lag the site's.
 func (s *server) readLocal(read viewFunc) error {
 	return s.group.View(func(reader pebble.Reader, index uint64) error {
-		view := namespace.NewView(reader)
-		if err := s.replicator.CheckServing(view); err != nil {
-			return err
+		checked, _ := s.idleViews.Get().(*checkedView)
+		if checked == nil || checked.reader != reader {
+			checked = &checkedView{reader, namespace.NewView(reader)}
+			if err := s.replicator.CheckServing(checked.view); err != nil {
+				return err
+			}
 		}
-		return read(view, index)
+		err := read(checked.view, index)
+		if err == nil { // A storage error would stay with the view.
+			s.idleViews.Put(checked)
+		}
+		return err
 	})
 }
 

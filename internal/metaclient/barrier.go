@@ -67,8 +67,7 @@ func (c *Client) dispatchFirstBatch() {
 		return
 	}
 	if response := c.exchangeOnIdleStream(request); response != nil {
-		c.applyChanges(response)
-		reads, request = c.takeBatch(deliverAnswers(reads, response))
+		reads, request = c.takeBatch(c.applyResponse(reads, response))
 	}
 	if len(reads) > 0 {
 		go c.dispatchBatches(reads, request)
@@ -83,6 +82,9 @@ func (c *Client) dispatchBatches(reads []*pendingRead, request *pb.ReadRequest) 
 }
 
 func (c *Client) sendWithFailover(reads []*pendingRead, request *pb.ReadRequest) (unanswered []*pendingRead) {
+	if response := c.exchangeOnIdleStream(request); response != nil {
+		return c.applyResponse(reads, response)
+	}
 	response, err := CallReplica(c.lifetime, c, func(ctx context.Context, connection *grpc.ClientConn) (*pb.ReadResponse, error) {
 		return c.exchangeBatch(ctx, connection, request)
 	})
@@ -90,8 +92,7 @@ func (c *Client) sendWithFailover(reads []*pendingRead, request *pb.ReadRequest)
 		failReads(reads, err)
 		return nil
 	}
-	c.applyChanges(response)
-	return deliverAnswers(reads, response)
+	return c.applyResponse(reads, response)
 }
 
 // takeBatch returns unanswered and as many pending reads as fit in one request.
@@ -123,7 +124,8 @@ func failReads(reads []*pendingRead, err error) {
 	}
 }
 
-func (c *Client) applyChanges(response *pb.ReadResponse) {
+// applyResponse runs the callbacks before it delivers any answer.
+func (c *Client) applyResponse(reads []*pendingRead, response *pb.ReadResponse) (unanswered []*pendingRead) {
 	c.barrierIndex = response.GetIndex()
 	defer c.barrierTime.Store(new(time.Now()))
 	if state := response.GetSiteState(); state != nil {
@@ -136,6 +138,7 @@ func (c *Client) applyChanges(response *pb.ReadResponse) {
 	if c.options.OnDirectoriesChanged != nil && (all || len(directories) > 0) {
 		c.options.OnDirectoriesChanged(directories, all)
 	}
+	return deliverAnswers(reads, response)
 }
 
 // deliverAnswers completes the reads that response answers, and returns the others.
@@ -161,6 +164,8 @@ type readStream struct {
 	stream     pb.Meta_ReadClient
 	ctx        context.Context
 	cancel     context.CancelFunc
+	// responseDelay is how long the node took to send anything in the previous exchange.
+	responseDelay time.Duration
 }
 
 // exchangeBatch sends one request on connection, reusing the stream of the
@@ -173,7 +178,7 @@ func (c *Client) exchangeBatch(ctx context.Context, connection *grpc.ClientConn,
 		stream.ctx, stream.cancel = context.WithCancel(c.lifetime)
 	}
 	stopCancellation := context.AfterFunc(ctx, stream.close)
-	response, err := stream.exchangeMessages(request)
+	response, err := stream.exchangeMessages(request, func() {})
 	if stopCancellation() && err == nil {
 		stream = c.swapIdleStream(stream)
 	}
@@ -181,17 +186,16 @@ func (c *Client) exchangeBatch(ctx context.Context, connection *grpc.ClientConn,
 	return response, err
 }
 
-// exchangeOnIdleStream returns nil unless the stream of the previous batch answers within hedgeDelay.
+// exchangeOnIdleStream returns nil unless the stream of the previous batch answers in time. A node that
+// is busy, or waits for an election, gets longer than hedgeDelay: trying others would only add load.
 func (c *Client) exchangeOnIdleStream(request *pb.ReadRequest) *pb.ReadResponse {
-	if c.hasReplicaChanged.CompareAndSwap(true, false) {
-		return nil
-	}
 	stream := c.swapIdleStream(nil)
-	if stream == nil {
+	if c.hasReplicaChanged.CompareAndSwap(true, false) || stream == nil {
+		stream.close()
 		return nil
 	}
-	timer := time.AfterFunc(hedgeDelay, stream.close)
-	response, err := stream.exchangeMessages(request)
+	timer := time.AfterFunc(min(hedgeDelay+2*stream.responseDelay, electionDuration), stream.close)
+	response, err := stream.exchangeMessages(request, func() { timer.Reset(electionDuration) })
 	if !timer.Stop() || err != nil {
 		stream.close()
 		c.replica.name.Store("")
@@ -214,18 +218,25 @@ func (s *readStream) close() {
 	}
 }
 
-func (s *readStream) exchangeMessages(request *pb.ReadRequest) (response *pb.ReadResponse, err error) {
+// exchangeMessages calls onWaiting if the node reports that its barrier is slow.
+func (s *readStream) exchangeMessages(request *pb.ReadRequest, onWaiting func()) (response *pb.ReadResponse, err error) {
 	if s.stream == nil {
 		if s.stream, err = pb.NewMetaClient(s.connection).Read(s.ctx); err != nil {
 			return nil, err
 		}
 	}
 	barrierCount.Inc()
+	startTime := time.Now()
 	// Send returns io.EOF on a broken stream, whose cause Recv then returns.
 	if err = s.stream.Send(request); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	if response, err = s.stream.Recv(); err != nil {
+	response, err = s.stream.Recv()
+	if s.responseDelay = time.Since(startTime); response.GetWaiting() {
+		onWaiting()
+		response, err = s.stream.Recv()
+	}
+	if err != nil {
 		return nil, convertStreamError(err)
 	}
 	return response, core.DecodeError(response.GetError())

@@ -40,6 +40,7 @@ func (n fakeNode) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.Mutati
 }
 
 // Read answers at most two queries, as if the response had reached its size limit.
+// At an odd index it first reports a slow barrier.
 func (n fakeNode) Read(stream pb.Meta_ReadServer) error {
 	for n.blockIfPaused(stream.Context()); ; {
 		request, err := stream.Recv()
@@ -47,6 +48,11 @@ func (n fakeNode) Read(stream pb.Meta_ReadServer) error {
 			return err
 		}
 		response := &pb.ReadResponse{Index: n.index.Load()}
+		if response.GetIndex()%2 == 1 {
+			if err := stream.Send(&pb.ReadResponse{Waiting: true}); err != nil {
+				return err
+			}
+		}
 		for _, query := range request.GetQueries()[:min(2, len(request.GetQueries()))] {
 			response.Answers = append(response.Answers, &pb.Answer{Inode: &pb.Inode{Id: query.GetGetInode()}})
 		}

@@ -36,7 +36,8 @@ type Lease struct {
 
 // AcquireLease returns a new lease whose renewals report pins, which may be nil.
 func (c *Client) AcquireLease(ctx context.Context, pins *PinSet) (*Lease, error) {
-	result, err := c.Mutate(ctx, &pb.Mutation{Operation: &pb.Mutation_GrantLease{GrantLease: &pb.GrantLease{}}})
+	grant := &pb.Mutation{Operation: &pb.Mutation_GrantLease{GrantLease: &pb.GrantLease{Nonce: rand.Uint64()}}}
+	result, err := CallReplica(ctx, c, bindRequest(pb.MetaClient.Mutate, grant))
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +68,8 @@ func (l *Lease) End(ctx context.Context) error {
 
 // EndLease ends a lease that was granted to this client's certificate. It is idempotent.
 func (c *Client) EndLease(ctx context.Context, id core.LeaseID) error {
-	_, err := c.Mutate(ctx, &pb.Mutation{Operation: &pb.Mutation_EndLease{EndLease: &pb.EndLease{Leases: []uint64{uint64(id)}}}})
+	end := &pb.Mutation{Operation: &pb.Mutation_EndLease{EndLease: &pb.EndLease{Leases: []uint64{uint64(id)}}}}
+	_, err := CallReplica(ctx, c, bindRequest(pb.MetaClient.Mutate, end))
 	return err
 }
 

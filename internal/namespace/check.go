@@ -77,6 +77,8 @@ func (v *View) checkPair(key, value []byte) error {
 	case tableReservation, tableLock:
 		return checkInvariant(v.findInode(getKeyNumber(key, 0)) != nil && v.hasKey(append(tableLeasedKey.makeKey(getTrailingNumber(key)), key...)),
 			"a lock or reservation has an inode and is indexed by its lease")
+	case tableLeaseNonce:
+		return checkInvariant(v.hasKey(append(tableLeasedKey.makeKey(getTrailingNumber(value)), key...)), "a nonce is indexed by its lease")
 	case tableLeasedKey, tableRequest:
 		return checkInvariant(v.findLease(getKeyNumber(key, 0)) != nil, "the lease is active")
 	default:

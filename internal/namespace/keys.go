@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -33,10 +34,11 @@ const (
 	tableUnprotected    table = 0x19 // inode
 	tableReservation    table = 0x20 // parent, name, 0, lease
 	tableLock           table = 0x21 // inode, lease -> LockEffect
-	tableLeasedKey      table = 0x22 // lease, key of a reservation or lock
+	tableLeasedKey      table = 0x22 // lease, key of a reservation, lock or nonce
 	tableLease          table = 0x23 // lease -> StoredLease
 	tableRequest        table = 0x24 // lease, sequence -> RequestOutcome
 	tableVector         table = 0x25 // -> a number for each site ID
+	tableLeaseNonce     table = 0x26 // site, nonce, client name -> lease
 	endConvergentTables table = 0x40
 )
 
@@ -120,6 +122,10 @@ func makeDeletedEntryKey(node *inode) []byte {
 
 func makeHardLinkKey(id uint64, link *pb.Link) []byte {
 	return append(tableHardLink.makeKey(id, link.GetParent()), link.GetName()...)
+}
+
+func makeLeaseNonceKey(site core.SiteID, nonce uint64, clientName string) []byte {
+	return append(tableLeaseNonce.makeKey(uint64(site), nonce), clientName...)
 }
 
 func makeChunkKey(chunkID []byte) []byte { return append(tableChunk.makeKey(), chunkID...) }

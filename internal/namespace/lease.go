@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -64,13 +65,18 @@ func (v *View) listLeases(site core.SiteID) []*pb.Lease {
 }
 
 func (p *planner) planGrantLease(request *pb.GrantLease) error {
+	if granted := p.readBytes(makeLeaseNonceKey(p.site, request.GetNonce(), request.GetClientName())); granted != nil {
+		p.outcome.Lease = p.findLease(getTrailingNumber(granted)).GetLease()
+		return nil
+	}
 	number := max(p.findSite(p.site).GetLastLeaseNumber()+1, p.loadLocalState().MinimumLeaseNumber)
 	if number > maxLeaseNumber {
 		return core.Errorf(core.KindNoSpace, "site %d has granted its limit of %d leases", p.site, maxLeaseNumber)
 	}
 	base := getLeaseBase(p.site)
 	p.outcome.Lease = &pb.Lease{
-		Id: base | number, FirstInode: base | number<<leaseInodeBits, InodeCount: 1 << leaseInodeBits, ClientName: request.GetClientName(),
+		Id: base | number, FirstInode: base | number<<leaseInodeBits, InodeCount: 1 << leaseInodeBits,
+		ClientName: request.GetClientName(), Nonce: request.GetNonce(),
 	}
 	p.addEffect(&pb.Effect{Change: &pb.Effect_GrantLease{GrantLease: p.outcome.Lease}})
 	return nil
@@ -78,6 +84,11 @@ func (p *planner) planGrantLease(request *pb.GrantLease) error {
 
 func (t *transaction) grantLease(lease *pb.Lease) {
 	t.writeLease(&pb.StoredLease{Lease: lease})
+	if lease.GetNonce() != 0 {
+		key := makeLeaseNonceKey(core.LeaseID(lease.GetId()).Site(), lease.GetNonce(), lease.GetClientName())
+		t.writeBytes(key, binary.BigEndian.AppendUint64(nil, lease.GetId()))
+		t.writeBytes(append(tableLeasedKey.makeKey(lease.GetId()), key...), nil)
+	}
 	t.loadSite(t.record.Site).LastLeaseNumber = getLeaseNumber(lease.GetId())
 	t.writeSettings()
 }

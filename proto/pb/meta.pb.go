@@ -201,6 +201,7 @@ type ReadResponse struct {
 	AllDirectoriesChanged bool       `protobuf:"varint,4,opt,name=all_directories_changed,json=allDirectoriesChanged,proto3" json:"all_directories_changed,omitempty"` // The changes are unknown, or too many to list.
 	SiteState             *SiteState `protobuf:"bytes,5,opt,name=site_state,json=siteState,proto3" json:"site_state,omitempty"`                                        // Present if its revision differs from the request's.
 	Error                 *Error     `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`                                                                 // The barrier failed; no other field is set.
+	Waiting               bool       `protobuf:"varint,7,opt,name=waiting,proto3" json:"waiting,omitempty"`                                                            // The barrier is slow, as during an election. No other field is set, and the response follows.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -275,6 +276,13 @@ func (x *ReadResponse) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetWaiting() bool {
+	if x != nil {
+		return x.Waiting
+	}
+	return false
 }
 
 // SiteState is the slowly changing state that clients and volumes act on.
@@ -1008,27 +1016,29 @@ func (x *RenewLeaseResponse) GetLeader() string {
 	return ""
 }
 
-type RelayRenewalsRequest struct {
+type RelayLeasesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Renewals      []*RenewLeaseRequest   `protobuf:"bytes,1,rep,name=renewals,proto3" json:"renewals,omitempty"`
+	Grants        []*GrantLease          `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
+	EndedLeases   []uint64               `protobuf:"varint,3,rep,packed,name=ended_leases,json=endedLeases,proto3" json:"ended_leases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RelayRenewalsRequest) Reset() {
-	*x = RelayRenewalsRequest{}
+func (x *RelayLeasesRequest) Reset() {
+	*x = RelayLeasesRequest{}
 	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RelayRenewalsRequest) String() string {
+func (x *RelayLeasesRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RelayRenewalsRequest) ProtoMessage() {}
+func (*RelayLeasesRequest) ProtoMessage() {}
 
-func (x *RelayRenewalsRequest) ProtoReflect() protoreflect.Message {
+func (x *RelayLeasesRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1040,40 +1050,55 @@ func (x *RelayRenewalsRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RelayRenewalsRequest.ProtoReflect.Descriptor instead.
-func (*RelayRenewalsRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use RelayLeasesRequest.ProtoReflect.Descriptor instead.
+func (*RelayLeasesRequest) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *RelayRenewalsRequest) GetRenewals() []*RenewLeaseRequest {
+func (x *RelayLeasesRequest) GetRenewals() []*RenewLeaseRequest {
 	if x != nil {
 		return x.Renewals
 	}
 	return nil
 }
 
-type RelayRenewalsResponse struct {
+func (x *RelayLeasesRequest) GetGrants() []*GrantLease {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *RelayLeasesRequest) GetEndedLeases() []uint64 {
+	if x != nil {
+		return x.EndedLeases
+	}
+	return nil
+}
+
+type RelayLeasesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Common        *RenewLeaseResponse    `protobuf:"bytes,1,opt,name=common,proto3" json:"common,omitempty"`                                            // For every lease that was renewed.
 	UnknownLeases []uint64               `protobuf:"varint,2,rep,packed,name=unknown_leases,json=unknownLeases,proto3" json:"unknown_leases,omitempty"` // Those that were not.
+	Grants        []*MutationResult      `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`                                            // One for each of the request's.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RelayRenewalsResponse) Reset() {
-	*x = RelayRenewalsResponse{}
+func (x *RelayLeasesResponse) Reset() {
+	*x = RelayLeasesResponse{}
 	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RelayRenewalsResponse) String() string {
+func (x *RelayLeasesResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RelayRenewalsResponse) ProtoMessage() {}
+func (*RelayLeasesResponse) ProtoMessage() {}
 
-func (x *RelayRenewalsResponse) ProtoReflect() protoreflect.Message {
+func (x *RelayLeasesResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1085,21 +1110,28 @@ func (x *RelayRenewalsResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RelayRenewalsResponse.ProtoReflect.Descriptor instead.
-func (*RelayRenewalsResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use RelayLeasesResponse.ProtoReflect.Descriptor instead.
+func (*RelayLeasesResponse) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *RelayRenewalsResponse) GetCommon() *RenewLeaseResponse {
+func (x *RelayLeasesResponse) GetCommon() *RenewLeaseResponse {
 	if x != nil {
 		return x.Common
 	}
 	return nil
 }
 
-func (x *RelayRenewalsResponse) GetUnknownLeases() []uint64 {
+func (x *RelayLeasesResponse) GetUnknownLeases() []uint64 {
 	if x != nil {
 		return x.UnknownLeases
+	}
+	return nil
+}
+
+func (x *RelayLeasesResponse) GetGrants() []*MutationResult {
+	if x != nil {
+		return x.Grants
 	}
 	return nil
 }
@@ -1788,7 +1820,7 @@ const file_meta_proto_rawDesc = "" +
 	"\vsince_index\x18\x01 \x01(\x04R\n" +
 	"sinceIndex\x12.\n" +
 	"\x13site_state_revision\x18\x02 \x01(\x04R\x11siteStateRevision\x12*\n" +
-	"\aqueries\x18\x03 \x03(\v2\x10.shotfs.v1.QueryR\aqueries\"\x97\x02\n" +
+	"\aqueries\x18\x03 \x03(\v2\x10.shotfs.v1.QueryR\aqueries\"\xb1\x02\n" +
 	"\fReadResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12+\n" +
 	"\aanswers\x18\x02 \x03(\v2\x11.shotfs.v1.AnswerR\aanswers\x12/\n" +
@@ -1796,7 +1828,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x17all_directories_changed\x18\x04 \x01(\bR\x15allDirectoriesChanged\x123\n" +
 	"\n" +
 	"site_state\x18\x05 \x01(\v2\x14.shotfs.v1.SiteStateR\tsiteState\x12&\n" +
-	"\x05error\x18\x06 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\"\xa1\x02\n" +
+	"\x05error\x18\x06 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12\x18\n" +
+	"\awaiting\x18\a \x01(\bR\awaiting\"\xa1\x02\n" +
 	"\tSiteState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x121\n" +
 	"\x06policy\x18\x02 \x01(\v2\x19.shotfs.v1.PolicyDocumentR\x06policy\x12)\n" +
@@ -1857,12 +1890,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x12RenewLeaseResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12'\n" +
 	"\x0fpolicy_revision\x18\x03 \x01(\x04R\x0epolicyRevision\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\tR\x06leaderJ\x04\b\x02\x10\x03\"P\n" +
-	"\x14RelayRenewalsRequest\x128\n" +
-	"\brenewals\x18\x01 \x03(\v2\x1c.shotfs.v1.RenewLeaseRequestR\brenewals\"u\n" +
-	"\x15RelayRenewalsResponse\x125\n" +
+	"\x06leader\x18\x04 \x01(\tR\x06leaderJ\x04\b\x02\x10\x03\"\xa0\x01\n" +
+	"\x12RelayLeasesRequest\x128\n" +
+	"\brenewals\x18\x01 \x03(\v2\x1c.shotfs.v1.RenewLeaseRequestR\brenewals\x12-\n" +
+	"\x06grants\x18\x02 \x03(\v2\x15.shotfs.v1.GrantLeaseR\x06grants\x12!\n" +
+	"\fended_leases\x18\x03 \x03(\x04R\vendedLeases\"\xa6\x01\n" +
+	"\x13RelayLeasesResponse\x125\n" +
 	"\x06common\x18\x01 \x01(\v2\x1d.shotfs.v1.RenewLeaseResponseR\x06common\x12%\n" +
-	"\x0eunknown_leases\x18\x02 \x03(\x04R\runknownLeases\"#\n" +
+	"\x0eunknown_leases\x18\x02 \x03(\x04R\runknownLeases\x121\n" +
+	"\x06grants\x18\x03 \x03(\v2\x19.shotfs.v1.MutationResultR\x06grants\"#\n" +
 	"\vSyncRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\"\x0e\n" +
 	"\fSyncResponse\"P\n" +
@@ -1934,13 +1970,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x14CHUNK_VERDICT_NEEDED\x10\x01\x12\x19\n" +
 	"\x15CHUNK_VERDICT_GARBAGE\x10\x02\x12\x1b\n" +
 	"\x17CHUNK_VERDICT_FORBIDDEN\x10\x03\x12\x1d\n" +
-	"\x19CHUNK_VERDICT_UNCOMMITTED\x10\x042\xa3\x04\n" +
+	"\x19CHUNK_VERDICT_UNCOMMITTED\x10\x042\x9d\x04\n" +
 	"\x04Meta\x12;\n" +
 	"\x04Read\x12\x16.shotfs.v1.ReadRequest\x1a\x17.shotfs.v1.ReadResponse(\x010\x01\x128\n" +
 	"\x06Mutate\x12\x13.shotfs.v1.Mutation\x1a\x19.shotfs.v1.MutationResult\x12I\n" +
 	"\n" +
-	"RenewLease\x12\x1c.shotfs.v1.RenewLeaseRequest\x1a\x1d.shotfs.v1.RenewLeaseResponse\x12R\n" +
-	"\rRelayRenewals\x12\x1f.shotfs.v1.RelayRenewalsRequest\x1a .shotfs.v1.RelayRenewalsResponse\x127\n" +
+	"RenewLease\x12\x1c.shotfs.v1.RenewLeaseRequest\x1a\x1d.shotfs.v1.RenewLeaseResponse\x12L\n" +
+	"\vRelayLeases\x12\x1d.shotfs.v1.RelayLeasesRequest\x1a\x1e.shotfs.v1.RelayLeasesResponse\x127\n" +
 	"\x04Sync\x12\x16.shotfs.v1.SyncRequest\x1a\x17.shotfs.v1.SyncResponse\x12<\n" +
 	"\x05Watch\x12\x17.shotfs.v1.WatchRequest\x1a\x18.shotfs.v1.WatchResponse0\x01\x12L\n" +
 	"\vCheckChunks\x12\x1d.shotfs.v1.CheckChunksRequest\x1a\x1e.shotfs.v1.CheckChunksResponse\x12@\n" +
@@ -1961,44 +1997,45 @@ func file_meta_proto_rawDescGZIP() []byte {
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_meta_proto_goTypes = []any{
-	(WatchEventType)(0),           // 0: shotfs.v1.WatchEventType
-	(ChunkVerdict)(0),             // 1: shotfs.v1.ChunkVerdict
-	(*ReadRequest)(nil),           // 2: shotfs.v1.ReadRequest
-	(*ReadResponse)(nil),          // 3: shotfs.v1.ReadResponse
-	(*SiteState)(nil),             // 4: shotfs.v1.SiteState
-	(*Query)(nil),                 // 5: shotfs.v1.Query
-	(*ListQuery)(nil),             // 6: shotfs.v1.ListQuery
-	(*ResolveQuery)(nil),          // 7: shotfs.v1.ResolveQuery
-	(*DirectoryEntry)(nil),        // 8: shotfs.v1.DirectoryEntry
-	(*Answer)(nil),                // 9: shotfs.v1.Answer
-	(*RenewLeaseRequest)(nil),     // 10: shotfs.v1.RenewLeaseRequest
-	(*FailedSaveSummary)(nil),     // 11: shotfs.v1.FailedSaveSummary
-	(*RenewLeaseResponse)(nil),    // 12: shotfs.v1.RenewLeaseResponse
-	(*RelayRenewalsRequest)(nil),  // 13: shotfs.v1.RelayRenewalsRequest
-	(*RelayRenewalsResponse)(nil), // 14: shotfs.v1.RelayRenewalsResponse
-	(*SyncRequest)(nil),           // 15: shotfs.v1.SyncRequest
-	(*SyncResponse)(nil),          // 16: shotfs.v1.SyncResponse
-	(*WatchRequest)(nil),          // 17: shotfs.v1.WatchRequest
-	(*WatchEvent)(nil),            // 18: shotfs.v1.WatchEvent
-	(*WatchResponse)(nil),         // 19: shotfs.v1.WatchResponse
-	(*CheckChunksRequest)(nil),    // 20: shotfs.v1.CheckChunksRequest
-	(*CheckChunksResponse)(nil),   // 21: shotfs.v1.CheckChunksResponse
-	(*MetaStatusRequest)(nil),     // 22: shotfs.v1.MetaStatusRequest
-	(*MetaStatus)(nil),            // 23: shotfs.v1.MetaStatus
-	(*PeerStatus)(nil),            // 24: shotfs.v1.PeerStatus
-	nil,                           // 25: shotfs.v1.SiteState.NodeStatesEntry
-	(*Error)(nil),                 // 26: shotfs.v1.Error
-	(*PolicyDocument)(nil),        // 27: shotfs.v1.PolicyDocument
-	(*SiteInfo)(nil),              // 28: shotfs.v1.SiteInfo
-	(*Link)(nil),                  // 29: shotfs.v1.Link
-	(*Inode)(nil),                 // 30: shotfs.v1.Inode
-	(*Version)(nil),               // 31: shotfs.v1.Version
-	(*Pin)(nil),                   // 32: shotfs.v1.Pin
-	(FileType)(0),                 // 33: shotfs.v1.FileType
-	(*ChunkStamp)(nil),            // 34: shotfs.v1.ChunkStamp
-	(NodeState)(0),                // 35: shotfs.v1.NodeState
-	(*Mutation)(nil),              // 36: shotfs.v1.Mutation
-	(*MutationResult)(nil),        // 37: shotfs.v1.MutationResult
+	(WatchEventType)(0),         // 0: shotfs.v1.WatchEventType
+	(ChunkVerdict)(0),           // 1: shotfs.v1.ChunkVerdict
+	(*ReadRequest)(nil),         // 2: shotfs.v1.ReadRequest
+	(*ReadResponse)(nil),        // 3: shotfs.v1.ReadResponse
+	(*SiteState)(nil),           // 4: shotfs.v1.SiteState
+	(*Query)(nil),               // 5: shotfs.v1.Query
+	(*ListQuery)(nil),           // 6: shotfs.v1.ListQuery
+	(*ResolveQuery)(nil),        // 7: shotfs.v1.ResolveQuery
+	(*DirectoryEntry)(nil),      // 8: shotfs.v1.DirectoryEntry
+	(*Answer)(nil),              // 9: shotfs.v1.Answer
+	(*RenewLeaseRequest)(nil),   // 10: shotfs.v1.RenewLeaseRequest
+	(*FailedSaveSummary)(nil),   // 11: shotfs.v1.FailedSaveSummary
+	(*RenewLeaseResponse)(nil),  // 12: shotfs.v1.RenewLeaseResponse
+	(*RelayLeasesRequest)(nil),  // 13: shotfs.v1.RelayLeasesRequest
+	(*RelayLeasesResponse)(nil), // 14: shotfs.v1.RelayLeasesResponse
+	(*SyncRequest)(nil),         // 15: shotfs.v1.SyncRequest
+	(*SyncResponse)(nil),        // 16: shotfs.v1.SyncResponse
+	(*WatchRequest)(nil),        // 17: shotfs.v1.WatchRequest
+	(*WatchEvent)(nil),          // 18: shotfs.v1.WatchEvent
+	(*WatchResponse)(nil),       // 19: shotfs.v1.WatchResponse
+	(*CheckChunksRequest)(nil),  // 20: shotfs.v1.CheckChunksRequest
+	(*CheckChunksResponse)(nil), // 21: shotfs.v1.CheckChunksResponse
+	(*MetaStatusRequest)(nil),   // 22: shotfs.v1.MetaStatusRequest
+	(*MetaStatus)(nil),          // 23: shotfs.v1.MetaStatus
+	(*PeerStatus)(nil),          // 24: shotfs.v1.PeerStatus
+	nil,                         // 25: shotfs.v1.SiteState.NodeStatesEntry
+	(*Error)(nil),               // 26: shotfs.v1.Error
+	(*PolicyDocument)(nil),      // 27: shotfs.v1.PolicyDocument
+	(*SiteInfo)(nil),            // 28: shotfs.v1.SiteInfo
+	(*Link)(nil),                // 29: shotfs.v1.Link
+	(*Inode)(nil),               // 30: shotfs.v1.Inode
+	(*Version)(nil),             // 31: shotfs.v1.Version
+	(*Pin)(nil),                 // 32: shotfs.v1.Pin
+	(*GrantLease)(nil),          // 33: shotfs.v1.GrantLease
+	(*MutationResult)(nil),      // 34: shotfs.v1.MutationResult
+	(FileType)(0),               // 35: shotfs.v1.FileType
+	(*ChunkStamp)(nil),          // 36: shotfs.v1.ChunkStamp
+	(NodeState)(0),              // 37: shotfs.v1.NodeState
+	(*Mutation)(nil),            // 38: shotfs.v1.Mutation
 }
 var file_meta_proto_depIdxs = []int32{
 	5,  // 0: shotfs.v1.ReadRequest.queries:type_name -> shotfs.v1.Query
@@ -2019,38 +2056,40 @@ var file_meta_proto_depIdxs = []int32{
 	31, // 15: shotfs.v1.Answer.versions:type_name -> shotfs.v1.Version
 	32, // 16: shotfs.v1.RenewLeaseRequest.pins:type_name -> shotfs.v1.Pin
 	11, // 17: shotfs.v1.RenewLeaseRequest.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
-	10, // 18: shotfs.v1.RelayRenewalsRequest.renewals:type_name -> shotfs.v1.RenewLeaseRequest
-	12, // 19: shotfs.v1.RelayRenewalsResponse.common:type_name -> shotfs.v1.RenewLeaseResponse
-	0,  // 20: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
-	33, // 21: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
-	18, // 22: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
-	34, // 23: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
-	1,  // 24: shotfs.v1.CheckChunksResponse.verdicts:type_name -> shotfs.v1.ChunkVerdict
-	24, // 25: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
-	4,  // 26: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
-	11, // 27: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
-	35, // 28: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	2,  // 29: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
-	36, // 30: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
-	10, // 31: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
-	13, // 32: shotfs.v1.Meta.RelayRenewals:input_type -> shotfs.v1.RelayRenewalsRequest
-	15, // 33: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
-	17, // 34: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
-	20, // 35: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
-	22, // 36: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
-	3,  // 37: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
-	37, // 38: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
-	12, // 39: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
-	14, // 40: shotfs.v1.Meta.RelayRenewals:output_type -> shotfs.v1.RelayRenewalsResponse
-	16, // 41: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
-	19, // 42: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
-	21, // 43: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
-	23, // 44: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
-	37, // [37:45] is the sub-list for method output_type
-	29, // [29:37] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	10, // 18: shotfs.v1.RelayLeasesRequest.renewals:type_name -> shotfs.v1.RenewLeaseRequest
+	33, // 19: shotfs.v1.RelayLeasesRequest.grants:type_name -> shotfs.v1.GrantLease
+	12, // 20: shotfs.v1.RelayLeasesResponse.common:type_name -> shotfs.v1.RenewLeaseResponse
+	34, // 21: shotfs.v1.RelayLeasesResponse.grants:type_name -> shotfs.v1.MutationResult
+	0,  // 22: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
+	35, // 23: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
+	18, // 24: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
+	36, // 25: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
+	1,  // 26: shotfs.v1.CheckChunksResponse.verdicts:type_name -> shotfs.v1.ChunkVerdict
+	24, // 27: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
+	4,  // 28: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
+	11, // 29: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
+	37, // 30: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	2,  // 31: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
+	38, // 32: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
+	10, // 33: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
+	13, // 34: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
+	15, // 35: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
+	17, // 36: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
+	20, // 37: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
+	22, // 38: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
+	3,  // 39: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
+	34, // 40: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
+	12, // 41: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
+	14, // 42: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
+	16, // 43: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
+	19, // 44: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
+	21, // 45: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
+	23, // 46: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
+	39, // [39:47] is the sub-list for method output_type
+	31, // [31:39] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

@@ -21,29 +21,29 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Meta_Read_FullMethodName          = "/shotfs.v1.Meta/Read"
-	Meta_Mutate_FullMethodName        = "/shotfs.v1.Meta/Mutate"
-	Meta_RenewLease_FullMethodName    = "/shotfs.v1.Meta/RenewLease"
-	Meta_RelayRenewals_FullMethodName = "/shotfs.v1.Meta/RelayRenewals"
-	Meta_Sync_FullMethodName          = "/shotfs.v1.Meta/Sync"
-	Meta_Watch_FullMethodName         = "/shotfs.v1.Meta/Watch"
-	Meta_CheckChunks_FullMethodName   = "/shotfs.v1.Meta/CheckChunks"
-	Meta_GetStatus_FullMethodName     = "/shotfs.v1.Meta/GetStatus"
+	Meta_Read_FullMethodName        = "/shotfs.v1.Meta/Read"
+	Meta_Mutate_FullMethodName      = "/shotfs.v1.Meta/Mutate"
+	Meta_RenewLease_FullMethodName  = "/shotfs.v1.Meta/RenewLease"
+	Meta_RelayLeases_FullMethodName = "/shotfs.v1.Meta/RelayLeases"
+	Meta_Sync_FullMethodName        = "/shotfs.v1.Meta/Sync"
+	Meta_Watch_FullMethodName       = "/shotfs.v1.Meta/Watch"
+	Meta_CheckChunks_FullMethodName = "/shotfs.v1.Meta/CheckChunks"
+	Meta_GetStatus_FullMethodName   = "/shotfs.v1.Meta/GetStatus"
 )
 
 // MetaClient is the client API for Meta service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Read, RenewLease, Watch, CheckChunks and GetStatus work on any replica. The other methods
-// fail with KindNotLeader except on the site's leader.
+// Read, RenewLease, Watch, CheckChunks and GetStatus work on any replica, as does Mutate with
+// GrantLease or EndLease. The other methods fail with KindNotLeader except on the site's leader.
 type MetaClient interface {
 	// Read answers each request, in order, after a read barrier.
 	Read(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ReadRequest, ReadResponse], error)
 	Mutate(ctx context.Context, in *Mutation, opts ...grpc.CallOption) (*MutationResult, error)
 	RenewLease(ctx context.Context, in *RenewLeaseRequest, opts ...grpc.CallOption) (*RenewLeaseResponse, error)
-	// RelayRenewals is called by the replicas that received them.
-	RelayRenewals(ctx context.Context, in *RelayRenewalsRequest, opts ...grpc.CallOption) (*RelayRenewalsResponse, error)
+	// RelayLeases is called by the replicas that received the requests.
+	RelayLeases(ctx context.Context, in *RelayLeasesRequest, opts ...grpc.CallOption) (*RelayLeasesResponse, error)
 	// Sync returns once this site has every earlier change at, above and below an inode.
 	Sync(ctx context.Context, in *SyncRequest, opts ...grpc.CallOption) (*SyncResponse, error)
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
@@ -93,10 +93,10 @@ func (c *metaClient) RenewLease(ctx context.Context, in *RenewLeaseRequest, opts
 	return out, nil
 }
 
-func (c *metaClient) RelayRenewals(ctx context.Context, in *RelayRenewalsRequest, opts ...grpc.CallOption) (*RelayRenewalsResponse, error) {
+func (c *metaClient) RelayLeases(ctx context.Context, in *RelayLeasesRequest, opts ...grpc.CallOption) (*RelayLeasesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(RelayRenewalsResponse)
-	err := c.cc.Invoke(ctx, Meta_RelayRenewals_FullMethodName, in, out, cOpts...)
+	out := new(RelayLeasesResponse)
+	err := c.cc.Invoke(ctx, Meta_RelayLeases_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -156,15 +156,15 @@ func (c *metaClient) GetStatus(ctx context.Context, in *MetaStatusRequest, opts 
 // All implementations must embed UnimplementedMetaServer
 // for forward compatibility.
 //
-// Read, RenewLease, Watch, CheckChunks and GetStatus work on any replica. The other methods
-// fail with KindNotLeader except on the site's leader.
+// Read, RenewLease, Watch, CheckChunks and GetStatus work on any replica, as does Mutate with
+// GrantLease or EndLease. The other methods fail with KindNotLeader except on the site's leader.
 type MetaServer interface {
 	// Read answers each request, in order, after a read barrier.
 	Read(grpc.BidiStreamingServer[ReadRequest, ReadResponse]) error
 	Mutate(context.Context, *Mutation) (*MutationResult, error)
 	RenewLease(context.Context, *RenewLeaseRequest) (*RenewLeaseResponse, error)
-	// RelayRenewals is called by the replicas that received them.
-	RelayRenewals(context.Context, *RelayRenewalsRequest) (*RelayRenewalsResponse, error)
+	// RelayLeases is called by the replicas that received the requests.
+	RelayLeases(context.Context, *RelayLeasesRequest) (*RelayLeasesResponse, error)
 	// Sync returns once this site has every earlier change at, above and below an inode.
 	Sync(context.Context, *SyncRequest) (*SyncResponse, error)
 	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
@@ -190,8 +190,8 @@ func (UnimplementedMetaServer) Mutate(context.Context, *Mutation) (*MutationResu
 func (UnimplementedMetaServer) RenewLease(context.Context, *RenewLeaseRequest) (*RenewLeaseResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RenewLease not implemented")
 }
-func (UnimplementedMetaServer) RelayRenewals(context.Context, *RelayRenewalsRequest) (*RelayRenewalsResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method RelayRenewals not implemented")
+func (UnimplementedMetaServer) RelayLeases(context.Context, *RelayLeasesRequest) (*RelayLeasesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RelayLeases not implemented")
 }
 func (UnimplementedMetaServer) Sync(context.Context, *SyncRequest) (*SyncResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Sync not implemented")
@@ -269,20 +269,20 @@ func _Meta_RenewLease_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Meta_RelayRenewals_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RelayRenewalsRequest)
+func _Meta_RelayLeases_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RelayLeasesRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(MetaServer).RelayRenewals(ctx, in)
+		return srv.(MetaServer).RelayLeases(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Meta_RelayRenewals_FullMethodName,
+		FullMethod: Meta_RelayLeases_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(MetaServer).RelayRenewals(ctx, req.(*RelayRenewalsRequest))
+		return srv.(MetaServer).RelayLeases(ctx, req.(*RelayLeasesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -368,8 +368,8 @@ var Meta_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Meta_RenewLease_Handler,
 		},
 		{
-			MethodName: "RelayRenewals",
-			Handler:    _Meta_RelayRenewals_Handler,
+			MethodName: "RelayLeases",
+			Handler:    _Meta_RelayLeases_Handler,
 		},
 		{
 			MethodName: "Sync",

@@ -1521,6 +1521,7 @@ func (x *Flush) GetSinceLease() uint64 {
 type GrantLease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClientName    string                 `protobuf:"bytes,1,opt,name=client_name,json=clientName,proto3" json:"client_name,omitempty"` // Set by the server from the certificate.
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`                           // Unless zero, a repetition returns the same lease while that is active.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1562,6 +1563,13 @@ func (x *GrantLease) GetClientName() string {
 	return ""
 }
 
+func (x *GrantLease) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
 // Lease identifies one client process.
 type Lease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1569,6 +1577,7 @@ type Lease struct {
 	FirstInode    uint64                 `protobuf:"varint,2,opt,name=first_inode,json=firstInode,proto3" json:"first_inode,omitempty"` // The holder allocates inode IDs from this range.
 	InodeCount    uint64                 `protobuf:"varint,3,opt,name=inode_count,json=inodeCount,proto3" json:"inode_count,omitempty"`
 	ClientName    string                 `protobuf:"bytes,4,opt,name=client_name,json=clientName,proto3" json:"client_name,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1629,6 +1638,13 @@ func (x *Lease) GetClientName() string {
 		return x.ClientName
 	}
 	return ""
+}
+
+func (x *Lease) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
 }
 
 type EndLease struct {
@@ -2356,11 +2372,12 @@ const file_mutation_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x1f\n" +
 	"\vsince_lease\x18\x03 \x01(\x04R\n" +
-	"sinceLease\"-\n" +
+	"sinceLease\"C\n" +
 	"\n" +
 	"GrantLease\x12\x1f\n" +
 	"\vclient_name\x18\x01 \x01(\tR\n" +
-	"clientName\"z\n" +
+	"clientName\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x90\x01\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vfirst_inode\x18\x02 \x01(\x04R\n" +
@@ -2368,7 +2385,8 @@ const file_mutation_proto_rawDesc = "" +
 	"\vinode_count\x18\x03 \x01(\x04R\n" +
 	"inodeCount\x12\x1f\n" +
 	"\vclient_name\x18\x04 \x01(\tR\n" +
-	"clientName\"\"\n" +
+	"clientName\x12\x14\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\"\"\n" +
 	"\bEndLease\x12\x16\n" +
 	"\x06leases\x18\x01 \x03(\x04R\x06leases\"%\n" +
 	"\vApplyPolicy\x12\x16\n" +
