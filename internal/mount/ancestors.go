@@ -39,7 +39,6 @@ type directoryState struct {
 	uncachedUntil       time.Time // Applies to children.
 	displacement        *displacement
 	lastCreatedHandleID uint64
-	lastRenameTime      time.Time
 
 	grant          *delegation.Grant // Of the current link, or nil.
 	grantKey       delegation.Key
@@ -97,6 +96,7 @@ func (fs *fileSystem) markDirectoriesChanged(inodes []uint64, all bool) {
 }
 
 // recordDirectoryLookupLocked notes that request verified the link of n, and returns its entry timeout.
+// A mount that cannot read system calls caches no entry, because it could not hide ESTALE from mkdir.
 func (fs *fileSystem) recordDirectoryLookupLocked(n *node, request entryRequest) time.Duration {
 	fs.setGrantLocked(n, request.grant)
 	n.directory.verifiedEpoch = request.epoch
@@ -105,7 +105,7 @@ func (fs *fileSystem) recordDirectoryLookupLocked(n *node, request entryRequest)
 		return 0
 	}
 	duration := fs.getDelegatedDuration(n)
-	if duration <= kernelTimeoutMargin || time.Now().Before(request.parent.directory.uncachedUntil) {
+	if !canReadSyscalls() || duration <= kernelTimeoutMargin || time.Now().Before(request.parent.directory.uncachedUntil) {
 		return 0
 	}
 	n.directory.cachedUntil = time.Now().Add(duration)

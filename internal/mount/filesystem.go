@@ -65,6 +65,7 @@ type fileSystem struct {
 	fileHandles           map[uint64]*fileHandle
 	directoryHandles      map[uint64]*directoryHandle
 	retriesByThread       map[uint32]*retry
+	lastRenameTime        time.Time
 	staleWalkTimes        [256]time.Time
 	tasksByProcess        map[uint32]*task
 	unlockCounts          map[core.InodeID]int // RELEASE requests that are giving up locks.

@@ -103,11 +103,16 @@ func (fs *fileSystem) removeEntry(request entryRequest, isDirectory bool) fuse.S
 		return status
 	}
 	var child *node
+	var isInUse bool
 	fs.runLocked(func() {
 		if child = request.parent.directory.children[request.name]; child != nil {
-			child.directory.isBeingRemoved = true
+			isInUse = fs.hasDeferredRenameLocked(child)
+			child.directory.isBeingRemoved = !isInUse
 		}
 	})
+	if isInUse {
+		return fuse.Status(syscall.ENOTEMPTY)
+	}
 	err := fs.client.Remove(fs.ctx, request.getLink(), isDirectory)
 	fs.runLocked(func() {
 		if err == nil {

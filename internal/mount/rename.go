@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// renameContentionInterval is how soon after another in its directory a rename is deferred.
+	// renameContentionInterval is how soon after another a rename is deferred.
 	renameContentionInterval = time.Second
 	// maxRepeatedWalkDuration is how long after ESTALE from a path walk a thread may still be in that call.
 	maxRepeatedWalkDuration = time.Minute
@@ -26,18 +26,19 @@ type renameRequest struct {
 	options           fsclient.RenameOptions
 }
 
-// deferredRename is the rename of a file within one directory, executed without the kernel's locks.
+// deferredRename is the rename of a file, executed without the kernel's locks.
 //
-// The kernel locks the directory during a RENAME, and a durable one takes a WAN round trip.
-// So the mount answers ESTALE, and the kernel unlocks the directory and repeats the call. It walks
+// During a RENAME the kernel locks the directory, and for two directories it excludes all other
+// such renames on the mount. A durable one takes a WAN round trip.
+// So the mount answers ESTALE, and the kernel releases its locks and repeats the call. It walks
 // to the parent of each name, and each walk ends with a GETATTR, to check search permission
 // (see restartProbe). The mount renames during the second. It then answers the LOOKUP of the
 // source with a placeholder, and the repeated RENAME with success.
 type deferredRename struct {
 	renameRequest
-	systemCall           []string // Tells the repeated call from a later one.
-	permissionCheckCount int
-	isCommitted          bool
+	systemCall      []string // Tells the repeated call from a later one.
+	unwalkedParents []*node  // Those whose GETATTR is still to come, in order.
+	isCommitted     bool
 }
 
 func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName, destinationName string) fuse.Status {
@@ -67,8 +68,7 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 // and an entry that the kernel must move rather than replace: a directory, or an open draft.
 func (fs *fileSystem) isDeferrableLocked(request renameRequest) bool {
 	source, directory := request.source, request.source.parent.directory
-	return time.Since(directory.lastRenameTime) < renameContentionInterval &&
-		source.parent == request.destinationParent && !request.options.Exchange &&
+	return time.Since(fs.lastRenameTime) < renameContentionInterval && !request.options.Exchange &&
 		fs.retriesByThread[source.thread] == nil && time.Since(*fs.getStaleWalkTimeLocked(source.thread)) > maxRepeatedWalkDuration &&
 		directory.children[source.name] == nil &&
 		!slices.ContainsFunc(fs.findDraftNodesLocked(source.parent, source.name), func(n *node) bool { return n.open.hasOtherWriter(nil) })
@@ -76,29 +76,36 @@ func (fs *fileSystem) isDeferrableLocked(request renameRequest) bool {
 
 // tryDeferRename returns false unless the caller is rename(2). Others, such as nfsd, pass ESTALE on.
 func (fs *fileSystem) tryDeferRename(request renameRequest) bool {
-	thread, parent := request.source.thread, request.source.parent
+	thread := request.source.thread
 	systemCall := readSyscall(thread)
 	if !isRenameCall(systemCall) {
 		return false
 	}
 	fs.runLocked(func() {
 		fs.startRetryLocked(thread, accessRead)
-		fs.retriesByThread[thread].rename = &deferredRename{renameRequest: request, systemCall: systemCall}
-		parent.directory.probeCount++
+		parents := []*node{request.source.parent, request.destinationParent}
+		fs.retriesByThread[thread].rename = &deferredRename{renameRequest: request, systemCall: systemCall, unwalkedParents: parents}
+		for _, parent := range parents {
+			parent.directory.probeCount++
+			fs.invalidateAttributes(parent)
+		}
 	})
-	fs.invalidateAttributes(parent)
 	return true
 }
 
-// walkCount is the number of path walks in a rename.
-const walkCount = 2
+func (d *deferredRename) endWalk() {
+	d.unwalkedParents[0].directory.probeCount--
+	d.unwalkedParents = d.unwalkedParents[1:]
+}
 
-// endWalks stops the counting of permission checks. d may be nil.
-func (d *deferredRename) endWalks() {
-	if d != nil && d.permissionCheckCount < walkCount {
-		d.permissionCheckCount = walkCount
-		d.source.parent.directory.probeCount--
+// hasDeferredRenameLocked reports whether the kernel still needs directory to complete a rename out of it.
+func (fs *fileSystem) hasDeferredRenameLocked(directory *node) bool {
+	for _, r := range fs.retriesByThread {
+		if r.rename != nil && r.rename.source.parent == directory {
+			return true
+		}
 	}
+	return false
 }
 
 // advanceDeferredRename takes a GETATTR of n. If that belongs to a deferred rename,
@@ -107,14 +114,11 @@ func (fs *fileSystem) advanceDeferredRename(thread uint32, n *node) (isRenaming 
 	var due *deferredRename
 	fs.runLocked(func() {
 		r := fs.retriesByThread[thread]
-		if isRenaming = r != nil && r.rename != nil && r.rename.source.parent == n; !isRenaming {
+		if isRenaming = r != nil && r.rename != nil && slices.Index(r.rename.unwalkedParents, n) == 0; !isRenaming {
 			return
 		}
-		if r.rename.permissionCheckCount == walkCount-1 {
+		if r.rename.endWalk(); len(r.rename.unwalkedParents) == 0 {
 			due = r.rename
-			due.endWalks()
-		} else {
-			r.rename.permissionCheckCount++
 		}
 	})
 	if due == nil || !fs.confirmSystemCall(due) {
@@ -141,8 +145,8 @@ func (fs *fileSystem) confirmSystemCall(rename *deferredRename) bool {
 // findCommittedRenameLocked returns the thread's committed rename of or to the requested name, or nil.
 func (fs *fileSystem) findCommittedRenameLocked(request entryRequest) *deferredRename {
 	r := fs.retriesByThread[request.thread]
-	if r == nil || r.rename == nil || !r.rename.isCommitted || r.rename.source.parent != request.parent ||
-		request.name != r.rename.source.name && request.name != r.rename.destinationName {
+	if r == nil || r.rename == nil || !r.rename.isCommitted ||
+		request.getLink() != r.rename.source.getLink() && request.getLink() != r.rename.destinationParent.getChildLink(r.rename.destinationName) {
 		return nil
 	}
 	return r.rename
@@ -155,7 +159,7 @@ func (fs *fileSystem) lookUpRenamedEntry(request entryRequest, caller fuse.Owner
 	if fs.runLocked(func() { rename = fs.findCommittedRenameLocked(request) }); rename == nil || !fs.confirmSystemCall(rename) {
 		return fuse.OK, false
 	}
-	if request.name != rename.source.name {
+	if request.getLink() != rename.source.getLink() {
 		return fuse.ENOENT, true
 	}
 	placeholder := &pb.Inode{Type: pb.FileType_FILE_TYPE_REGULAR, Uid: caller.Uid, Gid: caller.Gid, LinkCount: 1}
@@ -191,7 +195,7 @@ func (fs *fileSystem) executeRename(request renameRequest) fuse.Status {
 	}
 	source.parent.expireAttributes()
 	destinationParent.expireAttributes()
-	source.parent.directory.lastRenameTime = time.Now()
+	fs.lastRenameTime = time.Now()
 	return fuse.OK
 }
 

@@ -134,7 +134,9 @@ func (fs *fileSystem) endRetryLocked(thread uint32) {
 	if r := fs.retriesByThread[thread]; r != nil {
 		r.timer.Stop()
 		r.endProbe()
-		r.rename.endWalks()
+		for r.rename != nil && len(r.rename.unwalkedParents) > 0 {
+			r.rename.endWalk()
+		}
 		fs.holdFileLocked(r, nil)
 		delete(fs.retriesByThread, thread)
 	}

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +21,14 @@ const (
 
 // syscallFieldCount counts the number of a system call and its arguments.
 const syscallFieldCount = 7
+
+// canReadSyscalls reports whether Yama lets the mount read /proc/PID/syscall of its callers.
+var canReadSyscalls = sync.OnceValue(func() bool {
+	const unrestricted, disabled = 0, 3
+	content, _ := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope")
+	scope, _ := strconv.Atoi(string(bytes.TrimSpace(content)))
+	return scope == unrestricted || scope < disabled && os.Geteuid() == 0
+})
 
 // findNewPathArgument returns the index of the argument that has the path which a
 // system call creates. It returns false unless the call is mkdir, mknod, symlink or link.

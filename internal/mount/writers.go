@@ -62,21 +62,24 @@ func (fs *fileSystem) watchWriters(n *node, thread uint32) {
 	watcher, draft := fs.writeWatcher.Load(), n.getDraft()
 	isWritten := draft != nil && len(draft.writers.initialByteCounts) > 0
 	fs.mutex.Unlock()
-	if watcher == nil || !isWritten {
+	if !isWritten {
 		return
 	}
 	draft.writers.startWatch.Do(func() {
-		fs.collectWriters() // This bounds the kernel's queue.
-		descriptors, _ := listWriteDescriptors(thread, fs.getNodeFileID(n))
-		err := <-fs.startSelfAccess(func() (err error) {
-			for _, name := range descriptors {
-				err = errors.Join(err, watcher.watchPath(getProcPath(thread, "fd/"+name)))
-			}
-			return err
-		})
-		fs.runLocked(func() {
-			draft.writers.isWatchAttempted, draft.writers.isWatched = true, err == nil && len(descriptors) > 0
-		})
+		isWatched := watcher != nil && fs.tryWatchNode(watcher, n, thread)
+		fs.runLocked(func() { draft.writers.isWatchAttempted, draft.writers.isWatched = true, isWatched })
+	})
+}
+
+// tryWatchNode reaches n through the descriptors of thread, which needs no directory lock.
+func (fs *fileSystem) tryWatchNode(watcher *writeWatcher, n *node, thread uint32) bool {
+	fs.collectWriters() // This bounds the kernel's queue.
+	descriptors, _ := listWriteDescriptors(thread, fs.getNodeFileID(n))
+	return len(descriptors) > 0 && nil == <-fs.startSelfAccess(func() (err error) {
+		for _, name := range descriptors {
+			err = errors.Join(err, watcher.watchPath(getProcPath(thread, "fd/"+name)))
+		}
+		return err
 	})
 }
 
@@ -121,7 +124,7 @@ func (fs *fileSystem) recordWriter(n *node, thread uint32) {
 	fs.runLocked(func() {
 		if draft := n.getDraft(); draft != nil {
 			draft.writers.remainingSampleCount--
-			if awaitsWatch = fs.writeWatcher.Load() != nil && !draft.writers.isWatchAttempted && !draft.writers.expectsTruncation; awaitsWatch {
+			if awaitsWatch = !draft.writers.isWatchAttempted && !draft.writers.expectsTruncation; awaitsWatch {
 				draft.writers.remainingSampleCount = exactSampleCount
 			}
 			draft.writers.expectsTruncation = false

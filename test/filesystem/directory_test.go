@@ -19,7 +19,7 @@ import (
 func TestDirectories(t *testing.T) {
 	runInParallel(t, testListingDuringDeletion, testRenameCycle, testPublishByDirectorySwap, testPublishBySymlinkFlip,
 		testCachedDirectoryIsReplaced, testDescriptorOfMovedDirectory, testWorkingDirectoryIsMoved, testRenameFlags,
-		testDirectoryTimesFollowLocalChanges, testConcurrentRenamesOfOneFile)
+		testDirectoryTimesFollowLocalChanges, testConcurrentRenamesOfOneFile, testRenameSucceedsAlthoughItsDirectoryIsRemoved)
 }
 
 func testDirectoryTimesFollowLocalChanges(t *testing.T, w workspace) {

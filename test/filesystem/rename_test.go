@@ -16,7 +16,7 @@ import (
 	"github.com/tallowmere/shotfs/test/harness"
 )
 
-func TestRenamesInOneDirectoryShareTheirRoundTrips(t *testing.T) {
+func TestConcurrentRenamesShareTheirRoundTrips(t *testing.T) {
 	const longRoundTrip, renameCount = 500 * time.Millisecond, 100
 	options := newClusterOptions()
 	options.Topology = devcluster.NewUniformTopology(longRoundTrip, "lon", "van")
@@ -24,15 +24,16 @@ func TestRenamesInOneDirectoryShareTheirRoundTrips(t *testing.T) {
 	runForEach(t, renameCount, func(index int) error {
 		return os.WriteFile(w.a.getPath(fmt.Sprint(index, ".tmp")), fmt.Append(nil, index), 0o644)
 	})
+	require.NoError(t, os.Mkdir(w.a.getPath("final"), 0o755))
 	descriptor, startTime := int(w.a.openFile(t, ".", unix.O_PATH).Fd()), time.Now()
 	runForEach(t, renameCount, func(index int) error {
 		name := strconv.Itoa(index)
-		path := []string{name, w.a.getPath(name), "../" + w.name + "/./" + name}[index%3]
+		prefix, newName := []string{"", string(w.a) + "/", "../" + w.name + "/./"}[index%3], []string{name, "final/" + name}[index%2]
 		// With two sites, a durable rename has reached the other.
-		return errors.Join(unix.Renameat(descriptor, path+".tmp", descriptor, path), w.remote.checkContent(name, name))
+		return errors.Join(unix.Renameat(descriptor, prefix+name+".tmp", descriptor, prefix+newName), w.remote.checkContent(newName, name))
 	})
 	require.Less(t, time.Since(startTime), renameCount*longRoundTrip/2, "the renames ran one after another")
-	require.Equal(t, fmt.Sprintln(renameCount), w.a.runScript(t, "ls | wc -l"))
+	require.Equal(t, fmt.Sprintln(renameCount), w.a.runScript(t, "find -type f | wc -l"))
 }
 
 func testConcurrentRenamesOfOneFile(t *testing.T, w workspace) {
@@ -50,5 +51,17 @@ func testConcurrentRenamesOfOneFile(t *testing.T, w workspace) {
 		})
 		require.EqualValues(t, 1, winnerCount.Load())
 		w.a.requireMissing(t, "job")
+	}
+}
+
+func testRenameSucceedsAlthoughItsDirectoryIsRemoved(t *testing.T, w workspace) {
+	for range 20 {
+		w.a.runScript(t, "mkdir staging; echo content > staging/f")
+		result := make(chan error, 1)
+		go func() { result <- unix.Rename(w.a.getPath("staging/f"), w.a.getPath("f")) }()
+		for len(result) == 0 {
+			_ = unix.Rmdir(w.a.getPath("staging")) // It fails until the rename has taken effect.
+		}
+		require.NoError(t, errors.Join(<-result, os.RemoveAll(w.a.getPath("staging"))))
 	}
 }
