@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -21,6 +22,9 @@ const (
 	linkQueueLength = 4096
 	linkQueueSize   = 32 << 20
 )
+
+// windowCheckInterval also limits how often a lossy link replaces its connection.
+const windowCheckInterval = time.Second
 
 // linkSet has the outgoing streams of one term. Only the engine's goroutine uses it.
 type linkSet struct {
@@ -39,8 +43,9 @@ type linkKey struct {
 type link struct {
 	linkKey
 
-	queue      chan queuedEnvelope
-	queuedSize atomic.Int64
+	queue             chan queuedEnvelope
+	queuedSize        atomic.Int64
+	isWindowCollapsed func(context.Context) bool
 }
 
 type queuedEnvelope struct {
@@ -69,7 +74,7 @@ func (s *linkSet) Send(site core.SiteID, node string, envelope *pb.Envelope) {
 func (s *linkSet) getLink(node string, channel uint32) *link {
 	key := linkKey{node, channel}
 	if s.links[key] == nil {
-		s.links[key] = &link{linkKey: key, queue: make(chan queuedEnvelope, linkQueueLength)}
+		s.links[key] = &link{linkKey: key, queue: make(chan queuedEnvelope, linkQueueLength), isWindowCollapsed: transport.IsWindowCollapsed}
 		s.startLink(s.links[key])
 	}
 	return s.links[key]
@@ -96,36 +101,89 @@ func (l *link) runSender(ctx context.Context, endpoint *transport.Endpoint) {
 	})
 }
 
+// sendUntilError starts the urgent channel on the shared connection, which is already open.
 func (l *link) sendUntilError(ctx context.Context, endpoint *transport.Endpoint) error {
 	node, err := endpoint.Config().FindNode(l.node)
 	if err != nil {
 		return err
 	}
-	connect := endpoint.GetConnection
-	if l.channel != 0 {
-		connect = func(node config.Node) (*grpc.ClientConn, error) { return endpoint.Connect(node) }
-	}
-	connection, err := connect(node)
-	if err != nil {
-		return err
-	}
-	if l.channel != 0 {
-		defer connection.Close()
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := pb.NewPeerClient(connection).Deliver(ctx)
+	var stream *linkStream
+	replacements := make(chan *linkStream)
+	if l.channel != 0 {
+		stream, err = openOwnStream(ctx, endpoint.Connect, node)
+	} else if stream, err = openSharedStream(ctx, endpoint, node); err == nil {
+		go l.replaceCollapsedStreams(ctx, endpoint, node, stream, replacements)
+	}
 	for err == nil {
 		select {
 		case queued := <-l.queue:
 			err = stream.Send(queued.envelope)
 			l.queuedSize.Add(-queued.size)
 			sentBytes.Add(float64(queued.size))
+		case replacement := <-replacements:
+			go stream.closeWhenDelivered()
+			stream = replacement
+			replacedStreams.Inc()
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
 	}
 	return err
+}
+
+// replaceCollapsedStreams opens a new connection when the current one has lost packets. A quiet
+// connection never regains its congestion window, and would need seconds to carry the next burst.
+func (l *link) replaceCollapsedStreams(ctx context.Context, endpoint *transport.Endpoint, node config.Node, current *linkStream, replacements chan<- *linkStream) {
+	for core.Sleep(ctx, windowCheckInterval) == nil {
+		if !l.isWindowCollapsed(current.Context()) {
+			continue
+		}
+		if replacement, err := openOwnStream(ctx, endpoint.ConnectForLatency, node); err == nil {
+			select {
+			case replacements <- replacement:
+				current = replacement
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// linkStream is an open stream of envelopes.
+type linkStream struct {
+	pb.Peer_DeliverClient
+
+	closeConnection func()
+}
+
+func openSharedStream(ctx context.Context, endpoint *transport.Endpoint, node config.Node) (*linkStream, error) {
+	connection, err := endpoint.GetConnection(node)
+	if err != nil {
+		return nil, err
+	}
+	stream, err := pb.NewPeerClient(connection).Deliver(ctx)
+	return &linkStream{stream, func() {}}, err
+}
+
+// openOwnStream opens a stream on a new connection, which closes when ctx ends at the latest.
+func openOwnStream(ctx context.Context, connect func(config.Node, ...grpc.DialOption) (*grpc.ClientConn, error), node config.Node) (*linkStream, error) {
+	connection, err := connect(node)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { _ = connection.Close() }) // It fails only if it is already closed.
+	stream, err := pb.NewPeerClient(connection).Deliver(ctx)
+	if err != nil {
+		cancel()
+	}
+	return &linkStream{stream, cancel}, err
+}
+
+func (s *linkStream) closeWhenDelivered() {
+	_, _ = s.CloseAndRecv() // The protocol recovers the envelopes that a failure loses.
+	s.closeConnection()
 }
 
 func listVoters(cluster *config.Cluster, site core.SiteID) []config.Node {

@@ -2,9 +2,11 @@ package replication
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/config"
@@ -48,6 +50,39 @@ func TestStalledPeerHasABoundedQueueAndDelaysNoOtherPeer(t *testing.T) {
 			return
 		case <-time.After(retryInterval):
 			require.NoError(t, ctx.Err())
+		}
+	}
+}
+
+func TestReplacingACollapsedStreamLosesNoEnvelope(t *testing.T) {
+	cluster := transporttest.NewCluster(t, transporttest.Options{Sites: []string{"lon", "van"}, MetaCount: 1, VolumeCount: 2})
+	deliveries := startReceiver(t, cluster, "van-meta-1")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	links := newLinkSet(ctx, cluster.NewEndpoint("lon-meta-1"))
+	defer links.wait()
+	defer cancel()
+	var endedCount atomic.Int32
+	startLink := links.startLink
+	links.startLink = func(l *link) {
+		l.isWindowCollapsed = func(streamContext context.Context) bool {
+			assert.Equal(t, "van-meta-1", transport.GetPeerIdentity(streamContext).Name)
+			context.AfterFunc(streamContext, func() { endedCount.Add(1) })
+			return true
+		}
+		startLink(l)
+	}
+
+	const burstLength = 100
+	for endedCount.Load() < 2 {
+		for range burstLength {
+			links.Send(2, "van-meta-1", &pb.Envelope{})
+		}
+		for range burstLength {
+			select {
+			case <-deliveries:
+			case <-ctx.Done():
+				t.Fatal("an envelope was lost, or the replaced streams did not end")
+			}
 		}
 	}
 }

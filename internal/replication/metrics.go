@@ -18,6 +18,9 @@ var (
 	droppedEnvelopes = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shotfs_replication_dropped_messages_total", Help: "Messages dropped because a link was down or its queue was full.",
 	})
+	replacedStreams = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shotfs_replication_replaced_connections_total", Help: "Connections replaced because packet loss had shrunk their congestion window.",
+	})
 	installedBytes = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shotfs_replication_installed_bytes_total", Help: "Bytes of another site's state that this node has committed as the leader.",
 	})

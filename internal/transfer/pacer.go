@@ -21,6 +21,10 @@ const (
 	maxBurst = 5 * time.Millisecond
 	// maxTimerDelay is the lateness of its timer that a backlogged link may make up for.
 	maxTimerDelay = 25 * time.Millisecond
+	// Each lost byte takes the time of lossPenalty bytes, up to maxLossPause at once. Random loss
+	// of 0.1% costs 0.8% of the rate; a path that carries half of the bandwidth drops about 10%.
+	lossPenalty  = 8
+	maxLossPause = 250 * time.Millisecond
 )
 
 // weightByClass is the ratio in which backlogged classes share a link.
@@ -85,6 +89,17 @@ func (p *Pacer) Acquire(ctx context.Context, class pb.TrafficClass, chunkID core
 		p.removeWaiters(0, func(other *waiter) bool { return other == w })
 		return ctx.Err()
 	}
+}
+
+// RecordLoss delays the next grant because the path dropped byteCount bytes. That drains
+// the senders' socket buffers, which would otherwise keep the path's queue full for seconds.
+func (p *Pacer) RecordLoss(byteCount uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	busySeconds := max(p.idleTime.Sub(now).Seconds(), 0)
+	pauseSeconds := min(float64(byteCount)*lossPenalty/p.getBandwidth(), max(maxLossPause.Seconds()-busySeconds, 0))
+	p.idleTime = now.Add(time.Duration((busySeconds + pauseSeconds) * float64(time.Second)))
 }
 
 func (p *Pacer) promoteWaiters(class pb.TrafficClass, chunkID core.ChunkID) {

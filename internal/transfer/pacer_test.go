@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -76,6 +77,30 @@ func TestDemandAndPromotedWaitersOvertakeABacklog(t *testing.T) {
 		time.AfterFunc(time.Microsecond, func() { _ = pacer.Acquire(t.Context(), classDemand, id, 0) })
 		require.NoError(t, pacer.Acquire(t.Context(), classLow, id, testPieceSize))
 		require.LessOrEqual(t, time.Since(start), 2*pieceDuration)
+	})
+}
+
+func TestLossesBringTheRateNearWhatThePathCarries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval, carriedBytes = 100 * time.Millisecond, testBandwidth / 10 / 2
+		pacer := newTestPacer()
+		var sentBytes, queuedBytes, lostBytes float64
+		for range 600 {
+			ctx, cancel := context.WithTimeout(t.Context(), interval)
+			grantedBytes := saturateLink(ctx, pacer, classDemand)
+			cancel()
+			queuedBytes = max(queuedBytes+grantedBytes-carriedBytes, 0)
+			droppedBytes := max(queuedBytes-2*carriedBytes, 0)
+			pacer.RecordLoss(uint64(droppedBytes))
+			sentBytes, queuedBytes, lostBytes = sentBytes+grantedBytes, queuedBytes-droppedBytes, lostBytes+droppedBytes
+		}
+		require.Less(t, lostBytes/sentBytes, 0.15)
+		require.Greater(t, sentBytes-lostBytes, 0.9*600*carriedBytes)
+
+		pacer.RecordLoss(math.MaxUint64)
+		start := time.Now()
+		require.NoError(t, pacer.Acquire(t.Context(), classDemand, core.ChunkID{}, testPieceSize))
+		require.InDelta(t, maxLossPause, time.Since(start), float64(time.Microsecond))
 	})
 }
 

@@ -54,6 +54,11 @@ func (e *Endpoint) Connect(node config.Node, options ...grpc.DialOption) (*grpc.
 	}, options...)...)
 }
 
+// ConnectForLatency is Connect for small, urgent messages.
+func (e *Endpoint) ConnectForLatency(node config.Node, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	return e.Connect(node, append(options, e.newDialerOption(node, latencyCongestionControl))...)
+}
+
 func (e *Endpoint) newDialerOption(node config.Node, algorithm congestionControl) grpc.DialOption {
 	return grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		return e.dialLocation(ctx, node.Site.Location(), address, algorithm)

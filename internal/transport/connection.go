@@ -16,6 +16,8 @@ type trackedConnection struct {
 	identity        Identity
 	peerCertificate *x509.Certificate
 	readCount       *atomic.Uint64 // Nil for an accepted connection.
+
+	retransmittedBytes atomic.Uint64 // At the latest TakeRetransmittedBytes.
 }
 
 func (c *trackedConnection) Read(buffer []byte) (int, error) {

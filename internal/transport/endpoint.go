@@ -121,7 +121,7 @@ func (e *Endpoint) GetConnection(node config.Node) (*grpc.ClientConn, error) {
 		return nil, core.Errorf(core.KindCanceled, "connect to %s: the endpoint is closed", node.Name)
 	}
 	if e.sharedConnections[key] == nil {
-		connection, err := e.Connect(node, e.newDialerOption(node, latencyCongestionControl), grpc.WithIdleTimeout(idleTimeoutsByRole[e.Identity().Role]))
+		connection, err := e.ConnectForLatency(node, grpc.WithIdleTimeout(idleTimeoutsByRole[e.Identity().Role]))
 		if err != nil {
 			return nil, err
 		}

@@ -42,19 +42,27 @@ func (h *handshaker) getReadCounter(nodeName string) *atomic.Uint64 {
 	return counter.(*atomic.Uint64)
 }
 
-type authInfo struct{ identity Identity }
+type authInfo struct{ connection *trackedConnection }
 
 func (authInfo) AuthType() string { return "tls" }
 
 // GetPeerIdentity returns the verified identity of the caller of a gRPC handler.
 // Outside a handler it returns the zero Identity, which has no role.
 func GetPeerIdentity(ctx context.Context) Identity {
-	if caller, ok := peer.FromContext(ctx); ok {
-		if info, ok := caller.AuthInfo.(authInfo); ok {
-			return info.identity
-		}
+	if connection := findConnection(ctx); connection != nil {
+		return connection.identity
 	}
 	return Identity{}
+}
+
+// findConnection returns the connection of a handler's or a client stream's context, or nil.
+func findConnection(ctx context.Context) *trackedConnection {
+	if caller, ok := peer.FromContext(ctx); ok {
+		if info, ok := caller.AuthInfo.(authInfo); ok {
+			return info.connection
+		}
+	}
+	return nil
 }
 
 func (h *handshaker) ClientHandshake(ctx context.Context, nodeName string, plain net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -62,7 +70,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, nodeName string, plain
 	if err != nil {
 		return nil, nil, err
 	}
-	return connection, authInfo{connection.identity}, nil
+	return connection, authInfo{connection}, nil
 }
 
 // ServerHandshake relies on the deadline that the gRPC server sets on plain.
@@ -75,7 +83,7 @@ func (h *handshaker) ServerHandshake(plain net.Conn) (net.Conn, credentials.Auth
 		h.acceptDirectConnection(newDirectConnection(connection))
 		return nil, nil, credentials.ErrConnDispatched
 	}
-	return connection, authInfo{connection.identity}, nil
+	return connection, authInfo{connection}, nil
 }
 
 // authenticatePeer acts as the client of serverName, or as a server if that is empty. It closes plain on failure.
@@ -95,6 +103,9 @@ func (h *handshaker) authenticatePeer(ctx context.Context, plain net.Conn, serve
 		return nil, fmt.Errorf("handshake for wire version %s: %w", protocols[0], err)
 	}
 	tracked.peerCertificate = tracked.ConnectionState().PeerCertificates[0]
+	if tracked.isBetweenSites() && tracked.socket.descriptor != nil {
+		_ = tracked.socket.descriptor.Control(selectBulkCongestionControl) // It fails only for a closed connection.
+	}
 	h.connections.Store(tracked, nil)
 	openConnections.Inc()
 	return tracked, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,9 @@ const (
 	// and every 10 s allows only four packets in flight for 200 ms, which costs a publish a
 	// round trip. Reno does neither, and is the one algorithm that every process may select.
 	latencyCongestionControl congestionControl = "reno"
+	// bulkCongestionControl is for the other connections between sites. After one early
+	// loss, CUBIC leaves a connection slow for seconds, and the reader of a shot waits for it.
+	bulkCongestionControl congestionControl = "bbr"
 )
 
 // congestionControl names a TCP congestion control algorithm of the kernel.
@@ -45,8 +49,24 @@ func (c congestionControl) configureSocket(_, _ string, socket syscall.RawConn) 
 	})
 }
 
-// listenTCP disables Multipath TCP, Go's default for listeners, whose sockets
-// do not pass their receive buffer on to the connections that they accept.
+var bulkWarning sync.Once
+
+// selectBulkCongestionControl leaves a socket with latencyCongestionControl as it is.
+func selectBulkCongestionControl(descriptor uintptr) {
+	current, err := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+	if err != nil || congestionControl(current) == latencyCongestionControl {
+		return
+	}
+	if err := unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, string(bulkCongestionControl)); err != nil {
+		bulkWarning.Do(func() {
+			slog.Warn("transfers between sites are slower without BBR: load tcp_bbr and add bbr to net.ipv4.tcp_allowed_congestion_control",
+				"algorithm", current, "error", err)
+		})
+	}
+}
+
+// listenTCP disables Multipath TCP, Go's default for listeners, whose sockets treat
+// the low-water mark differently.
 func listenTCP(address string) (net.Listener, error) {
 	configuration := net.ListenConfig{Control: systemCongestionControl.configureSocket}
 	configuration.SetMultipathTCP(false)

@@ -108,12 +108,24 @@ func (s *server) relayPiece(ctx context.Context, piece chunkRange) (core.Blocks,
 func (n *network) readPiece(ctx context.Context, r route, piece chunkRange) (blocks core.Blocks, err error) {
 	defer n.beginTransfer(r.getFirstHop(), inbound, piece.length)()
 	if r.peer != nil {
-		client, release := r.peer.Bulk.Acquire(piece.length)
-		defer release()
-		blocks, err = volumeclient.ReadBlocks(ctx, client, piece.encodeRequest(r.scope, core.NewLocationSet(r.location)))
+		blocks, err = n.readFromPeer(ctx, r, piece)
 	} else if err = n.acquireBandwidth(ctx, r.location, inbound, piece.class, piece.getID(), piece.length); err == nil && piece.length > 0 {
 		blocks, err = n.bucket.Read(ctx, piece.chunk, piece.offset, piece.length)
 	}
 	n.countBytes(r.getFirstHop(), inbound, piece.class, len(blocks.Data))
 	return blocks, err
+}
+
+// readFromPeer queues demand reads from other sites here. The other classes queue only at the
+// sender's pacer, which orders the classes and can promote a waiting piece.
+func (n *network) readFromPeer(ctx context.Context, r route, piece chunkRange) (blocks core.Blocks, err error) {
+	var client pb.VolumeClient
+	var release func()
+	if piece.class != classDemand || piece.length == 0 || r.peer.Node.Site == n.node.Site {
+		client, release = r.peer.Bulk.Acquire(piece.length)
+	} else if client, release, err = r.peer.Bulk.AcquireInOrder(ctx, piece.length); err != nil {
+		return core.Blocks{}, err
+	}
+	defer release()
+	return volumeclient.ReadBlocks(ctx, client, piece.encodeRequest(r.scope, core.NewLocationSet(r.location)))
 }

@@ -21,6 +21,8 @@ const (
 	// Transfers below minGrantSize share one grant per sharedGrantSize bytes, because a grant costs a call.
 	minGrantSize    = 4 << 10
 	sharedGrantSize = 16 << 10
+	// lossReportInterval is below a long link's round trip, the time that TCP needs to notice a loss.
+	lossReportInterval = 100 * time.Millisecond
 	// minQueueDelay is the wait for a grant that shows a queue at the link.
 	minQueueDelay = 100 * time.Millisecond
 )
@@ -38,10 +40,11 @@ type link [2]struct {
 	// pacer is used only on the link's coordinator: the site's first responsive
 	// volume in the link's rendezvous order. The sending site paces a link between
 	// sites; the bucket paces nothing, so this site paces both of its directions.
-	pacer          *transfer.Pacer
-	bytesInFlight  atomic.Int64 // Of the transfers that this volume has started.
-	byteCount      atomic.Uint64
-	ungrantedBytes atomic.Int64 // Of the small transfers since the last shared grant.
+	pacer           *transfer.Pacer
+	bytesInFlight   atomic.Int64 // Of the transfers that this volume has started.
+	queuedReadBytes atomic.Int64 // Of the demand reads that wait at this volume for their grant.
+	byteCount       atomic.Uint64
+	ungrantedBytes  atomic.Int64 // Of the small transfers since the last shared grant.
 	// demandProgress advances when a save completes, or a piece of its class leaves a queue.
 	demandProgress core.Progress
 }
@@ -52,13 +55,15 @@ func (n *network) getBandwidth(location core.Location) float64 {
 
 // sortByDelay orders locations by the expected duration of one more transfer: the
 // round trip while the link has spare capacity, and beyond that the time to drain
-// it. Chunks are spread evenly, so this volume's load stands for each volume's.
+// it, after the reads that wait for it. Chunks are spread evenly, so this volume's
+// load stands for each volume's.
 func (n *network) sortByDelay(locations, preferred core.LocationSet, d direction) []core.Location {
 	sorted := slices.Collect(locations.All())
 	volumeCount := len(n.List(n.node.Site))
 	peers.SortByCost(sorted, func(location core.Location) float64 {
 		siteBytes := float64(n.links[location][d].bytesInFlight.Load()) * float64(volumeCount)
 		delay := max(n.getRoundTrip(location).Seconds(), siteBytes/n.getBandwidth(location))
+		delay += float64(n.links[location][d].queuedReadBytes.Load()) * float64(volumeCount) / n.getBandwidth(location)
 		if location == core.LocationBucket {
 			delay += bucketPenalty.Seconds()
 		}
@@ -102,16 +107,19 @@ func (n *network) acquireBandwidth(ctx context.Context, location core.Location, 
 	return err
 }
 
+// acquireForRead is acquireBandwidth for a piece that reader requested. Saves avoid the link meanwhile.
+func (n *network) acquireForRead(ctx context.Context, reader core.Location, piece chunkRange) error {
+	if queued := &n.links[reader][outbound].queuedReadBytes; piece.class == classDemand {
+		queued.Add(int64(piece.length))
+		defer queued.Add(-int64(piece.length))
+	}
+	return n.acquireBandwidth(ctx, reader, outbound, piece.class, piece.getID(), piece.length)
+}
+
 func (n *network) requestGrant(ctx context.Context, location core.Location, d direction, class pb.TrafficClass, id core.ChunkID, byteCount int) error {
 	request := &pb.AcquireBandwidthRequest{Location: uint32(location), Inbound: d == inbound, ByteCount: uint32(byteCount), TrafficClass: class, ChunkId: id[:]}
-	coordinators := n.Rank(n.node.Site, []byte{byte(location), byte(d)})
 	start := time.Now()
-	_, err := peers.Hedge(ctx, peers.NewAttempts(coordinators, func(ctx context.Context, peer *peers.Peer) (*pb.VolumeAcknowledgement, error) {
-		if n.isSelf(peer) {
-			return nil, n.links[location][d].pacer.Acquire(ctx, class, id, byteCount)
-		}
-		return peer.Control.AcquireBandwidth(ctx, request)
-	}))
+	err := n.callCoordinator(ctx, request)
 	if err == nil && class == classDemand && time.Since(start) > minQueueDelay {
 		n.links[location][d].demandProgress.Record()
 	}
@@ -119,19 +127,51 @@ func (n *network) requestGrant(ctx context.Context, location core.Location, d di
 	return err
 }
 
-// AcquireBandwidth implements pb.VolumeServer.
-func (s *server) AcquireBandwidth(ctx context.Context, request *pb.AcquireBandwidthRequest) (*pb.VolumeAcknowledgement, error) {
+// reportLosses tells the coordinator of each link what TCP has had to send again on it.
+func (n *network) reportLosses(ctx context.Context) {
+	core.RunPeriodically(ctx, lossReportInterval, func() {
+		for site, byteCount := range n.endpoint.TakeRetransmittedBytes() {
+			// If the report fails and the losses go on, the next one has the same effect.
+			_ = n.callCoordinator(ctx, &pb.AcquireBandwidthRequest{Location: uint32(site), RetransmittedBytes: byteCount})
+		}
+	})
+}
+
+func getDirection(request *pb.AcquireBandwidthRequest) direction {
+	if request.GetInbound() {
+		return inbound
+	}
+	return outbound
+}
+
+func (n *network) callCoordinator(ctx context.Context, request *pb.AcquireBandwidthRequest) error {
+	coordinators := n.Rank(n.node.Site, []byte{byte(request.GetLocation()), byte(getDirection(request))})
+	_, err := peers.Hedge(ctx, peers.NewAttempts(coordinators, func(ctx context.Context, peer *peers.Peer) (*pb.VolumeAcknowledgement, error) {
+		if n.isSelf(peer) {
+			return nil, n.callPacer(ctx, request)
+		}
+		return peer.Control.AcquireBandwidth(ctx, request)
+	}))
+	return err
+}
+
+func (n *network) callPacer(ctx context.Context, request *pb.AcquireBandwidthRequest) error {
+	if int(request.GetLocation()) >= len(n.links) || request.GetByteCount() > volumeclient.PieceSize {
+		return core.Errorf(core.KindInvalid, "invalid location %d or byte_count %d", request.GetLocation(), request.GetByteCount())
+	}
+	pacer := n.links[request.GetLocation()][getDirection(request)].pacer
+	if request.GetRetransmittedBytes() > 0 {
+		pacer.RecordLoss(request.GetRetransmittedBytes())
+		return nil
+	}
 	id, err := core.ParseChunkID(request.GetChunkId())
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if int(request.GetLocation()) >= len(s.network.links) || request.GetByteCount() > volumeclient.PieceSize {
-		return nil, core.Errorf(core.KindInvalid, "invalid location %d or byte_count %d", request.GetLocation(), request.GetByteCount())
-	}
-	d := outbound
-	if request.GetInbound() {
-		d = inbound
-	}
-	pacer := s.network.links[request.GetLocation()][d].pacer
-	return &pb.VolumeAcknowledgement{}, pacer.Acquire(ctx, request.GetTrafficClass(), id, int(request.GetByteCount()))
+	return pacer.Acquire(ctx, request.GetTrafficClass(), id, int(request.GetByteCount()))
+}
+
+// AcquireBandwidth implements pb.VolumeServer.
+func (s *server) AcquireBandwidth(ctx context.Context, request *pb.AcquireBandwidthRequest) (*pb.VolumeAcknowledgement, error) {
+	return &pb.VolumeAcknowledgement{}, s.network.callPacer(ctx, request)
 }

@@ -19,11 +19,8 @@ import (
 
 const (
 	heartbeatInterval = time.Second
-	// connectionWindow is what one TCP connection is assumed to carry per round trip.
-	// Linux's default send buffer allows about 2.7 MB.
-	connectionWindow = 2 << 20
-	minPoolSize      = 2
-	maxPoolSize      = 32
+	minPoolSize       = 2
+	maxPoolSize       = 32
 )
 
 // network is a volume's view of the other volumes, the bucket and the links to them.
@@ -130,7 +127,7 @@ func (n *network) warmPools(site core.SiteID) {
 	pairCount := len(volumes) * max(len(n.List(n.node.Site)), 1)
 	bandwidthDelayProduct := n.getBandwidth(site.Location()) * n.getRoundTrip(site.Location()).Seconds()
 	for _, peer := range volumes {
-		poolSize := min(max(2*int(bandwidthDelayProduct)/connectionWindow/pairCount, minPoolSize), maxPoolSize)
+		poolSize := min(max(2*int(bandwidthDelayProduct)/peers.ConnectionWindow/pairCount, minPoolSize), maxPoolSize)
 		// The first probe includes the handshakes, so its round trip would oversize the pool.
 		if !peer.HasRoundTripSamples() {
 			poolSize = minPoolSize

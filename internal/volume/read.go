@@ -122,7 +122,7 @@ func (s *server) servePiece(ctx context.Context, r chunkRange, scope pb.VolumeSc
 	}
 	// The grant comes before the read, so that a queued request holds no memory.
 	caller := transport.GetPeerIdentity(ctx).Site.Location()
-	err := s.network.acquireBandwidth(ctx, caller, outbound, r.class, r.getID(), r.length)
+	err := s.network.acquireForRead(ctx, caller, r)
 	if err != nil || r.length == 0 && scope != scopeRelay {
 		return err
 	}

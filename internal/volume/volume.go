@@ -105,7 +105,7 @@ func (s *server) serveRequests(ctx context.Context, periodicTasks ...func(contex
 	ctx, cancel := context.WithCancel(ctx)
 	s.fetcher.lifetime = ctx
 	var tasks sync.WaitGroup
-	for _, task := range append(periodicTasks, s.network.runHeartbeats, s.followSiteState, s.runRepairs) {
+	for _, task := range append(periodicTasks, s.network.runHeartbeats, s.network.reportLosses, s.followSiteState, s.runRepairs) {
 		tasks.Go(func() { task(ctx) })
 	}
 	grpcServer := s.endpoint.NewServer(newAccessRules())

@@ -1131,14 +1131,15 @@ func (x *StoreChunkRequest) GetData() []byte {
 }
 
 type AcquireBandwidthRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Location      uint32                 `protobuf:"varint,1,opt,name=location,proto3" json:"location,omitempty"` // The far end of the link.
-	Inbound       bool                   `protobuf:"varint,2,opt,name=inbound,proto3" json:"inbound,omitempty"`
-	ByteCount     uint32                 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
-	TrafficClass  TrafficClass           `protobuf:"varint,4,opt,name=traffic_class,json=trafficClass,proto3,enum=shotfs.v1.TrafficClass" json:"traffic_class,omitempty"`
-	ChunkId       []byte                 `protobuf:"bytes,5,opt,name=chunk_id,json=chunkId,proto3" json:"chunk_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Location           uint32                 `protobuf:"varint,1,opt,name=location,proto3" json:"location,omitempty"` // The far end of the link.
+	Inbound            bool                   `protobuf:"varint,2,opt,name=inbound,proto3" json:"inbound,omitempty"`
+	ByteCount          uint32                 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	TrafficClass       TrafficClass           `protobuf:"varint,4,opt,name=traffic_class,json=trafficClass,proto3,enum=shotfs.v1.TrafficClass" json:"traffic_class,omitempty"`
+	ChunkId            []byte                 `protobuf:"bytes,5,opt,name=chunk_id,json=chunkId,proto3" json:"chunk_id,omitempty"`
+	RetransmittedBytes uint64                 `protobuf:"varint,6,opt,name=retransmitted_bytes,json=retransmittedBytes,proto3" json:"retransmitted_bytes,omitempty"` // If set, the call only reports what TCP has sent again on the link.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AcquireBandwidthRequest) Reset() {
@@ -1204,6 +1205,13 @@ func (x *AcquireBandwidthRequest) GetChunkId() []byte {
 		return x.ChunkId
 	}
 	return nil
+}
+
+func (x *AcquireBandwidthRequest) GetRetransmittedBytes() uint64 {
+	if x != nil {
+		return x.RetransmittedBytes
+	}
+	return 0
 }
 
 type VolumeStatusRequest struct {
@@ -1541,14 +1549,15 @@ const file_volume_proto_rawDesc = "" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12,\n" +
 	"\x05scope\x18\x03 \x01(\x0e2\x16.shotfs.v1.VolumeScopeR\x05scope\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xc7\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xf8\x01\n" +
 	"\x17AcquireBandwidthRequest\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\rR\blocation\x12\x18\n" +
 	"\ainbound\x18\x02 \x01(\bR\ainbound\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x03 \x01(\rR\tbyteCount\x12<\n" +
 	"\rtraffic_class\x18\x04 \x01(\x0e2\x17.shotfs.v1.TrafficClassR\ftrafficClass\x12\x19\n" +
-	"\bchunk_id\x18\x05 \x01(\fR\achunkId\"4\n" +
+	"\bchunk_id\x18\x05 \x01(\fR\achunkId\x12/\n" +
+	"\x13retransmitted_bytes\x18\x06 \x01(\x04R\x12retransmittedBytes\"4\n" +
 	"\x13VolumeStatusRequest\x12\x1d\n" +
 	"\n" +
 	"with_links\x18\x01 \x01(\bR\twithLinks\"\x96\x04\n" +

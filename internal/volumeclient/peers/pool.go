@@ -2,9 +2,12 @@ package peers
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
@@ -13,16 +16,26 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
+// ConnectionWindow is what one TCP connection is assumed to carry per round trip.
+// Linux's default send buffer allows about 2.7 MB.
+const ConnectionWindow = 2 << 20
+
+// A transfer behind more than longQueueFactor windows is charged less than its size. Pools share a link by
+// their bytes in flight, so the one with most of a shot would otherwise finish alone, below the link's rate.
+const longQueueFactor = 3
+
 // Pool spreads transfers to one volume over several TCP connections, because the
 // kernel's send buffer limits each to a few megabytes per round trip. Without a
 // ready connection of its own it uses the control connection.
 type Pool struct {
-	endpoint *transport.Endpoint
-	node     config.Node
-	fallback pb.VolumeClient
+	endpoint    *transport.Endpoint
+	node        config.Node
+	fallback    pb.VolumeClient
+	queuedBytes atomic.Int64 // Of the transfers that wait for window.
 
 	mutex       sync.Mutex
 	connections []*pooledConnection
+	window      *semaphore.Weighted // One ConnectionWindow for each of connections. Nil without any.
 }
 
 type pooledConnection struct {
@@ -41,6 +54,7 @@ func (p *Pool) Warm(connectionCount int) error {
 			return err
 		}
 		p.connections = append(p.connections, &pooledConnection{ClientConn: connection})
+		p.window = semaphore.NewWeighted(int64(len(p.connections)) * ConnectionWindow)
 	}
 	for _, connection := range p.connections {
 		connection.Connect()
@@ -66,6 +80,29 @@ func (p *Pool) Acquire(byteCount int) (client pb.VolumeClient, release func()) {
 		defer p.mutex.Unlock()
 		selected.bytesInFlight -= byteCount
 	}
+}
+
+// AcquireInOrder is Acquire that first waits, in arrival order, until the transfers that it has admitted
+// fit in the connections' windows. Choosing that late gives a slow connection fewer transfers, instead
+// of an equal share of a long queue. byteCount must not exceed ConnectionWindow.
+func (p *Pool) AcquireInOrder(ctx context.Context, byteCount int) (client pb.VolumeClient, release func(), err error) {
+	p.mutex.Lock()
+	window, windowSize := p.window, int64(len(p.connections))*ConnectionWindow
+	p.mutex.Unlock()
+	if window == nil {
+		return p.fallback, func() {}, nil
+	}
+	queuedBytes := p.queuedBytes.Add(int64(byteCount))
+	defer p.queuedBytes.Add(-int64(byteCount))
+	cost := int64(byteCount) * longQueueFactor * windowSize / max(queuedBytes, longQueueFactor*windowSize)
+	if err := window.Acquire(ctx, cost); err != nil {
+		return nil, nil, err
+	}
+	client, releaseConnection := p.Acquire(byteCount)
+	return client, func() {
+		releaseConnection()
+		window.Release(cost)
+	}, nil
 }
 
 func (p *Pool) closeConnections() {
