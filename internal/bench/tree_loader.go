@@ -18,13 +18,9 @@ import (
 	"github.com/tallowmere/shotfs/internal/meta"
 	"github.com/tallowmere/shotfs/internal/metaclient"
 	"github.com/tallowmere/shotfs/internal/volume"
-	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
-
-// loadBatchSize is the number of copies that share one commit of a volume's store.
-const loadBatchSize = 4096
 
 // treeLoader writes a tree directly into the stores of a new dev cluster.
 type treeLoader struct {
@@ -107,20 +103,14 @@ func (l *treeLoader) loadVolumes(ctx context.Context, directory *peers.Directory
 }
 
 func (l *treeLoader) loadVolume(ctx context.Context, directory *peers.Directory, peer *peers.Peer) error {
-	chunks, err := volume.OpenStore(peer.Node)
-	if err != nil {
-		return err
-	}
-	for first := uint64(0); first < l.tree.GetFileCount() && err == nil; first += loadBatchSize {
-		var copies []store.Copy
-		for index := first; index < min(first+loadBatchSize, l.tree.GetFileCount()); index++ {
-			if id := l.tree.GetChunkID(index); slices.Index(directory.Rank(peer.Node.Site, id), peer) < core.SiteCopyCount {
-				content := l.tree.GenerateContent(index)
-				info := store.Info{ID: core.ChunkID(id), Length: uint32(len(content.Data)), Checksum: content.Table.Digest()}
-				copies = append(copies, store.Copy{Info: info, Blocks: content})
+	err := volume.LoadStoppedVolume(peer.Node, func(yield func(core.ChunkID, core.Blocks) bool) {
+		for index := range l.tree.GetFileCount() {
+			id := l.tree.GetChunkID(index)
+			isHolder := slices.Index(directory.Rank(peer.Node.Site, id), peer) < core.SiteCopyCount
+			if ctx.Err() != nil || isHolder && !yield(core.ChunkID(id), l.tree.GenerateContent(index)) {
+				return
 			}
 		}
-		err = errors.Join(chunks.Put(copies...), ctx.Err())
-	}
-	return errors.Join(err, chunks.Close())
+	})
+	return errors.Join(err, ctx.Err())
 }

@@ -134,3 +134,16 @@ func TestLoadInFlightDoesNotRefillAPurgedCache(t *testing.T) {
 	require.NoError(t, purgeErr)
 	require.Empty(t, listFiles(t, directory))
 }
+
+func TestLoadThatOutlivesAPurgeIsNotWrittenToDisk(t *testing.T) {
+	source, directory := newCountingSource(), t.TempDir()
+	cache := source.openCache(t, directory, 1<<30)
+	source.onRead = func() {
+		for _, id := range cache.ListChunks() {
+			source.err = cache.Evict(id)
+		}
+	}
+	require.NoError(t, source.checkRead(t.Context(), cache, core.NewChunk(0, source.data), 0, 1))
+	cache.Close()
+	require.Empty(t, listFiles(t, directory))
+}

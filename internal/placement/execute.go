@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -76,12 +75,10 @@ func startExecutor(ctx context.Context, group *sync.WaitGroup, service *Service,
 // submitMutation gives pace the latency of the mutation alone. A confirmation's depends on the distance of the
 // locations that it asks, which pace would take for queueing.
 func (e *executor) submitMutation(ctx context.Context, pace *pacer, mutation *pb.Mutation) error {
-	startTime := time.Now()
-	_, err := e.service.options.Submit(ctx, mutation)
-	if err == nil {
-		pace.observeBatch(startTime, time.Now())
-	}
-	return err
+	return pace.runBatch(ctx, func() error {
+		_, err := e.service.options.Submit(ctx, mutation)
+		return err
+	})
 }
 
 // transferChunks performs the copies and prefetches of w. It returns the copies

@@ -2,8 +2,11 @@ package placement
 
 import (
 	"cmp"
+	"context"
 	"sync"
 	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
 )
 
 const (
@@ -16,6 +19,7 @@ const (
 	// by one percent, so the interval settles where about one batch in ten is late.
 	intervalStepDivisor = 100
 	lateStepCount       = 9
+	spareBatchCount     = 2
 	// latencyWindow is how long a minimum latency counts, so that a slower route is not taken for a queue.
 	latencyWindow = time.Minute
 )
@@ -28,6 +32,41 @@ type pacer struct {
 	// The lowest latencies of the current and the previous window; zero without a sample.
 	minLatency, previousMinLatency time.Duration
 	windowStartTime                time.Time
+
+	inFlightCount int
+	finished      core.Signal
+}
+
+// runBatch calls submit and observes its latency. It first waits until no more batches are in flight
+// than a route without queues would hold, so a slow site gets a queue of spareBatchCount at most.
+func (p *pacer) runBatch(ctx context.Context, submit func() error) error {
+	if err := p.finished.WaitUntil(ctx, p.tryStartBatch); err != nil {
+		return err
+	}
+	defer p.finishBatch()
+	startTime := time.Now()
+	err := submit()
+	if err == nil {
+		p.observeBatch(startTime, time.Now())
+	}
+	return err
+}
+
+func (p *pacer) tryStartBatch() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.inFlightCount >= int(min(p.minLatency, p.previousMinLatency)/p.interval)+spareBatchCount {
+		return false
+	}
+	p.inFlightCount++
+	return true
+}
+
+func (p *pacer) finishBatch() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.inFlightCount--
+	p.finished.Broadcast()
 }
 
 func (p *pacer) getInterval() time.Duration {

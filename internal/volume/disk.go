@@ -2,6 +2,8 @@ package volume
 
 import (
 	"cmp"
+	"errors"
+	"iter"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -35,16 +37,34 @@ type disk struct {
 	backoff      presyncBackoff
 }
 
-// OpenStore opens the durable copies of a volume. It fails while that volume is running.
-func OpenStore(node config.Node) (*store.Store, error) {
+func openStore(node config.Node) (*store.Store, error) {
 	return store.Open(vfs.Default, filepath.Join(node.DataDirectory, "chunks"))
+}
+
+// LoadStoppedVolume stores committed chunks on a volume that is not running, for a bulk loader.
+func LoadStoppedVolume(node config.Node, chunks iter.Seq2[core.ChunkID, core.Blocks]) error {
+	opened, err := openStore(node)
+	if err != nil {
+		return err
+	}
+	var copies []chunkCopy
+	for id, blocks := range chunks {
+		copies = append(copies, chunkCopy{Info: store.Info{ID: id, Length: uint32(len(blocks.Data)), Checksum: blocks.Table.Digest()}, Blocks: blocks})
+		if len(copies) == core.MaxListCount {
+			if err := opened.Put(copies...); err != nil {
+				return errors.Join(err, opened.Close())
+			}
+			copies = copies[:0]
+		}
+	}
+	return errors.Join(opened.Put(copies...), opened.Close())
 }
 
 func openDisk(node config.Node) (*disk, error) {
 	d := &disk{node: node}
 	var err error
 	// The store is first: its lock keeps a second process out of the directory.
-	if d.store, err = OpenStore(node); err != nil {
+	if d.store, err = openStore(node); err != nil {
 		return nil, err
 	}
 	if d.cache, err = diskcache.Open(filepath.Join(node.DataDirectory, "cache")); err != nil {

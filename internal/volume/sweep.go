@@ -82,11 +82,11 @@ func reportPass(ctx context.Context, task string, err error) {
 	}
 }
 
-// getSiteFingerprint changes with the policy, a node's state, the set of volumes,
+// getSiteFingerprint changes with a residency rule, a node's state, the set of sites or volumes,
 // and when a volume restarts, which may be with another disk, or is considered lost.
 func (s *server) getSiteFingerprint() uint64 {
-	hash := xxhash.New()
-	fmt.Fprintln(hash, s.network.siteState.Load().GetRevision())
+	hash, state := xxhash.New(), s.network.siteState.Load()
+	fmt.Fprintln(hash, state.GetPolicy().GetResidencyRevision(), state.GetNodeStates(), s.network.getRemoteLocations())
 	for _, peer := range s.network.List(s.node.Site) {
 		fmt.Fprintln(hash, peer.Node, peer.GetStatus().GetIncarnation(), peer.IsDown(), s.isLost(peer))
 	}
