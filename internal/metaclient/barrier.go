@@ -195,10 +195,14 @@ func (c *Client) exchangeOnIdleStream(request *pb.ReadRequest) *pb.ReadResponse 
 		return nil
 	}
 	timer := time.AfterFunc(min(hedgeDelay+2*stream.responseDelay, electionDuration), stream.close)
-	response, err := stream.exchangeMessages(request, func() { timer.Reset(electionDuration) })
+	silentName := c.replica.getName()
+	response, err := stream.exchangeMessages(request, func() {
+		silentName = ""
+		timer.Reset(electionDuration)
+	})
 	if !timer.Stop() || err != nil {
 		stream.close()
-		c.replica.name.Store("")
+		c.avoidReplica(silentName)
 		return nil
 	}
 	c.swapIdleStream(stream).close()

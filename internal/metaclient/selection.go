@@ -26,6 +26,15 @@ func (c *Client) rankNodes() []config.Node {
 	return nodes
 }
 
+// avoidReplica makes the next read start at the best node not called name, so that a
+// silent node does not cost it a second timeout.
+func (c *Client) avoidReplica(name string) {
+	nodes := c.rankNodes()
+	if index := slices.IndexFunc(nodes, func(node config.Node) bool { return node.Name != name }); index >= 0 {
+		c.replica.name.Store(nodes[index].Name)
+	}
+}
+
 // listLeaderCandidates returns the voters, after the replica that the client reads from,
 // which can name the leader without a new connection.
 func (c *Client) listLeaderCandidates() (candidates []config.Node) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 func TestReadsReturnToTheHomeReplicaOnlyIfItAnswers(t *testing.T) {
@@ -37,6 +38,20 @@ func TestReadsReturnToTheHomeReplicaOnlyIfItAnswers(t *testing.T) {
 			require.NotSame(t, initialStream, client.idleStream)
 		}
 	}
+}
+
+func TestSilentReplicaCostsAReadOneTimeout(t *testing.T) {
+	client, _ := startFakeSite(t)
+	client.leader.name.Store(leaderNode)
+	node, err := client.Config().FindNode(pausedNode)
+	require.NoError(t, err)
+	stream := &readStream{}
+	stream.connection, err = client.endpoint.GetConnection(node)
+	require.NoError(t, err)
+	stream.ctx, stream.cancel = context.WithCancel(t.Context())
+	client.idleStream = stream
+	require.Nil(t, client.exchangeOnIdleStream(&pb.ReadRequest{}))
+	require.Equal(t, "lon-meta-2", client.replica.getName())
 }
 
 // recordingEndpoint makes no connections. It supports one attempt at a time.

@@ -112,8 +112,8 @@ func (l *link) sendUntilError(ctx context.Context, endpoint *transport.Endpoint)
 	var stream *linkStream
 	replacements := make(chan *linkStream)
 	if l.channel != 0 {
-		stream, err = openOwnStream(ctx, endpoint.Connect, node)
-	} else if stream, err = openSharedStream(ctx, endpoint, node); err == nil {
+		stream, err = openSharedStream(ctx, endpoint.GetBulkConnection, node)
+	} else if stream, err = openSharedStream(ctx, endpoint.GetConnection, node); err == nil {
 		go l.replaceCollapsedStreams(ctx, endpoint, node, stream, replacements)
 	}
 	for err == nil {
@@ -140,7 +140,7 @@ func (l *link) replaceCollapsedStreams(ctx context.Context, endpoint *transport.
 		if !l.isWindowCollapsed(current.Context()) {
 			continue
 		}
-		if replacement, err := openOwnStream(ctx, endpoint.ConnectForLatency, node); err == nil {
+		if replacement, err := openOwnStream(ctx, endpoint, node); err == nil {
 			select {
 			case replacements <- replacement:
 				current = replacement
@@ -157,8 +157,8 @@ type linkStream struct {
 	closeConnection func()
 }
 
-func openSharedStream(ctx context.Context, endpoint *transport.Endpoint, node config.Node) (*linkStream, error) {
-	connection, err := endpoint.GetConnection(node)
+func openSharedStream(ctx context.Context, getConnection func(config.Node) (*grpc.ClientConn, error), node config.Node) (*linkStream, error) {
+	connection, err := getConnection(node)
 	if err != nil {
 		return nil, err
 	}
@@ -167,8 +167,8 @@ func openSharedStream(ctx context.Context, endpoint *transport.Endpoint, node co
 }
 
 // openOwnStream opens a stream on a new connection, which closes when ctx ends at the latest.
-func openOwnStream(ctx context.Context, connect func(config.Node, ...grpc.DialOption) (*grpc.ClientConn, error), node config.Node) (*linkStream, error) {
-	connection, err := connect(node)
+func openOwnStream(ctx context.Context, endpoint *transport.Endpoint, node config.Node) (*linkStream, error) {
+	connection, err := endpoint.ConnectForLatency(node)
 	if err != nil {
 		return nil, err
 	}
@@ -203,6 +203,9 @@ func (r *Replicator) warmConnections() {
 		}
 		for _, voter := range listVoters(cluster, site.ID) {
 			if connection, err := endpoint.GetConnection(voter); err == nil {
+				connection.Connect()
+			}
+			if connection, err := endpoint.GetBulkConnection(voter); err == nil {
 				connection.Connect()
 			}
 		}

@@ -59,6 +59,15 @@ func TestRemoteElectionStallsARequestBriefly(t *testing.T) {
 	require.Less(t, duration, electionDuration+2*roundTrip)
 }
 
+func TestRequestIsRepeatedSoonAfterALongLoss(t *testing.T) {
+	s := newScenario(t)
+	for lossDuration := time.Second; lossDuration < core.OutageTimeout; lossDuration += time.Second {
+		endTime := s.now + lossDuration
+		s.dropsMessage = func(_ link, envelope *pb.Envelope) bool { return envelope.GetRequest() != nil && s.now < endTime }
+		require.Less(t, s.measureDuration(func() { s.lon.requireSuccess(s.lon.newAppend(s.van.directory)) }), lossDuration+2*time.Second)
+	}
+}
+
 func TestTrafficIsRelayedAroundDeadLinks(t *testing.T) {
 	for name, isCut := range map[string]func(link) bool{
 		"both ways":    func(path link) bool { return path.from+path.to == 3 },

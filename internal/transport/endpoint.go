@@ -36,7 +36,10 @@ type Endpoint struct {
 // of mounts would otherwise hold one to every node, and redial each dead node twice a second.
 var idleTimeoutsByRole = map[config.Role]time.Duration{config.RoleMount: time.Minute}
 
-type connectionKey struct{ name, address string }
+type connectionKey struct {
+	name, address string
+	isBulk        bool
+}
 
 // NewEndpoint loads the certificate called name. Until Close it follows renewals
 // of that certificate, and closes connections to peers that get revoked.
@@ -106,9 +109,17 @@ func (e *Endpoint) GetNode() (config.Node, error) {
 }
 
 // GetConnection returns the endpoint's shared connection to node. The caller must not close it.
-// Between sites it is tuned for latency, so bulk transfers open their own with Connect.
+// Between sites it is tuned for latency, so bulk transfers use GetBulkConnection or Connect.
 func (e *Endpoint) GetConnection(node config.Node) (*grpc.ClientConn, error) {
-	key := connectionKey{node.Name, node.Address}
+	return e.getSharedConnection(node, connectionKey{node.Name, node.Address, false}, e.ConnectForLatency)
+}
+
+// GetBulkConnection is GetConnection for a second connection, which is tuned for throughput.
+func (e *Endpoint) GetBulkConnection(node config.Node) (*grpc.ClientConn, error) {
+	return e.getSharedConnection(node, connectionKey{node.Name, node.Address, true}, e.Connect)
+}
+
+func (e *Endpoint) getSharedConnection(node config.Node, key connectionKey, connect func(config.Node, ...grpc.DialOption) (*grpc.ClientConn, error)) (*grpc.ClientConn, error) {
 	e.mutex.RLock()
 	connection := e.sharedConnections[key]
 	e.mutex.RUnlock()
@@ -121,7 +132,7 @@ func (e *Endpoint) GetConnection(node config.Node) (*grpc.ClientConn, error) {
 		return nil, core.Errorf(core.KindCanceled, "connect to %s: the endpoint is closed", node.Name)
 	}
 	if e.sharedConnections[key] == nil {
-		connection, err := e.ConnectForLatency(node, grpc.WithIdleTimeout(idleTimeoutsByRole[e.Identity().Role]))
+		connection, err := connect(node, grpc.WithIdleTimeout(idleTimeoutsByRole[e.Identity().Role]))
 		if err != nil {
 			return nil, err
 		}

@@ -9,8 +9,8 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// retransmitMargin is added to two round trips to give the first retransmission timeout.
-const retransmitMargin = 300 * time.Millisecond
+// A margin is added to two round trips to give the retransmission timeout. It grows with each attempt.
+const minRetransmitMargin, maxRetransmitMargin = 300 * time.Millisecond, time.Second
 
 type pendingCall struct {
 	site     core.SiteID
@@ -40,7 +40,7 @@ func (t *task) callSite(site core.SiteID, request *pb.PeerRequest) (*pb.PeerResp
 	deadline := min(t.deadline, t.uptime+core.RemoteTimeout)
 	isSettled := func() bool { return pending.response != nil || !t.isReachable(site) || t.uptime >= deadline }
 	var attempt *pb.PeerRequest
-	for timeout := 2*p.roundTrip + retransmitMargin; !isSettled(); timeout += timeout / 2 {
+	for margin := minRetransmitMargin; !isSettled(); margin = min(2*margin, maxRetransmitMargin) {
 		incarnation, relay := p.incarnation, p.relay
 		if incarnation != attempt.GetDestinationIncarnation() {
 			attempt = &pb.PeerRequest{
@@ -55,7 +55,7 @@ func (t *task) callSite(site core.SiteID, request *pb.PeerRequest) (*pb.PeerResp
 		if attempt != nil && t.checkActive() == nil {
 			t.sendEnvelope(site, &pb.Envelope{Body: &pb.Envelope_Request{Request: attempt}})
 		}
-		err := t.waitAtMost(timeout, func() bool { return isSettled() || p.incarnation != incarnation || p.relay != relay })
+		err := t.waitAtMost(2*p.roundTrip+margin, func() bool { return isSettled() || p.incarnation != incarnation || p.relay != relay })
 		if err != nil {
 			return nil, err
 		}
