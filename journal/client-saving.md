@@ -61,3 +61,42 @@ application may never see the write's error, and its close would publish a file 
 The upload budget counts bytes, so the close of a sparse file started 2,560 uploads of 4 KiB at once. On 2 cores that
 test took 36 s in one run, and in the next the volumes seemed unreachable and close failed. With at most 128 uploads per
 commit it took 10.1, 10.0 and 10.6 s, though that build had a few unrelated changes too.
+
+## Calls behind a stuck save (`b4ce9da`)
+
+A commit held the file's lock for up to `save_timeout`. At a cut-off site a reader waited that long, and a second
+appender waited once in `write` and again in `close`.
+
+| Option | Verdict |
+| --- | --- |
+| Commit a copy-on-write snapshot of the buffer | Not built. The spill file holds bytes at their file offsets, so it would need versions |
+| Fail writes once the outage is known | Not built. The save ahead may still succeed |
+| Queue the changes beside the buffer, overlay them on reads, and apply them after the commit | Chosen. The commit code is unchanged |
+
+Closes queue in order of arrival and start their timeout before they queue, so each one's predecessor times out first.
+With a `save_timeout` of 20 s, both appenders now fail after 18.0 s. The first version deadlocked when it merged the
+chunks of a small file under the buffer's new lock; the random operations test found that, and the model test had not.
+
+`truncate`, `chmod`, `rename` and locks must not wait out an outage, and a timer cannot tell one from overload. They
+send a flush that needs the same sites as the commit, every 0.4 s, and fail when it does: after 0.4 to 0.6 s once the
+outage is known. Close no longer waits more than 1 s for the bytes of a failed save to be copied and synced.
+
+## Queues are not outages
+
+The timeout restarted only when one of the file's own chunks completed. But a link interleaves the pieces of all chunks
+in flight, so under overload none completes for a long time, and a chunk may also wait for the mount's upload budget or
+a volume's memory. Counting the mount's other chunks as progress would not help a farm, where each mount saves one
+frame. So the volume reports progress on the chunk's stream while the queue of a reachable, allowed link advances. It
+starts only after 2 s, because a pacer keeps granting pieces for a moment after a cut.
+
+## Directory fsync after a restore
+
+A flush waited for what the site has, and so succeeded after a restore had dropped the change. A recovery already raises
+the site's minimum lease number. The client now names the oldest lease under which it changed the directory, and the
+flush fails if that lease predates a recovery. Failing on any change of lease would have blamed every suspended laptop.
+The client flushes by itself 30 s after a change, which bounds its table and the false alarms.
+
+## Chunk lists in replies
+
+No caller needed the chunks in a mutation's result: an open reads the inode again to pin it. They are gone, which also
+saves the leader a read per commit. The queries of an append, an overwrite and a lock omit them too.

@@ -18,6 +18,10 @@ Directory entries have the same flaw, but the LOOKUP of the file follows and ver
 and `O_PATH` stay exposed, after such a stall. With recalls disabled, `TestDelegations` fails in all four modes and
 `CachedDirectoryIsReplaced` still passes, which checks that fallback.
 
+A recall now also blocks an entry that should have expired up to 2 s ago, so a shorter stall matters only if it lasts
+through the swap. No timeout closes that case, since the mount can be paused between any check and its reply. A zero
+timeout on the parent's attributes would, at one more request for each component of every path.
+
 ## Design
 
 - **Names and inodes are delegated, not whole directories.** A commit by inode does not name its directory, and the state

@@ -64,3 +64,24 @@ entered `current` just after a swap read old frames. That needs a zero timeout o
 
 A relative write open in a moved directory got ESTALE twice, because its restarted walk looks like the unrestarted walk
 of an open with `O_CREAT`. The flags in `/proc/TID/syscall` now tell them apart.
+
+## Reading the kernel's size
+
+The kernel pads a short READ with zeros until it has applied a truncation, and does not say when it has. The mount read
+the size through the callers' descriptors in `/proc`, and assumed 100 ms if it saw none. It now calls statx on the node
+itself, through a hidden name. Retrieving a sentinel page would need no path, but storing one can overwrite a dirty page.
+
+A process that is killed while it waits for its own FUSE reply never exits, because the waiting thread keeps `/dev/fuse`
+open. So such calls run on a thread with its own descriptor table.
+
+## Renames outside the directory lock (`a0e5f9a`, `53dea24`)
+
+A rename must be durable when it returns, and the kernel holds the directory lock from the lookups to the reply. That
+allowed one rename per WAN round trip. Nothing follows the reply outside the lock, and the waiting renames are invisible,
+so they cannot be batched. But ESTALE makes the kernel unlock and repeat the call, and the repeated path walks send
+requests with no lock held. The mount renames there, and answers the second pass from memory (`deferredRename`).
+
+- The rename starts at the end of the second walk, not at the first RENAME. Otherwise a walk that fails would report
+  ENOENT for a rename that took effect. For the same reason `rmdir` of the source's directory gets ENOTEMPTY meanwhile.
+- It costs about eight more requests, so it applies only within a second of the mount's previous rename.
+- A thread that may already have used its one repetition takes the locked path, as does a caller that is not rename(2).

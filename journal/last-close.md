@@ -31,7 +31,27 @@ parent that terminates its worker pool. So the mount counts: if the file grew by
 (`wchar` in `/proc/PID/io`), someone else wrote it. That still misses such a child if it overwrote in place, or if the
 sampled writers wrote as much elsewhere.
 
+Counting could not close that gap, and every rule that suspects more children discards the log of a script that
+terminates a worker pool. fanotify does (`a0e5f9a`): the kernel merges unread events by process and file, so the mount reads
+them only when it needs them. A watch costs three requests and a thread, so it starts at a file's second write. Events
+with descriptors would work on older kernels, but reading them opens the file; events with file handles need Linux 6.8
+on FUSE. Sampling remains for older kernels and for other users, and now covers the first 16 writes too.
+
 Appends are committed even after a kill: each is complete, and the log of a crash is the one that people need.
+
+## Callers that cannot be inspected
+
+Without `/proc`, a FLUSH may or may not be the last. Committing keeps P1 and publishes the empty file of a shell
+redirect; waiting for RELEASE keeps P7 and acknowledges a close that saved nothing. The mount silently chose the first.
+It now refuses the write open, unless `--allow-uninspected-writers` accepts that cost.
+
+| Case | What the mount can read | Result |
+| --- | --- | --- |
+| Caller in a nested PID namespace, or another user of a root mount | Everything | Unaffected |
+| Caller outside the mount's PID namespace | Nothing | Refused |
+| No `CAP_SYS_PTRACE`; caller of another user, or non-dumpable | Flags, but neither descriptors nor the exit code | Refused. If it became so after the open, `PF_SIGNALED` on the first thread shows a kill |
+| `/proc` of another PID namespace | The wrong processes | The mount does not start |
+| A user's mount under Yama 1 and `hidepid=2` (Linux 6.1 in QEMU) | All but `syscall` and `mem` | Closes and kills work. `mkdir` in a moved directory gave ESTALE, so such a mount now lets the kernel cache no entry |
 
 ## Attributing failures to a farm task
 
