@@ -52,7 +52,7 @@ func (e *Endpoint) NewBucketTransport() *http.Transport {
 func (e *Endpoint) dialBucket(ctx context.Context, address string, tlsConfig *tls.Config) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	connection, err := e.dialLocation(ctx, core.LocationBucket, address, systemCongestionControl)
+	connection, err := e.dialLocation(ctx, core.LocationBucket, address, bulkCongestionControl)
 	if err != nil || tlsConfig == nil {
 		return connection, err
 	}
