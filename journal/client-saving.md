@@ -81,6 +81,10 @@ chunks of a small file under the buffer's new lock; the random operations test f
 send a flush that needs the same sites as the commit, every 0.4 s, and fail when it does: after 0.4 to 0.6 s once the
 outage is known. Close no longer waits more than 1 s for the bytes of a failed save to be copied and synced.
 
+Appenders on one mount share a draft, and a suffix whose commit has an unknown outcome is left to the failed save. So
+after one appender's close had failed, another's could succeed without its earlier lines. Each open file now gets that
+error once.
+
 ## Queues are not outages
 
 The timeout restarted only when one of the file's own chunks completed. But a link interleaves the pieces of all chunks

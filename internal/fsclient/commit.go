@@ -76,6 +76,9 @@ func (f *File) attemptCommit(ctx context.Context) *pb.FailedSaveRecord {
 			err = core.Errorf(core.GetKind(cause), "%w: %w", cause, err)
 		}
 		failed := f.describeFailure(context.WithoutCancel(ctx), attempt, err)
+		if attempt.requestID != nil && !f.content.IsRewritten() && f.content.IsChanged() {
+			f.failedAppendCount.Add(1)
+		}
 		f.commitError = fmt.Errorf("save %q: %w", failed.GetPath(), err)
 		return failed
 	}

@@ -10,7 +10,10 @@ import (
 	"github.com/tallowmere/shotfs/internal/fsclient"
 )
 
-var errWriterKilled = errors.New("the writer was killed before it closed the file; the previous version remains")
+var (
+	errWriterKilled       = errors.New("the writer was killed before it closed the file; the previous version remains")
+	errSharedAppendFailed = errors.New("earlier appends were part of another descriptor's save, which failed; see `shotfs errors`")
+)
 
 // Flush is sent for every close of a descriptor, including those that dup and
 // fork copied. RELEASE marks the last one, but close does not wait for it. So Flush
@@ -28,7 +31,7 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 			fs.expectNewWriter(handle.open)
 		} else {
 			fs.runLocked(func() { handle.isClosed = true })
-			status = fs.commitDraft(input.Pid, handle.open, (*fsclient.File).Sync)
+			status = fs.commitDraft(input.Pid, handle, (*fsclient.File).Sync)
 		}
 	}
 	// Closing any descriptor of a file releases the process's fcntl locks on it.
@@ -98,7 +101,8 @@ func (fs *fileSystem) abandonDraft(handle *fileHandle, cause error) {
 }
 
 // commitDraft commits the changes that the kernel has sent, by calling sync.
-func (fs *fileSystem) commitDraft(thread uint32, open *openFile, sync func(*fsclient.File, context.Context) error) fuse.Status {
+func (fs *fileSystem) commitDraft(thread uint32, handle *fileHandle, sync func(*fsclient.File, context.Context) error) fuse.Status {
+	open := handle.open
 	fs.mutex.Lock()
 	file, isDraft, err := open.file, open.isDraft, open.failure
 	fs.mutex.Unlock()
@@ -112,12 +116,15 @@ func (fs *fileSystem) commitDraft(thread uint32, open *openFile, sync func(*fscl
 			})
 		}
 	}
+	if count := file.GetFailedAppendCount(); handle.failedAppendCount.Swap(count) != count {
+		err = cmp.Or(err, errSharedAppendFailed)
+	}
 	return fs.reportError(thread, "save", open.node, err)
 }
 
 func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	handle, _ := fs.getFileHandle(input.Fh)
-	return fs.commitDraft(input.Pid, handle.open, (*fsclient.File).Sync)
+	return fs.commitDraft(input.Pid, handle, (*fsclient.File).Sync)
 }
 
 func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {

@@ -99,7 +99,7 @@ func (fs *fileSystem) truncateNode(n *node, input *fuse.SetAttrIn, changeAttribu
 	if !status.Ok() || hasOtherWriter {
 		return status
 	}
-	return fs.commitDraft(input.Pid, handle.open, (*fsclient.File).SyncUnlessCutOff)
+	return fs.commitDraft(input.Pid, handle, (*fsclient.File).SyncUnlessCutOff)
 }
 
 // Fallocate reserves no space, since every write goes to new chunks.

@@ -59,7 +59,7 @@ func (fs *fileSystem) Mknod(_ <-chan struct{}, input *fuse.MknodIn, name string,
 	}
 	handle, _ := fs.getFileHandle(created.Fh)
 	defer fs.releaseHandle(handle)
-	if status = fs.commitDraft(input.Pid, handle.open, (*fsclient.File).SyncUnlessCutOff); !status.Ok() {
+	if status = fs.commitDraft(input.Pid, handle, (*fsclient.File).SyncUnlessCutOff); !status.Ok() {
 		fs.Forget(created.NodeId, 1)
 	}
 	*out = created.EntryOut

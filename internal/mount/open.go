@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -44,6 +45,8 @@ type fileHandle struct {
 	opener     uint32  // The process that opened it. Set only for writers.
 	tasks      []*task // Those of opener.
 
+	// failedAppendCount is that of the file at the open, or at the last commit through this handle.
+	failedAppendCount atomic.Uint64
 	// isClosed means that a FLUSH found no other descriptor. RELEASE normally follows.
 	isClosed    bool
 	lockHolders map[lockHolder]struct{} // Nil until the handle requests a lock.
@@ -114,6 +117,7 @@ func (fs *fileSystem) newFileHandle(thread uint32, isWriter bool) *fileHandle {
 
 func (fs *fileSystem) attachHandleLocked(handle *fileHandle, open *openFile) {
 	handle.id, handle.open = fs.allocateIDLocked(), open
+	handle.failedAppendCount.Store(open.file.GetFailedAppendCount())
 	open.handles[handle] = struct{}{}
 	open.referenceCount++
 	fs.fileHandles[handle.id] = handle
