@@ -188,7 +188,7 @@ func (s *server) confirmOnDisk(ctx context.Context, request *pb.ConfirmChunksReq
 		response.Locations = append(response.Locations, uint64(locations))
 		response.Stamps = append(response.Stamps, info.EncodeStamp())
 	}
-	if s.isInventoryChecked.Load() || !slices.ContainsFunc(response.Locations, func(locations uint64) bool { return locations != 0 }) {
+	if s.isInventoryChecked.Load() || request.GetIncludeGarbage() || !slices.ContainsFunc(response.Locations, func(locations uint64) bool { return locations != 0 }) {
 		return response, ctx.Err()
 	}
 	// A returning volume may have missed deletions. Until its first sweep has

@@ -119,7 +119,7 @@ func (s *server) rebalanceConcurrently(ctx context.Context, infos []store.Info, 
 // queryHoldings reports for each of infos whether peer has a copy whose stamp
 // covers this volume's. It returns nil if peer does not answer.
 func queryHoldings(ctx context.Context, peer *peers.Peer, infos []store.Info, verify bool) []bool {
-	request := &pb.ConfirmChunksRequest{Scope: scopeNode, Verify: verify}
+	request := &pb.ConfirmChunksRequest{Scope: scopeNode, Verify: verify, IncludeGarbage: !verify}
 	for _, info := range infos {
 		request.Chunks = append(request.Chunks, info.DescribeChunk())
 	}

@@ -125,7 +125,6 @@ func TestRepairAsksTheNamespaceOnlyAboutMissingCopies(t *testing.T) {
 	c.wipeVolume("lon-volume-2")
 	c.waitUntil("a chunk is saved on both volumes", func() bool { return len(c.listHolders(lon, c.saveChunk(1000))) == 2 })
 	intact := c.saveChunk(1000)
-	require.NoError(t, c.servers["lon-volume-2"].sweepDisk(t.Context()))
 	c.meta.setVerdictFunction(func(_ core.Location, stamp *pb.ChunkStamp) (pb.ChunkVerdict, error) {
 		assert.NotEqual(t, intact.GetId(), stamp.GetId())
 		if slices.Equal(stamp.GetId(), garbage.GetId()) {

@@ -631,12 +631,13 @@ func (x *Referral) GetChecksumTable() []byte {
 }
 
 type ConfirmChunksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Chunks        []*Chunk               `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`  // At most core.MaxListCount. Only their listed locations are checked.
-	Verify        bool                   `protobuf:"varint,2,opt,name=verify,proto3" json:"verify,omitempty"` // Read each copy and check its checksums.
-	Scope         VolumeScope            `protobuf:"varint,3,opt,name=scope,proto3,enum=shotfs.v1.VolumeScope" json:"scope,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Chunks         []*Chunk               `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`  // At most core.MaxListCount. Only their listed locations are checked.
+	Verify         bool                   `protobuf:"varint,2,opt,name=verify,proto3" json:"verify,omitempty"` // Read each copy and check its checksums.
+	Scope          VolumeScope            `protobuf:"varint,3,opt,name=scope,proto3,enum=shotfs.v1.VolumeScope" json:"scope,omitempty"`
+	IncludeGarbage bool                   `protobuf:"varint,9,opt,name=include_garbage,json=includeGarbage,proto3" json:"include_garbage,omitempty"` // With the node scope: the copies are not checked against the namespace.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ConfirmChunksRequest) Reset() {
@@ -688,6 +689,13 @@ func (x *ConfirmChunksRequest) GetScope() VolumeScope {
 		return x.Scope
 	}
 	return VolumeScope_VOLUME_SCOPE_GLOBAL
+}
+
+func (x *ConfirmChunksRequest) GetIncludeGarbage() bool {
+	if x != nil {
+		return x.IncludeGarbage
+	}
+	return false
 }
 
 type ConfirmChunksResponse struct {
@@ -1517,11 +1525,12 @@ const file_volume_proto_rawDesc = "" +
 	"\vserver_name\x18\x02 \x01(\tR\n" +
 	"serverName\x12\x18\n" +
 	"\adigests\x18\x03 \x01(\fR\adigests\x12%\n" +
-	"\x0echecksum_table\x18\x04 \x01(\fR\rchecksumTable\"\x86\x01\n" +
+	"\x0echecksum_table\x18\x04 \x01(\fR\rchecksumTable\"\xaf\x01\n" +
 	"\x14ConfirmChunksRequest\x12(\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x10.shotfs.v1.ChunkR\x06chunks\x12\x16\n" +
 	"\x06verify\x18\x02 \x01(\bR\x06verify\x12,\n" +
-	"\x05scope\x18\x03 \x01(\x0e2\x16.shotfs.v1.VolumeScopeR\x05scope\"d\n" +
+	"\x05scope\x18\x03 \x01(\x0e2\x16.shotfs.v1.VolumeScopeR\x05scope\x12'\n" +
+	"\x0finclude_garbage\x18\t \x01(\bR\x0eincludeGarbage\"d\n" +
 	"\x15ConfirmChunksResponse\x12\x1c\n" +
 	"\tlocations\x18\x01 \x03(\x04R\tlocations\x12-\n" +
 	"\x06stamps\x18\x02 \x03(\v2\x15.shotfs.v1.ChunkStampR\x06stamps\"\x84\x01\n" +
