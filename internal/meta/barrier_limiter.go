@@ -7,55 +7,52 @@ import (
 	"golang.org/x/time/rate"
 )
 
+// A barrier costs the leader and a quorum two messages each, far more than the request behind it.
+// So after a burst, a barrierLimiter starts only sharedBarrierRate a second.
 const (
-	// A replica starts at most sharedBarrierRate barriers a second for isolated requests, after a
-	// burst. Each costs the leader and a quorum two messages, far more than the lookup behind it.
 	sharedBarrierRate  = 250
 	sharedBarrierBurst = 25
-	// A request is isolated if its client received no response during the last sequenceGap. The
-	// others may be steps of one operation, whose delays would add up, so they never wait.
-	sequenceGap = 8 * time.Millisecond
 )
 
 // barrierLimiter makes the requests of many slow clients share barriers. It is safe for concurrent use.
-type barrierLimiter struct {
-	passBarrier func() error
+type barrierLimiter[Outcome any] struct {
+	passBarrier func() Outcome
 	limiter     *rate.Limiter
 
 	mutex   sync.Mutex
-	delayed *delayedBarrier // Not started yet, so it covers every caller that finds it here.
+	delayed *delayedBarrier[Outcome] // Not started yet, so it covers every caller that finds it here.
 }
 
-type delayedBarrier struct {
-	done chan struct{} // Closed once err is set.
-	err  error
+type delayedBarrier[Outcome any] struct {
+	done    chan struct{} // Closed once outcome is set.
+	outcome Outcome
 }
 
-func newBarrierLimiter(passBarrier func() error) *barrierLimiter {
-	return &barrierLimiter{passBarrier: passBarrier, limiter: rate.NewLimiter(sharedBarrierRate, sharedBarrierBurst)}
+func newBarrierLimiter[Outcome any](passBarrier func() Outcome) *barrierLimiter[Outcome] {
+	return &barrierLimiter[Outcome]{passBarrier: passBarrier, limiter: rate.NewLimiter(sharedBarrierRate, sharedBarrierBurst)}
 }
 
 // passSharedBarrier returns the outcome of a call of passBarrier that starts after this one.
-func (l *barrierLimiter) passSharedBarrier() error {
+func (l *barrierLimiter[Outcome]) passSharedBarrier() Outcome {
 	barrier, isFirst := l.joinBarrier()
 	if !isFirst {
 		<-barrier.done
-		return barrier.err
+		return barrier.outcome
 	}
 	defer close(barrier.done)
 	time.Sleep(l.limiter.Reserve().Delay())
 	l.mutex.Lock()
 	l.delayed = nil
 	l.mutex.Unlock()
-	barrier.err = l.passBarrier()
-	return barrier.err
+	barrier.outcome = l.passBarrier()
+	return barrier.outcome
 }
 
-func (l *barrierLimiter) joinBarrier() (barrier *delayedBarrier, isFirst bool) {
+func (l *barrierLimiter[Outcome]) joinBarrier() (barrier *delayedBarrier[Outcome], isFirst bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if isFirst = l.delayed == nil; isFirst {
-		l.delayed = &delayedBarrier{done: make(chan struct{})}
+		l.delayed = &delayedBarrier[Outcome]{done: make(chan struct{})}
 	}
 	return l.delayed, isFirst
 }

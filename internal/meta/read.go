@@ -19,6 +19,9 @@ const (
 	responseSizeLimit = 4 << 20
 	// waitingNoticeDelay is well below the silence after which a client tries another node.
 	waitingNoticeDelay = 150 * time.Millisecond
+	// A request that follows its client's previous response within sequenceGap may be one step
+	// of an operation, in which delays would add up. Only the others wait for a shared barrier.
+	sequenceGap = 8 * time.Millisecond
 )
 
 func (s *server) Read(stream pb.Meta_ReadServer) error {

@@ -46,7 +46,7 @@ type server struct {
 	replicator *replication.Replicator
 	placement  *placement.Service
 	auditLog   *auditLog
-	barriers   *barrierLimiter
+	barriers   *barrierLimiter[error]
 
 	delegations  delegation.Table
 	inlineBudget *inlineBudget
@@ -68,7 +68,7 @@ func Run(ctx context.Context, endpoint *transport.Endpoint, options Options) err
 	}
 	grpcServer := endpoint.NewServer(buildAccessRules(placement.AccessRules))
 	pb.RegisterMetaServer(grpcServer, s)
-	pb.RegisterDelegationServer(grpcServer, &delegation.Service{Table: &s.delegations, ConfirmLeadership: s.group.ConfirmLeadership})
+	pb.RegisterDelegationServer(grpcServer, s.newDelegationService())
 	s.group.Register(grpcServer)
 	s.replicator.Register(grpcServer)
 	s.placement.Register(grpcServer)
