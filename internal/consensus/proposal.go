@@ -45,8 +45,6 @@ type proposalQueue struct {
 	wakeup       wakeupChannel
 	lastSequence uint64
 	removed      core.Signal // Broadcast when a proposal is applied or fails.
-	// openBatchCount counts the running calls of BatchProposals.
-	openBatchCount atomic.Int32
 }
 
 // Propose replicates command and returns the result of its Apply on this node.
@@ -78,28 +76,8 @@ func (g *Group) ProposeAsync(command []byte, callback func(result any, err error
 	}
 	g.prepareCommand(command, func() {
 		added.isPrepared.Store(true)
-		if g.proposals.openBatchCount.Load() == 0 {
-			g.proposals.wakeup.wakeWorker()
-		}
+		g.proposals.wakeup.wakeWorker()
 	})
-}
-
-// BatchProposals calls propose, and then appends the commands of its calls of ProposeAsync
-// with one fsync and one message to each follower. Other proposals wait for it too, so it must not block.
-func (g *Group) BatchProposals(propose func() error) error {
-	g.proposals.openBatchCount.Add(1)
-	err := propose()
-	g.proposals.openBatchCount.Add(-1)
-	if g.proposals.hasWaitingProposal() {
-		g.updateReplica((*replica).submitProposals)
-	}
-	return err
-}
-
-func (q *proposalQueue) hasWaitingProposal() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return len(q.waiting) > 0
 }
 
 func (g *Group) prepareCommand(command []byte, onPrepared func()) {

@@ -70,9 +70,9 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		t.Cleanup(running.Wait)
 		running.Go(func() {
 			f.holder.Run(t.Context(), HolderOptions{
-				OpenSession:    f.openSession,
-				RefreshChanges: func(context.Context) error { return nil },
-				OnRecall:       func([]Key) { time.Sleep(time.Duration(f.recallDelay.Load())) },
+				OpenSession: f.openSession,
+				PassBarrier: func(context.Context) error { return nil },
+				OnRecall:    func([]Key) { time.Sleep(time.Duration(f.recallDelay.Load())) },
 			})
 		})
 		test(t, f)

@@ -33,9 +33,9 @@ const (
 type HolderOptions struct {
 	// OpenSession returns a stream that the leader has accepted, and that ends with ctx.
 	OpenSession func(ctx context.Context) (pb.Delegation_HoldClient, error)
-	// RefreshChanges runs in each renewal. It gives a client that answers all lookups
+	// PassBarrier runs in each renewal. It gives a client that answers all lookups
 	// from its cache the changes that only barriers report.
-	RefreshChanges func(ctx context.Context) error
+	PassBarrier func(ctx context.Context) error
 	// OnRecall runs after the grants of keys are revoked and before the leader is told so.
 	OnRecall func(keys []Key)
 }
@@ -146,7 +146,7 @@ func (s *holderSession) renewLease(ctx context.Context) error {
 	if err := s.sendRequest(&pb.DelegationRequest{Renew: true, Keys: slices.Collect(maps.Keys(grants))}); err != nil {
 		return err
 	}
-	if err := s.options.RefreshChanges(ctx); err != nil {
+	if err := s.options.PassBarrier(ctx); err != nil {
 		return err
 	}
 	select {

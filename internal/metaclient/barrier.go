@@ -49,16 +49,6 @@ func (c *Client) Query(ctx context.Context, queries ...*pb.Query) ([]*pb.Answer,
 	}
 }
 
-// RefreshChanges passes a barrier for the sake of the callbacks in Options, unless a recent one has called them.
-func (c *Client) RefreshChanges(ctx context.Context) error {
-	const maxBarrierAge = 100 * time.Millisecond
-	if barrierTime := c.barrierTime.Load(); barrierTime != nil && time.Since(*barrierTime) < maxBarrierAge {
-		return nil
-	}
-	_, _, err := c.Query(ctx)
-	return err
-}
-
 // dispatchFirstBatch sends a batch from the caller's goroutine, which saves an
 // uncontended lookup four handoffs. Failover and further batches get a goroutine.
 func (c *Client) dispatchFirstBatch() {
@@ -127,7 +117,6 @@ func failReads(reads []*pendingRead, err error) {
 // applyResponse runs the callbacks before it delivers any answer.
 func (c *Client) applyResponse(reads []*pendingRead, response *pb.ReadResponse) (unanswered []*pendingRead) {
 	c.barrierIndex = response.GetIndex()
-	defer c.barrierTime.Store(new(time.Now()))
 	if state := response.GetSiteState(); state != nil {
 		c.siteState.Store(state)
 		if c.options.OnSiteState != nil {

@@ -8,7 +8,6 @@ import (
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc"
 
@@ -54,7 +53,6 @@ type Client struct {
 	rankSeed          maphash.Seed
 	hasReplicaChanged atomic.Bool // idleStream may lead to a node other than replica.
 	siteState         atomic.Pointer[pb.SiteState]
-	barrierTime       atomic.Pointer[time.Time] // When the last barrier was answered.
 
 	// lifetime bounds the barrier streams.
 	lifetime context.Context
