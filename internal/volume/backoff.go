@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	// A save's write is slow if it takes slowWriteDuration. The rate of pre-sync halves
-	// for each such period that a save waits, and doubles in each recoveryDuration.
-	slowWriteDuration = 100 * time.Millisecond
-	recoveryDuration  = 3 * time.Second
+	// The rate of pre-sync halves for each halvingDuration that a save waits for the disk
+	// beyond slowWriteDuration, and doubles in each recoveryDuration.
+	slowWriteDuration = 50 * time.Millisecond
+	halvingDuration   = 40 * time.Millisecond
+	recoveryDuration  = 2 * time.Second
 	// A backoff starts from maxBackoffRate and ends at minBackoffRate, in bytes per second.
 	maxBackoffRate = 64 << 20
 	minBackoffRate = 1 << 20
@@ -39,13 +40,14 @@ func (b *presyncBackoff) getRateLocked() float64 {
 
 // observeSave records the write of a save that has just ended. Overlapping writes count once.
 func (b *presyncBackoff) observeSave(startTime time.Time) {
-	if time.Since(startTime) < slowWriteDuration {
+	excess := time.Since(startTime) - slowWriteDuration
+	if excess <= 0 {
 		return
 	}
 	slowSaveWrites.Inc()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	halvingCount := min(time.Since(startTime), time.Since(b.reductionTime)).Seconds() / slowWriteDuration.Seconds()
+	halvingCount := min(excess, time.Since(b.reductionTime)).Seconds() / halvingDuration.Seconds()
 	b.rate = max(min(b.getRateLocked(), maxBackoffRate)/math.Exp2(halvingCount), minBackoffRate)
 	b.reductionTime = time.Now()
 }

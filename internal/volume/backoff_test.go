@@ -24,7 +24,7 @@ func TestPresyncYieldsToSlowSavesAndRecovers(t *testing.T) {
 		require.Greater(t, measureRate(), 1e12, "a fast write sets no limit")
 
 		for range 10 {
-			backoff.observeSave(time.Now().Add(-2 * slowWriteDuration))
+			backoff.observeSave(time.Now().Add(-slowWriteDuration - 2*halvingDuration))
 		}
 		require.InEpsilon(t, maxBackoffRate/4, measureRate(), 0.01, "the writes of one stall count once")
 

@@ -198,10 +198,15 @@ func (s *server) replicateChunk(ctx context.Context, source chunkRange, target c
 	if err != nil {
 		return err
 	}
-	if target == s.location {
-		return s.storeInSite(ctx, content)
+	if target != s.location {
+		return s.network.sendCopyUnlessDown(ctx, route{location: target}, content, source.class)
 	}
-	return s.network.sendCopyUnlessDown(ctx, route{location: target}, content, source.class)
+	if source.class != classDemand && source.class != classRepair {
+		if err := s.disk.backoff.waitForAdmission(ctx, source.length); err != nil {
+			return err
+		}
+	}
+	return s.storeInSite(ctx, content)
 }
 
 // sendCopyUnlessDown is sendCopy that fails once the far end of r is down.
