@@ -10,9 +10,9 @@ import (
 const (
 	// VisibilityTimeout is the bound of P4.
 	VisibilityTimeout = 5 * time.Second
-	// CallTimeout is the bound of P5 for a call that needs an unreachable site, and
-	// SaveTimeout, the default save_timeout, for one that saves.
+	// CallTimeout is the bound of P5 for a call that needs an unreachable site.
 	CallTimeout = 10 * time.Second
+	// SaveTimeout, the default save_timeout, is that bound for a call that saves.
 	SaveTimeout = 30 * time.Second
 	// OperationTimeout bounds any Operation. The longest have an open, a lock, a write and a close.
 	OperationTimeout = 2*CallTimeout + 2*SaveTimeout
@@ -34,7 +34,8 @@ type checker struct {
 	audits            []audit
 	manifestReads     map[string][]*Operation // By each path that the manifest names.
 	hasEveryHistory   bool
-	renameDirectories map[string]bool // The sources and destinations of renames between directories.
+	lossReports       map[*Operation]bool // The operations whose directory fsync may report a change that a restore lost.
+	renameDirectories map[string]bool     // The sources and destinations of renames between directories.
 }
 
 // Check checks histories against every promise. uncertainty bounds the difference
@@ -46,6 +47,7 @@ func Check(histories []History, faults []Fault, uncertainty time.Duration) *Repo
 	c.collectAudits()
 	c.indexManifestReads()
 	c.indexRenameDirectories()
+	c.indexLossReports()
 	for _, operation := range c.operations {
 		c.report.countOperation(operation)
 		c.checkOutcome(operation)

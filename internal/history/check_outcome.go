@@ -62,7 +62,7 @@ func (c *checker) findPromiseOfSuccess(operation *Operation) Promise {
 		return ""
 	case operation.Kind.isRead():
 		return PromiseNoDanglingName
-	case c.mayAffectOwner(operation, outages):
+	case c.mayAffectOwner(operation, outages), c.lossReports[operation]:
 		return ""
 	}
 	return PromiseAvailable
@@ -77,4 +77,27 @@ func (c *checker) mayAffectOwner(operation *Operation, outages outageList) bool 
 		return outages.affectsAnySite()
 	}
 	return outages.affectsLocation(creator)
+}
+
+// indexLossReports finds each client's first fsync of a directory after a restore of its
+// site, if the client had changed that directory before without making the change durable.
+func (c *checker) indexLossReports() {
+	type clientDirectory struct {
+		client int
+		path   string
+	}
+	c.lossReports = map[*Operation]bool{}
+	mayBeLost := map[clientDirectory]bool{}
+	for _, operation := range c.operations {
+		key := clientDirectory{operation.Client, path.Dir(operation.Path)}
+		syncsDirectory := operation.Kind == KindUnlink || operation.Kind == KindClaim && operation.Version.IsZero()
+		precedesRestore := operation.isIndeterminate() && c.outages.losesStateAfter(operation)
+		switch {
+		case len(operation.LaterCalls) == 0: // It changed nothing, or its only call was durable.
+		case precedesRestore && (syncsDirectory || operation.Kind == KindStage):
+			c.lossReports[operation], mayBeLost[key] = syncsDirectory && mayBeLost[key], true
+		case syncsDirectory:
+			c.lossReports[operation], mayBeLost[key] = mayBeLost[key], false
+		}
+	}
 }

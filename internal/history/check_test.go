@@ -3,6 +3,7 @@ package history
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -91,6 +92,15 @@ func (b *builder) addFault(startSecond, endSecond int64, locations ...string) *F
 	return &b.faults[len(b.faults)-1]
 }
 
+// addFailedMkdirsAroundRestore adds one mkdir whose fsync fails during a restore, and laterCount after it.
+func (b *builder) addFailedMkdirsAroundRestore(laterCount int) {
+	b.addFault(0, 5, "lon").LosesState = true
+	for index := range 1 + laterCount {
+		mkdir := b.addOperation(lon, float64(10*index), KindClaim, strconv.Itoa(index), OutcomeFailed)
+		mkdir.Version, mkdir.LaterCalls = Version{}, []Call{{Start: mkdir.Start + 1}}
+	}
+}
+
 func checkHistory(build func(*builder)) *Report {
 	b := &builder{finalStateBySite: [2]map[string]*Operation{{}, {}}}
 	build(b)
@@ -169,6 +179,7 @@ func TestPermittedHistoriesPass(t *testing.T) {
 			save := b.addOperation(van, 1, KindSave, "frame", OutcomeFailed)
 			save.LaterCalls, save.End = []Call{{Start: convertSeconds(12.9), Saves: true}}, convertSeconds(42.8)
 		},
+		"a directory fsync reports a change that a restore lost": func(b *builder) { b.addFailedMkdirsAroundRestore(1) },
 		"a killed mount fails reads": func(b *builder) {
 			b.addFault(1, 2).Clients = []int{van}
 			b.addOperation(van, 1, KindRead, "frame", OutcomeFailed)

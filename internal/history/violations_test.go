@@ -238,5 +238,6 @@ func TestPlantedAvailabilityViolations(t *testing.T) {
 	}
 	requireViolations(t, map[string]func(*builder){
 		"one node is down": addFailedSave(), "the bucket is down": addFailedSave("bucket"), "a third site is down": addFailedSave("mum"),
+		"a lost change is reported twice": func(b *builder) { b.addFailedMkdirsAroundRestore(2) },
 	}, PromiseAvailable)
 }

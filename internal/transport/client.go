@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/net/proxy"
@@ -67,12 +68,12 @@ func (e *Endpoint) newDialerOption(node config.Node, algorithm congestionControl
 
 // dialLocation opens a TCP connection to an address at destination, through the
 // link emulator if one is configured. An administrator is at no site, so it
-// reaches every site directly.
+// reaches every site directly. Mounts, whose addresses the emulator does not know, reach each other directly.
 func (e *Endpoint) dialLocation(ctx context.Context, destination core.Location, address string, algorithm congestionControl) (net.Conn, error) {
 	cluster, identity := e.Config(), e.Identity()
 	source := identity.Site.Location()
 	direct := net.Dialer{Control: algorithm.configureSocket}
-	if cluster.Proxy == nil || !source.IsSite() || source == destination && !cluster.Proxy.IntraSite {
+	if cluster.Proxy == nil || !source.IsSite() || source == destination && !isEmulatedWithinSite(cluster, identity.Site, address) {
 		return direct.DialContext(ctx, "tcp", address)
 	}
 	// The SOCKS5 user name and password tell the emulator where the connection starts.
@@ -81,4 +82,9 @@ func (e *Endpoint) dialLocation(ctx context.Context, destination core.Location, 
 		return nil, err
 	}
 	return dialer.(proxy.ContextDialer).DialContext(ctx, "tcp", address)
+}
+
+func isEmulatedWithinSite(cluster *config.Cluster, site core.SiteID, address string) bool {
+	nodes := slices.Concat(cluster.ListNodes(site, config.RoleMeta), cluster.ListNodes(site, config.RoleVolume))
+	return cluster.Proxy.IntraSite && slices.ContainsFunc(nodes, func(node config.Node) bool { return node.Address == address })
 }
