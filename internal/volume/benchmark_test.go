@@ -107,10 +107,10 @@ func BenchmarkSaveWithASilentVolume(b *testing.B) {
 	}
 }
 
-// BenchmarkRebalancingScan measures the search for copies to repair, in a site of 48 volumes that has none.
+// BenchmarkRebalancingScan measures the search for copies to repair, in a site of 12 volumes that has none.
 func BenchmarkRebalancingScan(b *testing.B) {
 	const copyCount = 20 * sweepBatchSize
-	c := startCluster(b, clusterOptions{siteCount: 1, volumeCount: 48})
+	c := startCluster(b, clusterOptions{siteCount: 1, volumeCount: 12})
 	s := c.servers["lon-volume-1"]
 	volumes := s.network.List(s.node.Site)
 	var writers errgroup.Group
