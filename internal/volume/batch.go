@@ -135,10 +135,8 @@ func (s *server) ReadBatch(ctx context.Context, batch *pb.ChunkBatch) (*pb.ReadB
 		return nil, err
 	}
 	caller, firstID := transport.GetPeerIdentity(ctx).Site.Location(), core.ChunkID(batch.Chunks[0].GetId())
-	for byteCount := getBatchSize(batch); byteCount > 0; byteCount -= volumeclient.PieceSize {
-		if err := s.network.acquireBandwidth(ctx, caller, outbound, batch.GetTrafficClass(), firstID, min(byteCount, volumeclient.PieceSize)); err != nil {
-			return nil, err
-		}
+	if err := s.network.acquirePieces(ctx, caller, batch.GetTrafficClass(), firstID, getBatchSize(batch)); err != nil {
+		return nil, err
 	}
 	response := &pb.ReadBatchResponse{}
 	for _, chunk := range batch.GetChunks() {

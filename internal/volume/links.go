@@ -107,6 +107,14 @@ func (n *network) acquireBandwidth(ctx context.Context, location core.Location, 
 	return err
 }
 
+// acquirePieces is acquireBandwidth for an outbound message of any size.
+func (n *network) acquirePieces(ctx context.Context, location core.Location, class pb.TrafficClass, id core.ChunkID, byteCount int) (err error) {
+	for ; byteCount > 0 && err == nil; byteCount -= volumeclient.PieceSize {
+		err = n.acquireBandwidth(ctx, location, outbound, class, id, min(byteCount, volumeclient.PieceSize))
+	}
+	return err
+}
+
 // acquireForRead is acquireBandwidth for a piece that reader requested. Saves avoid the link meanwhile.
 func (n *network) acquireForRead(ctx context.Context, reader core.Location, piece chunkRange) error {
 	if queued := &n.links[reader][outbound].queuedReadBytes; piece.class == classDemand {

@@ -114,7 +114,7 @@ func (n *network) runHeartbeats(ctx context.Context) {
 				monitor.StartProbe()
 			}
 			if location.IsSite() {
-				n.warmPools(core.SiteID(location))
+				n.warmPools(ctx, core.SiteID(location))
 			}
 		}
 	})
@@ -122,12 +122,13 @@ func (n *network) runHeartbeats(ctx context.Context) {
 
 // warmPools opens this volume's share of twice the connections that fill the link to site.
 // More would each carry too little to open their windows or to recover quickly from a loss.
-func (n *network) warmPools(site core.SiteID) {
+func (n *network) warmPools(ctx context.Context, site core.SiteID) {
 	volumes := n.List(site)
 	pairCount := len(volumes) * max(len(n.List(n.node.Site)), 1)
 	bandwidthDelayProduct := n.getBandwidth(site.Location()) * n.getRoundTrip(site.Location()).Seconds()
 	for _, peer := range volumes {
-		poolSize := min(max(2*int(bandwidthDelayProduct)/peers.ConnectionWindow/pairCount, minPoolSize), maxPoolSize)
+		pairWindow := 2 * int(bandwidthDelayProduct) / pairCount
+		poolSize := min(max(pairWindow/peers.ConnectionWindow, minPoolSize), maxPoolSize)
 		// The first probe includes the handshakes, so its round trip would oversize the pool.
 		if !peer.HasRoundTripSamples() {
 			poolSize = minPoolSize
@@ -136,6 +137,7 @@ func (n *network) warmPools(site core.SiteID) {
 			if err := peer.Bulk.Warm(poolSize); err != nil {
 				slog.Warn("cannot create a bulk connection", "volume", peer.Node.Name, "error", err)
 			}
+			n.primePool(ctx, peer, pairWindow/poolSize)
 		}
 	}
 }

@@ -134,6 +134,7 @@ func newAccessRules() transport.Rules {
 		pb.Volume_StoreBatch_FullMethodName:       {SameSite: volumes},
 		pb.Volume_DeleteChunks_FullMethodName:     {SameSite: managers},
 		pb.Volume_StoreChunk_FullMethodName:       {AnySite: volumes},
+		pb.Volume_PrimeConnection_FullMethodName:  {AnySite: volumes},
 		pb.Volume_AcquireBandwidth_FullMethodName: {SameSite: volumes},
 	}
 }

@@ -185,6 +185,50 @@ func (DeletionTarget) EnumDescriptor() ([]byte, []int) {
 	return file_volume_proto_rawDescGZIP(), []int{2}
 }
 
+type Padding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Padding) Reset() {
+	*x = Padding{}
+	mi := &file_volume_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Padding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Padding) ProtoMessage() {}
+
+func (x *Padding) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Padding.ProtoReflect.Descriptor instead.
+func (*Padding) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Padding) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type VolumeAcknowledgement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -193,7 +237,7 @@ type VolumeAcknowledgement struct {
 
 func (x *VolumeAcknowledgement) Reset() {
 	*x = VolumeAcknowledgement{}
-	mi := &file_volume_proto_msgTypes[0]
+	mi := &file_volume_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +249,7 @@ func (x *VolumeAcknowledgement) String() string {
 func (*VolumeAcknowledgement) ProtoMessage() {}
 
 func (x *VolumeAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[0]
+	mi := &file_volume_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +262,7 @@ func (x *VolumeAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeAcknowledgement.ProtoReflect.Descriptor instead.
 func (*VolumeAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{0}
+	return file_volume_proto_rawDescGZIP(), []int{1}
 }
 
 type SaveChunkRequest struct {
@@ -235,7 +279,7 @@ type SaveChunkRequest struct {
 
 func (x *SaveChunkRequest) Reset() {
 	*x = SaveChunkRequest{}
-	mi := &file_volume_proto_msgTypes[1]
+	mi := &file_volume_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +291,7 @@ func (x *SaveChunkRequest) String() string {
 func (*SaveChunkRequest) ProtoMessage() {}
 
 func (x *SaveChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[1]
+	mi := &file_volume_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +304,7 @@ func (x *SaveChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveChunkRequest.ProtoReflect.Descriptor instead.
 func (*SaveChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{1}
+	return file_volume_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SaveChunkRequest) GetChunk() *Chunk {
@@ -315,7 +359,7 @@ type SaveChunkResponse struct {
 
 func (x *SaveChunkResponse) Reset() {
 	*x = SaveChunkResponse{}
-	mi := &file_volume_proto_msgTypes[2]
+	mi := &file_volume_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +371,7 @@ func (x *SaveChunkResponse) String() string {
 func (*SaveChunkResponse) ProtoMessage() {}
 
 func (x *SaveChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[2]
+	mi := &file_volume_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +384,7 @@ func (x *SaveChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveChunkResponse.ProtoReflect.Descriptor instead.
 func (*SaveChunkResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{2}
+	return file_volume_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SaveChunkResponse) GetLocations() uint64 {
@@ -380,7 +424,7 @@ type ReadChunkRequest struct {
 
 func (x *ReadChunkRequest) Reset() {
 	*x = ReadChunkRequest{}
-	mi := &file_volume_proto_msgTypes[3]
+	mi := &file_volume_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +436,7 @@ func (x *ReadChunkRequest) String() string {
 func (*ReadChunkRequest) ProtoMessage() {}
 
 func (x *ReadChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[3]
+	mi := &file_volume_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +449,7 @@ func (x *ReadChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChunkRequest.ProtoReflect.Descriptor instead.
 func (*ReadChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{3}
+	return file_volume_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadChunkRequest) GetChunk() *Chunk {
@@ -505,7 +549,7 @@ type ReadChunkResponse struct {
 
 func (x *ReadChunkResponse) Reset() {
 	*x = ReadChunkResponse{}
-	mi := &file_volume_proto_msgTypes[4]
+	mi := &file_volume_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +561,7 @@ func (x *ReadChunkResponse) String() string {
 func (*ReadChunkResponse) ProtoMessage() {}
 
 func (x *ReadChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[4]
+	mi := &file_volume_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +574,7 @@ func (x *ReadChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChunkResponse.ProtoReflect.Descriptor instead.
 func (*ReadChunkResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{4}
+	return file_volume_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadChunkResponse) GetChecksumTable() []byte {
@@ -574,7 +618,7 @@ type Referral struct {
 
 func (x *Referral) Reset() {
 	*x = Referral{}
-	mi := &file_volume_proto_msgTypes[5]
+	mi := &file_volume_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +630,7 @@ func (x *Referral) String() string {
 func (*Referral) ProtoMessage() {}
 
 func (x *Referral) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[5]
+	mi := &file_volume_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +643,7 @@ func (x *Referral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Referral.ProtoReflect.Descriptor instead.
 func (*Referral) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{5}
+	return file_volume_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Referral) GetAddress() string {
@@ -642,7 +686,7 @@ type ConfirmChunksRequest struct {
 
 func (x *ConfirmChunksRequest) Reset() {
 	*x = ConfirmChunksRequest{}
-	mi := &file_volume_proto_msgTypes[6]
+	mi := &file_volume_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +698,7 @@ func (x *ConfirmChunksRequest) String() string {
 func (*ConfirmChunksRequest) ProtoMessage() {}
 
 func (x *ConfirmChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[6]
+	mi := &file_volume_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +711,7 @@ func (x *ConfirmChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmChunksRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{6}
+	return file_volume_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConfirmChunksRequest) GetChunks() []*Chunk {
@@ -708,7 +752,7 @@ type ConfirmChunksResponse struct {
 
 func (x *ConfirmChunksResponse) Reset() {
 	*x = ConfirmChunksResponse{}
-	mi := &file_volume_proto_msgTypes[7]
+	mi := &file_volume_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +764,7 @@ func (x *ConfirmChunksResponse) String() string {
 func (*ConfirmChunksResponse) ProtoMessage() {}
 
 func (x *ConfirmChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[7]
+	mi := &file_volume_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +777,7 @@ func (x *ConfirmChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmChunksResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmChunksResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{7}
+	return file_volume_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ConfirmChunksResponse) GetLocations() []uint64 {
@@ -761,7 +805,7 @@ type DiscardChunksRequest struct {
 
 func (x *DiscardChunksRequest) Reset() {
 	*x = DiscardChunksRequest{}
-	mi := &file_volume_proto_msgTypes[8]
+	mi := &file_volume_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +817,7 @@ func (x *DiscardChunksRequest) String() string {
 func (*DiscardChunksRequest) ProtoMessage() {}
 
 func (x *DiscardChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[8]
+	mi := &file_volume_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +830,7 @@ func (x *DiscardChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardChunksRequest.ProtoReflect.Descriptor instead.
 func (*DiscardChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{8}
+	return file_volume_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiscardChunksRequest) GetLease() uint64 {
@@ -822,7 +866,7 @@ type ReplicateChunkRequest struct {
 
 func (x *ReplicateChunkRequest) Reset() {
 	*x = ReplicateChunkRequest{}
-	mi := &file_volume_proto_msgTypes[9]
+	mi := &file_volume_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +878,7 @@ func (x *ReplicateChunkRequest) String() string {
 func (*ReplicateChunkRequest) ProtoMessage() {}
 
 func (x *ReplicateChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[9]
+	mi := &file_volume_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +891,7 @@ func (x *ReplicateChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateChunkRequest.ProtoReflect.Descriptor instead.
 func (*ReplicateChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{9}
+	return file_volume_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicateChunkRequest) GetChunk() *Chunk {
@@ -888,7 +932,7 @@ type ChunkBatch struct {
 
 func (x *ChunkBatch) Reset() {
 	*x = ChunkBatch{}
-	mi := &file_volume_proto_msgTypes[10]
+	mi := &file_volume_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +944,7 @@ func (x *ChunkBatch) String() string {
 func (*ChunkBatch) ProtoMessage() {}
 
 func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[10]
+	mi := &file_volume_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +957,7 @@ func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkBatch.ProtoReflect.Descriptor instead.
 func (*ChunkBatch) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{10}
+	return file_volume_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChunkBatch) GetChunks() []*Chunk {
@@ -939,7 +983,7 @@ type ReplicateBatchResponse struct {
 
 func (x *ReplicateBatchResponse) Reset() {
 	*x = ReplicateBatchResponse{}
-	mi := &file_volume_proto_msgTypes[11]
+	mi := &file_volume_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +995,7 @@ func (x *ReplicateBatchResponse) String() string {
 func (*ReplicateBatchResponse) ProtoMessage() {}
 
 func (x *ReplicateBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[11]
+	mi := &file_volume_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1008,7 @@ func (x *ReplicateBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateBatchResponse.ProtoReflect.Descriptor instead.
 func (*ReplicateBatchResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{11}
+	return file_volume_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicateBatchResponse) GetDurable() []bool {
@@ -983,7 +1027,7 @@ type ReadBatchResponse struct {
 
 func (x *ReadBatchResponse) Reset() {
 	*x = ReadBatchResponse{}
-	mi := &file_volume_proto_msgTypes[12]
+	mi := &file_volume_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1039,7 @@ func (x *ReadBatchResponse) String() string {
 func (*ReadBatchResponse) ProtoMessage() {}
 
 func (x *ReadBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[12]
+	mi := &file_volume_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1052,7 @@ func (x *ReadBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBatchResponse.ProtoReflect.Descriptor instead.
 func (*ReadBatchResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{12}
+	return file_volume_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadBatchResponse) GetContents() [][]byte {
@@ -1028,7 +1072,7 @@ type DeleteChunksRequest struct {
 
 func (x *DeleteChunksRequest) Reset() {
 	*x = DeleteChunksRequest{}
-	mi := &file_volume_proto_msgTypes[13]
+	mi := &file_volume_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1084,7 @@ func (x *DeleteChunksRequest) String() string {
 func (*DeleteChunksRequest) ProtoMessage() {}
 
 func (x *DeleteChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[13]
+	mi := &file_volume_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1097,7 @@ func (x *DeleteChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteChunksRequest.ProtoReflect.Descriptor instead.
 func (*DeleteChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{13}
+	return file_volume_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteChunksRequest) GetTarget() DeletionTarget {
@@ -1082,7 +1126,7 @@ type StoreChunkRequest struct {
 
 func (x *StoreChunkRequest) Reset() {
 	*x = StoreChunkRequest{}
-	mi := &file_volume_proto_msgTypes[14]
+	mi := &file_volume_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1138,7 @@ func (x *StoreChunkRequest) String() string {
 func (*StoreChunkRequest) ProtoMessage() {}
 
 func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[14]
+	mi := &file_volume_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1151,7 @@ func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreChunkRequest.ProtoReflect.Descriptor instead.
 func (*StoreChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{14}
+	return file_volume_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoreChunkRequest) GetChunk() *Chunk {
@@ -1152,7 +1196,7 @@ type AcquireBandwidthRequest struct {
 
 func (x *AcquireBandwidthRequest) Reset() {
 	*x = AcquireBandwidthRequest{}
-	mi := &file_volume_proto_msgTypes[15]
+	mi := &file_volume_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1208,7 @@ func (x *AcquireBandwidthRequest) String() string {
 func (*AcquireBandwidthRequest) ProtoMessage() {}
 
 func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[15]
+	mi := &file_volume_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1221,7 @@ func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireBandwidthRequest.ProtoReflect.Descriptor instead.
 func (*AcquireBandwidthRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{15}
+	return file_volume_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AcquireBandwidthRequest) GetLocation() uint32 {
@@ -1231,7 +1275,7 @@ type VolumeStatusRequest struct {
 
 func (x *VolumeStatusRequest) Reset() {
 	*x = VolumeStatusRequest{}
-	mi := &file_volume_proto_msgTypes[16]
+	mi := &file_volume_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1287,7 @@ func (x *VolumeStatusRequest) String() string {
 func (*VolumeStatusRequest) ProtoMessage() {}
 
 func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[16]
+	mi := &file_volume_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1300,7 @@ func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatusRequest.ProtoReflect.Descriptor instead.
 func (*VolumeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{16}
+	return file_volume_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VolumeStatusRequest) GetWithLinks() bool {
@@ -1287,7 +1331,7 @@ type VolumeStatus struct {
 
 func (x *VolumeStatus) Reset() {
 	*x = VolumeStatus{}
-	mi := &file_volume_proto_msgTypes[17]
+	mi := &file_volume_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1343,7 @@ func (x *VolumeStatus) String() string {
 func (*VolumeStatus) ProtoMessage() {}
 
 func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[17]
+	mi := &file_volume_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1356,7 @@ func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatus.ProtoReflect.Descriptor instead.
 func (*VolumeStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{17}
+	return file_volume_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VolumeStatus) GetNode() string {
@@ -1420,7 +1464,7 @@ type VolumeLinkStatus struct {
 
 func (x *VolumeLinkStatus) Reset() {
 	*x = VolumeLinkStatus{}
-	mi := &file_volume_proto_msgTypes[18]
+	mi := &file_volume_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1476,7 @@ func (x *VolumeLinkStatus) String() string {
 func (*VolumeLinkStatus) ProtoMessage() {}
 
 func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[18]
+	mi := &file_volume_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1489,7 @@ func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeLinkStatus.ProtoReflect.Descriptor instead.
 func (*VolumeLinkStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{18}
+	return file_volume_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VolumeLinkStatus) GetLocation() uint32 {
@@ -1487,7 +1531,9 @@ var File_volume_proto protoreflect.FileDescriptor
 
 const file_volume_proto_rawDesc = "" +
 	"\n" +
-	"\fvolume.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\x17\n" +
+	"\fvolume.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\x1d\n" +
+	"\aPadding\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\x17\n" +
 	"\x15VolumeAcknowledgement\"\xdf\x01\n" +
 	"\x10SaveChunkRequest\x12&\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x14\n" +
@@ -1609,7 +1655,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x0eDeletionTarget\x12\x19\n" +
 	"\x15DELETION_TARGET_CACHE\x10\x00\x12\x1a\n" +
 	"\x16DELETION_TARGET_VOLUME\x10\x01\x12\x1a\n" +
-	"\x16DELETION_TARGET_BUCKET\x10\x022\xb9\a\n" +
+	"\x16DELETION_TARGET_BUCKET\x10\x022\xf4\a\n" +
 	"\x06Volume\x12J\n" +
 	"\tSaveChunk\x12\x1b.shotfs.v1.SaveChunkRequest\x1a\x1c.shotfs.v1.SaveChunkResponse(\x010\x01\x12H\n" +
 	"\tReadChunk\x12\x1b.shotfs.v1.ReadChunkRequest\x1a\x1c.shotfs.v1.ReadChunkResponse0\x01\x12R\n" +
@@ -1624,7 +1670,8 @@ const file_volume_proto_rawDesc = "" +
 	"\tReadBatch\x12\x15.shotfs.v1.ChunkBatch\x1a\x1c.shotfs.v1.ReadBatchResponse\x12E\n" +
 	"\n" +
 	"StoreBatch\x12\x15.shotfs.v1.ChunkBatch\x1a .shotfs.v1.VolumeAcknowledgement\x12X\n" +
-	"\x10AcquireBandwidth\x12\".shotfs.v1.AcquireBandwidthRequest\x1a .shotfs.v1.VolumeAcknowledgementB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
+	"\x10AcquireBandwidth\x12\".shotfs.v1.AcquireBandwidthRequest\x1a .shotfs.v1.VolumeAcknowledgement\x129\n" +
+	"\x0fPrimeConnection\x12\x12.shotfs.v1.Padding\x1a\x12.shotfs.v1.PaddingB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
 	file_volume_proto_rawDescOnce sync.Once
@@ -1639,83 +1686,86 @@ func file_volume_proto_rawDescGZIP() []byte {
 }
 
 var file_volume_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_volume_proto_goTypes = []any{
 	(TrafficClass)(0),               // 0: shotfs.v1.TrafficClass
 	(VolumeScope)(0),                // 1: shotfs.v1.VolumeScope
 	(DeletionTarget)(0),             // 2: shotfs.v1.DeletionTarget
-	(*VolumeAcknowledgement)(nil),   // 3: shotfs.v1.VolumeAcknowledgement
-	(*SaveChunkRequest)(nil),        // 4: shotfs.v1.SaveChunkRequest
-	(*SaveChunkResponse)(nil),       // 5: shotfs.v1.SaveChunkResponse
-	(*ReadChunkRequest)(nil),        // 6: shotfs.v1.ReadChunkRequest
-	(*ReadChunkResponse)(nil),       // 7: shotfs.v1.ReadChunkResponse
-	(*Referral)(nil),                // 8: shotfs.v1.Referral
-	(*ConfirmChunksRequest)(nil),    // 9: shotfs.v1.ConfirmChunksRequest
-	(*ConfirmChunksResponse)(nil),   // 10: shotfs.v1.ConfirmChunksResponse
-	(*DiscardChunksRequest)(nil),    // 11: shotfs.v1.DiscardChunksRequest
-	(*ReplicateChunkRequest)(nil),   // 12: shotfs.v1.ReplicateChunkRequest
-	(*ChunkBatch)(nil),              // 13: shotfs.v1.ChunkBatch
-	(*ReplicateBatchResponse)(nil),  // 14: shotfs.v1.ReplicateBatchResponse
-	(*ReadBatchResponse)(nil),       // 15: shotfs.v1.ReadBatchResponse
-	(*DeleteChunksRequest)(nil),     // 16: shotfs.v1.DeleteChunksRequest
-	(*StoreChunkRequest)(nil),       // 17: shotfs.v1.StoreChunkRequest
-	(*AcquireBandwidthRequest)(nil), // 18: shotfs.v1.AcquireBandwidthRequest
-	(*VolumeStatusRequest)(nil),     // 19: shotfs.v1.VolumeStatusRequest
-	(*VolumeStatus)(nil),            // 20: shotfs.v1.VolumeStatus
-	(*VolumeLinkStatus)(nil),        // 21: shotfs.v1.VolumeLinkStatus
-	(*Chunk)(nil),                   // 22: shotfs.v1.Chunk
-	(*ChunkStamp)(nil),              // 23: shotfs.v1.ChunkStamp
-	(*ChunkDeletion)(nil),           // 24: shotfs.v1.ChunkDeletion
-	(NodeState)(0),                  // 25: shotfs.v1.NodeState
+	(*Padding)(nil),                 // 3: shotfs.v1.Padding
+	(*VolumeAcknowledgement)(nil),   // 4: shotfs.v1.VolumeAcknowledgement
+	(*SaveChunkRequest)(nil),        // 5: shotfs.v1.SaveChunkRequest
+	(*SaveChunkResponse)(nil),       // 6: shotfs.v1.SaveChunkResponse
+	(*ReadChunkRequest)(nil),        // 7: shotfs.v1.ReadChunkRequest
+	(*ReadChunkResponse)(nil),       // 8: shotfs.v1.ReadChunkResponse
+	(*Referral)(nil),                // 9: shotfs.v1.Referral
+	(*ConfirmChunksRequest)(nil),    // 10: shotfs.v1.ConfirmChunksRequest
+	(*ConfirmChunksResponse)(nil),   // 11: shotfs.v1.ConfirmChunksResponse
+	(*DiscardChunksRequest)(nil),    // 12: shotfs.v1.DiscardChunksRequest
+	(*ReplicateChunkRequest)(nil),   // 13: shotfs.v1.ReplicateChunkRequest
+	(*ChunkBatch)(nil),              // 14: shotfs.v1.ChunkBatch
+	(*ReplicateBatchResponse)(nil),  // 15: shotfs.v1.ReplicateBatchResponse
+	(*ReadBatchResponse)(nil),       // 16: shotfs.v1.ReadBatchResponse
+	(*DeleteChunksRequest)(nil),     // 17: shotfs.v1.DeleteChunksRequest
+	(*StoreChunkRequest)(nil),       // 18: shotfs.v1.StoreChunkRequest
+	(*AcquireBandwidthRequest)(nil), // 19: shotfs.v1.AcquireBandwidthRequest
+	(*VolumeStatusRequest)(nil),     // 20: shotfs.v1.VolumeStatusRequest
+	(*VolumeStatus)(nil),            // 21: shotfs.v1.VolumeStatus
+	(*VolumeLinkStatus)(nil),        // 22: shotfs.v1.VolumeLinkStatus
+	(*Chunk)(nil),                   // 23: shotfs.v1.Chunk
+	(*ChunkStamp)(nil),              // 24: shotfs.v1.ChunkStamp
+	(*ChunkDeletion)(nil),           // 25: shotfs.v1.ChunkDeletion
+	(NodeState)(0),                  // 26: shotfs.v1.NodeState
 }
 var file_volume_proto_depIdxs = []int32{
-	22, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	22, // 1: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	23, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	23, // 1: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	0,  // 2: shotfs.v1.ReadChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
 	1,  // 3: shotfs.v1.ReadChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	8,  // 4: shotfs.v1.ReadChunkResponse.referral:type_name -> shotfs.v1.Referral
-	22, // 5: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	9,  // 4: shotfs.v1.ReadChunkResponse.referral:type_name -> shotfs.v1.Referral
+	23, // 5: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
 	1,  // 6: shotfs.v1.ConfirmChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	23, // 7: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
-	22, // 8: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	24, // 7: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
+	23, // 8: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
 	1,  // 9: shotfs.v1.DiscardChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	22, // 10: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	23, // 10: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	0,  // 11: shotfs.v1.ReplicateChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	22, // 12: shotfs.v1.ChunkBatch.chunks:type_name -> shotfs.v1.Chunk
+	23, // 12: shotfs.v1.ChunkBatch.chunks:type_name -> shotfs.v1.Chunk
 	0,  // 13: shotfs.v1.ChunkBatch.traffic_class:type_name -> shotfs.v1.TrafficClass
 	2,  // 14: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
-	24, // 15: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
-	22, // 16: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	25, // 15: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
+	23, // 16: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	1,  // 17: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
 	0,  // 18: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	25, // 19: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
-	21, // 20: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
-	4,  // 21: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
-	6,  // 22: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
-	9,  // 23: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
-	11, // 24: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
-	19, // 25: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
-	12, // 26: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
-	13, // 27: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
-	16, // 28: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
-	17, // 29: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
-	13, // 30: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
-	13, // 31: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
-	18, // 32: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
-	5,  // 33: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
-	7,  // 34: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
-	10, // 35: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
-	3,  // 36: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	20, // 37: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
-	3,  // 38: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	14, // 39: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
-	3,  // 40: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 41: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	15, // 42: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
-	3,  // 43: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 44: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
-	33, // [33:45] is the sub-list for method output_type
-	21, // [21:33] is the sub-list for method input_type
+	26, // 19: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
+	22, // 20: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
+	5,  // 21: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
+	7,  // 22: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
+	10, // 23: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
+	12, // 24: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
+	20, // 25: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
+	13, // 26: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
+	14, // 27: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
+	17, // 28: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
+	18, // 29: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
+	14, // 30: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
+	14, // 31: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
+	19, // 32: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
+	3,  // 33: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
+	6,  // 34: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
+	8,  // 35: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
+	11, // 36: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
+	4,  // 37: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	21, // 38: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
+	4,  // 39: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	15, // 40: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
+	4,  // 41: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 42: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	16, // 43: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
+	4,  // 44: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 45: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
+	3,  // 46: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
+	34, // [34:47] is the sub-list for method output_type
+	21, // [21:34] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name
@@ -1733,7 +1783,7 @@ func file_volume_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_volume_proto_rawDesc), len(file_volume_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

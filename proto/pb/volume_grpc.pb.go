@@ -33,6 +33,7 @@ const (
 	Volume_ReadBatch_FullMethodName        = "/shotfs.v1.Volume/ReadBatch"
 	Volume_StoreBatch_FullMethodName       = "/shotfs.v1.Volume/StoreBatch"
 	Volume_AcquireBandwidth_FullMethodName = "/shotfs.v1.Volume/AcquireBandwidth"
+	Volume_PrimeConnection_FullMethodName  = "/shotfs.v1.Volume/PrimeConnection"
 )
 
 // VolumeClient is the client API for Volume service.
@@ -62,6 +63,8 @@ type VolumeClient interface {
 	StoreBatch(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
 	// AcquireBandwidth returns when the caller may put the bytes on the link.
 	AcquireBandwidth(ctx context.Context, in *AcquireBandwidthRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
+	// PrimeConnection returns as much padding as it gets, up to 2 MiB, which opens TCP's windows in both directions.
+	PrimeConnection(ctx context.Context, in *Padding, opts ...grpc.CallOption) (*Padding, error)
 }
 
 type volumeClient struct {
@@ -207,6 +210,16 @@ func (c *volumeClient) AcquireBandwidth(ctx context.Context, in *AcquireBandwidt
 	return out, nil
 }
 
+func (c *volumeClient) PrimeConnection(ctx context.Context, in *Padding, opts ...grpc.CallOption) (*Padding, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Padding)
+	err := c.cc.Invoke(ctx, Volume_PrimeConnection_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // VolumeServer is the server API for Volume service.
 // All implementations must embed UnimplementedVolumeServer
 // for forward compatibility.
@@ -234,6 +247,8 @@ type VolumeServer interface {
 	StoreBatch(context.Context, *ChunkBatch) (*VolumeAcknowledgement, error)
 	// AcquireBandwidth returns when the caller may put the bytes on the link.
 	AcquireBandwidth(context.Context, *AcquireBandwidthRequest) (*VolumeAcknowledgement, error)
+	// PrimeConnection returns as much padding as it gets, up to 2 MiB, which opens TCP's windows in both directions.
+	PrimeConnection(context.Context, *Padding) (*Padding, error)
 	mustEmbedUnimplementedVolumeServer()
 }
 
@@ -279,6 +294,9 @@ func (UnimplementedVolumeServer) StoreBatch(context.Context, *ChunkBatch) (*Volu
 }
 func (UnimplementedVolumeServer) AcquireBandwidth(context.Context, *AcquireBandwidthRequest) (*VolumeAcknowledgement, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcquireBandwidth not implemented")
+}
+func (UnimplementedVolumeServer) PrimeConnection(context.Context, *Padding) (*Padding, error) {
+	return nil, status.Error(codes.Unimplemented, "method PrimeConnection not implemented")
 }
 func (UnimplementedVolumeServer) mustEmbedUnimplementedVolumeServer() {}
 func (UnimplementedVolumeServer) testEmbeddedByValue()                {}
@@ -488,6 +506,24 @@ func _Volume_AcquireBandwidth_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Volume_PrimeConnection_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Padding)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServer).PrimeConnection(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Volume_PrimeConnection_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServer).PrimeConnection(ctx, req.(*Padding))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Volume_ServiceDesc is the grpc.ServiceDesc for Volume service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -530,6 +566,10 @@ var Volume_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AcquireBandwidth",
 			Handler:    _Volume_AcquireBandwidth_Handler,
+		},
+		{
+			MethodName: "PrimeConnection",
+			Handler:    _Volume_PrimeConnection_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

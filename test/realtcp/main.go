@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devcluster"
 )
 
@@ -32,6 +33,7 @@ const isolatedName = "realtcp-isolated"
 var (
 	mountCount = flag.Int("mounts", 1, "mounts per site")
 	queueDelay = flag.Duration("queue", 50*time.Millisecond, "longest wait in a link's queue; later packets are dropped")
+	startDelay = flag.Duration("delay", 15*time.Second, "wait before the first workload, in which volumes prime their connections")
 	lossRate   = flag.Float64("loss", 0, "fraction of packets that links drop at random")
 )
 
@@ -83,6 +85,7 @@ func runWorkloads(ctx context.Context, topologyPath, binary string, workloads []
 	if err != nil {
 		return err
 	}
+	err = core.Sleep(ctx, *startDelay)
 	for _, workload := range workloads {
 		err = errors.Join(err, newCommand(ctx, binary, append(strings.Fields("bench "+workload), "--dir", options.Directory)...).Run())
 	}

@@ -36,11 +36,13 @@ type Pool struct {
 	mutex       sync.Mutex
 	connections []*pooledConnection
 	window      *semaphore.Weighted // One ConnectionWindow for each of connections. Nil without any.
+	isPriming   bool
 }
 
 type pooledConnection struct {
 	*grpc.ClientConn
 	bytesInFlight int
+	isPrimed      bool // Since the connection was last seen down.
 }
 
 // Warm grows the pool to connectionCount and connects the idle connections, so
@@ -60,6 +62,30 @@ func (p *Pool) Warm(connectionCount int) error {
 		connection.Connect()
 	}
 	return nil
+}
+
+// StartPriming calls prime, in the background, with a connection that is new or whose priming
+// failed. One call runs at a time, and transfers meanwhile prefer the other connections.
+func (p *Pool) StartPriming(prime func(pb.VolumeClient) error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, connection := range p.connections {
+		if connection.GetState() != connectivity.Ready {
+			connection.isPrimed = false
+		} else if !connection.isPrimed && !p.isPriming {
+			p.isPriming = true
+			connection.bytesInFlight += ConnectionWindow
+			go p.runPriming(connection, prime)
+		}
+	}
+}
+
+func (p *Pool) runPriming(connection *pooledConnection, prime func(pb.VolumeClient) error) {
+	err := prime(pb.NewVolumeClient(connection))
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isPriming, connection.isPrimed = false, err == nil
+	connection.bytesInFlight -= ConnectionWindow
 }
 
 // Acquire returns the least loaded connection for a transfer of byteCount bytes.

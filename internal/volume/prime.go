@@ -1,0 +1,45 @@
+package volume
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	// Below minPrimingRoundTrip, all of TCP's slow start takes under 0.2 s.
+	minPrimingRoundTrip = 20 * time.Millisecond
+	// minPrimingSize lets a small frame cross any connection in one round trip.
+	minPrimingSize = 128 << 10
+)
+
+// padding is never written, so it takes no resident memory.
+var padding [peers.ConnectionWindow]byte
+
+// primePool sends about byteCount bytes each way over one new connection to peer. A first transfer would
+// otherwise spend up to eight round trips in slow start. A proxy has its own TCP connections, so nothing
+// is gained through one.
+func (n *network) primePool(ctx context.Context, peer *peers.Peer, byteCount int) {
+	location := peer.Node.Site.Location()
+	if n.endpoint.Config().Proxy != nil || n.getRoundTrip(location) < minPrimingRoundTrip || !peer.HasRoundTripSamples() {
+		return
+	}
+	request := &pb.Padding{Data: padding[:min(max(byteCount, minPrimingSize), len(padding))]}
+	peer.Bulk.StartPriming(func(client pb.VolumeClient) error {
+		if err := n.acquirePieces(ctx, location, classRepair, core.ChunkID{}, len(request.GetData())); err != nil {
+			return err
+		}
+		_, err := client.PrimeConnection(ctx, request)
+		return err
+	})
+}
+
+// PrimeConnection implements pb.VolumeServer.
+func (s *server) PrimeConnection(ctx context.Context, request *pb.Padding) (*pb.Padding, error) {
+	request.Data = padding[:min(len(request.GetData()), len(padding))] // A queued call holds no memory.
+	return request, s.network.acquirePieces(ctx, transport.GetPeerIdentity(ctx).Site.Location(), classRepair, core.ChunkID{}, len(request.GetData()))
+}
