@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -15,6 +16,9 @@ const (
 	slowWriteDuration = 50 * time.Millisecond
 	halvingDuration   = 40 * time.Millisecond
 	recoveryDuration  = 2 * time.Second
+	// minDiskRate, in bytes per second, sets the time that a save may additionally wait for
+	// itself and earlier saves, so that a burst of large frames is not taken for a slow disk.
+	minDiskRate = 50 << 20
 	// A backoff starts from maxBackoffRate and ends at minBackoffRate, in bytes per second.
 	maxBackoffRate = 64 << 20
 	minBackoffRate = 1 << 20
@@ -24,6 +28,8 @@ const (
 // A queue in the device delays every sync behind it, so ordering the volume's own writes is not
 // enough. The zero value has no limit, and is safe for concurrent use. See journal/presync-at-peak.md.
 type presyncBackoff struct {
+	pendingSaveBytes atomic.Int64
+
 	mutex         sync.Mutex
 	rate          float64 // As of reductionTime. Zero before the first slow write.
 	reductionTime time.Time
@@ -38,12 +44,20 @@ func (b *presyncBackoff) getRateLocked() float64 {
 	return b.rate * math.Exp2(time.Since(b.reductionTime).Seconds()/recoveryDuration.Seconds())
 }
 
-// observeSave records the write of a save that has just ended. Overlapping writes count once.
-func (b *presyncBackoff) observeSave(startTime time.Time) {
-	excess := time.Since(startTime) - slowWriteDuration
-	if excess <= 0 {
-		return
+// beginSave times the write of a save until the caller calls end.
+func (b *presyncBackoff) beginSave(byteCount int64) (end func()) {
+	queueDuration := time.Duration(b.pendingSaveBytes.Add(byteCount)) * time.Second / minDiskRate
+	deadline := time.Now().Add(slowWriteDuration + queueDuration)
+	return func() {
+		b.pendingSaveBytes.Add(-byteCount)
+		if excess := time.Since(deadline); excess > 0 {
+			b.reduceRate(excess)
+		}
 	}
+}
+
+// reduceRate counts the excess durations of overlapping writes once.
+func (b *presyncBackoff) reduceRate(excess time.Duration) {
 	slowSaveWrites.Inc()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

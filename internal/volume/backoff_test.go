@@ -20,16 +20,19 @@ func TestPresyncYieldsToSlowSavesAndRecovers(t *testing.T) {
 			require.NoError(t, backoff.waitForAdmission(t.Context(), byteCount))
 			return byteCount / time.Since(startTime).Seconds()
 		}
-		backoff.observeSave(time.Now().Add(-slowWriteDuration / 2))
-		require.Greater(t, measureRate(), 1e12, "a fast write sets no limit")
-
-		for range 10 {
-			backoff.observeSave(time.Now().Add(-slowWriteDuration - 2*halvingDuration))
+		runSaves := func(count int, byteCount int64, duration time.Duration) {
+			for range count {
+				defer backoff.beginSave(byteCount)()
+			}
+			require.NoError(t, core.Sleep(t.Context(), duration))
 		}
+		runSaves(1, minDiskRate, time.Second)
+		require.Greater(t, measureRate(), 1e12, "a write that is slow only for its size sets no limit")
+
+		runSaves(10, 1, slowWriteDuration+2*halvingDuration)
 		require.InEpsilon(t, maxBackoffRate/4, measureRate(), 0.01, "the writes of one stall count once")
 
-		require.NoError(t, core.Sleep(t.Context(), time.Minute))
-		backoff.observeSave(time.Now().Add(-time.Minute))
+		runSaves(1, 1, time.Minute)
 		require.InEpsilon(t, minBackoffRate, measureRate(), 0.01, "pre-sync never stops")
 
 		require.NoError(t, core.Sleep(t.Context(), time.Minute))

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -116,7 +115,7 @@ func (d *disk) putCopy(copies ...chunkCopy) error {
 	}
 	d.trimCache()
 	if isSave := len(copies) == 1 && copies[0].Stamp.Lease != 0; isSave {
-		defer d.backoff.observeSave(time.Now())
+		defer d.backoff.beginSave(byteCount)()
 	}
 	return d.store.Put(copies...)
 }
