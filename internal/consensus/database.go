@@ -32,7 +32,7 @@ func newLogOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 		Logger:                pebbleio.NewLogger(logger),
 		FormatMajorVersion:    pebbleio.Format,
 		CacheSize:             32 << 20,
-		MemTableSize:          8 << 20,
+		MemTableSize:          chooseFlushThreshold(12 << 20),
 		L0StopWritesThreshold: 1000,
 
 		MemTableStopWritesThreshold: 8,

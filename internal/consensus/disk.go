@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -70,8 +71,12 @@ func flushDatabase(ctx context.Context, database *pebble.DB) error {
 	}
 }
 
+// chooseFlushThreshold returns between two thirds and all of maxBytes. Replicas apply the same entries,
+// so with equal thresholds they would flush together, and no quorum would be left with idle disks.
+func chooseFlushThreshold(maxBytes uint64) uint64 { return maxBytes - rand.N(maxBytes/3) }
+
 func (g *Group) compactLogIfDue() error {
-	if g.unflushedBytes.Load() < maxUnflushedBytes {
+	if g.unflushedBytes.Load() < g.flushThreshold {
 		return nil
 	}
 	g.unflushedBytes.Store(0)

@@ -48,6 +48,7 @@ type Group struct {
 	snapshotReplaced        core.Signal
 	appendQueue, applyQueue storageQueue
 	unflushedBytes          atomic.Uint64
+	flushThreshold          uint64
 	disk                    diskStatus
 	export                  checkpointExport
 	retained                retainedSnapshots
@@ -68,6 +69,7 @@ func Open(options Options) (*Group, error) {
 	g := &Group{options: options, logger: cmp.Or(options.Logger, slog.Default()), membershipWakeup: make(wakeupChannel, 1)}
 	g.proposals.wakeup = make(wakeupChannel, 1)
 	g.retained.bySlot = map[uint32]*retainedSnapshot{}
+	g.flushThreshold = chooseFlushThreshold(maxUnflushedBytes)
 	g.forceRecovery.Store(options.ForceRecovery)
 	var err error
 	if err = options.FileSystem.MkdirAll(options.Directory, directoryMode); err != nil {
