@@ -18,9 +18,11 @@ const (
 	preferenceBonus = 250 * time.Millisecond
 	// bucketPenalty makes a site win a tie: S3 requests cost money, and may need a new connection.
 	bucketPenalty = 30 * time.Millisecond
-	// Transfers below minGrantSize share one grant per sharedGrantSize bytes, because a grant costs a call.
-	minGrantSize    = 4 << 10
-	sharedGrantSize = 16 << 10
+	// A grant costs a call, so small transfers go ahead of a shared one: those of classDemand, and any
+	// below minGrantSize. A site's volumes together owe a link at most creditDuration, or minCredit each.
+	minGrantSize   = 4 << 10
+	minCredit      = 32 << 10
+	creditDuration = 10 * time.Millisecond
 	// lossReportInterval is below a long link's round trip, the time that TCP needs to notice a loss.
 	lossReportInterval = 100 * time.Millisecond
 	// minQueueDelay is the wait for a grant that shows a queue at the link.
@@ -44,7 +46,8 @@ type link [2]struct {
 	bytesInFlight   atomic.Int64 // Of the transfers that this volume has started.
 	queuedReadBytes atomic.Int64 // Of the demand reads that wait at this volume for their grant.
 	byteCount       atomic.Uint64
-	ungrantedBytes  atomic.Int64 // Of the small transfers since the last shared grant.
+	ungrantedBytes  atomic.Int64 // Of the small transfers that went ahead of their grant.
+	isRepaying      atomic.Bool  // A grant for ungrantedBytes has been requested.
 	// demandProgress advances when a save completes, or a piece of its class leaves a queue.
 	demandProgress core.Progress
 }
@@ -95,11 +98,8 @@ func (n *network) acquireBandwidth(ctx context.Context, location core.Location, 
 		return nil
 	}
 	var err error
-	if ungranted := &n.links[location][d].ungrantedBytes; byteCount == 0 || byteCount >= minGrantSize {
+	if !n.takeCredit(location, d, class, id, int64(byteCount)) {
 		err = n.requestGrant(ctx, location, d, class, id, byteCount)
-	} else if ungranted.Add(int64(byteCount)) >= sharedGrantSize {
-		ungranted.Add(-sharedGrantSize)
-		err = n.requestGrant(ctx, location, d, class, id, sharedGrantSize)
 	}
 	if err == nil && d == outbound {
 		n.countBytes(location, d, class, byteCount)
@@ -113,6 +113,32 @@ func (n *network) acquirePieces(ctx context.Context, location core.Location, cla
 		err = n.acquireBandwidth(ctx, location, outbound, class, id, min(byteCount, volumeclient.PieceSize))
 	}
 	return err
+}
+
+// takeCredit reports whether a transfer may start at once. It requests their grant in the background once half
+// the credit is used. On a full link that grant is late, so the credit runs out and transfers queue for their own.
+func (n *network) takeCredit(location core.Location, d direction, class pb.TrafficClass, id core.ChunkID, byteCount int64) bool {
+	share := n.getBandwidth(location) * creditDuration.Seconds() / float64(max(len(n.List(n.node.Site)), 1))
+	credit := min(max(int64(share), minCredit), volumeclient.PieceSize)
+	if byteCount == 0 || byteCount > credit/2 || class != classDemand && byteCount >= minGrantSize {
+		return false
+	}
+	state := &n.links[location][d]
+	debt := state.ungrantedBytes.Add(byteCount)
+	if debt > credit {
+		state.ungrantedBytes.Add(-byteCount)
+		return false
+	}
+	if debt > credit/2 && state.isRepaying.CompareAndSwap(false, true) {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), core.RemoteTimeout)
+			defer cancel()
+			_ = n.requestGrant(ctx, location, d, class, id, int(debt)) // The bytes are already sent.
+			state.ungrantedBytes.Add(-debt)
+			state.isRepaying.Store(false)
+		}()
+	}
+	return true
 }
 
 // acquireForRead is acquireBandwidth for a piece that reader requested. Saves avoid the link meanwhile.

@@ -44,3 +44,26 @@ func TestSavesAvoidALinkWithQueuedReads(t *testing.T) {
 		return n.sortByDelay(core.NewLocationSet(mtl, van), core.NewLocationSet(mtl), outbound)[0] == van
 	}, time.Minute, time.Millisecond)
 }
+
+func TestSmallTransfersQueueOnceTheirCreditIsUsed(t *testing.T) {
+	t.Parallel()
+	const byteCount = minCredit / 4
+	c := startCluster(t, clusterOptions{siteCount: 2, volumeCount: 1, edit: func(cluster *config.Cluster) { cluster.Bandwidth = 1 << 20 }})
+	n := c.servers["lon-volume-1"].network
+	takeCredit := func(class pb.TrafficClass) bool {
+		return n.takeCredit(mtl, outbound, class, core.NewChunkID(), byteCount)
+	}
+	require.False(t, takeCredit(classRepair))
+
+	state := &n.links[mtl][outbound]
+	state.isRepaying.Store(true) // As while the shared grant waits in the queue of a full link.
+	for range minCredit / byteCount {
+		require.True(t, takeCredit(classDemand))
+	}
+	require.False(t, takeCredit(classDemand))
+
+	state.isRepaying.Store(false)
+	state.ungrantedBytes.Add(-byteCount)
+	require.True(t, takeCredit(classDemand))
+	c.waitUntil("the shared grant restores the credit", func() bool { return state.ungrantedBytes.Load() == 0 })
+}

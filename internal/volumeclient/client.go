@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
@@ -16,14 +18,15 @@ import (
 // Client is safe for concurrent use. Its methods need no deadline to survive a
 // silent node, and never fail with KindNotFound.
 type Client struct {
-	endpoint  *transport.Endpoint
-	site      core.SiteID
-	directory *peers.Directory
+	endpoint   *transport.Endpoint
+	site       core.SiteID
+	directory  *peers.Directory
+	earlyBytes *semaphore.Weighted
 }
 
 // New returns a client of the volumes of site. It does no I/O.
 func New(endpoint *transport.Endpoint, site core.SiteID) *Client {
-	return &Client{endpoint: endpoint, site: site, directory: peers.NewDirectory(endpoint, site)}
+	return &Client{endpoint: endpoint, site: site, directory: peers.NewDirectory(endpoint, site), earlyBytes: semaphore.NewWeighted(maxEarlyBytes)}
 }
 
 // GetDirectory returns the client's view of the volumes of all sites.

@@ -14,6 +14,10 @@ import (
 // pacing: a piece occupies a link of 1 Gbit/s for 4 ms.
 const PieceSize = 8 * core.BlockSize
 
+// maxEarlyBytes is how much a client may send before volumes have reserved memory for it,
+// which saves a small chunk a round trip.
+const maxEarlyBytes = 256 << 10
+
 // SaveRequest describes a new chunk. The caller must not modify Chunk or Data
 // afterwards: an abandoned attempt may still read them.
 type SaveRequest struct {
@@ -44,25 +48,38 @@ func (c *Client) Save(ctx context.Context, request SaveRequest) (core.LocationSe
 	isOutage := func(err error) bool { return peers.IsTransient(err) || core.GetKind(err) == core.KindUnreachable }
 	return peers.Retry(ctx, isOutage, func() (core.LocationSet, error) {
 		return callPrimary(ctx, c, header.GetChunk().GetId(), func(ctx context.Context, volume pb.VolumeClient) (core.LocationSet, error) {
-			return uploadChunk(ctx, volume, header, request)
+			return c.uploadChunk(ctx, volume, header, request)
 		})
 	})
 }
 
-func uploadChunk(ctx context.Context, volume pb.VolumeClient, header *pb.SaveChunkRequest, request SaveRequest) (core.LocationSet, error) {
+func (c *Client) uploadChunk(ctx context.Context, volume pb.VolumeClient, header *pb.SaveChunkRequest, request SaveRequest) (core.LocationSet, error) {
 	stream, err := volume.SaveChunk(ctx)
 	if err != nil {
 		return 0, err
 	}
 	// A failed Send aborts the stream, and Recv returns the cause.
 	_ = stream.Send(header)
-	if _, err := receiveSaveResponse(stream, request.OnProgress); err != nil {
+	sendData := func() {
+		for piece := range slices.Chunk(request.Data, PieceSize) {
+			_ = stream.SendMsg(&transport.Payload{Message: &pb.SaveChunkRequest{}, Data: piece})
+		}
+		_ = stream.CloseSend()
+	}
+	byteCount := int64(len(request.Data))
+	isEarly := c.earlyBytes.TryAcquire(byteCount)
+	if isEarly {
+		sendData()
+	}
+	if _, err = receiveSaveResponse(stream, request.OnProgress); isEarly {
+		c.earlyBytes.Release(byteCount)
+	}
+	if err != nil {
 		return 0, err
 	}
-	for piece := range slices.Chunk(request.Data, PieceSize) {
-		_ = stream.SendMsg(&transport.Payload{Message: &pb.SaveChunkRequest{}, Data: piece})
+	if !isEarly {
+		sendData()
 	}
-	_ = stream.CloseSend()
 	response, err := receiveSaveResponse(stream, request.OnProgress)
 	return core.LocationSet(response.GetLocations()), err
 }
