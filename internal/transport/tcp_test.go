@@ -37,6 +37,7 @@ func TestSocketsStartWithLargeReceiveBuffersAndTheChosenCongestionControl(t *tes
 		require.NoError(t, err)
 		require.Equal(t, 1, lowWaterMark)
 	}
+	selectBulkCongestionControl(uintptr(descriptors[0]))
 	algorithm, err := unix.GetsockoptString(descriptors[0], unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 	require.NoError(t, err)
 	require.Equal(t, latencyCongestionControl, congestionControl(algorithm))

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/tallowmere/shotfs/internal/config"
@@ -40,7 +39,7 @@ type Pool struct {
 }
 
 type pooledConnection struct {
-	*grpc.ClientConn
+	*transport.ObservedConnection
 	bytesInFlight int
 	isPrimed      bool // Since the connection was last seen down.
 }
@@ -51,11 +50,11 @@ func (p *Pool) Warm(connectionCount int) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for len(p.connections) < connectionCount {
-		connection, err := p.endpoint.Connect(p.node)
+		connection, err := p.endpoint.ConnectObserved(p.node)
 		if err != nil {
 			return err
 		}
-		p.connections = append(p.connections, &pooledConnection{ClientConn: connection})
+		p.connections = append(p.connections, &pooledConnection{ObservedConnection: connection})
 		p.window = semaphore.NewWeighted(int64(len(p.connections)) * ConnectionWindow)
 	}
 	for _, connection := range p.connections {
@@ -88,8 +87,8 @@ func (p *Pool) runPriming(connection *pooledConnection, prime func(pb.VolumeClie
 	connection.bytesInFlight -= ConnectionWindow
 }
 
-// Acquire returns the least loaded connection for a transfer of byteCount bytes.
-// The caller calls release when the transfer ends.
+// Acquire returns the least loaded connection for a transfer of byteCount bytes, passing
+// over throttled ones. The caller calls release when the transfer ends.
 func (p *Pool) Acquire(byteCount int) (client pb.VolumeClient, release func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -99,7 +98,8 @@ func (p *Pool) Acquire(byteCount int) (client pb.VolumeClient, release func()) {
 	if len(ready) == 0 {
 		return p.fallback, func() {}
 	}
-	selected := slices.MinFunc(ready, func(a, b *pooledConnection) int { return cmp.Compare(a.bytesInFlight, b.bytesInFlight) })
+	slices.SortStableFunc(ready, func(a, b *pooledConnection) int { return cmp.Compare(a.bytesInFlight, b.bytesInFlight) })
+	selected := ready[max(slices.IndexFunc(ready, func(connection *pooledConnection) bool { return !connection.IsThrottled() }), 0)]
 	selected.bytesInFlight += byteCount
 	return pb.NewVolumeClient(selected), func() {
 		p.mutex.Lock()
