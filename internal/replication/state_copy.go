@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
@@ -25,6 +26,8 @@ const (
 	bytesPerConnection = 1 << 20
 	minConnectionCount = 8
 	maxConnectionCount = 32
+	// stateWindowSize bounds what each connection buffers if commits are slower than the link.
+	stateWindowSize = 4 << 20
 	// maxUncommittedPageCount is the number of pages in the Raft pipeline.
 	maxUncommittedPageCount = 4
 	// copyIdleTimeout ends a copy whose source delivers nothing, so that another site can become the source.
@@ -106,7 +109,7 @@ func (c *stateCopy) copyFromNode(ctx context.Context, node config.Node) error {
 
 // downloadRanges sends requests on a connection of its own. A page is valid only during commit.
 func (c *stateCopy) downloadRanges(ctx context.Context, node config.Node, requests <-chan *pb.ReadStateRequest, commit func(*pb.StatePage) error) error {
-	connection, err := c.options.Endpoint.Connect(node)
+	connection, err := c.options.Endpoint.Connect(node, grpc.WithStaticStreamWindowSize(stateWindowSize))
 	if err != nil {
 		return err
 	}
