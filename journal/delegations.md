@@ -67,3 +67,7 @@ log by up to 260 ms, of the 5 s that P4 allows.
 At first every active mount renewed ten times a second, even if that saved no barrier; now only a busy one does. On an
 8-core machine, 528 renewals/s cost the leader 0.08 cores and 5,308 cost 0.70, so it admits 6,400. Busy mounts beyond
 those 640 pay a barrier per component. Aggregating renewals at the replicas would lift that limit, and was not built.
+
+Renewals now share at most 250 confirmations of leadership a second (eeda346). With 200 holders and 1,800 renewals a second, on a
+machine that lost 29% of its CPU to its host, the leader's barriers fell from 294, 379 and 571 a second to 233, 221 and 201.
+Its CPU was 0.84 to 1.34 cores before and 0.80 to 1.02 after, which proves no gain, so the limit of 640 stays.

@@ -29,14 +29,33 @@ few frames and moves on, so here only five frames are neighbours. The names are 
 | --- | --- | --- |
 | Scans and listings made one point read per inode | One iterator per page, in inode order | `BenchmarkScanWith1000Rules`, both builds side by side: 166, 153 and 167 thousand files/s per reader before; 293, 283 and 284 after |
 | The periodic survey used a quarter of the processors, for as long as the namespace is large | One reader | Not measured separately |
-| A joining site started again after a change of its leader | Each page stores its position; the next leader continues from the source's snapshot | With 10 million files, killed at half after 78 s, the join ended after 194 s |
-| One page of 1 MiB in Raft at a time, 8 MiB per round trip | 16 pages of 256 KiB, 16 MiB per round trip | Not measured separately |
 | An unpinned prefetch larger than the cache reported success | A second pass asks whether each chunk is still cached | `TestPrefetchLargerThanTheCacheFails` |
 
-## What remains
+## A site's join
 
-A site's join is limited by processors, not by the link. Every pair is decoded, sent as a message, written to the Raft log and the
-memtable, and compacted: 6 MB/s of tables at a load average above 450 on 32 cores, and 11 MB/s on a saturated 8-core machine.
-A replica, which copies table files, reached 68 MB/s on the former, a kill included. Sending files between sites would be as fast,
-but a checkpoint also holds the source's local tables and the inline bytes that residency rules withhold, so it would have to be
-rewritten first. That was not built.
+The first design sent raw pairs between the two leaders, 16 MiB per round trip. Each pair was decoded, written to the Raft log and
+the memtable, and compacted. It reached 18 to 25 MB/s of tables on a quiet machine, and the source's leader read pages on the
+goroutine that also replicates, so publish p99 rose to 0.7 to 1.2 s. Its snapshot ended with that leader's term.
+
+| Option | Verdict |
+| --- | --- |
+| A larger window | Not built. Pairs are several times larger than tables, and processors were already the limit |
+| Send a checkpoint's files, as to a replica | Not built. It needs no encoding, but the files hold the source's local tables and inline bytes that residency rules withhold. They differ between replicas, so losing the sending node restarts the copy. And the recipient's state would change outside its Raft log |
+| Encode tables from a snapshot that every replica retains | Chosen (f7e0564) |
+
+- **The snapshot is a Raft command.** It ends its batch, so every replica of the source retains the same state. A page is a key
+  range, not a file, so any replica can continue, and a follower does the work. The source chooses the snapshot's ID: a request
+  that two successive leaders execute gives two snapshots, and a restarted replica has only the second.
+- **A page is ingested with an excise of its range.** A plain ingestion would stop above the small tables that span all keys, as the
+  loader's did. With the excise it enters the last level, replays idempotently, and needs no range tombstone.
+- **An excise also removes keys from open snapshots.** A slow read at a restored site could have taken a live chunk for garbage.
+  So a read fails if an installation began during it.
+- **An ingestion is durable before the batches that precede it.** The state is flushed when the installation begins, or a crash
+  would replay earlier commands on the new keys.
+- Pages are no longer relayed. A reachable site has at least one direct neighbour, which is preferred as the source.
+
+Two mistakes showed only in measurements:
+
+- **The streams fell into step.** A stream encoded a page and then sent it. The pacer serves streams in turn, so all 17 finished their
+  pages together, and the link idled while they encoded: 55 to 115 MB/s, and 72 on average. Pages are now sent as they are encoded (80de0af).
+- **gRPC's windows were the buffer.** On an overloaded recipient, 32 streams of 32 MiB filled, and a meta node reached 2 GiB. The window is now 4 MiB (e3c5523).

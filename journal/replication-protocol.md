@@ -51,5 +51,4 @@ retired could still relay the first one's records to a survivor that had already
 
 The first plan was to recover a restored site from streams alone. But peers trim what that site once acknowledged, so
 any backup older than the record retention is unrecoverable that way. A new site has the same need, so both copy a
-peer's snapshot through their Raft log. The window is 8 pages of 1 MiB: unpaced, but about half of what a 250 ms,
-500 Mbit/s link holds. That is below link speed on long links; a larger window needs pacing.
+peer's snapshot through their Raft log. [namespace-scale.md](namespace-scale.md#a-sites-join) has the design of that copy.
