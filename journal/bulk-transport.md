@@ -36,8 +36,8 @@ The estimate started at 100 Mbit/s, doubled per round trip until a probe was 25 
 This was close. It won on new connections, where it found more than the configured 500 Mbit/s, and protected metadata
 better than a rate that was too high. It lost on the second shot, and behind the emulator, where the configured rate is
 exact: 17.9 s against 15.1 s from two holders (at load averages of 337 and 107, which confounds that pair).
-A studio's connections are long-lived and its rates are known, so the configured rate stays. Not tried: starting at
-the configured rate and only backing off.
+A studio's connections are long-lived and its rates are known, so the configured rate stays. It now backs off
+on loss: see [real-tcp.md](real-tcp.md).
 
 ## Other changes
 
@@ -54,7 +54,9 @@ written once beforehand), two holders took 0.583 to 0.585 x instead of 0.591 to 
 988 a second instead of 379 to 546 on 8 cores. No change was made for either. Three runs of `bench save` in that series
 gave no figure: a guessed timeout of 55 s ended each before its report.
 
-## Unresolved
+## First runs on separate machines
+
+[real-tcp.md](real-tcp.md) follows these up.
 
 - Saving from three machines over five links of 500 Mbit/s reached 28% and 35% of their sum. One volume sent 24 to 39%
   more than its share of the saved bytes, which suggests hedged duplicates. Plain TCP between two machines of that site

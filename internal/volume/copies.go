@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 
 	"google.golang.org/grpc"
 
@@ -32,9 +33,16 @@ func newChunkCopy(chunk *pb.Chunk, stamp store.Stamp, data []byte) (chunkCopy, e
 	return content, content.Table.Verify(len(data), content.Checksum)
 }
 
-// receiveCopy reads the data of chunk from a stream of the type of message.
-func receiveCopy(chunk *pb.Chunk, stamp store.Stamp, stream grpc.ServerStream, message transport.DataMessage) (chunkCopy, error) {
-	payload := &transport.Payload{Message: message, Data: make([]byte, 0, chunk.GetLength())}
+// fullChunkBuffers holds buffers for copies that only go to the disk. A copy that is sent on
+// cannot use one: an abandoned attempt may read it after the call has returned.
+var fullChunkBuffers = sync.Pool{New: func() any { return new([core.MaxChunkSize]byte) }}
+
+// receiveCopy reads the data of chunk from a stream of the type of message, into buffer if that has the capacity.
+func receiveCopy(chunk *pb.Chunk, stamp store.Stamp, stream grpc.ServerStream, message transport.DataMessage, buffer []byte) (chunkCopy, error) {
+	if cap(buffer) < int(chunk.GetLength()) {
+		buffer = make([]byte, chunk.GetLength())
+	}
+	payload := &transport.Payload{Message: message, Data: buffer[:0]}
 	for len(payload.Data) < int(chunk.GetLength()) {
 		if err := stream.RecvMsg(payload); errors.Is(err, io.EOF) {
 			break
@@ -64,7 +72,13 @@ func (s *server) StoreChunk(stream pb.Volume_StoreChunkServer) error {
 		return err
 	}
 	defer memory.Release(int64(chunk.GetLength()))
-	content, err := receiveCopy(chunk, store.Stamp{Lease: core.LeaseID(header.GetLease()), Generation: chunk.GetGeneration()}, stream, &pb.StoreChunkRequest{})
+	var buffer []byte
+	if header.GetScope() == scopeNode && chunk.GetLength() == core.MaxChunkSize {
+		pooled := fullChunkBuffers.Get().(*[core.MaxChunkSize]byte)
+		defer fullChunkBuffers.Put(pooled)
+		buffer = pooled[:]
+	}
+	content, err := receiveCopy(chunk, store.Stamp{Lease: core.LeaseID(header.GetLease()), Generation: chunk.GetGeneration()}, stream, &pb.StoreChunkRequest{}, buffer)
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func (s *server) SaveChunk(stream pb.Volume_SaveChunkServer) error {
 	if err := stream.Send(&pb.SaveChunkResponse{}); err != nil {
 		return err
 	}
-	content, err := receiveCopy(chunk, store.Stamp{Lease: lease}, stream, &pb.SaveChunkRequest{})
+	content, err := receiveCopy(chunk, store.Stamp{Lease: lease}, stream, &pb.SaveChunkRequest{}, nil)
 	if err != nil {
 		return err
 	}
