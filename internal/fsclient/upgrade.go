@@ -29,7 +29,10 @@ func (c *Client) upgradeDurability(ctx context.Context, moved nameState, destina
 		return err
 	}
 	entry := moved.committed
-	if len(moved.drafts) > 0 { // They were committed after moved was read.
+	hasOtherVersion := func(file *File) bool {
+		return entry == nil || file.GetEntry().Inode.GetVersion().GetId() != entry.Inode.GetVersion().GetId()
+	}
+	if slices.ContainsFunc(moved.drafts, hasOtherVersion) { // It may have been committed after moved was read.
 		if entry, err = c.queryEntry(ctx, moved.link, moved.link.newLookupQuery()); err != nil {
 			return err
 		}
