@@ -43,3 +43,12 @@ per volume is seven WAN links. If that row matters, try several active segments,
 The price is an index that can be lost. Records carry their ID and checksum, but nothing rebuilds an index from them;
 the site's second copy is the recovery. Recovery as first written would have erased such segments as uncommitted, so
 the store now refuses to open them.
+
+## One sync
+
+A group synced its segment and then the index. Since `2cbd5e5` a group of new records syncs only the segment: a restart
+verifies the records that follow the durable part of the index, at most 8 MiB and one group, and indexes them again. Deletions,
+replacements and new segments still sync the index. It saves [2 ms per save and 13% of the volumes' CPU time](message-cost.md).
+
+The replay stops at the first record that fails its checksum, because a file's bytes could imitate a header. So a flipped bit
+in that tail, together with a crash, also costs this volume its later copies there, and repair restores them from the other three.

@@ -19,7 +19,7 @@ alternating. So short a run cannot reach 40,000: its last close counts in its du
 
 ## Changes
 
-Only change 6 was measured by itself. For the others, the share of the profile that they address is given.
+Percentages are the share of the profile that a change addresses. [Each was later measured alone](#each-change-alone).
 
 1. **Read-ahead** reached 512 files after eight hits, so a 48-frame shot fetched 560. Past 64 files the window now
    never exceeds the number read, which makes that 112.
@@ -40,6 +40,26 @@ Only change 6 was measured by itself. For the others, the share of the profile t
 The benchmark changed too. Readers polled from the one-way delay on, about three times the offered lookups; they now
 start at their floor. All writers shared one descriptor table, which a mount scans at each close; each now has its own.
 
+## Each change alone
+
+At `3346e8a`, with one change reverted at a time: three sites with 8 mounts each at 40,000 frames/min, on disk, on 16 cores of an
+idle machine. One core is 1.5 ms per file. Cells have the second and third run; in the first, the machine's memory was untouched.
+
+| Reverted | Meta cores | Volume cores | Mount cores | Gain, cores | Count without the change |
+| --- | --- | --- | --- | --- | --- |
+| Nothing | 3.76, 3.78 | 3.55, 3.53 | 3.66, 3.64 | | |
+| 1, read-ahead | 3.61, 3.56 | 3.90, 3.90 | 4.00, 4.09 | 0.6 | Mounts cache 37 MB/s instead of 18 |
+| 2, imports | 4.09, 4.12 | 3.56, 3.53 | 3.67, 3.66 | 0.35 | 3,600 applied entries a second instead of 3,150 |
+| 3, ballast | 3.92, 3.84 | 3.88, 3.79 | 3.91, 3.75 | 0.6 | |
+| 3, buffer pool | 3.94, 3.85 | 3.59, 3.54 | 3.61, 3.61 | None | |
+| 4, saves | 4.31, 4.23 | 3.53, 3.50 | 3.72, 3.63 | 0.5 | |
+| 5, shared syncs | 3.79, 3.78 | 3.89, 3.84 | 3.70, 3.68 | 0.35 | 48,500 switches a second in volumes instead of 42,700 |
+| 5, stacks | 3.84, 3.89 | 3.63, 3.64 | 3.75, 3.75 | 0.2 | |
+| 5, /proc | 3.80, 3.92 | 3.52, 3.58 | 3.69, 3.79 | 0.1, near the noise | |
+| 7, one barrier | 3.95, 4.03 | 3.51, 3.51 | 3.75, 3.82 | 0.35 | 3,330 barriers a second instead of 2,890 |
+
+The buffer pool changed nothing in the volumes and mounts, which alone handle frames, so `0d6fbde` removed it.
+
 ## Failures
 
 - `GOMAXPROCS=2` saved 9% of the CPU time and no latency. With 1, for the benchmark too, publish p99 was 7 s.
@@ -47,7 +67,9 @@ start at their floor. All writers shared one descriptor table, which a mount sca
 - Renewing delegations only on busy mounts was meant to save barriers. But the kernel caches a directory's entry only
   under a delegation, so every path component then needed one: 55,000 barriers per run instead of 36,000.
 
-## What remains
+## What remained
+
+[Later work](message-cost.md) continues from here.
 
 - With a pre-sync of two links, 10 s at `09b2d80` gave a publish p99 of 605 ms. With one link, twice the publishes and
   25 s at `adcf09e`, it was 5.7 s, and some closes took 18 s. [Later runs](presync-at-peak.md) traced such failures to the shared disk.

@@ -52,3 +52,6 @@ need the vector, lease and parent keys to be written once per batch. The rate is
 
 The optimization briefly corrupted stored locks: writing the lease reused the encode buffer that still held the lock's value. The lock
 tests and the convergence test caught it. That function now takes a message instead of bytes.
+
+Later, `0908bb6` gave Pebble only the last write of each key in a command, in key order. Side by side on a busy machine, with
+60,000 files, imports rose from 32,189 and 28,866 a second to 36,673 and 32,927. Commits, one to a command, did not change.

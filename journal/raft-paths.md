@@ -11,7 +11,7 @@ one process, gRPC over an in-memory network without TLS, one real disk for `Benc
 ## Commit
 
 The log and the state are separate Pebble databases. The log syncs once per batch. The state has no write-ahead log:
-it is flushed after each 16 MiB of entries, which bounds the replay, and the log is truncated only behind a flush. With
+it is flushed after at most 16 MiB of entries, which bounds the replay, and the log is truncated only behind a flush. With
 one database, each fsync would also write the state's changes, and a compaction stall would block votes.
 
 Raft runs under a mutex on whichever goroutine has an event, with asynchronous storage writes. Entries use their own
