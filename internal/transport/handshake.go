@@ -103,9 +103,7 @@ func (h *handshaker) authenticatePeer(ctx context.Context, plain net.Conn, serve
 		return nil, fmt.Errorf("handshake for wire version %s: %w", protocols[0], err)
 	}
 	tracked.peerCertificate = tracked.ConnectionState().PeerCertificates[0]
-	if tracked.isBetweenSites() && tracked.socket.descriptor != nil {
-		_ = tracked.socket.descriptor.Control(selectBulkCongestionControl) // It fails only for a closed connection.
-	}
+	tracked.selectCongestionControl()
 	h.connections.Store(tracked, nil)
 	openConnections.Inc()
 	return tracked, nil

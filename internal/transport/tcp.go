@@ -25,6 +25,9 @@ const (
 	// bulkCongestionControl is for the other connections between sites. After one early
 	// loss, CUBIC leaves a connection slow for seconds, and the reader of a shot waits for it.
 	bulkCongestionControl congestionControl = "bbr"
+	// siteCongestionControl is for connections inside a site. BBR ignores loss, so many flows
+	// on one full link starve some of them for tens of seconds. See journal/volume-scaling.md.
+	siteCongestionControl congestionControl = "reno"
 )
 
 // congestionControl names a TCP congestion control algorithm of the kernel.
@@ -45,6 +48,20 @@ func (c congestionControl) configureSocket(_, _ string, socket syscall.RawConn) 
 		}
 		if err != nil {
 			slog.Debug("a socket keeps its default options", "error", err)
+		}
+	})
+}
+
+// selectCongestionControl runs once the handshake has shown the peer's site. A failure only costs speed.
+func (c *trackedConnection) selectCongestionControl() {
+	if c.socket.descriptor == nil {
+		return
+	}
+	_ = c.socket.descriptor.Control(func(descriptor uintptr) {
+		if c.isBetweenSites() {
+			selectBulkCongestionControl(descriptor)
+		} else if c.identity.Site == c.handshaker.credentials.Identity().Site {
+			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, string(siteCongestionControl))
 		}
 	})
 }
