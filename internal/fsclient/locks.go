@@ -210,7 +210,9 @@ func (f *File) commitName(ctx context.Context) error {
 	if f.state.Load().isNamed {
 		return nil
 	}
-	if err := f.lockUnlessCutOff(ctx); err != nil {
+	ctx, cancel := f.withOutageProbe(ctx)
+	defer cancel()
+	if err := f.lockWithContext(ctx); err != nil {
 		return err
 	}
 	defer f.publishAndUnlock()

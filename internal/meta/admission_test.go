@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 func fillQueue(t *testing.T, queue *admissionQueue, key flow, count int) (releases []func()) {
@@ -41,6 +42,18 @@ func TestBurstDoesNotDelayQuietClientOrDirectory(t *testing.T) {
 		require.Empty(t, queue.waiters)
 		require.Empty(t, queue.pendingByLease)
 		require.Empty(t, queue.pendingByInode)
+	})
+}
+
+func TestSavesThatWaitForAnOutageDoNotDelayOtherMutations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s server
+		burst := flow{lease: 1, inode: 10}
+		save := &pb.Mutation{Durable: true, Operation: &pb.Mutation_CommitFile{CommitFile: &pb.CommitFile{}}}
+		fillQueue(t, s.selectAdmissionQueue(save), burst, bulkSlotCount+lightConcurrency)
+		for _, isDurable := range []bool{false, true} {
+			fillQueue(t, s.selectAdmissionQueue(&pb.Mutation{Durable: isDurable, Operation: &pb.Mutation_Flush{}}), burst, 1)
+		}
 	})
 }
 

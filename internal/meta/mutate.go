@@ -45,16 +45,22 @@ func (s *server) executeMutation(ctx context.Context, identity transport.Identit
 	if err := s.inlineBudget.consumeBytes(time.Now(), mutationFlow, countInlineBytes(mutation.GetCommitFile())); err != nil {
 		return nil, err
 	}
-	queue := &s.localAdmission
-	if mutation.GetDurable() {
-		queue = &s.durableAdmission
-	}
-	release, err := queue.admitMutation(ctx, mutationFlow)
+	release, err := s.selectAdmissionQueue(mutation).admitMutation(ctx, mutationFlow)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	return s.replicator.Submit(ctx, mutation)
+}
+
+func (s *server) selectAdmissionQueue(mutation *pb.Mutation) *admissionQueue {
+	switch {
+	case !mutation.GetDurable():
+		return &s.localAdmission
+	case mutation.GetCommitFile() != nil:
+		return &s.saveAdmission
+	}
+	return &s.durableAdmission
 }
 
 // prepareMutation sets the fields that a client may not choose, and checks a

@@ -51,8 +51,9 @@ type server struct {
 	delegations  delegation.Table
 	inlineBudget *inlineBudget
 	// Mutations that wait for a second site have their own queue, so that they
-	// cannot fill the slots of those that a cut-off site can still complete.
-	durableAdmission, localAdmission admissionQueue
+	// cannot fill the slots of those that a cut-off site can still complete. Saves have
+	// another, because they alone keep their slots while they wait for an outage to end.
+	saveAdmission, durableAdmission, localAdmission admissionQueue
 	// leases is nil unless this node leads.
 	leases atomic.Pointer[leaseTable]
 	// Renewals have their own batches, which wait for no commit.

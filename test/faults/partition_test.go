@@ -4,6 +4,7 @@ import (
 	"maps"
 	"os"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -81,7 +82,7 @@ func TestCutOffSiteServesWhatItHoldsAndFailsInBoundedTime(t *testing.T) {
 	require.NoError(t, c.newRead("lon", "own/cut-large")())
 }
 
-func TestRenameOfAnUnsavedFileFailsAtOnceWithNothingLeftToReplicate(t *testing.T) {
+func TestRenameOrLockOfAnUnsavedFileFailsAtOnceWithNothingLeftToReplicate(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Topology: devcluster.NewUniformTopology(harness.DefaultRoundTrip, "lon", "mum")})
 	c.WriteFiles(t, "mum", "own", smallSize)
 	c.syncSites()
@@ -90,6 +91,11 @@ func TestRenameOfAnUnsavedFileFailsAtOnceWithNothingLeftToReplicate(t *testing.T
 	unsaved, err := os.Create(c.GetPath("mum", "own/manifest.tmp"))
 	require.NoError(t, err)
 	c.assertFailure("rename", knownOutageBound, func() error { return os.Rename(unsaved.Name(), c.GetPath("mum", "own/manifest")) })
+	locked, err := os.Create(c.GetPath("mum", "own/lock"))
+	require.NoError(t, err)
+	defer locked.Close()
+	c.assertFailure("lock", knownOutageBound, func() error { return syscall.Flock(int(locked.Fd()), syscall.LOCK_EX) })
+	require.NoError(t, os.Remove(locked.Name()))
 	require.Error(t, unsaved.Close())
 }
 
