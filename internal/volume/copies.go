@@ -38,12 +38,13 @@ func newChunkCopy(chunk *pb.Chunk, stamp store.Stamp, data []byte) (chunkCopy, e
 var fullChunkBuffers = sync.Pool{New: func() any { return new([core.MaxChunkSize]byte) }}
 
 // receiveCopy reads the data of chunk from a stream of the type of message, into buffer if that has the capacity.
-func receiveCopy(chunk *pb.Chunk, stamp store.Stamp, stream grpc.ServerStream, message transport.DataMessage, buffer []byte) (chunkCopy, error) {
+// It calls onPiece after each message.
+func receiveCopy(chunk *pb.Chunk, stamp store.Stamp, stream grpc.ServerStream, message transport.DataMessage, buffer []byte, onPiece func()) (chunkCopy, error) {
 	if cap(buffer) < int(chunk.GetLength()) {
 		buffer = make([]byte, chunk.GetLength())
 	}
 	payload := &transport.Payload{Message: message, Data: buffer[:0]}
-	for len(payload.Data) < int(chunk.GetLength()) {
+	for ; len(payload.Data) < int(chunk.GetLength()); onPiece() {
 		if err := stream.RecvMsg(payload); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
@@ -78,7 +79,13 @@ func (s *server) StoreChunk(stream pb.Volume_StoreChunkServer) error {
 		defer fullChunkBuffers.Put(pooled)
 		buffer = pooled[:]
 	}
-	content, err := receiveCopy(chunk, store.Stamp{Lease: core.LeaseID(header.GetLease()), Generation: chunk.GetGeneration()}, stream, &pb.StoreChunkRequest{}, buffer)
+	endTurn := func() {}
+	if isGatedCopy(header.GetScope(), int(chunk.GetLength())) {
+		endTurn = s.senders.waitForTurn(ctx, getCallerAddress(ctx), int(chunk.GetLength()))
+		defer endTurn()
+		_ = stream.SendHeader(nil) // It requests the data. A failure ends the stream.
+	}
+	content, err := receiveCopy(chunk, store.Stamp{Lease: core.LeaseID(header.GetLease()), Generation: chunk.GetGeneration()}, stream, &pb.StoreChunkRequest{}, buffer, endTurn)
 	if err != nil {
 		return err
 	}
@@ -150,6 +157,9 @@ func (n *network) sendCopy(ctx context.Context, r route, content chunkCopy, clas
 	}
 	// A failed Send aborts the stream, and CloseAndRecv returns the cause.
 	sendErr := stream.Send(&pb.StoreChunkRequest{Chunk: content.DescribeChunk(), Lease: uint64(content.Stamp.Lease), Scope: r.scope})
+	if isGatedCopy(r.scope, len(content.Data)) {
+		_, _ = stream.Header() // It waits for this connection's turn.
+	}
 	for offset := 0; sendErr == nil && offset < len(content.Data); offset += volumeclient.PieceSize {
 		piece := content.Data[offset:min(offset+volumeclient.PieceSize, len(content.Data))]
 		if offset > 0 {

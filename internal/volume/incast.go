@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -14,13 +15,11 @@ const (
 	maxConcurrentSenders = 4
 	// maxTurnDuration is what a paused or slow sender costs the others.
 	maxTurnDuration = 250 * time.Millisecond
-	// minGatedSize keeps the extra round trip away from small frames.
-	minGatedSize = 128 << 10
 )
 
 // isGatedCopy reports whether the sender of a StoreChunk call waits for the response header before it sends the data.
 func isGatedCopy(scope pb.VolumeScope, byteCount int) bool {
-	return scope == scopeNode && byteCount >= minGatedSize
+	return scope == scopeNode && byteCount >= volumeclient.MinGatedSize
 }
 
 // senderTurn is one connection's use of a senderGate.
@@ -44,7 +43,7 @@ type senderGate struct {
 // waitForTurn returns once sender may upload byteCount bytes, or ctx has ended. The caller calls
 // release, at least once, when the first piece has arrived or on any error.
 func (g *senderGate) waitForTurn(ctx context.Context, sender netip.AddrPort, byteCount int) (release func()) {
-	if byteCount < minGatedSize {
+	if byteCount < volumeclient.MinGatedSize {
 		return func() {}
 	}
 	turn := g.joinTurn(sender)

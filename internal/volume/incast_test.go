@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/shotfs/internal/volumeclient"
 )
 
 func TestSenderGateAdmitsFewConnectionsAndOutlastsPausedOnes(t *testing.T) {
@@ -22,18 +24,18 @@ func TestSenderGateAdmitsFewConnectionsAndOutlastsPausedOnes(t *testing.T) {
 		}
 		var release func()
 		for port := range uint16(maxConcurrentSenders) {
-			release = requireWait(t.Context(), port, minGatedSize, 0)
+			release = requireWait(t.Context(), port, volumeclient.MinGatedSize, 0)
 		}
-		requireWait(t.Context(), 0, minGatedSize, 0)
-		requireWait(t.Context(), 100, minGatedSize-1, 0)
+		requireWait(t.Context(), 0, volumeclient.MinGatedSize, 0)
+		requireWait(t.Context(), 100, volumeclient.MinGatedSize-1, 0)
 
 		canceled, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		requireWait(canceled, 100, minGatedSize, time.Millisecond)()
+		requireWait(canceled, 100, volumeclient.MinGatedSize, time.Millisecond)()
 		time.AfterFunc(time.Millisecond, release)
-		requireWait(t.Context(), 101, minGatedSize, time.Millisecond)
+		requireWait(t.Context(), 101, volumeclient.MinGatedSize, time.Millisecond)
 		release()
-		requireWait(t.Context(), 102, minGatedSize, maxTurnDuration-2*time.Millisecond)
+		requireWait(t.Context(), 102, volumeclient.MinGatedSize, maxTurnDuration-2*time.Millisecond)
 
 		time.Sleep(2 * maxTurnDuration)
 		synctest.Wait()

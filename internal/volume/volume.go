@@ -56,6 +56,8 @@ type server struct {
 
 	saveMemory, siteStoreMemory, nodeStoreMemory, replicateMemory *semaphore.Weighted
 
+	senders senderGate
+
 	isInventoryChecked  atomic.Bool
 	sweptPolicyRevision atomic.Uint64
 	surplusCopies       sync.Map // The core.ChunkIDs that rebalancing may be about to delete.

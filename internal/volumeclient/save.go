@@ -18,6 +18,10 @@ const PieceSize = 8 * core.BlockSize
 // which saves a small chunk a round trip.
 const maxEarlyBytes = 256 << 10
 
+// MinGatedSize is the size from which an upload inside a site waits until the volume requests
+// its data, which prevents incast. Smaller chunks save that round trip.
+const MinGatedSize = 128 << 10
+
 // SaveRequest describes a new chunk. The caller must not modify Chunk or Data
 // afterwards: an abandoned attempt may still read them.
 type SaveRequest struct {
@@ -67,7 +71,7 @@ func (c *Client) uploadChunk(ctx context.Context, volume pb.VolumeClient, header
 		_ = stream.CloseSend()
 	}
 	byteCount := int64(len(request.Data))
-	isEarly := c.earlyBytes.TryAcquire(byteCount)
+	isEarly := byteCount < MinGatedSize && c.earlyBytes.TryAcquire(byteCount)
 	if isEarly {
 		sendData()
 	}
