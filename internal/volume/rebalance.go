@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/volume/store"
@@ -18,13 +19,27 @@ import (
 const (
 	// maxConcurrentMoves bounds the share of the disk and the LAN that rebalancing takes.
 	maxConcurrentMoves = 8
-	queryRetryPause    = 100 * time.Millisecond
+	// maxMovesPerReceiver is shared by the site's volumes, but each may send one. All of them send to an added volume.
+	maxMovesPerReceiver = 32
+	queryRetryPause     = 100 * time.Millisecond
 )
 
 // holding is the fact that a volume has a copy of a chunk.
 type holding struct {
 	peer *peers.Peer
 	id   core.ChunkID
+}
+
+// moveBatch is what the moves of one batch of copies share.
+type moveBatch struct {
+	isHeld      map[holding]bool
+	slotCount   int64
+	slotsByPeer sync.Map // From a receiver's *peers.Peer to a *semaphore.Weighted of slotCount.
+}
+
+func (b *moveBatch) getSlots(peer *peers.Peer) *semaphore.Weighted {
+	slots, _ := b.slotsByPeer.LoadOrStore(peer, semaphore.NewWeighted(b.slotCount))
+	return slots.(*semaphore.Weighted)
 }
 
 func (s *server) isUnavailable(peer *peers.Peer) bool {
@@ -76,9 +91,10 @@ func (s *server) rebalanceCopies(ctx context.Context, infos []store.Info) error 
 			underReplicated = append(underReplicated, info)
 		}
 	}
+	batch := &moveBatch{isHeld: isHeld, slotCount: int64(max(maxMovesPerReceiver/max(len(volumes), 1), 1))}
 	// Both holders of a chunk see that an added volume lacks it. The displaced one
 	// sends it in the first call, so the other usually finds it there in the second.
-	return cmp.Or(s.rebalanceConcurrently(ctx, surplus, isHeld), s.rebalanceConcurrently(ctx, underReplicated, isHeld))
+	return cmp.Or(s.rebalanceConcurrently(ctx, surplus, batch), s.rebalanceConcurrently(ctx, underReplicated, batch))
 }
 
 func (s *server) queryAllHoldings(ctx context.Context, infosByPeer map[*peers.Peer][]store.Info) map[holding]bool {
@@ -103,7 +119,7 @@ func (s *server) queryAllHoldings(ctx context.Context, infosByPeer map[*peers.Pe
 }
 
 // rebalanceConcurrently deletes the garbage among infos instead of spreading it.
-func (s *server) rebalanceConcurrently(ctx context.Context, infos []store.Info, isHeld map[holding]bool) error {
+func (s *server) rebalanceConcurrently(ctx context.Context, infos []store.Info, batch *moveBatch) error {
 	infos, err := s.collectGarbage(ctx, infos)
 	if err != nil {
 		return err
@@ -111,7 +127,7 @@ func (s *server) rebalanceConcurrently(ctx context.Context, infos []store.Info, 
 	var moves errgroup.Group
 	moves.SetLimit(maxConcurrentMoves)
 	for _, info := range infos {
-		moves.Go(func() error { return s.rebalanceCopy(ctx, info, isHeld) })
+		moves.Go(func() error { return s.rebalanceCopy(ctx, info, batch) })
 	}
 	return moves.Wait()
 }
@@ -136,7 +152,7 @@ func queryHoldings(ctx context.Context, peer *peers.Peer, infos []store.Info, ve
 }
 
 // rebalanceCopy walks the candidates until enough machines have the chunk, skipping full volumes.
-func (s *server) rebalanceCopy(ctx context.Context, info store.Info, isHeld map[holding]bool) error {
+func (s *server) rebalanceCopy(ctx context.Context, info store.Info, batch *moveBatch) error {
 	candidates := s.listCandidates(info.ID)
 	requiredCount := getCopyCount(candidates)
 	var holders []*peers.Peer
@@ -147,7 +163,7 @@ func (s *server) rebalanceCopy(ctx context.Context, info store.Info, isHeld map[
 		if peer.IsDown() {
 			return nil // Its return, or the end of repair_delay, starts another pass.
 		}
-		switch err := s.ensureCopy(ctx, peer, info, isHeld); {
+		switch err := s.ensureCopy(ctx, peer, info, batch); {
 		case err == nil:
 			holders = append(holders, peer)
 		case core.GetKind(err) == core.KindChunkMissing:
@@ -168,9 +184,17 @@ func (s *server) rebalanceCopy(ctx context.Context, info store.Info, isHeld map[
 }
 
 // ensureCopy sends this volume's copy to peer unless peer has one. It queries
-// peer again, because another volume may have sent a copy since isHeld was built.
-func (s *server) ensureCopy(ctx context.Context, peer *peers.Peer, info store.Info, isHeld map[holding]bool) error {
-	if isHeld[holding{peer, info.ID}] || s.network.isSelf(peer) || slices.Contains(queryHoldings(ctx, peer, []store.Info{info}, false), true) {
+// peer again, because another volume may have sent a copy since batch was built.
+func (s *server) ensureCopy(ctx context.Context, peer *peers.Peer, info store.Info, batch *moveBatch) error {
+	if batch.isHeld[holding{peer, info.ID}] || s.network.isSelf(peer) {
+		return nil
+	}
+	slots := batch.getSlots(peer)
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer slots.Release(1)
+	if slices.Contains(queryHoldings(ctx, peer, []store.Info{info}, false), true) {
 		return nil
 	}
 	if status := peer.GetStatus(); status != nil && status.GetAvailableBytes() < uint64(info.Length) {

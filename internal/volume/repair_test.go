@@ -175,7 +175,7 @@ func TestRebalancingSkipsACopyThatArrivedAfterTheBatchQuery(t *testing.T) {
 	require.NoError(t, err)
 	receiver := slices.DeleteFunc(sender.listCandidates(info.ID), sender.network.isSelf)[0]
 	flipBit(t, sender.node.DataDirectory, chunk, 0) // Any attempt to send this copy fails.
-	require.NoError(t, sender.ensureCopy(t.Context(), receiver, info, map[holding]bool{{receiver, info.ID}: false}))
+	require.NoError(t, sender.ensureCopy(t.Context(), receiver, info, &moveBatch{slotCount: 1}))
 }
 
 func TestRebalancingThatSkipsABrieflySilentVolumeIsIncomplete(t *testing.T) {
