@@ -14,7 +14,7 @@ These were reasoned, not measured against their alternatives.
   chunks saturate the volumes with fewer than one concurrent reader per chunk.
 - **SHA-256 from the volume.** The stored XXH64 checksums detect accidents but can be forged. The primary hashes only hot
   blocks, once, so saves and cold reads do not pay for it.
-- **A tree that is almost chains.** A holder stays listed after a referral with probability 0.25. Chains of 1,000 hops add
+- **A tree that is almost chains.** A holder stays listed after a referral with probability 0.25, later 0.05. Chains of 1,000 hops add
   too much delay; in a binary tree the inner nodes upload twice what they read. Pieces are forwarded as they arrive.
 - **One referral per read.** A second could name a mount that waits for the reader.
 - **Mirroring on the successor.** A killed primary takes its cache with it, so the next volume caches the fetched blocks
@@ -79,3 +79,39 @@ load of these runs the old detector gave 1.034 with a kill, so the 1.16 and 1.70
 
 A separate connection for probes was rejected without a trial: it doubles the connections of 20,400 mounts, and does not
 help when the CPU is the queue.
+
+## From 6.9 x the floor to 1.8 x
+
+The 6.9 x was measured against the WAN floor alone, on machines whose own network had no known limit. Capping each reader at
+150 Mbit/s gives that floor: 14.3 s for 256 MiB. The old code then took over 3 x, and three causes showed in its metrics.
+
+- **Store and forward.** A mount delivered a range from a volume only when all 4 MiB had arrived, and each further hop waited
+  for 512 KiB, although the docs said otherwise. With eight chunks sharing a link, that is 0.2 s per hop.
+- **Fixed timeouts.** Eight chunks need 1.8 s on a full link, and a handshake queues behind them. So healthy peers were
+  reported silent, everyone behind a slow mount gave up together after 3 s, and volumes served 19 to 41% of three sampled
+  mounts' bytes. Now a peer is charged only its share of the time, and says when it is itself waiting. Volumes serve 0 to 3%.
+- **Branches.** A chain runs at the rate of its busiest mount. Three sampled mounts sent 0.72 to 1.13 x what they read.
+
+Each row is one run, with 30 readers per machine. WAN bytes were 1.000 x in all but the first, where they were not recorded.
+
+| Change | Machines | Last reader | x floor |
+| --- | --- | --- | --- |
+| Before (3346e8a) | 57 | at least 44 s | 3.1 |
+| Blocks forwarded singly, shared timeouts (4a08c78, 0bcc1e5; not measured apart) | 57 | 32.8 s | 2.29 |
+| Branch probability 0.04 (912f83d has 0.05) | 57 | 28.8 s | 2.01 |
+| That, with 9,000-byte packets in place of 60,000: no gain | 57 | 29.2 s | 2.04 |
+| 3a6185f, which has the changes above | 100 | 28.7 s | 2.00 |
+| That, with 64 MiB of read-ahead in place of 32: not kept, since it doubles the memory per open file | 100 | 27.2 s | 1.90 |
+| That, with [Reno](volume-scaling.md#incast) in place of BBR, and 32 MiB | 100 | 25.7 s | 1.80 |
+
+Twice the set took 46.9 s, so about 4.5 s is the start and the rest runs at 1.5 x the floor. A reader gets a different
+peer for almost every chunk, so each begins with a handshake and slow start. Stable peers were not tried. Handshakes are
+only 4% of a mount's CPU.
+
+Without caps the same one-core machines are limited by CPU: 6.8 x the WAN floor, 10% idle. The mount takes 11 ms per MB
+there, a third of the total; the rest is the tunnel and 30 readers that each verify every byte. In its profile, system
+calls are 39%, SHA-256 and AES 21%, and copies 10%.
+
+**Streaming returned wrong bytes for five minutes** (4a08c78 to 0bcc1e5). When a read was hedged, one volume could send blocks
+and the other then win with a referral, whose blocks were appended from the start of the range. The benchmark's tile
+checksums found it, on a machine at load 1,200. `TestReferralAfterBlocksOfAHedgedReadContinuesBehindThem` covers it.
