@@ -68,6 +68,28 @@ func TestRequestIsRepeatedSoonAfterALongLoss(t *testing.T) {
 	}
 }
 
+// TCP delivers what it held during a cut first. Such a heartbeat understates the peer's uptime and overstates the round trip.
+func TestRequestSentAfterAStaleHeartbeatIsRepeatedSoon(t *testing.T) {
+	s := newScenario(t)
+	var stale *pb.Envelope
+	s.dropsMessage = func(path link, envelope *pb.Envelope) bool {
+		if stale == nil && path == (link{s.van.id, s.lon.id}) && envelope.GetHeartbeat() != nil {
+			stale = envelope
+		}
+		return path.from == s.van.id || path.to == s.van.id
+	}
+	s.runFor(time.Minute)
+	s.lon.leader.stepEngine(func() { s.lon.leader.engine.Receive(s.van.id, stale) })
+	s.dropsMessage = func(link, *pb.Envelope) bool { return false }
+	require.Less(t, s.measureDuration(func() { s.lon.requireSuccess(s.lon.newAppend(s.van.directory)) }), 2*time.Second)
+}
+
+func TestStalledLeaderDoesNotBlameOtherSites(t *testing.T) {
+	s := newScenario(t)
+	s.lon.leader.startedAt -= 2 * core.OutageTimeout
+	s.lon.requireSuccess(s.lon.newMakeDirectory(newLink(s.van.directory, "shot")))
+}
+
 func TestTrafficIsRelayedAroundDeadLinks(t *testing.T) {
 	for name, isCut := range map[string]func(link) bool{
 		"both ways":    func(path link) bool { return path.from+path.to == 3 },

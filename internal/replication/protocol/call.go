@@ -39,24 +39,23 @@ func (t *task) callSite(site core.SiteID, request *pb.PeerRequest) (*pb.PeerResp
 
 	deadline := min(t.deadline, t.uptime+core.RemoteTimeout)
 	isSettled := func() bool { return pending.response != nil || !t.isReachable(site) || t.uptime >= deadline }
-	var attempt *pb.PeerRequest
+	// The heartbeats that arrive first after an outage are old, so the peer's uptime
+	// and the round trip are estimated anew for each attempt and during each wait.
 	for margin := minRetransmitMargin; !isSettled(); margin = min(2*margin, maxRetransmitMargin) {
-		incarnation, relay := p.incarnation, p.relay
-		if incarnation != attempt.GetDestinationIncarnation() {
-			attempt = &pb.PeerRequest{
+		incarnation, relay, sendTime := p.incarnation, p.relay, t.uptime
+		if incarnation != 0 && t.checkActive() == nil {
+			t.sendEnvelope(site, &pb.Envelope{Body: &pb.Envelope_Request{Request: &pb.PeerRequest{
 				Id:                     id,
 				DestinationIncarnation: incarnation,
 				ExpiryUptime:           int64(p.convertUptime(deadline)),
 				Vector:                 request.GetVector(),
 				FencedSites:            uint64(t.state.fenced),
 				Body:                   request.GetBody(),
-			}
+			}}})
 		}
-		if attempt != nil && t.checkActive() == nil {
-			t.sendEnvelope(site, &pb.Envelope{Body: &pb.Envelope_Request{Request: attempt}})
-		}
-		err := t.waitAtMost(2*p.roundTrip+margin, func() bool { return isSettled() || p.incarnation != incarnation || p.relay != relay })
-		if err != nil {
+		if err := t.waitUntil(func() bool {
+			return isSettled() || p.incarnation != incarnation || p.relay != relay || t.uptime >= sendTime+2*p.roundTrip+margin
+		}); err != nil {
 			return nil, err
 		}
 	}
@@ -123,7 +122,8 @@ func (e *Engine) receiveRequest(envelope *pb.Envelope) {
 		}
 		return
 	}
-	served := &servedRequest{expiry: expiry}
+	// A duplicate may expire later than this attempt, but not after the deadline of their call.
+	served := &servedRequest{expiry: max(expiry, e.uptime+core.RemoteTimeout)}
 	e.servedRequests[key] = served
 	e.adoptFences(parseSiteSet(request.GetFencedSites()))
 	e.startTask(expiry, func(t *task) {
