@@ -29,7 +29,8 @@ were published 2 s apart between two network namespaces, with an MTU of 1,500 an
 The empty messages were dropped: ten times the packets suffer ten times the losses, and each stalls the stream. The last
 row also shows Reno's weakness. After a loss its window grows by one packet per round trip, and only while it is full, so
 a connection that was quiet overnight would need seconds for the morning's burst. Such a stream now moves to a new
-connection before the old one closes (3a6185f).
+connection before the old one closes (3a6185f). With 1% loss, 16 such manifests took a mean of 661 ms and at most 1,336 ms
+without that, 576 and 1,046 ms with it, and 616 and 831 ms with BBR.
 
 ## Cold shots
 
