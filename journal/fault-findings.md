@@ -63,11 +63,37 @@ about every 2 s, followed by two stops of all of them for 6 s.
 | Fixed election timeouts of 0.5 s. The suspect was the followers' early campaign, but PreVote refused most of those. The leader's quorum check did more harm: with one voter out, one late follower deposes it. | 9 leaders stepped down in 2 minutes; one node three times in 11 s | Each late health message slows Raft's clock, up to 4 times, for 10 s. `TestRepeatedStallsStopCausingElections` |
 | A handshake had to fit in a stream's 2 s timeout or a probe's 1 s, and was otherwise started again. | A voter stayed disconnected for 20 s after a cut of under 3 s | A handshake outlives the call that began it. `TestNodeRejoinsThroughSlowHandshakes` |
 | The bound for an unreachable site, 9.5 s, also applied to the mount's own site. | 42 lookups and stats failed for lack of a quorum | A mount waits `save_timeout` for its own meta nodes and volumes. `TestStalledServersCostTimeButNoError` |
-| A leader counted its own stall as silence of every other site. | "No other site is reachable" right after each 6 s stop | An outage also needs 40 unanswered heartbeats. The same test |
+| A leader counted its own stall as silence of every other site. | "No other site is reachable" right after each 6 s stop | Silence counts only while heartbeats are sent. `TestStalledLeaderDoesNotBlameOtherSites` |
 | A volume was down after 4 s and a site after 5 s, although the promise allows 10 s. | Reads failed on saturated one-core machines | Both wait 7 s. `TestSlowPeerGetsABoundedMargin` |
 
-The stop-and-continue setup went from 4 violations and 13 terms to none and 6 terms; 3 terms are the minimum.
+The stop-and-continue setup went from 4 violations and 13 terms to none and 6 terms; 3 terms are the minimum. With the busy
+loops, 45 failed calls in 30 faults became none in 18, although operations took up to 63 s. One run each, all five fixes
+together (ba5014c).
 
 Backing off after each election was rejected without being built: it would slow the failover after a real failure, and
 begins only once the harm is done. The costs of the choice: the first call in a new outage fails after 7 s instead of 5 s,
 and a leader that hangs within 10 s of another node's stall is replaced later.
+
+## Bounds per call
+
+The checker had allowed 80 s for a whole operation. It now applies 10 s to each call and 30 s to each write or close
+(9baef63). A mount no longer gives up after 9.5 s, so the 10 s now rest on detecting the outage, and that had holes.
+
+| Symptom | Cause | Fix and test |
+| --- | --- | --- |
+| A rename waited through an 11 s one-way cut. | Each request of the site that heard nothing counted as contact with it. | A request counts for 0.7 s. `TestRequestsOfASiteThatHearsNothingDoNotHideItsOutage` |
+| Found by reading: each election restarted the 7 s. | The count was the leader's soft state. | Voters poll it, and a successor continues it. `TestElectionDoesNotRestartTheDetectionOfAnOutage` |
+| In a 75 s cut, four locks failed after 30 s. | Locking a new file creates it with a durable commit, which waits like a close. | It probes for an outage, like a rename. `TestRenameOrLockOfAnUnsavedFileFailsAtOnceWithNothingLeftToReplicate` |
+| Found by reading: 2,048 waiting saves would hold up a busy client's rename. | They shared admission slots. | Separate queues. `TestSavesThatWaitForAnOutageDoNotDelayOtherMutations` |
+| Changes that were pending when a cut healed returned 10 s later. | The first heartbeats to arrive were as old as the cut. They gave a request an expiry in the past, and a round trip of the cut's length. | Both are estimated again. `TestRequestSentAfterAStaleHeartbeatIsRepeatedSoon` |
+
+With four mounts per site, fault runs still read nothing from other mounts: the link emulator refused their addresses, and
+each read silently fell back to a volume. The report now counts those bytes, and the short run requires some. Then 160
+faults on six sites (`--mounts 4 --load 0.5 --seed 3`) read at least 180 MB that way, with no violation and a longest wait of 7.9 s.
+
+## Repair without an operator
+
+With `repair_delay` and `audit_interval` shortened, a killed or paused volume, a lost site, a lost bucket and two corrupt
+copies were all repaired. Two cases were not. A site whose volumes were all dead kept counting as a failure domain, because
+its meta nodes answered. And only `fsck` looked for objects that the bucket had lost. The weekly audit now sends one HEAD per
+object; downloading 4 PB a week to find corruption was rejected.

@@ -38,10 +38,15 @@ func (c *Client) Query(ctx context.Context, queries ...*pb.Query) ([]*pb.Answer,
 	wasIdle := !c.isDispatching
 	c.isDispatching = true
 	c.mutex.Unlock()
+	var timeout <-chan time.Time
 	if wasIdle {
 		c.dispatchFirstBatch()
+	} else {
+		timeout = time.After(c.GetTimeout()) // The timeout of its batch starts only after the one in flight.
 	}
 	select {
+	case <-timeout:
+		return nil, 0, core.Errorf(core.KindTimeout, "no meta node of site %d answered within %v", c.site, c.GetTimeout())
 	case <-read.done:
 		return read.answers, read.index, read.err
 	case <-ctx.Done():

@@ -145,10 +145,8 @@ func TestMetadataWithoutChunks(t *testing.T) {
 }
 
 func TestDeposedLeader(t *testing.T) {
-	c := startCluster(t, devcluster.Options{
-		MountCount: 2, Topology: devcluster.Topology{IntraSite: true},
-		Configure: func(cluster *config.Cluster) { cluster.SaveTimeout = config.DefaultSaveTimeout / 2 },
-	})
+	const readBound = time.Duration(config.DefaultSaveTimeout) + failureBound
+	c := startCluster(t, devcluster.Options{MountCount: 2, Topology: devcluster.Topology{IntraSite: true}})
 	c.WriteFiles(t, "lon", "shot", smallSize)
 	secondMount := c.GetMountPoint("lon", 2) + "/"
 	require.FileExists(t, secondMount+"shot/0.exr")
@@ -163,7 +161,7 @@ func TestDeposedLeader(t *testing.T) {
 	var reads sync.WaitGroup
 	for path := range c.WriteFiles(t, "lon", "shot", smallSize, smallSize) {
 		reads.Go(func() {
-			c.assertFailure(path, harness.WaitTimeout, func() error {
+			c.assertFailure(path, readBound, func() error {
 				_, err := os.ReadFile(secondMount + path)
 				return err
 			})
