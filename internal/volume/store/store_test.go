@@ -324,3 +324,14 @@ func TestSmallCopiesShareBlocksAndAreErasedIndividually(t *testing.T) {
 	}
 	require.LessOrEqual(t, getAllocatedBytes(), int64(recordAlignment), "at most a block of the file system's extent tree remains")
 }
+
+func FuzzFindNextRecord(f *testing.F) {
+	c := newTestCopy(100)
+	f.Add(bytes.Join([][]byte{encodeFixed(nil, newRecordHeader(c.Info)), c.Table, c.Data}, nil), uint16(0))
+	f.Fuzz(func(t *testing.T, segment []byte, start uint16) {
+		if info, position, isIntact := findNextRecord(bytes.NewReader(segment), int64(start)); isIntact {
+			require.GreaterOrEqual(t, position, int64(start))
+			require.LessOrEqual(t, position+int64(recordHeaderSize)+int64(info.Length), int64(len(segment)))
+		}
+	})
+}
