@@ -74,14 +74,26 @@ itself, through a hidden name. Retrieving a sentinel page would need no path, bu
 A process that is killed while it waits for its own FUSE reply never exits, because the waiting thread keeps `/dev/fuse`
 open. So such calls run on a thread with its own descriptor table.
 
-## Renames outside the directory lock (`a0e5f9a`, `53dea24`)
+## Renames outside the directory lock: built and removed
 
 A rename must be durable when it returns, and the kernel holds the directory lock from the lookups to the reply. That
-allowed one rename per WAN round trip. Nothing follows the reply outside the lock, and the waiting renames are invisible,
+allows one rename per WAN round trip. Nothing follows the reply outside the lock, and the waiting renames are invisible,
 so they cannot be batched. But ESTALE makes the kernel unlock and repeat the call, and the repeated path walks send
-requests with no lock held. The mount renames there, and answers the second pass from memory (`deferredRename`).
+requests with no lock held. From `a0e5f9a` to `eea2fa0` the mount renamed there, and answered the second pass from memory.
 
-- The rename starts at the end of the second walk, not at the first RENAME. Otherwise a walk that fails would report
-  ENOENT for a rename that took effect. For the same reason `rmdir` of the source's directory gets ENOTEMPTY meanwhile.
-- It costs about eight more requests, so it applies only within a second of the mount's previous rename.
-- A thread that may already have used its one repetition takes the locked path, as does a caller that is not rename(2).
+`bench deliver --mounts 1 --rate 1000 --publish-rate 90 --duration 4s` offers 30 renames a second to each of three mounts.
+In one run each on a quiet machine, publish p99 was 11.9 s under the lock and 0.40 s outside it. But a review found that:
+
+1. The kernel can refuse the second pass after the commit. If a consumer removed the destination directory or made it
+   read-only during the wait, a rename that took effect returned ENOENT or EACCES.
+2. Nothing tells the mount of that refusal, and a loop's next call has the same registers. That call was taken for the
+   second pass: it **returned success and did nothing**, in 8 of 8 trials.
+3. A killed caller left state that made `rmdir` fail with ENOTEMPTY.
+
+A repair tracked the exact sequence of requests, deferred `rmdir` too, and gave both names one inode to skip the
+permission check. It passed those three cases and then failed two other tests with ENOENT. The design rests on guessing
+which call a request belongs to, with a wrong answer as the cost of a wrong guess, so the lock stays. The cases remain
+as `TestCommittedRenameSucceedsAfterItsDestinationChanges`.
+
+Two older guesses were then narrowed. ENOENT stands in for ESTALE only if the name occurs once in the call's paths,
+unlike in `mkdir a/a`. A node reports size zero only to a thread that is seen in an open with `O_TRUNC`.

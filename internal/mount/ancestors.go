@@ -251,7 +251,6 @@ func (fs *fileSystem) validateWalk(thread uint32, directory *node, name string) 
 	for _, displacement := range displacements {
 		displacement.exemptThreads[thread] = true
 	}
-	*fs.getStaleWalkTimeLocked(thread) = time.Now()
 	return fs.startRetryLocked(thread, accessUnknown)
 }
 

@@ -136,12 +136,8 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 {
 		fs.watchWriters(n, input.Pid)
 	}
-	if isRenaming, status := fs.advanceDeferredRename(input.Pid, n); !status.Ok() {
-		return status
-	} else if !isRenaming { // The first walk of a rename has checked its permissions.
-		if _, err := fs.refreshAttributes(n, fs.getMaxStatAge(n)); err != nil {
-			return fs.reportError(input.Pid, "stat", n, err)
-		}
+	if _, err := fs.refreshAttributes(n, fs.getMaxStatAge(n)); err != nil {
+		return fs.reportError(input.Pid, "stat", n, err)
 	}
 	fs.waitUntilUnblocked(n)
 	fs.runLocked(func() {

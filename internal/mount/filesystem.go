@@ -15,7 +15,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -65,19 +64,16 @@ type fileSystem struct {
 	fileHandles           map[uint64]*fileHandle
 	directoryHandles      map[uint64]*directoryHandle
 	retriesByThread       map[uint32]*retry
-	lastRenameTime        time.Time
-	staleWalkTimes        [256]time.Time
 	tasksByProcess        map[uint32]*task
 	unlockCounts          map[core.InodeID]int // RELEASE requests that are giving up locks.
 	allDirectoriesEpoch   uint64               // The last epoch at which any directory may have changed.
 }
 
-func newFileSystem(ctx context.Context, endpoint *transport.Endpoint, mountPoint string) *fileSystem {
+func newFileSystem(ctx context.Context, endpoint *transport.Endpoint) *fileSystem {
 	return &fileSystem{
 		RawFileSystem:         fuse.NewDefaultRawFileSystem(),
 		ctx:                   ctx,
 		endpoint:              endpoint,
-		mountPoint:            mountPoint,
 		readOnly:              endpoint.Identity().ReadOnly,
 		nodes:                 map[uint64]*node{},
 		nodesByKey:            map[nodeKey]*node{},

@@ -30,9 +30,6 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		return fuse.OK
 	}
 	request := fs.newEntryRequest(header, name, out)
-	if status, isAnswered := fs.lookUpRenamedEntry(request, header.Owner); isAnswered {
-		return status
-	}
 	if status := fs.startLookup(request); !status.Ok() {
 		return status
 	}

@@ -47,11 +47,11 @@ func Run(ctx context.Context, options Options) error {
 	if err := checkProcNamespace(); err != nil {
 		return err
 	}
-	mountPoint, err := prepareMountPoint(options.MountPoint)
-	if err != nil {
+	_, err := resolveMountPoint(options.MountPoint)
+	if err != nil && !isStaleMount(options.MountPoint) {
 		return err
 	}
-	fs := newFileSystem(context.WithoutCancel(ctx), options.Endpoint, mountPoint)
+	fs := newFileSystem(context.WithoutCancel(ctx), options.Endpoint)
 	fs.allowsUninspectedWriters = options.AllowUninspectedWriters
 	fs.client, err = fsclient.Connect(ctx, fsclient.Options{
 		Endpoint:             options.Endpoint,
@@ -71,18 +71,30 @@ func Run(ctx context.Context, options Options) error {
 	if err := fs.addRoot(ctx); err != nil {
 		return err
 	}
+	// Until now a stale mount has kept applications from using the local directory under it.
+	if fs.mountPoint, err = prepareMountPoint(options.MountPoint); err != nil {
+		return err
+	}
 	return fs.serveRequests(ctx)
+}
+
+// isStaleMount uses statfs which, unlike stat, is never answered from the kernel's cache.
+func isStaleMount(path string) bool {
+	return errors.Is(unix.Statfs(path, &unix.Statfs_t{}), syscall.ENOTCONN)
 }
 
 // prepareMountPoint detaches a mount whose process has died, and returns the absolute path.
 func prepareMountPoint(path string) (string, error) {
-	// Unlike stat, statfs is never answered from the kernel's cache.
-	if errors.Is(unix.Statfs(path, &unix.Statfs_t{}), syscall.ENOTCONN) {
+	if isStaleMount(path) {
 		slog.Info("detaching a stale mount", "mount_point", path)
 		if err := mountpoint.Detach(path); err != nil {
 			return "", err
 		}
 	}
+	return resolveMountPoint(path)
+}
+
+func resolveMountPoint(path string) (string, error) {
 	if info, err := os.Stat(path); err != nil || !info.IsDir() {
 		return "", core.Errorf(core.KindInvalid, "mount point %s: %w", path, cmp.Or(errors.Unwrap(err), error(syscall.ENOTDIR)))
 	}

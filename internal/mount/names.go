@@ -4,6 +4,7 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
@@ -103,16 +104,11 @@ func (fs *fileSystem) removeEntry(request entryRequest, isDirectory bool) fuse.S
 		return status
 	}
 	var child *node
-	var isInUse bool
 	fs.runLocked(func() {
 		if child = request.parent.directory.children[request.name]; child != nil {
-			isInUse = fs.hasDeferredRenameLocked(child)
-			child.directory.isBeingRemoved = !isInUse
+			child.directory.isBeingRemoved = true
 		}
 	})
-	if isInUse {
-		return fuse.Status(syscall.ENOTEMPTY)
-	}
 	err := fs.client.Remove(fs.ctx, request.getLink(), isDirectory)
 	fs.runLocked(func() {
 		if err == nil {
@@ -139,4 +135,50 @@ func (fs *fileSystem) validateRemoval(request entryRequest) fuse.Status {
 		return fuse.OK
 	}
 	return fs.validateDirectory(request.thread, child)
+}
+
+func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName, destinationName string) fuse.Status {
+	if input.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
+		return fuse.EINVAL
+	}
+	source, destinationParent := fs.newEntryRequest(&input.InHeader, sourceName, nil), fs.getNode(input.Newdir)
+	if status := fs.validateRemoval(source); !status.Ok() {
+		return status
+	}
+	movedNodes := fs.findDraftNodes(source.parent, sourceName)
+	for _, n := range movedNodes {
+		fs.writeDirtyPages(n) // The client commits before it renames.
+	}
+	options := fsclient.RenameOptions{NoReplace: input.Flags&unix.RENAME_NOREPLACE != 0, Exchange: input.Flags&unix.RENAME_EXCHANGE != 0}
+	if err := fs.client.Rename(fs.ctx, source.getLink(), destinationParent.getChildLink(destinationName), options); err != nil {
+		return fs.reportEntryError(source, "rename", err)
+	}
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if moved := source.parent.removeChild(sourceName); moved != nil {
+		movedNodes = append(movedNodes, moved)
+	}
+	if replaced := destinationParent.removeChild(destinationName); replaced != nil && options.Exchange {
+		replaced.setLink(source.parent, sourceName)
+		fs.blockEntryLocked(replaced)
+	}
+	for _, n := range movedNodes {
+		n.setLink(destinationParent, destinationName)
+		fs.blockEntryLocked(n) // The entry keeps its timeout, and its new name is not delegated.
+	}
+	source.parent.expireAttributes()
+	destinationParent.expireAttributes()
+	return fuse.OK
+}
+
+func (fs *fileSystem) findDraftNodes(parent *node, name string) []*node {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	var nodes []*node
+	for draft := range fs.drafts {
+		if draft.node.parent == parent && draft.node.name == name {
+			nodes = append(nodes, draft.node)
+		}
+	}
+	return nodes
 }

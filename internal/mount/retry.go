@@ -4,12 +4,13 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/fsclient"
 )
 
 // retryTimeout ends a retry whose system call never sent an OPEN. It counts only
-// while the thread has no LOOKUP in progress, waits for no directory lock and is not seen in open or rename.
+// while the thread has no LOOKUP in progress, waits for no directory lock and is not seen in open.
 const retryTimeout = 10 * time.Second
 
 // maxRetryLookupCount ends such a retry if its thread goes on to poll the file. One
@@ -39,12 +40,11 @@ type retry struct {
 	fileLookupCount int
 	held            *openFile // Has one reference for this retry.
 
-	// isInOpenCall means that the latest LOOKUP for accessTruncate is known to belong to an open. It may
+	// isTruncating means that the latest LOOKUP is known to belong to an open with O_TRUNC. It may
 	// otherwise belong to a stat after that open failed, which must not see the size of a truncated file.
-	isInOpenCall bool
+	isTruncating bool
 
-	rename *deferredRename
-	probe  *restartProbe
+	probe *restartProbe
 	// isRestartUncertain means that the walk has restarted unless it is that of an
 	// open with O_CREAT. So a CREATE or a write open gets ESTALE again.
 	isRestartUncertain bool
@@ -66,8 +66,8 @@ func (fs *fileSystem) startRetryLocked(thread uint32, access accessMode) fuse.St
 }
 
 func (fs *fileSystem) expireRetry(thread uint32, r *retry) {
-	systemCall := readSyscall(thread)
-	isBlocked := isInUninterruptibleWait(thread) || isOpenCall(systemCall) || isRenameCall(systemCall)
+	_, isInOpenCall := readOpenFlags(thread)
+	isBlocked := isInUninterruptibleWait(thread) || isInOpenCall
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	switch {
@@ -96,14 +96,9 @@ func (fs *fileSystem) startLookup(request entryRequest) fuse.Status {
 func (fs *fileSystem) identifyTruncatingCall(thread uint32) {
 	var r *retry
 	if fs.runLocked(func() { r = fs.retriesByThread[thread] }); r != nil && r.access == accessTruncate {
-		isInOpenCall := isOpenCall(readSyscall(thread))
-		fs.runLocked(func() { r.isInOpenCall = isInOpenCall })
+		flags, _ := readOpenFlags(thread)
+		fs.runLocked(func() { r.isTruncating = flags&(unix.O_TRUNC|unix.O_PATH) == unix.O_TRUNC })
 	}
-}
-
-// getStaleWalkTimeLocked returns when a path walk of thread last got ESTALE. Threads may share the result.
-func (fs *fileSystem) getStaleWalkTimeLocked(thread uint32) *time.Time {
-	return &fs.staleWalkTimes[thread%uint32(len(fs.staleWalkTimes))]
 }
 
 // finishLookup ends the thread's retry if status ends its system call.
@@ -134,9 +129,6 @@ func (fs *fileSystem) endRetryLocked(thread uint32) {
 	if r := fs.retriesByThread[thread]; r != nil {
 		r.timer.Stop()
 		r.endProbe()
-		for r.rename != nil && len(r.rename.unwalkedParents) > 0 {
-			r.rename.endWalk()
-		}
 		fs.holdFileLocked(r, nil)
 		delete(fs.retriesByThread, thread)
 	}
@@ -166,7 +158,7 @@ func (fs *fileSystem) reserveFileNodeLocked(request entryRequest, entry *fsclien
 	r.node = n
 	if n != nil && n.open == nil && r.access == accessTruncate {
 		// A reader can join the draft before the kernel has applied the truncation. See truncation.
-		n.awaitsTruncation = r.isInOpenCall
+		n.awaitsTruncation = r.isTruncating
 	}
 	if n != nil && r.access != accessUnknown {
 		fs.holdFileLocked(r, n.open)

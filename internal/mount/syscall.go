@@ -5,6 +5,7 @@ import (
 	"os"
 	"path"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,6 +23,9 @@ const (
 // syscallFieldCount counts the number of a system call and its arguments.
 const syscallFieldCount = 7
 
+// legacyLink is the number of link(2) on amd64.
+const legacyLink = 86
+
 // canReadSyscalls reports whether Yama lets the mount read /proc/PID/syscall of its callers.
 var canReadSyscalls = sync.OnceValue(func() bool {
 	const unrestricted, disabled = 0, 3
@@ -35,8 +39,8 @@ var canReadSyscalls = sync.OnceValue(func() bool {
 func findNewPathArgument(syscallNumber int) (index int, found bool) {
 	index, found = map[int]int{unix.SYS_MKDIRAT: 1, unix.SYS_MKNODAT: 1, unix.SYS_SYMLINKAT: 2, unix.SYS_LINKAT: 3}[syscallNumber]
 	if !found && runtime.GOARCH == "amd64" {
-		const mkdir, link, symlink, mknod = 83, 86, 88, 133 // Newer architectures lack these calls.
-		index, found = map[int]int{mkdir: 0, mknod: 0, symlink: 1, link: 1}[syscallNumber]
+		const mkdir, symlink, mknod = 83, 88, 133 // Newer architectures lack these calls.
+		index, found = map[int]int{mkdir: 0, mknod: 0, symlink: 1, legacyLink: 1}[syscallNumber]
 	}
 	return index, found
 }
@@ -53,14 +57,10 @@ func findOpenFlagsArgument(syscallNumber int) (index int, found bool) {
 // mayBeCreatingFile reports whether thread may be in an open with O_CREAT. It
 // reports true if the mount may not inspect the thread.
 func mayBeCreatingFile(thread uint32) bool {
-	fields := readSyscall(thread)
-	syscallNumber := getSyscallNumber(fields)
-	index, found := findOpenFlagsArgument(syscallNumber)
-	if !found {
-		return syscallNumber != unix.SYS_TRUNCATE
+	if flags, isInOpenCall := readOpenFlags(thread); isInOpenCall {
+		return flags&unix.O_CREAT != 0
 	}
-	flags, _ := strconv.ParseUint(fields[1+index], 0, 64)
-	return flags&unix.O_CREAT != 0
+	return getSyscallNumber(readSyscall(thread)) != unix.SYS_TRUNCATE
 }
 
 // getSyscallNumber takes the result of readSyscall. It returns -1 if the thread is in
@@ -73,15 +73,14 @@ func getSyscallNumber(fields []string) int {
 	return syscallNumber
 }
 
-func isOpenCall(fields []string) bool {
-	_, found := findOpenFlagsArgument(getSyscallNumber(fields))
-	return found
-}
-
-func isRenameCall(fields []string) bool {
-	const rename = 82 // Newer architectures lack this call.
-	number := getSyscallNumber(fields)
-	return number == unix.SYS_RENAMEAT || number == unix.SYS_RENAMEAT2 || runtime.GOARCH == "amd64" && number == rename
+// readOpenFlags returns false unless thread is known to be in open or openat.
+func readOpenFlags(thread uint32) (flags uint64, isInOpenCall bool) {
+	fields := readSyscall(thread)
+	index, found := findOpenFlagsArgument(getSyscallNumber(fields))
+	if found {
+		flags, _ = strconv.ParseUint(fields[1+index], 0, 64)
+	}
+	return flags, found
 }
 
 // readSyscall returns the fields of /proc/thread/syscall: the call's number, then its arguments.
@@ -96,7 +95,8 @@ func readSyscall(thread uint32) []string {
 }
 
 // isCreatingName reports whether thread is in a call of mkdir, mknod, symlink or
-// link that creates name. It reports false if the mount may not inspect the thread.
+// link that creates name. It reports false if the mount may not inspect the thread,
+// or if the call may be looking up another component with that name.
 func isCreatingName(thread uint32, name string) bool {
 	fields := readSyscall(thread)
 	syscallNumber := getSyscallNumber(fields)
@@ -104,13 +104,22 @@ func isCreatingName(thread uint32, name string) bool {
 	if !found {
 		return false
 	}
+	otherComponents, newName := path.Split(strings.TrimRight(readPathArgument(thread, fields, index), "/"))
+	if syscallNumber == unix.SYS_LINKAT || runtime.GOARCH == "amd64" && syscallNumber == legacyLink {
+		otherComponents += readPathArgument(thread, fields, index/2) // The path of the existing file.
+	}
+	return newName == name && !slices.Contains(strings.Split(otherComponents, "/"), name)
+}
+
+// readPathArgument takes the result of readSyscall. It returns "" if the mount may not read the thread's memory.
+func readPathArgument(thread uint32, fields []string, index int) string {
 	address, _ := strconv.ParseInt(fields[1+index], 0, 64)
 	memory, err := os.Open(getProcPath(thread, "mem"))
 	if err != nil {
-		return false
+		return ""
 	}
 	defer memory.Close()
 	buffer := make([]byte, unix.PathMax)
 	length, _ := memory.ReadAt(buffer, address) // The path may end just before an unmapped page.
-	return path.Base(unix.ByteSliceToString(buffer[:length])) == name
+	return unix.ByteSliceToString(buffer[:length])
 }

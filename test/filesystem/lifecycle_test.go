@@ -105,6 +105,7 @@ func testStaleMountPoint(t *testing.T, w workspace) {
 	m.writeFile(t, "f", "saved")
 	require.NoError(t, m.command.Process.Kill())
 	require.ErrorContains(t, m.command.Wait(), "killed")
+	requireExitCode(t, wrapCommand(m.newCommand(), `"$@" --cache-dir /dev/null`), 1) // A failed start must not expose the local directory.
 	require.ErrorIs(t, m.checkContent("f", "saved"), unix.ENOTCONN)
 	m.startProcess(t)
 	m.requireContent(t, "f", "saved")

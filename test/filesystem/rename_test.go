@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,26 +14,6 @@ import (
 	"github.com/tallowmere/shotfs/internal/devcluster"
 	"github.com/tallowmere/shotfs/test/harness"
 )
-
-func TestConcurrentRenamesShareTheirRoundTrips(t *testing.T) {
-	const longRoundTrip, renameCount = 500 * time.Millisecond, 100
-	options := newClusterOptions()
-	options.Topology = devcluster.NewUniformTopology(longRoundTrip, "lon", "van")
-	w := createWorkspace(t, harness.StartCluster(t, options))
-	runForEach(t, renameCount, func(index int) error {
-		return os.WriteFile(w.a.getPath(fmt.Sprint(index, ".tmp")), fmt.Append(nil, index), 0o644)
-	})
-	require.NoError(t, os.Mkdir(w.a.getPath("final"), 0o755))
-	descriptor, startTime := int(w.a.openFile(t, ".", unix.O_PATH).Fd()), time.Now()
-	runForEach(t, renameCount, func(index int) error {
-		name := strconv.Itoa(index)
-		prefix, newName := []string{"", string(w.a) + "/", "../" + w.name + "/./"}[index%3], []string{name, "final/" + name}[index%2]
-		// With two sites, a durable rename has reached the other.
-		return errors.Join(unix.Renameat(descriptor, prefix+name+".tmp", descriptor, prefix+newName), w.remote.checkContent(newName, name))
-	})
-	require.Less(t, time.Since(startTime), renameCount*longRoundTrip/2, "the renames ran one after another")
-	require.Equal(t, fmt.Sprintln(renameCount), w.a.runScript(t, "find -type f | wc -l"))
-}
 
 func testConcurrentRenamesOfOneFile(t *testing.T, w workspace) {
 	for iteration := range 50 {
@@ -64,4 +43,36 @@ func testRenameSucceedsAlthoughItsDirectoryIsRemoved(t *testing.T, w workspace) 
 		}
 		require.NoError(t, errors.Join(<-result, os.RemoveAll(w.a.getPath("staging"))))
 	}
+}
+
+// Each change happens after the rename is visible, and before it is durable.
+func TestCommittedRenameSucceedsAfterItsDestinationChanges(t *testing.T) {
+	options := newClusterOptions()
+	options.Topology = devcluster.NewUniformTopology(300*time.Millisecond, "lon", "van")
+	w := createWorkspace(t, harness.StartCluster(t, options))
+	prefix := ""
+	if os.Geteuid() == 0 {
+		harness.RequirePrograms(t, "setpriv")
+		prefix = asNobody
+	}
+	for _, change := range []string{"rm out/f; rmdir out", "rm out/f; mv -T empty out", "chmod 555 out"} {
+		w.a.runScript(t, fmt.Sprintf(`chmod 777 .; mkdir -m 777 out empty; touch f first; mv first second
+			%s mv f out/f &
+			until test -e out/f; do :; done; %s; wait $!; chmod -R 777 .; rm -rf out empty`, prefix, change))
+	}
+	checkRepeatedRename(t, w)
+	w.a.runScript(t, `mkdir in; touch in/f first; mv first second; mv in/f f & until test -e f; do :; done; kill -KILL $! || :; wait; rmdir in`)
+}
+
+// checkRepeatedRename makes two identical calls on one thread. The directory is removed during the first.
+func checkRepeatedRename(t *testing.T, w workspace) {
+	harness.RequirePrograms(t, "python3")
+	w.a.runScript(t, `mkdir out; touch f first; mv first second; python3 -c '
+import os, subprocess
+source, destination = b"f", b"out/f"
+consumer = subprocess.Popen("until test -e out/f; do :; done; rm -r out; mkdir out; printf old > out/f; printf new > f", shell=True)
+for _ in range(2):
+    os.rename(source, destination)
+    consumer.wait()'`)
+	w.b.requireContent(t, "out/f", "new")
 }
