@@ -115,3 +115,5 @@ calls are 39%, SHA-256 and AES 21%, and copies 10%.
 **Streaming returned wrong bytes for five minutes** (4a08c78 to 0bcc1e5). When a read was hedged, one volume could send blocks
 and the other then win with a referral, whose blocks were appended from the start of the range. The benchmark's tile
 checksums found it, on a machine at load 1,200. `TestReferralAfterBlocksOfAHedgedReadContinuesBehindThem` covers it.
+Four later runs, with two of eight volumes always paused for about a second each, had no wrong read and moved 1.00 to 1.19 x
+over the WAN. In three of them mounts were paused too.

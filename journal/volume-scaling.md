@@ -23,16 +23,36 @@ for hashing to spread them. The curve is in docs/scaling.md; the four smaller si
 These count an addition and a repair. The three changes were not measured apart. The guess was that nearly every added
 chunk crossed twice; the gain of 8 to 20% shows that most did not.
 
-## Unresolved
+## Incast
 
-- **Saves reach 75% of linear at 24 and 48 volumes.** Part is the test: with 400 copies per volume, the fullest of 48 is
-  expected to hold 11% more than the mean. Part is surplus copies, presumably from hedging: at 48, sweeps deleted 1,500 to
-  1,800 copies, where the addition explains about 390.
-- **Connections break on saturated links.** Volumes logged keepalive timeouts during saves and additions, and stalls
-  probably explain the slow reads at 12 and 24. No cause was isolated. Moves are bounded per sender only, so 48 volumes
-  send up to 384 chunks to one at once. Admission by the receiver was not tried.
-- **Repair is not timed above 6 volumes.** The workload first expected repair to restore surplus copies too, and never
-  ended. It now takes its total after the addition, but still did not end within 20 s in one run at 6, both at 12 and one
-  at 24, although the volumes' metrics showed exactly twice as many copies as chunks. Surplus that outlasts its 5 s of
-  settling is the likely cause. In the other run at 24 a status call timed out, and at 48 the spare was killed, at a fixed
-  time, before the addition had settled. Worker 0 then writes no result, not even its throughput.
+Saves then reached 75% of linear at 24 and 48 volumes, single readers took two to three times as long as the others, and
+connections timed out. The guesses were uneven hashing and hedged copies. The kernel's counters showed something else: each
+volume had 650 to 950 TCP retransmission timeouts per run, with timers backed off to 8 s, and sent twice the bytes that
+it served. A connection keeps a few packets in flight however full the link is, and a site has connections in proportion
+to its volumes. These links magnify that: they carry 50 Mbit/s in packets of up to 60,000 bytes.
+
+Each row is one run of 16 clients on 49 volumes (48 where marked, with the time of 15 clients in the two middle rows). The
+floors are 15.7 and 7.8 s.
+
+| Congestion control | Uploads admitted at once | Packet size | Slowest save | Slowest read |
+| --- | --- | --- | --- | --- |
+| BBR | All | 60,000 | 25.6 s | 18.0 s |
+| BBR | 4 chunks | 60,000 | 21.8 s | 14.1 s |
+| BBR | All | 9,000 (48) | 28.5 s | 12.9 s |
+| BBR | 4 chunks | 9,000 (48) | 21.9 s | 24.4 s |
+| Reno | All | 60,000 | 31.2 s | 10.7 s |
+| Reno | 4 connections | 60,000 (48) | 22.5 s | 10.9 s |
+
+So admission fixes saves, Reno fixes reads, and smaller packets fix neither. BBR was these machines' default. Reno does not
+lower the count of timeouts; it only ends the starvation of single connections.
+
+Admitting chunks was a prototype: a paused mount with hundreds of queued chunks would hold every slot in turn. The gate
+(ebe0de4) admits connections, for at most 250 ms each, so such a mount costs one turn. Chunks under 128 KiB bypass it, which
+keeps its round trip out of small frames. On loopback with 13 MB frames, three alternating runs saved 520, 652 and 792 MB/s
+without the gate and Reno, and 611, 783 and 807 MB/s with them.
+
+## The workload's own faults
+
+`--spare` took its total once stored bytes had been constant for 5 s. A failed pass is repeated after a longer pause, so
+surplus copies could be part of that total, and repair never restored them. The first fix expected twice the saved bytes and
+hung too, because stored bytes include record headers. It now counts copies, and fails after a minute without change.
