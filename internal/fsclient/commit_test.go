@@ -306,3 +306,16 @@ func TestCommitWithoutABarrierRecoversFromAnOutdatedOpen(t *testing.T) {
 	require.NoError(t, file.Close(t.Context()))
 	f.remote.requireContent("frame", []byte("last"))
 }
+
+func TestEarlyUploadsFollowANewResidencyRule(t *testing.T) {
+	f := newFixture(t)
+	f.writer.createDirectory("heron")
+	file := f.writer.startOverwrite("heron/cache", coretest.GenerateData(2*core.MaxChunkSize))
+	f.applyPolicy(t, "rules: [{name: embargo, match: /heron/**, confine_to: [lon, van]}]")
+	target, err := file.store.GetTarget(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, core.NewLocationSet(1, 2), target.Allowed)
+	require.True(t, f.writer.mayHaveForbiddenUploads(t.Context()))
+	require.NoError(t, file.Sync(t.Context()))
+	require.False(t, f.writer.mayHaveForbiddenUploads(t.Context()))
+}

@@ -88,6 +88,12 @@ func (t *draftTable) isEmpty() bool {
 	return len(t.byInode) == 0
 }
 
+func (t *draftTable) listAll() []*File {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Concat(slices.Collect(maps.Values(t.byInode))...)
+}
+
 func (t *draftTable) findByInode(id core.InodeID) []*File {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

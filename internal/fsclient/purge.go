@@ -11,8 +11,8 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// getPurgedRevision returns the last policy revision that the disk cache complies
-// with, and starts a purge if that is not policyRevision.
+// getPurgedRevision returns the last policy revision that the disk cache and the uncommitted
+// uploads comply with, and starts a purge if that is not policyRevision.
 func (c *Client) getPurgedRevision(policyRevision uint64) uint64 {
 	if c.purgedRevision.Load() != policyRevision && c.purgeMutex.TryLock() {
 		go func() {
@@ -21,10 +21,29 @@ func (c *Client) getPurgedRevision(policyRevision uint64) uint64 {
 				slog.Warn("cannot check the disk cache against the residency rules", "error", err)
 				return
 			}
-			c.purgedRevision.Store(policyRevision)
+			if !c.mayHaveForbiddenUploads(c.lifetime) {
+				c.purgedRevision.Store(policyRevision)
+			}
 		}()
 	}
 	return c.purgedRevision.Load()
+}
+
+// mayHaveForbiddenUploads reports whether a draft has uploaded chunks under a laxer
+// residency than it has now. Its commit replaces them.
+func (c *Client) mayHaveForbiddenUploads(ctx context.Context) bool {
+	drafts := c.drafts.listAll()
+	if len(drafts) > 0 && c.Barrier(ctx) != nil {
+		return true
+	}
+	return slices.ContainsFunc(drafts, func(file *File) bool {
+		observed := file.store.firstEarlyObservation.Load()
+		if observed == nil {
+			return false
+		}
+		current, err := c.evaluatePolicy([]string{observed.path}, 0)
+		return err != nil || observed.objective.Allowed&^current.Allowed != 0
+	})
 }
 
 // purgeForbiddenChunks evicts the cached chunks that a residency rule excludes from this site.

@@ -164,6 +164,7 @@ func (s *save) runUnderLease(ctx context.Context, lease *metaclient.Lease) (*pb.
 		result, err := s.sendCommit(ctx, lease, requestID, version)
 		if err == nil {
 			s.content.MarkCommitted(version)
+			s.store.firstEarlyObservation.Store(nil)
 			return result, nil
 		}
 		if err := s.recoverFromRefusal(ctx, err); err != nil {

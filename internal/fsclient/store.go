@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,8 +26,11 @@ type chunkStore struct {
 	allowed    core.LocationSet
 	isUncached bool
 	// observed decides where early uploads go. The commit repeats those that it made wrongly.
-	observed *observation
+	observed       *observation
+	observedPolicy *activePolicy // At most as new as that of observed.
 
+	// firstEarlyObservation decided the first early upload since the last commit. Nil if there was none.
+	firstEarlyObservation atomic.Pointer[observation]
 	// relocatedChunks maps a chunk ID, as a string, to a newer *pb.Chunk than the pinned version has.
 	relocatedChunks sync.Map
 	progress        core.Progress
@@ -38,21 +42,28 @@ func newChunkStore(client *Client, observe func(context.Context) (*observation, 
 
 // refreshObservation reads the file's current state.
 func (s *chunkStore) refreshObservation(ctx context.Context) (*observation, error) {
+	currentPolicy := s.client.policy.Load()
 	observed, err := s.observe(ctx)
 	if err != nil {
 		return nil, err
 	}
-	s.observed, s.allowed = observed, observed.objective.Allowed
+	s.observed, s.observedPolicy, s.allowed = observed, currentPolicy, observed.objective.Allowed
 	return observed, s.client.checkResidency(s.allowed, observed.path)
 }
 
-// GetTarget implements content.Store.
+// GetTarget implements content.Store. A file may stay open for hours, so each call passes a barrier to see a new residency rule.
 func (s *chunkStore) GetTarget(ctx context.Context) (content.Target, error) {
-	if s.observed == nil {
+	if s.observed != nil {
+		if err := s.client.Barrier(ctx); err != nil {
+			return content.Target{}, err
+		}
+	}
+	if s.observed == nil || s.observedPolicy != s.client.policy.Load() {
 		if _, err := s.refreshObservation(ctx); err != nil {
 			return content.Target{}, err
 		}
 	}
+	s.firstEarlyObservation.CompareAndSwap(nil, s.observed)
 	lease, err := s.client.getLease(ctx)
 	if err != nil {
 		return content.Target{}, err
