@@ -16,7 +16,7 @@ import (
 
 const (
 	churnScanInterval    = 200 * time.Millisecond
-	churnScanConcurrency = 8
+	churnScanConcurrency = 32
 	// churnScanRate, in files per second, applies while latency is measured, so that the scan loads every phase alike.
 	churnScanRate = 50_000
 )

@@ -80,6 +80,7 @@ type Client struct {
 
 	purgeMutex     sync.Mutex // Held while the cache is purged.
 	purgedRevision atomic.Uint64
+	discards       sync.Map // The set of the context.Context of each running discardChunks.
 
 	// lifetime bounds background work: read-ahead, discards and delayed unlocks.
 	lifetime context.Context

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 
@@ -85,7 +84,11 @@ func (s *chunkStore) SaveChunk(ctx context.Context, target content.Target, chunk
 	})
 	if err == nil {
 		savedBytes.Add(float64(len(data)))
-	} else if core.GetKind(err) == core.KindCanceled {
+		return locations, nil
+	}
+	// The chunk may have reached any location, where no residency rule could find it by its path.
+	s.client.discardChunks(target.Lease, []*pb.Chunk{chunk}, abortedUploadDelay)
+	if core.GetKind(err) == core.KindCanceled {
 		err = cmp.Or(context.Cause(ctx), err)
 	}
 	return locations, err
@@ -96,13 +99,7 @@ func (s *chunkStore) RecordProgress() { s.progress.Record() }
 
 // DiscardChunks implements content.Store.
 func (s *chunkStore) DiscardChunks(lease core.LeaseID, chunks []*pb.Chunk) {
-	go func() {
-		ctx, cancel := context.WithTimeout(s.client.lifetime, core.RemoteTimeout)
-		defer cancel()
-		if err := s.client.volumes.Discard(ctx, lease, chunks); err != nil {
-			slog.Debug("unused chunks remain until the lease ends", "count", len(chunks), "error", err)
-		}
-	}()
+	s.client.discardChunks(lease, chunks, 0)
 }
 
 func isInline(chunk *pb.Chunk) bool { return len(chunk.GetInlineData()) == int(chunk.GetLength()) }

@@ -174,15 +174,23 @@ func confirmOnSibling(ctx context.Context, peer *peers.Peer, request *pb.Confirm
 
 func (s *server) confirmOnDisk(ctx context.Context, request *pb.ConfirmChunksRequest) (*pb.ConfirmChunksResponse, error) {
 	response := &pb.ConfirmChunksResponse{}
-	for _, chunk := range request.GetChunks() {
-		// The mark is read before the copy: see deleteIfSurplus.
-		_, isSurplus := s.surplusCopies.Load(core.ChunkID(chunk.GetId()))
-		info, err := s.disk.findCopy(chunk)
+	ids, isSurplus := make([]core.ChunkID, len(request.GetChunks())), make([]bool, len(request.GetChunks()))
+	for index, chunk := range request.GetChunks() {
+		ids[index] = core.ChunkID(chunk.GetId())
+		_, isSurplus[index] = s.surplusCopies.Load(ids[index]) // The mark is read before the copy: see deleteIfSurplus.
+	}
+	infos, err := s.disk.store.GetInfos(ids)
+	if err != nil {
+		return nil, err
+	}
+	for index, chunk := range request.GetChunks() {
+		info := infos[index]
+		err := checkContent(info, chunk)
 		if err == nil && request.GetVerify() && ctx.Err() == nil {
 			_, err = s.readDurableCopy(newChunkRange(chunk, 0, classRepair))
 		}
 		var locations core.LocationSet
-		if err == nil && !isSurplus && !s.repairs.isCorrupt(info.ID) {
+		if err == nil && !isSurplus[index] && !s.repairs.isCorrupt(info.ID) {
 			locations = locations.With(s.location)
 		}
 		response.Locations = append(response.Locations, uint64(locations))

@@ -123,10 +123,18 @@ func (d *disk) putCopy(copies ...chunkCopy) error {
 // findCopy returns the durable copy that has chunk's content, or fails with KindChunkMissing.
 func (d *disk) findCopy(chunk *pb.Chunk) (store.Info, error) {
 	info, err := d.store.GetInfo(core.ChunkID(chunk.GetId()))
-	if err == nil && (info.Length != chunk.GetLength() || info.Checksum != chunk.GetChecksum()) {
-		err = core.Errorf(core.KindChunkMissing, "the copy of chunk %v has another length or checksum", info.ID)
+	if err != nil {
+		return info, err
 	}
-	return info, err
+	return info, checkContent(info, chunk)
+}
+
+// checkContent fails with KindChunkMissing unless info describes a copy of chunk.
+func checkContent(info store.Info, chunk *pb.Chunk) error {
+	if id := core.ChunkID(chunk.GetId()); info.ID != id || info.Length != chunk.GetLength() || info.Checksum != chunk.GetChecksum() {
+		return core.Errorf(core.KindChunkMissing, "no copy of chunk %v has its length and checksum", id)
+	}
+	return nil
 }
 
 // cacheBlocks is best effort: readers already have the blocks in memory.

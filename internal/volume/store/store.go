@@ -181,6 +181,31 @@ func (s *Store) GetCommitDelay() time.Duration {
 	return 0
 }
 
+// GetInfos is GetInfo for many IDs, with a zero Info for a missing copy. It moves one
+// iterator, which costs a fraction of a point read when the IDs ascend and are close.
+func (s *Store) GetInfos(ids []core.ChunkID) ([]Info, error) {
+	if !s.closeMutex.TryRLock() {
+		return nil, errClosed
+	}
+	defer s.closeMutex.RUnlock()
+	iterator, err := s.index.NewIter(&pebble.IterOptions{LowerBound: []byte{prefixChunk}, UpperBound: []byte{prefixChunk + 1}})
+	if err != nil {
+		return nil, err
+	}
+	infos := make([]Info, len(ids))
+	for index, id := range ids {
+		// The limit keeps the search for a missing copy from stepping over a run of deleted ones.
+		limit := slices.Concat([]byte{prefixChunk}, id[:], []byte{0})
+		if key := limit[:len(limit)-1]; iterator.SeekGEWithLimit(key, limit) == pebble.IterValid && slices.Equal(iterator.Key(), key) {
+			err = decodeFixed(iterator.Value(), &infos[index])
+		}
+		if err = errors.Join(err, iterator.Error()); err != nil {
+			break
+		}
+	}
+	return infos, errors.Join(err, iterator.Close())
+}
+
 // GetInfo describes the copy of id, or fails with KindChunkMissing.
 func (s *Store) GetInfo(id core.ChunkID) (Info, error) {
 	if !s.closeMutex.TryRLock() {
