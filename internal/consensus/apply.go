@@ -63,7 +63,8 @@ func (g *Group) applyEntries(entries []*raftpb.Entry) (appliedCount int, err err
 		return 0, err
 	}
 	g.unflushedBytes.Add(update.entryBytes)
-	appliedEntriesCounter.Add(float64(len(entries)))
+	appliedCount = int(update.position.GetIndex()-entries[0].GetIndex()) + 1
+	appliedEntriesCounter.Add(float64(appliedCount))
 	g.options.StateMachine.Publish(update.position.GetIndex(), update.results)
 	g.replaceSnapshot(newStateSnapshot(previous.store, update.position, update.membership))
 	if err := g.finishStorageAction(update.action); err != nil {
@@ -73,7 +74,7 @@ func (g *Group) applyEntries(entries []*raftpb.Entry) (appliedCount int, err err
 		g.proposals.completeProposal(entry, update.results[resultIndex])
 	}
 	g.updateReplica(func(r *replica) { r.observeAppliedState(update.position, update.membership) })
-	return int(update.position.GetIndex()-entries[0].GetIndex()) + 1, nil
+	return appliedCount, nil
 }
 
 // stateUpdate accumulates the effects of consecutive entries.

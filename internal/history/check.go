@@ -12,7 +12,7 @@ const (
 	VisibilityTimeout = 5 * time.Second
 	// CallTimeout is the bound of P5 for a call that needs an unreachable site.
 	CallTimeout = 10 * time.Second
-	// SaveTimeout, the default save_timeout, is that bound for a call that saves.
+	// SaveTimeout is that bound for a call that saves: the default save_timeout.
 	SaveTimeout = 30 * time.Second
 	// OperationTimeout bounds any Operation. The longest have an open, a lock, a write and a close.
 	OperationTimeout = 2*CallTimeout + 2*SaveTimeout
