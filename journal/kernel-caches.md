@@ -65,6 +65,9 @@ entered `current` just after a swap read old frames. That needs a zero timeout o
 A relative write open in a moved directory got ESTALE twice, because its restarted walk looks like the unrestarted walk
 of an open with `O_CREAT`. The flags in `/proc/TID/syscall` now tell them apart.
 
+ENOENT used to end a retry, but an open with `O_CREAT` goes on to look the name up under the directory lock. If a log was
+rotated and created again in between, the appender got a second ESTALE. Such a retry now survives one ENOENT.
+
 ## Reading the kernel's size
 
 The kernel pads a short READ with zeros until it has applied a truncation, and does not say when it has. The mount read

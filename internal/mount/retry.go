@@ -44,6 +44,10 @@ type retry struct {
 	// otherwise belong to a stat after that open failed, which must not see the size of a truncated file.
 	isTruncating bool
 
+	// hasSeenMissingName means that the repeated walk of an open with O_CREAT got ENOENT.
+	// If that was a revalidation, the kernel looks the name up again and may find a new file.
+	hasSeenMissingName bool
+
 	probe *restartProbe
 	// isRestartUncertain means that the walk has restarted unless it is that of an
 	// open with O_CREAT. So a CREATE or a write open gets ESTALE again.
@@ -103,12 +107,20 @@ func (fs *fileSystem) identifyTruncatingCall(thread uint32) {
 
 // finishLookup ends the thread's retry if status ends its system call.
 func (fs *fileSystem) finishLookup(thread uint32, status fuse.Status) {
+	var mayContinue bool
+	if status == fuse.ENOENT {
+		fs.runLocked(func() {
+			r := fs.retriesByThread[thread]
+			mayContinue = r != nil && !r.hasSeenMissingName && (r.access == accessWrite || r.access == accessTruncate)
+		})
+		mayContinue = mayContinue && mayBeCreatingFile(thread)
+	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	switch r := fs.retriesByThread[thread]; {
 	case r == nil:
-	case status.Ok() || status == statusStale || status == fuse.ENOENT && r.isRestartUncertain:
-		r.isInLookup = false
+	case status.Ok() || status == statusStale || status == fuse.ENOENT && r.isRestartUncertain || mayContinue:
+		r.isInLookup, r.hasSeenMissingName = false, r.hasSeenMissingName || mayContinue
 		r.timer.Reset(retryTimeout)
 	default:
 		fs.endRetryLocked(thread)
@@ -116,12 +128,14 @@ func (fs *fileSystem) finishLookup(thread uint32, status fuse.Status) {
 }
 
 // checkCreateWalk returns ESTALE if a CREATE belongs to a walk that had to restart and did not.
+// Otherwise it ends the retry of thread.
 func (fs *fileSystem) checkCreateWalk(thread uint32, access accessMode) fuse.Status {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	if r := fs.retriesByThread[thread]; r != nil && r.isRestartUncertain {
 		return fs.startRetryLocked(thread, access)
 	}
+	fs.endRetryLocked(thread)
 	return fuse.OK
 }
 

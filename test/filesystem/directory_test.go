@@ -19,7 +19,8 @@ import (
 func TestDirectories(t *testing.T) {
 	runInParallel(t, testListingDuringDeletion, testRenameCycle, testPublishByDirectorySwap, testPublishBySymlinkFlip,
 		testCachedDirectoryIsReplaced, testDescriptorOfMovedDirectory, testWorkingDirectoryIsMoved, testRenameFlags,
-		testDirectoryTimesFollowLocalChanges, testConcurrentRenamesOfOneFile, testRenameSucceedsAlthoughItsDirectoryIsRemoved)
+		testDirectoryTimesFollowLocalChanges, testConcurrentRenamesOfOneFile, testRenameSucceedsAlthoughItsDirectoryIsRemoved,
+		testAppendersOpenALogThatIsBeingRotated)
 }
 
 func testDirectoryTimesFollowLocalChanges(t *testing.T, w workspace) {

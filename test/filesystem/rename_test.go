@@ -76,3 +76,28 @@ for _ in range(2):
     consumer.wait()'`)
 	w.b.requireContent(t, "out/f", "new")
 }
+
+func testAppendersOpenALogThatIsBeingRotated(t *testing.T, w workspace) {
+	appendLine := func(d directory) error {
+		file, err := os.OpenFile(d.getPath("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+		if err != nil {
+			return err
+		}
+		_, err = file.WriteString("line\n")
+		return errors.Join(err, file.Close())
+	}
+	w.a.runScript(t, "touch x y")
+	readWhileWriting(t, 8, func() error {
+		// A reader keeps later writers from joining a closed draft, and another rename holds the directory lock.
+		if reader, err := os.Open(w.a.getPath("log")); err == nil {
+			defer reader.Close()
+		}
+		exchangeError := unix.Renameat2(unix.AT_FDCWD, w.a.getPath("x"), unix.AT_FDCWD, w.a.getPath("y"), unix.RENAME_EXCHANGE)
+		return errors.Join(exchangeError, appendLine(w.a))
+	}, func() (err error) {
+		for index := 0; index < 200 && err == nil; index++ {
+			err = errors.Join(appendLine(w.b), os.Rename(w.b.getPath("log"), w.b.getPath(fmt.Sprint("log.", index))))
+		}
+		return err
+	})
+}
