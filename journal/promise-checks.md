@@ -116,3 +116,80 @@ request. Both conditions were evaluated side by side on seeds 1 to 100, with two
 for a second site removed, both flagged the same 5,258 acknowledgements; with it, neither flagged any.
 
 Not covered by this check: clock drift, the loss of unsynced writes in a power failure, and peak load.
+
+## Commits b96e182 to 092a789
+
+A new recorder and checker, again sharing no code with the product's, examined the changes since 3346e8a. Eight kernel
+mounts at three sites overwrote files in eight ways, followed manifests, polled delegated names, read a hot file from each
+other, raced for names, appended to a rotating log and incremented a locked counter. Signals interrupted the callers, and
+placement kept moving the files. Afterwards an idle mount at each site read everything, and `fsck` ran. Disks were tmpfs.
+The load average reached 944, but steal was at most 4% and no scheduler stall exceeded 0.35 s, so neither explains a finding.
+
+| Commit | Faults | Operations | Violations |
+| --- | --- | --- | --- |
+| b96e182 | 13 of nodes: leaders, volumes, mounts and the bucket killed or paused, and links cut | 70,960 | None |
+| b96e182 | 4 of sites: cut off and killed, with both survivors then read, or cut off for 34 s | 113,054 | Finding 13 |
+| 0c838d6 | A site joins while a meta node of every site is killed; then 10 of nodes | 76,473 | None |
+| 0c838d6 | 3 of sites | 117,094 | Finding 13 |
+| 034f0b2 | 9 disks of leaders and volumes emptied or rolled back | 100,765 | None |
+| 034f0b2 | The same 3 of sites | 114,214 | None |
+| 62de94c | 20 of nodes | 91,270 | Finding 17 |
+| 0d45a6c | 4 of sites | 141,658 | None |
+| 0d45a6c | The join; then 11 of nodes | 69,451 | Finding 17 |
+| 092a789 | 25 of nodes | 122,943 | None |
+
+No run lost a saved change, read a stale or torn version, or ended with different sites. The serious findings, 11 and 16,
+needed no fault: they came from scenarios written after reading the diffs. These other scenarios of that kind passed:
+
+| Mechanism | Scenario | Last result |
+| --- | --- | --- |
+| Writes behind a save | Random writes and truncations against a model, while other opens save and the site's links flap | 1,463 reads and 329 saves; all correct |
+| Saves with one barrier | Another mount saves, replaces or deletes the file between open and close | The last close won 30 of 30 |
+| Delegation renewals | A holder is cut off with its leader, or also paused, while files and directories change | 14,848 reads; none stale |
+| Packed records, one sync | All volumes of both allowed sites are killed 8 times during 3,931 small saves | No error; every file correct |
+| Forwarding | Six mounts read the same ranges while mounts and volumes are paused | 864 ranges correct; 333 MB forwarded |
+| Residency | A rule is added during saves, reads and kills, or after a writer or its mount was killed | No marker at an excluded location |
+| P5 | Single calls at a cut-off site | Held files served. Rename and `truncate` fail after 7 s, then at once; close after 28 s |
+
+### Findings
+
+10. **A deferred rename took effect and returned ENOENT or EACCES**, in 16 of 16 trials, if another thread removed the
+    destination directory or made it read-only during the wait for durability. The kernel refused the repeated call.
+11. **That thread's next rename returned success and did nothing**, in 8 of 8 trials with the same source name, the same
+    path buffers and an existing destination. The mount took it for the repeated call.
+12. **After `mv` was killed, `rmdir` of the empty source directory gave ENOTEMPTY**, in 6 of 20 kills.
+    Commit 62de94c removed deferred renames, and the scenarios of findings 10 to 12 pass on it.
+13. **Changes that were pending when a 34 s cut healed waited 10 s more.** Reads behind their directory lock took 10.2 s,
+    and 16.7 s when the next fault began meanwhile. Fixed by fc72aa4: the longest read is now 8.4 s.
+14. **A restarting mount exposed the empty mount point** until it had reached its site. This was found in the code and
+    changed in 62de94c. It is unchecked, because `shotfs dev start` detaches the dead mount itself.
+15. **Without a quorum at its own site, an open behind another failed after 58 s**, twice `save_timeout`. Since 034f0b2 it takes 30 to 31 s.
+16. **A new residency rule missed a large file that was being written.** `wait` succeeded, later chunks still went to the
+    excluded site, and the bytes were there 45 s after the close. On 0d45a6c `wait` blocks until the close, and none remains.
+17. **Opening a log to append gave ESTALE while it was being rotated**, in 2 of 5,179 appends of two runs. After ffa019c,
+    3,478 appends had none. That is too few to prove the fix, and three directed scenarios never reproduced the error; the
+    evidence is that commit's own test.
+
+### Checks of the checker
+
+- It reported each of 16 violations planted in a real record, covering P1 to P8, appends, locks and availability.
+- A build without the wait for a second site and without recalls gave 2,719 violations of P3, 3,124 of P4 and 37 of P6.
+  One site loss left an acknowledged change missing at both survivors.
+- One false alarm: saves failed in a cut that was to last 1.5 s. The command that heals it had inherited open files, and its exec waited for their saves.
+
+### Review of the tests changed from 3346e8a to 092a789
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| ba5014c | `TestDeposedLeader` halved `save_timeout` and kept its bound of 90 s | Looser, and it concealed finding 15. It now has the default timeout and a bound of 40 s |
+| ba5014c | `TestSlowPeerGetsABoundedMargin` starts with its longest delay; simulated outages last 8 s instead of 6 s | As strict; both follow the outage timeout of 7 s |
+| 9baef63 | The checker bounds each call at 10 or 30 s, besides 80 s for an operation | Stricter |
+| 9baef63 | The checker permits one failed fsync of a directory after a restore | A new exemption for documented behavior. A second failure is a violation |
+| 6a51368 | The short fault run has four mounts per site, and must forward blocks | Stricter |
+| 2cbd5e5 | `TestPowerLoss` has larger segments and 12 copies instead of 8 | As strict |
+| f7e0564 | The tests of an interrupted state copy count installations instead of first pages | As strict, with two more cases |
+| 912f83d, 4698bdb | The fan-out tree's depth bound rose from 100 to 500, and the pacer's settling time from 10 to 20 s | Looser, following changed parameters. Neither is a fault test |
+| 62de94c | `TestConcurrentRenamesShareTheirRoundTrips` was removed | Removed with its feature |
+
+Not covered by this check: the loss of unsynced writes in a power failure, restoring or retiring a site, clock drift, peak
+load and a user's mount. The joining site's state was small, so the kills may have missed its transfer.
