@@ -25,12 +25,22 @@ func makeChunkSubject(chunkID []byte, location core.Location) []byte {
 	return append(slices.Clip(chunkID), byte(location))
 }
 
+// makeDropSubject includes the generation, so that no later drop has the same subject.
+func makeDropSubject(chunkID []byte, location core.Location, generation uint32) []byte {
+	return binary.BigEndian.AppendUint32(makeChunkSubject(chunkID, location), generation)
+}
+
 func makeLeaseSubject(lease uint64) []byte { return binary.BigEndian.AppendUint64(nil, lease) }
 
 func makeSubjectKey(subject []byte) []byte { return append(tableGarbageSubject.makeKey(), subject...) }
 
-// isGarbagePending reports whether the release, drop or lease end of subject is unstable or pinned.
+// isGarbagePending reports whether the release or lease end of subject is unstable or pinned.
 func (v *View) isGarbagePending(subject []byte) bool { return v.hasKey(makeSubjectKey(subject)) }
+
+// isDropPending is isGarbagePending for any drop of a chunk from location.
+func (v *View) isDropPending(chunkID []byte, location core.Location) bool {
+	return v.hasPrefix(makeSubjectKey(makeChunkSubject(chunkID, location)))
+}
 
 // MayHaveForbiddenGarbage reports whether a copy that a residency rule forbids, and that
 // a record within vector dropped or released, may not have reached the deletion queue yet.
@@ -133,7 +143,8 @@ func (c garbageCollector) isCollectable(garbage *pb.StoredGarbage, position uint
 // disposeGarbage deletes this site's share of the copies: its inline bytes, its volumes'
 // copies and, if it emitted the record or inherited from the site that did, the bucket's.
 func (c garbageCollector) disposeGarbage(key []byte, garbage *pb.StoredGarbage) {
-	if subjectKey := makeSubjectKey(getKeySuffix(key, 2)); bytes.HasPrefix(key, c.readBytes(subjectKey)) {
+	isDrop := garbage.Deletion.GetBelowGeneration() != 0 // Its subject is unique, which spares a random read.
+	if subjectKey := makeSubjectKey(getKeySuffix(key, 2)); isDrop || bytes.HasPrefix(key, c.readBytes(subjectKey)) {
 		c.deleteKey(subjectKey)
 	}
 	if garbage.Deletion == nil {

@@ -140,7 +140,7 @@ func (t *transaction) dropLocation(node *inode, change *pb.LocationChange) {
 			garbage.FirstVersion = updated.getBirthVersion()
 			garbage.LastVersion = max(garbage.LastVersion, cmp.Or(updated.lastVersion, node.VersionNumber))
 		}
-		t.addGarbage(makeChunkSubject(stamp.GetId(), location), garbage)
+		t.addGarbage(makeDropSubject(stamp.GetId(), location, garbage.Deletion.GetBelowGeneration()), garbage)
 	}
 }
 

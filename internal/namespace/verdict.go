@@ -36,7 +36,7 @@ func (v *View) checkRetainedChunk(location core.Location, stamp *pb.ChunkStamp, 
 		return pb.ChunkVerdict_CHUNK_VERDICT_FORBIDDEN
 	case core.GetLocations(chunk).Contains(location) && (location != core.LocationBucket || stamp.Generation == chunk.BucketGeneration):
 		return pb.ChunkVerdict_CHUNK_VERDICT_NEEDED
-	case stamp.Generation > chunk.Generation || v.isGarbagePending(makeChunkSubject(stamp.Id, location)):
+	case stamp.Generation > chunk.Generation || v.isDropPending(stamp.Id, location):
 		return pb.ChunkVerdict_CHUNK_VERDICT_PENDING
 	case isForbidden():
 		return pb.ChunkVerdict_CHUNK_VERDICT_FORBIDDEN
