@@ -39,3 +39,17 @@ inodes, not versions, which is all that skipping superseded versions takes.
 - Rule evaluation was expected to dominate a scan. The profile of `BenchmarkScanWith1000Rules` put 76% in reading inodes
   and under 10% in the rules, at 151,000 files/s on one core. So a walk reads an inode only if the name matches a changed
   rule, and reads pages in parallel on a quarter of the processors.
+- A site then scanned only 183,000 files/s with eight readers, and we suspected decoding. But the readers were mostly idle:
+  each step forked eight reads, waited for the slowest and visited the result alone. Readers now run ahead of the visit, and
+  one page continues through small directories. `bench namespace --phases survey` at 40 million files went from 144,000
+  (96d3b55) to 537,000 files/s (0f264df; the change is 742b2b9), one run each. Block reads are now 45% of a reader's time and decoding 17%.
+  An ordered scan of the inode table would avoid most of those reads, but cannot skip subtrees, so it was not built.
+- Every policy edit made every volume check all its copies, which takes hours at a studio's size. The policy now records
+  the last revision that added a residency rule, and only that starts a sweep.
+
+## Residency leaks
+
+- `TestForbiddenChunksLeaveTheCache` failed once. A mount's read-ahead returns before the volume writes its cache, so an
+  eviction could precede the write. Mounts had the same race. The disk cache now lists running loads, and a removal voids their writes.
+- A canceled upload could already be stored at another site. It had no path and nobody discarded it, so it outlived a later
+  embargo. The client now discards it everywhere, and reports a policy as purged only after its running discards.
