@@ -121,9 +121,12 @@ func (n *network) readPiece(ctx context.Context, r route, piece chunkRange) (blo
 func (n *network) readFromPeer(ctx context.Context, r route, piece chunkRange) (blocks core.Blocks, err error) {
 	var client pb.VolumeClient
 	var release func()
+	getMeanBacklog := func() int64 {
+		return n.links[r.getFirstHop()][inbound].bytesInFlight.Load() / int64(max(len(n.List(r.peer.Node.Site)), 1))
+	}
 	if piece.class != classDemand || piece.length == 0 || r.peer.Node.Site == n.node.Site {
 		client, release = r.peer.Bulk.Acquire(piece.length)
-	} else if client, release, err = r.peer.Bulk.AcquireInOrder(ctx, piece.length); err != nil {
+	} else if client, release, err = r.peer.Bulk.AcquireInOrder(ctx, piece.length, getMeanBacklog); err != nil {
 		return core.Blocks{}, err
 	}
 	defer release()

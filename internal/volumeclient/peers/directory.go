@@ -135,7 +135,7 @@ func (d *Directory) newPeer(node config.Node) (*Peer, error) {
 		return nil, err
 	}
 	peer := &Peer{Node: node, Control: pb.NewVolumeClient(connection)}
-	peer.Bulk = &Pool{endpoint: d.endpoint, node: node, fallback: peer.Control}
+	peer.Bulk = newPool(d.endpoint, node, peer.Control)
 	roundTrip := d.endpoint.Config().GetLink(d.site.Location(), node.Site.Location()).RoundTrip
 	peer.Monitor = NewMonitor("volume "+node.Name, time.Duration(roundTrip), func(ctx context.Context) error {
 		status, err := peer.Control.GetVolumeStatus(ctx, &pb.VolumeStatusRequest{})

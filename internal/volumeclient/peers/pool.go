@@ -19,18 +19,15 @@ import (
 // Linux's default send buffer allows about 2.7 MB.
 const ConnectionWindow = 2 << 20
 
-// A transfer behind more than longQueueFactor windows is charged less than its size. Pools share a link by
-// their bytes in flight, so the one with most of a shot would otherwise finish alone, below the link's rate.
-const longQueueFactor = 3
-
 // Pool spreads transfers to one volume over several TCP connections, because the
 // kernel's send buffer limits each to a few megabytes per round trip. Without a
 // ready connection of its own it uses the control connection.
 type Pool struct {
-	endpoint    *transport.Endpoint
-	node        config.Node
-	fallback    pb.VolumeClient
-	queuedBytes atomic.Int64 // Of the transfers that wait for window.
+	endpoint  *transport.Endpoint
+	node      config.Node
+	fallback  pb.VolumeClient
+	backlog   atomic.Int64        // The bytes of the transfers that AcquireInOrder has queued or admitted.
+	queueHead *semaphore.Weighted // Held by the transfer that is admitted next.
 
 	mutex       sync.Mutex
 	connections []*pooledConnection
@@ -42,6 +39,10 @@ type pooledConnection struct {
 	*transport.ObservedConnection
 	bytesInFlight int
 	isPrimed      bool // Since the connection was last seen down.
+}
+
+func newPool(endpoint *transport.Endpoint, node config.Node, fallback pb.VolumeClient) *Pool {
+	return &Pool{endpoint: endpoint, node: node, fallback: fallback, queueHead: semaphore.NewWeighted(1)}
 }
 
 // Warm grows the pool to connectionCount and connects the idle connections, so
@@ -111,24 +112,37 @@ func (p *Pool) Acquire(byteCount int) (client pb.VolumeClient, release func()) {
 // AcquireInOrder is Acquire that first waits, in arrival order, until the transfers that it has admitted
 // fit in the connections' windows. Choosing that late gives a slow connection fewer transfers, instead
 // of an equal share of a long queue. byteCount must not exceed ConnectionWindow.
-func (p *Pool) AcquireInOrder(ctx context.Context, byteCount int) (client pb.VolumeClient, release func(), err error) {
-	p.mutex.Lock()
-	window, windowSize := p.window, int64(len(p.connections))*ConnectionWindow
-	p.mutex.Unlock()
-	if window == nil {
-		return p.fallback, func() {}, nil
-	}
-	queuedBytes := p.queuedBytes.Add(int64(byteCount))
-	defer p.queuedBytes.Add(-int64(byteCount))
-	cost := int64(byteCount) * longQueueFactor * windowSize / max(queuedBytes, longQueueFactor*windowSize)
-	if err := window.Acquire(ctx, cost); err != nil {
+//
+// getMeanBacklog returns the mean of the unfinished bytes of the pools that share the link. A pool with
+// more admits more in proportion. It would otherwise finish a shot alone, below the link's rate.
+func (p *Pool) AcquireInOrder(ctx context.Context, byteCount int, getMeanBacklog func() int64) (client pb.VolumeClient, release func(), err error) {
+	p.backlog.Add(int64(byteCount))
+	releaseWindow, err := p.acquireWindow(ctx, int64(byteCount), getMeanBacklog)
+	if err != nil {
+		p.backlog.Add(-int64(byteCount))
 		return nil, nil, err
 	}
 	client, releaseConnection := p.Acquire(byteCount)
 	return client, func() {
 		releaseConnection()
-		window.Release(cost)
+		p.backlog.Add(-int64(byteCount))
+		releaseWindow()
 	}, nil
+}
+
+func (p *Pool) acquireWindow(ctx context.Context, byteCount int64, getMeanBacklog func() int64) (release func(), err error) {
+	p.mutex.Lock()
+	window := p.window
+	p.mutex.Unlock()
+	if window == nil {
+		return func() {}, nil
+	}
+	if err := p.queueHead.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer p.queueHead.Release(1)
+	cost := min(byteCount, byteCount*getMeanBacklog()/max(p.backlog.Load(), 1))
+	return func() { window.Release(cost) }, window.Acquire(ctx, cost)
 }
 
 func (p *Pool) closeConnections() {

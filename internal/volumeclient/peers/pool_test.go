@@ -2,6 +2,7 @@ package peers
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -10,9 +11,9 @@ import (
 	"github.com/tallowmere/shotfs/internal/transport/transporttest"
 )
 
-func TestPoolAdmitsOneWindowInOrderAndMoreOfALongQueue(t *testing.T) {
+func TestPoolAdmitsOneWindowInOrderAndBorrowsFromIdlePools(t *testing.T) {
 	cluster := transporttest.NewCluster(t, transporttest.Options{Sites: []string{"lon", "van"}, MetaCount: 1, VolumeCount: 1})
-	pool := &Pool{endpoint: cluster.NewEndpoint("lon-volume-1"), node: cluster.GetNode("van-volume-1")}
+	pool := newPool(cluster.NewEndpoint("lon-volume-1"), cluster.GetNode("van-volume-1"), nil)
 	const connectionCount, transferCount = 2, 100
 	require.NoError(t, pool.Warm(connectionCount))
 	pool.closeConnections()
@@ -21,10 +22,13 @@ func TestPoolAdmitsOneWindowInOrderAndMoreOfALongQueue(t *testing.T) {
 			index   int
 			release func()
 		}
+		var otherPoolsBacklog atomic.Int64
+		otherPoolsBacklog.Store(2 * transferCount * ConnectionWindow)
+		getMeanBacklog := func() int64 { return (pool.backlog.Load() + otherPoolsBacklog.Load()) / 3 }
 		admissions := make(chan admission, transferCount)
 		for index := range transferCount {
 			go func() {
-				if _, release, err := pool.AcquireInOrder(t.Context(), ConnectionWindow); err == nil {
+				if _, release, err := pool.AcquireInOrder(t.Context(), ConnectionWindow, getMeanBacklog); err == nil {
 					admissions <- admission{index, release}
 				}
 			}()
@@ -33,20 +37,22 @@ func TestPoolAdmitsOneWindowInOrderAndMoreOfALongQueue(t *testing.T) {
 		require.Len(t, admissions, connectionCount)
 		canceled, cancel := context.WithCancel(t.Context())
 		cancel()
-		_, _, err := pool.AcquireInOrder(canceled, 1)
+		_, _, err := pool.AcquireInOrder(canceled, 1, getMeanBacklog)
 		require.ErrorIs(t, err, context.Canceled)
 
+		otherPoolsBacklog.Store(0)
 		maxAdmittedCount := 0
 		for index := range transferCount {
 			maxAdmittedCount = max(maxAdmittedCount, len(admissions))
 			admitted := <-admissions
-			if index < connectionCount*longQueueFactor {
+			if index <= connectionCount {
 				require.Equal(t, index, admitted.index)
 			}
 			admitted.release()
 			synctest.Wait()
 		}
-		require.Greater(t, maxAdmittedCount, 4*connectionCount)
+		require.Equal(t, 3*connectionCount, maxAdmittedCount)
+		require.Zero(t, pool.backlog.Load())
 		require.True(t, pool.window.TryAcquire(connectionCount*ConnectionWindow), "the whole window is free again")
 	})
 }
