@@ -120,9 +120,12 @@ func (r *namespaceRun) interruptJoin(ctx context.Context, siteName, nodeName str
 		}
 		err = cmp.Or(err, core.Sleep(ctx, joinPollInterval))
 	}
-	if size := uint64(sumOverFiles(processes[0].DataDirectory, fs.FileInfo.Size)); err == nil && size < r.report.DiskBytes/2 {
+	if err != nil {
+		return "did not join", err
+	}
+	if size := uint64(sumOverFiles(processes[0].DataDirectory, fs.FileInfo.Size)); size < r.report.DiskBytes/2 {
 		return "", fmt.Errorf("%s serves with %d bytes on disk, expected about %d", nodeName, size, r.report.DiskBytes)
 	}
 	seconds := time.Since(startTime).Seconds()
-	return fmt.Sprintf("joined in %.1f s (%.0f MB/s of tables)%s", seconds, float64(r.report.DiskBytes)/seconds/1e6, interruption), err
+	return fmt.Sprintf("joined in %.1f s (%.0f MB/s of tables)%s", seconds, float64(r.report.DiskBytes)/seconds/1e6, interruption), nil
 }

@@ -23,6 +23,8 @@ const (
 	logStateKey = "s"
 
 	maxCachedEntryBytes = 8 << 20
+	// minCachedEntryCount covers the large entries of a state transfer. Raft reads a missing one under Group.mutex.
+	minCachedEntryCount = 8
 	entryOverheadBytes  = 128
 )
 
@@ -124,7 +126,7 @@ func (l *logStore) cacheEntry(entry *raftpb.Entry) {
 	}
 	l.cache = append(l.cache, entry)
 	l.cachedBytes += getEntrySize(entry)
-	for l.cachedBytes > maxCachedEntryBytes && len(l.cache) > 1 {
+	for l.cachedBytes > maxCachedEntryBytes && len(l.cache) > minCachedEntryCount {
 		l.cachedBytes -= getEntrySize(l.cache[0])
 		l.cache[0] = nil
 		l.cache = l.cache[1:]

@@ -1,6 +1,8 @@
 package studio
 
 import (
+	"bytes"
+	"io"
 	"log/slog"
 	"testing"
 
@@ -16,14 +18,14 @@ import (
 
 // testSites are two state machines that import each other's records at once.
 type testSites struct {
-	t         *testing.T
+	t         testing.TB
 	tree      *Tree
 	databases map[core.SiteID]*pebble.DB
 	machines  map[core.SiteID]*namespace.Machine
 	request   pb.RequestId
 }
 
-func openTestSites(t *testing.T, tree *Tree) *testSites {
+func openTestSites(t testing.TB, tree *Tree) *testSites {
 	s := &testSites{t: t, tree: tree, databases: map[core.SiteID]*pebble.DB{}, machines: map[core.SiteID]*namespace.Machine{}}
 	tree.Sites = []core.SiteID{1, 2}
 	for _, site := range tree.Sites {
@@ -102,4 +104,22 @@ func TestLoadedStateEqualsCommittedState(t *testing.T) {
 	require.EqualValues(t, len(paths), levels[len(levels)-1].TablesIngested)
 
 	require.Equal(t, committed.computeFinalHash(), loaded.computeFinalHash())
+}
+
+// BenchmarkExportState measures one stream of a state transfer at its source, in bytes of tables.
+func BenchmarkExportState(b *testing.B) {
+	tree := NewTree(1_000_000)
+	sites := openTestSites(b, tree)
+	sites.commitNode(node{})
+	paths, err := tree.WriteTables(b.Context(), b.TempDir())
+	require.NoError(b, err)
+	database := sites.databases[1]
+	require.NoError(b, tree.IngestTables(b.Context(), database, paths))
+	b.SetBytes(database.Metrics().Total().TablesSize)
+	for b.Loop() {
+		for keys := namespace.NewInstallProgress(1, 1, nil).GetMissingRanges()[0]; !bytes.Equal(keys.GetStart(), keys.GetEnd()); {
+			keys.Start, err = namespace.NewView(database).ExportState(keys, 8<<20, 2, io.Discard, consensus.NewTableOptions())
+			require.NoError(b, err)
+		}
+	}
 }

@@ -75,7 +75,7 @@ func (t *task) installState() error {
 	for site := range t.knownSites.all() {
 		t.peers[site].forked = false
 	}
-	t.Logger.Info("copied the state of a peer", "site", t.getSiteName(source), "applied_vector", t.state.applied)
+	t.Logger.Info("copied the state of a peer", "applied_vector", t.state.applied)
 	return nil
 }
 
@@ -110,6 +110,10 @@ func (t *task) commitInstallCommand(install *pb.InstallCommand) error {
 // finishCopy renews the source's snapshot until the Environment has committed every page.
 func (t *task) finishCopy(progress *pb.InstallProgress) error {
 	source, isFinished := core.SiteID(progress.GetSource()), false
+	// A new leader may not know yet which node leads the source, and should be spared.
+	if err := t.waitAtMost(linkTimeout, func() bool { return t.hasHeartbeatWithin(source, linkTimeout) }); err != nil {
+		return err
+	}
 	var copyError error
 	cancel := t.Environment.CopyState(source, t.peers[source].heartbeat.GetLeader(), func(err error) { isFinished, copyError = true, err })
 	defer cancel()
