@@ -172,8 +172,10 @@ func (fs *fileSystem) serveRequests(ctx context.Context) error {
 	slog.Info("mounted", "mount_point", fs.mountPoint)
 	select {
 	case <-unmounted:
+		slog.Info("the kernel ended the FUSE connection", "mount_point", fs.mountPoint)
 		return fs.commitDrafts()
 	case <-ctx.Done():
+		slog.Info("unmounting", "mount_point", fs.mountPoint, "cause", context.Cause(ctx))
 		return fs.shutDown()
 	}
 }
