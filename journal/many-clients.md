@@ -45,6 +45,33 @@ needs no invalidation (8799c45). With two replicas of each kind in one run, thei
 peak writes, where a snapshot lasts milliseconds, it fell from 21% and 24% to 18% and 22%. The gain in CPU per lookup was
 below the difference between machines.
 
+## The profile of one site
+
+3,400 clients, 5 voters and 4 read replicas on one quiet 32-core machine:
+
+| Load | Leader, cores | Follower | Read replica | Reading the namespace, of the read replica's CPU |
+| --- | --- | --- | --- | --- |
+| Idle clients | 0.16 | 0.12 | 0.09 | |
+| 17,000 lookups/s | 1.37 | 1.23 | 0.89 | 7% |
+| 140,000 lookups/s | 0.55 | 1.46 | 1.21 | 19% |
+
+Idle clients and lease renewals (0.6% of a replica) were a wrong guess, and were left alone. The leader serves no lookups, yet was
+busiest at the lower rate. There a barrier ends before the next request arrives, so few share one. Commit 8b02f67 has these changes:
+
+| Change | Evidence |
+| --- | --- |
+| Isolated requests share 250 barriers a second per replica. A request within 8 ms of its client's last response never waits, so an operation of many lookups is delayed at most once | 235 barriers for 1,350 requests a second, on a loaded machine. The price: lookup p50 was 5.5 ms in place of 1.6. The leader's CPU at this rate was not measured again on a quiet machine |
+| Leases are granted and ended through the replica, in batches | No Close of 3,400 failed in six runs, 256 to 1,024 at a time. Before the change none failed on one machine either, so this proves little |
+| A grant has a nonce | A repeated grant returns the same lease, in a test |
+| A replica reports a slow barrier, and a client's timeout grows with its replica's last delay | See below |
+| Follow-up batches use the open stream without the failover code; requests share a decoded view | They remove calls that were 3% of a client's and 3 to 9% of a replica's profile. Not measured separately |
+
+**Hedging caused a collapse.** A client whose lookup took 400 ms sent it again, and then to one more node every 400 ms, each with
+a TLS handshake. On a loaded machine at 17,000 lookups/s, every node had 2,000 connections and 75% of the lookups failed. The next run, with
+these changes and those of [message-cost.md](message-cost.md), had 500 to 650 connections per node and no failure, at a p99 of 2.1 s.
+
+With the leader paused, lookup p99 exceeded 100 ms for 2 s. With the leader killed it did so in no second, and the slowest lookup took 168 ms.
+
 ## A deadlock of renames
 
 In the second fault run on over 300 machines, 11 clients that moved one directory at the same moment all got EIO after 9.7 s.
@@ -68,6 +95,3 @@ this deadlock caused its errors is an inference. The next run was clean, but so 
 - Publish p99 with 20,400 clients stayed at 1.03 to 1.17 s, against 0.79 s with the mounts alone. A stat through a mount took
   42 to 48 ms in place of 28, and a publish makes several in sequence. Neither the lower delegation threshold nor waiting
   until the connections of the start had closed moved the p99. Most of the slowest publishes came from the rendering site.
-- Granting and ending a lease still need a connection to the leader. When 3,400 clients closed in the same instant at
-  peak, hundreds exceeded the 2 s limit of Close. Their leases expire after 30 s.
-- A hedged grant can create a second lease (14 to 24 per 3,400), which also expires.

@@ -54,8 +54,22 @@ goroutine that also replicates, so publish p99 rose to 0.7 to 1.2 s. Its snapsho
   would replay earlier commands on the new keys.
 - Pages are no longer relayed. A reachable site has at least one direct neighbour, which is preferred as the source.
 
-Two mistakes showed only in measurements:
+Four mistakes showed only in measurements:
 
 - **The streams fell into step.** A stream encoded a page and then sent it. The pacer serves streams in turn, so all 17 finished their
   pages together, and the link idled while they encoded: 55 to 115 MB/s, and 72 on average. Pages are now sent as they are encoded (80de0af).
+  That explanation is an inference from steps of 120 MB in the link counter, and the change alone showed no gain: the next run averaged 46 MB/s.
 - **gRPC's windows were the buffer.** On an overloaded recipient, 32 streams of 32 MiB filled, and a meta node reached 2 GiB. The window is now 4 MiB (e3c5523).
+- **The Raft log cached one page of the four in flight.** The recipient's leader reread the others under the group's mutex, which was 34% of
+  its profile. The cache now keeps 8 entries (06049a3), and those reads left the profile. One run each at 10 million files gave 46 and 53 MB/s, on a loaded machine.
+- **A resumed copy read from the source's leader.** The new leader ranked the source's nodes before its first heartbeat had arrived. It now waits for one (06049a3).
+
+Pages of 2 MiB were tried once, under more load, and did not lower the recipient's CPU per byte.
+
+With real TCP (`test/realtcp`, patched to add a site at 250 ms), 32 connections filled the link within 3 s. The rate then fell to
+60 to 65 MB/s, as with the stream emulator, and the run was stopped at 1.26 of 1.7 GB.
+
+What remains is the recipient, at 10 to 25 ms of CPU per MB and node. Over half of that is system calls and `memmove`. These virtual machines are
+probably slow to supply new memory, for the loader too filled tmpfs at only 140 to 155 MB/s on 32 cores. But a page is also written to the log's write-ahead
+log, to a table of the log and to the state. Sending pages to the followers beside the log, and committing only their digests, would leave one
+write. That was not built.
