@@ -74,6 +74,17 @@ Goroutine dumps of five of the fast runs support neither of two guesses:
 
 In the slow run lookups took 1.2 s and inline publishes 3 s, although neither uses a volume. It has no dump, and its cause is unknown.
 
+Those machines had almost no spare capacity. On 32 vCPUs, 20 runs with a killed or paused volume gave at most 1.4 s, and no
+path through the volumes waits twice for one node. When the host withheld a third of that machine's CPU time, publishes took
+5 s even after a killed follower, which otherwise costs nothing. So saturation is the likely cause of the 3.7 s, but unproven.
+
+Meta failovers did have consecutive waits (ed493ef). The two commits compared also differ in other changes.
+
+| Fault | Second wait | Before | After |
+| --- | --- | --- | --- |
+| Follower paused | A read that timed out on its open stream began its failover at the same node. | Longest lookup 0.81, 0.82 s | 0.42, 0.43 s |
+| Leader paused | The successor's first fetch opened a bulk connection across the WAN. They are now kept open. | Longest publish 1.28, 1.38, 1.91, 1.93 s | 1.15, 1.23, 1.26, 1.30 s |
+
 ## The overwrite benchmark
 
 Its first version polled another site for each new generation. With 1,024 pollers, the machine managed about 6,000 of
