@@ -5,7 +5,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,16 +22,16 @@ const (
 
 // checkpointExport is the one checkpoint that this node offers to all its followers.
 type checkpointExport struct {
-	mutex        sync.Mutex // Acquired after Group.lifecycleMutex.
-	checkpoint   *pb.RaftCheckpoint
-	lastReadTime atomic.Pointer[time.Time]
+	mutex      sync.Mutex // Acquired after Group.lifecycleMutex.
+	checkpoint *pb.RaftCheckpoint
+	reads      core.Progress
 }
 
 // exportCheckpoint returns the offered checkpoint, creating it if necessary.
 func (g *Group) exportCheckpoint() (*pb.RaftCheckpoint, error) {
 	g.export.mutex.Lock()
 	defer g.export.mutex.Unlock()
-	g.export.lastReadTime.Store(new(time.Now()))
+	g.export.reads.Record()
 	err := g.useSnapshot(func(snapshot *stateSnapshot) error {
 		if g.export.checkpoint.GetSourceId() == snapshot.store.sourceID {
 			return nil
@@ -59,7 +58,7 @@ func (g *Group) exportCheckpoint() (*pb.RaftCheckpoint, error) {
 func (g *Group) expireCheckpoint(idleTimeout time.Duration) error {
 	g.export.mutex.Lock()
 	defer g.export.mutex.Unlock()
-	if g.export.checkpoint == nil || time.Since(*g.export.lastReadTime.Load()) < idleTimeout {
+	if g.export.checkpoint == nil || time.Since(g.export.reads.GetTime()) < idleTimeout {
 		return nil
 	}
 	g.export.checkpoint = nil
@@ -91,6 +90,6 @@ type fileStreamWriter struct {
 }
 
 func (w fileStreamWriter) Write(data []byte) (int, error) {
-	w.export.lastReadTime.Store(new(time.Now()))
+	w.export.reads.Record()
 	return len(data), w.stream.Send(&pb.RaftFileData{Data: slices.Clone(data)})
 }

@@ -75,10 +75,10 @@ func (v *View) checkPair(key, value []byte) error {
 	case tableHardLink, tableBorrowed, tableUnprotected:
 		return checkInvariant(v.findInode(getKeyNumber(key, 0)) != nil, "an indexed inode exists")
 	case tableReservation, tableLock:
-		return checkInvariant(v.findInode(getKeyNumber(key, 0)) != nil && v.hasKey(append(tableLeasedKey.makeKey(getTrailingNumber(key)), key...)),
+		return checkInvariant(v.findInode(getKeyNumber(key, 0)) != nil && v.hasKey(makeLeaseIndexKey(getTrailingNumber(key), key)),
 			"a lock or reservation has an inode and is indexed by its lease")
 	case tableLeaseNonce:
-		return checkInvariant(v.hasKey(append(tableLeasedKey.makeKey(getTrailingNumber(value)), key...)), "a nonce is indexed by its lease")
+		return checkInvariant(v.hasKey(makeLeaseIndexKey(getTrailingNumber(value), key)), "a nonce is indexed by its lease")
 	case tableLeasedKey, tableRequest:
 		return checkInvariant(v.findLease(getKeyNumber(key, 0)) != nil, "the lease is active")
 	default:

@@ -124,6 +124,11 @@ func makeHardLinkKey(id uint64, link *pb.Link) []byte {
 	return append(tableHardLink.makeKey(id, link.GetParent()), link.GetName()...)
 }
 
+// makeLeaseIndexKey returns the key by which the end of lease finds key.
+func makeLeaseIndexKey(lease uint64, key []byte) []byte {
+	return append(tableLeasedKey.makeKey(lease), key...)
+}
+
 func makeLeaseNonceKey(site core.SiteID, nonce uint64, clientName string) []byte {
 	return append(tableLeaseNonce.makeKey(uint64(site), nonce), clientName...)
 }

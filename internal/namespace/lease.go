@@ -87,7 +87,7 @@ func (t *transaction) grantLease(lease *pb.Lease) {
 	if lease.GetNonce() != 0 {
 		key := makeLeaseNonceKey(core.LeaseID(lease.GetId()).Site(), lease.GetNonce(), lease.GetClientName())
 		t.writeBytes(key, binary.BigEndian.AppendUint64(nil, lease.GetId()))
-		t.writeBytes(append(tableLeasedKey.makeKey(lease.GetId()), key...), nil)
+		t.writeBytes(makeLeaseIndexKey(lease.GetId(), key), nil)
 	}
 	t.loadSite(t.record.Site).LastLeaseNumber = getLeaseNumber(lease.GetId())
 	t.writeSettings()
@@ -135,11 +135,11 @@ func (t *transaction) writeLeasedKey(lease uint64, key []byte, value proto.Messa
 		stored.HadLeasedKeys = true
 		t.writeLease(stored)
 		t.writeMessage(key, value)
-		t.writeBytes(append(tableLeasedKey.makeKey(lease), key...), nil)
+		t.writeBytes(makeLeaseIndexKey(lease, key), nil)
 	}
 }
 
 func (t *transaction) deleteLeasedKey(lease uint64, key []byte) {
 	t.deleteKey(key)
-	t.deleteKey(append(tableLeasedKey.makeKey(lease), key...))
+	t.deleteKey(makeLeaseIndexKey(lease, key))
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -38,8 +37,8 @@ const (
 type stateCopy struct {
 	*Replicator
 
-	proposals    *semaphore.Weighted
-	progressTime atomic.Pointer[time.Time]
+	proposals *semaphore.Weighted
+	commits   core.Progress
 }
 
 // CopyState implements protocol.Environment.
@@ -71,10 +70,10 @@ func rankExporters(cluster *config.Cluster, source core.SiteID, leader string) [
 
 // copyFromAnyNode tries nodes in turn. They all have the same snapshot, unless they lost it.
 func (c *stateCopy) copyFromAnyNode(ctx context.Context, nodes []config.Node) error {
-	c.progressTime.Store(new(time.Now()))
+	c.commits.Record()
 	for index, expiredCount := 0, 0; expiredCount < len(nodes); index = (index + 1) % len(nodes) {
 		err := c.copyFromNode(ctx, nodes[index])
-		if err == nil || time.Since(*c.progressTime.Load()) > copyIdleTimeout || core.Sleep(ctx, retryInterval) != nil {
+		if err == nil || time.Since(c.commits.GetTime()) > copyIdleTimeout || core.Sleep(ctx, retryInterval) != nil {
 			return err
 		}
 		slog.Warn("the copy of a peer's state continues at its next node", "failed_node", nodes[index].Name, "error", err)
@@ -152,7 +151,7 @@ func (c *stateCopy) commitPage(ctx context.Context, page *pb.StatePage) error {
 	if err := c.commitCommand(ctx, &pb.Command{Step: &pb.Command_Install{Install: install}}); err != nil {
 		return err
 	}
-	c.progressTime.Store(new(time.Now()))
+	c.commits.Record()
 	installedBytes.Add(float64(len(page.GetTable())))
 	return nil
 }
