@@ -102,48 +102,6 @@ func (f *File) isDirty() bool {
 	return !f.isAbandoned && !f.isClosed && (f.base == nil || f.pendingAttributes != nil || f.content.IsChanged())
 }
 
-// lockWithContext takes operations and mutex, unless ctx ends while it waits.
-func (f *File) lockWithContext(ctx context.Context) error {
-	if f.operations.Acquire(ctx, 1) != nil {
-		return context.Cause(ctx)
-	}
-	f.mutex.Lock()
-	return nil
-}
-
-func (f *File) lock() { _ = f.lockWithContext(context.Background()) }
-
-// lockUnlessCutOff does not wait for a commit that is itself waiting for an outage to end.
-func (f *File) lockUnlessCutOff(ctx context.Context) error {
-	ctx, cancel := f.withOutageProbe(ctx)
-	defer cancel()
-	return f.lockWithContext(ctx)
-}
-
-func (f *File) unlock() {
-	f.mutex.Unlock()
-	f.operations.Release(1)
-}
-
-// waitForCommit needs mutex, which it releases until there is no backlog.
-func (f *File) waitForCommit(ctx context.Context) error {
-	if f.backlog == nil {
-		return nil
-	}
-	f.mutex.Unlock()
-	if err := f.lockWithContext(ctx); err != nil {
-		f.mutex.Lock()
-		return err
-	}
-	f.operations.Release(1)
-	return nil
-}
-
-func (f *File) publishAndUnlock() {
-	f.publishState()
-	f.unlock()
-}
-
 // resizeVersion describes uncommitted content of the given size that is based on version.
 func resizeVersion(version *pb.Version, size int64) *pb.Version {
 	return &pb.Version{Id: version.GetId(), Number: version.GetNumber(), Size: uint64(size)}

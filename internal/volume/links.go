@@ -1,14 +1,12 @@
 package volume
 
 import (
-	"context"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/transfer"
-	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -18,15 +16,6 @@ const (
 	preferenceBonus = 250 * time.Millisecond
 	// bucketPenalty makes a site win a tie: S3 requests cost money, and may need a new connection.
 	bucketPenalty = 30 * time.Millisecond
-	// A grant costs a call, so small transfers go ahead of a shared one: those of classDemand, and any
-	// below minGrantSize. A site's volumes together owe a link at most creditDuration, or minCredit each.
-	minGrantSize   = 4 << 10
-	minCredit      = 32 << 10
-	creditDuration = 10 * time.Millisecond
-	// lossReportInterval is below a long link's round trip, the time that TCP needs to notice a loss.
-	lossReportInterval = 100 * time.Millisecond
-	// minQueueDelay is the wait for a grant that shows a queue at the link.
-	minQueueDelay = 100 * time.Millisecond
 )
 
 // direction is relative to this site.
@@ -89,123 +78,4 @@ func (n *network) countBytes(location core.Location, d direction, class pb.Traff
 		n.links[location][d].byteCount.Add(uint64(byteCount))
 		linkBytes.WithLabelValues(n.endpoint.Config().GetLocationName(location), directionLabels[d], classLabels[class]).Add(float64(byteCount))
 	}
-}
-
-// acquireBandwidth waits until the link's coordinator admits byteCount bytes of a chunk.
-// While volumes disagree on the coordinator the link is briefly oversubscribed, which is harmless.
-func (n *network) acquireBandwidth(ctx context.Context, location core.Location, d direction, class pb.TrafficClass, id core.ChunkID, byteCount int) error {
-	if location == n.node.Site.Location() {
-		return nil
-	}
-	var err error
-	if !n.takeCredit(location, d, class, id, int64(byteCount)) {
-		err = n.requestGrant(ctx, location, d, class, id, byteCount)
-	}
-	if err == nil && d == outbound {
-		n.countBytes(location, d, class, byteCount)
-	}
-	return err
-}
-
-// acquirePieces is acquireBandwidth for an outbound message of any size.
-func (n *network) acquirePieces(ctx context.Context, location core.Location, class pb.TrafficClass, id core.ChunkID, byteCount int) (err error) {
-	for ; byteCount > 0 && err == nil; byteCount -= volumeclient.PieceSize {
-		err = n.acquireBandwidth(ctx, location, outbound, class, id, min(byteCount, volumeclient.PieceSize))
-	}
-	return err
-}
-
-// takeCredit reports whether a transfer may start at once. It requests their grant in the background once half
-// the credit is used. On a full link that grant is late, so the credit runs out and transfers queue for their own.
-func (n *network) takeCredit(location core.Location, d direction, class pb.TrafficClass, id core.ChunkID, byteCount int64) bool {
-	share := n.getBandwidth(location) * creditDuration.Seconds() / float64(max(len(n.List(n.node.Site)), 1))
-	credit := min(max(int64(share), minCredit), volumeclient.PieceSize)
-	if byteCount == 0 || byteCount > credit/2 || class != classDemand && byteCount >= minGrantSize {
-		return false
-	}
-	state := &n.links[location][d]
-	debt := state.ungrantedBytes.Add(byteCount)
-	if debt > credit {
-		state.ungrantedBytes.Add(-byteCount)
-		return false
-	}
-	if debt > credit/2 && state.isRepaying.CompareAndSwap(false, true) {
-		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), core.RemoteTimeout)
-			defer cancel()
-			_ = n.requestGrant(ctx, location, d, class, id, int(debt)) // The bytes are already sent.
-			state.ungrantedBytes.Add(-debt)
-			state.isRepaying.Store(false)
-		}()
-	}
-	return true
-}
-
-// acquireForRead is acquireBandwidth for a piece that reader requested. Saves avoid the link meanwhile.
-func (n *network) acquireForRead(ctx context.Context, reader core.Location, piece chunkRange) error {
-	if queued := &n.links[reader][outbound].queuedReadBytes; piece.class == classDemand {
-		queued.Add(int64(piece.length))
-		defer queued.Add(-int64(piece.length))
-	}
-	return n.acquireBandwidth(ctx, reader, outbound, piece.class, piece.getID(), piece.length)
-}
-
-func (n *network) requestGrant(ctx context.Context, location core.Location, d direction, class pb.TrafficClass, id core.ChunkID, byteCount int) error {
-	request := &pb.AcquireBandwidthRequest{Location: uint32(location), Inbound: d == inbound, ByteCount: uint32(byteCount), TrafficClass: class, ChunkId: id[:]}
-	start := time.Now()
-	err := n.callCoordinator(ctx, request)
-	if err == nil && class == classDemand && time.Since(start) > minQueueDelay {
-		n.links[location][d].demandProgress.Record()
-	}
-	linkWaitSeconds.WithLabelValues(classLabels[class]).Observe(time.Since(start).Seconds())
-	return err
-}
-
-// reportLosses tells the coordinator of each link what TCP has had to send again on it.
-func (n *network) reportLosses(ctx context.Context) {
-	core.RunPeriodically(ctx, lossReportInterval, func() {
-		for site, byteCount := range n.endpoint.TakeRetransmittedBytes() {
-			// If the report fails and the losses go on, the next one has the same effect.
-			_ = n.callCoordinator(ctx, &pb.AcquireBandwidthRequest{Location: uint32(site), RetransmittedBytes: byteCount})
-		}
-	})
-}
-
-func getDirection(request *pb.AcquireBandwidthRequest) direction {
-	if request.GetInbound() {
-		return inbound
-	}
-	return outbound
-}
-
-func (n *network) callCoordinator(ctx context.Context, request *pb.AcquireBandwidthRequest) error {
-	coordinators := n.Rank(n.node.Site, []byte{byte(request.GetLocation()), byte(getDirection(request))})
-	_, err := peers.Hedge(ctx, peers.NewAttempts(coordinators, func(ctx context.Context, peer *peers.Peer) (*pb.VolumeAcknowledgement, error) {
-		if n.isSelf(peer) {
-			return nil, n.callPacer(ctx, request)
-		}
-		return peer.Control.AcquireBandwidth(ctx, request)
-	}))
-	return err
-}
-
-func (n *network) callPacer(ctx context.Context, request *pb.AcquireBandwidthRequest) error {
-	if int(request.GetLocation()) >= len(n.links) || request.GetByteCount() > volumeclient.PieceSize {
-		return core.Errorf(core.KindInvalid, "invalid location %d or byte_count %d", request.GetLocation(), request.GetByteCount())
-	}
-	pacer := n.links[request.GetLocation()][getDirection(request)].pacer
-	if request.GetRetransmittedBytes() > 0 {
-		pacer.RecordLoss(request.GetRetransmittedBytes())
-		return nil
-	}
-	id, err := core.ParseChunkID(request.GetChunkId())
-	if err != nil {
-		return err
-	}
-	return pacer.Acquire(ctx, request.GetTrafficClass(), id, int(request.GetByteCount()))
-}
-
-// AcquireBandwidth implements pb.VolumeServer.
-func (s *server) AcquireBandwidth(ctx context.Context, request *pb.AcquireBandwidthRequest) (*pb.VolumeAcknowledgement, error) {
-	return &pb.VolumeAcknowledgement{}, s.network.callPacer(ctx, request)
 }

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -24,12 +22,6 @@ const (
 	sweepRate     = 4096
 	siteSweepRate = 16 * sweepRate
 	sweepBurst    = 128 * sweepBatchSize
-	// A complete sweep is followed by a pause of sweepPauseFactor times its duration,
-	// within these bounds, unless the site changes. A failed one is retried sooner.
-	sweepPauseFactor = 50
-	minSweepPause    = 15 * time.Second
-	maxSweepPause    = 6 * time.Hour
-	sweepRetryPause  = 2 * time.Second
 )
 
 func isGarbage(verdict pb.ChunkVerdict) bool {
@@ -52,61 +44,6 @@ func (s *server) checkChunks(ctx context.Context, location core.Location, stamps
 }
 
 func (s *server) runSweeps(ctx context.Context) { s.repeatPass(ctx, "sweep", s.sweepDisk) }
-
-// repeatPass calls runPass at the start, whenever getSiteFingerprint changes, and periodically.
-func (s *server) repeatPass(ctx context.Context, task string, runPass func(context.Context) error) {
-	var sweptFingerprint uint64
-	var nextSweepTime time.Time
-	core.RunPeriodically(ctx, heartbeatInterval/2, func() {
-		start, fingerprint := time.Now(), s.getSiteFingerprint()
-		if s.network.siteState.Load() == nil || fingerprint == sweptFingerprint && start.Before(nextSweepTime) {
-			return
-		}
-		err := runPass(ctx)
-		pause := min(max(sweepPauseFactor*time.Since(start), minSweepPause), maxSweepPause)
-		if err != nil {
-			pause = max(time.Since(start), sweepRetryPause)
-		}
-		reportPass(ctx, task, err)
-		sweptFingerprint, nextSweepTime = fingerprint, time.Now().Add(pause)
-	})
-}
-
-// reportPass records the outcome of one pass of a periodic task.
-func reportPass(ctx context.Context, task string, err error) {
-	if err == nil {
-		lastCompletePass.WithLabelValues(task).SetToCurrentTime()
-	} else if ctx.Err() == nil {
-		failedPasses.WithLabelValues(task).Inc()
-		slog.Warn("a maintenance pass is incomplete", "task", task, "error", err)
-	}
-}
-
-// getSiteFingerprint changes with a residency rule, a node's state, the set of sites or volumes,
-// and when a volume restarts, which may be with another disk, or is considered lost.
-func (s *server) getSiteFingerprint() uint64 {
-	hash, state := xxhash.New(), s.network.siteState.Load()
-	fmt.Fprintln(hash, state.GetPolicy().GetResidencyRevision(), state.GetNodeStates(), s.network.getRemoteLocations())
-	for _, peer := range s.network.List(s.node.Site) {
-		fmt.Fprintln(hash, peer.Node, peer.GetStatus().GetIncarnation(), peer.IsDown(), s.isLost(peer))
-	}
-	return hash.Sum64()
-}
-
-// scanInventory passes every durable copy to visit, in batches. It stops at the first error.
-func (s *server) scanInventory(ctx context.Context, after []byte, visit func([]store.Info) error) error {
-	for ctx.Err() == nil {
-		infos, err := s.disk.store.List(after, sweepBatchSize)
-		if err != nil || len(infos) == 0 {
-			return err
-		}
-		after = slices.Clone(infos[len(infos)-1].ID[:])
-		if err := visit(infos); err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
-}
 
 // sweepDisk deletes the copies that the namespace declares garbage. A deletion needs
 // an explicit verdict on that copy, so a failed or partial check deletes nothing.
