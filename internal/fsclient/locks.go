@@ -250,7 +250,7 @@ func (f *File) moveToCurrentVersion(ctx context.Context) (hasMoved bool, err err
 		return false, nil
 	}
 	for {
-		current, err := f.client.queryEntry(ctx, f.link, selectChunks(metaclient.NewInodeQuery(core.InodeID(f.inode.GetId())), false))
+		current, err := f.client.queryEntry(ctx, f.link, setChunkListing(metaclient.NewInodeQuery(core.InodeID(f.inode.GetId())), false))
 		if err != nil || (f.commitError == nil && current.Inode.GetVersion().GetId() == f.contentVersionID) {
 			return false, err
 		}

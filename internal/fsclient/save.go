@@ -48,14 +48,14 @@ func (o *observation) getTarget(lease core.LeaseID) content.Target {
 	return content.Target{Lease: lease, Allowed: o.objective.Allowed, Preferred: o.objective.PlaceOn, SiteOnly: o.objective.SiteDurability}
 }
 
-func selectChunks(query *pb.Query, withChunks bool) *pb.Query {
+func setChunkListing(query *pb.Query, withChunks bool) *pb.Query {
 	query.OmitChunks = !withChunks
 	return query
 }
 
 // observeName observes the file that has the given name, if any does.
 func (c *Client) observeName(ctx context.Context, link Link, size int64, withChunks bool) (*observation, error) {
-	answers, index, err := c.meta.Query(ctx, selectChunks(link.newLookupQuery(), withChunks), metaclient.NewPathsQuery(link.Parent))
+	answers, index, err := c.meta.Query(ctx, setChunkListing(link.newLookupQuery(), withChunks), metaclient.NewPathsQuery(link.Parent))
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +72,7 @@ func (c *Client) observeName(ctx context.Context, link Link, size int64, withChu
 
 // observeInode observes a committed file. It fails with core.KindNotFound if the file was deleted.
 func (c *Client) observeInode(ctx context.Context, id core.InodeID, link Link, size int64, withChunks bool) (*observation, error) {
-	answers, index, err := c.meta.Query(ctx, selectChunks(metaclient.NewInodeQuery(id), withChunks), metaclient.NewPathsQuery(id))
+	answers, index, err := c.meta.Query(ctx, setChunkListing(metaclient.NewInodeQuery(id), withChunks), metaclient.NewPathsQuery(id))
 	if err != nil {
 		return nil, err
 	}

@@ -75,12 +75,16 @@ func (fs *fileSystem) watchWriters(n *node, thread uint32) {
 func (fs *fileSystem) tryWatchNode(watcher *writeWatcher, n *node, thread uint32) bool {
 	fs.collectWriters() // This bounds the kernel's queue.
 	descriptors, _ := listWriteDescriptors(thread, fs.getNodeFileID(n))
-	return len(descriptors) > 0 && nil == <-fs.startSelfAccess(func() (err error) {
+	if len(descriptors) == 0 {
+		return false
+	}
+	err := <-fs.startSelfAccess(func() (err error) {
 		for _, name := range descriptors {
 			err = errors.Join(err, watcher.watchPath(getProcPath(thread, "fd/"+name)))
 		}
 		return err
 	})
+	return err == nil
 }
 
 // collectWriters records the writes that the writeWatcher has seen.

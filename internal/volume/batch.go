@@ -158,5 +158,5 @@ func (s *server) StoreBatch(ctx context.Context, batch *pb.ChunkBatch) (*pb.Volu
 			return nil, err
 		}
 	}
-	return &pb.VolumeAcknowledgement{}, s.disk.putCopy(copies...)
+	return &pb.VolumeAcknowledgement{}, s.disk.putCopies(copies...)
 }

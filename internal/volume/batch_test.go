@@ -38,7 +38,7 @@ func TestBatchReportsOnlyChunksThatBothHoldersStored(t *testing.T) {
 
 	conflicting := newTestChunk(100)
 	conflicting.InlineData = conflicting.data
-	require.NoError(t, c.servers[c.rankVolumes(mtl, conflicting)[1]].disk.putCopy(newConflictingCopy(t, conflicting)))
+	require.NoError(t, c.servers[c.rankVolumes(mtl, conflicting)[1]].disk.putCopies(newConflictingCopy(t, conflicting)))
 	results, err = administrator.ReplicateBatch(t.Context(), []*pb.Chunk{conflicting.Chunk}, classPresync)
 	require.NoError(t, err)
 	require.Equal(t, []bool{false}, results, "one holder refused the chunk")

@@ -33,13 +33,13 @@ func (s *server) sweepBucket(ctx context.Context) error {
 	listings.SetLimit(maxConcurrentListings)
 	for shard := range math.MaxUint8 + 1 {
 		if slices.IndexFunc(s.network.RankByHealth(s.node.Site, []byte{byte(shard)}), s.network.isSelf) == 0 {
-			listings.Go(func() error { return s.sweepBucketPrefix(ctx, byte(shard)) })
+			listings.Go(func() error { return s.sweepBucketShard(ctx, byte(shard)) })
 		}
 	}
 	return listings.Wait()
 }
 
-func (s *server) sweepBucketPrefix(ctx context.Context, shard byte) error {
+func (s *server) sweepBucketShard(ctx context.Context, shard byte) error {
 	var keys []transfer.ObjectKey
 	for key, err := range s.network.bucket.List(ctx, shard) {
 		if err == nil && len(keys) == sweepBatchSize {

@@ -67,7 +67,7 @@ func (s *server) StoreChunk(stream pb.Volume_StoreChunkServer) error {
 	}
 	storeCopy := s.storeInSite
 	if header.GetScope() == scopeNode {
-		memory, storeCopy = s.nodeStoreMemory, func(_ context.Context, content chunkCopy) error { return s.disk.putCopy(content) }
+		memory, storeCopy = s.nodeStoreMemory, func(_ context.Context, content chunkCopy) error { return s.disk.putCopies(content) }
 	}
 	if err := memory.Acquire(ctx, int64(chunk.GetLength())); err != nil {
 		return err
@@ -79,13 +79,13 @@ func (s *server) StoreChunk(stream pb.Volume_StoreChunkServer) error {
 		defer fullChunkBuffers.Put(pooled)
 		buffer = pooled[:]
 	}
-	endTurn := func() {}
+	releaseSlot := func() {}
 	if isGatedCopy(header.GetScope(), int(chunk.GetLength())) {
-		endTurn = s.senders.waitForTurn(ctx, getCallerAddress(ctx), int(chunk.GetLength()))
-		defer endTurn()
+		releaseSlot = s.senders.acquireSlot(ctx, getCallerAddress(ctx), int(chunk.GetLength()))
+		defer releaseSlot()
 		_ = stream.SendHeader(nil) // It requests the data. A failure ends the stream.
 	}
-	content, err := receiveCopy(chunk, store.Stamp{Lease: core.LeaseID(header.GetLease()), Generation: chunk.GetGeneration()}, stream, &pb.StoreChunkRequest{}, buffer, endTurn)
+	content, err := receiveCopy(chunk, store.Stamp{Lease: core.LeaseID(header.GetLease()), Generation: chunk.GetGeneration()}, stream, &pb.StoreChunkRequest{}, buffer, releaseSlot)
 	if err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ func (s *server) storeInSite(ctx context.Context, content chunkCopy) error {
 	}
 	_, err := peers.HedgeQuorum(ctx, getCopyCount(volumes), peers.NewAttempts(volumes, func(ctx context.Context, peer *peers.Peer) (struct{}, error) {
 		if s.network.isSelf(peer) {
-			return struct{}{}, s.disk.putCopy(content)
+			return struct{}{}, s.disk.putCopies(content)
 		}
 		return struct{}{}, s.network.sendCopy(ctx, route{s.location, peer, scopeNode}, content, classDemand)
 	}))
@@ -158,7 +158,7 @@ func (n *network) sendCopy(ctx context.Context, r route, content chunkCopy, clas
 	// A failed Send aborts the stream, and CloseAndRecv returns the cause.
 	sendErr := stream.Send(&pb.StoreChunkRequest{Chunk: content.DescribeChunk(), Lease: uint64(content.Stamp.Lease), Scope: r.scope})
 	if isGatedCopy(r.scope, len(content.Data)) {
-		_, _ = stream.Header() // It waits for this connection's turn.
+		_, _ = stream.Header() // It waits for a slot of the receiver's senderGate.
 	}
 	for offset := 0; sendErr == nil && offset < len(content.Data); offset += volumeclient.PieceSize {
 		piece := content.Data[offset:min(offset+volumeclient.PieceSize, len(content.Data))]

@@ -97,9 +97,9 @@ func (d *disk) trimCache() {
 	}
 }
 
-// putCopy stores each of copies durably, or fails with KindNoSpace. It does not refuse
+// putCopies stores each of copies durably, or fails with KindNoSpace. It does not refuse
 // to replace a copy, so a full volume can still repair and restamp.
-func (d *disk) putCopy(copies ...chunkCopy) error {
+func (d *disk) putCopies(copies ...chunkCopy) error {
 	var byteCount int64
 	for _, content := range copies {
 		byteCount += int64(content.Length)

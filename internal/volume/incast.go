@@ -13,8 +13,8 @@ import (
 const (
 	// maxConcurrentSenders is the number of connections from this site on which uploads may start at once.
 	maxConcurrentSenders = 4
-	// maxTurnDuration is what a paused or slow sender costs the others.
-	maxTurnDuration = 250 * time.Millisecond
+	// maxSlotDuration is what a paused or slow sender costs the others.
+	maxSlotDuration = 250 * time.Millisecond
 )
 
 // isGatedCopy reports whether the sender of a StoreChunk call waits for the response header before it sends the data.
@@ -22,82 +22,82 @@ func isGatedCopy(scope pb.VolumeScope, byteCount int) bool {
 	return scope == scopeNode && byteCount >= volumeclient.MinGatedSize
 }
 
-// senderTurn is one connection's use of a senderGate.
-type senderTurn struct {
+// senderSlot is one connection's use of a senderGate.
+type senderSlot struct {
 	sender      netip.AddrPort
 	uploadCount int
-	started     chan struct{}
-	timer       *time.Timer // Nil until started is closed.
+	granted     chan struct{}
+	timer       *time.Timer // Nil until granted is closed.
 }
 
 // senderGate prevents incast: when dozens of machines send to a full link at once, losses
-// drive TCP's retransmission timeouts to many seconds. Connections get turns in FIFO order, and
-// all uploads of one connection share its turn. The zero value is ready for concurrent use.
+// drive TCP's retransmission timeouts to many seconds. Connections get slots in FIFO order, and
+// all uploads of one connection share its slot. The zero value is ready for concurrent use.
 type senderGate struct {
 	mutex        sync.Mutex
-	turnBySender map[netip.AddrPort]*senderTurn
-	queue        []*senderTurn // Those not yet started. Ended ones are skipped.
-	startedCount int
+	slotBySender map[netip.AddrPort]*senderSlot
+	queue        []*senderSlot // Those not yet granted. Ended ones are skipped.
+	grantedCount int
 }
 
-// waitForTurn returns once sender may upload byteCount bytes, or ctx has ended. The caller calls
+// acquireSlot returns once sender may upload byteCount bytes, or ctx has ended. The caller calls
 // release, at least once, when the first piece has arrived or on any error.
-func (g *senderGate) waitForTurn(ctx context.Context, sender netip.AddrPort, byteCount int) (release func()) {
+func (g *senderGate) acquireSlot(ctx context.Context, sender netip.AddrPort, byteCount int) (release func()) {
 	if byteCount < volumeclient.MinGatedSize {
 		return func() {}
 	}
-	turn := g.joinTurn(sender)
+	slot := g.joinSlot(sender)
 	release = sync.OnceFunc(func() {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
-		if turn.uploadCount--; turn.uploadCount == 0 {
-			g.endTurnLocked(turn)
+		if slot.uploadCount--; slot.uploadCount == 0 {
+			g.releaseSlotLocked(slot)
 		}
 	})
 	select {
-	case <-turn.started:
+	case <-slot.granted:
 	case <-ctx.Done():
 	}
 	return release
 }
 
-func (g *senderGate) joinTurn(sender netip.AddrPort) *senderTurn {
+func (g *senderGate) joinSlot(sender netip.AddrPort) *senderSlot {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.turnBySender == nil {
-		g.turnBySender = map[netip.AddrPort]*senderTurn{}
+	if g.slotBySender == nil {
+		g.slotBySender = map[netip.AddrPort]*senderSlot{}
 	}
-	turn := g.turnBySender[sender]
-	if turn == nil {
-		turn = &senderTurn{sender: sender, started: make(chan struct{})}
-		g.turnBySender[sender], g.queue = turn, append(g.queue, turn)
-		g.startTurnsLocked()
+	slot := g.slotBySender[sender]
+	if slot == nil {
+		slot = &senderSlot{sender: sender, granted: make(chan struct{})}
+		g.slotBySender[sender], g.queue = slot, append(g.queue, slot)
+		g.grantSlotsLocked()
 	}
-	turn.uploadCount++
-	return turn
+	slot.uploadCount++
+	return slot
 }
 
-func (g *senderGate) endTurnLocked(turn *senderTurn) {
-	if g.turnBySender[turn.sender] != turn {
+func (g *senderGate) releaseSlotLocked(slot *senderSlot) {
+	if g.slotBySender[slot.sender] != slot {
 		return
 	}
-	delete(g.turnBySender, turn.sender)
-	if turn.timer != nil {
-		turn.timer.Stop()
-		g.startedCount--
-		g.startTurnsLocked()
+	delete(g.slotBySender, slot.sender)
+	if slot.timer != nil {
+		slot.timer.Stop()
+		g.grantedCount--
+		g.grantSlotsLocked()
 	}
 }
 
-func (g *senderGate) startTurnsLocked() {
-	for ; len(g.queue) > 0 && g.startedCount < maxConcurrentSenders; g.queue = g.queue[1:] {
-		if turn := g.queue[0]; g.turnBySender[turn.sender] == turn {
-			g.startedCount++
-			close(turn.started)
-			turn.timer = time.AfterFunc(maxTurnDuration, func() {
+func (g *senderGate) grantSlotsLocked() {
+	for ; len(g.queue) > 0 && g.grantedCount < maxConcurrentSenders; g.queue = g.queue[1:] {
+		if slot := g.queue[0]; g.slotBySender[slot.sender] == slot {
+			g.grantedCount++
+			close(slot.granted)
+			slot.timer = time.AfterFunc(maxSlotDuration, func() {
 				g.mutex.Lock()
 				defer g.mutex.Unlock()
-				g.endTurnLocked(turn)
+				g.releaseSlotLocked(slot)
 			})
 		}
 	}

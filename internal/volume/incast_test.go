@@ -18,7 +18,7 @@ func TestSenderGateAdmitsFewConnectionsAndOutlastsPausedOnes(t *testing.T) {
 		requireWait := func(ctx context.Context, port uint16, byteCount int, expected time.Duration) (release func()) {
 			t.Helper()
 			startTime := time.Now()
-			release = gate.waitForTurn(ctx, netip.AddrPortFrom(netip.IPv6Loopback(), port), byteCount)
+			release = gate.acquireSlot(ctx, netip.AddrPortFrom(netip.IPv6Loopback(), port), byteCount)
 			require.Equal(t, expected, time.Since(startTime))
 			return release
 		}
@@ -35,11 +35,11 @@ func TestSenderGateAdmitsFewConnectionsAndOutlastsPausedOnes(t *testing.T) {
 		time.AfterFunc(time.Millisecond, release)
 		requireWait(t.Context(), 101, volumeclient.MinGatedSize, time.Millisecond)
 		release()
-		requireWait(t.Context(), 102, volumeclient.MinGatedSize, maxTurnDuration-2*time.Millisecond)
+		requireWait(t.Context(), 102, volumeclient.MinGatedSize, maxSlotDuration-2*time.Millisecond)
 
-		time.Sleep(2 * maxTurnDuration)
+		time.Sleep(2 * maxSlotDuration)
 		synctest.Wait()
-		require.Empty(t, gate.turnBySender)
-		require.Zero(t, gate.startedCount)
+		require.Empty(t, gate.slotBySender)
+		require.Zero(t, gate.grantedCount)
 	})
 }

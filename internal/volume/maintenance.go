@@ -24,11 +24,11 @@ const (
 
 // repeatPass calls runPass at the start, whenever getSiteFingerprint changes, and periodically.
 func (s *server) repeatPass(ctx context.Context, task string, runPass func(context.Context) error) {
-	var sweptFingerprint uint64
-	var nextSweepTime time.Time
+	var previousFingerprint uint64
+	var nextPassTime time.Time
 	core.RunPeriodically(ctx, heartbeatInterval/2, func() {
 		start, fingerprint := time.Now(), s.getSiteFingerprint()
-		if s.network.siteState.Load() == nil || fingerprint == sweptFingerprint && start.Before(nextSweepTime) {
+		if s.network.siteState.Load() == nil || fingerprint == previousFingerprint && start.Before(nextPassTime) {
 			return
 		}
 		err := runPass(ctx)
@@ -37,7 +37,7 @@ func (s *server) repeatPass(ctx context.Context, task string, runPass func(conte
 			pause = max(time.Since(start), sweepRetryPause)
 		}
 		reportPass(ctx, task, err)
-		sweptFingerprint, nextSweepTime = fingerprint, time.Now().Add(pause)
+		previousFingerprint, nextPassTime = fingerprint, time.Now().Add(pause)
 	})
 }
 

@@ -136,7 +136,7 @@ func (s *server) repairChunk(ctx context.Context, task repairTask) error {
 		return err
 	}
 	maintainedChunks.WithLabelValues("repaired").Inc()
-	return s.disk.putCopy(content)
+	return s.disk.putCopies(content)
 }
 
 func (s *server) runScrubs(ctx context.Context) {

@@ -46,12 +46,12 @@ func (s *server) SaveChunk(stream pb.Volume_SaveChunkServer) error {
 		return err
 	}
 	defer s.saveMemory.Release(int64(chunk.GetLength()))
-	endTurn := s.senders.waitForTurn(ctx, getCallerAddress(ctx), int(chunk.GetLength()))
-	defer endTurn()
+	releaseSlot := s.senders.acquireSlot(ctx, getCallerAddress(ctx), int(chunk.GetLength()))
+	defer releaseSlot()
 	if err := stream.Send(&pb.SaveChunkResponse{}); err != nil {
 		return err
 	}
-	content, err := receiveCopy(chunk, store.Stamp{Lease: lease}, stream, &pb.SaveChunkRequest{}, nil, endTurn)
+	content, err := receiveCopy(chunk, store.Stamp{Lease: lease}, stream, &pb.SaveChunkRequest{}, nil, releaseSlot)
 	if err != nil {
 		return err
 	}
