@@ -55,10 +55,10 @@ func (n *network) acquireForRead(ctx context.Context, reader core.Location, piec
 	return n.acquireBandwidth(ctx, reader, outbound, piece.class, piece.getID(), piece.length)
 }
 
-// takeCredit reports whether a transfer may start at once. It requests their grant in the background once half
-// the credit is used. On a full link that grant is late, so the credit runs out and transfers queue for their own.
+// takeCredit reports whether a transfer may start at once. Once half the credit is used, it requests one grant for
+// the debt in the background. On a full link that grant is late, so the credit runs out and transfers queue for their own.
 func (n *network) takeCredit(location core.Location, d direction, class pb.TrafficClass, id core.ChunkID, byteCount int64) bool {
-	share := n.getBandwidth(location) * creditDuration.Seconds() / float64(max(len(n.List(n.node.Site)), 1))
+	share := n.getBandwidth(location) * creditDuration.Seconds() / float64(n.countVolumes(n.node.Site))
 	credit := min(max(int64(share), minCredit), volumeclient.PieceSize)
 	if byteCount == 0 || byteCount > credit/2 || class != classDemand && byteCount >= minGrantSize {
 		return false

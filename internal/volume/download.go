@@ -122,7 +122,7 @@ func (n *network) readFromPeer(ctx context.Context, r route, piece chunkRange) (
 	var client pb.VolumeClient
 	var release func()
 	getMeanBacklog := func() int64 {
-		return n.links[r.getFirstHop()][inbound].bytesInFlight.Load() / int64(max(len(n.List(r.peer.Node.Site)), 1))
+		return n.links[r.getFirstHop()][inbound].bytesInFlight.Load() / int64(n.countVolumes(r.peer.Node.Site))
 	}
 	if piece.class != classDemand || piece.length == 0 || r.peer.Node.Site == n.node.Site {
 		client, release = r.peer.Bulk.Acquire(piece.length)

@@ -120,11 +120,14 @@ func (n *network) runHeartbeats(ctx context.Context) {
 	})
 }
 
+// countVolumes returns the number of volumes that share the work of site. It is at least 1.
+func (n *network) countVolumes(site core.SiteID) int { return max(len(n.List(site)), 1) }
+
 // warmPools opens this volume's share of twice the connections that fill the link to site.
 // More would each carry too little to open their windows or to recover quickly from a loss.
 func (n *network) warmPools(ctx context.Context, site core.SiteID) {
 	volumes := n.List(site)
-	pairCount := len(volumes) * max(len(n.List(n.node.Site)), 1)
+	pairCount := len(volumes) * n.countVolumes(n.node.Site)
 	bandwidthDelayProduct := n.getBandwidth(site.Location()) * n.getRoundTrip(site.Location()).Seconds()
 	for _, peer := range volumes {
 		pairWindow := 2 * int(bandwidthDelayProduct) / pairCount

@@ -52,7 +52,7 @@ func (s *server) sweepDisk(ctx context.Context) error {
 	if err := s.sweepCache(ctx); err != nil {
 		return err
 	}
-	volumeCount := max(len(s.network.List(s.node.Site)), 1)
+	volumeCount := s.network.countVolumes(s.node.Site)
 	limiter := rate.NewLimiter(min(sweepRate, siteSweepRate/rate.Limit(volumeCount)), sweepBurst)
 	err := s.scanInventory(ctx, nil, func(infos []store.Info) error {
 		if err := limiter.WaitN(ctx, len(infos)); err != nil {
