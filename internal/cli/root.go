@@ -15,7 +15,9 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
@@ -94,7 +96,20 @@ func newRootCommand() *cobra.Command {
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())
 	}
+	hideZeroDefaults(root)
 	return root
+}
+
+// hideZeroDefaults omits a default of zero with a unit from the help, as pflag does for its own types.
+func hideZeroDefaults(command *cobra.Command) {
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		if flag.DefValue == config.Duration(0).String() || flag.DefValue == config.Rate(0).String() {
+			flag.DefValue = "0"
+		}
+	})
+	for _, subcommand := range command.Commands() {
+		hideZeroDefaults(subcommand)
+	}
 }
 
 // observeStart sets *started when any command's RunE begins. Cobra's own errors,
