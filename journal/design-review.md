@@ -47,3 +47,31 @@ The manual lacked two metric families and four formats, and gave two values for 
 | The benchmark workloads repeat a few lines of flag and option wiring | Sharing it would take more lines than it removes |
 
 No file exceeded 450 lines. No optimization is behind a switch that is off by default.
+
+## Second review
+
+It covered 3346e8a to 5414a90: 10,630 added lines, from seven lines of work in parallel. It read every added line of product
+code, and only the names of tests. `deadcode` found nothing new, no new protobuf field lacked a reader, and repeated runs of
+five lines showed no shared logic. Reading found everything below.
+
+| Finding | Change | Commit |
+| --- | --- | --- |
+| The state copy and the checkpoint export each had their own timestamp of progress. One stored key was built in five places | `core.Progress`, `makeLeaseIndexKey` | e32b68b |
+| Seven files had gained a second job, such as bandwidth grants in `volume/links.go` and locking in `fsclient/file.go` | Split | 581877f |
+| `putCopy` stored many copies, the sweep's loop also ran rebalances, and the sender gate called its slots "turns" | Renamed | 4561d0b |
+| Four computations of a volume's share each guarded against an empty site | `countVolumes` | 3ae211d |
+| Three flags printed two defaults | The help omits a default of zero | 2c6b878 |
+
+| Left | Why |
+| --- | --- |
+| `consensus.timeoutScale` and the margin of `peers.Monitor` both lengthen a timeout in steps, for 10 s after a late answer | One is a factor for a whole node. The other is a duration per peer, whose expiry stops during a silence |
+| `peers.Monitor` and the fan-out watchdog both count ticks instead of time | They share only the ticker. The watchdog divides each tick among peers and three timeouts |
+| Batching in `barrierLimiter`, `leaseRelay`, `protocol.batchLimiter`, `placement.batcher` and the chunk store | They are limited by a token bucket, a fixed interval, simulated time, observed latency and a sync |
+| `presyncBackoff`, `placement.pacer` and `Pacer.RecordLoss` all slow background work | They protect a disk, a Raft group and a link, and each control law was measured separately |
+| `peers.SelectHolders` repeats `Rank` followed by `selectMachines` | It takes linear time, and a test compares it with the ranking |
+| `namespace` now imports `pebbleio`, and `replication` imports `transfer` | Both point down. `namespace` only encodes and validates tables in memory |
+| The chunk record, the bucket key and the install command changed under version 1 | No build had been released. The changelog says how to move data |
+
+A script compared the manual's flags, test names, metric names, paths and links with the code, and found no error. Comparing
+its numbers with the constants found one: a mount gets delegations from 60 lookups a second, not 160. The manual also
+described the earlier acknowledgement rule, omitted one memory budget, and listed four configuration keys twice.
