@@ -2,22 +2,14 @@ package transport
 
 import (
 	"context"
-	"net"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
-	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
-// Congestion windows, in packets.
-const (
-	minCongestionWindow = 64 // Carries the largest inline file in one round trip.
-	throttledWindow     = 4  // What BBR allows while it measures the round trip.
-)
+// minCongestionWindow, in packets, carries the largest inline file in one round trip.
+const minCongestionWindow = 64
 
 func (c *trackedConnection) isBetweenSites() bool {
 	own, other := c.handshaker.credentials.Identity().Site.Location(), c.identity.Site.Location()
@@ -59,37 +51,4 @@ func (e *Endpoint) TakeRetransmittedBytes() map[core.SiteID]uint64 {
 		}
 	}
 	return bytesBySite
-}
-
-// ObservedConnection is a connection that can report the state of its socket.
-type ObservedConnection struct {
-	*grpc.ClientConn
-	latest atomic.Pointer[trackedConnection]
-}
-
-// ConnectObserved is Connect for an ObservedConnection.
-func (e *Endpoint) ConnectObserved(node config.Node) (connection *ObservedConnection, err error) {
-	connection = &ObservedConnection{}
-	connection.ClientConn, err = e.Connect(node, grpc.WithTransportCredentials(recordingHandshaker{e.handshaker, &connection.latest}))
-	return connection, err
-}
-
-// IsThrottled reports whether the connection can send almost nothing at present. With BBR that
-// is so for 200 ms and a round trip in every 10 s.
-func (c *ObservedConnection) IsThrottled() bool {
-	info := c.latest.Load().readTCPInfo()
-	return info != nil && info.Snd_cwnd <= throttledWindow
-}
-
-type recordingHandshaker struct {
-	*handshaker
-	latest *atomic.Pointer[trackedConnection]
-}
-
-func (h recordingHandshaker) ClientHandshake(ctx context.Context, nodeName string, plain net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	connection, info, err := h.handshaker.ClientHandshake(ctx, nodeName, plain)
-	if err == nil {
-		h.latest.Store(connection.(*trackedConnection))
-	}
-	return connection, info, err
 }

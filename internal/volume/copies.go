@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
 
 	"google.golang.org/grpc"
 
@@ -33,17 +32,10 @@ func newChunkCopy(chunk *pb.Chunk, stamp store.Stamp, data []byte) (chunkCopy, e
 	return content, content.Table.Verify(len(data), content.Checksum)
 }
 
-// fullChunkBuffers holds buffers for copies that only go to the disk. A copy that is sent on
-// cannot use one: an abandoned attempt may read it after the call has returned.
-var fullChunkBuffers = sync.Pool{New: func() any { return new([core.MaxChunkSize]byte) }}
-
-// receiveCopy reads the data of chunk from a stream of the type of message, into buffer if that has the capacity.
+// receiveCopy reads the data of chunk from a stream of the type of message.
 // It calls onPiece after each message.
-func receiveCopy(chunk *pb.Chunk, stamp store.Stamp, stream grpc.ServerStream, message transport.DataMessage, buffer []byte, onPiece func()) (chunkCopy, error) {
-	if cap(buffer) < int(chunk.GetLength()) {
-		buffer = make([]byte, chunk.GetLength())
-	}
-	payload := &transport.Payload{Message: message, Data: buffer[:0]}
+func receiveCopy(chunk *pb.Chunk, stamp store.Stamp, stream grpc.ServerStream, message transport.DataMessage, onPiece func()) (chunkCopy, error) {
+	payload := &transport.Payload{Message: message, Data: make([]byte, 0, chunk.GetLength())}
 	for ; len(payload.Data) < int(chunk.GetLength()); onPiece() {
 		if err := stream.RecvMsg(payload); errors.Is(err, io.EOF) {
 			break
@@ -73,19 +65,13 @@ func (s *server) StoreChunk(stream pb.Volume_StoreChunkServer) error {
 		return err
 	}
 	defer memory.Release(int64(chunk.GetLength()))
-	var buffer []byte
-	if header.GetScope() == scopeNode && chunk.GetLength() == core.MaxChunkSize {
-		pooled := fullChunkBuffers.Get().(*[core.MaxChunkSize]byte)
-		defer fullChunkBuffers.Put(pooled)
-		buffer = pooled[:]
-	}
 	releaseSlot := func() {}
 	if isGatedCopy(header.GetScope(), int(chunk.GetLength())) {
 		releaseSlot = s.senders.acquireSlot(ctx, getCallerAddress(ctx), int(chunk.GetLength()))
 		defer releaseSlot()
 		_ = stream.SendHeader(nil) // It requests the data. A failure ends the stream.
 	}
-	content, err := receiveCopy(chunk, store.Stamp{Lease: core.LeaseID(header.GetLease()), Generation: chunk.GetGeneration()}, stream, &pb.StoreChunkRequest{}, buffer, releaseSlot)
+	content, err := receiveCopy(chunk, store.Stamp{Lease: core.LeaseID(header.GetLease()), Generation: chunk.GetGeneration()}, stream, &pb.StoreChunkRequest{}, releaseSlot)
 	if err != nil {
 		return err
 	}

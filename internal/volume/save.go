@@ -51,7 +51,7 @@ func (s *server) SaveChunk(stream pb.Volume_SaveChunkServer) error {
 	if err := stream.Send(&pb.SaveChunkResponse{}); err != nil {
 		return err
 	}
-	content, err := receiveCopy(chunk, store.Stamp{Lease: lease}, stream, &pb.SaveChunkRequest{}, nil, releaseSlot)
+	content, err := receiveCopy(chunk, store.Stamp{Lease: lease}, stream, &pb.SaveChunkRequest{}, releaseSlot)
 	if err != nil {
 		return err
 	}

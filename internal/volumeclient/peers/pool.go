@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/tallowmere/shotfs/internal/config"
@@ -18,6 +19,10 @@ import (
 // ConnectionWindow is what one TCP connection is assumed to carry per round trip.
 // Linux's default send buffer allows about 2.7 MB.
 const ConnectionWindow = 2 << 20
+
+// A pool admits at least one in backlogDivisor of its unfinished bytes. BBR delays a piece
+// by pacing it, so the connections' windows alone do not fill a link of 1 Gbit/s.
+const backlogDivisor = 4
 
 // Pool spreads transfers to one volume over several TCP connections, because the
 // kernel's send buffer limits each to a few megabytes per round trip. Without a
@@ -36,7 +41,7 @@ type Pool struct {
 }
 
 type pooledConnection struct {
-	*transport.ObservedConnection
+	*grpc.ClientConn
 	bytesInFlight int
 	isPrimed      bool // Since the connection was last seen down.
 }
@@ -51,11 +56,11 @@ func (p *Pool) Warm(connectionCount int) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for len(p.connections) < connectionCount {
-		connection, err := p.endpoint.ConnectObserved(p.node)
+		connection, err := p.endpoint.Connect(p.node)
 		if err != nil {
 			return err
 		}
-		p.connections = append(p.connections, &pooledConnection{ObservedConnection: connection})
+		p.connections = append(p.connections, &pooledConnection{ClientConn: connection})
 		p.window = semaphore.NewWeighted(int64(len(p.connections)) * ConnectionWindow)
 	}
 	for _, connection := range p.connections {
@@ -88,8 +93,8 @@ func (p *Pool) runPriming(connection *pooledConnection, prime func(pb.VolumeClie
 	connection.bytesInFlight -= ConnectionWindow
 }
 
-// Acquire returns the least loaded connection for a transfer of byteCount bytes, passing
-// over throttled ones. The caller calls release when the transfer ends.
+// Acquire returns the least loaded connection for a transfer of byteCount bytes.
+// The caller calls release when the transfer ends.
 func (p *Pool) Acquire(byteCount int) (client pb.VolumeClient, release func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -99,8 +104,7 @@ func (p *Pool) Acquire(byteCount int) (client pb.VolumeClient, release func()) {
 	if len(ready) == 0 {
 		return p.fallback, func() {}
 	}
-	slices.SortStableFunc(ready, func(a, b *pooledConnection) int { return cmp.Compare(a.bytesInFlight, b.bytesInFlight) })
-	selected := ready[max(slices.IndexFunc(ready, func(connection *pooledConnection) bool { return !connection.IsThrottled() }), 0)]
+	selected := slices.MinFunc(ready, func(a, b *pooledConnection) int { return cmp.Compare(a.bytesInFlight, b.bytesInFlight) })
 	selected.bytesInFlight += byteCount
 	return pb.NewVolumeClient(selected), func() {
 		p.mutex.Lock()
@@ -132,7 +136,7 @@ func (p *Pool) AcquireInOrder(ctx context.Context, byteCount int, getMeanBacklog
 
 func (p *Pool) acquireWindow(ctx context.Context, byteCount int64, getMeanBacklog func() int64) (release func(), err error) {
 	p.mutex.Lock()
-	window := p.window
+	window, windowSize := p.window, int64(len(p.connections))*ConnectionWindow
 	p.mutex.Unlock()
 	if window == nil {
 		return func() {}, nil
@@ -141,7 +145,7 @@ func (p *Pool) acquireWindow(ctx context.Context, byteCount int64, getMeanBacklo
 		return nil, err
 	}
 	defer p.queueHead.Release(1)
-	cost := min(byteCount, byteCount*getMeanBacklog()/max(p.backlog.Load(), 1))
+	cost := min(byteCount, byteCount*min(getMeanBacklog(), backlogDivisor*windowSize)/max(p.backlog.Load(), 1))
 	return func() { window.Release(cost) }, window.Acquire(ctx, cost)
 }
 

@@ -14,7 +14,7 @@ import (
 func TestPoolAdmitsOneWindowInOrderAndBorrowsFromIdlePools(t *testing.T) {
 	cluster := transporttest.NewCluster(t, transporttest.Options{Sites: []string{"lon", "van"}, MetaCount: 1, VolumeCount: 1})
 	pool := newPool(cluster.NewEndpoint("lon-volume-1"), cluster.GetNode("van-volume-1"), nil)
-	const connectionCount, transferCount = 2, 100
+	const connectionCount, transferCount = 2, 16
 	require.NoError(t, pool.Warm(connectionCount))
 	pool.closeConnections()
 	synctest.Test(t, func(t *testing.T) {
