@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	resultFormatVersion = 1
+	resultFormatVersion = 2
 	resultFileSuffix    = ".result.json"
 )
 

@@ -52,3 +52,10 @@ func TestWorkersShareTheLoadAndTheirResultsMerge(t *testing.T) {
 		require.ErrorContains(t, err, "site c has no result")
 	})
 }
+
+func TestResultOfAnOlderFormatIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "old"+resultFileSuffix)
+	require.NoError(t, os.WriteFile(path, []byte(`{"version": 1, "workload": "deliver"}`), 0o600))
+	_, err := MergeResults([]string{path})
+	require.ErrorContains(t, err, "format version 1")
+}

@@ -14,14 +14,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/pebbleio"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 const (
-	// formatVersion covers the log and this package's keys in the state.
-	formatVersion = 1
+	// formatVersion covers the log, the commands in it, and this package's keys in the state.
+	formatVersion = 2
 	directoryMode = 0o700
 )
 
@@ -74,14 +73,6 @@ func NewTableOptions() sstable.WriterOptions {
 	options := NewStateOptions(vfs.Default, slog.Default())
 	options.EnsureDefaults()
 	return options.MakeWriterOptions(len(options.Levels)-1, options.FormatMajorVersion.MaxTableFormat())
-}
-
-func checkFormatVersion(directory string, version uint32) error {
-	if version > formatVersion {
-		return core.Errorf(core.KindUnsupported, "%s has format version %d, but this shotfs reads versions up to %d: upgrade shotfs",
-			directory, version, formatVersion)
-	}
-	return nil
 }
 
 func encodeIndexKey(prefix string, index uint64) []byte {

@@ -176,19 +176,21 @@ func TestFullDisksRefuseCommandsAndServeReads(t *testing.T) {
 	c.requireState(expected, c.names...)
 }
 
-func TestNewerFormatIsRefused(t *testing.T) {
+func TestOlderOrNewerFormatIsRefused(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, 1)
-	c.killNodes("a")
-	options := c.newOptions("a")
-	log, err := openLogStore(options.FileSystem, "/data/"+logDirectory, options.Logger)
-	require.NoError(t, err)
-	batch := log.database.NewBatch()
-	require.NoError(t, writeMessage(batch, []byte(logStateKey), &pb.RaftLogState{FormatVersion: formatVersion + 1}))
-	require.NoError(t, batch.Commit(pebble.Sync))
-	require.NoError(t, log.database.Close())
-	_, err = Open(options)
-	require.ErrorContains(t, err, "upgrade shotfs")
+	for version, remedy := range map[uint32]string{1: "export the files", formatVersion + 1: "upgrade shotfs"} {
+		c := newTestCluster(t, 1)
+		c.killNodes("a")
+		options := c.newOptions("a")
+		log, err := openLogStore(options.FileSystem, "/data/"+logDirectory, options.Logger)
+		require.NoError(t, err)
+		batch := log.database.NewBatch()
+		require.NoError(t, writeMessage(batch, []byte(logStateKey), &pb.RaftLogState{FormatVersion: version}))
+		require.NoError(t, batch.Commit(pebble.Sync))
+		require.NoError(t, log.database.Close())
+		_, err = Open(options)
+		require.ErrorContains(t, err, remedy)
+	}
 }
 
 func TestMembershipFollowsConfiguration(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -54,7 +55,7 @@ func openLogStore(fileSystem vfs.FS, directory string, logger *slog.Logger) (*lo
 	}
 	stored := &pb.RaftLogState{}
 	err = readMessage(database, logStateKey, stored)
-	if err = errors.Join(err, checkFormatVersion(directory, stored.GetFormatVersion())); err != nil {
+	if err = errors.Join(err, core.CheckFormatVersion(directory, stored.GetFormatVersion(), formatVersion)); err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
 	state := logState{term: stored.GetTerm(), commitIndex: stored.GetCommitIndex(), truncated: stored.GetTruncated(), last: stored.GetLast()}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -133,7 +134,7 @@ func (g *Group) openState() error {
 	}
 	applied, membership := &pb.RaftAppliedState{}, &pb.RaftMembership{}
 	err = errors.Join(readMessage(database, appliedStateKey, applied), readMessage(database, membershipKey, membership))
-	if err = errors.Join(err, checkFormatVersion(directory, applied.GetFormatVersion())); err == nil {
+	if err = errors.Join(err, core.CheckFormatVersion(directory, applied.GetFormatVersion(), formatVersion)); err == nil {
 		err = errors.Join(g.log.alignWithState(applied.GetPosition()), g.options.StateMachine.Reset(database, applied.GetPosition().GetIndex()))
 	}
 	if err != nil {

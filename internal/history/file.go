@@ -15,7 +15,7 @@ import (
 // FileSuffix ends the name of a history file.
 const FileSuffix = ".history"
 
-const formatVersion = 1
+const formatVersion = 2
 
 // History is what one client, which is one mount, recorded.
 type History struct {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -28,9 +29,11 @@ func TestTruncatedFileGivesAnIncompleteHistory(t *testing.T) {
 	require.Equal(t, History{3, "van", []*Operation{operation}, false}, truncated)
 }
 
-func TestNewerFormatIsRefused(t *testing.T) {
-	_, err := decodeHistory(bytes.NewBufferString(`{"format": 2}`))
-	require.ErrorContains(t, err, "format is 2")
+func TestOlderOrNewerFormatIsRefused(t *testing.T) {
+	for _, version := range []int{1, formatVersion + 1} {
+		_, err := decodeHistory(bytes.NewBuffer(fmt.Appendf(nil, `{"format": %d}`, version)))
+		require.ErrorContains(t, err, fmt.Sprint("format is ", version))
+	}
 }
 
 func TestFaultWithoutAnEndIsRefused(t *testing.T) {

@@ -106,7 +106,7 @@ func (t *transaction) installState(command *pb.InstallCommand) error {
 
 // checkInstallBegin requires ranges that cover exactly the shared state, so that none of the previous state remains.
 func checkInstallBegin(progress *pb.InstallProgress) error {
-	if err := checkFormat("the exported namespace", progress.GetFormat(), storageFormat); err != nil {
+	if err := core.CheckFormatVersion("the exported namespace", progress.GetFormat(), storageFormat); err != nil {
 		return err
 	}
 	if !core.Location(progress.GetSource()).IsSite() {

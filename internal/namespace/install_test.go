@@ -51,6 +51,7 @@ func TestInvalidInstallationIsRefused(t *testing.T) {
 	c := newTestCluster(t)
 	for name, modify := range map[string]func(*pb.InstallProgress){
 		"newer format":   func(p *pb.InstallProgress) { p.Format++ },
+		"older format":   func(p *pb.InstallProgress) { p.Format = 1 },
 		"no source":      func(p *pb.InstallProgress) { p.Source = 0 },
 		"no first range": func(p *pb.InstallProgress) { p.MissingRanges = p.MissingRanges[1:] },
 		"no last range":  func(p *pb.InstallProgress) { p.MissingRanges = p.MissingRanges[:2] },

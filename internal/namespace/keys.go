@@ -11,8 +11,8 @@ import (
 
 // Format versions. docs/formats.md says when each changes.
 const (
-	storageFormat = 1
-	recordFormat  = 1
+	storageFormat = 2
+	recordFormat  = 2
 )
 
 // table is the first byte of a key. Byte 0x00 belongs to package consensus.

@@ -75,7 +75,7 @@ func NewMachine(site core.SiteID) *Machine {
 }
 
 // Reset discards cached state. Call it at start and whenever the store has changed
-// other than by the batches given to Apply. It refuses a newer storage format.
+// other than by the batches given to Apply. It refuses any other storage format.
 func (m *Machine) Reset(reader pebble.Reader) error { return m.loadState(reader) }
 
 func (m *Machine) loadState(reader storageReader) error {
@@ -93,7 +93,7 @@ func (m *Machine) clearCaches(reader storageReader) {
 // Apply applies command, the Raft entry at index, to batch, which must be indexed.
 // It does not modify command. An error is fatal: the batch must not be committed.
 func (m *Machine) Apply(batch *pebble.Batch, index uint64, command *pb.Command) (*Result, error) {
-	if err := checkFormat("a command in the Raft log", command.GetFormat(), storageFormat); err != nil {
+	if err := core.CheckFormatVersion("a command in the Raft log", command.GetFormat(), storageFormat); err != nil {
 		return nil, err
 	}
 	m.writes.batch, m.view.reader = batch, &m.writes

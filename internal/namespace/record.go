@@ -79,7 +79,7 @@ func (t *transaction) importRecords(records []*pb.Record) error {
 		if !t.isImportable(record) {
 			continue
 		}
-		if err := checkFormat("a record", record.Format, recordFormat); err != nil {
+		if err := core.CheckFormatVersion("a record", record.Format, recordFormat); err != nil {
 			return err
 		}
 		value, hash := t.encodeRecord(record)

@@ -53,16 +53,9 @@ func (v *View) GetSiteState() (*pb.SiteState, error) {
 func (v *View) loadSettings() *pb.StoredSettings {
 	if v.settings == nil {
 		v.settings = decodeMessage[pb.StoredSettings](v, v.readBytes(tableSettings.makeKey()))
-		v.recordError(checkFormat("the namespace", v.settings.Format, storageFormat))
+		v.recordError(core.CheckFormatVersion("the namespace", v.settings.Format, storageFormat))
 	}
 	return v.settings
-}
-
-func checkFormat(subject string, format, supportedFormat uint32) error {
-	if format > supportedFormat {
-		return core.Errorf(core.KindUnsupported, "%s has format %d, but this build supports up to %d: upgrade shotfs", subject, format, supportedFormat)
-	}
-	return nil
 }
 
 func (t *transaction) writeSettings() { t.writeMessage(tableSettings.makeKey(), t.loadSettings()) }

@@ -41,6 +41,7 @@ func TestImportRejectsAlteredRecords(t *testing.T) {
 	coretest.RequireKind(t, core.KindCorrupt, importAltered(func(r *pb.Record) { r.InlineData[0][0]++ }))
 	coretest.RequireKind(t, core.KindCorrupt, importAltered(func(r *pb.Record) { r.InlineData = nil }))
 	coretest.RequireKind(t, core.KindUnsupported, importAltered(func(r *pb.Record) { r.Format++ }))
+	coretest.RequireKind(t, core.KindUnsupported, importAltered(func(r *pb.Record) { r.Format = 1 }))
 	require.NoError(t, importAltered(func(r *pb.Record) { r.PreviousHash[0]++ }), "expected a forked record to be skipped")
 }
 
@@ -110,10 +111,14 @@ func TestRecoveringSiteOnlyImportsAndNeverReusesALease(t *testing.T) {
 	c.requireConvergence()
 }
 
-func TestNewerStorageFormatIsRefused(t *testing.T) {
-	s := newTestCluster(t).lon
-	require.NoError(t, s.db.Set(tableSettings.makeKey(), mustGet(proto.Marshal(&pb.StoredSettings{Format: storageFormat + 1})), pebble.NoSync))
-	require.ErrorContains(t, NewMachine(s.id).Reset(s.db), "upgrade shotfs")
+func TestOlderOrNewerStorageFormatIsRefused(t *testing.T) {
+	for version, remedy := range map[uint32]string{1: "export the files", storageFormat + 1: "upgrade shotfs"} {
+		s := newTestCluster(t).lon
+		require.NoError(t, s.db.Set(tableSettings.makeKey(), mustGet(proto.Marshal(&pb.StoredSettings{Format: version})), pebble.NoSync))
+		require.ErrorContains(t, NewMachine(s.id).Reset(s.db), remedy)
+		_, err := NewMachine(s.id).Apply(nil, 1, &pb.Command{Format: version})
+		require.ErrorContains(t, err, remedy)
+	}
 }
 
 func TestLocalValuesAreListedInOrder(t *testing.T) {

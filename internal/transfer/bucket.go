@@ -24,7 +24,7 @@ import (
 // metadata (684 of the 2,048 bytes that S3 allows), so one request returns a
 // verifiable range. The key's prefix is the format version.
 const (
-	keyPrefix     = "chunks-v1/"
+	keyPrefix     = "chunks-v2/"
 	metadataTable = "X-Amz-Meta-Checksum-Table"
 	metadataLease = "X-Amz-Meta-Lease"
 	metadataSite  = "X-Amz-Meta-Site"

@@ -19,7 +19,7 @@ import (
 
 // wireProtocol is the wire version, negotiated through ALPN. It changes only
 // when old and new programs cannot work together.
-const wireProtocol = "shotfs/1"
+const wireProtocol = "shotfs/2"
 
 // handshaker is the credentials.TransportCredentials of an Endpoint. It parses a
 // peer's identity once per connection, and tracks connections for revocation.

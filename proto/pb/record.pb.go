@@ -27,7 +27,7 @@ const (
 type Command struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Time   int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`      // The proposer's clock.
-	Format uint32                 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"` // The lowest storage format that can apply the command. Zero means 1.
+	Format uint32                 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"` // The lowest storage format that can apply the command. Zero means 2.
 	// Types that are valid to be assigned to Step:
 	//
 	//	*Command_Bootstrap

@@ -113,7 +113,7 @@ func TestLostBucketObjectsAreReplaced(t *testing.T) {
 	c.waitForAlignment("shot")
 	buckets, err := c.FindProcesses("bucket")
 	require.NoError(t, err)
-	objects, err := doublestar.FilepathGlob(buckets[0].DataDirectory+"/**/chunks-v1/*/*", doublestar.WithFilesOnly())
+	objects, err := doublestar.FilepathGlob(buckets[0].DataDirectory+"/**/chunks-v2/*/*", doublestar.WithFilesOnly())
 	require.NoError(t, err)
 	require.Len(t, objects, len(files))
 	for _, path := range objects {

@@ -78,7 +78,7 @@ func newRecordHeader(info Info) recordHeader {
 const recordAlignment = 4096
 
 var (
-	recordMagic      = [8]byte{'s', 'h', 'o', 't', 'c', 'h', 'k', 1}
+	recordMagic      = [8]byte{'s', 'h', 'o', 't', 'c', 'h', 'k', formatVersion}
 	recordHeaderSize = binary.Size(recordHeader{})
 )
 

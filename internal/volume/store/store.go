@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	formatVersion      = 1
+	formatVersion      = 2
 	segmentSuffix      = ".segment"
 	defaultSegmentSize = 1 << 30
 	indexCacheSize     = 64 << 20
@@ -108,12 +108,9 @@ func Open(fileSystem vfs.FS, directory string) (*Store, error) {
 
 // checkFormat verifies the format version, or records it in a new store.
 func (s *Store) checkFormat() error {
-	version := uint32(formatVersion)
+	var version uint32
 	found, err := getValue(s.index, []byte{prefixVersion}, &version)
-	if version != formatVersion {
-		return core.Errorf(core.KindUnsupported, "format version %d is newer than the supported version %d: upgrade shotfs", version, formatVersion)
-	}
-	if found || err != nil {
+	if err = errors.Join(err, core.CheckFormatVersion("its index", version, formatVersion)); found || err != nil {
 		return err
 	}
 	names, err := s.fileSystem.List(s.directory)
@@ -124,7 +121,7 @@ func (s *Store) checkFormat() error {
 	if slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, segmentSuffix) }) {
 		return core.Errorf(core.KindCorrupt, "segments exist but their index is missing: move the directory away to start empty, and the other volumes refill it")
 	}
-	return s.index.Set([]byte{prefixVersion}, encodeFixed(nil, version), pebble.Sync)
+	return s.index.Set([]byte{prefixVersion}, encodeFixed(nil, uint32(formatVersion)), pebble.Sync)
 }
 
 func (s *Store) recoverState() error {

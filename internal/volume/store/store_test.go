@@ -257,12 +257,14 @@ func TestReadDuringReplacementSeesNoCorruption(t *testing.T) {
 	require.NoError(t, reader.Wait())
 }
 
-func TestNewerFormatIsRefused(t *testing.T) {
-	memory := vfs.NewCrashableMem()
-	s := openStore(t, memory, memoryDirectory)
-	require.NoError(t, s.index.Set([]byte{prefixVersion}, encodeFixed(nil, uint32(formatVersion+1)), pebble.Sync))
-	_, err := Open(memory.CrashClone(vfs.CrashCloneCfg{}), memoryDirectory)
-	require.ErrorContains(t, err, "format version 2 is newer")
+func TestOlderOrNewerFormatIsRefused(t *testing.T) {
+	for version, remedy := range map[uint32]string{1: "export the files", formatVersion + 1: "upgrade shotfs"} {
+		memory := vfs.NewCrashableMem()
+		s := openStore(t, memory, memoryDirectory)
+		require.NoError(t, s.index.Set([]byte{prefixVersion}, encodeFixed(nil, version), pebble.Sync))
+		_, err := Open(memory.CrashClone(vfs.CrashCloneCfg{}), memoryDirectory)
+		require.ErrorContains(t, err, remedy)
+	}
 }
 
 func TestSegmentsWithoutTheirIndexAreRefusedAndKept(t *testing.T) {
