@@ -61,6 +61,7 @@ five lines showed no shared logic. Reading found everything below.
 | `putCopy` stored many copies, the sweep's loop also ran rebalances, and the sender gate called its slots "turns" | Renamed | 4561d0b |
 | Four computations of a volume's share each guarded against an empty site | `countVolumes` | 3ae211d |
 | Three flags printed two defaults | The help omits a default of zero | 2c6b878 |
+| The wire protocol and several stored formats had changed under version 1, so old clients and data were accepted | Version 2, and one `core.CheckFormatVersion` that also refuses older ones. With a cluster of 3346e8a, clients were refused both ways, new servers refused its stores, and `export` and `import` then moved a file intact | 00a7ea6 |
 
 | Left | Why |
 | --- | --- |
@@ -70,7 +71,6 @@ five lines showed no shared logic. Reading found everything below.
 | `presyncBackoff`, `placement.pacer` and `Pacer.RecordLoss` all slow background work | They protect a disk, a Raft group and a link, and each control law was measured separately |
 | `peers.SelectHolders` repeats `Rank` followed by `selectMachines` | It takes linear time, and a test compares it with the ranking |
 | `namespace` now imports `pebbleio`, and `replication` imports `transfer` | Both point down. `namespace` only encodes and validates tables in memory |
-| The chunk record, the bucket key and the install command changed under version 1 | No build had been released. The changelog says how to move data |
 
 A script compared the manual's flags, test names, metric names, paths and links with the code, and found no error. Comparing
 its numbers with the constants found one: a mount gets delegations from 60 lookups a second, not 160. The manual also
