@@ -59,6 +59,10 @@ that loses a packet early slow for seconds, so bulk connections select BBR where
 | 1.3 bandwidth-delay products for each reading volume | 1.39 x | 1.60 x |
 | The first, widened for a pair with a long queue (chosen) | 1.35 x | 1.47 x |
 
+With two holders that rule still let the pair with the most chunks finish alone: `BenchmarkFetch` fell from 210 to 187 MB/s.
+Windows in proportion to the backlogs (2a55a32) gave 214 MB/s, but 1.56 x for 240 frames in `test/realtcp`, beside another
+cluster. fc3ea76 applies both rules.
+
 With an MTU of 1,500 (`test/realtcp`, 1 Gbit/s), 100 frames took 16.1 s on new connections and 12.7 s on used ones. BBR
 keeps its window while idle, so each new connection now carries padding once (7c6ffa5): 13.4 s.
 
@@ -68,8 +72,16 @@ The 28 to 35% did not recur: on links that plain TCP could fill, the old code sa
 earlier runs probably measured their network. The changes left that figure at 83.7%, but cut retransmissions from 8% to
 0.4% and the slowest save from 10.1 s to 3.7 s. The links run at the paced rate throughout; the rest is 1.6 s of start and end.
 
-Two changes concern small frames. A save avoids a link that demand reads are queued for (3a6185f; not measured alone), and
-a connection that BBR is holding to four packets (0441a84).
+A save now avoids a link that demand reads are queued for (3a6185f; not measured alone). Passing over a connection that BBR
+is holding to four packets (0441a84) looked right in `ss`, but close p99 over the floor was 32.5 ms with it and 32.9 ms
+without, and the worst close 279 and 332 ms over. fc3ea76 removes it.
+
+Filling new chunk buffers took 19% of a saving volume's CPU while its heap grew, and 7% afterwards; system calls took 25%,
+AES-GCM 11% and checksums 3%. Reusing the buffers of copies that only go to the disk (fc6587e) gave 18.0 CPU s/GB against
+18.3, and is removed too. The other buffers can be read by an abandoned attempt, and reference counts were not tried.
+`dd` filled fresh tmpfs memory at 229 MB/s on such a machine, so four copies can cost 17 s/GB there before shotfs does
+anything. That is the likely cause of the 69% in a machine's first save. Three runs of `bench save` had hit a timeout of
+55 s because it is too short: with start-up and the verification of every byte, a 10 s load takes 57 s.
 
 Bucket connections are not opened in advance. A burst would gain two round trips once, on one of its links, and S3
 closes idle connections, so keeping them open would cost requests around the clock.
