@@ -1,11 +1,15 @@
 # A rule over 5 million files
 
-The target is that applying, changing and withdrawing the rule raises publish p99 by at most 10%. **It is missed: 394 ms
-becomes 582 ms.** All runs used three sites 80 to 120 ms apart. Each site had three meta nodes and three volumes on two
+The target is that applying, changing and withdrawing the rule raises publish p99 by at most 10%. **It is missed:** in the
+one clean run, 543 ms became 904 ms with kills, and 396 became 570 between them. [Placement](../docs/placement.md) has that run.
+
+## First attempt: a call per file
+
+Publish p99 went from 394 to 582 ms. These runs used three sites 80 to 120 ms apart. Each site had three meta nodes and three volumes on two
 8-core virtual machines, and a seventh machine held the mounts. Files have 256 bytes and were really saved, 6,000 a second.
 Each figure is from one run.
 
-## Pacing location changes
+### Pacing location changes
 
 | Pacing | Files | Files/s | Publish p99 |
 | --- | --- | --- | --- |
@@ -15,13 +19,13 @@ Each figure is from one run.
 
 The receiving site's machines were 80 to 90% busy in the first two. A profile of its leader had no dominant cost: 29% in
 point reads of inodes, 15% in compactions and 12% in applying records. Each small file also takes three calls between volumes
-and the leader. Batching those calls is the next step. Backing off further would trade hours of alignment for the remaining 150 ms.
+and the leader. Backing off further would trade hours of alignment for the remaining 150 ms.
 
 29b2337 has five more changes, whose gains were not measured separately. A location change skips the chunk index when
 the inode has the chunk's only extent. Transfers under 4 KiB share bandwidth grants. A sweep, which every policy change starts,
 is rate-limited. A stability command collects 256 entries instead of 1,024. `fsck` has 16 batches in flight instead of one.
 
-## The timeouts
+### The timeouts
 
 The full run ended during the withdrawal, after 26 publishes had exceeded 60 s. We expected a lagging stream, but the lag
 was under 20 records. The same load then ran twice at once, through one mount per site and through three: p99 was 37.5 s and 1.7 s.
@@ -31,14 +35,55 @@ A rename holds its directory's lock until a second site has the record, and the 
 second into one directory. Through one mount that is close to saturation with no rule change (p99 2.4 s), so any added delay
 makes the queue grow without bound. The workload now defaults to four mounts per site. That avoids the limit and does not remove it.
 
-## Correctness
+### Correctness
 
 The servers finished the withdrawal without the workload's overwrites and renames. On the way, a meta node and a volume
 were killed six times, each site's leader among them, and once every server was killed for an upgrade. No wrong read was reported.
 After each phase the independent scan found every file aligned, and it never saw a version in fewer than two failure domains.
 The final check of the copies on the volumes ran only at 200,000 files, where it passed.
 
-## Other findings
+### Other findings
 
-- A volume pads each record to 4 KiB, so these files took 41 GB per site instead of 2.6.
+- A volume padded each record to 4 KiB, so these files took 41 GB per site instead of 2.6.
 - The first version of the workload placed the files at the site that already had their second copy, so one phase moved nothing.
+
+## Second attempt: batches
+
+96d3b55 has the first five changes. Their gains were not measured separately, because the development machine was losing half
+its CPU to its host. With the later ones, files move at 11,600 to 13,900 a second, against 3,800 before on other machines.
+
+| Change | Reason |
+| --- | --- |
+| Files of up to 4 KiB are copied 256 per call | Each took three calls. A batch handles no failure: what it leaves goes the old way |
+| Small records share a block | The loaded cluster takes 8 GB; the padding alone was 80 GB |
+| A chunk ID starts with the time | Every chunk index was read and compacted at random |
+| A location effect omits the ID of a first chunk, and a record's inodes are read with one iterator | The ID was more than half of the effect, and point reads were 29% of the leader |
+| The pacer sees only the mutation's latency | It took the round trip to a farther confirming site for queueing. That may explain the slow phase above |
+| The deletion queue is trimmed 1,024 entries per command, not 65,536 (a40ee33) | A publish waits for the command in front of it |
+| Batches in flight are limited to the round trip's worth plus two (4698bdb) | See below |
+| A volume confirms copies with one iterator (ba3aacf) | Those reads fell from 35% to 20% of the volumes' CPU, though with half as many kills |
+
+The pacer had a lowest rate and allowed 32 batches in flight, so an owner slower than that rate kept 4,096 changes in front of
+every commit of a publish. Each rename then held its directory's lock for longer than the interval between manifests. We take that
+for the cause of the 26 timeouts. It was found by reading the code; the old run was not reproduced.
+
+### Runs
+
+| Run | Result |
+| --- | --- |
+| Saving the files, on the overloaded machine | 1,400 a second, so an hour for 5 million. The workload now loads them in a minute, in the order of one client's import |
+| 250,000 files without kills, 32 cores (0f264df) | 14,000 to 16,000 files/s; p99 417 ms without a change and 446 to 508 ms with one |
+| The same with a target queue delay of 6 ms, and of 12 ms with kills, instead of 30 | Neither finished its first change within the run's 105 s. The host was delaying the CPUs, and such a target takes that for queueing |
+| 5 million (0f264df), a kill every 20 s | 5,000 files/s; stopped. Rebalancing passes read the namespace through each restarted volume, which was half of the meta nodes' CPU (fixed by 022b64d) |
+| 5 million (fc72aa4), a kill every 20 s | 7,000 to 11,000 files/s; stopped for lack of time. Each kill restarted a rebalancing pass |
+| 5 million (62de94c and the iterator of ba3aacf), a kill every 40 s, half the frame rate | The clean run |
+
+### What remains
+
+A moved file costs each of the nine replicas about 28 µs in its one apply thread: an addition, a drop, and the drop's garbage.
+That thread was 35% busy, and garbage is collected in a burst every second. All 30 server and mount processes also shared 32
+cores, at a load average of 40 to 50. A publish passes several commits, and the pacer allows 30 ms of queueing, so the median rose by 79 ms.
+
+- A fifth of the apply time was one random read per collected drop. c6c209c removes it; its gain was not measured.
+- Sites that a drop does not concern could skip its garbage. Not built: a restored site copies a peer's garbage tables.
+- The pacer sees the queues of its own site and the owner's, but not of a third site. That site collects a backlog during its election.
