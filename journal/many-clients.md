@@ -90,6 +90,25 @@ this deadlock caused its errors is an inference. The next run was clean, but so 
 - One thread per client cannot offer 60 lookups a second at such a latency. Clients now have eight.
 - The machines' clocks differed by up to 63 ms. From the third row on they were stepped first, which left about 1 ms.
 
+## With client machines failing too
+
+Three fault runs on 297 to 307 machines had failed only servers: one was clean in 115,000 operations but for one read of
+`bench clients`, one found the deadlock above, and one was clean in 110,000. The run of 9f41a50 on 306 machines also killed,
+paused, cut the power of and destroyed clients, and found no violation. It made two recordings, because one incomplete history
+disables two checks for all clients.
+
+Its latencies were worse than before (docs/scaling.md), and the run cannot say whether the code or the machines are the cause.
+
+- The budget allowed only two-core replicas and volumes. The replicas were 75% busy at 17,000 lookups/s per site, and
+  saturated at 97,000. Rendezvous hashing gave each as many clients as a voter with twice the cores.
+- The run without faults missed its start time and was repeated last: with a voter and a volume gone, and while one machine
+  of each site still audited the fault run.
+- Twelve of its 13 publishes over 1 s were equally late at every reader, so the delay was at the publisher. Five were from
+  one site, began within 1.1 s on different machines and ended within 0.2 s of each other. Nothing was logged then, and there was
+  no election. The cause of that stall is unknown.
+- While 3,400 clients connected within 15 s, three followers of one site briefly lost their leader, without an election.
+  32 of the 222 workers, 31 of them at that site, connected too late for the lookup run.
+
 ## Not solved
 
 - Publish p99 with 20,400 clients stayed at 1.03 to 1.17 s, against 0.79 s with the mounts alone. A stat through a mount took

@@ -51,6 +51,19 @@ Admitting chunks was a prototype: a paused mount with hundreds of queued chunks 
 keeps its round trip out of small frames. On loopback with 13 MB frames, three alternating runs saved 520, 652 and 792 MB/s
 without the gate and Reno, and 611, 783 and 807 MB/s with them.
 
+| Volumes | Saves before, MB/s | After | Reads before, MB/s | After |
+| --- | --- | --- | --- | --- |
+| 3 | 6.0, 7.5 | 7.9 | 17.2, 16.0 | 17.4 |
+| 12 | 23.4, 24.2 | 28.5 | 63.0, 23.5 | 63.0 |
+| 24 | 41.1, 40.4 | 49.0 | 66.0, 113 | 120 |
+| 48 | 80.9, 83.2, 78.9 | 106 | 186, 218, 224 | 220 |
+
+Three volumes got faster too, so the share of linear rose less. Much of the rest is the size of the test: with 400 copies and
+200 reads per volume, the busiest of 48 is expected to get 11% and 16% more than the mean. Longer runs were not tried.
+
+An added volume still lost connections at 48, and took 40 s where its link needs 16. Each sender had eight chunks in flight,
+which probably outlasted its turn. Since 2bb5f11 the site's volumes share 32 moves per receiver. That is not measured.
+
 ## The workload's own faults
 
 `--spare` took its total once stored bytes had been constant for 5 s. A failed pass is repeated after a longer pause, so
