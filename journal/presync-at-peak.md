@@ -40,7 +40,29 @@ metrics of lon and sel were sampled every 3 s. The last three columns are means 
   the segment that the committer appends to. In `BenchmarkPutDuringErasure`, alternating, a Put went from 23.8, 24.1 and
   28.5 ms to 12.2, 13.1 and 14.8 ms. It made no visible difference to a whole run (run 5).
 
-## What remains
+## A disk that slows down
 
-- The source reads about twice the bytes that it sends. The device's read-ahead of 8 MiB is the suspect.
-- A duplicate save rewrites its chunk, even if the stored copy is intact.
+Six more runs sampled the device every 2 s. In the two with a stall, it wrote only 280 to 425 MB/s, although requests fell from
+15,000 to about 1,500 a second and flushes from 2,900 to under 100. So the limit is bytes and not syncs, and a better log cannot
+help: the frames alone need 300 MB/s. The guest's writeback was a wrong guess, since its dirty pages expire only after 600 s and
+this ext4 has no journal. Two other runs had a p99 of 2 s, from something outside the sampled 22 s.
+
+- **No read-ahead on segments** (`6aa1915`). The volumes read 140 MB/s instead of 250. The disk still stalled in one run of three.
+- **A duplicate save keeps an intact chunk** (`6aa1915`). It matters only during a stall, and was not measured.
+- **Pre-sync backs off when saves are slow** (`51ccda1`, `b96e182`). The failed throttle above watched pre-sync's own writes
+  and could not go below 4 MiB/s per volume. This one watches the saves, from 50 ms, and goes down to 1 MiB/s.
+
+The real disk cannot be slowed on demand, so a scratch build queued all segment and log writes of two sites at a shared 350 MB/s,
+of which saves took 280. Other work saturated the machine, and some stalls began with no pre-sync write at all.
+
+| Backoff | Runs | Mean Raft commit, ms | Publish p50, s | Publish p99, s |
+| --- | --- | --- | --- | --- |
+| Off | 2 | 283, 670 | 11.5, 16.6 | 19, 25 |
+| On | 8 | 19 to 68, in the six that sampled it | 0.26 to 0.78 | 1.1 to 3.1 |
+| On, with the machine at its busiest | 1 | 57 | 4.7 | 20 |
+
+Also pausing pre-sync while a save is overdue, before it ends, showed no gain in seven pairs of runs and was not kept.
+
+At `1099251` three runs on the real disk had a p99 of 510 to 555 ms with the link 90% used. The disk did not slow down in them,
+so they show only that the backoff costs nothing on a healthy disk. The p99 was 176 to 254 ms over the floor, with a mean Raft
+commit of 3 to 5 ms and 25 of the 32 cores busy.
