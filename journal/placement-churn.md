@@ -78,6 +78,19 @@ for the cause of the 26 timeouts. It was found by reading the code; the old run 
 | 5 million (fc72aa4), a kill every 20 s | 7,000 to 11,000 files/s; stopped for lack of time. Each kill restarted a rebalancing pass |
 | 5 million (62de94c and the iterator of ba3aacf), a kill every 40 s, half the frame rate | The clean run |
 
+### Rate against latency
+
+279f57e with other values of `minBatchInterval`, on a quiet 32-core machine, without kills. One run each, with 480 publishes
+without a change and 331 to 748 with one.
+
+| Interval | Files | Files/s | Publish p99 without and with the change |
+| --- | --- | --- | --- |
+| 100 ms | 40,000 | 2,400 | 398 and 408 ms: 3% more |
+| 50 ms | 70,000 | 4,800 | 395 and 410 ms: 4% more |
+| 10 ms | 130,000 | 14,000 to 19,000 | 397 and 467 ms: 18% more |
+
+So 50 ms may meet the target, at 17 minutes per phase for 5 million files. It was not run at that size or with kills.
+
 ### What remains
 
 A moved file costs each of the nine replicas about 28 µs in its one apply thread: an addition, a drop, and the drop's garbage.
