@@ -64,13 +64,15 @@ Windows in proportion to the backlogs (2a55a32) gave 214 MB/s, but 1.56 x for 24
 cluster. fc3ea76 applies both rules.
 
 With an MTU of 1,500 (`test/realtcp`, 1 Gbit/s), 100 frames took 16.1 s on new connections and 12.7 s on used ones. BBR
-keeps its window while idle, so each new connection now carries padding once (7c6ffa5): 13.4 s.
+keeps its window while idle, so each new connection now carries padding once (7c6ffa5): 13.4 s. On separate machines at
+500 Mbit/s, with small segments, that and fc3ea76 took 240 frames from 1.222 to 1.137 x, and two holders from 0.667 to 0.602 x.
 
 ## Saves
 
 The 28 to 35% did not recur: on links that plain TCP could fill, the old code saved at 83.7% of their sum for 15 s. The
 earlier runs probably measured their network. The changes left that figure at 83.7%, but cut retransmissions from 8% to
 0.4% and the slowest save from 10.1 s to 3.7 s. The links run at the paced rate throughout; the rest is 1.6 s of start and end.
+With primed connections, two runs of the default 20 s gave 87.7% and 72.5%. No socket statistics were taken in the second.
 
 A save now avoids a link that demand reads are queued for (3a6185f; not measured alone). Passing over a connection that BBR
 is holding to four packets (0441a84) looked right in `ss`, but close p99 over the floor was 32.5 ms with it and 32.9 ms
