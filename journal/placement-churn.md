@@ -89,7 +89,8 @@ without a change and 331 to 748 with one.
 | 50 ms | 70,000 | 4,800 | 395 and 410 ms: 4% more |
 | 10 ms | 130,000 | 14,000 to 19,000 | 397 and 467 ms: 18% more |
 
-So 50 ms may meet the target, at 17 minutes per phase for 5 million files. It was not run at that size or with kills.
+We chose 50 ms: publish latency matters more than the 17 minutes per phase that 5 million files then take. It was not run at
+that size; the clean run above used 10 ms.
 
 ### What remains
 

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	minBatchInterval = 10 * time.Millisecond
+	// minBatchInterval trades the speed of a rule change for publish latency (journal/placement-churn.md).
+	minBatchInterval = 50 * time.Millisecond
 	// maxBatchInterval keeps up with four times the peak frame rate on a site that is always busy.
 	maxBatchInterval = 100 * time.Millisecond
 	// A batch is late if it takes targetQueueDelay longer than the fastest recent one.
