@@ -8,10 +8,8 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -71,41 +69,7 @@ func Run(ctx context.Context, options Options) error {
 	if err := fs.addRoot(ctx); err != nil {
 		return err
 	}
-	// Until now a stale mount has kept applications from using the local directory under it.
-	if fs.mountPoint, err = prepareMountPoint(options.MountPoint); err != nil {
-		return err
-	}
-	return fs.serveRequests(ctx)
-}
-
-// isStaleMount uses statfs which, unlike stat, is never answered from the kernel's cache.
-func isStaleMount(path string) bool {
-	return errors.Is(unix.Statfs(path, &unix.Statfs_t{}), syscall.ENOTCONN)
-}
-
-// prepareMountPoint detaches a mount whose process has died, and returns the absolute path.
-func prepareMountPoint(path string) (string, error) {
-	if isStaleMount(path) {
-		slog.Info("detaching a stale mount", "mount_point", path)
-		if err := mountpoint.Detach(path); err != nil {
-			return "", err
-		}
-	}
-	return resolveMountPoint(path)
-}
-
-func resolveMountPoint(path string) (string, error) {
-	if info, err := os.Stat(path); err != nil || !info.IsDir() {
-		return "", core.Errorf(core.KindInvalid, "mount point %s: %w", path, cmp.Or(errors.Unwrap(err), error(syscall.ENOTDIR)))
-	}
-	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return "", err
-	}
-	if isMounted, err := mountpoint.IsMounted(path); isMounted || err != nil {
-		return "", cmp.Or(err, core.Errorf(core.KindExists, "shotfs is already mounted at %s", path))
-	}
-	return filepath.Abs(path)
+	return fs.serveRequests(ctx, options.MountPoint)
 }
 
 func (fs *fileSystem) addRoot(ctx context.Context) error {
@@ -148,8 +112,14 @@ func (fs *fileSystem) newMountOptions() *fuse.MountOptions {
 	}
 }
 
-func (fs *fileSystem) serveRequests(ctx context.Context) error {
-	server, err := fuse.NewServer(fs, fs.mountPoint, fs.newMountOptions())
+func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
+	options := fs.newMountOptions()
+	target, err := prepareMountTarget(path, options)
+	if err != nil {
+		return err
+	}
+	fs.mountPoint = target.path
+	server, err := target.newServer(fs, *options)
 	if err != nil {
 		return fmt.Errorf("mount %s: %w", fs.mountPoint, cmp.Or(mountpoint.CheckAvailable(), err))
 	}
@@ -173,7 +143,7 @@ func (fs *fileSystem) serveRequests(ctx context.Context) error {
 	select {
 	case <-unmounted:
 		slog.Info("the kernel ended the FUSE connection", "mount_point", fs.mountPoint)
-		return fs.commitDrafts()
+		return errors.Join(target.detachUncoveredMount(), fs.commitDrafts())
 	case <-ctx.Done():
 		slog.Info("unmounting", "mount_point", fs.mountPoint, "cause", context.Cause(ctx))
 		return fs.shutDown()

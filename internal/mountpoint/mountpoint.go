@@ -17,35 +17,48 @@ import (
 // FileSystemType is the type of a shotfs mount in the kernel's mount table.
 const FileSystemType = "fuse.shotfs"
 
-// IsMounted reports whether shotfs is mounted at path. The last element of path must not be a symbolic link.
-func IsMounted(path string) (bool, error) {
+// ResolveParent returns path as the mount table lists it. Its last element must not be a symbolic link.
+func ResolveParent(path string) (string, error) {
 	path, err := filepath.Abs(path)
 	if err != nil {
-		return false, err
+		return "", err
 	}
 	parent, err := filepath.EvalSymlinks(filepath.Dir(path))
-	if errors.Is(err, os.ErrNotExist) {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	path = filepath.Join(parent, filepath.Base(path))
-	mounts, err := mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) {
-		matches := mount.Mountpoint == path && mount.FSType == FileSystemType
-		return !matches, matches
-	})
-	return len(mounts) > 0, err
+	return filepath.Join(parent, filepath.Base(path)), err
 }
 
-// Detach removes the shotfs mount at path, if there is one, even if it is in use.
-// For root it also aborts the mount's connection, which fails pending calls.
-func Detach(path string) error {
-	if mounted, err := IsMounted(path); !mounted {
-		return err
+// IsMounted reports whether shotfs is mounted at path. The last element of path must not be a symbolic link.
+func IsMounted(path string) (bool, error) {
+	mountCount, err := CountMounts(path)
+	return mountCount > 0, err
+}
+
+// CountMounts returns the number of shotfs mounts that are stacked at path.
+func CountMounts(path string) (int, error) {
+	path, err := ResolveParent(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
 	}
-	err := unix.Unmount(path, unix.MNT_FORCE|unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW)
-	if errors.Is(err, unix.EPERM) {
-		err = detachWithHelper(path)
+	mounts, err := mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) {
+		return mount.Mountpoint != path || mount.FSType != FileSystemType, false
+	})
+	return len(mounts), err
+}
+
+// Detach removes every shotfs mount at path, even one that is in use.
+// For root it also aborts the mount's connection, which fails pending calls.
+func Detach(path string) error { return DetachAbove(path, 0) }
+
+// DetachAbove is Detach that keeps the lowest keptCount mounts.
+func DetachAbove(path string, keptCount int) error {
+	mountCount, err := CountMounts(path)
+	for ; err == nil && mountCount > keptCount; mountCount-- {
+		err = unix.Unmount(path, unix.MNT_FORCE|unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW)
+		if errors.Is(err, unix.EPERM) {
+			err = detachWithHelper(path)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("unmount %s: %w", path, err)

@@ -1,6 +1,7 @@
 package filesystem_test
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/config"
@@ -22,7 +24,8 @@ import (
 const testCacheSize = 32 << 20
 
 func TestLifecycle(t *testing.T) {
-	runInParallel(t, testSIGTERMWithOpenFile, testStaleMountPoint, testSecondMountIsRefused, testReadOnlyCertificate, testSubtreeCertificate)
+	runInParallel(t, testSIGTERMWithOpenFile, testStaleMountPoint, testRestartNeverExposesTheLocalDirectory,
+		testSecondMountIsRefused, testReadOnlyCertificate, testSubtreeCertificate)
 }
 
 // extraMount is a mount at lon of one workspace's subtree, whose process the test controls.
@@ -110,6 +113,41 @@ func testStaleMountPoint(t *testing.T, w workspace) {
 	m.startProcess(t)
 	m.requireContent(t, "f", "saved")
 	m.stopProcess(t)
+}
+
+func testRestartNeverExposesTheLocalDirectory(t *testing.T, w workspace) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can mount over a stale mount")
+	}
+	m := startExtraMount(t, w, false)
+	ctx, stopPolling := context.WithCancel(t.Context())
+	defer stopPolling()
+	var poller errgroup.Group
+	poller.Go(func() error {
+		for ctx.Err() == nil {
+			var status unix.Statfs_t
+			if unix.Statfs(string(m.directory), &status) == nil && status.Type != unix.FUSE_SUPER_MAGIC {
+				return errors.New("the local directory was exposed")
+			}
+		}
+		return nil
+	})
+	for range 5 {
+		require.NoError(t, m.command.Process.Kill())
+		require.ErrorContains(t, m.command.Wait(), "killed")
+		m.startProcess(t)
+	}
+	stopPolling()
+	require.NoError(t, poller.Wait())
+	m.writeFile(t, "f", "saved")
+	w.a.requireContent(t, "f", "saved")
+
+	mountCount, err := mountpoint.CountMounts(string(m.directory))
+	require.NoError(t, err)
+	require.Equal(t, 2, mountCount, "stale mounts must not accumulate")
+	require.NoError(t, unix.Unmount(string(m.directory), unix.MNT_DETACH))
+	require.NoError(t, m.command.Wait())
+	require.False(t, m.isMounted(t))
 }
 
 func testSecondMountIsRefused(t *testing.T, w workspace) {
