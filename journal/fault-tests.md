@@ -44,6 +44,22 @@ protobuf (most of it in the leader's receive path), 17% is compaction, 16% appli
 The earlier runs did not have 5.4 cores to give. During a catch-up `sync` used to call the owner unreachable; it now reports
 the backlog (adb95ac).
 
+## Ten minutes cut off, and a site lost in mid-burst
+
+Both ran once, on 9f41a50; the figures are in `docs/operations.md`.
+
+The check of the cut exits with 1. Its interval ends when the site has caught up, because P4 cannot hold before. Seven calls at
+that site were in progress after the link returned, and ended with the catch-up, all with right answers. Six creates and locks took
+12 to 17 s. One close, begun 18 s before the link returned, succeeded after 35.8 s. Failing them would meet the bound, but
+the owner was reachable by then. This is now a stated limit, and the checker has no interval type for it.
+
+The disk of the site with the off-site copies would have filled, so two of its volumes were killed in turn during the cut and
+moved to another disk, which took 13 s each. No operation failed for that. One worker of `bench deliver` was stopped during
+its final verification, so its site has no latencies.
+
+The burst reached only two thirds of the peak: the busiest site's four mounts each saved about 85 frames a second, and the
+cause was not examined. Eight mounts had nearly sustained the peak in the first run.
+
 ## Repair after a site stops counting
 
 The site nearest to the busiest one was killed with about 500,000 files in the namespace, and `locationTimeout` was set to 12 s.
