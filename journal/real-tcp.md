@@ -61,7 +61,8 @@ that loses a packet early slow for seconds, so bulk connections select BBR where
 
 With two holders that rule still let the pair with the most chunks finish alone: `BenchmarkFetch` fell from 210 to 187 MB/s.
 Windows in proportion to the backlogs (2a55a32) gave 214 MB/s, but 1.56 x for 240 frames in `test/realtcp`, beside another
-cluster. fc3ea76 applies both rules.
+cluster. fc3ea76 applies both rules: 1.140 x there, alone. Behind the emulator, two holders then took 0.601 x in one run,
+against 0.583 to 0.585 x before there was a window.
 
 With an MTU of 1,500 (`test/realtcp`, 1 Gbit/s), 100 frames took 16.1 s on new connections and 12.7 s on used ones. BBR
 keeps its window while idle, so each new connection now carries padding once (7c6ffa5): 13.4 s. On separate machines at
