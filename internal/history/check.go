@@ -14,6 +14,8 @@ const (
 	CallTimeout = 10 * time.Second
 	// SaveTimeout is that bound for a call that saves: the default save_timeout.
 	SaveTimeout = 30 * time.Second
+	// CatchUpTimeout is the longest catch-up that a call may wait for.
+	CatchUpTimeout = time.Minute
 	// OperationTimeout bounds any Operation. The longest have an open, a lock, a write and a close.
 	OperationTimeout = 2*CallTimeout + 2*SaveTimeout
 )

@@ -31,7 +31,7 @@ func (c *checker) checkDuration(operation *Operation) {
 func (c *checker) checkCall(operation *Operation, call Call, end Time, outages outageList) {
 	var wait time.Duration
 	for _, outage := range outages {
-		waitStart, waitEnd := max(call.Start, convertTime(outage.Start)), min(end, convertTime(outage.End))
+		waitStart, waitEnd := max(call.Start, convertTime(outage.Start)), min(end, convertTime(outage.getWaitEnd(operation)))
 		if len(outage.Locations) > 0 {
 			wait = max(wait, time.Duration(waitEnd-waitStart)-c.sumElectionTime(operation.Site, waitStart, waitEnd))
 		}
@@ -43,6 +43,15 @@ func (c *checker) checkCall(operation *Operation, call Call, end Time, outages o
 	if *longest = max(*longest, wait); wait >= bound {
 		c.report.addViolation(PromiseCutOff, operation, "waited %v for an outage in its call at %v, expected less than %v", wait, call.Start, bound)
 	}
+}
+
+// getWaitEnd returns the time until which a wait of operation counts against P5. A timely
+// catch-up does not count if it lets the operation succeed, because every site is reachable by then.
+func (f Fault) getWaitEnd(operation *Operation) time.Time {
+	if f.ReconnectTime.IsZero() || f.End.Sub(f.ReconnectTime) > CatchUpTimeout || operation.isIndeterminate() {
+		return f.End
+	}
+	return f.ReconnectTime
 }
 
 // sumElectionTime returns how long between start and end site may have been without a leader.

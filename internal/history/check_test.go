@@ -92,6 +92,15 @@ func (b *builder) addFault(startSecond, endSecond int64, locations ...string) *F
 	return &b.faults[len(b.faults)-1]
 }
 
+// addWaitForCatchUp adds a call that starts 1 s before the end of a cut and ends with the catch-up.
+func (b *builder) addWaitForCatchUp(catchUpSeconds int64, outcome Outcome) {
+	const reconnectSecond = 2
+	cut := b.addFault(0, reconnectSecond+catchUpSeconds, "van")
+	cut.IsPartition, cut.ReconnectTime = true, time.Unix(reconnectSecond, 0)
+	save := b.addSave(van, reconnectSecond-1)
+	save.Outcome, save.End = outcome, convertSeconds(float64(reconnectSecond+catchUpSeconds))
+}
+
 // addFailedMkdirsAroundRestore adds one mkdir whose fsync fails during a restore, and laterCount after it.
 func (b *builder) addFailedMkdirsAroundRestore(laterCount int) {
 	b.addFault(0, 5, "lon").LosesState = true
@@ -180,6 +189,7 @@ func TestPermittedHistoriesPass(t *testing.T) {
 			save.LaterCalls, save.End = []Call{{Start: convertSeconds(12.9), Saves: true}}, convertSeconds(42.8)
 		},
 		"a directory fsync reports a change that a restore lost": func(b *builder) { b.addFailedMkdirsAroundRestore(1) },
+		"a call succeeds after a catch-up":                       func(b *builder) { b.addWaitForCatchUp(20, OutcomeOK) },
 		"a killed mount fails reads": func(b *builder) {
 			b.addFault(1, 2).Clients = []int{van}
 			b.addOperation(van, 1, KindRead, "frame", OutcomeFailed)

@@ -18,6 +18,8 @@ type Fault struct {
 	Locations []string `json:"locations,omitempty"`
 	// IsPartition means that the sites in Locations kept running, and so had to serve what they hold.
 	IsPartition bool `json:"partition,omitempty"`
+	// ReconnectTime, if set, is when the links of a partition returned. The site caught up from then until End.
+	ReconnectTime time.Time `json:"reconnect_time,omitzero"`
 	// ElectingSite is the site of a failed meta node. The fault extends the bounds of P5 there.
 	ElectingSite string `json:"electing_site,omitempty"`
 	// Clients are those whose mount was killed, paused or cut off.

@@ -123,6 +123,8 @@ func TestPlantedCutOffViolations(t *testing.T) {
 			b.addFault(0, 200, "van")
 			b.addOperation(van, 1, KindSave, "frame", OutcomePending).End = convertSeconds(100)
 		},
+		"a call waits for a catch-up and then fails":   func(b *builder) { b.addWaitForCatchUp(20, OutcomeFailed) },
+		"a call waits for a catch-up that is too slow": func(b *builder) { b.addWaitForCatchUp(61, OutcomeOK) },
 	}, PromiseCutOff)
 }
 
