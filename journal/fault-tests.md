@@ -46,7 +46,7 @@ the backlog (adb95ac).
 
 ## Ten minutes cut off, and a site lost in mid-burst
 
-Both ran once, on 9f41a50; the figures are in `docs/operations.md`.
+The cut ran once, on 9f41a50, and the burst on 9f41a50 and again on fe599b4. The latest figures are in `docs/operations.md`.
 
 The check of the cut first exited with 1. Its interval ends when the site has caught up, because P4 cannot hold before. Seven calls at
 that site were in progress after the link returned, and ended with the catch-up, all with right answers. Six creates and locks took
@@ -59,8 +59,24 @@ The disk of the site with the off-site copies would have filled, so two of its v
 moved to another disk, which took 13 s each. No operation failed for that. One worker of `bench deliver` was stopped during
 its final verification, so its site has no latencies.
 
-The burst reached only two thirds of the peak: the busiest site's four mounts each saved about 85 frames a second, and the
-cause was not examined. Eight mounts had nearly sustained the peak in the first run.
+The first burst had no violation and lost none of 32,183 frames, but reached only 27,000 of 40,000 frames a minute: the busiest
+site's four mounts each saved about 85 a second. Each had the recorder's limit of 256 saves in flight, at 3.3 to 3.7 s a save.
+That limit is not the likely cause. A mount's frames all go to one directory, where the kernel serializes creates, and each
+lookup passes a barrier of [about 10 ms on this network](many-clients.md). This matches the rate, but no profile confirms it.
+
+The second run kept the limit and gave that site 24 mounts on three machines, with `--burst-rate 1340`. The other sites had
+four each, with 417, and all had `--load 0.2`. A save at the busiest site took 227 ms at p50 and 356 ms at p99.
+
+| Fault | Start | Frames a minute before it | End of its interval |
+| --- | --- | --- | --- |
+| Power loss of the busiest site's servers | 50 s | 40,500 over 30 s | After 10.3 s, when `sync` passed there |
+| Power loss of the site with its off-site copies | 100 s | 41,600 over 15 s, with the end of the backlog | After 12.0 s, likewise |
+| The busiest site cut off, erased and retired | 150 s | 38,800 over 30 s | After 11.3 s, when `site retire` returned |
+
+The second fault also killed that site's recorder, which was not restarted. So four histories are incomplete, and the last
+fault came 3% below the peak, although the busiest site still saved its full 32,100 a minute. The check, with a clock
+uncertainty of 50 ms, found no violation. Of the frames read back, 80,540 came from the erased site. The 959 saves of the burst
+that failed all did so after its mounts were killed.
 
 ## Repair after a site stops counting
 
