@@ -193,3 +193,69 @@ needed no fault: they came from scenarios written after reading the diffs. These
 
 Not covered by this check: the loss of unsynced writes in a power failure, restoring or retiring a site, clock drift, peak
 load and a user's mount. The joining site's state was small, so the kills may have missed its transfer.
+
+## Commits 279f57e to 1ea3a58
+
+The same recorder ran after the last fixes, with new scenarios for a restore, a retirement, a mount's restart and old data
+directories. After the first row, runs were pinned to 8 cores, mostly two clusters at once, on a machine that also ran
+the 500 faults. Operation counts include the immediate errors of killed mounts.
+
+| Commit | Faults | Operations | Violations |
+| --- | --- | --- | --- |
+| 279f57e | 4 of sites | 128,186 | None |
+| 279f57e | 12 of nodes | 22,667 | None |
+| 279f57e | 7 of disks | 27,903 | None |
+| 279f57e | The join; then 4 of nodes | 15,595 | None |
+| 279f57e | A site is erased and restored from backups taken under load: with empty volumes, then with old ones | 42,893 | None |
+| 279f57e | A site is erased and retired, and the heir's leader is killed 0.25 s after the command starts; two runs | 118,144 | None |
+| fe599b4 | 2 of sites; 5 of nodes; a restore | 42,918 | Two kinds of false alarm, below |
+| fe599b4 | The retirement | 11,780 | None |
+| fe599b4 | 6 of disks, with every recording mount covering a stale one | 15,949 | None |
+| 1ea3a58 | 3 of sites | 67,809 | Finding 20 |
+| 1ea3a58 | 12 of nodes | 33,456 | None |
+
+No run read a stale or torn version, or ended with different sites. The only saved files lost had `durability: site` at an
+erased site; after the restores, `fsck` listed only such files. All 20 earlier directed scenarios passed on 279f57e, and
+the four that were repeated on fe599b4 passed there.
+
+All 18 nodes of 279f57e refused the data directories of 092a789, naming the version and the remedy. The old build then
+read every file and passed `fsck`. The directories are not byte-identical afterwards, because Pebble flushes its log before
+the version can be read; segment files are unchanged. A new mount was still retrying its handshake with old servers after 12 s.
+
+### Findings
+
+18. **A restarting mount still exposed the local directory**, between detaching the stale mount and mounting: in 15 of 24
+    restarts, for up to 97 ms. A task that ran `makedirs` and saved a file throughout 20 restarts had 12 of 56 successful saves
+    land on the local disk. Since a40275a root mounts over the stale mount: no exposure in 24 restarts, and all 147 saves
+    were present. At most two mounts stack, and SIGTERM or `umount` removes both. For a user's mount it is a stated limit.
+19. **`shotfs mount` cannot replace a stale mount through a symbolic link to it.** It exits with ENOTCONN, before and after
+    a40275a. The real path works. Not fixed.
+20. **One correct read took 10.28 s**, against this checker's 10 s for an open and its reads, while the directory's owner
+    was killed and restarted. It probably waited for the kernel's directory lock behind two changes, which ended after 7.25
+    and 10.22 s. Its calls were not timed separately. Not fixed.
+
+### Checks of the checker
+
+Both false alarms appeared on starved cores. After the corrections the same three records pass, and the 16 planted
+violations are still reported.
+
+- Eight losers of a race seemed to have won. Each had won, and then repeated its attempt, because the recorder rounded a
+  wake-up that was over 1 s late to the next slot.
+- In two runs, 24 renames failed with EIO in one directory of a surviving site. The lost site had died during a rename
+  into that directory, and the mounts logged it as the unreachable site. The guarantees state that a site keeps what it had
+  borrowed, so the checker now permits errors in that one directory during that outage.
+
+### Review of the tests changed from 092a789 to 1ea3a58
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 1ea3a58 | With `reconnect_time`, a catch-up of up to 60 s does not count against a call that does not fail | As strict about P5, which bounds waits for an unreachable site, although it accepts more histories. The injector never sets the field |
+| 00a7ea6 | The format tests also refuse version 1 | Stricter |
+| a40275a | A test of finding 18 | New |
+| 2a55a32, fc3ea76 | The pool's admission test follows its new rule, and a test of socket statistics was removed with its feature | Neither is a fault test |
+
+The history of the 612 s cut gives 7 violations without `reconnect_time` and none with it. A time 15 s later gives 5, and a
+catch-up of over 60 s gives 7. The field is trusted like the rest of the intervals file: a time 36 s too early also passes.
+
+Not covered by this check: the loss of unsynced writes in a power failure, clock drift, peak load, a user's mount, a
+restore without `--restored`, and of placement's rules anything but residency and correct reads while files move.
