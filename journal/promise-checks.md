@@ -215,7 +215,7 @@ the 500 faults. Operation counts include the immediate errors of killed mounts.
 | 1ea3a58 | 12 of nodes | 33,456 | None |
 
 No run read a stale or torn version, or ended with different sites. The only saved files lost had `durability: site` at an
-erased site; after the restores, `fsck` listed only such files. All 20 earlier directed scenarios passed on 279f57e, and
+erased site; after the restores, `fsck` listed only such files. All 21 earlier directed scenarios passed on 279f57e, and
 the four that were repeated on fe599b4 passed there.
 
 All 18 nodes of 279f57e refused the data directories of 092a789, naming the version and the remedy. The old build then
