@@ -49,3 +49,23 @@ They shared the machine with other work, several cores of it. None had a miss or
   the latency. It now polls at 2% of the time waited, and at least 5 ms apart.
 - Read-ahead along a sequence runs past the end of a shot: the mounts had prefetched 81,000 files 50 s into a run
   whose manifests named 23,000 reads in all.
+
+## Comparisons
+
+Alternating with the baseline, under the same load generator, for 10 s:
+
+| Version | Frames/min | Publish p99, ms | p99 over the floor, ms | Shot delivery p50, s |
+| --- | --- | --- | --- | --- |
+| Baseline | 27,080; 30,672; 30,253 | 3,280; 1,040; 1,620 | 3,030; 760; 1,420 | 8.7; 3.8; 5.7 |
+| `adcf09e` | 38,882; 38,937; 38,706 | 554; 511; 522 | 207; 151; 190 | 1.1; 1.0; 0.9 |
+
+Before and after the work on [messages](message-cost.md) and [mounts](mount-cost.md), alternating on 32 vCPUs and one disk,
+with `--watch --duration 25s --publish-rate 40`. Every run achieved at least 39,450 frames/min.
+
+| Version | vCPUs waited, s | Publish p99, ms | p99 over the floor, ms | Close p99 over its floor, ms | Shot delivery p50, s |
+| --- | --- | --- | --- | --- | --- |
+| `3346e8a` | 56; 13; 48 | 761; 530; 674 | 509; 206; 387 | 247; 120; 195 | 1.70; 0.98; 1.19 |
+| `e88ece2` | 5; 6; 79 | 480; 500; 595 | 98; 137; 298 | 64; 88; 142 | 0.83; 0.89; 1.26 |
+
+Latency follows the time that the host withheld, so the medians overstate the gain, and the ranges overlap. But the later version's
+run with the longest wait still has a lower p99 than two of the earlier version's.

@@ -50,7 +50,7 @@ The cut ran once, on 9f41a50, and the burst on 9f41a50 and again on fe599b4. The
 
 The check of the cut first exited with 1. Its interval ends when the site has caught up, because P4 cannot hold before. Seven calls at
 that site were in progress after the link returned, and ended with the catch-up, all with right answers. Six creates and locks took
-12 to 17 s. One close, begun 18 s before the link returned, succeeded after 35.8 s. Failing them would meet the bound, but
+12 to 17 s. One close, begun 15 s before the link returned, succeeded after 35.8 s. Failing them would meet the bound, but
 the owner was reachable by then. The checker had no way to tell a catch-up from an outage, so an interval now has a
 `reconnect_time`. Only a call that succeeds is excused, and only by a catch-up of at most 60 s; a call that fails keeps its bound.
 The same history then has no violation, with longest waits of 7.5 s, and 29.1 s for a close.

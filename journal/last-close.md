@@ -58,3 +58,16 @@ It now refuses the write open, unless `--allow-uninspected-writers` accepts that
 Comparing the mount's error count before and after a task would blame every task on the machine. `exec` registers
 itself by ioctl and becomes a subreaper, and the mount walks a failing request's ancestors. The ioctl needs no socket
 or credentials, and the kernel translates the process ID out of a container.
+
+## Restarting over a stale mount
+
+A restart detached the dead mount and then mounted. For up to 97 ms in between, the path was a local directory: a task that saved
+every 10 ms across 20 restarts left 12 of 56 successful saves there, hidden by the new mount.
+
+| Option | Verdict |
+| --- | --- |
+| Make the local directory immutable | No lost save in 60, but readers still get ENOENT |
+| `MOVE_MOUNT_BENEATH`, then detach | Not built: it needs Linux 6.5 |
+| Mount over the stale mount, and detach both at the end | Chosen (a40275a): no exposure in 24 restarts, and at most two mounts are stacked |
+
+`fusermount3` must be able to stat the mount point, so a user's mount still detaches first.
