@@ -259,3 +259,15 @@ catch-up of over 60 s gives 7. The field is trusted like the rest of the interva
 
 Not covered by this check: the loss of unsynced writes in a power failure, clock drift, peak load, a user's mount, a
 restore without `--restored`, and of placement's rules anything but residency and correct reads while files move.
+
+## 500 faults after the overload fixes
+
+The six-site command of `docs/guarantees.md` ran four times with its seed unchanged, each time beside other load. None had a violation.
+10,000 simulation seeds passed on a40275a; 1ea3a58 changes only the checker.
+
+| Commit | Operations | Slowest read, save |
+| --- | --- | --- |
+| 4561d0b | 430,029 | 1.8 s, 10.7 s |
+| 424d504 | 428,298 | 2.9 s, 9.5 s |
+| a40275a | 387,495 | 1.7 s, 9.4 s |
+| 1ea3a58 | 417,176 | 1.9 s, 10.6 s |
