@@ -34,11 +34,11 @@ func (c *batchCopier) replicateBatch(ctx context.Context, _ *pacer, requests []*
 	for index, request := range requests {
 		chunks[index] = request.chunk
 	}
-	results, err := c.volumes.ReplicateBatch(ctx, chunks, c.class)
+	results, _ := c.volumes.ReplicateBatch(ctx, chunks, c.class) // copyChunk repeats the chunks that failed.
 	for index, isDurable := range results {
 		requests[index].isDurable = isDurable
 	}
-	return err
+	return nil
 }
 
 // copyChunk is transferChunks for batchable work. A batch handles no failure: Replicate

@@ -42,7 +42,11 @@ func (s *server) ReplicateBatch(ctx context.Context, batch *pb.ChunkBatch) (*pb.
 		return nil, err
 	}
 	defer s.replicateMemory.Release(byteCount)
-	s.fetchBatch(ctx, batch)
+	for _, claimed := range s.fetchBatch(ctx, batch) {
+		if claimed.hasBlocks() {
+			defer s.fetcher.removeFetch(claimed)
+		}
+	}
 	return &pb.ReplicateBatchResponse{Durable: s.storeBatchInSite(ctx, batch)}, ctx.Err()
 }
 
@@ -51,55 +55,79 @@ func (s *server) ReplicateBatch(ctx context.Context, batch *pb.ChunkBatch) (*pb.
 func callWithParts(ctx context.Context, batch *pb.ChunkBatch, indexesByPeer map[*peers.Peer][]int, call func(context.Context, *peers.Peer, *pb.ChunkBatch) error) []int {
 	successCounts := make([]int, len(batch.GetChunks()))
 	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for peer, indexes := range indexesByPeer {
-		calls.Go(func() {
-			part := &pb.ChunkBatch{TrafficClass: batch.GetTrafficClass()}
-			for _, index := range indexes {
-				part.Chunks = append(part.Chunks, batch.Chunks[index])
-			}
-			ctx, cancel := peer.CancelOnSilence(ctx)
-			defer cancel()
-			if call(ctx, peer, part) == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				for _, index := range indexes {
-					successCounts[index]++
-				}
-			}
-		})
-	}
-	calls.Wait()
+	_ = volumeclient.ForEachPart(batch, indexesByPeer, func(peer *peers.Peer, part *pb.ChunkBatch) error {
+		ctx, cancel := peer.CancelOnSilence(ctx)
+		defer cancel()
+		if err := call(ctx, peer, part); err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, index := range indexesByPeer[peer] {
+			successCounts[index]++
+		}
+		return nil
+	})
 	return successCounts
 }
 
-// fetchBatch sets the InlineData of the chunks that their nearest reachable site delivers.
-func (s *server) fetchBatch(ctx context.Context, batch *pb.ChunkBatch) {
+// fetchBatch sets the InlineData of the chunks that are cached, that are being fetched, or that their nearest
+// reachable site delivers. Reads join the returned fetches, which the caller removes once it has stored the chunks.
+func (s *server) fetchBatch(ctx context.Context, batch *pb.ChunkBatch) map[*pb.Chunk]*fetch {
 	sources := s.network.sortByDelay(s.network.getReachableLocations().Without(core.LocationBucket), 0, inbound)
-	indexesByPeer := map[*peers.Peer][]int{}
+	priority := &transferPriority{urgentClass: batch.GetTrafficClass()}
+	fetchByChunk, indexesByPeer := map[*pb.Chunk]*fetch{}, map[*peers.Peer][]int{}
+	var joinedReads sync.WaitGroup
+	defer joinedReads.Wait()
 	for index, chunk := range batch.GetChunks() {
-		sourceIndex := slices.IndexFunc(sources, core.GetLocations(chunk).Contains)
-		if sourceIndex < 0 || len(chunk.GetInlineData()) > 0 {
+		r, source := newChunkRange(chunk, 0, batch.GetTrafficClass()), s.network.findBatchSource(chunk, sources)
+		if source == nil || len(chunk.GetInlineData()) > 0 {
 			continue
 		}
-		if volumes := s.network.RankByHealth(core.SiteID(sources[sourceIndex]), chunk.GetId()); len(volumes) > 0 {
-			indexesByPeer[volumes[0]] = append(indexesByPeer[volumes[0]], index)
+		r.chunk, r.retainUntil = volumeclient.DescribeChunk(chunk, r.getLocations()), ctx.Done() // A fetch must not see InlineData change.
+		if claimed := s.fetcher.claimFetch(r, priority); claimed != nil {
+			fetchByChunk[chunk], indexesByPeer[source] = claimed, append(indexesByPeer[source], index)
+			continue
 		}
+		joinedReads.Go(func() {
+			if content, err := s.readCopy(ctx, r, store.Stamp{}); err == nil {
+				chunk.InlineData = content.Data
+			}
+		})
 	}
-	callWithParts(ctx, batch, indexesByPeer, s.network.readBatch)
+	callWithParts(ctx, batch, indexesByPeer, func(ctx context.Context, peer *peers.Peer, part *pb.ChunkBatch) error {
+		return s.readBatch(ctx, peer, part, fetchByChunk)
+	})
+	return fetchByChunk
 }
 
-func (n *network) readBatch(ctx context.Context, peer *peers.Peer, batch *pb.ChunkBatch) error {
+// findBatchSource returns the primary of chunk at the first of sites that has it, or nil.
+func (n *network) findBatchSource(chunk *pb.Chunk, sites []core.Location) *peers.Peer {
+	if index := slices.IndexFunc(sites, core.GetLocations(chunk).Contains); index >= 0 {
+		return n.FindPrimary(core.SiteID(sites[index]), chunk.GetId())
+	}
+	return nil
+}
+
+// readBatch completes the fetch of each chunk of batch, without a result unless peer delivers it intact.
+func (s *server) readBatch(ctx context.Context, peer *peers.Peer, batch *pb.ChunkBatch, fetchByChunk map[*pb.Chunk]*fetch) error {
 	source, byteCount := peer.Node.Site.Location(), getBatchSize(batch)
-	defer n.beginTransfer(source, inbound, byteCount)()
+	defer s.network.beginTransfer(source, inbound, byteCount)()
 	client, release := peer.Bulk.Acquire(byteCount)
 	defer release()
+	// The sender's pacer identifies a batch by its first chunk.
+	go s.network.forwardPromotions(ctx, route{source, peer, scopeSite}, fetchByChunk[batch.Chunks[0]], batch.GetTrafficClass())
 	response, err := client.ReadBatch(ctx, batch)
 	if len(response.GetContents()) == len(batch.GetChunks()) {
-		n.countBytes(source, inbound, batch.GetTrafficClass(), byteCount)
-		for index, data := range response.GetContents() {
-			batch.Chunks[index].InlineData = data // Each holder verifies it.
+		s.network.countBytes(source, inbound, batch.GetTrafficClass(), byteCount)
+		for index, chunk := range batch.GetChunks() {
+			if content, err := newChunkCopy(chunk, store.Stamp{}, response.Contents[index]); err == nil {
+				chunk.InlineData, fetchByChunk[chunk].blocks = content.Data, content.Blocks
+			}
 		}
+	}
+	for _, chunk := range batch.GetChunks() {
+		s.fetcher.completeFetch(fetchByChunk[chunk])
 	}
 	return err
 }

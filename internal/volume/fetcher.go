@@ -62,29 +62,35 @@ func (r chunkRange) getSources() fetchSources {
 	return fetchSources{r.getLocations(), r.allowed, r.chunk.GetBucketGeneration()}
 }
 
-// fetch is the transfer of at most one piece, shared by all who need it. It
-// outlives the request that started it.
+// fetch is the transfer of at most one piece, shared by all who need it.
 type fetch struct {
 	chunkRange
-	done      chan struct{} // Closed once blocks and err are set.
+	*transferPriority
+	done      chan struct{} // Closed once blocks and err are set. Neither is if a batch left the chunk out.
 	blocks    core.Blocks
 	err       error
 	cacheOnce sync.Once
+	endLoad   func()
+}
 
+// transferPriority is shared by the fetches that one transfer serves.
+type transferPriority struct {
 	classMutex   sync.Mutex
 	urgentClass  pb.TrafficClass // The most urgent class of any request that has joined.
 	classChanged core.Signal
 }
 
-// promoteTo makes the fetch at least as urgent as class.
-func (f *fetch) promoteTo(class pb.TrafficClass) {
-	f.classMutex.Lock()
-	defer f.classMutex.Unlock()
-	if class < f.urgentClass {
-		f.urgentClass = class
-		f.classChanged.Broadcast()
+// promoteTo makes the transfer at least as urgent as class.
+func (p *transferPriority) promoteTo(class pb.TrafficClass) {
+	p.classMutex.Lock()
+	defer p.classMutex.Unlock()
+	if class < p.urgentClass {
+		p.urgentClass = class
+		p.classChanged.Broadcast()
 	}
 }
+
+func (f *fetch) hasBlocks() bool { return f.err == nil && len(f.blocks.Data) > 0 }
 
 // getPromotedRange returns the fetch's range with its current class.
 func (f *fetch) getPromotedRange() chunkRange {
@@ -95,8 +101,8 @@ func (f *fetch) getPromotedRange() chunkRange {
 	return r
 }
 
-// waitForPrefix returns the part of r that f covers. r must start within f. If f
-// fails with other sources than r has, it returns no blocks and no error: r may succeed.
+// waitForPrefix returns the part of r that f covers. r must start within f. If f has no
+// result, or fails with other sources than r has, it returns no blocks and no error: r may succeed.
 func (f *fetch) waitForPrefix(ctx context.Context, r chunkRange) (core.Blocks, error) {
 	select {
 	case <-f.done:
@@ -189,27 +195,49 @@ func (f *fetcher) joinFetches(r chunkRange, fetches []*fetch, missing diskcache.
 	return fetches, missing &^ f.disk.cache.GetBlocks(r.chunk)
 }
 
+func (f *fetcher) addFetch(piece chunkRange, priority *transferPriority) *fetch {
+	added := &fetch{chunkRange: piece, transferPriority: priority, done: make(chan struct{}), endLoad: f.disk.cache.BeginLoad(piece.getID())}
+	f.fetchesByKey[piece.getFetchKey()] = append(f.fetchesByKey[piece.getFetchKey()], added)
+	return added
+}
+
+// startFetch takes over the memory reserved for piece. The fetch outlives the request that started it.
 func (f *fetcher) startFetch(piece chunkRange) *fetch {
-	started := &fetch{chunkRange: piece, done: make(chan struct{}), urgentClass: piece.class}
-	f.fetchesByKey[piece.getFetchKey()] = append(f.fetchesByKey[piece.getFetchKey()], started)
-	endLoad := f.disk.cache.BeginLoad(piece.getID())
+	started := f.addFetch(piece, &transferPriority{urgentClass: piece.class})
 	f.goroutines.Go(func() {
-		defer endLoad()
+		defer f.memory[piece.getFetchKind()].Release(int64(piece.length))
 		f.runFetch(started)
 	})
 	return started
 }
 
+// claimFetch returns a fetch of the single block r that the caller must perform and pass to
+// completeFetch. It returns nil if the block is cached or being fetched.
+func (f *fetcher) claimFetch(r chunkRange, priority *transferPriority) *fetch {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if _, missing := f.joinFetches(r, nil, r.getBlocks()); missing == 0 {
+		return nil
+	}
+	return f.addFetch(r, priority)
+}
+
+// completeFetch wakes the waiters. A fetch that has blocks stays until removeFetch.
+func (f *fetcher) completeFetch(finished *fetch) {
+	if !finished.hasBlocks() {
+		f.removeFetch(finished) // Before the waiters wake: their retry must not join this fetch.
+	}
+	close(finished.done)
+}
+
 func (f *fetcher) runFetch(running *fetch) {
 	ctx, cancel := context.WithTimeout(f.lifetime, fetchTimeout)
 	defer cancel()
-	if running.blocks, running.err = f.download(ctx, running); running.err != nil {
+	running.blocks, running.err = f.download(ctx, running)
+	if f.completeFetch(running); !running.hasBlocks() {
 		failedFetches.Inc()
-		f.removeFetch(running) // Before the waiters wake: their retry must not join this fetch.
-		close(running.done)
 		return
 	}
-	close(running.done)
 	if running.retainUntil == nil {
 		f.cacheResult(running)
 	} else {
@@ -224,6 +252,7 @@ func (f *fetcher) cacheResult(finished *fetch) {
 }
 
 func (f *fetcher) removeFetch(finished *fetch) {
+	defer finished.endLoad()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	key := finished.getFetchKey()
@@ -231,5 +260,4 @@ func (f *fetcher) removeFetch(finished *fetch) {
 	if len(f.fetchesByKey[key]) == 0 {
 		delete(f.fetchesByKey, key)
 	}
-	f.memory[finished.getFetchKind()].Release(int64(finished.length))
 }

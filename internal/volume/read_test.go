@@ -69,24 +69,34 @@ func TestFetchSpreadsOverLocations(t *testing.T) {
 	require.Positive(t, c.getReceivedBytes(van, mtl))
 }
 
+func (c *testCluster) saveFrames(frameCount int) (chunks []testChunk) {
+	for range frameCount {
+		chunks = append(chunks, c.saveChunk(frameSize))
+	}
+	return chunks
+}
+
+func (c *testCluster) startPresync(chunks []testChunk) {
+	for _, chunk := range chunks {
+		_, err := c.servers["mtl-volume-1"].fetcher.startFetches(c.t.Context(), newChunkRange(chunk.Chunk, core.AllLocations, classPresync))
+		require.NoError(c.t, err)
+	}
+	c.waitForQueuedRequests()
+}
+
+// waitForQueuedRequests needs a backlog of frames from lon to mtl.
+func (c *testCluster) waitForQueuedRequests() {
+	expectedBytes := c.getReceivedBytes(mtl, lon) + 3*frameSize
+	c.waitUntil("the requests are queued at lon", func() bool { return c.getReceivedBytes(mtl, lon) >= expectedBytes })
+}
+
 func TestDemandReadPromotesItsQueuedPresync(t *testing.T) {
 	t.Parallel()
 	const backlogCount = 100
 	c := startCluster(t, clusterOptions{siteCount: 2, volumeCount: 1, edit: func(cluster *config.Cluster) { cluster.Bandwidth = 3 * frameSize }})
-	var chunks []testChunk
-	for range backlogCount + 1 {
-		chunks = append(chunks, c.saveChunk(frameSize))
-	}
-	startPresync := func(chunks []testChunk) {
-		for _, chunk := range chunks {
-			_, err := c.servers["mtl-volume-1"].fetcher.startFetches(t.Context(), newChunkRange(chunk.Chunk, core.AllLocations, classPresync))
-			require.NoError(t, err)
-		}
-		expectedBytes := c.getReceivedBytes(mtl, lon) + 3*frameSize
-		c.waitUntil("the requests are queued at lon", func() bool { return c.getReceivedBytes(mtl, lon) >= expectedBytes })
-	}
-	startPresync(chunks[:backlogCount])
-	startPresync(chunks[backlogCount:])
+	chunks := c.saveFrames(backlogCount + 1)
+	c.startPresync(chunks[:backlogCount])
+	c.startPresync(chunks[backlogCount:])
 	require.NoError(t, c.checkRead(mtl, chunks[backlogCount]))
 	require.Less(t, c.getReceivedBytes(mtl, lon), backlogCount/2*frameSize)
 }

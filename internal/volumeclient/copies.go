@@ -22,25 +22,6 @@ func (c *Client) Replicate(ctx context.Context, chunk *pb.Chunk, allowed core.Lo
 	return err
 }
 
-// Limits of a pb.ChunkBatch. The calls that move a chunk of this size cost more than its bytes.
-const (
-	MaxBatchCount       = 256
-	MaxBatchedChunkSize = 4 << 10
-)
-
-// ReplicateBatch tries to do what Replicate does, with this site as the target, and reports for each
-// chunk whether it is durable. Residency must allow the site. Pass the other chunks to Replicate.
-func (c *Client) ReplicateBatch(ctx context.Context, chunks []*pb.Chunk, class pb.TrafficClass) ([]bool, error) {
-	request := &pb.ChunkBatch{Chunks: chunks, TrafficClass: class}
-	response, err := callPrimary(ctx, c, chunks[0].GetId(), func(ctx context.Context, volume pb.VolumeClient) (*pb.ReplicateBatchResponse, error) {
-		return volume.ReplicateBatch(ctx, request)
-	})
-	if err == nil && len(response.GetDurable()) != len(chunks) {
-		return nil, core.Errorf(core.KindInternal, "the volume did not answer for each of %d chunks", len(chunks))
-	}
-	return response.GetDurable(), err
-}
-
 // Confirm asks the locations that each chunk lists, and returns for each chunk those
 // that hold it now. An unreachable location is left out; an inline one is kept.
 func (c *Client) Confirm(ctx context.Context, chunks []*pb.Chunk) ([]core.LocationSet, error) {

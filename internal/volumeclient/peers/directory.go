@@ -151,3 +151,11 @@ func (d *Directory) newPeer(node config.Node) (*Peer, error) {
 	peer.getReadCount = func() uint64 { return d.endpoint.GetReadCount(node.Name) }
 	return peer, nil
 }
+
+// FindPrimary returns the first volume of RankByHealth, or nil if site has none.
+func (d *Directory) FindPrimary(site core.SiteID, key []byte) *Peer {
+	if volumes := d.RankByHealth(site, key); len(volumes) > 0 {
+		return volumes[0]
+	}
+	return nil
+}
