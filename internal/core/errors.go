@@ -76,6 +76,8 @@ type Error struct {
 	Message string
 	// Leader is the node to retry at. It is set only with KindNotLeader.
 	Leader string
+	// NotExecuted means that this send of a mutation has no effect, whatever Kind is.
+	NotExecuted bool
 
 	cause error
 }
@@ -134,7 +136,7 @@ func EncodeError(err error) *pb.Error {
 	}
 	encoded := &pb.Error{Kind: uint32(GetKind(err)), Message: []byte(err.Error())}
 	if typedError, ok := errors.AsType[*Error](err); ok {
-		encoded.Leader = typedError.Leader
+		encoded.Leader, encoded.NotExecuted = typedError.Leader, typedError.NotExecuted
 	}
 	return encoded
 }
@@ -144,5 +146,5 @@ func DecodeError(encoded *pb.Error) error {
 	if encoded == nil {
 		return nil
 	}
-	return &Error{Kind: ErrorKind(encoded.GetKind()), Message: string(encoded.GetMessage()), Leader: encoded.GetLeader()}
+	return &Error{Kind: ErrorKind(encoded.GetKind()), Message: string(encoded.GetMessage()), Leader: encoded.GetLeader(), NotExecuted: encoded.GetNotExecuted()}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/proto/pb"
+	"github.com/tallowmere/shotfs/test/inprocess"
 )
 
 func TestRestartedClientEndsItsPreviousLease(t *testing.T) {
@@ -50,4 +51,24 @@ func TestResentExchangeIsNotRepeatedUnderANewLease(t *testing.T) {
 	err := f.writer.Rename(t.Context(), getRootLink("staged"), getRootLink("published"), RenameOptions{Exchange: true})
 	f.neighbor.requireContent("published", []byte("new"))
 	coretest.RequireKind(t, core.KindLeaseEnded, err)
+}
+
+func TestUnexecutedSendDoesNotFailAChangeWhoseLeaseEnded(t *testing.T) {
+	for name, isLeaderRestarted := range map[string]bool{"refused by a follower": true, "without a connection": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := &fixture{Cluster: inprocess.StartCluster(t, 3, "lon")}
+			client := f.connectClient(t, "lon", t.TempDir())
+			lease := client.lease.Load().ID()
+			status, err := client.meta.GetLeaderStatus(t.Context())
+			require.NoError(t, err)
+			f.StopNodes(status.GetLeader())
+			require.NoError(t, f.connectClient(t, "lon", t.TempDir()).meta.EndLease(t.Context(), lease))
+			if isLeaderRestarted {
+				f.StartNodes(status.GetLeader())
+			}
+			_, err = client.CreateInode(t.Context(), getRootLink("shot"), pb.FileType_FILE_TYPE_DIRECTORY, nil, "")
+			require.NoError(t, err)
+		})
+	}
 }

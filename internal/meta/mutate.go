@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/namespace"
 	"github.com/tallowmere/shotfs/internal/policy"
 	"github.com/tallowmere/shotfs/internal/transport"
@@ -15,7 +16,7 @@ func (s *server) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.Mutatio
 	if mutation.GetGrantLease() != nil || mutation.GetEndLease() != nil {
 		execute = s.changeLease
 	} else if _, err := s.getLeaseTable(); err != nil {
-		return nil, err
+		return nil, markNotExecuted(err)
 	}
 	startTime := time.Now()
 	identity, operation := transport.GetPeerIdentity(ctx), describeOperation(mutation)
@@ -34,7 +35,7 @@ func (s *server) executeMutation(ctx context.Context, identity transport.Identit
 	if operation.class == classAdministrative {
 		return s.submitAudited(ctx, identity, mutation, err)
 	} else if err != nil {
-		return nil, err
+		return nil, markNotExecuted(err)
 	}
 
 	mutationFlow := flow{lease: mutation.GetRequestId().GetLease()}
@@ -47,10 +48,17 @@ func (s *server) executeMutation(ctx context.Context, identity transport.Identit
 	}
 	release, err := s.selectAdmissionQueue(mutation).admitMutation(ctx, mutationFlow)
 	if err != nil {
-		return nil, err
+		return nil, markNotExecuted(err)
 	}
 	defer release()
 	return s.replicator.Submit(ctx, mutation)
+}
+
+// markNotExecuted lets a client whose lease then ends repeat the mutation under its next one.
+func markNotExecuted(err error) error {
+	encoded := core.EncodeError(err)
+	encoded.NotExecuted = true
+	return core.DecodeError(encoded)
 }
 
 func (s *server) selectAdmissionQueue(mutation *pb.Mutation) *admissionQueue {

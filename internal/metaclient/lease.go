@@ -9,13 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/grpc"
-
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// ErrResent accompanies core.KindLeaseEnded if failover sent the request more than once.
+// ErrResent accompanies core.KindLeaseEnded if another send of the request may have been executed.
 // Owners forget the requests of an ended lease, so the caller must not repeat it under another.
 var ErrResent = errors.New("an earlier send of the request may have taken effect")
 
@@ -115,12 +113,9 @@ func (l *Lease) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.Mutation
 		mutation = &pb.Mutation{RequestId: l.BeginRequest(), Durable: mutation.GetDurable(), Operation: mutation.GetOperation()}
 		defer l.CompleteRequest(mutation.GetRequestId())
 	}
-	var sendCount atomic.Int32
-	result, err := CallLeader(ctx, l.client, func(ctx context.Context, connection *grpc.ClientConn) (*pb.MutationResult, error) {
-		sendCount.Add(1)
-		return pb.NewMetaClient(connection).Mutate(ctx, mutation)
-	})
-	if core.GetKind(err) == core.KindLeaseEnded && sendCount.Load() > 1 {
+	sender := mutationSender{mutation: mutation}
+	result, err := CallLeader(ctx, l.client, sender.sendMutation)
+	if core.GetKind(err) == core.KindLeaseEnded && sender.mayHaveTakenEffect() {
 		err = fmt.Errorf("%w: %w", err, ErrResent)
 	}
 	if mutation.GetRequestId().GetLease() == l.grant.GetId() {

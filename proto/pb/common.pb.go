@@ -184,7 +184,8 @@ type Error struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"` // core.ErrorKind
 	Message       []byte                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Leader        string                 `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"` // With KindNotLeader: the leader's node name, if known.
+	Leader        string                 `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`                               // With KindNotLeader: the leader's node name, if known.
+	NotExecuted   bool                   `protobuf:"varint,4,opt,name=not_executed,json=notExecuted,proto3" json:"not_executed,omitempty"` // core.Error.NotExecuted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +239,13 @@ func (x *Error) GetLeader() string {
 		return x.Leader
 	}
 	return ""
+}
+
+func (x *Error) GetNotExecuted() bool {
+	if x != nil {
+		return x.NotExecuted
+	}
+	return false
 }
 
 // Chunk is an immutable run of at most 4 MiB of one file.
@@ -1094,11 +1102,12 @@ var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
 	"\n" +
-	"\fcommon.proto\x12\tshotfs.v1\"M\n" +
+	"\fcommon.proto\x12\tshotfs.v1\"p\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x16\n" +
-	"\x06leader\x18\x03 \x01(\tR\x06leader\"\x81\x02\n" +
+	"\x06leader\x18\x03 \x01(\tR\x06leader\x12!\n" +
+	"\fnot_executed\x18\x04 \x01(\bR\vnotExecuted\"\x81\x02\n" +
 	"\x05Chunk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
