@@ -132,7 +132,7 @@ func (c *Cache) ReadCachedPrefix(ctx context.Context, byteRange Range) (data []b
 	c.mutex.Lock()
 	entry, ok := c.blocks.Peek(blockKey{core.ChunkID(byteRange.Chunk.GetId()), byteRange.Offset / core.BlockSize})
 	c.mutex.Unlock()
-	if wasLoading = ok && entry.isLoading(); ok && entry.waitUntilLoaded(ctx) == nil {
+	if wasLoading = ok && !core.IsClosed(entry.loaded); ok && entry.waitUntilLoaded(ctx) == nil {
 		return entry.data, wasLoading, nil
 	}
 	if blocks, ok := c.readFromDisk(byteRange); ok {
@@ -152,15 +152,6 @@ func (c *Cache) Evict(id core.ChunkID) error {
 		return nil
 	}
 	return c.disk.Remove(id)
-}
-
-func (b *block) isLoading() bool {
-	select {
-	case <-b.loaded:
-		return false
-	default:
-		return true
-	}
 }
 
 func (b *block) waitUntilLoaded(ctx context.Context) error {

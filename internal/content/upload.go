@@ -49,20 +49,11 @@ type upload struct {
 	isEarly bool
 }
 
-func (u *upload) isDone() bool {
-	select {
-	case <-u.done:
-		return true
-	default:
-		return false
-	}
-}
-
-func (u *upload) hasSucceeded() bool { return u != nil && u.isDone() && u.err == nil }
+func (u *upload) hasSucceeded() bool { return u != nil && core.IsClosed(u.done) && u.err == nil }
 
 // isUsable reports whether the upload gives, or may still give, a chunk for a commit to target.
 func (u *upload) isUsable(target Target) bool {
-	if u == nil || u.isInDoubt || (u.isDone() && u.err != nil) {
+	if u == nil || u.isInDoubt || (core.IsClosed(u.done) && u.err != nil) {
 		return false
 	}
 	target.Preferred = u.target.Preferred

@@ -47,3 +47,13 @@ func (s *Signal) WaitUntil(ctx context.Context, condition func() bool) error {
 		}
 	}
 }
+
+// IsClosed reports whether channel is closed, without blocking. Nothing may send on channel.
+func IsClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}

@@ -42,13 +42,18 @@ func getProcPath(thread uint32, name string) string {
 
 // readProcFile returns up to procBufferSize bytes of /proc/thread/name.
 func readProcFile(thread uint32, name string) []byte {
+	return readProcFileAt(thread, name, 0, procBufferSize)
+}
+
+// readProcFileAt returns what one read of up to maxLength bytes at offset of /proc/thread/name gives.
+func readProcFileAt(thread uint32, name string, offset int64, maxLength int) []byte {
 	descriptor, err := unix.Open(getProcPath(thread, name), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil
 	}
 	defer func() { _ = unix.Close(descriptor) }()
-	buffer := make([]byte, procBufferSize)
-	length, _ := unix.Read(descriptor, buffer)
+	buffer := make([]byte, maxLength)
+	length, _ := unix.Pread(descriptor, buffer, offset)
 	return buffer[:max(length, 0)]
 }
 

@@ -114,12 +114,6 @@ func isCreatingName(thread uint32, name string) bool {
 // readPathArgument takes the result of readSyscall. It returns "" if the mount may not read the thread's memory.
 func readPathArgument(thread uint32, fields []string, index int) string {
 	address, _ := strconv.ParseInt(fields[1+index], 0, 64)
-	memory, err := os.Open(getProcPath(thread, "mem"))
-	if err != nil {
-		return ""
-	}
-	defer memory.Close()
-	buffer := make([]byte, unix.PathMax)
-	length, _ := memory.ReadAt(buffer, address) // The path may end just before an unmapped page.
-	return unix.ByteSliceToString(buffer[:length])
+	// The read is short if the path ends just before an unmapped page.
+	return unix.ByteSliceToString(readProcFileAt(thread, "mem", address, unix.PathMax))
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/shotfs/internal/core"
 )
 
 const (
@@ -41,13 +43,8 @@ func (t *truncation) finish(status fuse.Status) {
 
 // markApplied records a later change to the file, which the kernel starts only after this one. t may be nil.
 func (t *truncation) markApplied() {
-	if t == nil {
-		return
-	}
-	select {
-	case <-t.done:
+	if t != nil && core.IsClosed(t.done) {
 		t.isApplied.Store(true)
-	default:
 	}
 }
 
