@@ -45,8 +45,8 @@ func Run(ctx context.Context, options Options) error {
 	if err := checkProcNamespace(); err != nil {
 		return err
 	}
-	_, err := resolveMountPoint(options.MountPoint)
-	if err != nil && !isStaleMount(options.MountPoint) {
+	_, _, err := inspectMountPoint(options.MountPoint) // A stale mount stays until the client has connected.
+	if err != nil {
 		return err
 	}
 	fs := newFileSystem(context.WithoutCancel(ctx), options.Endpoint)

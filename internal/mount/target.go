@@ -1,12 +1,10 @@
 package mount
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 
@@ -29,29 +27,52 @@ func isStaleMount(path string) bool {
 	return errors.Is(unix.Statfs(path, &unix.Statfs_t{}), syscall.ENOTCONN)
 }
 
+// resolveDirectory returns the absolute path of a directory, without symbolic links.
+// Unlike filepath.EvalSymlinks it needs no stat of that directory, so it works on a stale mount.
+func resolveDirectory(path string) (string, error) {
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = unix.Close(descriptor) }()
+	return os.Readlink(getProcPath(ownProcessID, fmt.Sprint("fd/", descriptor)))
+}
+
+// inspectMountPoint fails unless path leads to a directory that has either no shotfs mount or a stale one.
+func inspectMountPoint(path string) (realPath string, isStale bool, err error) {
+	if realPath, err = resolveDirectory(path); err != nil {
+		return "", false, core.Errorf(core.KindInvalid, "mount point %s: %w", path, err)
+	}
+	isMounted, err := mountpoint.IsMounted(realPath)
+	if err != nil {
+		return "", false, err
+	}
+	switch isStale = isStaleMount(realPath); {
+	case isMounted && !isStale:
+		return "", false, core.Errorf(core.KindExists, "shotfs is already mounted at %s", realPath)
+	case isStale && !isMounted:
+		return "", false, core.Errorf(core.KindInvalid, "mount point %s: %w", path, syscall.ENOTCONN)
+	}
+	return realPath, isStale, nil
+}
+
 // prepareMountTarget replaces a mount whose process has died. Detaching it first would let applications
 // save into the local directory under it, so root covers it instead. fusermount3 refuses to do that.
-func prepareMountTarget(path string, options *fuse.MountOptions) (target mountTarget, err error) {
-	if isMounted, _ := mountpoint.IsMounted(path); isMounted && isStaleMount(path) {
-		slog.Info("replacing a stale mount", "mount_point", path)
-		if options.DirectMount {
-			return coverStaleMount(path, options)
-		}
-		if err := mountpoint.Detach(path); err != nil {
-			return target, err
-		}
+func prepareMountTarget(path string, options *fuse.MountOptions) (mountTarget, error) {
+	path, isStale, err := inspectMountPoint(path)
+	if err != nil || !isStale {
+		return mountTarget{path: path}, err
 	}
-	target.path, err = resolveMountPoint(path)
-	return target, err
+	slog.Info("replacing a stale mount", "mount_point", path)
+	if options.DirectMount {
+		return coverStaleMount(path, options)
+	}
+	return mountTarget{path: path}, mountpoint.Detach(path)
 }
 
 // coverStaleMount calls mount(2) itself, because go-fuse requires a stat of path to succeed.
 func coverStaleMount(path string, options *fuse.MountOptions) (mountTarget, error) {
-	path, err := mountpoint.ResolveParent(path)
-	if err == nil {
-		err = mountpoint.DetachAbove(path, 1) // Otherwise each crash would add a mount.
-	}
-	if err != nil {
+	if err := mountpoint.DetachAbove(path, 1); err != nil { // Otherwise each crash would add a mount.
 		return mountTarget{}, err
 	}
 	device, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
@@ -82,18 +103,4 @@ func (t mountTarget) detachUncoveredMount() error {
 		return err
 	}
 	return mountpoint.Detach(t.path)
-}
-
-func resolveMountPoint(path string) (string, error) {
-	if info, err := os.Stat(path); err != nil || !info.IsDir() {
-		return "", core.Errorf(core.KindInvalid, "mount point %s: %w", path, cmp.Or(errors.Unwrap(err), error(syscall.ENOTDIR)))
-	}
-	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return "", err
-	}
-	if isMounted, err := mountpoint.IsMounted(path); isMounted || err != nil {
-		return "", cmp.Or(err, core.Errorf(core.KindExists, "shotfs is already mounted at %s", path))
-	}
-	return filepath.Abs(path)
 }

@@ -17,8 +17,8 @@ import (
 // FileSystemType is the type of a shotfs mount in the kernel's mount table.
 const FileSystemType = "fuse.shotfs"
 
-// ResolveParent returns path as the mount table lists it. Its last element must not be a symbolic link.
-func ResolveParent(path string) (string, error) {
+// resolveParent returns path as the mount table lists it. Its last element must not be a symbolic link.
+func resolveParent(path string) (string, error) {
 	path, err := filepath.Abs(path)
 	if err != nil {
 		return "", err
@@ -35,7 +35,7 @@ func IsMounted(path string) (bool, error) {
 
 // CountMounts returns the number of shotfs mounts that are stacked at path.
 func CountMounts(path string) (int, error) {
-	path, err := ResolveParent(path)
+	path, err := resolveParent(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return 0, nil
 	} else if err != nil {

@@ -25,12 +25,13 @@ const testCacheSize = 32 << 20
 
 func TestLifecycle(t *testing.T) {
 	runInParallel(t, testSIGTERMWithOpenFile, testStaleMountPoint, testRestartNeverExposesTheLocalDirectory,
-		testSecondMountIsRefused, testReadOnlyCertificate, testSubtreeCertificate)
+		testStaleMountPointBehindSymlinks, testSecondMountIsRefused, testReadOnlyCertificate, testSubtreeCertificate)
 }
 
 // extraMount is a mount at lon of one workspace's subtree, whose process the test controls.
 type extraMount struct {
 	directory
+	pathArgument   string // How the command names the directory.
 	cacheDirectory string
 	newCommand     func() *exec.Cmd
 	command        *exec.Cmd
@@ -50,8 +51,9 @@ func prepareExtraMount(t *testing.T, w workspace, isReadOnly bool) *extraMount {
 		Name: name, Role: config.RoleMount, Site: w.cluster.Config().Sites[0].ID, Subtree: "/" + w.name, ReadOnly: isReadOnly,
 	}, pki.DefaultValidity))
 	m := &extraMount{directory: directory(t.TempDir()), cacheDirectory: t.TempDir()}
+	m.pathArgument = string(m.directory)
 	m.newCommand = func() *exec.Cmd {
-		return w.cluster.NewCommand(t, "mount", string(m.directory), "--name", name,
+		return w.cluster.NewCommand(t, "mount", m.pathArgument, "--name", name,
 			"--cache-dir", m.cacheDirectory, "--cache-size", config.Size(testCacheSize).String())
 	}
 	return m
@@ -93,6 +95,11 @@ func (m *extraMount) stopProcess(t *testing.T) {
 	require.False(t, m.isMounted(t))
 }
 
+func (m *extraMount) killProcess(t *testing.T) {
+	require.NoError(t, m.command.Process.Kill())
+	require.ErrorContains(t, m.command.Wait(), "killed")
+}
+
 func testSIGTERMWithOpenFile(t *testing.T, w workspace) {
 	m := startExtraMount(t, w, false)
 	m.writeFile(t, "f", "saved")
@@ -106,12 +113,25 @@ func testSIGTERMWithOpenFile(t *testing.T, w workspace) {
 func testStaleMountPoint(t *testing.T, w workspace) {
 	m := startExtraMount(t, w, false)
 	m.writeFile(t, "f", "saved")
-	require.NoError(t, m.command.Process.Kill())
-	require.ErrorContains(t, m.command.Wait(), "killed")
+	m.killProcess(t)
 	requireExitCode(t, wrapCommand(m.newCommand(), `"$@" --cache-dir /dev/null`), 1) // A failed start must not expose the local directory.
 	require.ErrorIs(t, m.checkContent("f", "saved"), unix.ENOTCONN)
 	m.startProcess(t)
 	m.requireContent(t, "f", "saved")
+	m.stopProcess(t)
+}
+
+func testStaleMountPointBehindSymlinks(t *testing.T, w workspace) {
+	m, linkDirectory := prepareExtraMount(t, w, false), t.TempDir()
+	m.pathArgument = filepath.Join(linkDirectory, "relative")
+	require.NoError(t, os.Symlink("absolute", m.pathArgument))
+	require.NoError(t, os.Symlink(string(m.directory)+"/", filepath.Join(linkDirectory, "absolute")))
+	m.startUntilCleanup(t)
+	m.writeFile(t, "f", "saved")
+	m.killProcess(t)
+	m.startProcess(t)
+	m.requireContent(t, "f", "saved")
+	require.Contains(t, requireExitCode(t, m.newCommand(), 1).Stderr, "already mounted")
 	m.stopProcess(t)
 }
 
@@ -133,8 +153,7 @@ func testRestartNeverExposesTheLocalDirectory(t *testing.T, w workspace) {
 		return nil
 	})
 	for range 5 {
-		require.NoError(t, m.command.Process.Kill())
-		require.ErrorContains(t, m.command.Wait(), "killed")
+		m.killProcess(t)
 		m.startProcess(t)
 	}
 	stopPolling()
