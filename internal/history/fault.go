@@ -1,6 +1,8 @@
 package history
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -31,7 +33,24 @@ type Fault struct {
 	Retires bool `json:"retires,omitempty"`
 }
 
+// validateTimes refuses times that no real fault has, since they could excuse a slow call.
+func (f Fault) validateTimes() error {
+	switch {
+	case f.Start.IsZero() || f.End.Before(f.Start):
+		return errors.New("needs a start, and an end that does not precede it")
+	case f.ReconnectTime.IsZero():
+		return nil
+	case !f.IsPartition || !slices.ContainsFunc(f.Locations, isSite):
+		return errors.New(`reconnect_time needs "partition": true and a site in "locations"`)
+	case !f.ReconnectTime.After(f.Start) || f.ReconnectTime.After(f.End):
+		return fmt.Errorf("reconnect_time is %v, expected after start (%v) and not after end (%v)", f.ReconnectTime, f.Start, f.End)
+	}
+	return nil
+}
+
 const bucketLocation = "bucket"
+
+func isSite(location string) bool { return location != bucketLocation }
 
 // outage is a Fault that is widened by the clock uncertainty.
 type outage struct {
@@ -82,7 +101,6 @@ func (l outageList) stopsSite(site string) bool {
 }
 
 func (l outageList) affectsAnySite() bool {
-	isSite := func(location string) bool { return location != bucketLocation }
 	return slices.ContainsFunc(l, func(outage outage) bool { return slices.ContainsFunc(outage.Locations, isSite) })
 }
 

@@ -120,11 +120,12 @@ func ReadFaults(path string) ([]Fault, error) {
 	var faults []Fault
 	for decoder.More() {
 		var fault Fault
-		if err := decoder.Decode(&fault); err != nil {
-			return nil, fmt.Errorf("%s: fault %d: %w", path, len(faults)+1, err)
+		err := decoder.Decode(&fault)
+		if err == nil {
+			err = fault.validateTimes()
 		}
-		if fault.Start.IsZero() || fault.End.Before(fault.Start) {
-			return nil, fmt.Errorf("%s: fault %d needs a start, and an end that does not precede it", path, len(faults)+1)
+		if err != nil {
+			return nil, fmt.Errorf("%s: fault %d: %w", path, len(faults)+1, err)
 		}
 		faults = append(faults, fault)
 	}
