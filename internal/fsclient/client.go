@@ -71,10 +71,12 @@ type Client struct {
 	pins         metaclient.PinSet
 	entries      *EntryCache // Nil without StartEntryCache.
 	drafts       draftTable
-	unsynced     unsyncedTable
 	locks        lockTable
 	sequences    sequenceTable
 	policy       atomic.Pointer[activePolicy]
+
+	unsynced         unsyncedTable
+	hasUnsyncedTimer atomic.Bool // A call of expireUnsyncedChanges is scheduled.
 
 	staleReservations sync.Map // The set of each Link whose reservation is being canceled.
 
