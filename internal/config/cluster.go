@@ -5,6 +5,7 @@ package config
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -128,6 +129,11 @@ func (c *Cluster) ListNodes(id core.SiteID, role Role) []Node {
 		}
 	}
 	return nodes
+}
+
+// ListVoters returns a new slice of the meta nodes of a site that are not read replicas, in file order.
+func (c *Cluster) ListVoters(id core.SiteID) []Node {
+	return slices.DeleteFunc(c.ListNodes(id, RoleMeta), func(node Node) bool { return node.ReadReplica })
 }
 
 // GetLocations returns every site, and the bucket if there is one.

@@ -117,8 +117,7 @@ func connectWithMetaEndpoint(ctx context.Context, options Options, metaEndpoint 
 	})
 	err := c.openStorage()
 	if err == nil {
-		c.endRecordedLease(ctx)
-		_, err = c.getLease(ctx)
+		err = options.Endpoint.CallUnlessIncompatible(ctx, options.Endpoint.Config().ListVoters(options.Site), c.acquireFirstLease)
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
@@ -198,6 +197,12 @@ func (c *Client) Meta() *metaclient.Client { return c.meta }
 
 // Volumes returns the client of the site's volumes.
 func (c *Client) Volumes() *volumeclient.Client { return c.volumes }
+
+func (c *Client) acquireFirstLease(ctx context.Context) error {
+	c.endRecordedLease(ctx)
+	_, err := c.getLease(ctx)
+	return err
+}
 
 // getLease returns the current lease, replacing one that has ended.
 func (c *Client) getLease(ctx context.Context) (*metaclient.Lease, error) {

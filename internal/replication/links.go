@@ -3,13 +3,11 @@ package replication
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -61,7 +59,7 @@ func (s *linkSet) Send(site core.SiteID, node string, envelope *pb.Envelope) {
 		s.getLink(node, envelope.GetChannel()).enqueueEnvelope(envelope)
 		return
 	}
-	for _, voter := range listVoters(s.endpoint.Config(), site) {
+	for _, voter := range s.endpoint.Config().ListVoters(site) {
 		s.getLink(voter.Name, envelope.GetChannel()).enqueueEnvelope(envelope)
 	}
 }
@@ -128,10 +126,6 @@ func (l *link) sendUntilError(ctx context.Context, endpoint *transport.Endpoint)
 	return err
 }
 
-func listVoters(cluster *config.Cluster, site core.SiteID) []config.Node {
-	return slices.DeleteFunc(cluster.ListNodes(site, config.RoleMeta), func(node config.Node) bool { return node.ReadReplica })
-}
-
 // warmConnections connects every voter to every remote voter, so that a new leader pays for no handshake.
 func (r *Replicator) warmConnections() {
 	endpoint := r.options.Endpoint
@@ -143,7 +137,7 @@ func (r *Replicator) warmConnections() {
 		if site.ID == r.site {
 			continue
 		}
-		for _, voter := range listVoters(cluster, site.ID) {
+		for _, voter := range cluster.ListVoters(site.ID) {
 			if connection, err := endpoint.GetConnection(voter); err == nil {
 				connection.Connect()
 			}

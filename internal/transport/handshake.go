@@ -17,10 +17,6 @@ import (
 	"github.com/tallowmere/shotfs/internal/pki"
 )
 
-// wireProtocol is the wire version, negotiated through ALPN. It changes only
-// when old and new programs cannot work together.
-const wireProtocol = "shotfs/2"
-
 // handshaker is the credentials.TransportCredentials of an Endpoint. It parses a
 // peer's identity once per connection, and tracks connections for revocation.
 type handshaker struct {
@@ -28,7 +24,8 @@ type handshaker struct {
 	connections sync.Map // The keys are *trackedConnection.
 	readCounts  sync.Map // From a node's name to its *atomic.Uint64.
 	// directStreams maps a streamID to its *directServerStream while the handler runs.
-	directStreams sync.Map
+	directStreams   sync.Map
+	versionRefusals versionRefusals
 }
 
 // GetReadCount returns a number that grows whenever bytes arrive on a connection
@@ -68,6 +65,7 @@ func findConnection(ctx context.Context) *trackedConnection {
 func (h *handshaker) ClientHandshake(ctx context.Context, nodeName string, plain net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	connection, err := h.authenticatePeer(ctx, plain, nodeName, wireProtocol)
 	if err != nil {
+		h.versionRefusals.recordHandshakeError(nodeName, err)
 		return nil, nil, err
 	}
 	return connection, authInfo{connection}, nil
