@@ -1,6 +1,7 @@
 package filesystem_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -31,7 +32,7 @@ func TestLifecycle(t *testing.T) {
 // extraMount is a mount at lon of one workspace's subtree, whose process the test controls.
 type extraMount struct {
 	directory
-	pathArgument   string // How the command names the directory.
+	symlinkPath    string // If set, the command names the directory by this path.
 	cacheDirectory string
 	newCommand     func() *exec.Cmd
 	command        *exec.Cmd
@@ -51,9 +52,8 @@ func prepareExtraMount(t *testing.T, w workspace, isReadOnly bool) *extraMount {
 		Name: name, Role: config.RoleMount, Site: w.cluster.Config().Sites[0].ID, Subtree: "/" + w.name, ReadOnly: isReadOnly,
 	}, pki.DefaultValidity))
 	m := &extraMount{directory: directory(t.TempDir()), cacheDirectory: t.TempDir()}
-	m.pathArgument = string(m.directory)
 	m.newCommand = func() *exec.Cmd {
-		return w.cluster.NewCommand(t, "mount", m.pathArgument, "--name", name,
+		return w.cluster.NewCommand(t, "mount", cmp.Or(m.symlinkPath, string(m.directory)), "--name", name,
 			"--cache-dir", m.cacheDirectory, "--cache-size", config.Size(testCacheSize).String())
 	}
 	return m
@@ -123,8 +123,8 @@ func testStaleMountPoint(t *testing.T, w workspace) {
 
 func testStaleMountPointBehindSymlinks(t *testing.T, w workspace) {
 	m, linkDirectory := prepareExtraMount(t, w, false), t.TempDir()
-	m.pathArgument = filepath.Join(linkDirectory, "relative")
-	require.NoError(t, os.Symlink("absolute", m.pathArgument))
+	m.symlinkPath = filepath.Join(linkDirectory, "relative")
+	require.NoError(t, os.Symlink("absolute", m.symlinkPath))
 	require.NoError(t, os.Symlink(string(m.directory)+"/", filepath.Join(linkDirectory, "absolute")))
 	m.startUntilCleanup(t)
 	m.writeFile(t, "f", "saved")
