@@ -76,8 +76,8 @@ func (s *failedSaveStore) loadRecord(id string) error {
 	if err := proto.Unmarshal(encoded, record); err != nil {
 		record = &pb.FailedSaveRecord{Error: core.EncodeError(fmt.Errorf("the record beside %q is corrupt: %w", s.getDataPath(id), err))}
 	}
-	if record.GetFormatVersion() > failedSaveFormatVersion {
-		return core.Errorf(core.KindUnsupported, "format version %d is newer than the supported version %d", record.GetFormatVersion(), failedSaveFormatVersion)
+	if err := core.CheckFormatVersion("the record", record.GetFormatVersion(), failedSaveFormatVersion); err != nil {
+		return err
 	}
 	s.indexRecord(id, record)
 	return nil
