@@ -6,6 +6,8 @@ restarts. These choices were made by reasoning; no alternative was built.
 - **The identity is a URI in the certificate**, parsed once per connection. A table of permissions in the namespace would
   be unavailable to the Raft and replication calls that build the namespace.
 - **The wire version is the ALPN protocol.** A header would cost bytes and a check on each call; the handshake checks once.
+  A refusal counts as a node failure, because a final error would stop failover at the first old node. So a mount retried
+  for 30 s against a cluster of 3346e8a. It now stops once a majority of the voters has refused, after 0.13 s (cc41ae4).
 - **Certificate and key share one file.** With two, a renewal has a moment at which they do not match.
 - **Revocation closes connections.** Checking at each call misses the barrier stream, which lasts as long as the mount. Each
   process rereads the list once a second and closes the connections that it names.

@@ -28,6 +28,11 @@ spill per file, because they are the only copy if the lease ends first.
 Full chunks upload during the write, except the first. Image writers finish with the offset table,
 so uploading it early would send 17 MB over the WAN for each 13 MB frame.
 
+Each early upload passes a barrier, and the first after a policy change a second one, to read the file's paths again.
+Both stay. Without the first, a chunk written after `policy apply` returned could go to an excluded site. Without the
+second, the new rule would be matched against a path from before a rename. Observing at every upload would need only one
+barrier, but lists all chunks of a partly rewritten file each time. These options were not built.
+
 ## Confirming chunks
 
 Chunks that were stored before the close must be confirmed in two failure domains. The plan was to
@@ -99,6 +104,16 @@ A flush waited for what the site has, and so succeeded after a restore had dropp
 the site's minimum lease number. The client now names the oldest lease under which it changed the directory, and the
 flush fails if that lease predates a recovery. Failing on any change of lease would have blamed every suspended laptop.
 The client flushes by itself 30 s after a change, which bounds its table and the false alarms.
+
+Past 65,536 directories, changes at first shared one entry. The first fsync of any directory removed it, so a second
+directory that had lost a change reported success. Only the last of these options was built:
+
+| Option | Verdict |
+| --- | --- |
+| Flush to make room | The table fills during a cut, when no flush can succeed, so `mkdir` at the cut-off site would fail. After a restore the entries must stay anyway |
+| Never remove the shared entry | Every fsync fails until the next mount |
+| Keep it, and remember the directories that have reported | The first fsync of each new directory fails for ever, and most have only one |
+| The same, with a Bloom filter of the changed directories | Chosen (91d7de4). By calculation, 84,000 directories in the filter make 1% of the others fail once. The latest lease has its own filter, so changes after the restore do not add to that |
 
 ## Chunk lists in replies
 

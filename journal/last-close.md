@@ -36,6 +36,8 @@ terminates a worker pool. fanotify does (`a0e5f9a`): the kernel merges unread ev
 them only when it needs them. A watch costs three requests and a thread, so it starts at a file's second write. Events
 with descriptors would work on older kernels, but reading them opens the file; events with file handles need Linux 6.8
 on FUSE. Sampling remains for older kernels and for other users, and now covers the first 16 writes too.
+Two gaps therefore stay. Watching from the open would see a child whose only write overlaps the file's first, but would
+add the watch's cost to every manifest. Without fanotify, only a request per write names every writer: about 20 MB/s.
 
 Appends are committed even after a kill: each is complete, and the log of a crash is the one that people need.
 
@@ -71,3 +73,6 @@ every 10 ms across 20 restarts left 12 of 56 successful saves there, hidden by t
 | Mount over the stale mount, and detach both at the end | Chosen (a40275a): no exposure in 24 restarts, and at most two mounts are stacked |
 
 `fusermount3` must be able to stat the mount point, so a user's mount still detaches first.
+
+A symbolic link to a stale mount could not be resolved, because `filepath.EvalSymlinks` stats its target. An open with
+`O_PATH` sends no request, and `/proc` then names the real path (68d8555).

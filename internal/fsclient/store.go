@@ -51,6 +51,7 @@ func (s *chunkStore) refreshObservation(ctx context.Context) (*observation, erro
 }
 
 // GetTarget implements content.Store. A file may stay open for hours, so each call passes a barrier to see a new residency rule.
+// Only a new policy justifies a second barrier to observe again, which may list every chunk of the file.
 func (s *chunkStore) GetTarget(ctx context.Context) (content.Target, error) {
 	if s.observed != nil {
 		if err := s.client.Barrier(ctx); err != nil {
