@@ -7,13 +7,16 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/transport"
@@ -64,10 +67,10 @@ type ObjectInfo struct {
 
 // Bucket stores chunks in S3. It does not retry. It is safe for concurrent use.
 type Bucket struct {
-	name string
-	// probeClient has its own connection, so a probe waits behind neither requests nor their handshakes.
-	client, probeClient *minio.Core
-	httpTransports      []*http.Transport
+	name          string
+	client        *minio.Core
+	httpTransport *http.Transport
+	probeLogLimit rate.Sometimes
 }
 
 // OpenBucket returns a client of the bucket in endpoint's configuration. It does no network I/O.
@@ -81,38 +84,34 @@ func OpenBucket(endpoint *transport.Endpoint) (*Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	bucket := &Bucket{name: configured.Name}
-	for _, client := range []**minio.Core{&bucket.client, &bucket.probeClient} {
-		httpTransport := endpoint.NewBucketTransport()
-		bucket.httpTransports = append(bucket.httpTransports, httpTransport)
-		*client, err = minio.NewCore(address.Host, &minio.Options{
-			Creds:      credentials.NewStaticV4(keys.AccessKey, keys.SecretKey, ""),
-			Secure:     address.Scheme == "https",
-			Region:     configured.Region,
-			Transport:  httpTransport,
-			MaxRetries: 1,
-		})
-		if err != nil {
-			return nil, err
-		}
+	httpTransport := endpoint.NewBucketTransport()
+	client, err := minio.NewCore(address.Host, &minio.Options{
+		Creds:      credentials.NewStaticV4(keys.AccessKey, keys.SecretKey, ""),
+		Secure:     address.Scheme == "https",
+		Region:     configured.Region,
+		Transport:  httpTransport,
+		MaxRetries: 1,
+	})
+	if err != nil {
+		return nil, err
 	}
-	return bucket, nil
+	return &Bucket{name: configured.Name, client: client, httpTransport: httpTransport, probeLogLimit: rate.Sometimes{Interval: time.Minute}}, nil
 }
 
 // Close closes the idle connections.
-func (b *Bucket) Close() {
-	for _, httpTransport := range b.httpTransports {
-		httpTransport.CloseIdleConnections()
-	}
-}
+func (b *Bucket) Close() { b.httpTransport.CloseIdleConnections() }
 
-// Probe checks that the bucket answers.
+// Probe checks that the bucket answers. It logs the cause of a failure, such as a
+// wrong key or an untrusted certificate, at most once a minute.
 func (b *Bucket) Probe(ctx context.Context) error {
-	exists, err := b.probeClient.BucketExists(ctx, b.name)
-	if err == nil && !exists {
-		return core.Errorf(core.KindUnreachable, "bucket %q does not exist", b.name)
+	exists, err := b.client.BucketExists(ctx, b.name)
+	if err = b.convertError(err); err == nil && !exists {
+		err = core.Errorf(core.KindUnreachable, "bucket %q does not exist", b.name)
 	}
-	return b.convertError(err)
+	if err != nil {
+		b.probeLogLimit.Do(func() { slog.Warn("the bucket is unreachable", "error", err) })
+	}
+	return err
 }
 
 // Put stores data, which body must yield; body exists so that the caller can pace
