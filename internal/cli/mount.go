@@ -1,16 +1,26 @@
 package cli
 
 import (
+	"context"
+	"errors"
+	"log/slog"
 	"os"
 	"os/signal"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount"
+)
+
+const (
+	cacheLockTimeout       = 10 * time.Second
+	cacheLockRetryInterval = 100 * time.Millisecond
 )
 
 func init() { registerCommand(newMountCommand) }
@@ -53,12 +63,29 @@ func newMountCommand() *cobra.Command {
 		if !*isFanoutDisabled && endpoint.Identity().Role == config.RoleMount {
 			fanout = &fsclient.FanoutOptions{Port: int(*fanoutPort)}
 		}
-		return mount.Run(command.Context(), mount.Options{
+		return runMount(command.Context(), mount.Options{
 			Endpoint: endpoint, MountPoint: arguments[0], CacheDirectory: *cacheDirectory, CacheSize: int64(cacheSize), Fanout: fanout,
 			AllowUninspectedWriters: *allowsUninspectedWriters,
 		})
 	}
 	return command
+}
+
+// runMount is mount.Run that waits up to cacheLockTimeout for the lock on the cache directory:
+// umount returns before the previous mount's process has ended its lease and exited.
+func runMount(ctx context.Context, options mount.Options) error {
+	lockContext, cancel := context.WithTimeout(ctx, cacheLockTimeout)
+	defer cancel()
+	for attempt := 0; ; attempt++ {
+		err := mount.Run(ctx, options)
+		isCacheLocked := core.GetKind(err) == core.KindInvalid && errors.Is(err, syscall.EWOULDBLOCK)
+		if !isCacheLocked || core.Sleep(lockContext, cacheLockRetryInterval) != nil {
+			return err
+		}
+		if attempt == 0 {
+			slog.Info("waiting for another client to release the cache directory", "directory", options.CacheDirectory)
+		}
+	}
 }
 
 func getDefaultCacheDirectory(certificateName string) (directory string, err error) {

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -104,19 +105,35 @@ func TestRollingRestartWithRenewedCertificatesCausesNoClientError(t *testing.T) 
 	require.NoError(t, load.Wait())
 }
 
-func TestMountHelperMountsAndReportsErrors(t *testing.T) {
-	harness.RequireFUSE(t)
+func startSingleMachineSite(t *testing.T) *harness.Cluster {
+	t.Helper()
 	topology := devcluster.NewUniformTopology(harness.DefaultRoundTrip, "lon")
 	topology.MetaCount, topology.VolumeCount = 1, 1
-	cluster := harness.StartCluster(t, devcluster.Options{Topology: topology, MountCount: devcluster.NoMounts})
+	return harness.StartCluster(t, devcluster.Options{Topology: topology, MountCount: devcluster.NoMounts})
+}
+
+func TestVolumeLogsWhyTheBucketIsUnreachable(t *testing.T) {
+	cluster := startSingleMachineSite(t)
+	require.NoError(t, cluster.Stop(t.Context(), "lon-volume-1"))
+	require.NoError(t, os.WriteFile(cluster.Config().Bucket.CredentialsFile, []byte("{access_key: wrong, secret_key: wrong}"), 0o600))
+	require.NoError(t, cluster.Start(t.Context(), "lon-volume-1"))
+	waitForFileText(t, filepath.Join(cluster.Directory(), "logs/lon-volume-1.log"), "the bucket is unreachable", "Access Denied")
+}
+
+func TestMountHelperMountsAndReportsErrors(t *testing.T) {
+	harness.RequireFUSE(t)
+	cluster := startSingleMachineSite(t)
 	directory := t.TempDir()
 	mountPoint := filepath.Join(directory, "studio files")
 	require.NoError(t, os.Mkdir(mountPoint, 0o755))
-	runHelper := func(certificateName, option string) harness.Result {
+	newHelper := func(certificateName, option string) *exec.Cmd {
 		options := fmt.Sprintf("%s,_netdev,config=%s,cache_dir=%[3]s/cache,log=%[3]s/log", option, cluster.ConfigPath(), cluster.Directory())
 		command := exec.Command("../../packaging/mount.shotfs", certificateName, mountPoint, "-o", options)
 		command.Env = append(os.Environ(), "PATH="+filepath.Dir(harness.BuildBinary(t)))
-		return harness.RunCommand(t, command)
+		return command
+	}
+	runHelper := func(certificateName, option string) harness.Result {
+		return harness.RunCommand(t, newHelper(certificateName, option))
 	}
 	require.Contains(t, runHelper("lon-client", "ro").Stderr, "issue the certificate with --read-only")
 	require.Contains(t, runHelper("missing", "rw").Stderr, `load certificate "missing"`)
@@ -126,4 +143,16 @@ func TestMountHelperMountsAndReportsErrors(t *testing.T) {
 	require.Equal(t, harness.Result{}, runHelper("lon-client", "rw"), "mounting twice")
 	require.NoError(t, os.WriteFile(filepath.Join(mountPoint, "frame.exr"), generateFrame(), 0o644))
 	require.Contains(t, cluster.Run(t, "where", filepath.Join(mountPoint, "frame.exr")), "bucket")
+
+	// The test holds the cache directory's lock, as the previous mount's process does until it exits.
+	require.NoError(t, mountpoint.Detach(mountPoint))
+	cacheLock, err := os.Open(filepath.Join(cluster.Directory(), "cache"))
+	require.NoError(t, err)
+	require.NoError(t, syscall.Flock(int(cacheLock.Fd()), syscall.LOCK_EX))
+	remount := newHelper("lon-client", "rw")
+	require.NoError(t, remount.Start())
+	waitForFileText(t, filepath.Join(cluster.Directory(), "log"), "waiting for another client")
+	require.NoError(t, cacheLock.Close())
+	require.NoError(t, remount.Wait())
+	require.FileExists(t, filepath.Join(mountPoint, "frame.exr"))
 }

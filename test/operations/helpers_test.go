@@ -85,3 +85,12 @@ func waitForText(t *testing.T, readText func() string, expected ...string) {
 		return nil
 	})
 }
+
+func waitForFileText(t *testing.T, path string, expected ...string) {
+	t.Helper()
+	waitForText(t, func() string {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		return string(content)
+	}, expected...)
+}
