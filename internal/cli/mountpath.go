@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 
 	"github.com/tallowmere/shotfs/internal/mountcontrol"
@@ -20,6 +21,9 @@ func openMountPath(ctx context.Context, localPath string) (*mountcontrol.Path, *
 	endpoint, err := transport.OpenEndpoint(located.ConfigPath, "")
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		endpoint, err = transport.OpenEndpoint(located.ConfigPath, located.CertificateName)
+	}
+	if errors.Is(err, fs.ErrPermission) {
+		err = fmt.Errorf("%w: this command connects to the nodes, so run it as a user who can read that file", err)
 	}
 	return located, endpoint, err
 }
