@@ -21,7 +21,7 @@ install -D "$output_directory/shotfs" "$root/usr/bin/shotfs"
 install -D packaging/mount.shotfs "$root/usr/sbin/mount.shotfs"
 ln -s mount.shotfs "$root/usr/sbin/mount.fuse.shotfs"
 install -D -m 644 packaging/logrotate.conf "$root/etc/logrotate.d/shotfs"
-install -m 644 docs/*.md packaging/{alerts.yaml,sysctl.conf} "$root/usr/share/doc/shotfs"
+install -m 644 CHANGELOG.md docs/*.md examples/{farm-task.sh,smb.conf} packaging/{alerts.yaml,sysctl.conf} "$root/usr/share/doc/shotfs"
 install -m 644 packaging/systemd/*.service "$root/lib/systemd/system"
 for role in meta volume; do
 	sed "s/@ROLE@/$role/" packaging/systemd/node.service.in >"$root/lib/systemd/system/shotfs-$role@.service"
