@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/volume/store"
@@ -22,6 +23,9 @@ const (
 	// maxMovesPerReceiver is shared by the site's volumes, but each may send one. All of them send to an added volume.
 	maxMovesPerReceiver = 32
 	queryRetryPause     = 100 * time.Millisecond
+	// balancedScanRate, in copies per second, limits a pass while it finds nothing to move. Every restart
+	// of a volume starts such a pass on all volumes of its site (journal/placement-churn.md).
+	balancedScanRate = 16_384
 )
 
 // holding is the fact that a volume has a copy of a chunk.
@@ -61,17 +65,18 @@ func (s *server) runRebalances(ctx context.Context) { s.repeatPass(ctx, "rebalan
 // rebalanceDisk sends each copy to the volumes that should hold it and do not,
 // and deletes it if this volume should not. Every volume does so for its own
 // copies, which is repair, rebalancing and drain in one, at the speed of all disks.
-// Only a copy that moves costs the meta nodes a read, so the pass has no rate limit.
+// Only a copy that moves costs the meta nodes a read. A batch that has one is not rate-limited.
 func (s *server) rebalanceDisk(ctx context.Context) error {
 	var batchErr error
+	balancedLimiter := rate.NewLimiter(balancedScanRate, sweepBurst)
 	err := s.scanInventory(ctx, nil, func(infos []store.Info) error {
-		batchErr = cmp.Or(batchErr, s.rebalanceCopies(ctx, infos))
+		batchErr = cmp.Or(batchErr, s.rebalanceCopies(ctx, infos, balancedLimiter))
 		return nil
 	})
 	return cmp.Or(err, batchErr)
 }
 
-func (s *server) rebalanceCopies(ctx context.Context, infos []store.Info) error {
+func (s *server) rebalanceCopies(ctx context.Context, infos []store.Info, balancedLimiter *rate.Limiter) error {
 	volumes := s.network.List(s.node.Site)
 	candidates := slices.DeleteFunc(slices.Clone(volumes), s.isUnavailable)
 	infosByPeer, holdersByID := map[*peers.Peer][]store.Info{}, map[core.ChunkID][]*peers.Peer{}
@@ -90,6 +95,9 @@ func (s *server) rebalanceCopies(ctx context.Context, infos []store.Info) error 
 		} else if slices.ContainsFunc(holders, lacksCopy) && !slices.ContainsFunc(holders, (*peers.Peer).IsDown) {
 			underReplicated = append(underReplicated, info)
 		}
+	}
+	if len(surplus)+len(underReplicated) == 0 {
+		return balancedLimiter.WaitN(ctx, len(infos))
 	}
 	batch := &moveBatch{isHeld: isHeld, slotCount: int64(max(maxMovesPerReceiver/max(len(volumes), 1), 1))}
 	// Both holders of a chunk see that an added volume lacks it. The displaced one
