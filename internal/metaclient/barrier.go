@@ -199,6 +199,7 @@ func (c *Client) exchangeOnIdleStream(request *pb.ReadRequest) *pb.ReadResponse 
 		c.avoidReplica(silentName)
 		return nil
 	}
+	c.wasLastReadSlow.Store(stream.responseDelay > slowReadDelay)
 	c.swapIdleStream(stream).close()
 	return response
 }

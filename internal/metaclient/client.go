@@ -51,6 +51,8 @@ type Client struct {
 
 	leader, replica   preferredNode
 	rankSeed          maphash.Seed
+	prefersSecondNode atomic.Bool // rankNodes swaps its first two nodes.
+	wasLastReadSlow   atomic.Bool // Each lease renewal clears it.
 	hasReplicaChanged atomic.Bool // idleStream may lead to a node other than replica.
 	siteState         atomic.Pointer[pb.SiteState]
 

@@ -5,10 +5,19 @@ import (
 	"context"
 	"hash/maphash"
 	"math"
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	// slowReadDelay is well above the wait for a shared barrier. A longer read suggests a busy replica.
+	slowReadDelay = 20 * time.Millisecond
+	// comparisonProbability bounds the share of a replica's clients that leave it per lease renewal.
+	comparisonProbability = 0.25
 )
 
 // rankNodes returns a new slice of the site's meta nodes in this client's own rendezvous
@@ -23,6 +32,9 @@ func (c *Client) rankNodes() []config.Node {
 		return maphash.String(c.rankSeed, node.Name)
 	}
 	slices.SortFunc(nodes, func(a, b config.Node) int { return cmp.Compare(getCost(a), getCost(b)) })
+	if len(nodes) > 2 && c.prefersSecondNode.Load() {
+		nodes[0], nodes[1] = nodes[1], nodes[0]
+	}
 	return nodes
 }
 
@@ -51,16 +63,45 @@ func (c *Client) listLeaderCandidates() (candidates []config.Node) {
 
 // returnToHomeReplica moves later reads to the home replica if it passes a barrier in time.
 // Without it, a replica that was added or restarted would get no share of running clients.
+//
+// After a slow read at home, the second node becomes the home replica if it is clearly faster.
+// Two choices spread clients by the nodes' capacity, and cost each at most one more connection.
 func (c *Client) returnToHomeReplica(ctx context.Context) {
-	nodes, replica := c.rankNodes(), c.replica.getName()
-	if replica == "" || len(nodes) == 0 || nodes[0].Name == replica {
+	nodes, replica, wasReadSlow := c.rankNodes(), c.replica.getName(), c.wasLastReadSlow.Swap(false)
+	if replica == "" || len(nodes) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, hedgeDelay)
 	defer cancel()
-	passBarrier := bindRequest(pb.MetaClient.CheckChunks, &pb.CheckChunksRequest{Location: uint32(c.site)})
-	if runAttempt(ctx, c.endpoint, nodes[0], passBarrier).err == nil {
-		c.replica.name.Store(nodes[0].Name)
-		c.hasReplicaChanged.Store(true)
+	if nodes[0].Name != replica {
+		if c.probeNode(ctx, nodes[0]) {
+			c.moveReads(nodes[0])
+		}
+	} else if wasReadSlow && len(nodes) > 2 && rand.Float64() < comparisonProbability && c.isClearlyFaster(ctx, nodes[1], nodes[0]) {
+		c.prefersSecondNode.Store(!c.prefersSecondNode.Load())
+		c.moveReads(nodes[1])
 	}
+}
+
+// isClearlyFaster sends both nodes the same probe, because a read can also be slow through its size or the leader.
+func (c *Client) isClearlyFaster(ctx context.Context, candidate, current config.Node) bool {
+	isConnected := c.probeNode(ctx, candidate) // Keeps the handshake out of the measurement.
+	startTime := time.Now()
+	if !isConnected || !c.probeNode(ctx, candidate) {
+		return false
+	}
+	probeContext, cancel := context.WithTimeout(ctx, max(2*time.Since(startTime), slowReadDelay/2))
+	defer cancel()
+	return !c.probeNode(probeContext, current) && ctx.Err() == nil
+}
+
+// probeNode reports whether node passes a barrier before ctx ends.
+func (c *Client) probeNode(ctx context.Context, node config.Node) bool {
+	passBarrier := bindRequest(pb.MetaClient.CheckChunks, &pb.CheckChunksRequest{Location: uint32(c.site)})
+	return runAttempt(ctx, c.endpoint, node, passBarrier).err == nil
+}
+
+func (c *Client) moveReads(node config.Node) {
+	c.replica.name.Store(node.Name)
+	c.hasReplicaChanged.Store(true)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
@@ -54,11 +55,28 @@ func TestSilentReplicaCostsAReadOneTimeout(t *testing.T) {
 	require.Equal(t, "lon-meta-2", client.replica.getName())
 }
 
-// recordingEndpoint makes no connections. It supports one attempt at a time.
+// recordingEndpoint answers each unary call after the node's delay, without a network. It supports one attempt at a time.
 type recordingEndpoint struct {
 	cluster    config.Cluster
+	connection *grpc.ClientConn
 	lastName   string
 	callCounts map[string]int
+	delays     map[string]time.Duration
+}
+
+func newRecordingEndpoint(t *testing.T, nodeCount int) *recordingEndpoint {
+	e := &recordingEndpoint{cluster: config.Cluster{Sites: []config.Site{{ID: 1}}}, callCounts: map[string]int{}}
+	for index := range nodeCount {
+		e.cluster.Sites[0].Nodes = append(e.cluster.Sites[0].Nodes, config.Node{Name: fmt.Sprint("meta-", index), Role: config.RoleMeta})
+	}
+	answerCall := func(ctx context.Context, _ string, _, _ any, _ *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
+		return core.Sleep(ctx, e.delays[e.lastName])
+	}
+	var err error
+	e.connection, err = grpc.NewClient("passthrough:unused", grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUnaryInterceptor(answerCall))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, e.connection.Close()) })
+	return e
 }
 
 func (e *recordingEndpoint) Config() *config.Cluster { return &e.cluster }
@@ -66,17 +84,54 @@ func (e *recordingEndpoint) Config() *config.Cluster { return &e.cluster }
 func (e *recordingEndpoint) GetConnection(node config.Node) (*grpc.ClientConn, error) {
 	e.lastName = node.Name
 	e.callCounts[node.Name]++
-	return &grpc.ClientConn{}, nil
+	return e.connection, nil
+}
+
+func TestSlowReadsMoveOnlyToAClearlyFasterFollower(t *testing.T) {
+	const fast, slow, silent = time.Millisecond, 2 * slowReadDelay, time.Hour
+	for name, test := range map[string]struct {
+		nodeCount              int
+		areReadsSlow           bool
+		homeDelay, secondDelay time.Duration
+		expectedRank           int
+		expectedContactCount   int
+	}{
+		"busy home":           {5, true, slow, fast, 1, 2},
+		"both nodes busy":     {5, true, slow, slow * 3 / 4, 0, 2},
+		"both nodes idle":     {5, true, 3 * fast, fast, 0, 2},
+		"slow leader":         {5, true, hedgeDelay * 2 / 5, hedgeDelay * 2 / 5, 0, 2},
+		"silent second node":  {5, true, slow, silent, 0, 1},
+		"no slow read":        {5, false, slow, fast, 0, 0},
+		"no further follower": {2, true, slow, fast, 0, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			endpoint := newRecordingEndpoint(t, test.nodeCount)
+			client := New(endpoint, 1, Options{})
+			defer client.Close()
+			client.leader.name.Store("meta-0")
+			nodes := client.rankNodes()
+			endpoint.delays = map[string]time.Duration{nodes[0].Name: test.homeDelay, nodes[1].Name: test.secondDelay}
+			client.replica.name.Store(nodes[0].Name)
+			moveCount := 0
+			for range 200 {
+				client.wasLastReadSlow.Store(test.areReadsSlow)
+				if client.returnToHomeReplica(t.Context()); client.hasReplicaChanged.Swap(false) {
+					moveCount++
+				}
+			}
+			require.Equal(t, nodes[test.expectedRank].Name, client.replica.getName(), name)
+			require.LessOrEqual(t, moveCount, 1, name)
+			require.Len(t, endpoint.callCounts, test.expectedContactCount, name)
+		})
+	}
 }
 
 func TestLeaderSearchAsksOneFollowerUnlessItStaysWithoutALeader(t *testing.T) {
 	const oldLeader, follower, newLeader = "meta-0", "meta-1", "meta-2"
 	countContactedNodes := func(followerDelay time.Duration) int {
-		endpoint := &recordingEndpoint{cluster: config.Cluster{Sites: []config.Site{{ID: 1}}}, callCounts: map[string]int{}}
-		for index := range 5 {
-			endpoint.cluster.Sites[0].Nodes = append(endpoint.cluster.Sites[0].Nodes, config.Node{Name: fmt.Sprint("meta-", index), Role: config.RoleMeta})
-		}
+		var endpoint *recordingEndpoint
 		synctest.Test(t, func(t *testing.T) {
+			endpoint = newRecordingEndpoint(t, 5)
 			client, startTime := New(endpoint, 1, Options{}), time.Now()
 			defer client.Close()
 			client.leader.name.Store(oldLeader)
