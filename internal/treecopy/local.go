@@ -77,6 +77,30 @@ func readLocalXattrs(path string) (xattrs []*pb.Xattr, err error) {
 	return xattrs, nil
 }
 
+// replaceLocalXattrs sets xattrs and removes the others, such as an inherited ACL.
+// It keeps security labels, which the kernel assigns and refuses to remove.
+func replaceLocalXattrs(path string, xattrs []*pb.Xattr) error {
+	existing, err := readLocalXattrs(path)
+	if err != nil {
+		return err
+	}
+	for _, xattr := range existing {
+		isKept := slices.ContainsFunc(xattrs, func(kept *pb.Xattr) bool { return bytes.Equal(kept.GetName(), xattr.GetName()) })
+		if name := string(xattr.GetName()); !isKept && !strings.HasPrefix(name, "security.") {
+			if err := unix.Lremovexattr(path, name); err != nil {
+				return fmt.Errorf("remove xattr %q: %w", name, err)
+			}
+		}
+	}
+	// Names are sorted, so this sets user.* before the ACL, which may remove the write permission that they need.
+	for _, xattr := range slices.Backward(xattrs) {
+		if err := unix.Lsetxattr(path, string(xattr.GetName()), xattr.GetValue(), 0); err != nil {
+			return fmt.Errorf("set xattr %q: %w", xattr.GetName(), err)
+		}
+	}
+	return nil
+}
+
 // writeLocalAttributes gives a local file the attributes of inode. Like cp -a, it
 // accepts that only root can change owners. The mode follows the owner, whose
 // change clears setuid, and the xattrs, which need write permission.
@@ -84,10 +108,8 @@ func writeLocalAttributes(path string, inode *pb.Inode) error {
 	if err := os.Lchown(path, int(inode.GetUid()), int(inode.GetGid())); err != nil && (os.Geteuid() == 0 || !errors.Is(err, unix.EPERM)) {
 		return err
 	}
-	for _, xattr := range inode.GetXattrs() {
-		if err := unix.Lsetxattr(path, string(xattr.GetName()), xattr.GetValue(), 0); err != nil {
-			return fmt.Errorf("set xattr %q: %w", xattr.GetName(), err)
-		}
+	if err := replaceLocalXattrs(path, inode.GetXattrs()); err != nil {
+		return err
 	}
 	if inode.GetType() != pb.FileType_FILE_TYPE_SYMLINK {
 		if err := unix.Chmod(path, inode.GetMode()); err != nil {

@@ -92,6 +92,21 @@ func TestRoundTripIsIdenticalAndRepeatsOnlyChanges(t *testing.T) {
 	require.Equal(t, []int64{3, 3}, requireRoundTrip(t, client, source, destination))
 }
 
+func TestRepeatedExportHasExactlyTheACLsOfTheSource(t *testing.T) {
+	harness.RequirePrograms(t, "setfacl")
+	client, source, destination := connectClient(t), createMixedTree(t), t.TempDir()
+	harness.RunProgram(t, "setfacl", "--modify", "user:1234:rwx,default:user:1234:rwx", source)
+	harness.RunProgram(t, "setfacl", "--modify", "user::r,user:1234:r", filepath.Join(source, "link")) // Read-only, with an xattr.
+	requireRoundTrip(t, client, source, destination)
+
+	// The destination now has a default ACL, which a replaced file inherits.
+	require.NoError(t, os.WriteFile(filepath.Join(source, "placeholder"), []byte("rendered"), 0))
+	requireRoundTrip(t, client, source, destination)
+
+	harness.RunProgram(t, "setfacl", "--remove-all", source)
+	requireRoundTrip(t, client, source, destination)
+}
+
 func TestInterruptedImportResumes(t *testing.T) {
 	const fileCount = 2 * fileConcurrency
 	client, source := connectClient(t), t.TempDir()
