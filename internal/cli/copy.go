@@ -7,9 +7,9 @@ import (
 	"io"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/treecopy"
@@ -64,7 +64,7 @@ func newCopyReport(statistics *treecopy.Statistics) copyReport {
 }
 
 func (r copyReport) String() string {
-	return fmt.Sprintf("%d files copied (%s), %d up to date, %d directories", r.CopiedFiles, humanize.Bytes(uint64(r.CopiedBytes)), r.SkippedFiles, r.Directories)
+	return fmt.Sprintf("%d files copied (%s), %d up to date, %d directories", r.CopiedFiles, config.Size(r.CopiedBytes), r.SkippedFiles, r.Directories)
 }
 
 // runCopy runs copyTree with a client of its own, so that no byte passes through the kernel mount.

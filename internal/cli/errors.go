@@ -72,10 +72,7 @@ a version that was saved after the failure. The exit code is 1 if a failed save 
 		if err != nil {
 			return err
 		}
-		if err := printReport(command, report, report.printText); err != nil || len(report.FailedSaves) == 0 {
-			return err
-		}
-		return exitCodeError(exitFailure)
+		return printCheckReport(command, report, len(report.FailedSaves) > 0, report.printText)
 	}
 	return command
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/config"
@@ -137,7 +136,7 @@ func (n managedNode) waitUntilDrained(ctx context.Context, initialBytes int64) e
 			return nil
 		case probe.Volume != nil:
 			remainingBytes := probe.Volume.GetStoredBytes()
-			progress.setCompleted(initialBytes-int64(remainingBytes), initialBytes, humanize.Bytes(remainingBytes)+" left")
+			progress.setCompleted(initialBytes-int64(remainingBytes), initialBytes, config.Size(remainingBytes).String()+" left")
 		}
 	}
 	return ctx.Err()

@@ -33,6 +33,14 @@ func printReport(command *cobra.Command, report any, printText func(io.Writer)) 
 	return table.Flush()
 }
 
+// printCheckReport is printReport that gives exit code 1 if hasFailed.
+func printCheckReport(command *cobra.Command, report any, hasFailed bool, printText func(io.Writer)) error {
+	if err := printReport(command, report, printText); err != nil || !hasFailed {
+		return err
+	}
+	return exitCodeError(exitFailure)
+}
+
 // escapeText makes untrusted text, such as a file name, safe for a terminal:
 // control characters and invalid UTF-8 become Go escape sequences.
 func escapeText(text string) string {

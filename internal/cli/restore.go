@@ -20,7 +20,7 @@ func newRestoreCommand() *cobra.Command {
 	var maxAge config.Duration
 	command := newPathCommand("restore PATH", "Bring back a file's previous version, or a deleted file or tree", func(command *cobra.Command, client siteClient, path string) error {
 		return client.runWithLease(command.Context(), func(lease *metaclient.Lease) error {
-			progress := startProgress(command, "restoring")
+			progress := startProgress(command, "Restoring")
 			describeCount := func(count int64) string { return english.Plural(int(count), "entry", "") }
 			restoredCount, err := restore.Run(command.Context(), client.meta, lease, restore.Request{
 				Path: path, VersionNumber: versionNumber, MaxAge: time.Duration(maxAge),

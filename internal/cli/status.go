@@ -40,14 +40,8 @@ func newStatusCommand() *cobra.Command {
 		group.Go(func() { report.Alignment = monitor.CollectAlignment(command.Context(), endpoint) })
 		report.Status = monitor.CollectStatus(command.Context(), endpoint)
 		group.Wait()
-		if err := printReport(command, report, report.printText); err != nil {
-			return err
-		}
 		hasAnswer := slices.ContainsFunc(report.Nodes, func(node monitor.NodeStatus) bool { return node.State != monitor.StateUnreachable })
-		if !hasAnswer || *check && len(report.Problems) > 0 {
-			return exitCodeError(exitFailure)
-		}
-		return nil
+		return printCheckReport(command, report, !hasAnswer || *check && len(report.Problems) > 0, report.printText)
 	}
 	return command
 }

@@ -40,7 +40,7 @@ func convertFileProblems(problems []*pb.FileProblem) []fileProblem {
 func (p fileProblem) String() string { return escapeText(p.Path + ": " + p.Reason) }
 
 func runSurvey(command *cobra.Command, client siteClient, request *pb.SurveyRequest) (*pb.Survey, error) {
-	progress := startProgress(command, "scanning")
+	progress := startProgress(command, "Scanning")
 	defer progress.stop()
 	return client.placement.SurveyTree(command.Context(), request, func(survey *pb.Survey) {
 		progress.setCompleted(0, 0, newFileUsage(survey.GetTotal()).String())
@@ -62,14 +62,10 @@ func reportTreeOperation(command *cobra.Command, run func(onProgress func(*pb.Tr
 		return err
 	}
 	report := treeReport{newFileUsage(result.GetDone()), result.GetProblemCount(), convertFileProblems(result.GetProblems())}
-	err = printReport(command, report, func(output io.Writer) {
+	return printCheckReport(command, report, report.ProblemCount > 0, func(output io.Writer) {
 		for _, problem := range report.Problems {
 			fmt.Fprintln(output, problem)
 		}
 		fmt.Fprintf(output, "%s: %s, %d with problems\n", command.Name(), report.fileUsage, report.ProblemCount)
 	})
-	if err == nil && report.ProblemCount > 0 {
-		return exitCodeError(exitFailure)
-	}
-	return err
 }

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/verify"
 )
 
@@ -26,23 +26,19 @@ check each frame sequence for missing and empty frames. The exit code is 1 if th
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		progress := startProgress(command, "Verifying "+arguments[0])
 		report, err := verify.CheckTree(command.Context(), arguments[0], frames, func(fileCount int, byteCount uint64) {
-			progress.setCompleted(int64(fileCount), 0, fmt.Sprintf("%d files, %s", fileCount, humanize.Bytes(byteCount)))
+			progress.setCompleted(int64(fileCount), 0, fmt.Sprintf("%d files, %s", fileCount, config.Size(byteCount)))
 		})
 		progress.stop()
 		if err != nil {
 			return err
 		}
-		err = printReport(command, report, func(writer io.Writer) {
+		return printCheckReport(command, report, report.ProblemCount > 0, func(writer io.Writer) {
 			for _, problem := range report.Problems {
 				fmt.Fprintf(writer, "%s\t%s\t%s\n", problem.Kind, escapeText(problem.Path), escapeText(problem.Detail))
 			}
 			fmt.Fprintf(writer, "Files: %d (%s), sequences: %d, problems: %d\n",
-				report.FileCount, humanize.Bytes(report.ByteCount), report.SequenceCount, report.ProblemCount)
+				report.FileCount, config.Size(report.ByteCount), report.SequenceCount, report.ProblemCount)
 		})
-		if err == nil && report.ProblemCount > 0 {
-			return exitCodeError(exitFailure)
-		}
-		return err
 	}
 	return command
 }

@@ -48,7 +48,7 @@ func runWait(command *cobra.Command, client siteClient, path string, timeout tim
 	if err := mountcontrol.Sync(ctx, command.Flags().Arg(0)); err != nil {
 		return err
 	}
-	waiter := alignmentWaiter{client: client, path: path, progress: startProgress(command, "aligning"), remaining: "the first scan has not finished"}
+	waiter := alignmentWaiter{client: client, path: path, progress: startProgress(command, "Aligning"), remaining: "the first scan has not finished"}
 	survey, err := waiter.waitForAlignment(ctx)
 	waiter.progress.stop()
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
