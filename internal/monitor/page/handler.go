@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/tallowmere/shotfs/internal/monitor"
 )
@@ -24,9 +25,10 @@ var (
 	staticFiles embed.FS
 
 	pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
-		"formatSize": humanize.IBytes,
-		"formatRate": func(bytesPerSecond float64) string { return humanize.SIWithDigits(8*bytesPerSecond, 1, "bit/s") },
-		"formatTime": func(value time.Time) string { return value.UTC().Format(time.DateTime) + " UTC" },
+		"formatCount": func(count uint64, noun string) string { return english.Plural(int(count), noun, "") },
+		"formatSize":  humanize.IBytes,
+		"formatRate":  func(bytesPerSecond float64) string { return humanize.SIWithDigits(8*bytesPerSecond, 1, "bit/s") },
+		"formatTime":  func(value time.Time) string { return value.UTC().Format(time.DateTime) + " UTC" },
 	}).Parse(templateSource))
 )
 
