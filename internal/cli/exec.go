@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -88,13 +89,25 @@ func runChildProcess(command *cobra.Command, arguments []string) (exitCode int, 
 	child.Stdin, child.Stdout, child.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
 	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := child.Run(); child.ProcessState == nil {
+	if err := child.Start(); err != nil {
 		return 0, err
 	}
-	if status := child.ProcessState.Sys().(syscall.WaitStatus); status.Signaled() {
-		return signalExitCodeBase + int(status.Signal()), nil
+	status, err := reapChildrenUntil(child.Process.Pid)
+	_ = child.Wait() // It only releases resources, because the child is already reaped.
+	if status.Signaled() {
+		return signalExitCodeBase + int(status.Signal()), err
 	}
-	return child.ProcessState.ExitCode(), nil
+	return status.ExitStatus(), err
+}
+
+// reapChildrenUntil returns the status of processID. Without it, each adopted orphan would stay a zombie until the task ends.
+func reapChildrenUntil(processID int) (status unix.WaitStatus, err error) {
+	for {
+		reapedID, err := unix.Wait4(-1, &status, 0, nil)
+		if reapedID == processID || err != nil && !errors.Is(err, unix.EINTR) {
+			return status, os.NewSyscallError("wait4", err)
+		}
+	}
 }
 
 func (r *execReport) printText(writer io.Writer) {

@@ -65,7 +65,7 @@ func TestExecReportsFailuresThatBlenderIgnores(t *testing.T) {
 }
 
 func TestCommands(t *testing.T) {
-	runInParallel(t, testVerifyReportsBadFrames, testSyncFindsNewPath, testExecPassesExitCodeAndStreams, testPathOutsideMount, testFarmTaskExample)
+	runInParallel(t, testVerifyReportsBadFrames, testSyncFindsNewPath, testExecPassesExitCodeAndStreams, testExecReapsOrphans, testPathOutsideMount, testFarmTaskExample)
 }
 
 // corruptStoredCopies changes a byte of every copy of content that a volume or the bucket has.
@@ -123,6 +123,11 @@ func testExecPassesExitCodeAndStreams(t *testing.T, w workspace) {
 	result := requireExitCode(t, w.a.newScript(t, "echo input | shotfs exec --mount . -- sh -c 'cat; echo error >&2; exit 7'"), 7)
 	require.Equal(t, harness.Result{Stdout: "input\n", Stderr: "error\n", ExitCode: 7}, result)
 	w.a.runTask(t, "! cat missing && ! mkdir .", 0) // ENOENT and EEXIST are answers, not failures.
+}
+
+func testExecReapsOrphans(t *testing.T, w workspace) {
+	w.a.runTask(t, `orphan=$( (sleep 0.1; exit 3) >/dev/null & echo $!)
+		for _ in $(seq 600); do test -e /proc/$orphan || exit 7; sleep 0.1; done`, 7)
 }
 
 func testPathOutsideMount(t *testing.T, _ workspace) {
