@@ -271,3 +271,63 @@ The six-site command of `docs/guarantees.md` ran four times with its seed unchan
 | 424d504 | 428,298 | 2.9 s, 9.5 s |
 | a40275a | 387,495 | 1.7 s, 9.4 s |
 | 1ea3a58 | 417,176 | 1.9 s, 10.6 s |
+
+## Commits ebc6847 to c532444
+
+The same independent recorder and checker ran with new seeds against P1 to P8, all or nothing, appends, locks and
+availability: three sites, eight kernel mounts under load, then a read of everything at each site and `fsck`. All runs
+shared 14 cores with other work. The checker still reports its 16 planted violations.
+
+| Scenario and seed | Faults | Operations | Load average | Result |
+| --- | --- | --- | --- | --- |
+| Nodes, 42 | 14 | 48,868 | 200 | No violation |
+| Sites, 43 | 3 | 83,784 | 200 | No violation; the longest read took 9.9 s |
+| Disks, 44 | 5 | 31,409 | 270 | No violation |
+| Restore, 41 | 2 | 76,025 | 160 | No wrong answer; `fsck` listed only lost `durability: site` files. Three reads and a rotation took 10.4 to 11.3 s, probably finding 22 |
+
+Batched pre-sync (8715fba) passed its directed scenarios. In a cut, 60 reads that joined one batch or repeated batches
+failed after 7.2 to 7.3 s, against 7.4 s without a batch; with a relay they succeeded after 7.3 s, against 7.5 s (load
+average 140 to 190). Canceled batches and duplicate chunks gave the right bytes and left no fetch behind. Through mounts,
+5,000 confined files were read during pre-sync, a volume kill and a 13 s cut of the reader: 10 EIO, no wrong byte, no read
+over 10 s. The excluded site got EACCES for all, and stored none of 200 sampled files.
+
+### Findings
+
+None was fixed at c532444.
+
+21. **Since bd8183b a forwarded change can be applied twice.** The owner applies it, its response is lost with its leader,
+    and the caller's lease ends. The caller's site retransmits to the owner's next leader, which answers `KindLeaseEnded`.
+    The client takes that as proof of no effect, although the same send had one. In 3 of 3 in-process runs each, an
+    exchange was undone and returned success, `mkdir` gave EEXIST, `rename` gave ENOENT, and an append followed by another
+    client's was in the file twice. The earlier client passes, but only because its hedged sends counted as resends.
+    The test ends the lease explicitly. A trial fix passed: the server checks the lease before it submits and marks that
+    refusal `NotExecuted`, and the client treats every other `KindLeaseEnded` as indeterminate.
+22. **A call that needs a site in recovery after `--restored` fails after 30 s, not 10 s, and the waits add up.** That
+    site sends heartbeats, so it counts as reachable, but drops requests. Each 9 s timeout is retried until `save_timeout`.
+    With one site replaying over 4 Mbit/s links, two `mkdir` calls in its directory gave EIO after 30 and 60 s. An `open`
+    of a held file waited 59.5 s for the kernel's directory lock behind them (load average 107). 1ea3a58 gives the same times.
+23. **Since 0b095da `export` removes every xattr that the source lacks, except `security.*`.** That includes the default
+    ACL and user xattrs of an existing destination directory (observed). Linux refuses to remove `system.nfs4_acl`, so an
+    export to NFSv4 with ACLs should fail (from kernel patches; not run).
+
+### A failure of `TestPromisesHoldUnderFaults`
+
+Two opens at mum waited 13.5 s during the restore of van. Only log tails remained. The run queue had reached 357, a `stat`
+that needed no other site took 17.5 s, and volumes of two sites timed out on the bucket, one of them in the link emulator's
+SOCKS handshake. In this test that one process also carries the traffic inside each site. The first round was repeated:
+
+| Build and condition | Load average | Longest `stat` | Longest wait for an outage | P5 violations |
+| --- | --- | --- | --- | --- |
+| c532444, 14 shared cores, twice | 140 to 270 | 6.2 s, 8.0 s | 5.3 s, 6.8 s | 0 |
+| c532444, one shared core | 170 to 190 | 12.5 s | 10.2 s | 2, at mum |
+| c532444, emulator stopped 98% of the time for 13 s | 170 to 270 | 20.6 s | 15.5 s | 4, all `stage` at mum, as in the failure |
+| 1ea3a58, one shared core, twice | 80 to 250 | 13.9 s, 18.4 s | 7.1 s, 9.5 s | 0 |
+
+Starvation suffices, and is the probable cause: the checker attributes every wait in a rename directory to a concurrent
+outage. Finding 22 is unlikely to explain it, because van had no leader until the last 2 s. Without the history neither is proven.
+
+### Review of the changed tests
+
+No test and no rule of the product's checker was weakened. 4251e64 makes the checker stricter about `reconnect_time`.
+48e7e99, 91d7de4, 68d8555 and 24f1077 were read without a finding, but had no directed scenario. `exec` returned the right
+exit code in five cases with orphans and signals. Not covered: power failure, clock drift and peak load.
