@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -37,4 +38,22 @@ func TestForkedSiteImportsNoRecordThatDependsOnTheOtherBranch(t *testing.T) {
 	s.runFor(time.Minute)
 	require.NoError(t, s.violation)
 	require.NotNil(t, s.van.findInode(newLink(s.van.directory, "shot")))
+}
+
+func TestChangeAtARecoveringOwnerFailsAsInAnOutage(t *testing.T) {
+	s := newScenario(t)
+	requireFailure := func() { s.lon.requireFailure(core.KindUnreachable, s.lon.newAppend(s.van.directory)) }
+	s.dropsMessage = func(_ link, envelope *pb.Envelope) bool {
+		return envelope.GetRequest().GetPositionQuery().GetForRecovery()
+	}
+	reconnect := s.isolateSite(s.van.site)
+	s.van.restoreBackup(s.van.createCheckpoint(), true)
+	s.scheduleEvent(core.OutageTimeout/2, reconnect) // Neither the silence nor the recovery alone lasts for OutageTimeout.
+	require.Less(t, s.measureDuration(requireFailure), core.RemoteTimeout+time.Second)
+	s.runFor(core.OutageTimeout)
+	require.Less(t, s.measureDuration(requireFailure), time.Second)
+
+	s.dropsMessage = nil
+	s.runFor(time.Minute)
+	s.lon.requireSuccess(s.lon.newAppend(s.van.directory))
 }

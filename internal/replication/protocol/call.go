@@ -58,6 +58,9 @@ func (t *task) callSite(site core.SiteID, request *pb.PeerRequest) (*pb.PeerResp
 		}); err != nil {
 			return nil, err
 		}
+		if pending.response == nil && t.isBlockedByRecovery(p, request, deadline) {
+			return nil, core.Errorf(core.KindUnreachable, "site %s accepts no changes until it has recovered", t.getSiteName(site))
+		}
 	}
 	switch {
 	case pending.response != nil:
@@ -68,7 +71,14 @@ func (t *task) callSite(site core.SiteID, request *pb.PeerRequest) (*pb.PeerResp
 	return nil, t.newUnreachableError(site)
 }
 
-// callAndCatchUp is call that also applies everything that site had applied when it
+// isBlockedByRecovery reports whether an unanswered request must fail as in an outage.
+// A recovering site sends heartbeats, but drops every request for a change.
+func (e *Engine) isBlockedByRecovery(p *peer, request *pb.PeerRequest, deadline time.Duration) bool {
+	isChange := request.GetMutation() != nil || request.GetBorrowInode() != 0
+	return isChange && p.heartbeat.GetRecovering() && e.uptime >= min(deadline, p.recoveryTime+core.OutageTimeout)
+}
+
+// callAndCatchUp is callSite that also applies everything that site had applied when it
 // answered, so that even a refusal is consistent with what this site shows afterwards.
 func (t *task) callAndCatchUp(site core.SiteID, request *pb.PeerRequest) (*pb.PeerResponse, error) {
 	response, err := t.callSite(site, request)

@@ -25,7 +25,8 @@ type peer struct {
 	// contactTime is the arrival of the last heartbeat which showed that the peer hears
 	// this site. It is zero or negative until then.
 	contactTime     time.Duration
-	unansweredCount int // Heartbeats sent since the last such one arrived.
+	unansweredCount int           // Heartbeats sent since the last such one arrived.
+	recoveryTime    time.Duration // The arrival of the first heartbeat of the peer's latest recovery.
 	roundTrip       time.Duration
 	relay           core.SiteID // The first hop toward the peer; zero for the direct link.
 	forked          bool        // The peer has a different record at a position of the own stream.
@@ -174,6 +175,9 @@ func (e *Engine) receiveHeartbeat(sender core.SiteID, envelope *pb.Envelope) {
 	p := &e.peers[source]
 	if p.incarnation != envelope.GetIncarnation() {
 		e.nextHeartbeat = 0 // A new leader can send no request before it has a heartbeat.
+	}
+	if heartbeat.GetRecovering() && !p.heartbeat.GetRecovering() {
+		p.recoveryTime = e.uptime
 	}
 	e.knownSites = e.knownSites.with(source)
 	p.incarnation, p.heartbeat, p.heartbeatTime = envelope.GetIncarnation(), heartbeat, e.uptime
