@@ -77,8 +77,8 @@ func readLocalXattrs(path string) (xattrs []*pb.Xattr, err error) {
 	return xattrs, nil
 }
 
-// replaceLocalXattrs sets xattrs and removes the others, such as an inherited ACL.
-// It keeps security labels, which the kernel assigns and refuses to remove.
+// replaceLocalXattrs sets xattrs and removes other user xattrs and POSIX ACLs, such as an inherited one.
+// It keeps the rest, because the kernel refuses to remove a security label or an NFSv4 ACL.
 func replaceLocalXattrs(path string, xattrs []*pb.Xattr) error {
 	existing, err := readLocalXattrs(path)
 	if err != nil {
@@ -86,7 +86,7 @@ func replaceLocalXattrs(path string, xattrs []*pb.Xattr) error {
 	}
 	for _, xattr := range existing {
 		isKept := slices.ContainsFunc(xattrs, func(kept *pb.Xattr) bool { return bytes.Equal(kept.GetName(), xattr.GetName()) })
-		if name := string(xattr.GetName()); !isKept && !strings.HasPrefix(name, "security.") {
+		if name := string(xattr.GetName()); !isKept && (strings.HasPrefix(name, "user.") || strings.HasPrefix(name, "system.posix_acl_")) {
 			if err := unix.Lremovexattr(path, name); err != nil {
 				return fmt.Errorf("remove xattr %q: %w", name, err)
 			}
