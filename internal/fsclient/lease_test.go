@@ -23,19 +23,21 @@ func TestRestartedClientEndsItsPreviousLease(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// loseResponseAndLease applies a mutation and then ends the lease before failover resends it.
-func (c *testClient) loseResponseAndLease(_ *pb.Mutation, send func() error) error {
-	if err := send(); err != nil {
-		return err
-	}
-	c.expireLease()
-	return core.Errorf(core.KindUnavailable, "injected failure of the leader")
+// loseResponseAndLease applies the next commit, ends the lease, and answers with kind instead of the result.
+func (c *testClient) loseResponseAndLease(kind core.ErrorKind) {
+	c.interceptNextCommit(func(_ *pb.Mutation, send func() error) error {
+		if err := send(); err != nil {
+			return err
+		}
+		c.expireLease()
+		return core.Errorf(kind, "injected failure of a leader")
+	})
 }
 
 func TestResentAppendIsNotRepeatedUnderANewLease(t *testing.T) {
 	f := newFixture(t)
 	f.writer.writeFile("log", nil)
-	f.writer.interceptNextCommit(f.writer.loseResponseAndLease)
+	f.writer.loseResponseAndLease(core.KindUnavailable)
 	err := f.writer.startAppend("log", "line").Close(t.Context())
 	f.neighbor.requireContent("log", []byte("line"))
 	coretest.RequireKind(t, core.KindLeaseEnded, err)
@@ -44,13 +46,17 @@ func TestResentAppendIsNotRepeatedUnderANewLease(t *testing.T) {
 }
 
 func TestResentExchangeIsNotRepeatedUnderANewLease(t *testing.T) {
-	f := newFixture(t)
-	f.writer.writeFile("published", []byte("old"))
-	f.writer.writeFile("staged", []byte("new"))
-	f.writer.interceptNextCommit(f.writer.loseResponseAndLease)
-	err := f.writer.Rename(t.Context(), getRootLink("staged"), getRootLink("published"), RenameOptions{Exchange: true})
-	f.neighbor.requireContent("published", []byte("new"))
-	coretest.RequireKind(t, core.KindLeaseEnded, err)
+	for name, kind := range map[string]core.ErrorKind{"by the client": core.KindUnavailable, "by its site's leader": core.KindLeaseEnded} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.writer.writeFile("published", []byte("old"))
+			f.writer.writeFile("staged", []byte("new"))
+			f.writer.loseResponseAndLease(kind)
+			err := f.writer.Rename(t.Context(), getRootLink("staged"), getRootLink("published"), RenameOptions{Exchange: true})
+			f.neighbor.requireContent("published", []byte("new"))
+			coretest.RequireKind(t, core.KindLeaseEnded, err)
+		})
+	}
 }
 
 func TestUnexecutedSendDoesNotFailAChangeWhoseLeaseEnded(t *testing.T) {

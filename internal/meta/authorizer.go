@@ -84,8 +84,13 @@ func (a authorizer) checkMutation(mutation *pb.Mutation, operation operationInfo
 	case operation.class == classWrite && a.identity.ReadOnly:
 		return core.Errorf(core.KindReadOnly, "certificate %q is read-only", a.identity.Name)
 	}
-	for _, lease := range append([]uint64{mutation.GetRequestId().GetLease()}, mutation.GetEndLease().GetLeases()...) {
-		// The namespace decides about an ended lease: the request may be the retry of a completed one.
+	if lease := mutation.GetRequestId().GetLease(); lease != 0 {
+		if err := a.checkLease(core.LeaseID(lease)); err != nil {
+			return err
+		}
+	}
+	for _, lease := range mutation.GetEndLease().GetLeases() {
+		// Ending a lease is idempotent.
 		if err := a.checkLease(core.LeaseID(lease)); err != nil && core.GetKind(err) != core.KindLeaseEnded {
 			return err
 		}

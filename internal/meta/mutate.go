@@ -32,10 +32,10 @@ func (s *server) executeMutation(ctx context.Context, identity transport.Identit
 		}
 		return s.prepareMutation(view, mutation)
 	})
-	if operation.class == classAdministrative {
+	if err = markNotExecuted(err); operation.class == classAdministrative {
 		return s.submitAudited(ctx, identity, mutation, err)
 	} else if err != nil {
-		return nil, markNotExecuted(err)
+		return nil, err
 	}
 
 	mutationFlow := flow{lease: mutation.GetRequestId().GetLease()}
@@ -56,6 +56,9 @@ func (s *server) executeMutation(ctx context.Context, identity transport.Identit
 
 // markNotExecuted lets a client whose lease then ends repeat the mutation under its next one.
 func markNotExecuted(err error) error {
+	if err == nil {
+		return nil
+	}
 	encoded := core.EncodeError(err)
 	encoded.NotExecuted = true
 	return core.DecodeError(encoded)

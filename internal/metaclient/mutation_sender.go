@@ -24,7 +24,8 @@ func (s *mutationSender) sendMutation(ctx context.Context, connection *grpc.Clie
 	defer s.sends.RUnlock()
 	var receiver peer.Peer // gRPC sets it only for a call that got a connection.
 	result, err := pb.NewMetaClient(connection).Mutate(ctx, s.mutation, grpc.Peer(&receiver))
-	if receiver.Addr != nil && !core.EncodeError(err).GetNotExecuted() && core.GetKind(err) != core.KindLeaseEnded {
+	// core.KindLeaseEnded alone proves nothing: the leader may have forwarded the mutation twice.
+	if receiver.Addr != nil && !core.EncodeError(err).GetNotExecuted() {
 		s.isInDoubt.Store(true)
 	}
 	return result, err
