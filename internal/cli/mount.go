@@ -78,8 +78,7 @@ func runMount(ctx context.Context, options mount.Options) error {
 	defer cancel()
 	for attempt := 0; ; attempt++ {
 		err := mount.Run(ctx, options)
-		isCacheLocked := core.GetKind(err) == core.KindInvalid && errors.Is(err, syscall.EWOULDBLOCK)
-		if !isCacheLocked || core.Sleep(lockContext, cacheLockRetryInterval) != nil {
+		if !errors.Is(err, fsclient.ErrCacheInUse) || core.Sleep(lockContext, cacheLockRetryInterval) != nil {
 			return err
 		}
 		if attempt == 0 {

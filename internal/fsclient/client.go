@@ -36,6 +36,9 @@ const (
 // endLeaseTimeout bounds Close. A lease that cannot be ended expires by itself.
 const endLeaseTimeout = 2 * time.Second
 
+// ErrCacheInUse means that Options.CacheDirectory is locked.
+var ErrCacheInUse = errors.New("the cache directory is in use by another client")
+
 // Options configure a Client. A zero size selects the default.
 type Options struct {
 	Endpoint *transport.Endpoint
@@ -164,7 +167,10 @@ func lockDirectory(directory string) (*os.File, error) {
 	}
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		file.Close()
-		return nil, core.Errorf(core.KindInvalid, "cache directory %q is in use by another client: %w", directory, err)
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			err = ErrCacheInUse
+		}
+		return nil, core.Errorf(core.KindInvalid, "lock %q: %w", directory, err)
 	}
 	return file, nil
 }

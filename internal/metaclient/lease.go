@@ -13,7 +13,7 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// ErrResent accompanies core.KindLeaseEnded if another send of the request may have been executed.
+// ErrResent accompanies core.KindLeaseEnded if the request may have been executed before the lease ended.
 // Owners forget the requests of an ended lease, so the caller must not repeat it under another.
 var ErrResent = errors.New("an earlier send of the request may have taken effect")
 
@@ -148,7 +148,7 @@ func (l *Lease) renewPeriodically(ctx context.Context, pins *PinSet, index uint6
 		if err == nil {
 			index, policyRevision = response.GetIndex(), response.GetPolicyRevision()
 			l.client.leader.name.Store(response.GetLeader())
-			l.client.returnToHomeReplica(ctx)
+			l.client.reselectReplica(ctx)
 		}
 		l.observeError(err)
 	}

@@ -61,12 +61,12 @@ func (c *Client) listLeaderCandidates() (candidates []config.Node) {
 	return candidates
 }
 
-// returnToHomeReplica moves later reads to the home replica if it passes a barrier in time.
+// reselectReplica moves later reads to the home replica if it passes a barrier in time.
 // Without it, a replica that was added or restarted would get no share of running clients.
 //
 // After a slow read at home, the second node becomes the home replica if it is clearly faster.
 // Two choices spread clients by the nodes' capacity, and cost each at most one more connection.
-func (c *Client) returnToHomeReplica(ctx context.Context) {
+func (c *Client) reselectReplica(ctx context.Context) {
 	nodes, replica, wasReadSlow := c.rankNodes(), c.replica.getName(), c.wasLastReadSlow.Swap(false)
 	if replica == "" || len(nodes) == 0 {
 		return

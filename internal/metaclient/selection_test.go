@@ -30,7 +30,7 @@ func TestReadsReturnToTheHomeReplicaOnlyIfItAnswers(t *testing.T) {
 		require.NoError(t, err)
 		initialStream := client.idleStream
 		require.Eventually(t, func() bool {
-			client.returnToHomeReplica(t.Context())
+			client.reselectReplica(t.Context())
 			return client.replica.getName() == expectedName
 		}, time.Minute, time.Millisecond)
 		_, _, err = client.Query(t.Context())
@@ -115,7 +115,7 @@ func TestSlowReadsMoveOnlyToAClearlyFasterFollower(t *testing.T) {
 			moveCount := 0
 			for range 200 {
 				client.wasLastReadSlow.Store(test.areReadsSlow)
-				if client.returnToHomeReplica(t.Context()); client.hasReplicaChanged.Swap(false) {
+				if client.reselectReplica(t.Context()); client.hasReplicaChanged.Swap(false) {
 					moveCount++
 				}
 			}

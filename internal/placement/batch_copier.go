@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -29,12 +30,16 @@ func startBatchCopier(ctx context.Context, group *sync.WaitGroup, volumes volume
 	return c
 }
 
+// replicateBatch returns no error, which would make every file of the batch fall back.
 func (c *batchCopier) replicateBatch(ctx context.Context, _ *pacer, requests []*copyRequest) error {
 	chunks := make([]*pb.Chunk, len(requests))
 	for index, request := range requests {
 		chunks[index] = request.chunk
 	}
-	results, _ := c.volumes.ReplicateBatch(ctx, chunks, c.class) // copyChunk repeats the chunks that failed.
+	results, err := c.volumes.ReplicateBatch(ctx, chunks, c.class)
+	if err != nil {
+		slog.Debug("part of a batch failed; its files are copied one by one", "error", err)
+	}
 	for index, isDurable := range results {
 		requests[index].isDurable = isDurable
 	}
