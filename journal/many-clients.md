@@ -109,6 +109,64 @@ Its latencies were worse than before (docs/scaling.md), and the run cannot say w
 - While 3,400 clients connected within 15 s, three followers of one site briefly lost their leader, without an election.
   32 of the 222 workers, 31 of them at that site, connected too late for the lookup run.
 
+## A regression that was not one
+
+The code of the two large clusters ran alternately on one 32-core machine, on tmpfs: 99e40ce, and ebc6847 with the selection of the next section. Each site had
+3 voters and 12 mounts, with 40,000 frames/min offered for 25 s and 5 lookups/s per client.
+
+| Load | Code | Publish p99, s | Thousand frames/min | Stat p50 through a mount, ms |
+| --- | --- | --- | --- | --- |
+| 3 sites, 3,400 clients at one | Earlier | 5.41, 0.58, 2.95 | 33.0, 39.5, 32.4 | 9, 5, 9 |
+| | Later | 0.42, 0.42, 0.69 | 39.6, 39.6, 39.3 | 3, 3, 5 |
+| 3 sites, 3,400 clients at each; CPU saturated | Earlier | 1.10, 1.13, 1.10 | 32.6, 31.5, 34.8 | 28, 29, 27 |
+| | Later | 0.99, 1.08, 0.89 | 39.4, 39.1, 39.3 | 20, 22, 19 |
+| 6 sites, 3,400 clients at one; CPU saturated | Earlier | 12.0, 1.45, 2.12 | 26.2, 31.9, 29.9 | 148, 13, 20 |
+| | Later | 1.79, 2.32, 1.55 | 32.4, 37.1, 34.9 | 78, 104, 45 |
+
+The later code has the lower median p99 at each load, and saved more frames in all nine pairs. Its stats were slower in two six-site
+pairs. With 10,200 clients, 4 to 14% of the lookups timed out before, and 0.1 to 0.5% after. So nothing here points at the code for the 1.44 s.
+The machine has no delay inside a site, and the stall of that run remains unexplained.
+
+## Choosing a replica by load
+
+| Option | Verdict |
+| --- | --- |
+| Weights in the configuration, or by core count | Not built. They miss a node that is busy with a state transfer or a neighbour |
+| Nodes report their load, and clients choose the lowest | Not built. All clients would act on the same stale figure |
+| Probe a random node | Not built. If every node is slow, every client ends up connected to all of them |
+| Probe the second node of the client's rendezvous order | Chosen (24f1077). It is the node that a failover uses too, so connections stay bounded |
+
+After a read of over 20 ms, one lease renewal in four sends both nodes the same empty barrier. The read's own delay would be an unfair
+comparison, because a large listing or a slow leader raises it at any node. An idle client sends nothing.
+
+ebc6847 against the change, alternately, with 204,000 lookups/s and 40,000 frames/min offered. The first core count is the leader's.
+
+| Meta cores; sites; mounts per site | Selection | Thousand lookups/s | Lookup p99, s | Publish p99, s |
+| --- | --- | --- | --- | --- |
+| 2, 3, 3, 1, 1; 3 sites; 8 | Hash | 69, 94, 160 | 24.5, 20.9, 8.1 | 3.4, 2.4, 11.2 |
+| | Load | 164, 168, 184 | 10.6, 8.6, 7.4 | 1.6, 1.3, 1.6 |
+| 1, 3, 3, 1, 1; 2 sites; 4 | Hash | 150, 172, 174 | 11.8, 6.8, 7.2 | 32, 28, 29 |
+| | Load | 193, 203, 195 | 6.2, 2.9, 4.5 | 16, 14, 2.9 |
+| Not pinned; 3 sites; 8 | Hash | 146, 147, 172 | 12.8, 12.2, 7.1 | 0.56, 0.51, 0.50 |
+| | Load | 14, 159, 172 | 23.9, 10.2, 7.2 | 2.9, 0.53, 0.51 |
+| 1, and 8 shared; 2 sites; 4 | Hash | 202, 203, 202 | 1.7, 1.0, 1.5 | 3.7, 5.1, 4.0 |
+| | Load | 201, 202, 202 | 2.1, 1.8, 1.8 | 3.8, 5.7, 4.6 |
+| The same; 12 | Hash | 199, 203, 204 | 3.7, 1.1, 1.4 | 0.85, 0.59, 0.66 |
+| | Load | 203, 203, 204 | 1.6, 1.5, 1.8 | 0.62, 0.47, 0.55 |
+| 11 shared; 2 sites; 10 | Hash | 186, 203, 203 | 7.3, 1.1, 0.9 | 6.9, 0.35, 0.31 |
+| | Load | 202, 203, 203 | 1.8, 1.4, 1.3 | 0.36, 0.34, 0.32 |
+
+With unequal nodes, a three-core node ended at 71,000 to 78,000 lookups/s and a one-core node at 29,000 to 36,000. No lookup timed out, where up to
+44% had. With equal nodes near saturation the change costs about 800 connections per node, and lookup p99 is typically 30% higher, probably through handshakes
+for probes and for moves that noise causes. It was kept, because that loss is 0.4 s and the gain several seconds.
+
+- **One run collapsed**, to 14,000 lookups/s, with 3,000 connections at each follower and 2,600 at the leader. The host withheld CPU
+  in that round. Probes never go to the leader, so this looks like the hedging above. It was not reproduced.
+- **The generators were starved at first.** Each daemon has its own scheduler group, and the generators shared one. In the two-site runs they had
+  9 or 10 cores of their own, and in the last two layouts `GOGC=300`.
+- **Four mounts cannot save the peak** once a barrier takes several milliseconds, which explains the publishes of those rows. With 16 mounts and
+  only 10 cores for mounts, volumes and the other site, publish p99 was 3.9, 8.8 and 5.2 s, at 201,000, 135,000 and 203,000 lookups/s.
+
 ## Not solved
 
 - Publish p99 with 20,400 clients stayed at 1.03 to 1.17 s, against 0.79 s with the mounts alone. A stat through a mount took
