@@ -1,7 +1,7 @@
 # A rule over 5 million files
 
 The target is that applying, changing and withdrawing the rule raises publish p99 by at most 10%. **It is missed:** in the
-one clean run, 543 ms became 904 ms with kills, and 396 became 570 between them. [Placement](../docs/placement.md) has that run.
+latest run p99 rose by 11% with kills, and by 30% between them. [Placement](../docs/placement.md) has that run.
 
 ## First attempt: a call per file
 
@@ -76,7 +76,7 @@ for the cause of the 26 timeouts. It was found by reading the code; the old run 
 | The same with a target queue delay of 6 ms, and of 12 ms with kills, instead of 30 | Neither finished its first change within the run's 105 s. The host was delaying the CPUs, and such a target takes that for queueing |
 | 5 million (0f264df), a kill every 20 s | 5,000 files/s; stopped. Rebalancing passes read the namespace through each restarted volume, which was half of the meta nodes' CPU (fixed by 022b64d) |
 | 5 million (fc72aa4), a kill every 20 s | 7,000 to 11,000 files/s; stopped for lack of time. Each kill restarted a rebalancing pass |
-| 5 million (62de94c and the iterator of ba3aacf), a kill every 40 s, half the frame rate | The clean run |
+| 5 million (62de94c and the iterator of ba3aacf), a kill every 40 s, half the frame rate | Clean, with 36 kills. p99 rose from 543 to 904 ms, and between kills from 396 to 570 ms |
 
 ### Rate against latency
 
@@ -89,15 +89,31 @@ without a change and 331 to 748 with one.
 | 50 ms | 70,000 | 4,800 | 395 and 410 ms: 4% more |
 | 10 ms | 130,000 | 14,000 to 19,000 | 397 and 467 ms: 18% more |
 
-We chose 50 ms: publish latency matters more than the 17 minutes per phase that 5 million files then take. It was not run at
-that size; the clean run above used 10 ms.
+We chose 50 ms: publish latency matters more than the 17 minutes per phase that 5 million files then take. The clean run above used 10 ms.
 
-### What remains
+## Third attempt: the full load at 50 ms
+
+**Batches and reads.** A batch went to one volume and bypassed its fetcher, so a concurrent read moved a chunk twice. 8715fba
+splits each batch by primary. That volume joins running fetches and registers its own, which a read can join and promote. With
+three volumes it triples the calls per batch; its cost was not measured separately.
+
+| Run, at 600 frames/min with a kill every 20 s | Files/s | Notes |
+| --- | --- | --- |
+| 8715fba on 18 cores | 2,900; stopped | The cores were 91% busy. Volumes used about 7 of them, half for rebalancing passes that found nothing |
+| 48e7e99, which limits such a pass to 16,384 copies/s, on 18 cores | 2,900 | Volumes used 4.4 cores. We expected faster moves, but the cores stayed 91% busy |
+| The same run, after it was given all 32 cores | 3,800 to 4,100 | Clean, with 190 kills: the run in the manual |
+
+At this kill frequency, elections delay more than 1% of publishes and so decide p99. The figure between kills shows the rule's own
+cost better. It was 486 and 504 ms in two phases and 667 ms in the third, which ran beside fault tests at a load average of up to 270.
+
+## What remains
 
 A moved file costs each of the nine replicas about 28 µs in its one apply thread: an addition, a drop, and the drop's garbage.
-That thread was 35% busy, and garbage is collected in a burst every second. All 30 server and mount processes also shared 32
+At 10 ms that thread was 35% busy, and garbage is collected in a burst every second. All 30 server and mount processes also shared 32
 cores, at a load average of 40 to 50. A publish passes several commits, and the pacer allows 30 ms of queueing, so the median rose by 79 ms.
 
 - A fifth of the apply time was one random read per collected drop. c6c209c removes it; its gain was not measured.
 - Sites that a drop does not concern could skip its garbage. Not built: a restored site copies a peer's garbage tables.
 - The pacer sees the queues of its own site and the owner's, but not of a third site. That site collects a backlog during its election.
+- The check behind a residency rule's `enforced` keeps its progress in memory. Each new leader scanned the 5 million files again,
+  on up to two cores, in the phases without a change too. Not changed: a site rarely gets a leader every minute.
