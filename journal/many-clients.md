@@ -167,6 +167,17 @@ for probes and for moves that noise causes. It was kept, because that loss is 0.
 - **Four mounts cannot save the peak** once a barrier takes several milliseconds, which explains the publishes of those rows. With 16 mounts and
   only 10 cores for mounts, volumes and the other site, publish p99 was 3.9, 8.8 and 5.2 s, at 201,000, 135,000 and 203,000 lookups/s.
 
+## 1,002 processes
+
+1,000 machines were too expensive, so one machine ran that many processes (docs/scaling.md). Without the selection by load, three alternating runs gave a
+publish p99 of 1.43, 0.78 and 0.69 s, and of 1.86, 1.45 and 1.10 s with faults, also without a violation. The emulator holds 14,625 descriptors for
+48 volumes, which is the first limit of a larger dev cluster. The kernel also refused fanotify to some mounts with EMFILE, so they sampled their writers.
+
+Recording on all 912 mounts overloaded the machine: 449 threads were runnable. `--load 0.02` does not help, since every activity
+first runs at the start time. The driving script then failed on the `/proc` entry of a killed mount, and stopped the cluster before the audits. Without fault intervals the
+checker reports 1,120 violations of availability and 137 failed reads. With the whole run declared an outage it reports none, which shows only that no answer was wrong.
+The slow publishes at 20,000 frames/min were not profiled.
+
 ## Not solved
 
 - Publish p99 with 20,400 clients stayed at 1.03 to 1.17 s, against 0.79 s with the mounts alone. A stat through a mount took

@@ -73,3 +73,22 @@ What remains is the recipient, at 10 to 25 ms of CPU per MB and node. Over half 
 probably slow to supply new memory, for the loader too filled tmpfs at only 140 to 155 MB/s on 32 cores. But a page is also written to the log's write-ahead
 log, to a table of the log and to the state. Sending pages to the followers beside the log, and committing only their digests, would leave one
 write. That was not built.
+
+## The join at 300 million files
+
+Two attempts were stopped: one at 16 GB on a loaded machine, and one at 26.5 GB when the machine ran short of memory. A leak was a wrong guess. The third
+run, of c532444, kept the frames on a disk and accounted for the memory every 20 s. At the end of the copy:
+
+| Use | Size |
+| --- | --- |
+| The tables of the nine sources, still shared through hard links, on tmpfs | 35.3 GB |
+| The recipient's tables and log, on tmpfs | 35.1 GB |
+| Copies and caches of the main job's frames, which had been on tmpfs too | 19.4 GB |
+| Three leaders that scan for placement, and the sending node | 5.1 to 5.6 GiB each, reached within the first tenth of the copy |
+| The recipient | 0.8 to 1.7 GiB throughout; 5.0 GiB soon after it served |
+| The other five meta nodes | 1.0 to 1.2 GiB each and still growing, probably as random lookups filled their caches |
+| Mounts, volumes and the emulator | 9.0 GiB |
+
+The join took 344 s, a kill at half included. The link was full except around the kill, and for a minute from 22 GB on, when it carried 71 to 85 MB/s and
+the sender used 4 cores. Listings, sizes and times along 36 random paths were then equal at the new site and the source. None of 6,600 publishes failed.
+Placement logged unmet objectives throughout, because the tree's chunks have no bytes.
