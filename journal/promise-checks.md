@@ -331,3 +331,48 @@ outage. Finding 22 is unlikely to explain it, because van had no leader until th
 No test and no rule of the product's checker was weakened. 4251e64 makes the checker stricter about `reconnect_time`.
 48e7e99, 91d7de4, 68d8555 and 24f1077 were read without a finding, but had no directed scenario. `exec` returned the right
 exit code in five cases with orphans and signals. Not covered: power failure, clock drift and peak load.
+
+## Commit d911ce9
+
+The same independent recorder and checker ran once per scenario, with new seeds, against P1 to P8, all or nothing,
+appends, locks and availability. Three clusters at once shared 32 cores; no scheduler stall exceeded 0.21 s.
+
+| Scenario and seed | Faults | Operations | Load average | Result |
+| --- | --- | --- | --- | --- |
+| Nodes, 52 | 20 | 76,246 | 181 | No violation |
+| Sites, 53 | 4 | 119,963 | 133 | One EIO, finding 26; the longest read took 8.8 s |
+| Disks, 54 | 8 | 66,477 | 158 | No violation |
+| Restore, 51 | 2 | 100,760 | 137 | Six reads flagged under P3, within its stated limit; `fsck` listed only lost `durability: site` files |
+| Retire, 55 | 1 | 78,672 | 190 | No violation |
+| Separately: `bench faults`, six sites, 3 | 500 | 438,856 | Not recorded | No violation. Slowest read 2.3 s, save 9.1 s; longest wait for an outage 7.9 s, and 28.0 s in a close |
+
+The six reads followed a restore. One mount had seen an unacknowledged rename between its site's cut and its destruction,
+and the restored site served the previous version. The guarantees state that limit; this checker has no exemption for it.
+
+### The fixes of findings 21 to 23
+
+| Finding | Result |
+| --- | --- |
+| 21 | Fixed: the exchange, append, `mkdir` and `rename` each passed 3 of 3 runs |
+| 22 | Fixed: the two `mkdir` calls gave EIO after 4.6 and 5.9 s, and the `open` took 5.4 s. Five other kinds of change then failed in 1.1 to 1.7 s (load average 112 to 129). See finding 25 |
+| 23 | Fixed: an export keeps `trusted.*`. It still replaces the destination's user xattrs and POSIX ACLs, as now documented. NFSv4 was not run, and the fix has no test |
+
+No test was weakened. Reverting either half of the fix of 21, or the fix of 22, fails a test.
+
+### Findings
+
+None was fixed at d911ce9.
+
+24. **Retrying a failed append can apply it twice.** The forwarded commit waits at an owner that is catching up. The save
+    fails, its lease ends, and it is retried before that request expires (9 s). The caller's site refuses the ended lease,
+    and `Sync` carries no vector, so the owner answers before it has run the first commit. The retry then sends a new
+    request. With another client's append between the two, the file held `line+line` in 3 of 3 in-process runs, with and
+    without the fix of 21. The test cancels the save and ends the lease explicitly. A trial fix passed 3 of 3: send a probe
+    flush to the owner before `Sync`, which makes it apply the end of the lease.
+25. **A change at a recovering owner fails after about 1.2 s, not at once.** It waits for one retransmission timeout.
+    An `open` behind 20 queued `mkdir` calls in one directory took 23.7 s (load average 112 to 129).
+26. **One rename in a directory of van gave EIO at van, 7 s after lon was cut off.** Other changes there succeeded during
+    the cut. A move by lon into that directory ended as the cut began, so the rename was probably forwarded while lon had
+    borrowed the directory, and not redirected when it returned. It was seen once.
+
+Not covered: power failure, clock drift and peak load.
