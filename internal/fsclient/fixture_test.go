@@ -45,6 +45,7 @@ type interceptingEndpoint struct {
 	t           *testing.T
 	connections sync.Map
 	interceptor atomic.Pointer[commitInterceptor]
+	probedInode atomic.Uint64 // Of the latest probe of an owner.
 }
 
 func (e *interceptingEndpoint) GetConnection(node config.Node) (*grpc.ClientConn, error) {
@@ -64,6 +65,8 @@ func (e *interceptingEndpoint) interceptCall(
 		if interceptor := e.interceptor.Swap(nil); interceptor != nil {
 			return (*interceptor)(mutation, send)
 		}
+	} else if mutation.GetFlush().GetProbe() {
+		e.probedInode.Store(mutation.GetFlush().GetInode())
 	}
 	return send()
 }

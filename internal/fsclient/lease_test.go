@@ -45,6 +45,19 @@ func TestResentAppendIsNotRepeatedUnderANewLease(t *testing.T) {
 	f.neighbor.requireContent("log", []byte("line"))
 }
 
+func TestRetryUnderANewLeaseFirstTellsTheOwnerThatTheOldOneEnded(t *testing.T) {
+	f := newFixture(t)
+	f.writer.writeFile("log", nil)
+	inode := f.remote.getInode("log").GetId()
+	f.remote.loseNextCommit(false)
+	require.Error(t, f.remote.startAppend("log", "line").Close(t.Context()))
+	f.remote.expireLease()
+	f.remote.endpoint.probedInode.Store(0)
+	require.NoError(t, f.remote.retryOnlyFailedSave())
+	require.Equal(t, inode, f.remote.endpoint.probedInode.Load())
+	f.writer.requireContent("log", []byte("line"))
+}
+
 func TestResentExchangeIsNotRepeatedUnderANewLease(t *testing.T) {
 	for name, kind := range map[string]core.ErrorKind{"by the client": core.KindUnavailable, "by its site's leader": core.KindLeaseEnded} {
 		t.Run(name, func(t *testing.T) {

@@ -74,7 +74,7 @@ func (s *save) retryCommit(ctx context.Context) error {
 		return err
 	}
 	client := s.store.client
-	if err := client.meta.Sync(ctx, core.InodeID(cmp.Or(s.request.GetLink().GetParent(), s.request.GetInode()))); err != nil {
+	if err := client.syncWithOwner(ctx, core.InodeID(cmp.Or(s.request.GetLink().GetParent(), s.request.GetInode()))); err != nil {
 		return err
 	}
 	observed, err := s.store.refreshObservation(ctx)
@@ -95,6 +95,16 @@ func (s *save) retryCommit(ctx context.Context) error {
 		return core.Errorf(core.KindConflict, "%q has changed since the save failed", observed.path)
 	}
 	return s.runAsNewRequest(ctx)
+}
+
+// syncWithOwner first makes the owner of id apply what this site has, the end of a lease included.
+// Otherwise an owner that is catching up could execute a waiting request of that lease after the sync.
+func (c *Client) syncWithOwner(ctx context.Context, id core.InodeID) error {
+	probe := &pb.Mutation{Operation: &pb.Mutation_Flush{Flush: &pb.Flush{Inode: uint64(id), Probe: true}}}
+	if _, err := c.submitMutation(ctx, probe); err != nil && !core.IsNotFound(err) {
+		return err
+	}
+	return c.meta.Sync(ctx, id)
 }
 
 func (s *save) runAsNewRequest(ctx context.Context) error {
