@@ -376,3 +376,32 @@ None was fixed at d911ce9.
     borrowed the directory, and not redirected when it returned. It was seen once.
 
 Not covered: power failure, clock drift and peak load.
+
+## Commit b3ac3d9
+
+The only code change since d911ce9 is the fix of finding 24. The same independent recorder and checker ran once per
+scenario on three sites, through kernel mounts and with new seeds, against P1 to P8, all or nothing, appends, locks and
+availability. One cluster at a time shared 32 cores with other tests; no scheduler stall exceeded 0.14 s.
+
+| Scenario and seed | Duration | Faults | Operations | Load average | Result |
+| --- | --- | --- | --- | --- | --- |
+| Nodes, 62 | 80 s | 18 | 90,816 | 104 | No violation |
+| Sites, 63 | 80 s | 3 | 117,321 | 128 | No violation. The longest read took 8.0 s, and the longest save, with all its calls, 36.2 s |
+| Disks, 64 | 75 s | 9 | 107,616 | 70 | No violation |
+
+`fsck` was clean after each. The checker caught all 16 violations planted in the first record. Finding 26 did not recur,
+but has no fix. The guarantees now state the delay of finding 25.
+
+The reproduction of finding 24 passed 3 of 3 runs. Without the fix, it and the new regression test fail. No test was weakened.
+
+### Finding
+
+It was not fixed at b3ac3d9.
+
+27. **A retried append is still applied twice if its new name became a hard link to another site's file.** A client opens
+    a name that does not exist, and another client links a file there before the save. The commit goes to the file's owner,
+    but the retry probes the directory's owner. With the faults of finding 24, the file held `line+line` in 3 of 3 in-process
+    runs, and in 4 of 5 without the fix of 24. The test cancels the save and ends the lease explicitly. A trial fix passed
+    7 of 7: if the name exists after the first sync, also call `syncWithOwner` for its inode, and observe it again.
+
+Not covered: restore, retirement, `errors --retry` through a mount, power failure, clock drift and peak load.
