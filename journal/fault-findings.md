@@ -33,7 +33,7 @@ Each used `--faults 500 --seed 3`.
 | Once, in `TestSiteRecoversFromItsLastMetaNode`, the first `mkdir` after the recovery returned EIO. | The rule above counted every send. This one had gone first to the former leader, which could not have executed it. The window lasts until the mount's next renewal tells it that its lease has ended. | A send does not count if it got no connection, or if the node refused it before submitting it (`NotExecuted`). `KindNotLeader` alone is no proof: it can follow the first of several proposals. `TestUnexecutedSendDoesNotFailAChangeWhoseLeaseEnded` fails without either half. |
 | With that fix (bd8183b), an [independent check](promise-checks.md) applied a forwarded exchange twice. | We took `KindLeaseEnded` for proof that its own send had no effect. But a leader also retransmits, to the owner's next leader. Counting every hedged send had hidden that. | Only a refusal before submission is proof, so the first leader now checks the lease itself. `TestResentExchangeIsNotRepeatedUnderANewLease` |
 | In the same check, a `mkdir` waited 30 s for an owner that was recovering from a restore. | Its heartbeats made it count as reachable, while it dropped every change. | An unanswered change fails as in an outage. `TestChangeAtARecoveringOwnerFailsAsInAnOutage` |
-| In the next check, `errors --retry` applied an append twice. | The first request still waited at an owner that was catching up, and the retry's sync overtook it. | The retry first makes the owner apply the end of the lease. `TestRetryUnderANewLeaseFirstTellsTheOwnerThatTheOldOneEnded` checks that probe, not the race. |
+| In the next check, `errors --retry` applied an append twice. | The first request still waited at an owner that was catching up, and the retry's sync overtook it. | The retry first makes the owners of the directory and of the file apply the end of the lease. The first fix asked only the former, which a hard link defeated. `TestRetryUnderANewLeaseFirstTellsTheOwnerThatTheOldOneEnded` checks that probe, not the race. |
 | A restored site could never read the end of 7 logs. | An append's record had only its suffix, to be merged with the previous tail. Stable records are kept for 10 minutes, but collected tails are not, so the replay had nothing to merge with. | Catch-up sends merged chunks whole, up to 16 KiB each. Forcing a state transfer would also work, but copies the whole namespace. `TestRestoredSiteReplaysAppendsWhoseEarlierTailsWereCollected` |
 | 127 reads were over 5 s stale and 2 renames failed, after a leader change behind a one-way cut. | Heartbeats reached the new leader on a warm connection, but a fetch is answered on a new one, which could not open. The fetch waited 9 s, and every stream depended on it. | Leave a source that delivers nothing for 1.5 s. `TestFetchLeavesASourceWhoseBulkChannelIsStalled` |
 | A killed mount kept its locks and held back all deletion while leaders kept changing. Found by reading. | Each new leader gives every lease a full 30 s. | A restarted mount ends its previous lease. One that never restarts still needs 30 s of a stable leader. `TestRestartedClientEndsItsPreviousLease` |

@@ -58,6 +58,17 @@ func TestRetryUnderANewLeaseFirstTellsTheOwnerThatTheOldOneEnded(t *testing.T) {
 	f.writer.requireContent("log", []byte("line"))
 }
 
+// A hard link can give the name to a file that has another owner than its directory.
+func TestRetriedCreationAlsoProbesTheFileThatTookItsName(t *testing.T) {
+	f := newFixture(t)
+	f.remote.loseNextCommit(false)
+	require.Error(t, f.remote.startAppend("log", "line").Close(t.Context()))
+	f.writer.writeFile("log", nil)
+	f.remote.expireLease()
+	coretest.RequireKind(t, core.KindConflict, f.remote.retryOnlyFailedSave())
+	require.Equal(t, f.writer.getInode("log").GetId(), f.remote.endpoint.probedInode.Load())
+}
+
 func TestResentExchangeIsNotRepeatedUnderANewLease(t *testing.T) {
 	for name, kind := range map[string]core.ErrorKind{"by the client": core.KindUnavailable, "by its site's leader": core.KindLeaseEnded} {
 		t.Run(name, func(t *testing.T) {

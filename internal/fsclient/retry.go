@@ -78,6 +78,12 @@ func (s *save) retryCommit(ctx context.Context) error {
 		return err
 	}
 	observed, err := s.store.refreshObservation(ctx)
+	if err == nil && s.request.GetLink() != nil && observed.current != nil {
+		// The owner of an existing file executes the commit. That of a hard-linked file may not own the directory.
+		if err = client.syncWithOwner(ctx, observed.current.ID()); err == nil {
+			observed, err = s.store.refreshObservation(ctx)
+		}
+	}
 	if err != nil {
 		return err
 	}
