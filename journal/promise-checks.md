@@ -405,3 +405,14 @@ It was not fixed at b3ac3d9.
     7 of 7: if the name exists after the first sync, also call `syncWithOwner` for its inode, and observe it again.
 
 Not covered: restore, retirement, `errors --retry` through a mount, power failure, clock drift and peak load.
+
+## The check of 2691699
+
+Finding 27 is fixed. `bench faults` found no violation in 500 faults and 397,719 operations, nor did the nodes scenario in 79,392.
+In the sites scenario (119,025 operations), two renames into a directory of van gave EIO while mum was cut off. mum was moving a
+file into it as the cut began, so it had probably borrowed the directory, which is a stated limit.
+
+28. **A retried append is applied twice if it went into another client's new file, which was then renamed.** Not fixed; it
+    reproduced in 3 of 3 in-process runs. Another client creates `log` between the save's observation and its commit. The append
+    is applied to that file and its response is lost. `log` is renamed and the lease ends. The retry finds neither the name nor its
+    own inode, so it creates `log` again with the same line.
