@@ -1,8 +1,8 @@
 version: v2
 plugins:
-  - local: protoc-gen-go
+  - local: [go, run, google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12]
     out: proto/pb
     opt: paths=source_relative
-  - local: protoc-gen-go-grpc
+  - local: [go, run, google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2]
     out: proto/pb
     opt: paths=source_relative

@@ -24,7 +24,7 @@ const (
 // openDiskSite returns a bootstrapped site stored as a meta node stores it.
 func (c *testCluster) openDiskSite(id core.SiteID) *testSite {
 	site := c.openSiteWithOptions(id, c.t.TempDir(), consensus.NewStateOptions(vfs.Default, nil))
-	site.requireApply(&pb.BootstrapCommand{Sites: testSites})
+	site.requireApply(&pb.BootstrapCommand{Sites: testSites, ClusterVersion: core.MaxClusterVersion})
 	return site
 }
 

@@ -51,7 +51,7 @@ func newTestCluster(t testing.TB) *testCluster {
 	c := &testCluster{t: t, now: testStartTime, random: rand.New(rand.NewPCG(1, 1))}
 	for _, info := range testSites {
 		site := c.openSite(core.SiteID(info.Id))
-		site.requireApply(&pb.BootstrapCommand{Sites: testSites})
+		site.requireApply(&pb.BootstrapCommand{Sites: testSites, ClusterVersion: core.MaxClusterVersion})
 		site.renewLease()
 	}
 	c.lon, c.van, c.mum = c.sites[0], c.sites[1], c.sites[2]

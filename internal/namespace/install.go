@@ -17,7 +17,7 @@ import (
 // NewInstallProgress returns the start of an installation of source's snapshot. Its ranges cover
 // the shared state, divided at those of the ascending splitKeys that lie inside it.
 func NewInstallProgress(source core.SiteID, exportID uint64, splitKeys [][]byte) *pb.InstallProgress {
-	progress := &pb.InstallProgress{Format: storageFormat, Source: uint32(source), ExportId: exportID}
+	progress := &pb.InstallProgress{Format: core.MinClusterVersion, Source: uint32(source), ExportId: exportID}
 	start, end := tableSettings.makeKey(), endSharedTables.makeKey()
 	for _, key := range append(slices.Clip(splitKeys), end) {
 		if next := (&pb.KeyRange{Start: start, End: key}); isSharedRange(next) {
@@ -106,7 +106,7 @@ func (t *transaction) installState(command *pb.InstallCommand) error {
 
 // checkInstallBegin requires ranges that cover exactly the shared state, so that none of the previous state remains.
 func checkInstallBegin(progress *pb.InstallProgress) error {
-	if err := core.CheckFormatVersion("the exported namespace", progress.GetFormat(), storageFormat); err != nil {
+	if err := core.CheckClusterVersion("the exported namespace", progress.GetFormat()); err != nil {
 		return err
 	}
 	if !core.Location(progress.GetSource()).IsSite() {

@@ -50,7 +50,7 @@ func (s *testSite) installFrom(source *testSite) {
 func TestInvalidInstallationIsRefused(t *testing.T) {
 	c := newTestCluster(t)
 	for name, modify := range map[string]func(*pb.InstallProgress){
-		"newer format":   func(p *pb.InstallProgress) { p.Format++ },
+		"newer format":   func(p *pb.InstallProgress) { p.Format = core.MaxClusterVersion + 1 },
 		"older format":   func(p *pb.InstallProgress) { p.Format = 1 },
 		"no source":      func(p *pb.InstallProgress) { p.Source = 0 },
 		"no first range": func(p *pb.InstallProgress) { p.MissingRanges = p.MissingRanges[1:] },

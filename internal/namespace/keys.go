@@ -9,12 +9,6 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// Format versions. docs/formats.md says when each changes.
-const (
-	storageFormat = 2
-	recordFormat  = 2
-)
-
 // table is the first byte of a key. Byte 0x00 belongs to package consensus.
 type table byte
 

@@ -93,7 +93,7 @@ func (m *Machine) clearCaches(reader storageReader) {
 // Apply applies command, the Raft entry at index, to batch, which must be indexed.
 // It does not modify command. An error is fatal: the batch must not be committed.
 func (m *Machine) Apply(batch *pebble.Batch, index uint64, command *pb.Command) (*Result, error) {
-	if err := core.CheckFormatVersion("a command in the Raft log", command.GetFormat(), storageFormat); err != nil {
+	if err := core.CheckClusterVersion("a command in the Raft log", command.GetFormat()); err != nil {
 		return nil, err
 	}
 	m.writes.batch, m.view.reader = batch, &m.writes

@@ -57,7 +57,7 @@ func (t *transaction) encodeRecord(record *pb.Record) (value, hash []byte) {
 // emitRecord appends record, which has only its effects so far, to this site's stream.
 func (t *transaction) emitRecord(record *pb.Record) {
 	site, vector := t.machine.site, t.machine.vector
-	record.Format, record.Site, record.Position = recordFormat, uint32(site), vector.Get(site)+1
+	record.Format, record.Site, record.Position = t.loadSettings().Format, uint32(site), vector.Get(site)+1
 	record.Dependencies, record.Time, record.PreviousHash = vector, t.now, t.getHeadHash(site)
 	value, hash := t.encodeRecord(record)
 	record.Hash = hash
@@ -79,7 +79,7 @@ func (t *transaction) importRecords(records []*pb.Record) error {
 		if !t.isImportable(record) {
 			continue
 		}
-		if err := core.CheckFormatVersion("a record", record.Format, recordFormat); err != nil {
+		if err := core.CheckClusterVersion("a record", record.Format); err != nil {
 			return err
 		}
 		value, hash := t.encodeRecord(record)

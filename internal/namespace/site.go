@@ -43,6 +43,7 @@ func (v *View) GetSiteStateRevision() (uint64, error) {
 func (v *View) GetSiteState() (*pb.SiteState, error) {
 	state := &pb.SiteState{
 		Revision: v.loadSettings().Revision, Policy: v.readPolicy().Document, Sites: v.listSites(), NodeStates: map[string]pb.NodeState{},
+		ClusterVersion: v.loadSettings().Format,
 	}
 	for _, site := range v.loadSettings().Sites {
 		maps.Copy(state.NodeStates, site.NodeStates)
@@ -53,7 +54,7 @@ func (v *View) GetSiteState() (*pb.SiteState, error) {
 func (v *View) loadSettings() *pb.StoredSettings {
 	if v.settings == nil {
 		v.settings = decodeMessage[pb.StoredSettings](v, v.readBytes(tableSettings.makeKey()))
-		v.recordError(core.CheckFormatVersion("the namespace", v.settings.Format, storageFormat))
+		v.recordError(core.CheckClusterVersion("the namespace", v.settings.Format))
 	}
 	return v.settings
 }
@@ -168,7 +169,7 @@ func (t *transaction) bootstrapSite(command *pb.BootstrapCommand) error {
 			return err
 		}
 	}
-	t.loadSettings().Format = storageFormat
+	t.loadSettings().Format = cmp.Or(command.GetClusterVersion(), core.ClusterVersion2)
 	for _, site := range sites {
 		t.addSite(&pb.AddSite{Site: site.Id, Name: site.Name})
 	}

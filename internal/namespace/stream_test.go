@@ -112,7 +112,7 @@ func TestRecoveringSiteOnlyImportsAndNeverReusesALease(t *testing.T) {
 }
 
 func TestOlderOrNewerStorageFormatIsRefused(t *testing.T) {
-	for version, remedy := range map[uint32]string{1: "export the files", storageFormat + 1: "upgrade shotfs"} {
+	for version, remedy := range map[uint32]string{1: "export the files", core.MaxClusterVersion + 1: "upgrade shotfs"} {
 		s := newTestCluster(t).lon
 		require.NoError(t, s.db.Set(tableSettings.makeKey(), mustGet(proto.Marshal(&pb.StoredSettings{Format: version})), pebble.NoSync))
 		require.ErrorContains(t, NewMachine(s.id).Reset(s.db), remedy)

@@ -102,7 +102,7 @@ func newTestClusterOn(t testing.TB, endpoints []*transport.Endpoint, openDatabas
 			GetPurgedPolicyRevision: func() uint64 { return math.MaxUint64 },
 		})
 		site.service.queueCapacity, site.service.transferWindow = 8, 2*batchedWeight
-		site.applyCommand(&pb.Command{Step: &pb.Command_Bootstrap{Bootstrap: &pb.BootstrapCommand{Sites: testSites}}})
+		site.applyCommand(&pb.Command{Step: &pb.Command_Bootstrap{Bootstrap: &pb.BootstrapCommand{Sites: testSites, ClusterVersion: core.MaxClusterVersion}}})
 		c.sites[site.location] = site
 	}
 	result, err := c.sites[lon].submitMutation(t.Context(), &pb.Mutation{Operation: &pb.Mutation_GrantLease{GrantLease: &pb.GrantLease{}}})

@@ -57,7 +57,7 @@ func (r *Replicator) bootstrapNamespace(ctx context.Context) error {
 	}); err != nil || status.Bootstrapped {
 		return err
 	}
-	bootstrap := &pb.BootstrapCommand{}
+	bootstrap := &pb.BootstrapCommand{ClusterVersion: core.MaxClusterVersion}
 	for _, site := range r.options.Endpoint.Config().Sites {
 		if !site.Joined {
 			bootstrap.Sites = append(bootstrap.Sites, &pb.SiteInfo{Id: uint32(site.ID), Name: site.Name})

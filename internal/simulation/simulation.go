@@ -77,7 +77,7 @@ func newSimulation(seed uint64, siteCount int, logger *slog.Logger) *simulation 
 	}
 	// With the longer one, a restored site replays records whose garbage its peers have collected.
 	s.recordRetention = []time.Duration{faultDuration / 2, time.Second}[seed%2]
-	bootstrap := &pb.BootstrapCommand{}
+	bootstrap := &pb.BootstrapCommand{ClusterVersion: core.MaxClusterVersion}
 	for range siteCount {
 		added := s.createSite()
 		bootstrap.Sites = append(bootstrap.Sites, &pb.SiteInfo{Id: uint32(added.id), Name: added.getName()})

@@ -287,13 +287,14 @@ func (x *ReadResponse) GetWaiting() bool {
 
 // SiteState is the slowly changing state that clients and volumes act on.
 type SiteState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // Nonzero. Compare for equality only.
-	Policy        *PolicyDocument        `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
-	Sites         []*SiteInfo            `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
-	NodeStates    map[string]NodeState   `protobuf:"bytes,4,rep,name=node_states,json=nodeStates,proto3" json:"node_states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=shotfs.v1.NodeState"` // Nodes that are absent are active.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Revision       uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"` // Nonzero. Compare for equality only.
+	Policy         *PolicyDocument        `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
+	Sites          []*SiteInfo            `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
+	NodeStates     map[string]NodeState   `protobuf:"bytes,4,rep,name=node_states,json=nodeStates,proto3" json:"node_states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=shotfs.v1.NodeState"` // Nodes that are absent are active.
+	ClusterVersion uint32                 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`                                                                                        // Servers that support only version 2 send zero.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SiteState) Reset() {
@@ -352,6 +353,13 @@ func (x *SiteState) GetNodeStates() map[string]NodeState {
 		return x.NodeStates
 	}
 	return nil
+}
+
+func (x *SiteState) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type Query struct {
@@ -1829,13 +1837,14 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"site_state\x18\x05 \x01(\v2\x14.shotfs.v1.SiteStateR\tsiteState\x12&\n" +
 	"\x05error\x18\x06 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12\x18\n" +
-	"\awaiting\x18\a \x01(\bR\awaiting\"\xa1\x02\n" +
+	"\awaiting\x18\a \x01(\bR\awaiting\"\xca\x02\n" +
 	"\tSiteState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x121\n" +
 	"\x06policy\x18\x02 \x01(\v2\x19.shotfs.v1.PolicyDocumentR\x06policy\x12)\n" +
 	"\x05sites\x18\x03 \x03(\v2\x13.shotfs.v1.SiteInfoR\x05sites\x12E\n" +
 	"\vnode_states\x18\x04 \x03(\v2$.shotfs.v1.SiteState.NodeStatesEntryR\n" +
-	"nodeStates\x1aS\n" +
+	"nodeStates\x12'\n" +
+	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x1aS\n" +
 	"\x0fNodeStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xdd\x02\n" +

@@ -255,10 +255,11 @@ func (*Command_Export) isCommand_Step() {}
 // BootstrapCommand creates the root, owned by the site with the lowest ID. Every
 // founding site proposes the same list. It is ignored once the site has a namespace.
 type BootstrapCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sites         []*SiteInfo            `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Sites          []*SiteInfo            `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
+	ClusterVersion uint32                 `protobuf:"varint,2,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"` // Zero means 2.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BootstrapCommand) Reset() {
@@ -296,6 +297,13 @@ func (x *BootstrapCommand) GetSites() []*SiteInfo {
 		return x.Sites
 	}
 	return nil
+}
+
+func (x *BootstrapCommand) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // ImportCommand applies, in order, each record that is next in its stream, continues
@@ -913,7 +921,7 @@ func (x *StatePage) GetTable() []byte {
 // Record is one element of a site's stream: the effects of one command.
 type Record struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
-	Format       uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Format       uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"` // The cluster version at which the record was planned.
 	Site         uint32                 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
 	Position     uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`                // Starts at 1.
 	Dependencies []uint64               `protobuf:"varint,4,rep,packed,name=dependencies,proto3" json:"dependencies,omitempty"` // The site's applied vector just before this record.
@@ -2163,9 +2171,10 @@ const file_record_proto_rawDesc = "" +
 	"\ainstall\x18\n" +
 	" \x01(\v2\x19.shotfs.v1.InstallCommandH\x00R\ainstall\x122\n" +
 	"\x06export\x18\f \x01(\v2\x18.shotfs.v1.ExportCommandH\x00R\x06exportB\x06\n" +
-	"\x04step\"=\n" +
+	"\x04step\"f\n" +
 	"\x10BootstrapCommand\x12)\n" +
-	"\x05sites\x18\x01 \x03(\v2\x13.shotfs.v1.SiteInfoR\x05sites\"<\n" +
+	"\x05sites\x18\x01 \x03(\v2\x13.shotfs.v1.SiteInfoR\x05sites\x12'\n" +
+	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\"<\n" +
 	"\rImportCommand\x12+\n" +
 	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"U\n" +
 	"\x0fTransferCommand\x12\x16\n" +

@@ -713,7 +713,7 @@ func (x *StoredSite) GetNodeStates() map[string]NodeState {
 // StoredSettings is the small cluster-wide state that most operations consult.
 type StoredSettings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`     // The cluster version.
 	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // Counts the changes to the sites, node states and policy.
 	Sites         []*StoredSite          `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`        // Ordered by ID.
 	PolicyDigest  []byte                 `protobuf:"bytes,4,opt,name=policy_digest,json=policyDigest,proto3" json:"policy_digest,omitempty"`
