@@ -1455,8 +1455,9 @@ func (x *WatchResponse) GetCursor() string {
 
 type CheckChunksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Location      uint32                 `protobuf:"varint,1,opt,name=location,proto3" json:"location,omitempty"` // Where the copies are stored.
-	Chunks        []*ChunkStamp          `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`      // At most core.MaxListCount.
+	Location      uint32                 `protobuf:"varint,1,opt,name=location,proto3" json:"location,omitempty"`                      // Where the copies are stored.
+	Chunks        []*ChunkStamp          `protobuf:"bytes,2,rep,name=chunks,proto3" json:"chunks,omitempty"`                           // At most core.MaxListCount.
+	StoreStamp    *StoreStamp            `protobuf:"bytes,3,opt,name=store_stamp,json=storeStamp,proto3" json:"store_stamp,omitempty"` // Of the store, if the caller would delete from it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1505,11 +1506,20 @@ func (x *CheckChunksRequest) GetChunks() []*ChunkStamp {
 	return nil
 }
 
+func (x *CheckChunksRequest) GetStoreStamp() *StoreStamp {
+	if x != nil {
+		return x.StoreStamp
+	}
+	return nil
+}
+
 type CheckChunksResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Verdicts      []ChunkVerdict         `protobuf:"varint,1,rep,packed,name=verdicts,proto3,enum=shotfs.v1.ChunkVerdict" json:"verdicts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Verdicts        []ChunkVerdict         `protobuf:"varint,1,rep,packed,name=verdicts,proto3,enum=shotfs.v1.ChunkVerdict" json:"verdicts,omitempty"`
+	MayDelete       bool                   `protobuf:"varint,2,opt,name=may_delete,json=mayDelete,proto3" json:"may_delete,omitempty"`                  // The namespace is confirmed, and the snapshot that gave the verdicts covers store_stamp.
+	DeletionRefusal string                 `protobuf:"bytes,3,opt,name=deletion_refusal,json=deletionRefusal,proto3" json:"deletion_refusal,omitempty"` // Otherwise, why not.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CheckChunksResponse) Reset() {
@@ -1549,6 +1559,20 @@ func (x *CheckChunksResponse) GetVerdicts() []ChunkVerdict {
 	return nil
 }
 
+func (x *CheckChunksResponse) GetMayDelete() bool {
+	if x != nil {
+		return x.MayDelete
+	}
+	return false
+}
+
+func (x *CheckChunksResponse) GetDeletionRefusal() string {
+	if x != nil {
+		return x.DeletionRefusal
+	}
+	return ""
+}
+
 type MetaStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1586,22 +1610,24 @@ func (*MetaStatusRequest) Descriptor() ([]byte, []int) {
 }
 
 type MetaStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Leader        string                 `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
-	Ready         bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"` // The node serves reads and the site is not recovering.
-	Voter         bool                   `protobuf:"varint,4,opt,name=voter,proto3" json:"voter,omitempty"`
-	AppliedIndex  uint64                 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	AppliedVector []uint64               `protobuf:"varint,6,rep,packed,name=applied_vector,json=appliedVector,proto3" json:"applied_vector,omitempty"`
-	StableVector  []uint64               `protobuf:"varint,7,rep,packed,name=stable_vector,json=stableVector,proto3" json:"stable_vector,omitempty"`
-	Peers         []*PeerStatus          `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"` // On the leader only.
-	SiteState     *SiteState             `protobuf:"bytes,9,opt,name=site_state,json=siteState,proto3" json:"site_state,omitempty"`
-	DiskBytes     uint64                 `protobuf:"varint,10,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	LeaseCount    uint32                 `protobuf:"varint,11,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"` // On the leader only.
-	Recovering    bool                   `protobuf:"varint,12,opt,name=recovering,proto3" json:"recovering,omitempty"`
-	FailedSaves   []*FailedSaveSummary   `protobuf:"bytes,13,rep,name=failed_saves,json=failedSaves,proto3" json:"failed_saves,omitempty"` // On the leader only, for administrators.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Node           string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Leader         string                 `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	Ready          bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"` // The node serves reads and the site is not recovering.
+	Voter          bool                   `protobuf:"varint,4,opt,name=voter,proto3" json:"voter,omitempty"`
+	AppliedIndex   uint64                 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedVector  []uint64               `protobuf:"varint,6,rep,packed,name=applied_vector,json=appliedVector,proto3" json:"applied_vector,omitempty"`
+	StableVector   []uint64               `protobuf:"varint,7,rep,packed,name=stable_vector,json=stableVector,proto3" json:"stable_vector,omitempty"`
+	Peers          []*PeerStatus          `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"` // On the leader only.
+	SiteState      *SiteState             `protobuf:"bytes,9,opt,name=site_state,json=siteState,proto3" json:"site_state,omitempty"`
+	DiskBytes      uint64                 `protobuf:"varint,10,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	LeaseCount     uint32                 `protobuf:"varint,11,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"` // On the leader only.
+	Recovering     bool                   `protobuf:"varint,12,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	FailedSaves    []*FailedSaveSummary   `protobuf:"bytes,13,rep,name=failed_saves,json=failedSaves,proto3" json:"failed_saves,omitempty"`          // On the leader only, for administrators.
+	ServingRefusal string                 `protobuf:"bytes,30,opt,name=serving_refusal,json=servingRefusal,proto3" json:"serving_refusal,omitempty"` // Why this node's namespace does not serve. Empty if it does.
+	Stamps         *StampStatus           `protobuf:"bytes,31,opt,name=stamps,proto3" json:"stamps,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MetaStatus) Reset() {
@@ -1725,6 +1751,20 @@ func (x *MetaStatus) GetFailedSaves() []*FailedSaveSummary {
 	return nil
 }
 
+func (x *MetaStatus) GetServingRefusal() string {
+	if x != nil {
+		return x.ServingRefusal
+	}
+	return ""
+}
+
+func (x *MetaStatus) GetStamps() *StampStatus {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
+}
+
 // PeerStatus is what a site's leader knows of another site.
 type PeerStatus struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -1823,7 +1863,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\"\x8a\x01\n" +
+	"meta.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\vstamp.proto\"\x8a\x01\n" +
 	"\vReadRequest\x12\x1f\n" +
 	"\vsince_index\x18\x01 \x01(\x04R\n" +
 	"sinceIndex\x12.\n" +
@@ -1930,13 +1970,18 @@ const file_meta_proto_rawDesc = "" +
 	" \x01(\tR\x06cursor\"V\n" +
 	"\rWatchResponse\x12-\n" +
 	"\x06events\x18\x01 \x03(\v2\x15.shotfs.v1.WatchEventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"_\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\x97\x01\n" +
 	"\x12CheckChunksRequest\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\rR\blocation\x12-\n" +
-	"\x06chunks\x18\x02 \x03(\v2\x15.shotfs.v1.ChunkStampR\x06chunks\"J\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x15.shotfs.v1.ChunkStampR\x06chunks\x126\n" +
+	"\vstore_stamp\x18\x03 \x01(\v2\x15.shotfs.v1.StoreStampR\n" +
+	"storeStamp\"\x94\x01\n" +
 	"\x13CheckChunksResponse\x123\n" +
-	"\bverdicts\x18\x01 \x03(\x0e2\x17.shotfs.v1.ChunkVerdictR\bverdicts\"\x13\n" +
-	"\x11MetaStatusRequest\"\xd8\x03\n" +
+	"\bverdicts\x18\x01 \x03(\x0e2\x17.shotfs.v1.ChunkVerdictR\bverdicts\x12\x1d\n" +
+	"\n" +
+	"may_delete\x18\x02 \x01(\bR\tmayDelete\x12)\n" +
+	"\x10deletion_refusal\x18\x03 \x01(\tR\x0fdeletionRefusal\"\x13\n" +
+	"\x11MetaStatusRequest\"\xb1\x04\n" +
 	"\n" +
 	"MetaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -1957,7 +2002,9 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\f \x01(\bR\n" +
 	"recovering\x12?\n" +
-	"\ffailed_saves\x18\r \x03(\v2\x1c.shotfs.v1.FailedSaveSummaryR\vfailedSaves\"\x94\x02\n" +
+	"\ffailed_saves\x18\r \x03(\v2\x1c.shotfs.v1.FailedSaveSummaryR\vfailedSaves\x12'\n" +
+	"\x0fserving_refusal\x18\x1e \x01(\tR\x0eservingRefusal\x12.\n" +
+	"\x06stamps\x18\x1f \x01(\v2\x16.shotfs.v1.StampStatusR\x06stamps\"\x94\x02\n" +
 	"\n" +
 	"PeerStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1c\n" +
@@ -2043,8 +2090,10 @@ var file_meta_proto_goTypes = []any{
 	(*MutationResult)(nil),      // 34: shotfs.v1.MutationResult
 	(FileType)(0),               // 35: shotfs.v1.FileType
 	(*ChunkStamp)(nil),          // 36: shotfs.v1.ChunkStamp
-	(NodeState)(0),              // 37: shotfs.v1.NodeState
-	(*Mutation)(nil),            // 38: shotfs.v1.Mutation
+	(*StoreStamp)(nil),          // 37: shotfs.v1.StoreStamp
+	(*StampStatus)(nil),         // 38: shotfs.v1.StampStatus
+	(NodeState)(0),              // 39: shotfs.v1.NodeState
+	(*Mutation)(nil),            // 40: shotfs.v1.Mutation
 }
 var file_meta_proto_depIdxs = []int32{
 	5,  // 0: shotfs.v1.ReadRequest.queries:type_name -> shotfs.v1.Query
@@ -2073,32 +2122,34 @@ var file_meta_proto_depIdxs = []int32{
 	35, // 23: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
 	18, // 24: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
 	36, // 25: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
-	1,  // 26: shotfs.v1.CheckChunksResponse.verdicts:type_name -> shotfs.v1.ChunkVerdict
-	24, // 27: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
-	4,  // 28: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
-	11, // 29: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
-	37, // 30: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	2,  // 31: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
-	38, // 32: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
-	10, // 33: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
-	13, // 34: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
-	15, // 35: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
-	17, // 36: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
-	20, // 37: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
-	22, // 38: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
-	3,  // 39: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
-	34, // 40: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
-	12, // 41: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
-	14, // 42: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
-	16, // 43: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
-	19, // 44: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
-	21, // 45: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
-	23, // 46: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
-	39, // [39:47] is the sub-list for method output_type
-	31, // [31:39] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	37, // 26: shotfs.v1.CheckChunksRequest.store_stamp:type_name -> shotfs.v1.StoreStamp
+	1,  // 27: shotfs.v1.CheckChunksResponse.verdicts:type_name -> shotfs.v1.ChunkVerdict
+	24, // 28: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
+	4,  // 29: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
+	11, // 30: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
+	38, // 31: shotfs.v1.MetaStatus.stamps:type_name -> shotfs.v1.StampStatus
+	39, // 32: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	2,  // 33: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
+	40, // 34: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
+	10, // 35: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
+	13, // 36: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
+	15, // 37: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
+	17, // 38: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
+	20, // 39: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
+	22, // 40: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
+	3,  // 41: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
+	34, // 42: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
+	12, // 43: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
+	14, // 44: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
+	16, // 45: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
+	19, // 46: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
+	21, // 47: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
+	23, // 48: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
+	41, // [41:49] is the sub-list for method output_type
+	33, // [33:41] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -2108,6 +2159,7 @@ func file_meta_proto_init() {
 	}
 	file_common_proto_init()
 	file_mutation_proto_init()
+	file_stamp_proto_init()
 	file_meta_proto_msgTypes[3].OneofWrappers = []any{
 		(*Query_Lookup)(nil),
 		(*Query_GetInode)(nil),

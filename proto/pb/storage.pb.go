@@ -648,6 +648,7 @@ type StoredSite struct {
 	Heir            uint32                 `protobuf:"varint,2,opt,name=heir,proto3" json:"heir,omitempty"`
 	LastLeaseNumber uint64                 `protobuf:"varint,3,opt,name=last_lease_number,json=lastLeaseNumber,proto3" json:"last_lease_number,omitempty"`
 	NodeStates      map[string]NodeState   `protobuf:"bytes,4,rep,name=node_states,json=nodeStates,proto3" json:"node_states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=shotfs.v1.NodeState"`
+	StreamId        []byte                 `protobuf:"bytes,15,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"` // From the hash of the first record of the site's stream whose format is at least 3.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -706,6 +707,13 @@ func (x *StoredSite) GetLastLeaseNumber() uint64 {
 func (x *StoredSite) GetNodeStates() map[string]NodeState {
 	if x != nil {
 		return x.NodeStates
+	}
+	return nil
+}
+
+func (x *StoredSite) GetStreamId() []byte {
+	if x != nil {
+		return x.StreamId
 	}
 	return nil
 }
@@ -1153,14 +1161,15 @@ const file_storage_proto_rawDesc = "" +
 	"\x0fcompleted_below\x18\x02 \x01(\x04R\x0ecompletedBelow\x12)\n" +
 	"\x10highest_sequence\x18\x03 \x01(\x04R\x0fhighestSequence\x12#\n" +
 	"\rhighest_inode\x18\x04 \x01(\x04R\fhighestInode\x12&\n" +
-	"\x0fhad_leased_keys\x18\x05 \x01(\bR\rhadLeasedKeys\"\x92\x02\n" +
+	"\x0fhad_leased_keys\x18\x05 \x01(\bR\rhadLeasedKeys\"\xaf\x02\n" +
 	"\n" +
 	"StoredSite\x12'\n" +
 	"\x04info\x18\x01 \x01(\v2\x13.shotfs.v1.SiteInfoR\x04info\x12\x12\n" +
 	"\x04heir\x18\x02 \x01(\rR\x04heir\x12*\n" +
 	"\x11last_lease_number\x18\x03 \x01(\x04R\x0flastLeaseNumber\x12F\n" +
 	"\vnode_states\x18\x04 \x03(\v2%.shotfs.v1.StoredSite.NodeStatesEntryR\n" +
-	"nodeStates\x1aS\n" +
+	"nodeStates\x12\x1b\n" +
+	"\tstream_id\x18\x0f \x01(\fR\bstreamId\x1aS\n" +
 	"\x0fNodeStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\x96\x01\n" +

@@ -1531,7 +1531,7 @@ var File_volume_proto protoreflect.FileDescriptor
 
 const file_volume_proto_rawDesc = "" +
 	"\n" +
-	"\fvolume.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\x1d\n" +
+	"\fvolume.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\vstamp.proto\"\x1d\n" +
 	"\aPadding\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x17\n" +
 	"\x15VolumeAcknowledgement\"\xdf\x01\n" +
@@ -1655,7 +1655,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x0eDeletionTarget\x12\x19\n" +
 	"\x15DELETION_TARGET_CACHE\x10\x00\x12\x1a\n" +
 	"\x16DELETION_TARGET_VOLUME\x10\x01\x12\x1a\n" +
-	"\x16DELETION_TARGET_BUCKET\x10\x022\xf4\a\n" +
+	"\x16DELETION_TARGET_BUCKET\x10\x022\x83\t\n" +
 	"\x06Volume\x12J\n" +
 	"\tSaveChunk\x12\x1b.shotfs.v1.SaveChunkRequest\x1a\x1c.shotfs.v1.SaveChunkResponse(\x010\x01\x12H\n" +
 	"\tReadChunk\x12\x1b.shotfs.v1.ReadChunkRequest\x1a\x1c.shotfs.v1.ReadChunkResponse0\x01\x12R\n" +
@@ -1664,7 +1664,10 @@ const file_volume_proto_rawDesc = "" +
 	"\x0fGetVolumeStatus\x12\x1e.shotfs.v1.VolumeStatusRequest\x1a\x17.shotfs.v1.VolumeStatus\x12T\n" +
 	"\x0eReplicateChunk\x12 .shotfs.v1.ReplicateChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12J\n" +
 	"\x0eReplicateBatch\x12\x15.shotfs.v1.ChunkBatch\x1a!.shotfs.v1.ReplicateBatchResponse\x12P\n" +
-	"\fDeleteChunks\x12\x1e.shotfs.v1.DeleteChunksRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12N\n" +
+	"\fDeleteChunks\x12\x1e.shotfs.v1.DeleteChunksRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12?\n" +
+	"\tReadStamp\x12\x1b.shotfs.v1.ReadStampRequest\x1a\x15.shotfs.v1.StoreStamp\x12L\n" +
+	"\n" +
+	"WriteStamp\x12\x1c.shotfs.v1.WriteStampRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12N\n" +
 	"\n" +
 	"StoreChunk\x12\x1c.shotfs.v1.StoreChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement(\x01\x12@\n" +
 	"\tReadBatch\x12\x15.shotfs.v1.ChunkBatch\x1a\x1c.shotfs.v1.ReadBatchResponse\x12E\n" +
@@ -1715,6 +1718,9 @@ var file_volume_proto_goTypes = []any{
 	(*ChunkStamp)(nil),              // 24: shotfs.v1.ChunkStamp
 	(*ChunkDeletion)(nil),           // 25: shotfs.v1.ChunkDeletion
 	(NodeState)(0),                  // 26: shotfs.v1.NodeState
+	(*ReadStampRequest)(nil),        // 27: shotfs.v1.ReadStampRequest
+	(*WriteStampRequest)(nil),       // 28: shotfs.v1.WriteStampRequest
+	(*StoreStamp)(nil),              // 29: shotfs.v1.StoreStamp
 }
 var file_volume_proto_depIdxs = []int32{
 	23, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
@@ -1746,26 +1752,30 @@ var file_volume_proto_depIdxs = []int32{
 	13, // 26: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
 	14, // 27: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
 	17, // 28: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
-	18, // 29: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
-	14, // 30: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
-	14, // 31: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
-	19, // 32: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
-	3,  // 33: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
-	6,  // 34: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
-	8,  // 35: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
-	11, // 36: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
-	4,  // 37: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	21, // 38: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
-	4,  // 39: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	15, // 40: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
-	4,  // 41: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 42: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	16, // 43: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
-	4,  // 44: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 45: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 46: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
-	34, // [34:47] is the sub-list for method output_type
-	21, // [21:34] is the sub-list for method input_type
+	27, // 29: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
+	28, // 30: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
+	18, // 31: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
+	14, // 32: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
+	14, // 33: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
+	19, // 34: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
+	3,  // 35: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
+	6,  // 36: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
+	8,  // 37: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
+	11, // 38: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
+	4,  // 39: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	21, // 40: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
+	4,  // 41: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	15, // 42: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
+	4,  // 43: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	29, // 44: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
+	4,  // 45: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 46: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	16, // 47: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
+	4,  // 48: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 49: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
+	3,  // 50: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
+	36, // [36:51] is the sub-list for method output_type
+	21, // [21:36] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name
@@ -1777,6 +1787,7 @@ func file_volume_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_stamp_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

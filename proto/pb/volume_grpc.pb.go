@@ -29,6 +29,8 @@ const (
 	Volume_ReplicateChunk_FullMethodName   = "/shotfs.v1.Volume/ReplicateChunk"
 	Volume_ReplicateBatch_FullMethodName   = "/shotfs.v1.Volume/ReplicateBatch"
 	Volume_DeleteChunks_FullMethodName     = "/shotfs.v1.Volume/DeleteChunks"
+	Volume_ReadStamp_FullMethodName        = "/shotfs.v1.Volume/ReadStamp"
+	Volume_WriteStamp_FullMethodName       = "/shotfs.v1.Volume/WriteStamp"
 	Volume_StoreChunk_FullMethodName       = "/shotfs.v1.Volume/StoreChunk"
 	Volume_ReadBatch_FullMethodName        = "/shotfs.v1.Volume/ReadBatch"
 	Volume_StoreBatch_FullMethodName       = "/shotfs.v1.Volume/StoreBatch"
@@ -55,6 +57,9 @@ type VolumeClient interface {
 	// source and one pair of volumes for each; the caller repeats the rest with ReplicateChunk.
 	ReplicateBatch(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*ReplicateBatchResponse, error)
 	DeleteChunks(ctx context.Context, in *DeleteChunksRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
+	// ReadStamp gives an unstamped store its provisional stamp.
+	ReadStamp(ctx context.Context, in *ReadStampRequest, opts ...grpc.CallOption) (*StoreStamp, error)
+	WriteStamp(ctx context.Context, in *WriteStampRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
 	// For volumes.
 	StoreChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreChunkRequest, VolumeAcknowledgement], error)
 	// ReadBatch reads the receiver's own durable copies.
@@ -167,6 +172,26 @@ func (c *volumeClient) DeleteChunks(ctx context.Context, in *DeleteChunksRequest
 	return out, nil
 }
 
+func (c *volumeClient) ReadStamp(ctx context.Context, in *ReadStampRequest, opts ...grpc.CallOption) (*StoreStamp, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StoreStamp)
+	err := c.cc.Invoke(ctx, Volume_ReadStamp_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *volumeClient) WriteStamp(ctx context.Context, in *WriteStampRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VolumeAcknowledgement)
+	err := c.cc.Invoke(ctx, Volume_WriteStamp_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *volumeClient) StoreChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreChunkRequest, VolumeAcknowledgement], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Volume_ServiceDesc.Streams[2], Volume_StoreChunk_FullMethodName, cOpts...)
@@ -239,6 +264,9 @@ type VolumeServer interface {
 	// source and one pair of volumes for each; the caller repeats the rest with ReplicateChunk.
 	ReplicateBatch(context.Context, *ChunkBatch) (*ReplicateBatchResponse, error)
 	DeleteChunks(context.Context, *DeleteChunksRequest) (*VolumeAcknowledgement, error)
+	// ReadStamp gives an unstamped store its provisional stamp.
+	ReadStamp(context.Context, *ReadStampRequest) (*StoreStamp, error)
+	WriteStamp(context.Context, *WriteStampRequest) (*VolumeAcknowledgement, error)
 	// For volumes.
 	StoreChunk(grpc.ClientStreamingServer[StoreChunkRequest, VolumeAcknowledgement]) error
 	// ReadBatch reads the receiver's own durable copies.
@@ -282,6 +310,12 @@ func (UnimplementedVolumeServer) ReplicateBatch(context.Context, *ChunkBatch) (*
 }
 func (UnimplementedVolumeServer) DeleteChunks(context.Context, *DeleteChunksRequest) (*VolumeAcknowledgement, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteChunks not implemented")
+}
+func (UnimplementedVolumeServer) ReadStamp(context.Context, *ReadStampRequest) (*StoreStamp, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadStamp not implemented")
+}
+func (UnimplementedVolumeServer) WriteStamp(context.Context, *WriteStampRequest) (*VolumeAcknowledgement, error) {
+	return nil, status.Error(codes.Unimplemented, "method WriteStamp not implemented")
 }
 func (UnimplementedVolumeServer) StoreChunk(grpc.ClientStreamingServer[StoreChunkRequest, VolumeAcknowledgement]) error {
 	return status.Error(codes.Unimplemented, "method StoreChunk not implemented")
@@ -445,6 +479,42 @@ func _Volume_DeleteChunks_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Volume_ReadStamp_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadStampRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServer).ReadStamp(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Volume_ReadStamp_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServer).ReadStamp(ctx, req.(*ReadStampRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Volume_WriteStamp_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WriteStampRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServer).WriteStamp(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Volume_WriteStamp_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServer).WriteStamp(ctx, req.(*WriteStampRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Volume_StoreChunk_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(VolumeServer).StoreChunk(&grpc.GenericServerStream[StoreChunkRequest, VolumeAcknowledgement]{ServerStream: stream})
 }
@@ -554,6 +624,14 @@ var Volume_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeleteChunks",
 			Handler:    _Volume_DeleteChunks_Handler,
+		},
+		{
+			MethodName: "ReadStamp",
+			Handler:    _Volume_ReadStamp_Handler,
+		},
+		{
+			MethodName: "WriteStamp",
+			Handler:    _Volume_WriteStamp_Handler,
 		},
 		{
 			MethodName: "ReadBatch",
