@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/tallowmere/shotfs/internal/sequence"
 )
@@ -15,17 +14,18 @@ import (
 // maxListedGapLength is the longest run of missing frames that is reported frame by frame.
 const maxListedGapLength = 100
 
-var (
-	frameRangePattern = regexp.MustCompile(`^(\d{1,9})(?:-(\d{1,9})(?:x(\d{1,9}))?)?$`)
-	// otherNumberPattern matches hidden names, and names whose number is a version or a UDIM tile.
-	otherNumberPattern = regexp.MustCompile(`(?i)^\.|(^|[^a-z])v\d+(\.[a-z][a-z0-9]*)+$|\.(tx|tex|rat)$`)
-)
+var frameRangePattern = regexp.MustCompile(`^(\d{1,9})(?:-(\d{1,9})(?:x(\d{1,9}))?)?$`)
 
 // FrameRange is the frames First, First+Step and so on, up to Last. The zero
 // value is unset. It implements pflag.Value.
 type FrameRange struct{ First, Last, Step int }
 
 func (r *FrameRange) isSet() bool { return r.Step != 0 }
+
+// excludesFrame reports whether r is set and lacks number.
+func (r *FrameRange) excludesFrame(number int) bool {
+	return r.isSet() && (number < r.First || number > r.Last || (number-r.First)%r.Step != 0)
+}
 
 // Set parses FIRST, FIRST-LAST or FIRST-LASTxSTEP.
 func (r *FrameRange) Set(text string) error {
@@ -66,10 +66,10 @@ type frameSequence struct {
 
 type sequenceSet map[string]*frameSequence
 
-// addFile reports whether name is that of a frame, and adds it if so.
-func (s sequenceSet) addFile(name string) bool {
-	frame, hasNumber := sequence.ParseFrame(name)
-	if !hasNumber || !strings.HasPrefix(frame.Suffix, ".") || otherNumberPattern.MatchString(name) {
+// addFile adds name if it is that of a frame, and reports whether it is one that requested does not exclude.
+func (s sequenceSet) addFile(name string, requested FrameRange) bool {
+	frame, isFrame := parseFrameName(name)
+	if !isFrame {
 		return false
 	}
 	pattern := sequence.GetPattern(name)
@@ -80,15 +80,17 @@ func (s sequenceSet) addFile(name string) bool {
 		s[pattern].shortest = frame
 	}
 	s[pattern].numbers = append(s[pattern].numbers, frame.Number)
-	return true
+	return !requested.excludesFrame(frame.Number)
 }
 
-// getExpectedFrames returns the frames that s must have. A single file, such as
-// sh010.json, is a sequence only if its number is among the requested frames.
+// getExpectedFrames returns the frames that s must have. Files whose numbers all lie on one side of the
+// requested frames are either a pass that failed to render them, or are numbered by something else, such
+// as a task. Only their name can tell.
 func (s *frameSequence) getExpectedFrames(requested FrameRange) (expected FrameRange, isSequence bool) {
 	first, last := slices.Min(s.numbers), slices.Max(s.numbers)
 	if requested.isSet() {
-		return requested, first != last || requested.First <= first && first <= requested.Last
+		overlaps := first <= requested.Last && requested.First <= last
+		return requested, overlaps || isRenderOutput(s.shortest) && (first != last || hasFrameNumberStyle(s.shortest))
 	}
 	return FrameRange{first, last, 1}, first != last
 }

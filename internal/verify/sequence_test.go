@@ -20,6 +20,13 @@ func TestFindMissingFrames(t *testing.T) {
 		"separate passes":      {"1-2", "beauty.1.exr beauty.2.exr depth.1.exr", "depth.2.exr"},
 		"invalid UTF-8":        {"", "\xff.1.exr \xff.3.exr", "\xff.2.exr"},
 		"not frames":           {"1001", "sh010.json a_v001.blend a_v003.blend t.1001.tx t.1011.tx .a.1.exr .a.3.exr", ""},
+		"task logs":            {"1001-1002", "task.1.log task.2.log job.1001.rqlog", ""},
+		"logs of some tasks":   {"", "task.1.log task.3.log", ""},
+		"numbered by task":     {"1001-1002", "stats.1.json stats.2.json sh010.jpg", ""},
+		"temporary files":      {"1001-1002", "a.1100.exr.tmp a.1101.exr.tmp a.1001.tmp.exr", ""},
+		"per-frame data":       {"1001-1002", "camera.1001.json", "camera.1002.json"},
+		"only other frames":    {"1001", "a_1100.exr a_1101.exr", "a_1001.exr"},
+		"only one other frame": {"1001", "a.1100.exr", "a.1001.exr"},
 		"long gap":             {"1-999999999", "a.1.exr", "a.2.exr as are all the frames 2-999999999"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -29,7 +36,7 @@ func TestFindMissingFrames(t *testing.T) {
 			}
 			sequences := sequenceSet{}
 			for file := range strings.FieldsSeq(test.files) {
-				sequences.addFile(file)
+				sequences.addFile(file, frames)
 			}
 			var missing []string
 			for _, sequence := range sequences {

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -72,10 +73,14 @@ func CheckTree(ctx context.Context, path string, frames FrameRange, onProgress f
 	if err != nil {
 		return nil, err
 	}
+	info, err := os.Lstat(path)
+	if err != nil {
+		return nil, err
+	}
 	c := &checker{frames: frames, onProgress: onProgress, report: Report{Problems: []Problem{}}}
 	c.workers.SetLimit(concurrentFileCount)
 	sequences := sequenceSet{}
-	c.checkEntry(ctx, path, sequences)
+	c.checkEntry(ctx, path, info, sequences)
 	c.checkSequences(filepath.Dir(path), sequences)
 	if err := cmp.Or(c.workers.Wait(), ctx.Err()); err != nil {
 		return nil, err
@@ -103,56 +108,97 @@ func (c *checker) addError(path string, err error) {
 	}
 }
 
-// checkEntry checks what is at path, and adds a frame to the sequences of its directory.
-func (c *checker) checkEntry(ctx context.Context, path string, sequences sequenceSet) {
-	switch info, err := os.Lstat(path); {
-	case err != nil:
-		c.addError(path, err)
-	case info.IsDir():
-		c.addError(path, c.checkDirectory(ctx, path))
-	case info.Mode().IsRegular():
-		if sequences.addFile(info.Name()) && info.Size() == 0 {
-			c.addProblem(KindEmpty, path, "")
+// treeContent classifies what a tree holds. That of a directory is the highest of its entries.
+type treeContent int
+
+const (
+	contentNone treeContent = iota // Only directories and transient files.
+	contentFiles
+	contentSequence
+)
+
+// checkEntry checks the entry at path, and adds a frame to the sequences of its directory.
+func (c *checker) checkEntry(ctx context.Context, path string, info fs.FileInfo, sequences sequenceSet) treeContent {
+	if info.IsDir() {
+		content, err := c.checkDirectory(ctx, path)
+		if !errors.Is(err, fs.ErrNotExist) {
+			c.addError(path, err)
 		}
+		return content
+	}
+	isRequired := sequences.addFile(info.Name(), c.frames)
+	if isRequired {
+		c.checkFrameSize(path, info)
+	}
+	if info.Mode().IsRegular() {
 		c.workers.Go(func() error {
-			c.checkContent(ctx, path, info.Size())
+			c.checkContent(ctx, path, info.Size(), isRequired)
 			return nil
 		})
-	case sequences.addFile(info.Name()): // A held frame is often a link to another.
-		if target, err := os.Stat(path); err != nil {
-			c.addProblem(KindMissing, path, err.Error())
-		} else if target.Mode().IsRegular() && target.Size() == 0 {
-			c.addProblem(KindEmpty, path, "")
-		}
+	}
+	if transientNamePattern.MatchString(info.Name()) {
+		return contentNone
+	}
+	return contentFiles
+}
+
+func (c *checker) checkFrameSize(path string, info fs.FileInfo) {
+	var err error
+	if !info.Mode().IsRegular() { // A held frame is often a link to another.
+		info, err = os.Stat(path)
+	}
+	if err != nil {
+		c.addProblem(KindMissing, path, err.Error())
+	} else if info.Mode().IsRegular() && info.Size() == 0 {
+		c.addProblem(KindEmpty, path, "")
 	}
 }
 
-func (c *checker) checkDirectory(ctx context.Context, path string) error {
+// checkDirectory returns contentFiles with an error, because the directory is then not known to be empty.
+func (c *checker) checkDirectory(ctx context.Context, path string) (treeContent, error) {
 	directory, err := os.Open(path)
 	if err != nil {
-		return err
+		return contentFiles, err
 	}
 	defer directory.Close()
-	sequences := sequenceSet{}
+	sequences, content := sequenceSet{}, contentNone
+	var emptyPaths []string
 	for ctx.Err() == nil {
-		names, err := directory.Readdirnames(listBatchSize)
+		// Readdir omits an entry that another task removes or renames during the listing.
+		infos, err := directory.Readdir(listBatchSize)
 		if errors.Is(err, io.EOF) {
 			break
 		}
 		if err != nil {
-			return err
+			return contentFiles, err
 		}
-		for _, name := range names {
-			c.checkEntry(ctx, filepath.Join(path, name), sequences)
+		for _, info := range infos {
+			entryPath := filepath.Join(path, info.Name())
+			entryContent := c.checkEntry(ctx, entryPath, info, sequences)
+			if entryContent == contentNone && info.IsDir() && !auxiliaryDirectoryPattern.MatchString(info.Name()) {
+				emptyPaths = append(emptyPaths, entryPath)
+			}
+			content = max(content, entryContent)
 		}
 	}
-	c.checkSequences(path, sequences)
-	return nil
+	if content == contentSequence {
+		for _, emptyPath := range emptyPaths {
+			c.addProblem(KindMissing, emptyPath, "the directory has no frames, but one beside it has")
+		}
+	}
+	if c.checkSequences(path, sequences) {
+		content = contentSequence
+	}
+	return content, nil
 }
 
-func (c *checker) checkContent(ctx context.Context, path string, size int64) {
+// checkContent skips a file that has been removed since it was listed, unless isRequired.
+func (c *checker) checkContent(ctx context.Context, path string, size int64, isRequired bool) {
 	request := &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_VERIFY, Name: []byte(filepath.Base(path))}
 	_, err := mountcontrol.Call(ctx, filepath.Dir(path), request)
+	if !isRequired && (core.GetKind(err) == core.KindNotFound || errors.Is(err, fs.ErrNotExist)) {
+		return
+	}
 	c.addError(path, err)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -161,15 +207,17 @@ func (c *checker) checkContent(ctx context.Context, path string, size int64) {
 	c.onProgress(c.report.FileCount, c.report.ByteCount)
 }
 
-func (c *checker) checkSequences(directoryPath string, sequences sequenceSet) {
+func (c *checker) checkSequences(directoryPath string, sequences sequenceSet) (hasSequence bool) {
 	for _, sequence := range sequences {
 		expected, isSequence := sequence.getExpectedFrames(c.frames)
 		if !isSequence {
 			continue
 		}
+		hasSequence = true
 		c.report.SequenceCount++
 		for name, detail := range sequence.findMissingFrames(expected) {
 			c.addProblem(KindMissing, filepath.Join(directoryPath, name), detail)
 		}
 	}
+	return hasSequence
 }
