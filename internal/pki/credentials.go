@@ -126,6 +126,20 @@ func (c *Credentials) Identity() Identity { return c.identity }
 // GetExpiry returns the time at which the current certificate expires.
 func (c *Credentials) GetExpiry() time.Time { return c.certificate.Load().Leaf.NotAfter }
 
+// CheckValidity returns an error of core.KindPermission if peers refuse the holder's own certificate.
+func (c *Credentials) CheckValidity() error {
+	if expiry := c.GetExpiry(); time.Now().After(expiry) {
+		return core.Errorf(core.KindPermission, "certificate %[1]q expired at %[2]s: renew it with `shotfs cert issue %[1]s`", c.identity.Name, expiry.Format(time.RFC3339))
+	}
+	return c.CheckRevocation(c.certificate.Load().Leaf)
+}
+
+// getValidCertificate fails a handshake with its cause. In TLS 1.3 a client whose certificate
+// is refused has already completed its handshake, and would see only a closed connection.
+func (c *Credentials) getValidCertificate() (*tls.Certificate, error) {
+	return c.certificate.Load(), c.CheckValidity()
+}
+
 // CheckRevocation returns an error of core.KindPermission if certificate is revoked.
 func (c *Credentials) CheckRevocation(certificate *x509.Certificate) error {
 	if _, revoked := c.revokedSerials.Load(string(certificate.SerialNumber.Bytes())); revoked {
@@ -147,7 +161,7 @@ func (c *Credentials) NewTLSConfig(serverName string) *tls.Config {
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
-		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.certificate.Load(), nil },
+		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.getValidCertificate() },
 		VerifyConnection:            func(state tls.ConnectionState) error { return c.CheckRevocation(state.PeerCertificates[0]) },
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/shotfs/internal/config"
@@ -80,12 +81,16 @@ func newEndpoint(ctx context.Context, cancel context.CancelFunc, source *config.
 
 func (e *Endpoint) reloadCredentials(ctx context.Context) {
 	failing := false
+	validityLogLimit := rate.Sometimes{Interval: time.Minute}
 	core.RunPeriodically(ctx, config.ReloadInterval, func() {
 		err := e.credentials.Reload()
 		if err != nil && !failing {
 			slog.Error("keeping the previous credentials", "error", err)
 		}
 		failing = err != nil
+		if err := e.credentials.CheckValidity(); err != nil {
+			validityLogLimit.Do(func() { slog.Error("every peer refuses the certificate of this process", "error", err) })
+		}
 		certificateExpiry.Set(float64(e.credentials.GetExpiry().Unix()))
 		e.handshaker.closeInvalidConnections()
 	})
