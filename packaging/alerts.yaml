@@ -16,7 +16,7 @@ groups:
         expr: shotfs_cluster_site_ready == 0
         for: 30s
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.site }} has no leader, is recovering, or is cut off from the monitor."}
+        annotations: {summary: "{{ $labels.site }} cannot save. `shotfs status` says why."}
       - alert: ShotfsLinkDown
         expr: shotfs_cluster_link_ready == 0
         for: 1m
@@ -49,6 +49,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has under 10% of its capacity left."}
+      - alert: ShotfsMetaDiskAlmostFull
+        expr: shotfs_raft_disk_available_bytes < 0.2 * shotfs_raft_disk_capacity_bytes
+        for: 10m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has under 20% of its disk left. A full meta node refuses changes."}
       - alert: ShotfsCertificateExpiring
         expr: shotfs_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -53,6 +53,7 @@ func (g *Group) checkFreeSpace() error {
 				"directory", g.options.Directory, "available_bytes", usage.AvailBytes, "reserved_bytes", reservedBytes)
 		}
 		availableBytesGauge.Set(float64(usage.AvailBytes))
+		capacityBytesGauge.Set(float64(usage.TotalBytes))
 	}
 	return nil
 }

@@ -28,4 +28,7 @@ var (
 	availableBytesGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "shotfs_raft_disk_available_bytes", Help: "Free space on the meta node's disk.",
 	})
+	capacityBytesGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "shotfs_raft_disk_capacity_bytes", Help: "Size of the meta node's disk.",
+	})
 )

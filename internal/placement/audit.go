@@ -1,8 +1,10 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -43,7 +45,8 @@ func (r *reconciler) observeVolumes(volumes []volumeclient.NodeStatus) {
 		r.isRetryDue.Store(true)
 		r.store.scheduleTask(tableAudit, roundDueTime(now+int64(auditDelay), now), task)
 		r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) {
-			if checkpoint.VolumeIncarnations = incarnations; isPeriodic {
+			checkpoint.VolumeIncarnations = incarnations
+			if isPeriodic {
 				checkpoint.AuditTime = now
 			}
 		})
@@ -93,10 +96,34 @@ func (r *reconciler) auditFiles(ctx context.Context, task *pb.PlacementTask, fil
 			}
 		}
 	}
-	lostCopies, err := r.findLostCopies(ctx, copies, task.GetVerify())
+	errorByKey := r.replaceLostCopies(ctx, copies, task.GetVerify())
+	for _, f := range files {
+		id := core.InodeID(f.inode.GetId())
+		r.recordAuditOutcome(task, f, sourceSiteAudit, errorByKey[problemKey{id, sourceSiteAudit}])
+		if includesBucket {
+			r.recordAuditOutcome(task, f, sourceBucketAudit, errorByKey[problemKey{id, sourceBucketAudit}])
+		}
+	}
+	return ctx.Err()
+}
+
+// replaceLostCopies returns one error for each file with a copy that it could neither confirm nor replace.
+func (r *reconciler) replaceLostCopies(ctx context.Context, copies []listedCopies, verify bool) map[problemKey]error {
+	var mutex sync.Mutex
+	errorByKey := map[problemKey]error{}
+	recordError := func(f *file, location core.Location, err error) {
+		key := problemKey{core.InodeID(f.inode.GetId()), sourceSiteAudit}
+		if location == core.LocationBucket {
+			key.source = sourceBucketAudit
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		errorByKey[key] = cmp.Or(errorByKey[key], err)
+	}
+	lostCopies, err := r.findLostCopies(ctx, copies, verify)
 	if err != nil {
 		for _, listed := range copies {
-			r.recordAuditOutcome(task, listed.file, err)
+			recordError(listed.file, r.site.Location(), err)
 		}
 	}
 	var transfers errgroup.Group
@@ -104,12 +131,13 @@ func (r *reconciler) auditFiles(ctx context.Context, task *pb.PlacementTask, fil
 	for _, lost := range lostCopies {
 		for target := range lost.locations.All() {
 			transfers.Go(func() error {
-				r.recordAuditOutcome(task, lost.file, r.replaceCopy(ctx, lost, target))
-				return ctx.Err()
+				recordError(lost.file, target, r.replaceCopy(ctx, lost, target))
+				return nil
 			})
 		}
 	}
-	return transfers.Wait()
+	_ = transfers.Wait()
+	return errorByKey
 }
 
 // replaceCopy restores a copy that the namespace already lists, so there is nothing to report.
@@ -123,8 +151,8 @@ func (r *reconciler) replaceCopy(ctx context.Context, lost listedCopies, target 
 }
 
 // recordAuditOutcome is recordOutcome for an audit.
-func (r *reconciler) recordAuditOutcome(task *pb.PlacementTask, f *file, err error) {
-	r.problems.setProblem(f, err)
+func (r *reconciler) recordAuditOutcome(task *pb.PlacementTask, f *file, source problemSource, err error) {
+	r.problems.setProblem(f, source, err)
 	if err != nil {
 		retry := newDirectoryTask(f.getTaskDirectory())
 		retry.FailureCount, retry.Verify, retry.CheckBucket = task.GetFailureCount()+1, task.GetVerify(), task.GetCheckBucket()

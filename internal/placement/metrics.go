@@ -22,6 +22,9 @@ var (
 		Name: "shotfs_placement_misaligned_bytes", Help: "Bytes of the files that did not meet their objective in the leader's latest survey.",
 	})
 	unprotectedBytes = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "shotfs_placement_unprotected_bytes", Help: "Bytes in fewer than two failure domains in the leader's latest survey.",
+		Name: "shotfs_placement_unprotected_bytes", Help: "Bytes in fewer than two failure domains in the leader's latest survey, without those under `durability: site`.",
+	})
+	siteDurabilityBytes = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "shotfs_placement_site_durability_bytes", Help: "Bytes that `durability: site` leaves in one failure domain in the leader's latest survey.",
 	})
 )

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -17,56 +18,101 @@ import (
 // maxListedCount bounds every list of example files in a report.
 const maxListedCount = 100
 
+// problemSource is the check that found a problem. Only the same check can clear it.
+type problemSource int
+
+const (
+	sourcePlan problemSource = iota
+	sourceSiteAudit
+	sourceBucketAudit
+)
+
+type problemKey struct {
+	inode  core.InodeID
+	source problemSource
+}
+
 // problemSet is a bounded sample of the files whose last attempt failed.
 type problemSet struct {
 	mutex    sync.Mutex
-	problems map[uint64]problem
-}
-
-type problem struct {
-	report *pb.FileProblem
-	time   time.Time
+	problems map[problemKey]error
 }
 
 var problemLogLimit = rate.Sometimes{Interval: 10 * time.Second}
 
 func newFileProblem(f *file, err error) *pb.FileProblem {
-	return &pb.FileProblem{Path: []byte(f.path), Reason: string(bytes.ToValidUTF8([]byte(err.Error()), []byte("?")))}
+	return &pb.FileProblem{Path: []byte(f.path), Reason: formatReason(err)}
 }
 
-// setProblem records err for f, or removes f if err is nil.
-func (s *problemSet) setProblem(f *file, err error) {
+func formatReason(err error) string { return strings.ToValidUTF8(err.Error(), "?") }
+
+// setProblem records err for f, or removes what source has recorded if err is nil.
+func (s *problemSet) setProblem(f *file, source problemSource, err error) {
+	key := problemKey{core.InodeID(f.inode.GetId()), source}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.problems, f.inode.GetId())
+	delete(s.problems, key)
 	if err == nil || core.GetKind(err) == core.KindCanceled {
 		return
 	}
 	failures.Inc()
 	problemLogLimit.Do(func() { slog.Warn("placement objective is not met; it will be retried", "path", f.path, "error", err) })
 	if s.problems == nil {
-		s.problems = map[uint64]problem{}
+		s.problems = map[problemKey]error{}
 	}
 	if len(s.problems) < maxListedCount {
-		s.problems[f.inode.GetId()] = problem{newFileProblem(f, err), time.Now()}
+		s.problems[key] = err
 	}
 }
 
 func (s *problemSet) getReason(inode uint64) string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.problems[inode].report.GetReason()
+	for key, err := range s.problems {
+		if key.inode == core.InodeID(inode) {
+			return formatReason(err)
+		}
+	}
+	return ""
 }
 
-// listProblems returns the problems ordered by path. One that no retry has renewed belongs to a removed file.
-func (s *problemSet) listProblems() []*pb.FileProblem {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	maps.DeleteFunc(s.problems, func(_ uint64, p problem) bool { return time.Since(p.time) > 2*maxRetryDelay })
-	var reports []*pb.FileProblem
-	for _, p := range s.problems {
-		reports = append(reports, p.report)
+// visitProblems calls visit for each problem with the current state of its file, and forgets those of removed files.
+func (r *reconciler) visitProblems(visit func(*file, problemSource, error)) error {
+	r.problems.mutex.Lock()
+	problems := maps.Clone(r.problems.problems)
+	r.problems.mutex.Unlock()
+	for key, cause := range problems {
+		switch f, err := r.loadFile(key.inode); {
+		case err != nil:
+			return err
+		case f != nil:
+			visit(f, key.source, cause)
+		default:
+			r.problems.mutex.Lock()
+			delete(r.problems.problems, key)
+			r.problems.mutex.Unlock()
+		}
 	}
+	return nil
+}
+
+// listProblems returns the problems ordered by path.
+func (r *reconciler) listProblems() (reports []*pb.FileProblem, err error) {
+	err = r.visitProblems(func(f *file, _ problemSource, cause error) { reports = append(reports, newFileProblem(f, cause)) })
 	slices.SortFunc(reports, func(left, right *pb.FileProblem) int { return bytes.Compare(left.GetPath(), right.GetPath()) })
-	return reports
+	return reports, err
+}
+
+// retryProblems ends the backoff of failed work, because what it lacked may have returned.
+func (r *reconciler) retryProblems() error {
+	r.isRetryDue.Store(true)
+	return r.visitProblems(func(f *file, source problemSource, _ error) {
+		if source == sourcePlan {
+			r.scheduleVisit(tableRetry, getRetrySecond(0), f, 0)
+			return
+		}
+		audit := newDirectoryTask(f.getTaskDirectory())
+		audit.CheckBucket = source == sourceBucketAudit
+		r.store.scheduleTask(tableAudit, getRetrySecond(0), audit)
+	})
 }

@@ -187,7 +187,7 @@ func (r *reconciler) scheduleVisit(target table, dueSecond int64, f *file, failu
 
 // recordOutcome clears the problem of f or, if err is not nil, reports it and schedules a retry.
 func (r *reconciler) recordOutcome(f *file, failureCount uint32, err error) {
-	r.problems.setProblem(f, err)
+	r.problems.setProblem(f, sourcePlan, err)
 	if err != nil {
 		r.scheduleVisit(tableRetry, getRetrySecond(failureCount), f, failureCount+1)
 	}

@@ -47,10 +47,14 @@ func (r *reconciler) getSiteStatus() (*pb.SitePlacementStatus, error) {
 	if err != nil {
 		return nil, err
 	}
+	problems, err := r.listProblems()
+	if err != nil {
+		return nil, err
+	}
 	status := &pb.SitePlacementStatus{
 		Site: uint32(r.site), PolicyRevision: state.document.GetRevision(), ResidencyRevision: r.residencyRevision.Load(),
 		Scanning: r.hasTreeTask(), Full: r.getTopology().full.Contains(r.site.Location()),
-		Problems: r.problems.listProblems(), Pins: r.pins.listPins(),
+		Problems: problems, Pins: r.pins.listPins(),
 	}
 	if blocker := r.residencyBlocker.Load(); blocker != nil && *blocker != nil {
 		status.ResidencyBlocker = (*blocker).Error()

@@ -29,7 +29,7 @@ type surveyBuilder struct {
 func newSurveyBuilder(topology topology, rules *policy.Policy, revision uint64) *surveyBuilder {
 	b := &surveyBuilder{topology: topology, ruleByName: map[string]*pb.RuleAlignment{}, survey: &pb.Survey{
 		PolicyRevision: revision, Locations: map[uint32]*pb.LocationUsage{},
-		Total: &pb.FileUsage{}, Misaligned: &pb.FileUsage{}, Unprotected: &pb.FileUsage{},
+		Total: &pb.FileUsage{}, Misaligned: &pb.FileUsage{}, Unprotected: &pb.FileUsage{}, SiteDurability: &pb.FileUsage{},
 	}}
 	for _, rule := range rules.Rules() {
 		alignment := &pb.RuleAlignment{Name: rule.Name, Matched: &pb.FileUsage{}, Misaligned: &pb.FileUsage{}}
@@ -81,6 +81,9 @@ func (b *surveyBuilder) addChunk(f *file, plan chunkPlan) {
 	length := uint64(plan.chunk.GetLength())
 	if !b.topology.isProtected(plan) {
 		b.addBytes(b.survey.Unprotected, length)
+		if f.objective.SiteDurability {
+			b.addBytes(b.survey.SiteDurability, length)
+		}
 	}
 	for location := range plan.held.All() {
 		usage := b.getLocationUsage(location)
@@ -168,6 +171,7 @@ func (r *reconciler) surveyTree(ctx context.Context, request *pb.SurveyRequest, 
 func (r *reconciler) runSurveys(ctx context.Context) error {
 	defer misalignedBytes.Set(0)
 	defer unprotectedBytes.Set(0)
+	defer siteDurabilityBytes.Set(0)
 	for {
 		select {
 		case <-r.surveyRequests:
@@ -181,7 +185,8 @@ func (r *reconciler) runSurveys(ctx context.Context) error {
 			return err
 		}
 		misalignedBytes.Set(float64(survey.GetMisaligned().GetByteCount()))
-		unprotectedBytes.Set(float64(survey.GetUnprotected().GetByteCount()))
+		unprotectedBytes.Set(float64(survey.GetUnprotected().GetByteCount() - survey.GetSiteDurability().GetByteCount()))
+		siteDurabilityBytes.Set(float64(survey.GetSiteDurability().GetByteCount()))
 		r.latestSurvey.Store(&pb.PlacementStatus{Survey: survey, SurveyTime: startTime.UnixNano()})
 		r.surveyed.Broadcast()
 		if err := core.Sleep(ctx, surveyIdleFactor*time.Since(startTime)); err != nil {

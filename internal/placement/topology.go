@@ -45,6 +45,8 @@ func (r *reconciler) getTopology() topology { return *r.topology.Load() }
 // watchTopology keeps r.topology current, and schedules the scans that its changes require.
 func (r *reconciler) watchTopology(ctx context.Context) error {
 	outageStartTimes := map[core.Location]time.Time{}
+	var previousStoring core.LocationSet
+	var previousVolumeCount int
 	for core.Sleep(ctx, topologyPollInterval) == nil {
 		state, err := r.readState()
 		if err != nil {
@@ -69,6 +71,13 @@ func (r *reconciler) watchTopology(ctx context.Context) error {
 		}
 		r.setTopology(previous, next)
 		r.observeVolumes(volumes)
+		volumeCount := countAnsweringVolumes(volumes)
+		if next.reachable&^previous.reachable != 0 || storing&^previousStoring != 0 || volumeCount > previousVolumeCount {
+			if err := r.retryProblems(); err != nil {
+				return err
+			}
+		}
+		previousStoring, previousVolumeCount = storing, volumeCount
 		for class, queue := range r.queues {
 			queuedFiles.WithLabelValues(string(class)).Set(float64(queue.getLength()))
 		}
@@ -89,9 +98,18 @@ func (r *reconciler) getReachable(volumes []volumeclient.NodeStatus) core.Locati
 	return reachable
 }
 
+func countAnsweringVolumes(volumes []volumeclient.NodeStatus) (count int) {
+	for _, volume := range volumes {
+		if volume.Err == nil {
+			count++
+		}
+	}
+	return count
+}
+
 // findSitesWithoutVolumes returns the sites whose meta nodes answer over the direct link, but none of their volumes.
 func (r *reconciler) findSitesWithoutVolumes(volumes []volumeclient.NodeStatus) (sites core.LocationSet) {
-	if !slices.ContainsFunc(volumes, func(volume volumeclient.NodeStatus) bool { return volume.Err == nil }) {
+	if countAnsweringVolumes(volumes) == 0 {
 		return 0
 	}
 	for _, peer := range r.options.GetPeerStatus() {
@@ -137,9 +155,6 @@ func isSiteFull(volumes []volumeclient.NodeStatus, wasFull bool) bool {
 
 func (r *reconciler) setTopology(previous, next topology) {
 	r.topology.Store(&next)
-	if next.reachable&^previous.reachable != 0 {
-		r.isRetryDue.Store(true)
-	}
 	encoded := &pb.PlacementTopology{Existing: uint64(next.existing), Lost: uint64(next.existing &^ next.counting), Full: uint64(next.full)}
 	var isChanged bool
 	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { isChanged = !proto.Equal(checkpoint.GetTopology(), encoded) })

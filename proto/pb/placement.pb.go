@@ -449,6 +449,7 @@ type Survey struct {
 	Rules            []*RuleAlignment          `protobuf:"bytes,8,rep,name=rules,proto3" json:"rules,omitempty"`                                             // In document order.
 	Links            []*LinkUsage              `protobuf:"bytes,9,rep,name=links,proto3" json:"links,omitempty"`                                             // The transfers that alignment still needs.
 	MisalignedPaths  [][]byte                  `protobuf:"bytes,10,rep,name=misaligned_paths,json=misalignedPaths,proto3" json:"misaligned_paths,omitempty"` // The first few.
+	SiteDurability   *FileUsage                `protobuf:"bytes,11,opt,name=site_durability,json=siteDurability,proto3" json:"site_durability,omitempty"`    // The part of unprotected that `durability: site` permits.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -549,6 +550,13 @@ func (x *Survey) GetLinks() []*LinkUsage {
 func (x *Survey) GetMisalignedPaths() [][]byte {
 	if x != nil {
 		return x.MisalignedPaths
+	}
+	return nil
+}
+
+func (x *Survey) GetSiteDurability() *FileUsage {
+	if x != nil {
+		return x.SiteDurability
 	}
 	return nil
 }
@@ -1697,7 +1705,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12(\n" +
 	"\rpolicy_source\x18\x02 \x01(\fH\x00R\fpolicySource\x88\x01\x01\x12!\n" +
 	"\fwith_deleted\x18\x03 \x01(\bR\vwithDeletedB\x10\n" +
-	"\x0e_policy_source\"\xbd\x04\n" +
+	"\x0e_policy_source\"\xfc\x04\n" +
 	"\x06Survey\x12'\n" +
 	"\x0fpolicy_revision\x18\x01 \x01(\x04R\x0epolicyRevision\x12*\n" +
 	"\x05total\x18\x02 \x01(\v2\x14.shotfs.v1.FileUsageR\x05total\x124\n" +
@@ -1711,7 +1719,8 @@ const file_placement_proto_rawDesc = "" +
 	"\x05rules\x18\b \x03(\v2\x18.shotfs.v1.RuleAlignmentR\x05rules\x12*\n" +
 	"\x05links\x18\t \x03(\v2\x14.shotfs.v1.LinkUsageR\x05links\x12)\n" +
 	"\x10misaligned_paths\x18\n" +
-	" \x03(\fR\x0fmisalignedPaths\x1aV\n" +
+	" \x03(\fR\x0fmisalignedPaths\x12=\n" +
+	"\x0fsite_durability\x18\v \x01(\v2\x14.shotfs.v1.FileUsageR\x0esiteDurability\x1aV\n" +
 	"\x0eLocationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.shotfs.v1.LocationUsageR\x05value:\x028\x01\"\xcd\x01\n" +
@@ -1871,46 +1880,47 @@ var file_placement_proto_depIdxs = []int32{
 	26, // 4: shotfs.v1.Survey.locations:type_name -> shotfs.v1.Survey.LocationsEntry
 	9,  // 5: shotfs.v1.Survey.rules:type_name -> shotfs.v1.RuleAlignment
 	10, // 6: shotfs.v1.Survey.links:type_name -> shotfs.v1.LinkUsage
-	3,  // 7: shotfs.v1.LocationUsage.current:type_name -> shotfs.v1.FileUsage
-	3,  // 8: shotfs.v1.LocationUsage.retained:type_name -> shotfs.v1.FileUsage
-	3,  // 9: shotfs.v1.LocationUsage.to_add:type_name -> shotfs.v1.FileUsage
-	3,  // 10: shotfs.v1.LocationUsage.to_drop:type_name -> shotfs.v1.FileUsage
-	3,  // 11: shotfs.v1.RuleAlignment.matched:type_name -> shotfs.v1.FileUsage
-	3,  // 12: shotfs.v1.RuleAlignment.misaligned:type_name -> shotfs.v1.FileUsage
-	3,  // 13: shotfs.v1.LinkUsage.usage:type_name -> shotfs.v1.FileUsage
-	3,  // 14: shotfs.v1.TreeProgress.done:type_name -> shotfs.v1.FileUsage
-	14, // 15: shotfs.v1.TreeProgress.problems:type_name -> shotfs.v1.FileProblem
-	17, // 16: shotfs.v1.PlacementStatus.sites:type_name -> shotfs.v1.SitePlacementStatus
-	7,  // 17: shotfs.v1.PlacementStatus.survey:type_name -> shotfs.v1.Survey
-	14, // 18: shotfs.v1.SitePlacementStatus.problems:type_name -> shotfs.v1.FileProblem
-	18, // 19: shotfs.v1.SitePlacementStatus.pins:type_name -> shotfs.v1.PrefetchPin
-	20, // 20: shotfs.v1.PlacementTask.stack:type_name -> shotfs.v1.WalkPosition
-	21, // 21: shotfs.v1.WalkPosition.after_expiry:type_name -> shotfs.v1.ExpiryPosition
-	27, // 22: shotfs.v1.PlacementCheckpoint.active_tasks:type_name -> shotfs.v1.PlacementCheckpoint.ActiveTasksEntry
-	23, // 23: shotfs.v1.PlacementCheckpoint.topology:type_name -> shotfs.v1.PlacementTopology
-	28, // 24: shotfs.v1.PlacementCheckpoint.volume_incarnations:type_name -> shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntry
-	18, // 25: shotfs.v1.PrefetchPins.pins:type_name -> shotfs.v1.PrefetchPin
-	8,  // 26: shotfs.v1.Survey.LocationsEntry.value:type_name -> shotfs.v1.LocationUsage
-	19, // 27: shotfs.v1.PlacementCheckpoint.ActiveTasksEntry.value:type_name -> shotfs.v1.PlacementTask
-	4,  // 28: shotfs.v1.Placement.LocateFile:input_type -> shotfs.v1.LocateFileRequest
-	6,  // 29: shotfs.v1.Placement.SurveyTree:input_type -> shotfs.v1.SurveyRequest
-	11, // 30: shotfs.v1.Placement.CheckTree:input_type -> shotfs.v1.CheckTreeRequest
-	12, // 31: shotfs.v1.Placement.PrefetchTree:input_type -> shotfs.v1.PrefetchTreeRequest
-	15, // 32: shotfs.v1.Placement.GetPlacementStatus:input_type -> shotfs.v1.PlacementStatusRequest
-	2,  // 33: shotfs.v1.Placement.AuditDirectories:input_type -> shotfs.v1.AuditDirectoriesRequest
-	1,  // 34: shotfs.v1.Placement.EraseDeletedData:input_type -> shotfs.v1.EraseDeletedDataRequest
-	5,  // 35: shotfs.v1.Placement.LocateFile:output_type -> shotfs.v1.FileLocation
-	7,  // 36: shotfs.v1.Placement.SurveyTree:output_type -> shotfs.v1.Survey
-	13, // 37: shotfs.v1.Placement.CheckTree:output_type -> shotfs.v1.TreeProgress
-	13, // 38: shotfs.v1.Placement.PrefetchTree:output_type -> shotfs.v1.TreeProgress
-	16, // 39: shotfs.v1.Placement.GetPlacementStatus:output_type -> shotfs.v1.PlacementStatus
-	0,  // 40: shotfs.v1.Placement.AuditDirectories:output_type -> shotfs.v1.PlacementAcknowledgement
-	0,  // 41: shotfs.v1.Placement.EraseDeletedData:output_type -> shotfs.v1.PlacementAcknowledgement
-	35, // [35:42] is the sub-list for method output_type
-	28, // [28:35] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	3,  // 7: shotfs.v1.Survey.site_durability:type_name -> shotfs.v1.FileUsage
+	3,  // 8: shotfs.v1.LocationUsage.current:type_name -> shotfs.v1.FileUsage
+	3,  // 9: shotfs.v1.LocationUsage.retained:type_name -> shotfs.v1.FileUsage
+	3,  // 10: shotfs.v1.LocationUsage.to_add:type_name -> shotfs.v1.FileUsage
+	3,  // 11: shotfs.v1.LocationUsage.to_drop:type_name -> shotfs.v1.FileUsage
+	3,  // 12: shotfs.v1.RuleAlignment.matched:type_name -> shotfs.v1.FileUsage
+	3,  // 13: shotfs.v1.RuleAlignment.misaligned:type_name -> shotfs.v1.FileUsage
+	3,  // 14: shotfs.v1.LinkUsage.usage:type_name -> shotfs.v1.FileUsage
+	3,  // 15: shotfs.v1.TreeProgress.done:type_name -> shotfs.v1.FileUsage
+	14, // 16: shotfs.v1.TreeProgress.problems:type_name -> shotfs.v1.FileProblem
+	17, // 17: shotfs.v1.PlacementStatus.sites:type_name -> shotfs.v1.SitePlacementStatus
+	7,  // 18: shotfs.v1.PlacementStatus.survey:type_name -> shotfs.v1.Survey
+	14, // 19: shotfs.v1.SitePlacementStatus.problems:type_name -> shotfs.v1.FileProblem
+	18, // 20: shotfs.v1.SitePlacementStatus.pins:type_name -> shotfs.v1.PrefetchPin
+	20, // 21: shotfs.v1.PlacementTask.stack:type_name -> shotfs.v1.WalkPosition
+	21, // 22: shotfs.v1.WalkPosition.after_expiry:type_name -> shotfs.v1.ExpiryPosition
+	27, // 23: shotfs.v1.PlacementCheckpoint.active_tasks:type_name -> shotfs.v1.PlacementCheckpoint.ActiveTasksEntry
+	23, // 24: shotfs.v1.PlacementCheckpoint.topology:type_name -> shotfs.v1.PlacementTopology
+	28, // 25: shotfs.v1.PlacementCheckpoint.volume_incarnations:type_name -> shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntry
+	18, // 26: shotfs.v1.PrefetchPins.pins:type_name -> shotfs.v1.PrefetchPin
+	8,  // 27: shotfs.v1.Survey.LocationsEntry.value:type_name -> shotfs.v1.LocationUsage
+	19, // 28: shotfs.v1.PlacementCheckpoint.ActiveTasksEntry.value:type_name -> shotfs.v1.PlacementTask
+	4,  // 29: shotfs.v1.Placement.LocateFile:input_type -> shotfs.v1.LocateFileRequest
+	6,  // 30: shotfs.v1.Placement.SurveyTree:input_type -> shotfs.v1.SurveyRequest
+	11, // 31: shotfs.v1.Placement.CheckTree:input_type -> shotfs.v1.CheckTreeRequest
+	12, // 32: shotfs.v1.Placement.PrefetchTree:input_type -> shotfs.v1.PrefetchTreeRequest
+	15, // 33: shotfs.v1.Placement.GetPlacementStatus:input_type -> shotfs.v1.PlacementStatusRequest
+	2,  // 34: shotfs.v1.Placement.AuditDirectories:input_type -> shotfs.v1.AuditDirectoriesRequest
+	1,  // 35: shotfs.v1.Placement.EraseDeletedData:input_type -> shotfs.v1.EraseDeletedDataRequest
+	5,  // 36: shotfs.v1.Placement.LocateFile:output_type -> shotfs.v1.FileLocation
+	7,  // 37: shotfs.v1.Placement.SurveyTree:output_type -> shotfs.v1.Survey
+	13, // 38: shotfs.v1.Placement.CheckTree:output_type -> shotfs.v1.TreeProgress
+	13, // 39: shotfs.v1.Placement.PrefetchTree:output_type -> shotfs.v1.TreeProgress
+	16, // 40: shotfs.v1.Placement.GetPlacementStatus:output_type -> shotfs.v1.PlacementStatus
+	0,  // 41: shotfs.v1.Placement.AuditDirectories:output_type -> shotfs.v1.PlacementAcknowledgement
+	0,  // 42: shotfs.v1.Placement.EraseDeletedData:output_type -> shotfs.v1.PlacementAcknowledgement
+	36, // [36:43] is the sub-list for method output_type
+	29, // [29:36] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
