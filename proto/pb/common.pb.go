@@ -181,13 +181,14 @@ func (NodeState) EnumDescriptor() ([]byte, []int) {
 
 // Error is a core.Error on the wire.
 type Error struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"` // core.ErrorKind
-	Message       []byte                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Leader        string                 `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`                               // With KindNotLeader: the leader's node name, if known.
-	NotExecuted   bool                   `protobuf:"varint,4,opt,name=not_executed,json=notExecuted,proto3" json:"not_executed,omitempty"` // core.Error.NotExecuted
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Kind              uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"` // core.ErrorKind
+	Message           []byte                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Leader            string                 `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`                                                 // With KindNotLeader: the leader's node name, if known.
+	NotExecuted       bool                   `protobuf:"varint,4,opt,name=not_executed,json=notExecuted,proto3" json:"not_executed,omitempty"`                   // core.Error.NotExecuted
+	OutageNanoseconds int64                  `protobuf:"varint,5,opt,name=outage_nanoseconds,json=outageNanoseconds,proto3" json:"outage_nanoseconds,omitempty"` // core.Error.OutageDuration
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -246,6 +247,13 @@ func (x *Error) GetNotExecuted() bool {
 		return x.NotExecuted
 	}
 	return false
+}
+
+func (x *Error) GetOutageNanoseconds() int64 {
+	if x != nil {
+		return x.OutageNanoseconds
+	}
+	return 0
 }
 
 // Chunk is an immutable run of at most 4 MiB of one file.
@@ -1102,12 +1110,13 @@ var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
 	"\n" +
-	"\fcommon.proto\x12\tshotfs.v1\"p\n" +
+	"\fcommon.proto\x12\tshotfs.v1\"\x9f\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12!\n" +
-	"\fnot_executed\x18\x04 \x01(\bR\vnotExecuted\"\x81\x02\n" +
+	"\fnot_executed\x18\x04 \x01(\bR\vnotExecuted\x12-\n" +
+	"\x12outage_nanoseconds\x18\x05 \x01(\x03R\x11outageNanoseconds\"\x81\x02\n" +
 	"\x05Chunk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +

@@ -1189,9 +1189,10 @@ func (x *SyncRequest) GetInode() uint64 {
 }
 
 type SyncResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	UnreachableSite string                 `protobuf:"bytes,1,opt,name=unreachable_site,json=unreachableSite,proto3" json:"unreachable_site,omitempty"` // The name of an unreachable site that owns an ancestor, if there is one.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SyncResponse) Reset() {
@@ -1222,6 +1223,13 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SyncResponse) GetUnreachableSite() string {
+	if x != nil {
+		return x.UnreachableSite
+	}
+	return ""
 }
 
 type WatchRequest struct {
@@ -1775,6 +1783,7 @@ type PeerStatus struct {
 	LagRecords           uint64                 `protobuf:"varint,5,opt,name=lag_records,json=lagRecords,proto3" json:"lag_records,omitempty"`                         // Records of this site that the peer has not applied.
 	BacklogRecords       uint64                 `protobuf:"varint,7,opt,name=backlog_records,json=backlogRecords,proto3" json:"backlog_records,omitempty"`             // Records of any site that the peer has applied and this site has not.
 	SilenceNanoseconds   int64                  `protobuf:"varint,8,opt,name=silence_nanoseconds,json=silenceNanoseconds,proto3" json:"silence_nanoseconds,omitempty"` // Since messages last passed both ways, without the leader's own stalls.
+	OutageNanoseconds    int64                  `protobuf:"varint,9,opt,name=outage_nanoseconds,json=outageNanoseconds,proto3" json:"outage_nanoseconds,omitempty"`    // Of a silence, with the recovery and catch-up that follow it. Zero without one.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1854,6 +1863,13 @@ func (x *PeerStatus) GetBacklogRecords() uint64 {
 func (x *PeerStatus) GetSilenceNanoseconds() int64 {
 	if x != nil {
 		return x.SilenceNanoseconds
+	}
+	return 0
+}
+
+func (x *PeerStatus) GetOutageNanoseconds() int64 {
+	if x != nil {
+		return x.OutageNanoseconds
 	}
 	return 0
 }
@@ -1949,8 +1965,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x0eunknown_leases\x18\x02 \x03(\x04R\runknownLeases\x121\n" +
 	"\x06grants\x18\x03 \x03(\v2\x19.shotfs.v1.MutationResultR\x06grants\"#\n" +
 	"\vSyncRequest\x12\x14\n" +
-	"\x05inode\x18\x01 \x01(\x04R\x05inode\"\x0e\n" +
-	"\fSyncResponse\"P\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode\"9\n" +
+	"\fSyncResponse\x12)\n" +
+	"\x10unreachable_site\x18\x01 \x01(\tR\x0funreachableSite\"P\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05match\x18\x02 \x01(\tR\x05match\x12\x16\n" +
@@ -2004,7 +2021,7 @@ const file_meta_proto_rawDesc = "" +
 	"recovering\x12?\n" +
 	"\ffailed_saves\x18\r \x03(\v2\x1c.shotfs.v1.FailedSaveSummaryR\vfailedSaves\x12'\n" +
 	"\x0fserving_refusal\x18\x1e \x01(\tR\x0eservingRefusal\x12.\n" +
-	"\x06stamps\x18\x1f \x01(\v2\x16.shotfs.v1.StampStatusR\x06stamps\"\x94\x02\n" +
+	"\x06stamps\x18\x1f \x01(\v2\x16.shotfs.v1.StampStatusR\x06stamps\"\xc3\x02\n" +
 	"\n" +
 	"PeerStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1c\n" +
@@ -2015,7 +2032,8 @@ const file_meta_proto_rawDesc = "" +
 	"\vlag_records\x18\x05 \x01(\x04R\n" +
 	"lagRecords\x12'\n" +
 	"\x0fbacklog_records\x18\a \x01(\x04R\x0ebacklogRecords\x12/\n" +
-	"\x13silence_nanoseconds\x18\b \x01(\x03R\x12silenceNanosecondsJ\x04\b\x06\x10\a*\x8a\x01\n" +
+	"\x13silence_nanoseconds\x18\b \x01(\x03R\x12silenceNanoseconds\x12-\n" +
+	"\x12outage_nanoseconds\x18\t \x01(\x03R\x11outageNanosecondsJ\x04\b\x06\x10\a*\x8a\x01\n" +
 	"\x0eWatchEventType\x12 \n" +
 	"\x1cWATCH_EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16WATCH_EVENT_TYPE_SAVED\x10\x01\x12\x1c\n" +

@@ -158,6 +158,7 @@ type MountResponse struct {
 	Description         *MountDescription      `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
 	Failures            []*MountFailure        `protobuf:"bytes,3,rep,name=failures,proto3" json:"failures,omitempty"`
 	OmittedFailureCount uint64                 `protobuf:"varint,4,opt,name=omitted_failure_count,json=omittedFailureCount,proto3" json:"omitted_failure_count,omitempty"`
+	UnreachableSite     string                 `protobuf:"bytes,5,opt,name=unreachable_site,json=unreachableSite,proto3" json:"unreachable_site,omitempty"` // SyncResponse.unreachable_site
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -218,6 +219,13 @@ func (x *MountResponse) GetOmittedFailureCount() uint64 {
 		return x.OmittedFailureCount
 	}
 	return 0
+}
+
+func (x *MountResponse) GetUnreachableSite() string {
+	if x != nil {
+		return x.UnreachableSite
+	}
+	return ""
 }
 
 type MountDescription struct {
@@ -389,12 +397,13 @@ const file_mount_proto_rawDesc = "" +
 	"\fMountRequest\x127\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x19.shotfs.v1.MountOperationR\toperation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x17\n" +
-	"\asave_id\x18\x03 \x01(\tR\x06saveId\"\xdf\x01\n" +
+	"\asave_id\x18\x03 \x01(\tR\x06saveId\"\x8a\x02\n" +
 	"\rMountResponse\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12=\n" +
 	"\vdescription\x18\x02 \x01(\v2\x1b.shotfs.v1.MountDescriptionR\vdescription\x123\n" +
 	"\bfailures\x18\x03 \x03(\v2\x17.shotfs.v1.MountFailureR\bfailures\x122\n" +
-	"\x15omitted_failure_count\x18\x04 \x01(\x04R\x13omittedFailureCount\"\x99\x01\n" +
+	"\x15omitted_failure_count\x18\x04 \x01(\x04R\x13omittedFailureCount\x12)\n" +
+	"\x10unreachable_site\x18\x05 \x01(\tR\x0funreachableSite\"\x99\x01\n" +
 	"\x10MountDescription\x12\x1f\n" +
 	"\vconfig_path\x18\x01 \x01(\fR\n" +
 	"configPath\x12)\n" +
