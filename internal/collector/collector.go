@@ -47,6 +47,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return repeatPass(ctx, c.expireDueVersions) })
 	group.Go(func() error { return repeatPass(ctx, c.applyShortenedRetention) })
+	group.Go(func() error { return repeatPass(ctx, c.expireSaveOutcomes) })
 	group.Go(func() error { return c.drainDeletions(ctx) })
 	group.Go(func() error { return c.watchRetirements(ctx) })
 	return group.Wait()

@@ -34,6 +34,9 @@ const (
 	LeaseTimeout       = 30 * time.Second
 )
 
+// SaveOutcomeRetention is how long the namespace keeps the outcome of a save that its client does not acknowledge.
+const SaveOutcomeRetention = 30 * 24 * time.Hour
+
 // RemoteTimeout bounds a fetch or change that needs another site, so that the
 // application gets its error within 10 s.
 const RemoteTimeout = 9 * time.Second

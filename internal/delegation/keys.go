@@ -112,6 +112,7 @@ func (s *changeSet) addMutation(mutation *pb.Mutation) {
 	case *pb.Mutation_DropLocations:
 		s.addLocationChanges(operation.DropLocations.GetChanges())
 	case *pb.Mutation_ReserveName, *pb.Mutation_SetLock, *pb.Mutation_Flush, *pb.Mutation_GrantLease, *pb.Mutation_EndLease,
+		*pb.Mutation_ExpireSaveOutcomes,
 		*pb.Mutation_SetOwner, *pb.Mutation_SetNodeState, *pb.Mutation_ExpireVersions, *pb.Mutation_AcknowledgeDeletions, *pb.Mutation_SetLocalValue:
 	default:
 		s.coversAll = true

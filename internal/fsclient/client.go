@@ -48,6 +48,8 @@ type Options struct {
 	// client at a time. Without it, writes spill to os.TempDir and nothing is kept.
 	CacheDirectory                                  string
 	DiskCacheSize, MemoryCacheSize, WriteBufferSize int64
+	// RetriesFailedSaves makes the client retry its failed saves in the background.
+	RetriesFailedSaves bool
 	// Fanout, if set, makes the client share hot chunks with the site's other mounts. It needs a mount's certificate.
 	Fanout *FanoutOptions
 	// OnDirectoriesChanged is described in metaclient.Options.

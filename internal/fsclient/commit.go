@@ -68,7 +68,7 @@ func (f *File) commitDraft(ctx context.Context) error {
 }
 
 // attemptCommit returns nil on success. Otherwise it sets commitError, and returns the argument of keepFailedSave.
-func (f *File) attemptCommit(ctx context.Context) *pb.FailedSaveRecord {
+func (f *File) attemptCommit(ctx context.Context) *pb.PendingSave {
 	startTime := time.Now()
 	attempt := &save{store: f.store, content: f.content, request: f.buildRequest(f.contentVersionID), checkLease: f.checkLocks}
 	if err := f.commitWhileWaiting(ctx, attempt); err != nil {
@@ -208,8 +208,8 @@ func (f *File) describePath(ctx context.Context) string {
 	return cmp.Or(path, f.link.Name)
 }
 
-func (f *File) describeFailure(ctx context.Context, attempt *save, cause error) *pb.FailedSaveRecord {
-	record := &pb.FailedSaveRecord{
+func (f *File) describeFailure(ctx context.Context, attempt *save, cause error) *pb.PendingSave {
+	record := &pb.PendingSave{
 		Path: []byte(f.describePath(ctx)), Link: f.link.encode(), Error: core.EncodeError(cause), Time: time.Now().UnixNano(),
 		Commit: attempt.request, RequestId: attempt.requestID, BlocksRename: true,
 	}
@@ -223,7 +223,7 @@ func (f *File) describeFailure(ctx context.Context, attempt *save, cause error) 
 }
 
 // keepFailedSave stores record with the bytes of the commit that failed.
-func (f *File) keepFailedSave(ctx context.Context, record *pb.FailedSaveRecord) {
+func (f *File) keepFailedSave(ctx context.Context, record *pb.PendingSave) {
 	failedSaveCount.Inc()
 	id := f.client.failedSaves.addRecord(ctx, record, f.content, f.failedSaveID)
 	if f.failedSaveID = id; record.GetRequestId() != nil {

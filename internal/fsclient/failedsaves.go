@@ -45,13 +45,13 @@ type failedSaveStore struct {
 	retryMutex sync.Mutex // Serializes retries, so that none is applied twice.
 
 	mutex   sync.Mutex
-	records map[string]*pb.FailedSaveRecord // By ID. The records are immutable.
+	records map[string]*pb.PendingSave // By ID. The records are immutable.
 	// blockedLinks has the IDs of the records with BlocksRename.
 	blockedLinks map[Link][]string
 }
 
 func (s *failedSaveStore) loadRecords(directory string) error {
-	s.directory, s.records, s.blockedLinks = directory, map[string]*pb.FailedSaveRecord{}, map[Link][]string{}
+	s.directory, s.records, s.blockedLinks = directory, map[string]*pb.PendingSave{}, map[Link][]string{}
 	entries, err := os.ReadDir(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -72,9 +72,9 @@ func (s *failedSaveStore) loadRecord(id string) error {
 	if err != nil {
 		return err
 	}
-	record := &pb.FailedSaveRecord{}
+	record := &pb.PendingSave{}
 	if err := proto.Unmarshal(encoded, record); err != nil {
-		record = &pb.FailedSaveRecord{Error: core.EncodeError(fmt.Errorf("the record beside %q is corrupt: %w", s.getDataPath(id), err))}
+		record = &pb.PendingSave{Error: core.EncodeError(fmt.Errorf("the record beside %q is corrupt: %w", s.getDataPath(id), err))}
 	}
 	if err := core.CheckFormatVersion("the record", record.GetFormatVersion(), failedSaveFormatVersion); err != nil {
 		return err
@@ -87,7 +87,7 @@ func (s *failedSaveStore) getDataPath(id string) string {
 	return filepath.Join(s.directory, id, dataFileName)
 }
 
-func (s *failedSaveStore) indexRecord(id string, record *pb.FailedSaveRecord) {
+func (s *failedSaveStore) indexRecord(id string, record *pb.PendingSave) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.records[id] = record
@@ -98,7 +98,7 @@ func (s *failedSaveStore) indexRecord(id string, record *pb.FailedSaveRecord) {
 
 // addRecord lists a failure and returns its ID. If it can keep the bytes of buffer, it
 // removes the failed save previousID, which they supersede.
-func (s *failedSaveStore) addRecord(ctx context.Context, record *pb.FailedSaveRecord, buffer *content.Buffer, previousID string) string {
+func (s *failedSaveStore) addRecord(ctx context.Context, record *pb.PendingSave, buffer *content.Buffer, previousID string) string {
 	if s.directory == "" {
 		return ""
 	}
@@ -136,7 +136,7 @@ func (s *failedSaveStore) writeData(ctx context.Context, id string, commit *pb.C
 	return file.CloseAtomicallyReplace()
 }
 
-func (s *failedSaveStore) writeRecord(id string, record *pb.FailedSaveRecord) error {
+func (s *failedSaveStore) writeRecord(id string, record *pb.PendingSave) error {
 	encoded, err := proto.Marshal(record)
 	if err != nil {
 		return err
@@ -146,7 +146,7 @@ func (s *failedSaveStore) writeRecord(id string, record *pb.FailedSaveRecord) er
 }
 
 // updateRecord applies change to a record, if it still exists.
-func (s *failedSaveStore) updateRecord(id string, change func(*pb.FailedSaveRecord)) error {
+func (s *failedSaveStore) updateRecord(id string, change func(*pb.PendingSave)) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.records[id] == nil {
@@ -157,7 +157,7 @@ func (s *failedSaveStore) updateRecord(id string, change func(*pb.FailedSaveReco
 	return s.writeRecord(id, s.records[id])
 }
 
-func (s *failedSaveStore) getRecord(id string) (*pb.FailedSaveRecord, error) {
+func (s *failedSaveStore) getRecord(id string) (*pb.PendingSave, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.records[id] == nil {
@@ -189,7 +189,7 @@ func (s *failedSaveStore) supersedeRecords(replacedID string, link Link) {
 	delete(s.blockedLinks, link)
 	s.mutex.Unlock()
 	for _, id := range ids {
-		err = errors.Join(err, s.updateRecord(id, func(record *pb.FailedSaveRecord) { record.BlocksRename = false }))
+		err = errors.Join(err, s.updateRecord(id, func(record *pb.PendingSave) { record.BlocksRename = false }))
 	}
 	if err != nil {
 		slog.Warn("cannot update a failed save", "name", link.Name, "error", err)

@@ -20,6 +20,8 @@ type OpenOptions struct {
 	Hidden bool
 	// Uncached reads from the volumes, past the client's caches and without read-ahead.
 	Uncached bool
+	// UID is the writer, who owns the file's failed saves.
+	UID uint32
 	// Path, if set, is the file's only path as of a barrier or delegation just before the call.
 	// It spares a barrier to a commit that follows at once.
 	Path string

@@ -35,14 +35,14 @@ func (c *Client) RetryFailedSave(ctx context.Context, id string) error {
 	defer cancel()
 	if err := attempt.retryCommit(ctx); err != nil {
 		attempt.content.RetainUploads()
-		return errors.Join(err, c.failedSaves.updateRecord(id, func(record *pb.FailedSaveRecord) {
+		return errors.Join(err, c.failedSaves.updateRecord(id, func(record *pb.PendingSave) {
 			record.RequestId, record.Commit, record.Error = attempt.requestID, attempt.request, core.EncodeError(err)
 		}))
 	}
 	return c.failedSaves.removeRecord(id)
 }
 
-func (c *Client) restoreSave(ctx context.Context, id string, record *pb.FailedSaveRecord) (*save, error) {
+func (c *Client) restoreSave(ctx context.Context, id string, record *pb.PendingSave) (*save, error) {
 	request, link := proto.CloneOf(record.GetCommit()), decodeLink(record.GetLink())
 	inode, size := core.InodeID(request.GetInode()), int64(request.GetVersion().GetSize())
 	store := newChunkStore(c, func(ctx context.Context) (*observation, error) {

@@ -24,6 +24,9 @@ func (f *File) Sync(ctx context.Context) error {
 	return f.commitAndUnlock(ctx)
 }
 
+// SyncNewChanges is Sync for the release of a descriptor, for which no application waits.
+func (f *File) SyncNewChanges(ctx context.Context) error { return f.Sync(ctx) }
+
 // SyncUnlessCutOff is Sync for a call that does not wait for an outage to end, such as
 // a rename or truncate(2). It fails once a site that the commit needs is known to be unreachable.
 func (f *File) SyncUnlessCutOff(ctx context.Context) error {

@@ -29,6 +29,8 @@ func (t *transaction) applyEffect(effect *pb.Effect) {
 		t.createInode(effect.Inode, change.Create)
 	case *pb.Effect_CompleteRequest:
 		t.completeRequest(change.CompleteRequest)
+	case *pb.Effect_RaiseSaveHorizon:
+		t.raiseSaveHorizon(change.RaiseSaveHorizon)
 	case *pb.Effect_SetReservation:
 		t.setReservation(change.SetReservation)
 	case *pb.Effect_SetLocks:

@@ -33,6 +33,8 @@ const (
 	tableRequest        table = 0x24 // lease, sequence -> RequestOutcome
 	tableVector         table = 0x25 // -> a number for each site ID
 	tableLeaseNonce     table = 0x26 // site, nonce, client name -> lease
+	tableSaveOutcome    table = 0x27 // time and nonce of a SaveId -> RequestOutcome
+	tableSaveHorizon    table = 0x28 // -> the time below which outcomes are not kept
 	endConvergentTables table = 0x40
 )
 

@@ -119,7 +119,7 @@ func (p *planner) planMutation(mutation *pb.Mutation) error {
 func (p *planner) planOperation(mutation *pb.Mutation) error {
 	switch operation := mutation.GetOperation().(type) {
 	case *pb.Mutation_CommitFile:
-		return p.planCommitFile(operation.CommitFile)
+		return p.planSave(operation.CommitFile)
 	case *pb.Mutation_CreateInode:
 		return p.planCreateInode(operation.CreateInode)
 	case *pb.Mutation_ReserveName:
@@ -138,6 +138,11 @@ func (p *planner) planOperation(mutation *pb.Mutation) error {
 		return p.planRestoreVersion(operation.RestoreVersion)
 	case *pb.Mutation_RestoreEntry:
 		return p.planRestoreEntry(operation.RestoreEntry)
+	case *pb.Mutation_ExpireSaveOutcomes:
+		if p.hasClusterVersion(core.ClusterVersion3) {
+			p.planExpireSaveOutcomes(operation.ExpireSaveOutcomes)
+			return nil
+		}
 	case *pb.Mutation_ApplyPolicy:
 		return p.planApplyPolicy(operation.ApplyPolicy)
 	}

@@ -44,7 +44,9 @@ func (p *planner) planRequest(mutation *pb.Mutation) error {
 	if err != nil {
 		p.record, p.outcome = &pb.Record{}, &pb.RequestOutcome{Error: core.EncodeError(err)}
 	}
-	p.addEffect(&pb.Effect{Change: &pb.Effect_CompleteRequest{CompleteRequest: &pb.RequestEffect{Id: id, Outcome: p.outcome}}})
+	effect := &pb.RequestEffect{Id: id, Outcome: p.outcome}
+	p.planSaveOutcome(mutation.GetCommitFile(), effect)
+	p.addEffect(&pb.Effect{Change: &pb.Effect_CompleteRequest{CompleteRequest: effect}})
 	return nil
 }
 
@@ -60,6 +62,7 @@ func (p *planner) isFinalRefusal(err error) bool {
 // completeRequest leaves the same table in any order: the outcomes at or above
 // the highest completed_below, while the lease lasts.
 func (t *transaction) completeRequest(effect *pb.RequestEffect) {
+	t.updateSaveOutcomes(effect)
 	id := effect.GetId()
 	stored := t.findLease(id.GetLease())
 	if stored == nil {

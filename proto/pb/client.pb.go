@@ -23,8 +23,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// FailedSaveRecord describes a save that failed and can be retried.
-type FailedSaveRecord struct {
+type RetryPolicy int32
+
+const (
+	RetryPolicy_RETRY_POLICY_MANUAL    RetryPolicy = 0
+	RetryPolicy_RETRY_POLICY_AUTOMATIC RetryPolicy = 1
+	RetryPolicy_RETRY_POLICY_NEVER     RetryPolicy = 2
+)
+
+// Enum value maps for RetryPolicy.
+var (
+	RetryPolicy_name = map[int32]string{
+		0: "RETRY_POLICY_MANUAL",
+		1: "RETRY_POLICY_AUTOMATIC",
+		2: "RETRY_POLICY_NEVER",
+	}
+	RetryPolicy_value = map[string]int32{
+		"RETRY_POLICY_MANUAL":    0,
+		"RETRY_POLICY_AUTOMATIC": 1,
+		"RETRY_POLICY_NEVER":     2,
+	}
+)
+
+func (x RetryPolicy) Enum() *RetryPolicy {
+	p := new(RetryPolicy)
+	*p = x
+	return p
+}
+
+func (x RetryPolicy) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RetryPolicy) Descriptor() protoreflect.EnumDescriptor {
+	return file_client_proto_enumTypes[0].Descriptor()
+}
+
+func (RetryPolicy) Type() protoreflect.EnumType {
+	return &file_client_proto_enumTypes[0]
+}
+
+func (x RetryPolicy) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RetryPolicy.Descriptor instead.
+func (RetryPolicy) EnumDescriptor() ([]byte, []int) {
+	return file_client_proto_rawDescGZIP(), []int{0}
+}
+
+// PendingSave is the state of a save. That of a failed save is stored in the cache directory.
+type PendingSave struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
@@ -32,27 +81,37 @@ type FailedSaveRecord struct {
 	Error         *Error                 `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	Time          int64                  `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
 	// The bytes of each chunk without an ID are in the data file, at the chunk's offset.
-	Commit        *CommitFile `protobuf:"bytes,6,opt,name=commit,proto3" json:"commit,omitempty"`
-	RequestId     *RequestId  `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`           // Present if the commit was sent and its outcome is unknown.
-	BlocksRename  bool        `protobuf:"varint,8,opt,name=blocks_rename,json=blocksRename,proto3" json:"blocks_rename,omitempty"` // The name has been neither saved nor removed since.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Commit       *CommitFile `protobuf:"bytes,6,opt,name=commit,proto3" json:"commit,omitempty"`
+	RequestId    *RequestId  `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`           // A request below cluster version 3 whose outcome is unknown.
+	BlocksRename bool        `protobuf:"varint,8,opt,name=blocks_rename,json=blocksRename,proto3" json:"blocks_rename,omitempty"` // The name has been neither saved nor removed since.
+	// Format version 1 lacks the following fields.
+	IsInDoubt             bool        `protobuf:"varint,9,opt,name=is_in_doubt,json=isInDoubt,proto3" json:"is_in_doubt,omitempty"`                                         // commit.attempt was sent at cluster version 3, and its outcome is unknown.
+	Sequence              uint64      `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`                                                             // The order in which the client's saves began.
+	Uid                   *uint32     `protobuf:"varint,11,opt,name=uid,proto3,oneof" json:"uid,omitempty"`                                                                 // The writer.
+	BaseVersionNumber     uint64      `protobuf:"varint,12,opt,name=base_version_number,json=baseVersionNumber,proto3" json:"base_version_number,omitempty"`                // Of commit.base_version_id.
+	OriginalBaseVersionId uint64      `protobuf:"fixed64,13,opt,name=original_base_version_id,json=originalBaseVersionId,proto3" json:"original_base_version_id,omitempty"` // commit.base_version_id before any rebase onto an earlier failed save.
+	NameTime              int64       `protobuf:"varint,14,opt,name=name_time,json=nameTime,proto3" json:"name_time,omitempty"`                                             // RetryCondition.name_time
+	RetryPolicy           RetryPolicy `protobuf:"varint,15,opt,name=retry_policy,json=retryPolicy,proto3,enum=shotfs.v1.RetryPolicy" json:"retry_policy,omitempty"`
+	IsAbandoned           bool        `protobuf:"varint,16,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"` // The writer did not finish the content.
+	DataSize              uint64      `protobuf:"varint,17,opt,name=data_size,json=dataSize,proto3" json:"data_size,omitempty"`          // The bytes in the data file.
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
-func (x *FailedSaveRecord) Reset() {
-	*x = FailedSaveRecord{}
+func (x *PendingSave) Reset() {
+	*x = PendingSave{}
 	mi := &file_client_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FailedSaveRecord) String() string {
+func (x *PendingSave) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FailedSaveRecord) ProtoMessage() {}
+func (*PendingSave) ProtoMessage() {}
 
-func (x *FailedSaveRecord) ProtoReflect() protoreflect.Message {
+func (x *PendingSave) ProtoReflect() protoreflect.Message {
 	mi := &file_client_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -64,73 +123,136 @@ func (x *FailedSaveRecord) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FailedSaveRecord.ProtoReflect.Descriptor instead.
-func (*FailedSaveRecord) Descriptor() ([]byte, []int) {
+// Deprecated: Use PendingSave.ProtoReflect.Descriptor instead.
+func (*PendingSave) Descriptor() ([]byte, []int) {
 	return file_client_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *FailedSaveRecord) GetFormatVersion() uint32 {
+func (x *PendingSave) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
 	}
 	return 0
 }
 
-func (x *FailedSaveRecord) GetPath() []byte {
+func (x *PendingSave) GetPath() []byte {
 	if x != nil {
 		return x.Path
 	}
 	return nil
 }
 
-func (x *FailedSaveRecord) GetLink() *Link {
+func (x *PendingSave) GetLink() *Link {
 	if x != nil {
 		return x.Link
 	}
 	return nil
 }
 
-func (x *FailedSaveRecord) GetError() *Error {
+func (x *PendingSave) GetError() *Error {
 	if x != nil {
 		return x.Error
 	}
 	return nil
 }
 
-func (x *FailedSaveRecord) GetTime() int64 {
+func (x *PendingSave) GetTime() int64 {
 	if x != nil {
 		return x.Time
 	}
 	return 0
 }
 
-func (x *FailedSaveRecord) GetCommit() *CommitFile {
+func (x *PendingSave) GetCommit() *CommitFile {
 	if x != nil {
 		return x.Commit
 	}
 	return nil
 }
 
-func (x *FailedSaveRecord) GetRequestId() *RequestId {
+func (x *PendingSave) GetRequestId() *RequestId {
 	if x != nil {
 		return x.RequestId
 	}
 	return nil
 }
 
-func (x *FailedSaveRecord) GetBlocksRename() bool {
+func (x *PendingSave) GetBlocksRename() bool {
 	if x != nil {
 		return x.BlocksRename
 	}
 	return false
 }
 
+func (x *PendingSave) GetIsInDoubt() bool {
+	if x != nil {
+		return x.IsInDoubt
+	}
+	return false
+}
+
+func (x *PendingSave) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *PendingSave) GetUid() uint32 {
+	if x != nil && x.Uid != nil {
+		return *x.Uid
+	}
+	return 0
+}
+
+func (x *PendingSave) GetBaseVersionNumber() uint64 {
+	if x != nil {
+		return x.BaseVersionNumber
+	}
+	return 0
+}
+
+func (x *PendingSave) GetOriginalBaseVersionId() uint64 {
+	if x != nil {
+		return x.OriginalBaseVersionId
+	}
+	return 0
+}
+
+func (x *PendingSave) GetNameTime() int64 {
+	if x != nil {
+		return x.NameTime
+	}
+	return 0
+}
+
+func (x *PendingSave) GetRetryPolicy() RetryPolicy {
+	if x != nil {
+		return x.RetryPolicy
+	}
+	return RetryPolicy_RETRY_POLICY_MANUAL
+}
+
+func (x *PendingSave) GetIsAbandoned() bool {
+	if x != nil {
+		return x.IsAbandoned
+	}
+	return false
+}
+
+func (x *PendingSave) GetDataSize() uint64 {
+	if x != nil {
+		return x.DataSize
+	}
+	return 0
+}
+
 var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\"\xb7\x02\n" +
-	"\x10FailedSaveRecord\x12%\n" +
+	"\fclient.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\"\x8e\x05\n" +
+	"\vPendingSave\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12#\n" +
 	"\x04link\x18\x03 \x01(\v2\x0f.shotfs.v1.LinkR\x04link\x12&\n" +
@@ -139,7 +261,22 @@ const file_client_proto_rawDesc = "" +
 	"\x06commit\x18\x06 \x01(\v2\x15.shotfs.v1.CommitFileR\x06commit\x123\n" +
 	"\n" +
 	"request_id\x18\a \x01(\v2\x14.shotfs.v1.RequestIdR\trequestId\x12#\n" +
-	"\rblocks_rename\x18\b \x01(\bR\fblocksRenameB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
+	"\rblocks_rename\x18\b \x01(\bR\fblocksRename\x12\x1e\n" +
+	"\vis_in_doubt\x18\t \x01(\bR\tisInDoubt\x12\x1a\n" +
+	"\bsequence\x18\n" +
+	" \x01(\x04R\bsequence\x12\x15\n" +
+	"\x03uid\x18\v \x01(\rH\x00R\x03uid\x88\x01\x01\x12.\n" +
+	"\x13base_version_number\x18\f \x01(\x04R\x11baseVersionNumber\x127\n" +
+	"\x18original_base_version_id\x18\r \x01(\x06R\x15originalBaseVersionId\x12\x1b\n" +
+	"\tname_time\x18\x0e \x01(\x03R\bnameTime\x129\n" +
+	"\fretry_policy\x18\x0f \x01(\x0e2\x16.shotfs.v1.RetryPolicyR\vretryPolicy\x12!\n" +
+	"\fis_abandoned\x18\x10 \x01(\bR\visAbandoned\x12\x1b\n" +
+	"\tdata_size\x18\x11 \x01(\x04R\bdataSizeB\x06\n" +
+	"\x04_uid*Z\n" +
+	"\vRetryPolicy\x12\x17\n" +
+	"\x13RETRY_POLICY_MANUAL\x10\x00\x12\x1a\n" +
+	"\x16RETRY_POLICY_AUTOMATIC\x10\x01\x12\x16\n" +
+	"\x12RETRY_POLICY_NEVER\x10\x02B'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
 	file_client_proto_rawDescOnce sync.Once
@@ -153,24 +290,27 @@ func file_client_proto_rawDescGZIP() []byte {
 	return file_client_proto_rawDescData
 }
 
+var file_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_client_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_client_proto_goTypes = []any{
-	(*FailedSaveRecord)(nil), // 0: shotfs.v1.FailedSaveRecord
-	(*Link)(nil),             // 1: shotfs.v1.Link
-	(*Error)(nil),            // 2: shotfs.v1.Error
-	(*CommitFile)(nil),       // 3: shotfs.v1.CommitFile
-	(*RequestId)(nil),        // 4: shotfs.v1.RequestId
+	(RetryPolicy)(0),    // 0: shotfs.v1.RetryPolicy
+	(*PendingSave)(nil), // 1: shotfs.v1.PendingSave
+	(*Link)(nil),        // 2: shotfs.v1.Link
+	(*Error)(nil),       // 3: shotfs.v1.Error
+	(*CommitFile)(nil),  // 4: shotfs.v1.CommitFile
+	(*RequestId)(nil),   // 5: shotfs.v1.RequestId
 }
 var file_client_proto_depIdxs = []int32{
-	1, // 0: shotfs.v1.FailedSaveRecord.link:type_name -> shotfs.v1.Link
-	2, // 1: shotfs.v1.FailedSaveRecord.error:type_name -> shotfs.v1.Error
-	3, // 2: shotfs.v1.FailedSaveRecord.commit:type_name -> shotfs.v1.CommitFile
-	4, // 3: shotfs.v1.FailedSaveRecord.request_id:type_name -> shotfs.v1.RequestId
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 0: shotfs.v1.PendingSave.link:type_name -> shotfs.v1.Link
+	3, // 1: shotfs.v1.PendingSave.error:type_name -> shotfs.v1.Error
+	4, // 2: shotfs.v1.PendingSave.commit:type_name -> shotfs.v1.CommitFile
+	5, // 3: shotfs.v1.PendingSave.request_id:type_name -> shotfs.v1.RequestId
+	0, // 4: shotfs.v1.PendingSave.retry_policy:type_name -> shotfs.v1.RetryPolicy
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }
@@ -180,18 +320,20 @@ func file_client_proto_init() {
 	}
 	file_common_proto_init()
 	file_mutation_proto_init()
+	file_client_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_client_proto_rawDesc), len(file_client_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   1,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_client_proto_goTypes,
 		DependencyIndexes: file_client_proto_depIdxs,
+		EnumInfos:         file_client_proto_enumTypes,
 		MessageInfos:      file_client_proto_msgTypes,
 	}.Build()
 	File_client_proto = out.File

@@ -306,6 +306,8 @@ type MountFailure struct {
 	SaveId        string                 `protobuf:"bytes,5,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"` // This and the next fields are set for a failed save.
 	Size          uint64                 `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
 	DataPath      []byte                 `protobuf:"bytes,7,opt,name=data_path,json=dataPath,proto3" json:"data_path,omitempty"` // The local file that has the kept bytes.
+	Retry         string                 `protobuf:"bytes,8,opt,name=retry,proto3" json:"retry,omitempty"`                       // "automatic", "manual" or "never".
+	Outcome       string                 `protobuf:"bytes,9,opt,name=outcome,proto3" json:"outcome,omitempty"`                   // "rejected" or "unknown".
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +391,20 @@ func (x *MountFailure) GetDataPath() []byte {
 	return nil
 }
 
+func (x *MountFailure) GetRetry() string {
+	if x != nil {
+		return x.Retry
+	}
+	return ""
+}
+
+func (x *MountFailure) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
 var File_mount_proto protoreflect.FileDescriptor
 
 const file_mount_proto_rawDesc = "" +
@@ -409,7 +425,7 @@ const file_mount_proto_rawDesc = "" +
 	"configPath\x12)\n" +
 	"\x10certificate_name\x18\x02 \x01(\tR\x0fcertificateName\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\rR\x04site\x12%\n" +
-	"\x0edirectory_path\x18\x04 \x01(\fR\rdirectoryPath\"\xb8\x01\n" +
+	"\x0edirectory_path\x18\x04 \x01(\fR\rdirectoryPath\"\xe8\x01\n" +
 	"\fMountFailure\x12\x1c\n" +
 	"\toperation\x18\x01 \x01(\tR\toperation\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +
@@ -417,7 +433,9 @@ const file_mount_proto_rawDesc = "" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x17\n" +
 	"\asave_id\x18\x05 \x01(\tR\x06saveId\x12\x12\n" +
 	"\x04size\x18\x06 \x01(\x04R\x04size\x12\x1b\n" +
-	"\tdata_path\x18\a \x01(\fR\bdataPath*\xaf\x02\n" +
+	"\tdata_path\x18\a \x01(\fR\bdataPath\x12\x14\n" +
+	"\x05retry\x18\b \x01(\tR\x05retry\x12\x18\n" +
+	"\aoutcome\x18\t \x01(\tR\aoutcome*\xaf\x02\n" +
 	"\x0eMountOperation\x12\x1f\n" +
 	"\x1bMOUNT_OPERATION_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18MOUNT_OPERATION_DESCRIBE\x10\x01\x12\x18\n" +

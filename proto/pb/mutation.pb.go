@@ -222,6 +222,7 @@ type Mutation struct {
 	//	*Mutation_ExpireVersions
 	//	*Mutation_AcknowledgeDeletions
 	//	*Mutation_SetLocalValue
+	//	*Mutation_ExpireSaveOutcomes
 	Operation     isMutation_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -492,6 +493,15 @@ func (x *Mutation) GetSetLocalValue() *SetLocalValue {
 	return nil
 }
 
+func (x *Mutation) GetExpireSaveOutcomes() *ExpireSaveOutcomes {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_ExpireSaveOutcomes); ok {
+			return x.ExpireSaveOutcomes
+		}
+	}
+	return nil
+}
+
 type isMutation_Operation interface {
 	isMutation_Operation()
 }
@@ -588,6 +598,10 @@ type Mutation_SetLocalValue struct {
 	SetLocalValue *SetLocalValue `protobuf:"bytes,54,opt,name=set_local_value,json=setLocalValue,proto3,oneof"`
 }
 
+type Mutation_ExpireSaveOutcomes struct {
+	ExpireSaveOutcomes *ExpireSaveOutcomes `protobuf:"bytes,60,opt,name=expire_save_outcomes,json=expireSaveOutcomes,proto3,oneof"`
+}
+
 func (*Mutation_CommitFile) isMutation_Operation() {}
 
 func (*Mutation_CreateInode) isMutation_Operation() {}
@@ -633,6 +647,8 @@ func (*Mutation_ExpireVersions) isMutation_Operation() {}
 func (*Mutation_AcknowledgeDeletions) isMutation_Operation() {}
 
 func (*Mutation_SetLocalValue) isMutation_Operation() {}
+
+func (*Mutation_ExpireSaveOutcomes) isMutation_Operation() {}
 
 type MutationResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -732,6 +748,14 @@ type CommitFile struct {
 	Version           *Version         `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
 	InitialAttributes *AttributeChange `protobuf:"bytes,6,opt,name=initial_attributes,json=initialAttributes,proto3" json:"initial_attributes,omitempty"` // Applied only if the commit creates the inode.
 	Attributes        *AttributeChange `protobuf:"bytes,7,opt,name=attributes,proto3" json:"attributes,omitempty"`                                        // Always applied, after initial_attributes.
+	// The following fields are ignored below cluster version 3. internal/pendingsave explains them.
+	SaveId  *SaveId `protobuf:"bytes,16,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"` // If the save is already committed, that outcome is returned.
+	Attempt uint32  `protobuf:"varint,17,opt,name=attempt,proto3" json:"attempt,omitempty"`            // An attempt that has been fenced fails with KindConflict.
+	// Commit nothing. Unless the save is committed, fence its lower attempts and return version_number
+	// zero. Fail with KindConflict if its outcome may have expired.
+	ResolveOnly       bool            `protobuf:"varint,18,opt,name=resolve_only,json=resolveOnly,proto3" json:"resolve_only,omitempty"`
+	RetryCondition    *RetryCondition `protobuf:"bytes,19,opt,name=retry_condition,json=retryCondition,proto3" json:"retry_condition,omitempty"`          // Present if no caller waits for the save.
+	AcknowledgedSaves []*SaveId       `protobuf:"bytes,20,rep,name=acknowledged_saves,json=acknowledgedSaves,proto3" json:"acknowledged_saves,omitempty"` // Committed saves whose outcomes the client no longer needs.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -815,6 +839,200 @@ func (x *CommitFile) GetAttributes() *AttributeChange {
 	return nil
 }
 
+func (x *CommitFile) GetSaveId() *SaveId {
+	if x != nil {
+		return x.SaveId
+	}
+	return nil
+}
+
+func (x *CommitFile) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *CommitFile) GetResolveOnly() bool {
+	if x != nil {
+		return x.ResolveOnly
+	}
+	return false
+}
+
+func (x *CommitFile) GetRetryCondition() *RetryCondition {
+	if x != nil {
+		return x.RetryCondition
+	}
+	return nil
+}
+
+func (x *CommitFile) GetAcknowledgedSaves() []*SaveId {
+	if x != nil {
+		return x.AcknowledgedSaves
+	}
+	return nil
+}
+
+// SaveId identifies a save under every lease and name.
+type SaveId struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          int64                  `protobuf:"fixed64,1,opt,name=time,proto3" json:"time,omitempty"` // The client's clock. It determines only when the outcome expires.
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SaveId) Reset() {
+	*x = SaveId{}
+	mi := &file_mutation_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SaveId) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SaveId) ProtoMessage() {}
+
+func (x *SaveId) ProtoReflect() protoreflect.Message {
+	mi := &file_mutation_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SaveId.ProtoReflect.Descriptor instead.
+func (*SaveId) Descriptor() ([]byte, []int) {
+	return file_mutation_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SaveId) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *SaveId) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+// RetryCondition makes a commit fail with KindConflict if its target has changed.
+type RetryCondition struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Link                *Link                  `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`                                                             // For a commit by inode: this must still be one of its names.
+	NameTime            int64                  `protobuf:"varint,2,opt,name=name_time,json=nameTime,proto3" json:"name_time,omitempty"`                                    // For a commit by link, unless zero: the name must not have been removed after this time.
+	RequiresBaseVersion bool                   `protobuf:"varint,3,opt,name=requires_base_version,json=requiresBaseVersion,proto3" json:"requires_base_version,omitempty"` // base_version_id applies in every mode.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *RetryCondition) Reset() {
+	*x = RetryCondition{}
+	mi := &file_mutation_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetryCondition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetryCondition) ProtoMessage() {}
+
+func (x *RetryCondition) ProtoReflect() protoreflect.Message {
+	mi := &file_mutation_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetryCondition.ProtoReflect.Descriptor instead.
+func (*RetryCondition) Descriptor() ([]byte, []int) {
+	return file_mutation_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RetryCondition) GetLink() *Link {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *RetryCondition) GetNameTime() int64 {
+	if x != nil {
+		return x.NameTime
+	}
+	return 0
+}
+
+func (x *RetryCondition) GetRequiresBaseVersion() bool {
+	if x != nil {
+		return x.RequiresBaseVersion
+	}
+	return false
+}
+
+// ExpireSaveOutcomes removes a bounded number of the outcomes whose SaveId.time is below before_time.
+type ExpireSaveOutcomes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BeforeTime    int64                  `protobuf:"varint,1,opt,name=before_time,json=beforeTime,proto3" json:"before_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpireSaveOutcomes) Reset() {
+	*x = ExpireSaveOutcomes{}
+	mi := &file_mutation_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpireSaveOutcomes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpireSaveOutcomes) ProtoMessage() {}
+
+func (x *ExpireSaveOutcomes) ProtoReflect() protoreflect.Message {
+	mi := &file_mutation_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpireSaveOutcomes.ProtoReflect.Descriptor instead.
+func (*ExpireSaveOutcomes) Descriptor() ([]byte, []int) {
+	return file_mutation_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ExpireSaveOutcomes) GetBeforeTime() int64 {
+	if x != nil {
+		return x.BeforeTime
+	}
+	return 0
+}
+
 // AttributeChange sets the fields that are present.
 type AttributeChange struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -832,7 +1050,7 @@ type AttributeChange struct {
 
 func (x *AttributeChange) Reset() {
 	*x = AttributeChange{}
-	mi := &file_mutation_proto_msgTypes[4]
+	mi := &file_mutation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +1062,7 @@ func (x *AttributeChange) String() string {
 func (*AttributeChange) ProtoMessage() {}
 
 func (x *AttributeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[4]
+	mi := &file_mutation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +1075,7 @@ func (x *AttributeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeChange.ProtoReflect.Descriptor instead.
 func (*AttributeChange) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{4}
+	return file_mutation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AttributeChange) GetMode() uint32 {
@@ -931,7 +1149,7 @@ type CreateInode struct {
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_mutation_proto_msgTypes[5]
+	mi := &file_mutation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1161,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[5]
+	mi := &file_mutation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1174,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{5}
+	return file_mutation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateInode) GetLink() *Link {
@@ -1006,7 +1224,7 @@ type ReserveName struct {
 
 func (x *ReserveName) Reset() {
 	*x = ReserveName{}
-	mi := &file_mutation_proto_msgTypes[6]
+	mi := &file_mutation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1236,7 @@ func (x *ReserveName) String() string {
 func (*ReserveName) ProtoMessage() {}
 
 func (x *ReserveName) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[6]
+	mi := &file_mutation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1249,7 @@ func (x *ReserveName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveName.ProtoReflect.Descriptor instead.
 func (*ReserveName) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{6}
+	return file_mutation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReserveName) GetLink() *Link {
@@ -1059,7 +1277,7 @@ type RemoveEntry struct {
 
 func (x *RemoveEntry) Reset() {
 	*x = RemoveEntry{}
-	mi := &file_mutation_proto_msgTypes[7]
+	mi := &file_mutation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1289,7 @@ func (x *RemoveEntry) String() string {
 func (*RemoveEntry) ProtoMessage() {}
 
 func (x *RemoveEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[7]
+	mi := &file_mutation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1302,7 @@ func (x *RemoveEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveEntry.ProtoReflect.Descriptor instead.
 func (*RemoveEntry) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{7}
+	return file_mutation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RemoveEntry) GetLink() *Link {
@@ -1120,7 +1338,7 @@ type RenameEntry struct {
 
 func (x *RenameEntry) Reset() {
 	*x = RenameEntry{}
-	mi := &file_mutation_proto_msgTypes[8]
+	mi := &file_mutation_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1350,7 @@ func (x *RenameEntry) String() string {
 func (*RenameEntry) ProtoMessage() {}
 
 func (x *RenameEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[8]
+	mi := &file_mutation_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1363,7 @@ func (x *RenameEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameEntry.ProtoReflect.Descriptor instead.
 func (*RenameEntry) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{8}
+	return file_mutation_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RenameEntry) GetSource() *Link {
@@ -1186,7 +1404,7 @@ type LinkEntry struct {
 
 func (x *LinkEntry) Reset() {
 	*x = LinkEntry{}
-	mi := &file_mutation_proto_msgTypes[9]
+	mi := &file_mutation_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1416,7 @@ func (x *LinkEntry) String() string {
 func (*LinkEntry) ProtoMessage() {}
 
 func (x *LinkEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[9]
+	mi := &file_mutation_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1429,7 @@ func (x *LinkEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkEntry.ProtoReflect.Descriptor instead.
 func (*LinkEntry) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{9}
+	return file_mutation_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LinkEntry) GetInode() uint64 {
@@ -1238,7 +1456,7 @@ type SetAttributes struct {
 
 func (x *SetAttributes) Reset() {
 	*x = SetAttributes{}
-	mi := &file_mutation_proto_msgTypes[10]
+	mi := &file_mutation_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1468,7 @@ func (x *SetAttributes) String() string {
 func (*SetAttributes) ProtoMessage() {}
 
 func (x *SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[10]
+	mi := &file_mutation_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1481,7 @@ func (x *SetAttributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttributes.ProtoReflect.Descriptor instead.
 func (*SetAttributes) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{10}
+	return file_mutation_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetAttributes) GetInode() uint64 {
@@ -1292,7 +1510,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_mutation_proto_msgTypes[11]
+	mi := &file_mutation_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1522,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[11]
+	mi := &file_mutation_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1535,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{11}
+	return file_mutation_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetLock) GetInode() uint64 {
@@ -1353,7 +1571,7 @@ type RestoreVersion struct {
 
 func (x *RestoreVersion) Reset() {
 	*x = RestoreVersion{}
-	mi := &file_mutation_proto_msgTypes[12]
+	mi := &file_mutation_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1583,7 @@ func (x *RestoreVersion) String() string {
 func (*RestoreVersion) ProtoMessage() {}
 
 func (x *RestoreVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[12]
+	mi := &file_mutation_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1596,7 @@ func (x *RestoreVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreVersion.ProtoReflect.Descriptor instead.
 func (*RestoreVersion) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{12}
+	return file_mutation_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RestoreVersion) GetInode() uint64 {
@@ -1413,7 +1631,7 @@ type RestoreEntry struct {
 
 func (x *RestoreEntry) Reset() {
 	*x = RestoreEntry{}
-	mi := &file_mutation_proto_msgTypes[13]
+	mi := &file_mutation_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1643,7 @@ func (x *RestoreEntry) String() string {
 func (*RestoreEntry) ProtoMessage() {}
 
 func (x *RestoreEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[13]
+	mi := &file_mutation_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1656,7 @@ func (x *RestoreEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreEntry.ProtoReflect.Descriptor instead.
 func (*RestoreEntry) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{13}
+	return file_mutation_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RestoreEntry) GetLink() *Link {
@@ -1469,7 +1687,7 @@ type Flush struct {
 
 func (x *Flush) Reset() {
 	*x = Flush{}
-	mi := &file_mutation_proto_msgTypes[14]
+	mi := &file_mutation_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1699,7 @@ func (x *Flush) String() string {
 func (*Flush) ProtoMessage() {}
 
 func (x *Flush) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[14]
+	mi := &file_mutation_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1712,7 @@ func (x *Flush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flush.ProtoReflect.Descriptor instead.
 func (*Flush) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{14}
+	return file_mutation_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Flush) GetInode() uint64 {
@@ -1528,7 +1746,7 @@ type GrantLease struct {
 
 func (x *GrantLease) Reset() {
 	*x = GrantLease{}
-	mi := &file_mutation_proto_msgTypes[15]
+	mi := &file_mutation_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1758,7 @@ func (x *GrantLease) String() string {
 func (*GrantLease) ProtoMessage() {}
 
 func (x *GrantLease) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[15]
+	mi := &file_mutation_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1771,7 @@ func (x *GrantLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantLease.ProtoReflect.Descriptor instead.
 func (*GrantLease) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{15}
+	return file_mutation_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GrantLease) GetClientName() string {
@@ -1584,7 +1802,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_mutation_proto_msgTypes[16]
+	mi := &file_mutation_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1814,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[16]
+	mi := &file_mutation_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1827,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{16}
+	return file_mutation_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -1656,7 +1874,7 @@ type EndLease struct {
 
 func (x *EndLease) Reset() {
 	*x = EndLease{}
-	mi := &file_mutation_proto_msgTypes[17]
+	mi := &file_mutation_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1886,7 @@ func (x *EndLease) String() string {
 func (*EndLease) ProtoMessage() {}
 
 func (x *EndLease) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[17]
+	mi := &file_mutation_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1899,7 @@ func (x *EndLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLease.ProtoReflect.Descriptor instead.
 func (*EndLease) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{17}
+	return file_mutation_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EndLease) GetLeases() []uint64 {
@@ -1700,7 +1918,7 @@ type ApplyPolicy struct {
 
 func (x *ApplyPolicy) Reset() {
 	*x = ApplyPolicy{}
-	mi := &file_mutation_proto_msgTypes[18]
+	mi := &file_mutation_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1930,7 @@ func (x *ApplyPolicy) String() string {
 func (*ApplyPolicy) ProtoMessage() {}
 
 func (x *ApplyPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[18]
+	mi := &file_mutation_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1943,7 @@ func (x *ApplyPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyPolicy.ProtoReflect.Descriptor instead.
 func (*ApplyPolicy) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{18}
+	return file_mutation_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ApplyPolicy) GetSource() []byte {
@@ -1746,7 +1964,7 @@ type SetOwner struct {
 
 func (x *SetOwner) Reset() {
 	*x = SetOwner{}
-	mi := &file_mutation_proto_msgTypes[19]
+	mi := &file_mutation_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1976,7 @@ func (x *SetOwner) String() string {
 func (*SetOwner) ProtoMessage() {}
 
 func (x *SetOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[19]
+	mi := &file_mutation_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1989,7 @@ func (x *SetOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwner.ProtoReflect.Descriptor instead.
 func (*SetOwner) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{19}
+	return file_mutation_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetOwner) GetInodes() []uint64 {
@@ -1799,7 +2017,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_mutation_proto_msgTypes[20]
+	mi := &file_mutation_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +2029,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[20]
+	mi := &file_mutation_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +2042,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{20}
+	return file_mutation_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetNodeState) GetNode() string {
@@ -1851,7 +2069,7 @@ type AddSite struct {
 
 func (x *AddSite) Reset() {
 	*x = AddSite{}
-	mi := &file_mutation_proto_msgTypes[21]
+	mi := &file_mutation_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +2081,7 @@ func (x *AddSite) String() string {
 func (*AddSite) ProtoMessage() {}
 
 func (x *AddSite) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[21]
+	mi := &file_mutation_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +2094,7 @@ func (x *AddSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSite.ProtoReflect.Descriptor instead.
 func (*AddSite) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{21}
+	return file_mutation_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AddSite) GetSite() uint32 {
@@ -1903,7 +2121,7 @@ type RetireSite struct {
 
 func (x *RetireSite) Reset() {
 	*x = RetireSite{}
-	mi := &file_mutation_proto_msgTypes[22]
+	mi := &file_mutation_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2133,7 @@ func (x *RetireSite) String() string {
 func (*RetireSite) ProtoMessage() {}
 
 func (x *RetireSite) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[22]
+	mi := &file_mutation_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2146,7 @@ func (x *RetireSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSite.ProtoReflect.Descriptor instead.
 func (*RetireSite) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{22}
+	return file_mutation_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RetireSite) GetSite() uint32 {
@@ -1958,7 +2176,7 @@ type LocationChange struct {
 
 func (x *LocationChange) Reset() {
 	*x = LocationChange{}
-	mi := &file_mutation_proto_msgTypes[23]
+	mi := &file_mutation_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2188,7 @@ func (x *LocationChange) String() string {
 func (*LocationChange) ProtoMessage() {}
 
 func (x *LocationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[23]
+	mi := &file_mutation_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2201,7 @@ func (x *LocationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationChange.ProtoReflect.Descriptor instead.
 func (*LocationChange) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{23}
+	return file_mutation_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LocationChange) GetInode() uint64 {
@@ -2024,7 +2242,7 @@ type AddLocations struct {
 
 func (x *AddLocations) Reset() {
 	*x = AddLocations{}
-	mi := &file_mutation_proto_msgTypes[24]
+	mi := &file_mutation_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2254,7 @@ func (x *AddLocations) String() string {
 func (*AddLocations) ProtoMessage() {}
 
 func (x *AddLocations) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[24]
+	mi := &file_mutation_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2267,7 @@ func (x *AddLocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLocations.ProtoReflect.Descriptor instead.
 func (*AddLocations) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{24}
+	return file_mutation_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AddLocations) GetChanges() []*LocationChange {
@@ -2069,7 +2287,7 @@ type DropLocations struct {
 
 func (x *DropLocations) Reset() {
 	*x = DropLocations{}
-	mi := &file_mutation_proto_msgTypes[25]
+	mi := &file_mutation_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2299,7 @@ func (x *DropLocations) String() string {
 func (*DropLocations) ProtoMessage() {}
 
 func (x *DropLocations) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[25]
+	mi := &file_mutation_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2312,7 @@ func (x *DropLocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropLocations.ProtoReflect.Descriptor instead.
 func (*DropLocations) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{25}
+	return file_mutation_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DropLocations) GetChanges() []*LocationChange {
@@ -2116,7 +2334,7 @@ type ExpireVersions struct {
 
 func (x *ExpireVersions) Reset() {
 	*x = ExpireVersions{}
-	mi := &file_mutation_proto_msgTypes[26]
+	mi := &file_mutation_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2346,7 @@ func (x *ExpireVersions) String() string {
 func (*ExpireVersions) ProtoMessage() {}
 
 func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[26]
+	mi := &file_mutation_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2359,7 @@ func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireVersions.ProtoReflect.Descriptor instead.
 func (*ExpireVersions) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{26}
+	return file_mutation_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExpireVersions) GetVersions() []*Pin {
@@ -2162,7 +2380,7 @@ type AcknowledgeDeletions struct {
 
 func (x *AcknowledgeDeletions) Reset() {
 	*x = AcknowledgeDeletions{}
-	mi := &file_mutation_proto_msgTypes[27]
+	mi := &file_mutation_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2392,7 @@ func (x *AcknowledgeDeletions) String() string {
 func (*AcknowledgeDeletions) ProtoMessage() {}
 
 func (x *AcknowledgeDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[27]
+	mi := &file_mutation_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2405,7 @@ func (x *AcknowledgeDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeDeletions.ProtoReflect.Descriptor instead.
 func (*AcknowledgeDeletions) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{27}
+	return file_mutation_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AcknowledgeDeletions) GetCursors() map[string]uint64 {
@@ -2215,7 +2433,7 @@ type SetLocalValue struct {
 
 func (x *SetLocalValue) Reset() {
 	*x = SetLocalValue{}
-	mi := &file_mutation_proto_msgTypes[28]
+	mi := &file_mutation_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2445,7 @@ func (x *SetLocalValue) String() string {
 func (*SetLocalValue) ProtoMessage() {}
 
 func (x *SetLocalValue) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[28]
+	mi := &file_mutation_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2458,7 @@ func (x *SetLocalValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLocalValue.ProtoReflect.Descriptor instead.
 func (*SetLocalValue) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{28}
+	return file_mutation_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetLocalValue) GetValues() map[string][]byte {
@@ -2258,7 +2476,7 @@ const file_mutation_proto_rawDesc = "" +
 	"\tRequestId\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\xf7\v\n" +
+	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\xca\f\n" +
 	"\bMutation\x123\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\v2\x14.shotfs.v1.RequestIdR\trequestId\x12\x18\n" +
@@ -2291,7 +2509,8 @@ const file_mutation_proto_rawDesc = "" +
 	"\x0edrop_locations\x183 \x01(\v2\x18.shotfs.v1.DropLocationsH\x00R\rdropLocations\x12D\n" +
 	"\x0fexpire_versions\x184 \x01(\v2\x19.shotfs.v1.ExpireVersionsH\x00R\x0eexpireVersions\x12V\n" +
 	"\x15acknowledge_deletions\x185 \x01(\v2\x1f.shotfs.v1.AcknowledgeDeletionsH\x00R\x14acknowledgeDeletions\x12B\n" +
-	"\x0fset_local_value\x186 \x01(\v2\x18.shotfs.v1.SetLocalValueH\x00R\rsetLocalValueB\v\n" +
+	"\x0fset_local_value\x186 \x01(\v2\x18.shotfs.v1.SetLocalValueH\x00R\rsetLocalValue\x12Q\n" +
+	"\x14expire_save_outcomes\x18< \x01(\v2\x1d.shotfs.v1.ExpireSaveOutcomesH\x00R\x12expireSaveOutcomesB\v\n" +
 	"\toperation\"\x82\x02\n" +
 	"\x0eMutationResult\x12&\n" +
 	"\x05inode\x18\x01 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\x12%\n" +
@@ -2299,7 +2518,7 @@ const file_mutation_proto_rawDesc = "" +
 	"\x05lease\x18\x03 \x01(\v2\x10.shotfs.v1.LeaseR\x05lease\x12:\n" +
 	"\x10conflicting_lock\x18\x04 \x01(\v2\x0f.shotfs.v1.LockR\x0fconflictingLock\x12'\n" +
 	"\x0fpolicy_revision\x18\x05 \x01(\x04R\x0epolicyRevision\x12\x14\n" +
-	"\x05index\x18\x06 \x01(\x04R\x05index\"\xcf\x02\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\"\xbe\x04\n" +
 	"\n" +
 	"CommitFile\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12#\n" +
@@ -2310,7 +2529,22 @@ const file_mutation_proto_rawDesc = "" +
 	"\x12initial_attributes\x18\x06 \x01(\v2\x1a.shotfs.v1.AttributeChangeR\x11initialAttributes\x12:\n" +
 	"\n" +
 	"attributes\x18\a \x01(\v2\x1a.shotfs.v1.AttributeChangeR\n" +
-	"attributes\"\xf7\x02\n" +
+	"attributes\x12*\n" +
+	"\asave_id\x18\x10 \x01(\v2\x11.shotfs.v1.SaveIdR\x06saveId\x12\x18\n" +
+	"\aattempt\x18\x11 \x01(\rR\aattempt\x12!\n" +
+	"\fresolve_only\x18\x12 \x01(\bR\vresolveOnly\x12B\n" +
+	"\x0fretry_condition\x18\x13 \x01(\v2\x19.shotfs.v1.RetryConditionR\x0eretryCondition\x12@\n" +
+	"\x12acknowledged_saves\x18\x14 \x03(\v2\x11.shotfs.v1.SaveIdR\x11acknowledgedSaves\"2\n" +
+	"\x06SaveId\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x86\x01\n" +
+	"\x0eRetryCondition\x12#\n" +
+	"\x04link\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkR\x04link\x12\x1b\n" +
+	"\tname_time\x18\x02 \x01(\x03R\bnameTime\x122\n" +
+	"\x15requires_base_version\x18\x03 \x01(\bR\x13requiresBaseVersion\"5\n" +
+	"\x12ExpireSaveOutcomes\x12\x1f\n" +
+	"\vbefore_time\x18\x01 \x01(\x03R\n" +
+	"beforeTime\"\xf7\x02\n" +
 	"\x0fAttributeChange\x12\x17\n" +
 	"\x04mode\x18\x01 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
 	"\x03uid\x18\x02 \x01(\rH\x01R\x03uid\x88\x01\x01\x12\x15\n" +
@@ -2450,7 +2684,7 @@ func file_mutation_proto_rawDescGZIP() []byte {
 }
 
 var file_mutation_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_mutation_proto_goTypes = []any{
 	(CommitMode)(0),              // 0: shotfs.v1.CommitMode
 	(XattrCondition)(0),          // 1: shotfs.v1.XattrCondition
@@ -2458,101 +2692,109 @@ var file_mutation_proto_goTypes = []any{
 	(*Mutation)(nil),             // 3: shotfs.v1.Mutation
 	(*MutationResult)(nil),       // 4: shotfs.v1.MutationResult
 	(*CommitFile)(nil),           // 5: shotfs.v1.CommitFile
-	(*AttributeChange)(nil),      // 6: shotfs.v1.AttributeChange
-	(*CreateInode)(nil),          // 7: shotfs.v1.CreateInode
-	(*ReserveName)(nil),          // 8: shotfs.v1.ReserveName
-	(*RemoveEntry)(nil),          // 9: shotfs.v1.RemoveEntry
-	(*RenameEntry)(nil),          // 10: shotfs.v1.RenameEntry
-	(*LinkEntry)(nil),            // 11: shotfs.v1.LinkEntry
-	(*SetAttributes)(nil),        // 12: shotfs.v1.SetAttributes
-	(*SetLock)(nil),              // 13: shotfs.v1.SetLock
-	(*RestoreVersion)(nil),       // 14: shotfs.v1.RestoreVersion
-	(*RestoreEntry)(nil),         // 15: shotfs.v1.RestoreEntry
-	(*Flush)(nil),                // 16: shotfs.v1.Flush
-	(*GrantLease)(nil),           // 17: shotfs.v1.GrantLease
-	(*Lease)(nil),                // 18: shotfs.v1.Lease
-	(*EndLease)(nil),             // 19: shotfs.v1.EndLease
-	(*ApplyPolicy)(nil),          // 20: shotfs.v1.ApplyPolicy
-	(*SetOwner)(nil),             // 21: shotfs.v1.SetOwner
-	(*SetNodeState)(nil),         // 22: shotfs.v1.SetNodeState
-	(*AddSite)(nil),              // 23: shotfs.v1.AddSite
-	(*RetireSite)(nil),           // 24: shotfs.v1.RetireSite
-	(*LocationChange)(nil),       // 25: shotfs.v1.LocationChange
-	(*AddLocations)(nil),         // 26: shotfs.v1.AddLocations
-	(*DropLocations)(nil),        // 27: shotfs.v1.DropLocations
-	(*ExpireVersions)(nil),       // 28: shotfs.v1.ExpireVersions
-	(*AcknowledgeDeletions)(nil), // 29: shotfs.v1.AcknowledgeDeletions
-	(*SetLocalValue)(nil),        // 30: shotfs.v1.SetLocalValue
-	nil,                          // 31: shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	nil,                          // 32: shotfs.v1.SetLocalValue.ValuesEntry
-	(*Inode)(nil),                // 33: shotfs.v1.Inode
-	(*Lock)(nil),                 // 34: shotfs.v1.Lock
-	(*Link)(nil),                 // 35: shotfs.v1.Link
-	(*Version)(nil),              // 36: shotfs.v1.Version
-	(*Xattr)(nil),                // 37: shotfs.v1.Xattr
-	(FileType)(0),                // 38: shotfs.v1.FileType
-	(NodeState)(0),               // 39: shotfs.v1.NodeState
-	(*ChunkStamp)(nil),           // 40: shotfs.v1.ChunkStamp
-	(*Pin)(nil),                  // 41: shotfs.v1.Pin
+	(*SaveId)(nil),               // 6: shotfs.v1.SaveId
+	(*RetryCondition)(nil),       // 7: shotfs.v1.RetryCondition
+	(*ExpireSaveOutcomes)(nil),   // 8: shotfs.v1.ExpireSaveOutcomes
+	(*AttributeChange)(nil),      // 9: shotfs.v1.AttributeChange
+	(*CreateInode)(nil),          // 10: shotfs.v1.CreateInode
+	(*ReserveName)(nil),          // 11: shotfs.v1.ReserveName
+	(*RemoveEntry)(nil),          // 12: shotfs.v1.RemoveEntry
+	(*RenameEntry)(nil),          // 13: shotfs.v1.RenameEntry
+	(*LinkEntry)(nil),            // 14: shotfs.v1.LinkEntry
+	(*SetAttributes)(nil),        // 15: shotfs.v1.SetAttributes
+	(*SetLock)(nil),              // 16: shotfs.v1.SetLock
+	(*RestoreVersion)(nil),       // 17: shotfs.v1.RestoreVersion
+	(*RestoreEntry)(nil),         // 18: shotfs.v1.RestoreEntry
+	(*Flush)(nil),                // 19: shotfs.v1.Flush
+	(*GrantLease)(nil),           // 20: shotfs.v1.GrantLease
+	(*Lease)(nil),                // 21: shotfs.v1.Lease
+	(*EndLease)(nil),             // 22: shotfs.v1.EndLease
+	(*ApplyPolicy)(nil),          // 23: shotfs.v1.ApplyPolicy
+	(*SetOwner)(nil),             // 24: shotfs.v1.SetOwner
+	(*SetNodeState)(nil),         // 25: shotfs.v1.SetNodeState
+	(*AddSite)(nil),              // 26: shotfs.v1.AddSite
+	(*RetireSite)(nil),           // 27: shotfs.v1.RetireSite
+	(*LocationChange)(nil),       // 28: shotfs.v1.LocationChange
+	(*AddLocations)(nil),         // 29: shotfs.v1.AddLocations
+	(*DropLocations)(nil),        // 30: shotfs.v1.DropLocations
+	(*ExpireVersions)(nil),       // 31: shotfs.v1.ExpireVersions
+	(*AcknowledgeDeletions)(nil), // 32: shotfs.v1.AcknowledgeDeletions
+	(*SetLocalValue)(nil),        // 33: shotfs.v1.SetLocalValue
+	nil,                          // 34: shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	nil,                          // 35: shotfs.v1.SetLocalValue.ValuesEntry
+	(*Inode)(nil),                // 36: shotfs.v1.Inode
+	(*Lock)(nil),                 // 37: shotfs.v1.Lock
+	(*Link)(nil),                 // 38: shotfs.v1.Link
+	(*Version)(nil),              // 39: shotfs.v1.Version
+	(*Xattr)(nil),                // 40: shotfs.v1.Xattr
+	(FileType)(0),                // 41: shotfs.v1.FileType
+	(NodeState)(0),               // 42: shotfs.v1.NodeState
+	(*ChunkStamp)(nil),           // 43: shotfs.v1.ChunkStamp
+	(*Pin)(nil),                  // 44: shotfs.v1.Pin
 }
 var file_mutation_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Mutation.request_id:type_name -> shotfs.v1.RequestId
 	5,  // 1: shotfs.v1.Mutation.commit_file:type_name -> shotfs.v1.CommitFile
-	7,  // 2: shotfs.v1.Mutation.create_inode:type_name -> shotfs.v1.CreateInode
-	8,  // 3: shotfs.v1.Mutation.reserve_name:type_name -> shotfs.v1.ReserveName
-	9,  // 4: shotfs.v1.Mutation.remove_entry:type_name -> shotfs.v1.RemoveEntry
-	10, // 5: shotfs.v1.Mutation.rename_entry:type_name -> shotfs.v1.RenameEntry
-	11, // 6: shotfs.v1.Mutation.link_entry:type_name -> shotfs.v1.LinkEntry
-	12, // 7: shotfs.v1.Mutation.set_attributes:type_name -> shotfs.v1.SetAttributes
-	13, // 8: shotfs.v1.Mutation.set_lock:type_name -> shotfs.v1.SetLock
-	14, // 9: shotfs.v1.Mutation.restore_version:type_name -> shotfs.v1.RestoreVersion
-	15, // 10: shotfs.v1.Mutation.restore_entry:type_name -> shotfs.v1.RestoreEntry
-	16, // 11: shotfs.v1.Mutation.flush:type_name -> shotfs.v1.Flush
-	17, // 12: shotfs.v1.Mutation.grant_lease:type_name -> shotfs.v1.GrantLease
-	19, // 13: shotfs.v1.Mutation.end_lease:type_name -> shotfs.v1.EndLease
-	20, // 14: shotfs.v1.Mutation.apply_policy:type_name -> shotfs.v1.ApplyPolicy
-	21, // 15: shotfs.v1.Mutation.set_owner:type_name -> shotfs.v1.SetOwner
-	22, // 16: shotfs.v1.Mutation.set_node_state:type_name -> shotfs.v1.SetNodeState
-	23, // 17: shotfs.v1.Mutation.add_site:type_name -> shotfs.v1.AddSite
-	24, // 18: shotfs.v1.Mutation.retire_site:type_name -> shotfs.v1.RetireSite
-	26, // 19: shotfs.v1.Mutation.add_locations:type_name -> shotfs.v1.AddLocations
-	27, // 20: shotfs.v1.Mutation.drop_locations:type_name -> shotfs.v1.DropLocations
-	28, // 21: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
-	29, // 22: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
-	30, // 23: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
-	33, // 24: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
-	18, // 25: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
-	34, // 26: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
-	35, // 27: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
-	0,  // 28: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
-	36, // 29: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
-	6,  // 30: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
-	6,  // 31: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
-	37, // 32: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
-	1,  // 33: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
-	35, // 34: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
-	38, // 35: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
-	6,  // 36: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
-	35, // 37: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
-	35, // 38: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
-	35, // 39: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
-	35, // 40: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
-	35, // 41: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
-	6,  // 42: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
-	34, // 43: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
-	35, // 44: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
-	39, // 45: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
-	40, // 46: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
-	25, // 47: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
-	25, // 48: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
-	41, // 49: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
-	31, // 50: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	32, // 51: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	10, // 2: shotfs.v1.Mutation.create_inode:type_name -> shotfs.v1.CreateInode
+	11, // 3: shotfs.v1.Mutation.reserve_name:type_name -> shotfs.v1.ReserveName
+	12, // 4: shotfs.v1.Mutation.remove_entry:type_name -> shotfs.v1.RemoveEntry
+	13, // 5: shotfs.v1.Mutation.rename_entry:type_name -> shotfs.v1.RenameEntry
+	14, // 6: shotfs.v1.Mutation.link_entry:type_name -> shotfs.v1.LinkEntry
+	15, // 7: shotfs.v1.Mutation.set_attributes:type_name -> shotfs.v1.SetAttributes
+	16, // 8: shotfs.v1.Mutation.set_lock:type_name -> shotfs.v1.SetLock
+	17, // 9: shotfs.v1.Mutation.restore_version:type_name -> shotfs.v1.RestoreVersion
+	18, // 10: shotfs.v1.Mutation.restore_entry:type_name -> shotfs.v1.RestoreEntry
+	19, // 11: shotfs.v1.Mutation.flush:type_name -> shotfs.v1.Flush
+	20, // 12: shotfs.v1.Mutation.grant_lease:type_name -> shotfs.v1.GrantLease
+	22, // 13: shotfs.v1.Mutation.end_lease:type_name -> shotfs.v1.EndLease
+	23, // 14: shotfs.v1.Mutation.apply_policy:type_name -> shotfs.v1.ApplyPolicy
+	24, // 15: shotfs.v1.Mutation.set_owner:type_name -> shotfs.v1.SetOwner
+	25, // 16: shotfs.v1.Mutation.set_node_state:type_name -> shotfs.v1.SetNodeState
+	26, // 17: shotfs.v1.Mutation.add_site:type_name -> shotfs.v1.AddSite
+	27, // 18: shotfs.v1.Mutation.retire_site:type_name -> shotfs.v1.RetireSite
+	29, // 19: shotfs.v1.Mutation.add_locations:type_name -> shotfs.v1.AddLocations
+	30, // 20: shotfs.v1.Mutation.drop_locations:type_name -> shotfs.v1.DropLocations
+	31, // 21: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
+	32, // 22: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
+	33, // 23: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
+	8,  // 24: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
+	36, // 25: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
+	21, // 26: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
+	37, // 27: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
+	38, // 28: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
+	0,  // 29: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
+	39, // 30: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
+	9,  // 31: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
+	9,  // 32: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
+	6,  // 33: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
+	7,  // 34: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
+	6,  // 35: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	38, // 36: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
+	40, // 37: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
+	1,  // 38: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
+	38, // 39: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
+	41, // 40: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
+	9,  // 41: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
+	38, // 42: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
+	38, // 43: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
+	38, // 44: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
+	38, // 45: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
+	38, // 46: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
+	9,  // 47: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
+	37, // 48: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
+	38, // 49: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
+	42, // 50: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
+	43, // 51: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
+	28, // 52: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
+	28, // 53: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
+	44, // 54: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
+	34, // 55: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	35, // 56: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_mutation_proto_init() }
@@ -2585,15 +2827,16 @@ func file_mutation_proto_init() {
 		(*Mutation_ExpireVersions)(nil),
 		(*Mutation_AcknowledgeDeletions)(nil),
 		(*Mutation_SetLocalValue)(nil),
+		(*Mutation_ExpireSaveOutcomes)(nil),
 	}
-	file_mutation_proto_msgTypes[4].OneofWrappers = []any{}
+	file_mutation_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mutation_proto_rawDesc), len(file_mutation_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

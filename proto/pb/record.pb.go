@@ -1166,6 +1166,7 @@ type Effect struct {
 	//	*Effect_SetNodeState
 	//	*Effect_AddSite
 	//	*Effect_RetireSite
+	//	*Effect_RaiseSaveHorizon
 	Change        isEffect_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1413,6 +1414,15 @@ func (x *Effect) GetRetireSite() *RetireSite {
 	return nil
 }
 
+func (x *Effect) GetRaiseSaveHorizon() int64 {
+	if x != nil {
+		if x, ok := x.Change.(*Effect_RaiseSaveHorizon); ok {
+			return x.RaiseSaveHorizon
+		}
+	}
+	return 0
+}
+
 type isEffect_Change interface {
 	isEffect_Change()
 }
@@ -1505,6 +1515,10 @@ type Effect_RetireSite struct {
 	RetireSite *RetireSite `protobuf:"bytes,23,opt,name=retire_site,json=retireSite,proto3,oneof"`
 }
 
+type Effect_RaiseSaveHorizon struct {
+	RaiseSaveHorizon int64 `protobuf:"varint,30,opt,name=raise_save_horizon,json=raiseSaveHorizon,proto3,oneof"` // Outcomes with a lower SaveId.time are removed.
+}
+
 func (*Effect_Create) isEffect_Change() {}
 
 func (*Effect_SetAttributes) isEffect_Change() {}
@@ -1548,6 +1562,8 @@ func (*Effect_SetNodeState) isEffect_Change() {}
 func (*Effect_AddSite) isEffect_Change() {}
 
 func (*Effect_RetireSite) isEffect_Change() {}
+
+func (*Effect_RaiseSaveHorizon) isEffect_Change() {}
 
 type CreateEffect struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2015,11 +2031,13 @@ func (x *PolicyEffect) GetSites() []*SiteInfo {
 
 // RequestEffect enters a request into the deduplication table.
 type RequestEffect struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *RequestId             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Outcome       *RequestOutcome        `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Id                *RequestId             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Outcome           *RequestOutcome        `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	SaveId            *SaveId                `protobuf:"bytes,3,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"` // outcome is also that of this save.
+	AcknowledgedSaves []*SaveId              `protobuf:"bytes,4,rep,name=acknowledged_saves,json=acknowledgedSaves,proto3" json:"acknowledged_saves,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RequestEffect) Reset() {
@@ -2066,6 +2084,20 @@ func (x *RequestEffect) GetOutcome() *RequestOutcome {
 	return nil
 }
 
+func (x *RequestEffect) GetSaveId() *SaveId {
+	if x != nil {
+		return x.SaveId
+	}
+	return nil
+}
+
+func (x *RequestEffect) GetAcknowledgedSaves() []*SaveId {
+	if x != nil {
+		return x.AcknowledgedSaves
+	}
+	return nil
+}
+
 // RequestOutcome is what a retry of a request returns.
 type RequestOutcome struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2075,6 +2107,7 @@ type RequestOutcome struct {
 	PolicyRevision  uint64                 `protobuf:"varint,4,opt,name=policy_revision,json=policyRevision,proto3" json:"policy_revision,omitempty"`
 	Error           *Error                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	Lease           *Lease                 `protobuf:"bytes,6,opt,name=lease,proto3" json:"lease,omitempty"`
+	MinimumAttempt  uint32                 `protobuf:"varint,15,opt,name=minimum_attempt,json=minimumAttempt,proto3" json:"minimum_attempt,omitempty"` // Of a save that is not committed: lower attempts are fenced.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2149,6 +2182,13 @@ func (x *RequestOutcome) GetLease() *Lease {
 		return x.Lease
 	}
 	return nil
+}
+
+func (x *RequestOutcome) GetMinimumAttempt() uint32 {
+	if x != nil {
+		return x.MinimumAttempt
+	}
+	return 0
 }
 
 var File_record_proto protoreflect.FileDescriptor
@@ -2234,7 +2274,8 @@ const file_record_proto_rawDesc = "" +
 	"\x05inode\x18\x04 \x01(\x04R\x05inode\x120\n" +
 	"\tfile_type\x18\x05 \x01(\x0e2\x13.shotfs.v1.FileTypeR\bfileType\x12%\n" +
 	"\x0eversion_number\x18\x06 \x01(\x04R\rversionNumber\x12\x12\n" +
-	"\x04size\x18\a \x01(\x04R\x04size\"\xfb\t\n" +
+	"\x04size\x18\a \x01(\x04R\x04size\"\xab\n" +
+	"\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x121\n" +
 	"\x06create\x18\x02 \x01(\v2\x17.shotfs.v1.CreateEffectH\x00R\x06create\x12C\n" +
@@ -2266,7 +2307,8 @@ const file_record_proto_rawDesc = "" +
 	"\x0eset_node_state\x18\x15 \x01(\v2\x17.shotfs.v1.SetNodeStateH\x00R\fsetNodeState\x12/\n" +
 	"\badd_site\x18\x16 \x01(\v2\x12.shotfs.v1.AddSiteH\x00R\aaddSite\x128\n" +
 	"\vretire_site\x18\x17 \x01(\v2\x15.shotfs.v1.RetireSiteH\x00R\n" +
-	"retireSiteB\b\n" +
+	"retireSite\x12.\n" +
+	"\x12raise_save_horizon\x18\x1e \x01(\x03H\x00R\x10raiseSaveHorizonB\b\n" +
 	"\x06change\"t\n" +
 	"\fCreateEffect\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.shotfs.v1.FileTypeR\x04type\x12\x14\n" +
@@ -2301,17 +2343,20 @@ const file_record_proto_rawDesc = "" +
 	"\x05locks\x18\x02 \x03(\v2\x0f.shotfs.v1.LockR\x05locks\"p\n" +
 	"\fPolicyEffect\x125\n" +
 	"\bdocument\x18\x01 \x01(\v2\x19.shotfs.v1.PolicyDocumentR\bdocument\x12)\n" +
-	"\x05sites\x18\x02 \x03(\v2\x13.shotfs.v1.SiteInfoR\x05sites\"j\n" +
+	"\x05sites\x18\x02 \x03(\v2\x13.shotfs.v1.SiteInfoR\x05sites\"\xd8\x01\n" +
 	"\rRequestEffect\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.shotfs.v1.RequestIdR\x02id\x123\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x19.shotfs.v1.RequestOutcomeR\aoutcome\"\x82\x02\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x19.shotfs.v1.RequestOutcomeR\aoutcome\x12*\n" +
+	"\asave_id\x18\x03 \x01(\v2\x11.shotfs.v1.SaveIdR\x06saveId\x12@\n" +
+	"\x12acknowledged_saves\x18\x04 \x03(\v2\x11.shotfs.v1.SaveIdR\x11acknowledgedSaves\"\xab\x02\n" +
 	"\x0eRequestOutcome\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12%\n" +
 	"\x0eversion_number\x18\x02 \x01(\x04R\rversionNumber\x12:\n" +
 	"\x10conflicting_lock\x18\x03 \x01(\v2\x0f.shotfs.v1.LockR\x0fconflictingLock\x12'\n" +
 	"\x0fpolicy_revision\x18\x04 \x01(\x04R\x0epolicyRevision\x12&\n" +
 	"\x05error\x18\x05 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12&\n" +
-	"\x05lease\x18\x06 \x01(\v2\x10.shotfs.v1.LeaseR\x05leaseB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
+	"\x05lease\x18\x06 \x01(\v2\x10.shotfs.v1.LeaseR\x05lease\x12'\n" +
+	"\x0fminimum_attempt\x18\x0f \x01(\rR\x0eminimumAttemptB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
 	file_record_proto_rawDescOnce sync.Once
@@ -2369,7 +2414,8 @@ var file_record_proto_goTypes = []any{
 	(*Lock)(nil),              // 39: shotfs.v1.Lock
 	(*PolicyDocument)(nil),    // 40: shotfs.v1.PolicyDocument
 	(*RequestId)(nil),         // 41: shotfs.v1.RequestId
-	(*Error)(nil),             // 42: shotfs.v1.Error
+	(*SaveId)(nil),            // 42: shotfs.v1.SaveId
+	(*Error)(nil),             // 43: shotfs.v1.Error
 }
 var file_record_proto_depIdxs = []int32{
 	1,  // 0: shotfs.v1.Command.bootstrap:type_name -> shotfs.v1.BootstrapCommand
@@ -2424,14 +2470,16 @@ var file_record_proto_depIdxs = []int32{
 	27, // 49: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
 	41, // 50: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
 	24, // 51: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
-	39, // 52: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
-	42, // 53: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
-	34, // 54: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	42, // 52: shotfs.v1.RequestEffect.save_id:type_name -> shotfs.v1.SaveId
+	42, // 53: shotfs.v1.RequestEffect.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	39, // 54: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
+	43, // 55: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
+	34, // 56: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2482,6 +2530,7 @@ func file_record_proto_init() {
 		(*Effect_SetNodeState)(nil),
 		(*Effect_AddSite)(nil),
 		(*Effect_RetireSite)(nil),
+		(*Effect_RaiseSaveHorizon)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

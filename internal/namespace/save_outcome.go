@@ -1,0 +1,115 @@
+package namespace
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// This file is the owner's side of the protocol in package pendingsave.
+//
+// All sends of one save address one name or one inode. A name changes its file only at the owner of
+// both, so the records of one save are causally ordered, whichever sites emit them. An acknowledgement
+// follows the outcome that it removes, and the horizon only rises, so concurrent records commute.
+
+// maxOutcomeExpiryCount bounds the outcomes that one ExpireSaveOutcomes selects.
+const maxOutcomeExpiryCount = 1024
+
+func makeSaveOutcomeKey(id *pb.SaveId) []byte {
+	return tableSaveOutcome.makeKey(uint64(max(id.GetTime(), 0)), id.GetNonce())
+}
+
+func (v *View) readSaveHorizon() (horizon int64) {
+	v.readValue(tableSaveHorizon.makeKey(), func(value []byte) { horizon = int64(getTrailingNumber(value)) })
+	return horizon
+}
+
+func (p *planner) recordsOutcome(request *pb.CommitFile) bool {
+	return request.GetSaveId() != nil && p.hasClusterVersion(core.ClusterVersion3)
+}
+
+// planSave commits a save at most once, under whichever request IDs it arrives.
+func (p *planner) planSave(request *pb.CommitFile) error {
+	if !p.recordsOutcome(request) {
+		return p.planCommitFile(request)
+	}
+	recorded := readMessage[pb.RequestOutcome](p.View, makeSaveOutcomeKey(request.SaveId))
+	switch {
+	case p.lease == nil:
+		return errLeaseRequired
+	case recorded.GetVersionNumber() != 0:
+		p.outcome = recorded
+		return nil
+	case request.ResolveOnly:
+		return p.planFence(request, recorded)
+	case request.Attempt < recorded.GetMinimumAttempt():
+		return core.Errorf(core.KindConflict, "attempt %d of the save is below its minimum_attempt %d", request.Attempt, recorded.MinimumAttempt)
+	}
+	return p.planCommitFile(request)
+}
+
+// planFence runs at the site that would execute a delayed send, so the absence of an outcome there is final.
+func (p *planner) planFence(request *pb.CommitFile, recorded *pb.RequestOutcome) error {
+	if _, err := p.requireCommitTarget(request); errors.Is(err, errNotOwner) {
+		return err
+	}
+	if request.SaveId.Time < p.readSaveHorizon() {
+		return core.Errorf(core.KindConflict, "the outcome of the save is unknown: outcomes are kept for %v", core.SaveOutcomeRetention)
+	}
+	p.outcome = &pb.RequestOutcome{MinimumAttempt: max(request.Attempt, recorded.GetMinimumAttempt())}
+	return nil
+}
+
+// planSaveOutcome adds to the effect that completes a request. Only an owner writes an outcome.
+func (p *planner) planSaveOutcome(request *pb.CommitFile, effect *pb.RequestEffect) {
+	if !p.recordsOutcome(request) {
+		return
+	}
+	if len(p.required) > 0 && p.outcome.Error == nil {
+		effect.SaveId = request.SaveId
+	}
+	for _, id := range request.AcknowledgedSaves[:min(len(request.AcknowledgedSaves), core.MaxQueryCount)] {
+		if p.hasKey(makeSaveOutcomeKey(id)) {
+			effect.AcknowledgedSaves = append(effect.AcknowledgedSaves, id)
+		}
+	}
+}
+
+func (t *transaction) updateSaveOutcomes(effect *pb.RequestEffect) {
+	for _, id := range effect.GetAcknowledgedSaves() {
+		t.deleteKey(makeSaveOutcomeKey(id))
+	}
+	if id := effect.GetSaveId(); id != nil && id.Time >= t.readSaveHorizon() {
+		t.writeMessage(makeSaveOutcomeKey(id), effect.GetOutcome())
+	}
+}
+
+// findNextSaveHorizon returns the horizon that expires the oldest outcomes before beforeTime, or zero if there is none.
+func (v *View) findNextSaveHorizon(beforeTime int64) int64 {
+	pairs := v.scanRange(makeSaveOutcomeKey(&pb.SaveId{Time: v.readSaveHorizon()}), makeSaveOutcomeKey(&pb.SaveId{Time: beforeTime}))
+	times := collectPage(pairs, maxOutcomeExpiryCount, func(key, _ []byte) int64 { return int64(getKeyNumber(key, 0)) })
+	if len(times) == 0 {
+		return 0
+	}
+	return times[len(times)-1] + 1
+}
+
+// HasSaveOutcomeBefore reports whether an ExpireSaveOutcomes with beforeTime would remove anything.
+func (v *View) HasSaveOutcomeBefore(beforeTime int64) (bool, error) {
+	return finishRead(v, v.findNextSaveHorizon(beforeTime) != 0, nil)
+}
+
+func (p *planner) planExpireSaveOutcomes(request *pb.ExpireSaveOutcomes) {
+	if horizon := p.findNextSaveHorizon(request.GetBeforeTime()); horizon != 0 {
+		p.addEffect(&pb.Effect{Change: &pb.Effect_RaiseSaveHorizon{RaiseSaveHorizon: horizon}})
+	}
+}
+
+func (t *transaction) raiseSaveHorizon(horizon int64) {
+	if previous := t.readSaveHorizon(); horizon > previous {
+		t.deleteKeys(makeSaveOutcomeKey(&pb.SaveId{Time: previous}), makeSaveOutcomeKey(&pb.SaveId{Time: horizon}))
+		t.writeBytes(tableSaveHorizon.makeKey(), binary.BigEndian.AppendUint64(nil, uint64(horizon)))
+	}
+}
