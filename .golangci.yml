@@ -59,7 +59,7 @@ linters:
             - github.com/tallowmere/shotfs/internal/pki
         protocols:
           list-mode: lax
-          files: ["**/internal/consensus/*.go", "**/internal/transfer/*.go", "**/internal/volumeclient/**", "**/internal/metaclient/*.go", "!$test"]
+          files: ["**/internal/consensus/*.go", "**/internal/{s3,transfer}/*.go", "**/internal/volumeclient/**", "**/internal/metaclient/*.go", "!$test"]
           deny: [{pkg: github.com/tallowmere/shotfs, desc: imports point toward core}]
           allow:
             - github.com/tallowmere/shotfs/proto

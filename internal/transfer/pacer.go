@@ -1,4 +1,4 @@
-// Package transfer paces bulk traffic on WAN links and accesses the S3 bucket.
+// Package transfer paces bulk traffic on WAN links.
 package transfer
 
 import (

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/transfer"
+	"github.com/tallowmere/shotfs/internal/s3"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -40,8 +40,8 @@ func (s *server) sweepBucket(ctx context.Context) error {
 }
 
 func (s *server) sweepBucketShard(ctx context.Context, shard byte) error {
-	var keys []transfer.ObjectKey
-	for key, err := range s.network.bucket.List(ctx, shard) {
+	var keys []s3.ObjectKey
+	for key, err := range s.network.bucket.ListChunks(ctx, shard) {
 		if err == nil && len(keys) == sweepBatchSize {
 			keys, err = nil, s.collectObjects(ctx, keys)
 		}
@@ -53,12 +53,12 @@ func (s *server) sweepBucketShard(ctx context.Context, shard byte) error {
 	return s.collectObjects(ctx, keys)
 }
 
-func encodeObjectStamp(key transfer.ObjectKey, lease core.LeaseID) *pb.ChunkStamp {
+func encodeObjectStamp(key s3.ObjectKey, lease core.LeaseID) *pb.ChunkStamp {
 	return &pb.ChunkStamp{Id: key.ID[:], Lease: uint64(lease), Generation: key.Generation}
 }
 
 // collectObjects reads the metadata only of the objects that would be garbage without a lease.
-func (s *server) collectObjects(ctx context.Context, keys []transfer.ObjectKey) error {
+func (s *server) collectObjects(ctx context.Context, keys []s3.ObjectKey) error {
 	stamps := make([]*pb.ChunkStamp, len(keys))
 	for index, key := range keys {
 		stamps[index] = encodeObjectStamp(key, 0)
@@ -77,8 +77,8 @@ func (s *server) collectObjects(ctx context.Context, keys []transfer.ObjectKey) 
 //
 // S3 cannot make a deletion conditional on the stamp. So the object must be garbage,
 // in one snapshot, both under its lease and as a copier could rewrite it, without one.
-func (s *server) collectObject(ctx context.Context, key transfer.ObjectKey) error {
-	info, err := s.network.bucket.GetInfo(ctx, key)
+func (s *server) collectObject(ctx context.Context, key s3.ObjectKey) error {
+	info, err := s.network.bucket.GetChunkInfo(ctx, key)
 	if core.GetKind(err) == core.KindChunkMissing {
 		return nil
 	}
@@ -91,5 +91,5 @@ func (s *server) collectObject(ctx context.Context, key transfer.ObjectKey) erro
 		return err
 	}
 	maintainedChunks.WithLabelValues("collected_from_bucket").Inc()
-	return s.network.bucket.Delete(ctx, []transfer.ObjectKey{key})
+	return s.network.bucket.DeleteChunks(ctx, []s3.ObjectKey{key})
 }

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/transfer"
+	"github.com/tallowmere/shotfs/internal/s3"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -120,7 +120,7 @@ func (s *server) confirmRemotely(ctx context.Context, c *confirmation, indexes [
 func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksRequest) (*pb.ConfirmChunksResponse, error) {
 	response := &pb.ConfirmChunksResponse{Locations: make([]uint64, len(request.GetChunks()))}
 	var requests errgroup.Group
-	requests.SetLimit(transfer.MaxConcurrentRequests)
+	requests.SetLimit(s3.MaxConcurrentRequests)
 	for index, chunk := range request.GetChunks() {
 		requests.Go(func() error {
 			if s.checkObject(ctx, chunk, request.GetVerify()) == nil {
@@ -133,7 +133,7 @@ func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksR
 }
 
 func (s *server) checkObject(ctx context.Context, chunk *pb.Chunk, verify bool) error {
-	info, err := s.network.bucket.GetInfo(ctx, transfer.GetObjectKey(chunk))
+	info, err := s.network.bucket.GetChunkInfo(ctx, s3.GetObjectKey(chunk))
 	if err == nil {
 		err = info.Table.Verify(int(chunk.GetLength()), chunk.GetChecksum())
 	}

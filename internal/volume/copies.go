@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/transfer"
+	"github.com/tallowmere/shotfs/internal/s3"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
@@ -131,9 +131,9 @@ func (n *network) sendCopy(ctx context.Context, r route, content chunkCopy, clas
 		return err
 	}
 	if r.peer == nil {
-		key := transfer.ObjectKey{ID: content.ID, Generation: content.Stamp.Generation}
-		info := transfer.ObjectInfo{Table: content.Table, Lease: content.Stamp.Lease, Site: n.node.Site}
-		return n.bucket.Put(ctx, key, info, content.Data, &pacedReader{bytes.NewReader(content.Data), firstPieceSize, acquire})
+		key := s3.ObjectKey{ID: content.ID, Generation: content.Stamp.Generation}
+		info := s3.ObjectInfo{Table: content.Table, Lease: content.Stamp.Lease, Site: n.node.Site}
+		return n.bucket.PutChunk(ctx, key, info, content.Data, &pacedReader{bytes.NewReader(content.Data), firstPieceSize, acquire})
 	}
 	client, release := r.peer.Bulk.Acquire(len(content.Data))
 	defer release()

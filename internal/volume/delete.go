@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/transfer"
+	"github.com/tallowmere/shotfs/internal/s3"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -27,11 +27,11 @@ func (s *server) DeleteChunks(ctx context.Context, request *pb.DeleteChunksReque
 	case target == pb.DeletionTarget_DELETION_TARGET_VOLUME:
 		err = errors.Join(s.evictReleased(request.GetDeletions()), s.deleteFromStore(request.GetDeletions()))
 	case target == pb.DeletionTarget_DELETION_TARGET_BUCKET && s.network.bucket != nil:
-		var keys []transfer.ObjectKey
+		var keys []s3.ObjectKey
 		for _, deletion := range request.GetDeletions() {
-			keys = append(keys, transfer.ObjectKey{ID: core.ChunkID(deletion.GetId()), Generation: deletion.GetBucketGeneration()})
+			keys = append(keys, s3.ObjectKey{ID: core.ChunkID(deletion.GetId()), Generation: deletion.GetBucketGeneration()})
 		}
-		err = s.network.callUnlessDown(ctx, route{location: core.LocationBucket}, func(ctx context.Context) error { return s.network.bucket.Delete(ctx, keys) })
+		err = s.network.callUnlessDown(ctx, route{location: core.LocationBucket}, func(ctx context.Context) error { return s.network.bucket.DeleteChunks(ctx, keys) })
 	default:
 		err = core.Errorf(core.KindInvalid, "deletion target %v is unknown or not configured", target)
 	}
@@ -122,11 +122,11 @@ func (s *server) discardAtLocation(ctx context.Context, lease core.LeaseID, chun
 		if r.peer != nil {
 			return r.peer.Control.DiscardChunks(ctx, &pb.DiscardChunksRequest{Lease: uint64(lease), Chunks: chunks, Scope: scopeSite})
 		}
-		var keys []transfer.ObjectKey
+		var keys []s3.ObjectKey
 		for _, chunk := range chunks {
-			keys = append(keys, transfer.ObjectKey{ID: core.ChunkID(chunk.GetId())})
+			keys = append(keys, s3.ObjectKey{ID: core.ChunkID(chunk.GetId())})
 		}
-		return nil, s.network.bucket.Delete(ctx, keys)
+		return nil, s.network.bucket.DeleteChunks(ctx, keys)
 	})
 	return err
 }

@@ -110,7 +110,7 @@ func (n *network) readPiece(ctx context.Context, r route, piece chunkRange) (blo
 	if r.peer != nil {
 		blocks, err = n.readFromPeer(ctx, r, piece)
 	} else if err = n.acquireBandwidth(ctx, r.location, inbound, piece.class, piece.getID(), piece.length); err == nil && piece.length > 0 {
-		blocks, err = n.bucket.Read(ctx, piece.chunk, piece.offset, piece.length)
+		blocks, err = n.bucket.ReadChunk(ctx, piece.chunk, piece.offset, piece.length)
 	}
 	n.countBytes(r.getFirstHop(), inbound, piece.class, len(blocks.Data))
 	return blocks, err

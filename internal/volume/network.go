@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/s3"
 	"github.com/tallowmere/shotfs/internal/transfer"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
@@ -29,8 +30,8 @@ type network struct {
 	endpoint      *transport.Endpoint
 	node          config.Node
 	siteClient    *volumeclient.Client
-	bucket        *transfer.Bucket // Nil if none was configured at the start, like the next two.
-	bucketProber  *transfer.Bucket // Has its own connection, so probes never wait for a handshake.
+	bucket        *s3.Bucket // Nil if none was configured at the start, like the next two.
+	bucketProber  *s3.Bucket // Has its own connection, so probes never wait for a handshake.
 	bucketMonitor *peers.Monitor
 	links         [core.LocationBucket + 1]link
 	siteState     atomic.Pointer[pb.SiteState] // Nil until a meta node has answered.
@@ -49,10 +50,10 @@ func newNetwork(endpoint *transport.Endpoint, node config.Node) (*network, error
 		return n, nil
 	}
 	var err error
-	if n.bucket, err = transfer.OpenBucket(endpoint); err != nil {
+	if n.bucket, err = s3.OpenBucket(endpoint); err != nil {
 		return nil, err
 	}
-	if n.bucketProber, err = transfer.OpenBucket(endpoint); err != nil {
+	if n.bucketProber, err = s3.OpenBucket(endpoint); err != nil {
 		return nil, err
 	}
 	roundTrip := endpoint.Config().GetLink(node.Site.Location(), core.LocationBucket).RoundTrip

@@ -1,4 +1,4 @@
-package transfer
+package s3
 
 import (
 	"context"
@@ -7,19 +7,13 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"log/slog"
 	"net/http"
-	"net/url"
 	"strconv"
-	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -32,9 +26,6 @@ const (
 	metadataLease = "X-Amz-Meta-Lease"
 	metadataSite  = "X-Amz-Meta-Site"
 )
-
-// MaxConcurrentRequests bounds the S3 requests of one batch operation.
-const MaxConcurrentRequests = 64
 
 // ObjectKey names one copy of a chunk in the bucket.
 type ObjectKey struct {
@@ -65,58 +56,9 @@ type ObjectInfo struct {
 	Site  core.SiteID  // The site that wrote the object.
 }
 
-// Bucket stores chunks in S3. It does not retry. It is safe for concurrent use.
-type Bucket struct {
-	name          string
-	client        *minio.Core
-	httpTransport *http.Transport
-	probeLogLimit rate.Sometimes
-}
-
-// OpenBucket returns a client of the bucket in endpoint's configuration. It does no network I/O.
-func OpenBucket(endpoint *transport.Endpoint) (*Bucket, error) {
-	configured := endpoint.Config().Bucket
-	keys, err := configured.LoadCredentials()
-	if err != nil {
-		return nil, err
-	}
-	address, err := url.Parse(configured.Endpoint)
-	if err != nil {
-		return nil, err
-	}
-	httpTransport := endpoint.NewBucketTransport()
-	client, err := minio.NewCore(address.Host, &minio.Options{
-		Creds:      credentials.NewStaticV4(keys.AccessKey, keys.SecretKey, ""),
-		Secure:     address.Scheme == "https",
-		Region:     configured.Region,
-		Transport:  httpTransport,
-		MaxRetries: 1,
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &Bucket{name: configured.Name, client: client, httpTransport: httpTransport, probeLogLimit: rate.Sometimes{Interval: time.Minute}}, nil
-}
-
-// Close closes the idle connections.
-func (b *Bucket) Close() { b.httpTransport.CloseIdleConnections() }
-
-// Probe checks that the bucket answers. It logs the cause of a failure, such as a
-// wrong key or an untrusted certificate, at most once a minute.
-func (b *Bucket) Probe(ctx context.Context) error {
-	exists, err := b.client.BucketExists(ctx, b.name)
-	if err = b.convertError(err); err == nil && !exists {
-		err = core.Errorf(core.KindUnreachable, "bucket %q does not exist", b.name)
-	}
-	if err != nil {
-		b.probeLogLimit.Do(func() { slog.Warn("the bucket is unreachable", "error", err) })
-	}
-	return err
-}
-
-// Put stores data, which body must yield; body exists so that the caller can pace
+// PutChunk stores data, which body must yield; body exists so that the caller can pace
 // the upload. An object with a lease never replaces another: its writer is not trusted.
-func (b *Bucket) Put(ctx context.Context, key ObjectKey, info ObjectInfo, data []byte, body io.Reader) error {
+func (b *Bucket) PutChunk(ctx context.Context, key ObjectKey, info ObjectInfo, data []byte, body io.Reader) error {
 	options := minio.PutObjectOptions{DisableContentSha256: true, UserMetadata: map[string]string{
 		metadataTable:              base64.StdEncoding.EncodeToString(info.Table),
 		metadataLease:              strconv.FormatUint(uint64(info.Lease), 10),
@@ -130,15 +72,15 @@ func (b *Bucket) Put(ctx context.Context, key ObjectKey, info ObjectInfo, data [
 	if minio.ToErrorResponse(err).StatusCode != http.StatusPreconditionFailed {
 		return b.convertError(err)
 	}
-	existing, err := b.GetInfo(ctx, key)
+	existing, err := b.GetChunkInfo(ctx, key)
 	if err == nil && existing.Table.Verify(len(data), info.Table.Digest()) != nil {
 		return core.Errorf(core.KindExists, "chunk %v is already in the bucket with different content", key.ID)
 	}
 	return err
 }
 
-// GetInfo returns the metadata of an object, or fails with KindChunkMissing.
-func (b *Bucket) GetInfo(ctx context.Context, key ObjectKey) (ObjectInfo, error) {
+// GetChunkInfo returns the metadata of an object, or fails with KindChunkMissing.
+func (b *Bucket) GetChunkInfo(ctx context.Context, key ObjectKey) (ObjectInfo, error) {
 	object, err := b.client.StatObject(ctx, b.name, key.String(), minio.StatObjectOptions{})
 	if err != nil {
 		return ObjectInfo{}, b.convertError(err)
@@ -156,8 +98,8 @@ func decodeObjectInfo(key ObjectKey, header http.Header) (ObjectInfo, error) {
 	return ObjectInfo{Table: table, Lease: core.LeaseID(lease), Site: core.SiteID(site)}, nil
 }
 
-// Read returns a verified, non-empty run of whole blocks of chunk.
-func (b *Bucket) Read(ctx context.Context, chunk *pb.Chunk, offset, length int) (core.Blocks, error) {
+// ReadChunk returns a verified, non-empty run of whole blocks of chunk.
+func (b *Bucket) ReadChunk(ctx context.Context, chunk *pb.Chunk, offset, length int) (core.Blocks, error) {
 	var options minio.GetObjectOptions
 	if err := options.SetRange(int64(offset), int64(offset+length-1)); err != nil {
 		return core.Blocks{}, err
@@ -179,8 +121,8 @@ func (b *Bucket) Read(ctx context.Context, chunk *pb.Chunk, offset, length int) 
 	return blocks, blocks.Verify(chunk, offset, length)
 }
 
-// Delete removes objects. Absent ones are skipped.
-func (b *Bucket) Delete(ctx context.Context, keys []ObjectKey) error {
+// DeleteChunks removes objects. Absent ones are skipped.
+func (b *Bucket) DeleteChunks(ctx context.Context, keys []ObjectKey) error {
 	requests, ctx := errgroup.WithContext(ctx)
 	requests.SetLimit(MaxConcurrentRequests)
 	for _, key := range keys {
@@ -191,9 +133,9 @@ func (b *Bucket) Delete(ctx context.Context, keys []ObjectKey) error {
 	return requests.Wait()
 }
 
-// List yields the chunks of one shard, holding one page in memory.
+// ListChunks yields the chunks of one shard, holding one page in memory.
 // An error ends the sequence.
-func (b *Bucket) List(ctx context.Context, shard byte) iter.Seq2[ObjectKey, error] {
+func (b *Bucket) ListChunks(ctx context.Context, shard byte) iter.Seq2[ObjectKey, error] {
 	return func(yield func(ObjectKey, error) bool) {
 		options := minio.ListObjectsOptions{Prefix: fmt.Sprintf("%s%02x/", keyPrefix, shard), Recursive: true}
 		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
@@ -206,22 +148,4 @@ func (b *Bucket) List(ctx context.Context, shard byte) iter.Seq2[ObjectKey, erro
 			}
 		}
 	}
-}
-
-func (b *Bucket) convertError(err error) error {
-	if err == nil {
-		return nil
-	}
-	kind := core.KindUnavailable
-	switch response := minio.ToErrorResponse(err); {
-	case response.Code == minio.NoSuchKey:
-		kind = core.KindChunkMissing
-	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
-		kind = core.KindCorrupt
-	case response.StatusCode == http.StatusInsufficientStorage || response.Code == "QuotaExceeded":
-		kind = core.KindNoSpace
-	case response.StatusCode == http.StatusForbidden || response.StatusCode == http.StatusNotFound:
-		kind = core.KindUnreachable
-	}
-	return core.Errorf(kind, "bucket %q: %w", b.name, err)
 }
