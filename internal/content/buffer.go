@@ -4,15 +4,21 @@
 package content
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
+
+// MaxConcurrentReadCount bounds the chunks that one read requests at once.
+const MaxConcurrentReadCount = 1024
 
 // Target determines where and under which lease new chunks are stored.
 type Target struct {
@@ -124,7 +130,7 @@ func (b *Buffer) findSegment(offset int64) int {
 	return sort.Search(len(b.segments), func(index int) bool { return b.segments[index].getEnd() > offset })
 }
 
-// ReadAt returns fewer bytes than len(buffer) only at the end of the file.
+// ReadAt returns fewer bytes than len(buffer) only at the end of the file. After an error, buffer is undefined.
 func (b *Buffer) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
 	if offset < 0 {
 		return 0, core.Errorf(core.KindInvalid, "negative offset %d", offset)
@@ -134,22 +140,29 @@ func (b *Buffer) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, 
 	return b.readRange(ctx, buffer, offset)
 }
 
+// readRange reads the chunks of a range concurrently, because each append to a file may have added one.
 func (b *Buffer) readRange(ctx context.Context, buffer []byte, offset int64) (int, error) {
 	buffer = buffer[:max(min(int64(len(buffer)), b.size-offset), 0)]
 	position, end := offset, offset+int64(len(buffer))
-	for _, current := range b.segments[b.findSegment(offset):] {
+	segments := b.segments[b.findSegment(offset):]
+	if len(segments) > 0 && segments[0].offset <= offset && end <= segments[0].getEnd() {
+		return len(buffer), b.readSegment(ctx, segments[0], buffer, offset-segments[0].offset)
+	}
+	reads, readContext := errgroup.WithContext(ctx)
+	reads.SetLimit(MaxConcurrentReadCount)
+	for _, current := range segments {
 		start, stop := max(current.offset, offset), min(current.getEnd(), end)
-		if start >= end {
+		if start >= end || readContext.Err() != nil {
 			break
 		}
 		clear(buffer[position-offset : start-offset])
-		if err := b.readSegment(ctx, current, buffer[start-offset:stop-offset], start-current.offset); err != nil {
-			return 0, err
-		}
+		reads.Go(func() error {
+			return b.readSegment(readContext, current, buffer[start-offset:stop-offset], start-current.offset)
+		})
 		position = stop
 	}
 	clear(buffer[position-offset:])
-	return len(buffer), nil
+	return len(buffer), cmp.Or(reads.Wait(), ctx.Err())
 }
 
 func (b *Buffer) readSegment(ctx context.Context, source *segment, buffer []byte, offset int64) error {

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/tallowmere/shotfs/internal/chunkcache"
+	"github.com/tallowmere/shotfs/internal/content"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -29,6 +30,11 @@ const (
 	maxSiteWindow = 256 << 20
 	// maxMemoryWindow is how far ahead they are brought into the client's memory.
 	maxMemoryWindow = 32 << 20
+	// maxWindowChunkCount bounds both windows in a file of small chunks.
+	maxWindowChunkCount = content.MaxConcurrentReadCount
+
+	// A file with this many more chunks than its size needs was built by appends, so it is no tiled image.
+	minFragmentCount = 8
 )
 
 // readAhead follows the reads of one open file. Until they form a long enough
@@ -38,10 +44,10 @@ type readAhead struct {
 	runStart, runEnd   int64
 	memoryEnd, siteEnd int64 // Where the requested windows end.
 	readBytes          int64
-	// isInSequence means that the reader is expected to read this whole file, like its predecessors.
-	isInSequence bool
-	ctx          context.Context // Bounds the fetches; created by the first.
-	cancel       context.CancelFunc
+	// expectsWholeFile holds for the next file of a sequence, and for a log that is read from its start.
+	expectsWholeFile bool
+	ctx              context.Context // Bounds the fetches; created by the first.
+	cancel           context.CancelFunc
 }
 
 // observeRead is called before each read of entry's version.
@@ -54,7 +60,7 @@ func (r *readAhead) observeRead(client *Client, entry *Entry, offset, length int
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.readBytes == 0 {
-		r.isInSequence = client.beginSequenceFile(entry)
+		r.expectsWholeFile = client.beginSequenceFile(entry) || offset == 0 && countFragments(entry.Inode.GetVersion()) >= minFragmentCount
 	}
 	if threshold := size - size/4; r.readBytes < threshold && r.readBytes+end-offset >= threshold {
 		client.finishSequenceFile(entry)
@@ -79,7 +85,7 @@ func (r *readAhead) extendRun(offset, end int64) (window int64) {
 	}
 	r.runEnd = max(r.runEnd, end)
 	switch length := r.runEnd - r.runStart; {
-	case r.isInSequence:
+	case r.expectsWholeFile:
 		return maxSiteWindow
 	case r.runStart == 0 && length >= minRunLengthFromStart:
 		return min(windowFactorFromStart*length, maxSiteWindow)
@@ -97,6 +103,8 @@ func (r *readAhead) requestWindows(client *Client, entry *Entry, window int64) {
 		return (offset + core.MaxChunkSize - 1) / core.MaxChunkSize * core.MaxChunkSize
 	}
 	memoryEnd, siteEnd := roundUp(r.runEnd+min(window, maxMemoryWindow, client.getMemoryWindow())), roundUp(r.runEnd+window)
+	limit := findWindowLimit(entry.Inode.GetVersion(), r.runEnd, maxWindowChunkCount)
+	memoryEnd, siteEnd = min(memoryEnd, limit), min(siteEnd, limit)
 	client.fetchToMemory(r.ctx, entry, max(r.memoryEnd, r.runEnd), memoryEnd)
 	client.fetchToSite(r.ctx, entry, max(r.siteEnd, memoryEnd), siteEnd)
 	r.memoryEnd, r.siteEnd = max(r.memoryEnd, memoryEnd), max(r.siteEnd, siteEnd)
@@ -114,12 +122,30 @@ func (r *readAhead) stop() {
 // getMemoryWindow returns how many unread bytes the memory cache can hold without evicting them.
 func (c *Client) getMemoryWindow() int64 { return c.options.MemoryCacheSize / 4 }
 
+// countFragments returns how many more chunks version has than its size needs.
+func countFragments(version *pb.Version) int {
+	return len(version.GetChunks()) - int((version.GetSize()+core.MaxChunkSize-1)/core.MaxChunkSize)
+}
+
+// findChunkAfter returns the index of the first chunk that starts after offset.
+func findChunkAfter(chunks []*pb.Chunk, offset int64) int {
+	return sort.Search(len(chunks), func(index int) bool { return int64(chunks[index].GetOffset()) > offset })
+}
+
+// findWindowLimit returns the end of the longest range of version in which at most chunkCount chunks start after start.
+func findWindowLimit(version *pb.Version, start int64, chunkCount int) int64 {
+	chunks := version.GetChunks()
+	if index := findChunkAfter(chunks, start) + chunkCount; index < len(chunks) {
+		return int64(chunks[index].GetOffset())
+	}
+	return int64(version.GetSize())
+}
+
 // listRanges yields the parts of stored chunks between two offsets of entry's version.
 func listRanges(entry *Entry, start, end int64) iter.Seq[chunkcache.Range] {
 	return func(yield func(chunkcache.Range) bool) {
 		chunks := entry.Inode.GetVersion().GetChunks()
-		first := sort.Search(len(chunks), func(index int) bool { return int64(chunks[index].GetOffset()) > start })
-		for _, chunk := range chunks[max(first-1, 0):] {
+		for _, chunk := range chunks[max(findChunkAfter(chunks, start)-1, 0):] {
 			offset, stop := max(start-int64(chunk.GetOffset()), 0), min(end-int64(chunk.GetOffset()), int64(chunk.GetLength()))
 			if stop <= 0 {
 				return

@@ -109,7 +109,7 @@ func (d directoryFetcher) FetchFiles(ctx context.Context, names []string) {
 		if err != nil || d.client.checkResidency(entry.allowed, "") != nil {
 			continue
 		}
-		size := min(int64(entry.Inode.GetVersion().GetSize()), budget)
+		size := min(findWindowLimit(entry.Inode.GetVersion(), 0, maxWindowChunkCount/len(names)), budget)
 		budget -= size
 		prefetchedFileCount.Inc()
 		if size*maxWindowFileCount <= d.client.getMemoryWindow() {

@@ -5,9 +5,11 @@ import (
 	"errors"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/core"
 )
 
-// verifyConcurrency is the number of chunks of one file that Verify reads at once.
+// verifyConcurrency is the number of ranges of core.MaxChunkSize bytes that Verify reads at once.
 const verifyConcurrency = 4
 
 // Verify reads every chunk of a committed file from the site's volumes, past the
@@ -19,9 +21,10 @@ func (c *Client) Verify(ctx context.Context, entry *Entry) error {
 	}
 	reads, readContext := errgroup.WithContext(ctx)
 	reads.SetLimit(verifyConcurrency)
-	for _, chunk := range file.GetEntry().Inode.GetVersion().GetChunks() {
+	size := int64(file.GetEntry().Inode.GetVersion().GetSize())
+	for offset, hasData := file.FindData(0); hasData; offset, hasData = file.FindData(offset + core.MaxChunkSize) {
 		reads.Go(func() error {
-			_, err := file.ReadAt(readContext, make([]byte, chunk.GetLength()), int64(chunk.GetOffset()))
+			_, err := file.ReadAt(readContext, make([]byte, min(size-offset, core.MaxChunkSize)), offset)
 			return err
 		})
 	}

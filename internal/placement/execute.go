@@ -25,6 +25,8 @@ const (
 	batchedWeight = 32 << 10
 	// chunkConcurrency is the number of chunks in flight per file.
 	chunkConcurrency = 24
+	// smallChunkConcurrency replaces it for a file of small chunks, such as a log.
+	smallChunkConcurrency = 256
 )
 
 // getTransferWeight returns the share of transferWindow that a file with byteCount bytes to move takes.
@@ -89,7 +91,7 @@ func (e *executor) transferChunks(ctx context.Context, w work) ([]*pb.LocationCh
 	}
 	volumes, allowed, class := e.volumes, w.file.objective.Allowed, trafficClassByWorkClass[w.class]
 	var transfers errgroup.Group
-	transfers.SetLimit(chunkConcurrency)
+	transfers.SetLimit(getChunkConcurrency(w.file.current))
 	var mutex sync.Mutex
 	var changes []*pb.LocationChange
 	for index, action := range w.copies {
@@ -115,6 +117,12 @@ func (e *executor) transferChunks(ctx context.Context, w work) ([]*pb.LocationCh
 	}
 	err := transfers.Wait()
 	return changes, err
+}
+
+// getChunkConcurrency returns how many chunks of version have about the size of chunkConcurrency full ones.
+func getChunkConcurrency(version *pb.Version) int {
+	count := chunkConcurrency * core.MaxChunkSize * uint64(len(version.GetChunks())) / max(version.GetSize(), 1)
+	return int(min(max(count, chunkConcurrency), smallChunkConcurrency))
 }
 
 // isSuperseded reports, once per chunkConcurrency chunks, whether f has another
