@@ -5,6 +5,7 @@ package chunkcache
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
@@ -55,9 +56,13 @@ type block struct {
 
 // Cache is safe for concurrent use. Concurrent reads of one block share one load.
 type Cache struct {
-	source        Source
-	disk          *diskcache.Cache // Nil without a directory.
-	diskSize      int64
+	source    Source
+	disk      *diskcache.Cache // Nil without a directory.
+	directory string
+	diskSize  int64
+	// evictorCount is the number of RetryWithEviction calls that have found the disk full. They suspend caching on disk.
+	evictorCount  atomic.Int32
+	evictionMutex sync.Mutex
 	writeBudget   *semaphore.Weighted
 	preloadBudget *semaphore.Weighted
 
@@ -77,14 +82,14 @@ func Open(source Source, options Options) (*Cache, error) {
 		return nil, err
 	}
 	cache := &Cache{
-		source: source, blocks: blocks, diskSize: options.DiskSize,
+		source: source, blocks: blocks, directory: options.Directory, diskSize: options.DiskSize,
 		writeBudget: semaphore.NewWeighted(maxPendingWriteBytes), preloadBudget: semaphore.NewWeighted(options.MemorySize / 2),
 	}
 	if options.Directory != "" {
 		if cache.disk, err = diskcache.Open(options.Directory); err != nil {
 			return nil, err
 		}
-		if err := cache.disk.Trim(options.DiskSize); err != nil {
+		if err := cache.disk.Trim(cache.getDiskLimit()); err != nil {
 			return nil, err
 		}
 	}

@@ -29,7 +29,7 @@ func (c *Cache) readFromDisk(byteRange Range) (core.Blocks, bool) {
 
 // writeToDisk stores a run whose blocks have all been loaded. A failure only leaves them uncached.
 func (c *Cache) writeToDisk(run blockRun, table core.ChecksumTable) {
-	if c.disk == nil || !c.writeBudget.TryAcquire(int64(run.Length)) {
+	if c.disk == nil || c.evictorCount.Load() > 0 || !c.writeBudget.TryAcquire(int64(run.Length)) {
 		return
 	}
 	defer c.writeBudget.Release(int64(run.Length))
@@ -38,7 +38,7 @@ func (c *Cache) writeToDisk(run blockRun, table core.ChecksumTable) {
 		data[index] = block.data
 	}
 	err := c.disk.Write(run.Chunk, run.Offset, core.Blocks{Table: table, Data: bytes.Join(data, nil)})
-	if err := errors.Join(err, c.disk.Trim(c.diskSize)); err != nil {
+	if err := errors.Join(err, c.disk.Trim(c.getDiskLimit())); err != nil {
 		slog.Debug("cannot write to the disk cache", "error", err)
 	}
 }

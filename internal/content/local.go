@@ -17,6 +17,10 @@ const maxRedundantSpillSize = 2 << 30
 
 // Pool is the memory budget that all buffers of a client share.
 type Pool struct {
+	// RunDiskWrite runs each idempotent write to a spill file. The owner may replace it,
+	// before the first use, with a function that frees disk space and repeats the write.
+	RunDiskWrite func(write func() error) error
+
 	spillDirectory   string
 	memory, backlogs *semaphore.Weighted
 	// Uploads inside the site have their own budget, so that they continue while
@@ -30,6 +34,7 @@ type Pool struct {
 func NewPool(spillDirectory string, memorySize int64) *Pool {
 	uploadSize := max(memorySize/2, core.MaxChunkSize)
 	return &Pool{
+		RunDiskWrite:   func(write func() error) error { return write() },
 		spillDirectory: spillDirectory,
 		memory:         semaphore.NewWeighted(memorySize),
 		backlogs:       semaphore.NewWeighted(memorySize / 4),
@@ -118,6 +123,10 @@ func (l *localStorage) evictSegment(victim *segment, mustStayLocal bool) error {
 }
 
 func (l *localStorage) writeSpillFile(data []byte, fileOffset int64) error {
+	return l.pool.RunDiskWrite(func() error { return l.tryWriteSpillFile(data, fileOffset) })
+}
+
+func (l *localStorage) tryWriteSpillFile(data []byte, fileOffset int64) error {
 	if l.spillFile == nil {
 		file, err := os.CreateTemp(l.pool.spillDirectory, "shotfs-spill-")
 		if err != nil {

@@ -153,10 +153,14 @@ func (c *Client) openCache(options chunkcache.Options) (err error) {
 		port = c.fanoutServer.GetPort()
 	}
 	c.reader = fanout.NewReader(c.options.Endpoint, c.volumes, port)
-	if c.cache, err = chunkcache.Open(c.reader, options); err == nil && c.fanoutServer != nil {
+	if c.cache, err = chunkcache.Open(c.reader, options); err != nil {
+		return err
+	}
+	c.buffers.RunDiskWrite = c.cache.RetryWithEviction
+	if c.fanoutServer != nil {
 		c.fanoutServer.Start(c.cache)
 	}
-	return err
+	return nil
 }
 
 func lockDirectory(directory string) (*os.File, error) {
