@@ -27,6 +27,12 @@ func (c *Client) CreateLink(ctx context.Context, id core.InodeID, link Link) (*E
 	}
 	operation := &pb.Mutation_LinkEntry{LinkEntry: &pb.LinkEntry{Inode: uint64(id), Link: link.encode()}}
 	entry, err := c.createName(ctx, link, &pb.Mutation{Operation: operation})
+	if core.GetKind(err) == core.KindUnprotected {
+		if err := c.upgradeForLink(ctx, id, link); err != nil {
+			return nil, err
+		}
+		entry, err = c.createName(ctx, link, &pb.Mutation{Operation: operation})
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -34,6 +40,19 @@ func (c *Client) CreateLink(ctx context.Context, id core.InodeID, link Link) (*E
 		file.refreshAttributes(entry.Inode)
 	}
 	return overlayDrafts(drafts, entry), nil
+}
+
+// upgradeForLink gives a file the durability that the path of its new name link promises.
+func (c *Client) upgradeForLink(ctx context.Context, id core.InodeID, link Link) error {
+	destinationPath, err := c.GetPath(ctx, link)
+	if err != nil {
+		return err
+	}
+	entry, err := c.queryEntry(ctx, link, metaclient.NewInodeQuery(id))
+	if err != nil {
+		return err
+	}
+	return c.upgradeFile(ctx, entry.Inode, destinationPath)
 }
 
 func (c *Client) createName(ctx context.Context, link Link, mutation *pb.Mutation) (*Entry, error) {
