@@ -39,6 +39,12 @@ func (c *Client) evaluatePolicy(paths []string, size int64) (policy.Objective, e
 	return rules.EvaluateLinks(paths, policy.Attributes{Size: uint64(size), ModifyTime: now}, now), err
 }
 
+// IsLivePath reports whether the policy, as of the last barrier, makes the file at path live. It does no I/O.
+func (c *Client) IsLivePath(path string) bool {
+	objective, _ := c.evaluatePolicy([]string{path}, 0) // A save reports a policy that cannot be parsed.
+	return objective.Live
+}
+
 // checkResidency fails if this site may hold no byte of the file called name.
 func (c *Client) checkResidency(allowed core.LocationSet, name string) error {
 	if location := c.options.Site.Location(); !allowed.Contains(location) {

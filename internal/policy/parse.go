@@ -18,7 +18,7 @@ import (
 var (
 	ruleKeys = []string{
 		"name", "match", "when", "place_on", "priority", "owner", "evict_origin",
-		"confine_to", "exclude_from", "keep_versions", "keep_inline", "durability",
+		"confine_to", "exclude_from", "keep_versions", "keep_inline", "durability", "live",
 	}
 	conditionKeys = []string{"older_than", "larger_than"}
 
@@ -175,6 +175,8 @@ func (p *parser) parseValue(rule *Rule, key, text string) error {
 		return rule.priority.set(parseKeyword("value", text, priorityByName))
 	case "evict_origin":
 		return rule.evictOrigin.set(parseKeyword("value", text, booleanByName))
+	case "live":
+		return rule.live.set(parseKeyword("value", text, booleanByName))
 	case "durability":
 		return rule.siteDurability.set(parseKeyword("value", text, siteDurabilityByName))
 	}

@@ -18,6 +18,11 @@ const (
 	DefaultKeepInline   = 6 * time.Hour
 )
 
+// isLiveByDefault returns the value of live for a name or path where no rule sets it.
+func isLiveByDefault(name string) bool {
+	return strings.HasSuffix(name, ".log") || strings.HasSuffix(name, ".rqlog")
+}
+
 // Priority orders pre-sync transfers. A greater value is served first.
 type Priority int8
 
@@ -45,7 +50,7 @@ func GetAttributes(inode *pb.Inode) Attributes {
 }
 
 // Objective is the combined effect of the rules that match a path. Allowed,
-// Confined, SiteDurability and Owner depend on neither size nor time.
+// Confined, SiteDurability, Live and Owner depend on neither size nor time.
 type Objective struct {
 	// PlaceOn are the locations that must hold an instance: a subset of Allowed.
 	PlaceOn core.LocationSet
@@ -55,7 +60,9 @@ type Objective struct {
 	Confined       bool
 	EvictOrigin    bool
 	SiteDurability bool
-	Priority       Priority
+	// Live means that the file is saved while it grows, and when its writer is killed.
+	Live     bool
+	Priority Priority
 	// Owner is zero unless a rule names one.
 	Owner core.SiteID
 	// KeepVersions is the retention of superseded and deleted versions.
@@ -92,6 +99,7 @@ type settings struct {
 	priority       optional[Priority]
 	evictOrigin    optional[bool]
 	siteDurability optional[bool]
+	live           optional[bool]
 	keepVersions   optional[time.Duration]
 	keepInline     optional[time.Duration]
 }
@@ -136,7 +144,7 @@ func (p *Policy) EvaluateLinks(paths []string, attributes Attributes, now int64)
 			ruleIndexes = p.appendMatches(ruleIndexes, path, attributes.IsDirectory)
 		}
 	}
-	objective := p.combineRules(ruleIndexes, attributes, now)
+	objective := p.combineRules(ruleIndexes, slices.ContainsFunc(paths, isLiveByDefault), attributes, now)
 	if objective.SiteDurability && len(paths) > 1 {
 		for _, path := range paths {
 			objective.SiteDurability = objective.SiteDurability && p.Evaluate(path, attributes, now).SiteDurability
@@ -161,8 +169,8 @@ func (p *Policy) appendMatches(ruleIndexes []int, path string, isDirectory bool)
 }
 
 // combineRules applies the rules at ruleIndexes, which it reorders, in document order.
-func (p *Policy) combineRules(ruleIndexes []int, attributes Attributes, now int64) Objective {
-	objective := Objective{Allowed: core.AllLocations, KeepVersions: DefaultKeepVersions, KeepInline: DefaultKeepInline}
+func (p *Policy) combineRules(ruleIndexes []int, defaultLive bool, attributes Attributes, now int64) Objective {
+	objective := Objective{Allowed: core.AllLocations, Live: defaultLive, KeepVersions: DefaultKeepVersions, KeepInline: DefaultKeepInline}
 	if len(ruleIndexes) == 0 {
 		return objective
 	}
@@ -206,6 +214,9 @@ func (r *Rule) HasResidency() bool { return r.allowed != core.AllLocations }
 // HasDurability reports whether the rule has a durability key.
 func (r *Rule) HasDurability() bool { return r.siteDurability.isSet }
 
+// HasLive reports whether the rule has a live key.
+func (r *Rule) HasLive() bool { return r.live.isSet }
+
 func (r *Rule) applyTo(objective *Objective) {
 	objective.Rules = append(objective.Rules, r.Name)
 	objective.PlaceOn |= r.placeOn
@@ -216,6 +227,7 @@ func (r *Rule) applyTo(objective *Objective) {
 	r.priority.assignTo(&objective.Priority)
 	r.evictOrigin.assignTo(&objective.EvictOrigin)
 	r.siteDurability.assignTo(&objective.SiteDurability)
+	r.live.assignTo(&objective.Live)
 	r.keepVersions.assignTo(&objective.KeepVersions)
 	r.keepInline.assignTo(&objective.KeepInline)
 }

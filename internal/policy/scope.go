@@ -38,7 +38,7 @@ func (s Scope) EvaluateEntry(name string, attributes Attributes, now int64) Obje
 	var stateBuffer [typicalMatchCount]*node
 	var indexBuffer [typicalMatchCount]int
 	states := advanceStates(stateBuffer[:0], s.states, name, attributes.IsDirectory)
-	return s.policy.combineRules(appendRuleIndexes(indexBuffer[:0], states), attributes, now)
+	return s.policy.combineRules(appendRuleIndexes(indexBuffer[:0], states), isLiveByDefault(name), attributes, now)
 }
 
 // CanMatchBelow reports whether a rule's pattern can match a path below the directory.

@@ -28,8 +28,8 @@ func (r *Rule) validateKeys() error {
 		return r.newError("has no effect; add a key such as place_on")
 	case r.confineTo != 0 && r.excludeFrom != 0:
 		return r.newError("has both confine_to and exclude_from; use one")
-	case r.hasCondition() && (r.HasResidency() || r.HasDurability() || r.owner != 0):
-		return r.newError("cannot combine when with confine_to, exclude_from, durability or owner, which apply from the first byte written")
+	case r.hasCondition() && (r.HasResidency() || r.HasDurability() || r.HasLive() || r.owner != 0):
+		return r.newError("cannot combine when with confine_to, exclude_from, durability, live or owner, which apply from the first byte written")
 	case r.HasResidency() && slices.ContainsFunc(r.patterns, isPartialTree):
 		return r.newError(`sets residency, so each pattern must be a whole directory tree and end with "/**": temporary names would escape any other pattern`)
 	case r.placeOn&^r.allowed != 0:
