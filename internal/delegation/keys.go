@@ -63,7 +63,8 @@ func (s *changeSet) addCommand(command *pb.Command) {
 	case *pb.Command_Mutation:
 		s.addMutation(step.Mutation)
 	case *pb.Command_Import:
-		for _, record := range step.Import.GetRecords() {
+		for _, packed := range step.Import.GetRecords() {
+			record, _ := core.UnpackRecord(packed) // A record that cannot be decoded is not applied.
 			for _, effect := range record.GetEffects() {
 				s.addEffect(effect)
 			}
@@ -76,7 +77,7 @@ func (s *changeSet) addCommand(command *pb.Command) {
 
 func (s *changeSet) addEffect(effect *pb.Effect) {
 	switch effect.GetChange().(type) {
-	case *pb.Effect_SetPolicy, *pb.Effect_AddSite, *pb.Effect_RetireSite:
+	case *pb.Effect_SetPolicy, *pb.Effect_AddSite, *pb.Effect_RetireSite, *pb.Effect_RaiseClusterVersion:
 		s.coversAll = true
 	case *pb.Effect_SetLocks, *pb.Effect_Expire, *pb.Effect_Reschedule:
 	default:

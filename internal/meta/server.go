@@ -85,6 +85,7 @@ func Run(ctx context.Context, endpoint *transport.Endpoint, options Options) err
 	for _, task := range []func(){
 		func() { s.replicator.Run(ctx) },
 		func() { s.group.RunWhileLeader(ctx, s.maintainLeases) },
+		func() { s.group.RunWhileLeader(ctx, s.maintainClusterVersion) },
 		func() { s.group.RunWhileLeader(ctx, s.placement.RunAsLeader) },
 	} {
 		tasks.Go(func() error {
@@ -103,7 +104,7 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 	s := &server{
 		endpoint:     endpoint,
 		node:         node,
-		state:        &stateMachine{machine: namespace.NewMachine(node.Site)},
+		state:        &stateMachine{machine: namespace.NewMachine(node.Site), observeClusterVersion: endpoint.SetClusterVersion},
 		auditLog:     &auditLog{path: filepath.Join(node.DataDirectory, "audit.log")},
 		inlineBudget: newInlineBudget(),
 	}

@@ -22,6 +22,8 @@ type stateMachine struct {
 	// recordsApplied fires just before the records become readable: pass a barrier after it.
 	recordsApplied core.Signal
 	observeResults func([]*namespace.Result)
+
+	observeClusterVersion func(core.ClusterVersion)
 }
 
 func (m *stateMachine) Apply(batch *pebble.Batch, index uint64, encodedCommand []byte) (any, error) {
@@ -75,6 +77,7 @@ func (m *stateMachine) loadSiteState(reader pebble.Reader) error {
 	siteState, err := namespace.NewView(reader).GetSiteState()
 	if err == nil {
 		m.siteState.Store(siteState)
+		m.observeClusterVersion(siteState.GetClusterVersion())
 	}
 	return err
 }

@@ -47,11 +47,13 @@ type testSite struct {
 	sequence, usedInodeCount uint64
 }
 
-func newTestCluster(t testing.TB) *testCluster {
+func newTestCluster(t testing.TB) *testCluster { return newTestClusterAt(t, core.MaxClusterVersion) }
+
+func newTestClusterAt(t testing.TB, version core.ClusterVersion) *testCluster {
 	c := &testCluster{t: t, now: testStartTime, random: rand.New(rand.NewPCG(1, 1))}
 	for _, info := range testSites {
 		site := c.openSite(core.SiteID(info.Id))
-		site.requireApply(&pb.BootstrapCommand{Sites: testSites, ClusterVersion: core.MaxClusterVersion})
+		site.requireApply(&pb.BootstrapCommand{Sites: testSites, ClusterVersion: version})
 		site.renewLease()
 	}
 	c.lon, c.van, c.mum = c.sites[0], c.sites[1], c.sites[2]

@@ -54,7 +54,7 @@ func TestAppendsFromSeveralSitesKeepEveryLineInSmallRecords(t *testing.T) {
 	for index := range 1000 {
 		site, line := c.sites[index%3], fmt.Sprintf("rendered frame %06d without errors\n", index)
 		record := c.lon.requireApply(site.newMutation(site.newAppend("/log", line))).Records[0]
-		require.Less(t, proto.Size(record), maxSmallRecordSize)
+		require.Less(t, proto.Size(core.PackRecord(record)), maxSmallRecordSize)
 		expected.WriteString(line)
 	}
 	c.stabilizeAll()
@@ -94,7 +94,7 @@ func TestPartialOverwriteRecordsOnlyTheChangedChunk(t *testing.T) {
 	chunks := proto.CloneOf(first).Chunks
 	chunks[1200] = c.newChunk("new", lonVanLocations)
 	record := c.lon.requireApply(c.lon.newMutation(c.lon.newCommit("/cache", chunks...))).Records[0]
-	require.Less(t, proto.Size(record), maxSmallRecordSize)
+	require.Less(t, proto.Size(core.PackRecord(record)), maxSmallRecordSize)
 
 	c.requireConvergence()
 	versions := mustGet(c.van.newView().ListVersions(c.van.getInodeID("/cache"), true))

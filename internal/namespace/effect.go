@@ -43,6 +43,8 @@ func (t *transaction) applyEffect(effect *pb.Effect) {
 		t.setPolicy(change.SetPolicy)
 	case *pb.Effect_SetNodeState:
 		t.setNodeState(change.SetNodeState)
+	case *pb.Effect_RaiseClusterVersion:
+		t.raiseClusterVersion(change.RaiseClusterVersion)
 	case *pb.Effect_AddSite:
 		t.addSite(change.AddSite)
 	case *pb.Effect_RetireSite:

@@ -16,8 +16,8 @@ import (
 
 // NewInstallProgress returns the start of an installation of source's snapshot. Its ranges cover
 // the shared state, divided at those of the ascending splitKeys that lie inside it.
-func NewInstallProgress(source core.SiteID, exportID uint64, splitKeys [][]byte) *pb.InstallProgress {
-	progress := &pb.InstallProgress{Format: core.MinClusterVersion, Source: uint32(source), ExportId: exportID}
+func NewInstallProgress(source core.SiteID, version core.ClusterVersion, exportID uint64, splitKeys [][]byte) *pb.InstallProgress {
+	progress := &pb.InstallProgress{Format: version, Source: uint32(source), ExportId: exportID}
 	start, end := tableSettings.makeKey(), endSharedTables.makeKey()
 	for _, key := range append(slices.Clip(splitKeys), end) {
 		if next := (&pb.KeyRange{Start: start, End: key}); isSharedRange(next) {

@@ -20,7 +20,7 @@ var installEnd = &pb.InstallCommand{Step: &pb.InstallCommand_End{End: true}}
 
 func newInstallBegin(source *testSite) *pb.InstallCommand {
 	splitKeys := [][]byte{{0}, tableEntry.makeKey(), tableHardLink.makeKey(), tableDeletedEntry.makeKey(), tableDeletion.makeKey()}
-	return &pb.InstallCommand{Step: &pb.InstallCommand_Begin{Begin: NewInstallProgress(source.id, testExportID, splitKeys)}}
+	return &pb.InstallCommand{Step: &pb.InstallCommand_Begin{Begin: NewInstallProgress(source.id, mustGet(source.newView().GetClusterVersion()), testExportID, splitKeys)}}
 }
 
 // newInstallPage returns the next page of the last missing range, or nil.

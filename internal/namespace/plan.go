@@ -99,6 +99,8 @@ func (p *planner) planMutation(mutation *pb.Mutation) error {
 		return p.planSetNodeState(operation.SetNodeState)
 	case *pb.Mutation_AddSite:
 		return p.planAddSite(operation.AddSite)
+	case *pb.Mutation_RaiseClusterVersion:
+		return p.planRaiseClusterVersion(operation.RaiseClusterVersion.GetVersion())
 	case *pb.Mutation_AddLocations:
 		return p.planAddLocations(operation.AddLocations)
 	case *pb.Mutation_DropLocations:

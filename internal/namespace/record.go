@@ -46,21 +46,32 @@ func (v *View) assembleInlineData(chunk inlineChunk, recordData []byte) []byte {
 // encodeRecord returns the stored form of record, and its hash. Inline bytes are stored
 // once, in tableInline, so deleting them there also removes them from the retained stream.
 func (t *transaction) encodeRecord(record *pb.Record) (value, hash []byte) {
-	body := t.encodeMessage(&pb.Record{
-		Format: record.Format, Site: record.Site, Position: record.Position, Dependencies: record.Dependencies, Time: record.Time,
-		PreviousHash: record.PreviousHash, Effects: record.Effects, Events: record.Events, Origin: record.Origin,
-	})
+	body := record.Body
+	if len(body) == 0 {
+		body = t.encodeMessage(&pb.Record{
+			Format: record.Format, Site: record.Site, Position: record.Position, Dependencies: record.Dependencies, Time: record.Time,
+			PreviousHash: record.PreviousHash, Effects: record.Effects, Events: record.Events, Origin: record.Origin,
+		})
+	}
 	digest := sha256.Sum256(body)
 	return slices.Concat(binary.BigEndian.AppendUint64(nil, uint64(t.now)), digest[:], body), digest[:]
+}
+
+// attachStoredFields sets the fields of record that are outside its hash and follow from value, its stored form.
+func attachStoredFields(record *pb.Record, value []byte) {
+	record.Hash = getStoredRecordHash(value)
+	if record.Format >= core.ClusterVersion3 {
+		record.Body = bytes.Clone(value[recordHeaderSize:])
+	}
 }
 
 // emitRecord appends record, which has only its effects so far, to this site's stream.
 func (t *transaction) emitRecord(record *pb.Record) {
 	site, vector := t.machine.site, t.machine.vector
-	record.Format, record.Site, record.Position = t.loadSettings().Format, uint32(site), vector.Get(site)+1
+	record.Format, record.Site, record.Position = max(record.Format, t.loadSettings().Format), uint32(site), vector.Get(site)+1
 	record.Dependencies, record.Time, record.PreviousHash = vector, t.now, t.getHeadHash(site)
-	value, hash := t.encodeRecord(record)
-	record.Hash = hash
+	value, _ := t.encodeRecord(record)
+	attachStoredFields(record, value)
 	t.applyRecord(record, value)
 }
 
@@ -75,11 +86,15 @@ func (t *transaction) getHeadHash(site core.SiteID) []byte {
 
 // importRecords stops at a record that fails verification. Those before it stay applied.
 func (t *transaction) importRecords(records []*pb.Record) error {
-	for _, record := range records {
+	for _, packed := range records {
+		record, err := core.UnpackRecord(packed)
+		if err != nil {
+			return err
+		}
 		if !t.isImportable(record) {
 			continue
 		}
-		if err := core.CheckClusterVersion("a record", record.Format); err != nil {
+		if err := t.checkRecordFormat(record); err != nil {
 			return err
 		}
 		value, hash := t.encodeRecord(record)
@@ -89,6 +104,16 @@ func (t *transaction) importRecords(records []*pb.Record) error {
 		t.applyRecord(record, value)
 	}
 	return nil
+}
+
+// checkRecordFormat fails with KindCursorExpired if this site was bootstrapped at a higher cluster version than
+// the record's site was. Their initial states differ, so only a copy of a peer's state can bring it up to date.
+func (t *transaction) checkRecordFormat(record *pb.Record) error {
+	if err := core.CheckClusterVersion("a record", record.Format); err != nil || record.Format >= t.loadSettings().InitialFormat {
+		return err
+	}
+	return core.Errorf(core.KindCursorExpired, "record %d of site %d has format %d, but this site's namespace was created at cluster version %d",
+		record.Position, record.Site, record.Format, t.loadSettings().InitialFormat)
 }
 
 func (t *transaction) isImportable(record *pb.Record) bool {

@@ -12,7 +12,11 @@ import (
 )
 
 // rootMode lets any user create the first directories; an administrator can restrict it with chmod.
-const rootMode = 0o777
+// Its sticky bit keeps them from renaming or removing each other's.
+const (
+	rootMode         = 0o1777
+	version2RootMode = 0o777
+)
 
 // Status is the state that the replication protocol acts on.
 type Status struct {
@@ -170,10 +174,14 @@ func (t *transaction) bootstrapSite(command *pb.BootstrapCommand) error {
 		}
 	}
 	t.loadSettings().Format = cmp.Or(command.GetClusterVersion(), core.ClusterVersion2)
+	mode := uint32(version2RootMode)
+	if t.hasClusterVersion(core.ClusterVersion3) {
+		mode, t.loadSettings().InitialFormat = rootMode, command.GetClusterVersion()
+	}
 	for _, site := range sites {
 		t.addSite(&pb.AddSite{Site: site.Id, Name: site.Name})
 	}
-	t.insertInode(rootInode, &pb.StoredInode{Type: pb.FileType_FILE_TYPE_DIRECTORY, Mode: rootMode, Parent: rootInode, Owner: sites[0].Id})
+	t.insertInode(rootInode, &pb.StoredInode{Type: pb.FileType_FILE_TYPE_DIRECTORY, Mode: mode, Parent: rootInode, Owner: sites[0].Id})
 	return nil
 }
 

@@ -33,6 +33,7 @@ func TestImportRejectsAlteredRecords(t *testing.T) {
 	importAltered := func(alter func(*pb.Record)) error {
 		record := proto.CloneOf(original)
 		alter(record)
+		record.Body = encodeHashedFields(record)
 		result := c.van.applyStep(&pb.ImportCommand{Records: []*pb.Record{record}})
 		require.Empty(t, result.Records)
 		return result.Refusal

@@ -53,7 +53,9 @@ func CreateAuthority(directory string) (*Authority, error) {
 		return nil, err
 	}
 	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: "shotfs authority " + rand.Text()},
+		Subject: pkix.Name{
+			CommonName: "shotfs authority " + rand.Text(), OrganizationalUnit: []string{fmt.Sprintf(initialVersionFormat, core.MaxClusterVersion)},
+		},
 		KeyUsage:              x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 		BasicConstraintsValid: true,
 		IsCA:                  true,

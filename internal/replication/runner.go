@@ -57,7 +57,7 @@ func (r *Replicator) bootstrapNamespace(ctx context.Context) error {
 	}); err != nil || status.Bootstrapped {
 		return err
 	}
-	bootstrap := &pb.BootstrapCommand{ClusterVersion: core.MaxClusterVersion}
+	bootstrap := &pb.BootstrapCommand{ClusterVersion: r.options.Endpoint.GetInitialClusterVersion()}
 	for _, site := range r.options.Endpoint.Config().Sites {
 		if !site.Joined {
 			bootstrap.Sites = append(bootstrap.Sites, &pb.SiteInfo{Id: uint32(site.ID), Name: site.Name})
@@ -70,6 +70,7 @@ func (r *Replicator) bootstrapNamespace(ctx context.Context) error {
 
 // commitCommand bypasses the engine, which does not learn of the result. A refusal is returned as the error.
 func (r *Replicator) commitCommand(ctx context.Context, command *pb.Command) error {
+	command.Format = namespace.GetCommandFormat(command)
 	encoded, err := proto.Marshal(command)
 	if err != nil {
 		return err

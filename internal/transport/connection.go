@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+
+	"github.com/tallowmere/shotfs/internal/core"
 )
 
 // trackedConnection is an authenticated connection.
@@ -14,6 +16,7 @@ type trackedConnection struct {
 	socket          *socket
 	handshaker      *handshaker
 	identity        Identity
+	version         core.ClusterVersion
 	peerCertificate *x509.Certificate
 	readCount       *atomic.Uint64 // Nil for an accepted connection.
 

@@ -26,6 +26,7 @@ type handshaker struct {
 	// directStreams maps a streamID to its *directServerStream while the handler runs.
 	directStreams   sync.Map
 	versionRefusals versionRefusals
+	clusterVersion  atomic.Uint32
 }
 
 // GetReadCount returns a number that grows whenever bytes arrive on a connection
@@ -63,17 +64,20 @@ func findConnection(ctx context.Context) *trackedConnection {
 }
 
 func (h *handshaker) ClientHandshake(ctx context.Context, nodeName string, plain net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	connection, err := h.authenticatePeer(ctx, plain, nodeName, wireProtocol)
+	connection, err := h.authenticatePeer(ctx, plain, nodeName, wireProtocols...)
 	if err != nil {
 		h.versionRefusals.recordHandshakeError(nodeName, err)
 		return nil, nil, err
+	}
+	if err := connection.checkNodeVersion(h.clusterVersion.Load()); err != nil {
+		return nil, nil, errors.Join(err, connection.Close())
 	}
 	return connection, authInfo{connection}, nil
 }
 
 // ServerHandshake relies on the deadline that the gRPC server sets on plain.
 func (h *handshaker) ServerHandshake(plain net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	connection, err := h.authenticatePeer(context.Background(), plain, "", wireProtocol, directProtocol)
+	connection, err := h.authenticatePeer(context.Background(), plain, "", append(wireProtocols, directProtocol)...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -101,6 +105,7 @@ func (h *handshaker) authenticatePeer(ctx context.Context, plain net.Conn, serve
 		return nil, fmt.Errorf("handshake for wire version %s: %w", protocols[0], err)
 	}
 	tracked.peerCertificate = tracked.ConnectionState().PeerCertificates[0]
+	tracked.version = parseWireProtocol(tracked.ConnectionState().NegotiatedProtocol)
 	tracked.selectCongestionControl()
 	h.connections.Store(tracked, nil)
 	openConnections.Inc()

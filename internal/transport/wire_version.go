@@ -4,23 +4,94 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"google.golang.org/grpc/peer"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
-// wireProtocol is the wire version, negotiated through ALPN. It changes only
-// when old and new programs cannot work together.
-const wireProtocol = "shotfs/2"
+// wireProtocols are the ALPN names of the supported cluster versions, from the highest down. A server selects
+// the first that its client offers, so both ends learn the highest version that they have in common.
+var wireProtocols = listWireProtocols()
+
+func listWireProtocols() (protocols []string) {
+	for version := core.MaxClusterVersion; version >= core.MinClusterVersion; version-- {
+		protocols = append(protocols, fmt.Sprintf("shotfs/%d", version))
+	}
+	return slices.Clip(protocols)
+}
+
+// parseWireProtocol returns zero for a protocol that is not one of wireProtocols.
+func parseWireProtocol(protocol string) core.ClusterVersion {
+	if index := slices.Index(wireProtocols, protocol); index >= 0 {
+		return core.MaxClusterVersion - core.ClusterVersion(index)
+	}
+	return 0
+}
+
+// GetPeerVersion returns the highest cluster version that both this build and the caller of a gRPC handler support.
+func GetPeerVersion(ctx context.Context) core.ClusterVersion {
+	if connection := findConnection(ctx); connection != nil {
+		return connection.version
+	}
+	return 0
+}
+
+// GetNodeVersion is GetPeerVersion for the server of a call that was made with the option grpc.Peer(server).
+func GetNodeVersion(server *peer.Peer) core.ClusterVersion {
+	return GetPeerVersion(peer.NewContext(context.Background(), server))
+}
+
+// GetInitialClusterVersion returns the cluster version at which the cluster was created.
+func (e *Endpoint) GetInitialClusterVersion() core.ClusterVersion {
+	return e.credentials.GetInitialClusterVersion()
+}
+
+// SetClusterVersion makes the endpoint refuse calls from, and new connections to, nodes that do not support version.
+func (e *Endpoint) SetClusterVersion(version core.ClusterVersion) {
+	e.handshaker.clusterVersion.Store(version)
+}
+
+// RequireNodeVersion fails unless a new handshake shows that node supports version.
+func (e *Endpoint) RequireNodeVersion(ctx context.Context, node config.Node, version core.ClusterVersion) error {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	plain, err := e.dialLocation(ctx, node.Site.Location(), node.Address, systemCongestionControl)
+	var connection *trackedConnection
+	if err == nil {
+		connection, err = e.handshaker.authenticatePeer(ctx, plain, node.Name, wireProtocols...)
+	}
+	if err != nil {
+		return core.Errorf(core.KindUnavailable, "node %s: %w", node.Name, err)
+	}
+	defer connection.Close()
+	return connection.checkNodeVersion(version)
+}
+
+// checkNodeVersion accepts every client, because servers translate for those.
+func (c *trackedConnection) checkNodeVersion(version core.ClusterVersion) error {
+	if role := c.identity.Role; c.version >= version || role != config.RoleMeta && role != config.RoleVolume {
+		return nil
+	}
+	return core.Errorf(core.KindUnsupported, "node %s supports cluster version %d, but version %d is required: upgrade shotfs on it", c.identity.Name, c.version, version)
+}
+
+func checkCallerVersion(ctx context.Context) error {
+	connection := findConnection(ctx)
+	return connection.checkNodeVersion(connection.handshaker.clusterVersion.Load())
+}
 
 // alertNoApplicationProtocol is a server's refusal of every offered version (RFC 7301).
 const alertNoApplicationProtocol = tls.AlertError(120)
 
-// versionRefusals records the nodes that refused wireProtocol. A call to such
+// versionRefusals records the nodes that refused all of wireProtocols. A call to such
 // a node still fails with core.KindUnavailable, so that its caller tries another.
 type versionRefusals struct {
 	lastTimes sync.Map // From a node's name to a time.Time.
@@ -59,6 +130,6 @@ func (e *Endpoint) CallUnlessIncompatible(ctx context.Context, voters []config.N
 	if err := call(ctx); err == nil || !isIncompatible() {
 		return err
 	}
-	return core.Errorf(core.KindUnsupported, "wire version %s of this build was refused by %s: install the same release of shotfs on clients and servers",
-		wireProtocol, strings.Join(refusals.listSince(startTime, voters), ", "))
+	return core.Errorf(core.KindUnsupported, "wire versions %s of this build were refused by %s: install the same release of shotfs on clients and servers",
+		strings.Join(wireProtocols, ", "), strings.Join(refusals.listSince(startTime, voters), ", "))
 }

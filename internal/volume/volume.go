@@ -148,6 +148,7 @@ func (s *server) followSiteState(ctx context.Context) {
 	core.RunPeriodically(ctx, siteStateInterval, func() {
 		s.updateGauges()
 		if state, err := s.meta.GetSiteState(ctx); err == nil {
+			s.applyClusterVersion(state.GetClusterVersion())
 			s.network.setSiteState(state)
 		}
 	})

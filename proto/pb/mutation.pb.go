@@ -217,6 +217,7 @@ type Mutation struct {
 	//	*Mutation_SetNodeState
 	//	*Mutation_AddSite
 	//	*Mutation_RetireSite
+	//	*Mutation_RaiseClusterVersion
 	//	*Mutation_AddLocations
 	//	*Mutation_DropLocations
 	//	*Mutation_ExpireVersions
@@ -448,6 +449,15 @@ func (x *Mutation) GetRetireSite() *RetireSite {
 	return nil
 }
 
+func (x *Mutation) GetRaiseClusterVersion() *RaiseClusterVersion {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_RaiseClusterVersion); ok {
+			return x.RaiseClusterVersion
+		}
+	}
+	return nil
+}
+
 func (x *Mutation) GetAddLocations() *AddLocations {
 	if x != nil {
 		if x, ok := x.Operation.(*Mutation_AddLocations); ok {
@@ -578,6 +588,10 @@ type Mutation_RetireSite struct {
 	RetireSite *RetireSite `protobuf:"bytes,44,opt,name=retire_site,json=retireSite,proto3,oneof"`
 }
 
+type Mutation_RaiseClusterVersion struct {
+	RaiseClusterVersion *RaiseClusterVersion `protobuf:"bytes,49,opt,name=raise_cluster_version,json=raiseClusterVersion,proto3,oneof"`
+}
+
 type Mutation_AddLocations struct {
 	AddLocations *AddLocations `protobuf:"bytes,50,opt,name=add_locations,json=addLocations,proto3,oneof"`
 }
@@ -637,6 +651,8 @@ func (*Mutation_SetNodeState) isMutation_Operation() {}
 func (*Mutation_AddSite) isMutation_Operation() {}
 
 func (*Mutation_RetireSite) isMutation_Operation() {}
+
+func (*Mutation_RaiseClusterVersion) isMutation_Operation() {}
 
 func (*Mutation_AddLocations) isMutation_Operation() {}
 
@@ -2163,6 +2179,51 @@ func (x *RetireSite) GetHeir() uint32 {
 	return 0
 }
 
+// RaiseClusterVersion may be submitted only once every server supports version.
+type RaiseClusterVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseClusterVersion) Reset() {
+	*x = RaiseClusterVersion{}
+	mi := &file_mutation_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseClusterVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseClusterVersion) ProtoMessage() {}
+
+func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_mutation_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseClusterVersion.ProtoReflect.Descriptor instead.
+func (*RaiseClusterVersion) Descriptor() ([]byte, []int) {
+	return file_mutation_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *RaiseClusterVersion) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // LocationChange names copies of some of a file's chunks at one location.
 type LocationChange struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -2176,7 +2237,7 @@ type LocationChange struct {
 
 func (x *LocationChange) Reset() {
 	*x = LocationChange{}
-	mi := &file_mutation_proto_msgTypes[26]
+	mi := &file_mutation_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2249,7 @@ func (x *LocationChange) String() string {
 func (*LocationChange) ProtoMessage() {}
 
 func (x *LocationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[26]
+	mi := &file_mutation_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2262,7 @@ func (x *LocationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationChange.ProtoReflect.Descriptor instead.
 func (*LocationChange) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{26}
+	return file_mutation_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LocationChange) GetInode() uint64 {
@@ -2242,7 +2303,7 @@ type AddLocations struct {
 
 func (x *AddLocations) Reset() {
 	*x = AddLocations{}
-	mi := &file_mutation_proto_msgTypes[27]
+	mi := &file_mutation_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2315,7 @@ func (x *AddLocations) String() string {
 func (*AddLocations) ProtoMessage() {}
 
 func (x *AddLocations) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[27]
+	mi := &file_mutation_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2328,7 @@ func (x *AddLocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLocations.ProtoReflect.Descriptor instead.
 func (*AddLocations) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{27}
+	return file_mutation_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AddLocations) GetChanges() []*LocationChange {
@@ -2287,7 +2348,7 @@ type DropLocations struct {
 
 func (x *DropLocations) Reset() {
 	*x = DropLocations{}
-	mi := &file_mutation_proto_msgTypes[28]
+	mi := &file_mutation_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2360,7 @@ func (x *DropLocations) String() string {
 func (*DropLocations) ProtoMessage() {}
 
 func (x *DropLocations) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[28]
+	mi := &file_mutation_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2373,7 @@ func (x *DropLocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropLocations.ProtoReflect.Descriptor instead.
 func (*DropLocations) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{28}
+	return file_mutation_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DropLocations) GetChanges() []*LocationChange {
@@ -2334,7 +2395,7 @@ type ExpireVersions struct {
 
 func (x *ExpireVersions) Reset() {
 	*x = ExpireVersions{}
-	mi := &file_mutation_proto_msgTypes[29]
+	mi := &file_mutation_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2407,7 @@ func (x *ExpireVersions) String() string {
 func (*ExpireVersions) ProtoMessage() {}
 
 func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[29]
+	mi := &file_mutation_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2420,7 @@ func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireVersions.ProtoReflect.Descriptor instead.
 func (*ExpireVersions) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{29}
+	return file_mutation_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExpireVersions) GetVersions() []*Pin {
@@ -2380,7 +2441,7 @@ type AcknowledgeDeletions struct {
 
 func (x *AcknowledgeDeletions) Reset() {
 	*x = AcknowledgeDeletions{}
-	mi := &file_mutation_proto_msgTypes[30]
+	mi := &file_mutation_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2453,7 @@ func (x *AcknowledgeDeletions) String() string {
 func (*AcknowledgeDeletions) ProtoMessage() {}
 
 func (x *AcknowledgeDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[30]
+	mi := &file_mutation_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2466,7 @@ func (x *AcknowledgeDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeDeletions.ProtoReflect.Descriptor instead.
 func (*AcknowledgeDeletions) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{30}
+	return file_mutation_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AcknowledgeDeletions) GetCursors() map[string]uint64 {
@@ -2433,7 +2494,7 @@ type SetLocalValue struct {
 
 func (x *SetLocalValue) Reset() {
 	*x = SetLocalValue{}
-	mi := &file_mutation_proto_msgTypes[31]
+	mi := &file_mutation_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2506,7 @@ func (x *SetLocalValue) String() string {
 func (*SetLocalValue) ProtoMessage() {}
 
 func (x *SetLocalValue) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[31]
+	mi := &file_mutation_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2519,7 @@ func (x *SetLocalValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLocalValue.ProtoReflect.Descriptor instead.
 func (*SetLocalValue) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{31}
+	return file_mutation_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetLocalValue) GetValues() map[string][]byte {
@@ -2476,7 +2537,7 @@ const file_mutation_proto_rawDesc = "" +
 	"\tRequestId\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\xca\f\n" +
+	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\xa0\r\n" +
 	"\bMutation\x123\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\v2\x14.shotfs.v1.RequestIdR\trequestId\x12\x18\n" +
@@ -2504,7 +2565,8 @@ const file_mutation_proto_rawDesc = "" +
 	"\x0eset_node_state\x18* \x01(\v2\x17.shotfs.v1.SetNodeStateH\x00R\fsetNodeState\x12/\n" +
 	"\badd_site\x18+ \x01(\v2\x12.shotfs.v1.AddSiteH\x00R\aaddSite\x128\n" +
 	"\vretire_site\x18, \x01(\v2\x15.shotfs.v1.RetireSiteH\x00R\n" +
-	"retireSite\x12>\n" +
+	"retireSite\x12T\n" +
+	"\x15raise_cluster_version\x181 \x01(\v2\x1e.shotfs.v1.RaiseClusterVersionH\x00R\x13raiseClusterVersion\x12>\n" +
 	"\radd_locations\x182 \x01(\v2\x17.shotfs.v1.AddLocationsH\x00R\faddLocations\x12A\n" +
 	"\x0edrop_locations\x183 \x01(\v2\x18.shotfs.v1.DropLocationsH\x00R\rdropLocations\x12D\n" +
 	"\x0fexpire_versions\x184 \x01(\v2\x19.shotfs.v1.ExpireVersionsH\x00R\x0eexpireVersions\x12V\n" +
@@ -2637,7 +2699,9 @@ const file_mutation_proto_rawDesc = "" +
 	"\n" +
 	"RetireSite\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
-	"\x04heir\x18\x02 \x01(\rR\x04heir\"\xa2\x01\n" +
+	"\x04heir\x18\x02 \x01(\rR\x04heir\"/\n" +
+	"\x13RaiseClusterVersion\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\xa2\x01\n" +
 	"\x0eLocationChange\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1a\n" +
 	"\blocation\x18\x02 \x01(\rR\blocation\x12-\n" +
@@ -2684,7 +2748,7 @@ func file_mutation_proto_rawDescGZIP() []byte {
 }
 
 var file_mutation_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_mutation_proto_goTypes = []any{
 	(CommitMode)(0),              // 0: shotfs.v1.CommitMode
 	(XattrCondition)(0),          // 1: shotfs.v1.XattrCondition
@@ -2714,23 +2778,24 @@ var file_mutation_proto_goTypes = []any{
 	(*SetNodeState)(nil),         // 25: shotfs.v1.SetNodeState
 	(*AddSite)(nil),              // 26: shotfs.v1.AddSite
 	(*RetireSite)(nil),           // 27: shotfs.v1.RetireSite
-	(*LocationChange)(nil),       // 28: shotfs.v1.LocationChange
-	(*AddLocations)(nil),         // 29: shotfs.v1.AddLocations
-	(*DropLocations)(nil),        // 30: shotfs.v1.DropLocations
-	(*ExpireVersions)(nil),       // 31: shotfs.v1.ExpireVersions
-	(*AcknowledgeDeletions)(nil), // 32: shotfs.v1.AcknowledgeDeletions
-	(*SetLocalValue)(nil),        // 33: shotfs.v1.SetLocalValue
-	nil,                          // 34: shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	nil,                          // 35: shotfs.v1.SetLocalValue.ValuesEntry
-	(*Inode)(nil),                // 36: shotfs.v1.Inode
-	(*Lock)(nil),                 // 37: shotfs.v1.Lock
-	(*Link)(nil),                 // 38: shotfs.v1.Link
-	(*Version)(nil),              // 39: shotfs.v1.Version
-	(*Xattr)(nil),                // 40: shotfs.v1.Xattr
-	(FileType)(0),                // 41: shotfs.v1.FileType
-	(NodeState)(0),               // 42: shotfs.v1.NodeState
-	(*ChunkStamp)(nil),           // 43: shotfs.v1.ChunkStamp
-	(*Pin)(nil),                  // 44: shotfs.v1.Pin
+	(*RaiseClusterVersion)(nil),  // 28: shotfs.v1.RaiseClusterVersion
+	(*LocationChange)(nil),       // 29: shotfs.v1.LocationChange
+	(*AddLocations)(nil),         // 30: shotfs.v1.AddLocations
+	(*DropLocations)(nil),        // 31: shotfs.v1.DropLocations
+	(*ExpireVersions)(nil),       // 32: shotfs.v1.ExpireVersions
+	(*AcknowledgeDeletions)(nil), // 33: shotfs.v1.AcknowledgeDeletions
+	(*SetLocalValue)(nil),        // 34: shotfs.v1.SetLocalValue
+	nil,                          // 35: shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	nil,                          // 36: shotfs.v1.SetLocalValue.ValuesEntry
+	(*Inode)(nil),                // 37: shotfs.v1.Inode
+	(*Lock)(nil),                 // 38: shotfs.v1.Lock
+	(*Link)(nil),                 // 39: shotfs.v1.Link
+	(*Version)(nil),              // 40: shotfs.v1.Version
+	(*Xattr)(nil),                // 41: shotfs.v1.Xattr
+	(FileType)(0),                // 42: shotfs.v1.FileType
+	(NodeState)(0),               // 43: shotfs.v1.NodeState
+	(*ChunkStamp)(nil),           // 44: shotfs.v1.ChunkStamp
+	(*Pin)(nil),                  // 45: shotfs.v1.Pin
 }
 var file_mutation_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Mutation.request_id:type_name -> shotfs.v1.RequestId
@@ -2752,49 +2817,50 @@ var file_mutation_proto_depIdxs = []int32{
 	25, // 16: shotfs.v1.Mutation.set_node_state:type_name -> shotfs.v1.SetNodeState
 	26, // 17: shotfs.v1.Mutation.add_site:type_name -> shotfs.v1.AddSite
 	27, // 18: shotfs.v1.Mutation.retire_site:type_name -> shotfs.v1.RetireSite
-	29, // 19: shotfs.v1.Mutation.add_locations:type_name -> shotfs.v1.AddLocations
-	30, // 20: shotfs.v1.Mutation.drop_locations:type_name -> shotfs.v1.DropLocations
-	31, // 21: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
-	32, // 22: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
-	33, // 23: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
-	8,  // 24: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
-	36, // 25: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
-	21, // 26: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
-	37, // 27: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
-	38, // 28: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
-	0,  // 29: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
-	39, // 30: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
-	9,  // 31: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
-	9,  // 32: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
-	6,  // 33: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
-	7,  // 34: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
-	6,  // 35: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	38, // 36: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
-	40, // 37: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
-	1,  // 38: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
-	38, // 39: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
-	41, // 40: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
-	9,  // 41: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
-	38, // 42: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
-	38, // 43: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
-	38, // 44: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
-	38, // 45: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
-	38, // 46: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
-	9,  // 47: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
-	37, // 48: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
-	38, // 49: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
-	42, // 50: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
-	43, // 51: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
-	28, // 52: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
-	28, // 53: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
-	44, // 54: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
-	34, // 55: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	35, // 56: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	28, // 19: shotfs.v1.Mutation.raise_cluster_version:type_name -> shotfs.v1.RaiseClusterVersion
+	30, // 20: shotfs.v1.Mutation.add_locations:type_name -> shotfs.v1.AddLocations
+	31, // 21: shotfs.v1.Mutation.drop_locations:type_name -> shotfs.v1.DropLocations
+	32, // 22: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
+	33, // 23: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
+	34, // 24: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
+	8,  // 25: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
+	37, // 26: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
+	21, // 27: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
+	38, // 28: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
+	39, // 29: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
+	0,  // 30: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
+	40, // 31: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
+	9,  // 32: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
+	9,  // 33: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
+	6,  // 34: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
+	7,  // 35: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
+	6,  // 36: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	39, // 37: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
+	41, // 38: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
+	1,  // 39: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
+	39, // 40: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
+	42, // 41: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
+	9,  // 42: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
+	39, // 43: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
+	39, // 44: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
+	39, // 45: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
+	39, // 46: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
+	39, // 47: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
+	9,  // 48: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
+	38, // 49: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
+	39, // 50: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
+	43, // 51: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
+	44, // 52: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
+	29, // 53: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
+	29, // 54: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
+	45, // 55: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
+	35, // 56: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	36, // 57: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_mutation_proto_init() }
@@ -2822,6 +2888,7 @@ func file_mutation_proto_init() {
 		(*Mutation_SetNodeState)(nil),
 		(*Mutation_AddSite)(nil),
 		(*Mutation_RetireSite)(nil),
+		(*Mutation_RaiseClusterVersion)(nil),
 		(*Mutation_AddLocations)(nil),
 		(*Mutation_DropLocations)(nil),
 		(*Mutation_ExpireVersions)(nil),
@@ -2836,7 +2903,7 @@ func file_mutation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mutation_proto_rawDesc), len(file_mutation_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,7 +27,7 @@ const (
 type Command struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Time   int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`      // The proposer's clock.
-	Format uint32                 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"` // The lowest storage format that can apply the command. Zero means 2.
+	Format uint32                 `protobuf:"varint,15,opt,name=format,proto3" json:"format,omitempty"` // The cluster version that a build must support to apply the command. Zero means 2.
 	// Types that are valid to be assigned to Step:
 	//
 	//	*Command_Bootstrap
@@ -739,7 +739,7 @@ func (*InstallCommand_End) isInstallCommand_Step() {}
 // InstallProgress is what a site still needs of a peer's snapshot.
 type InstallProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"` // The storage format of the snapshot.
+	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"` // At least the cluster version of the snapshot.
 	Source        uint32                 `protobuf:"varint,2,opt,name=source,proto3" json:"source,omitempty"`
 	ExportId      uint64                 `protobuf:"fixed64,3,opt,name=export_id,json=exportId,proto3" json:"export_id,omitempty"`
 	MissingRanges []*KeyRange            `protobuf:"bytes,4,rep,name=missing_ranges,json=missingRanges,proto3" json:"missing_ranges,omitempty"`
@@ -930,7 +930,8 @@ type Record struct {
 	Effects      []*Effect              `protobuf:"bytes,7,rep,name=effects,proto3" json:"effects,omitempty"`
 	Events       []*RecordEvent         `protobuf:"bytes,8,rep,name=events,proto3" json:"events,omitempty"`
 	Origin       uint32                 `protobuf:"varint,9,opt,name=origin,proto3" json:"origin,omitempty"` // The site of the caller.
-	Hash         []byte                 `protobuf:"bytes,14,opt,name=hash,proto3" json:"hash,omitempty"`     // SHA-256 of the fields above.
+	Body         []byte                 `protobuf:"bytes,13,opt,name=body,proto3" json:"body,omitempty"`     // From format 3: the encoding of the fields above by the record's site. See core.PackRecord.
+	Hash         []byte                 `protobuf:"bytes,14,opt,name=hash,proto3" json:"hash,omitempty"`     // SHA-256 of that encoding.
 	// The bytes of each new inline chunk in effects, in order. An element is empty
 	// if it is withheld or already deleted. The hash covers only the chunks' checksums.
 	InlineData    [][]byte `protobuf:"bytes,15,rep,name=inline_data,json=inlineData,proto3" json:"inline_data,omitempty"`
@@ -1029,6 +1030,13 @@ func (x *Record) GetOrigin() uint32 {
 		return x.Origin
 	}
 	return 0
+}
+
+func (x *Record) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
 }
 
 func (x *Record) GetHash() []byte {
@@ -1160,6 +1168,7 @@ type Effect struct {
 	//	*Effect_SetLocks
 	//	*Effect_Undelete
 	//	*Effect_MarkHardLinked
+	//	*Effect_RaiseClusterVersion
 	//	*Effect_GrantLease
 	//	*Effect_EndLease
 	//	*Effect_SetPolicy
@@ -1360,6 +1369,15 @@ func (x *Effect) GetMarkHardLinked() *OwnerEffect {
 	return nil
 }
 
+func (x *Effect) GetRaiseClusterVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Change.(*Effect_RaiseClusterVersion); ok {
+			return x.RaiseClusterVersion
+		}
+	}
+	return 0
+}
+
 func (x *Effect) GetGrantLease() *Lease {
 	if x != nil {
 		if x, ok := x.Change.(*Effect_GrantLease); ok {
@@ -1491,6 +1509,10 @@ type Effect_MarkHardLinked struct {
 	MarkHardLinked *OwnerEffect `protobuf:"bytes,17,opt,name=mark_hard_linked,json=markHardLinked,proto3,oneof"`
 }
 
+type Effect_RaiseClusterVersion struct {
+	RaiseClusterVersion uint32 `protobuf:"varint,39,opt,name=raise_cluster_version,json=raiseClusterVersion,proto3,oneof"`
+}
+
 type Effect_GrantLease struct {
 	GrantLease *Lease `protobuf:"bytes,18,opt,name=grant_lease,json=grantLease,proto3,oneof"`
 }
@@ -1550,6 +1572,8 @@ func (*Effect_SetLocks) isEffect_Change() {}
 func (*Effect_Undelete) isEffect_Change() {}
 
 func (*Effect_MarkHardLinked) isEffect_Change() {}
+
+func (*Effect_RaiseClusterVersion) isEffect_Change() {}
 
 func (*Effect_GrantLease) isEffect_Change() {}
 
@@ -2253,7 +2277,7 @@ const file_record_proto_rawDesc = "" +
 	"\tStatePage\x12\x1b\n" +
 	"\texport_id\x18\x01 \x01(\x06R\bexportId\x12'\n" +
 	"\x04keys\x18\x02 \x01(\v2\x13.shotfs.v1.KeyRangeR\x04keys\x12\x14\n" +
-	"\x05table\x18\x03 \x01(\fR\x05table\"\xd7\x02\n" +
+	"\x05table\x18\x03 \x01(\fR\x05table\"\xeb\x02\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
@@ -2264,6 +2288,7 @@ const file_record_proto_rawDesc = "" +
 	"\aeffects\x18\a \x03(\v2\x11.shotfs.v1.EffectR\aeffects\x12.\n" +
 	"\x06events\x18\b \x03(\v2\x16.shotfs.v1.RecordEventR\x06events\x12\x16\n" +
 	"\x06origin\x18\t \x01(\rR\x06origin\x12\x12\n" +
+	"\x04body\x18\r \x01(\fR\x04body\x12\x12\n" +
 	"\x04hash\x18\x0e \x01(\fR\x04hash\x12\x1f\n" +
 	"\vinline_data\x18\x0f \x03(\fR\n" +
 	"inlineData\"\x9a\x02\n" +
@@ -2274,7 +2299,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05inode\x18\x04 \x01(\x04R\x05inode\x120\n" +
 	"\tfile_type\x18\x05 \x01(\x0e2\x13.shotfs.v1.FileTypeR\bfileType\x12%\n" +
 	"\x0eversion_number\x18\x06 \x01(\x04R\rversionNumber\x12\x12\n" +
-	"\x04size\x18\a \x01(\x04R\x04size\"\xab\n" +
+	"\x04size\x18\a \x01(\x04R\x04size\"\xe1\n" +
 	"\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x121\n" +
@@ -2298,7 +2323,8 @@ const file_record_proto_rawDesc = "" +
 	"\x0fset_reservation\x18\x0e \x01(\v2\x1c.shotfs.v1.ReservationEffectH\x00R\x0esetReservation\x124\n" +
 	"\tset_locks\x18\x0f \x01(\v2\x15.shotfs.v1.LockEffectH\x00R\bsetLocks\x12\x1c\n" +
 	"\bundelete\x18\x10 \x01(\bH\x00R\bundelete\x12B\n" +
-	"\x10mark_hard_linked\x18\x11 \x01(\v2\x16.shotfs.v1.OwnerEffectH\x00R\x0emarkHardLinked\x123\n" +
+	"\x10mark_hard_linked\x18\x11 \x01(\v2\x16.shotfs.v1.OwnerEffectH\x00R\x0emarkHardLinked\x124\n" +
+	"\x15raise_cluster_version\x18' \x01(\rH\x00R\x13raiseClusterVersion\x123\n" +
 	"\vgrant_lease\x18\x12 \x01(\v2\x10.shotfs.v1.LeaseH\x00R\n" +
 	"grantLease\x12\x1d\n" +
 	"\tend_lease\x18\x13 \x01(\x04H\x00R\bendLease\x128\n" +
@@ -2524,6 +2550,7 @@ func file_record_proto_init() {
 		(*Effect_SetLocks)(nil),
 		(*Effect_Undelete)(nil),
 		(*Effect_MarkHardLinked)(nil),
+		(*Effect_RaiseClusterVersion)(nil),
 		(*Effect_GrantLease)(nil),
 		(*Effect_EndLease)(nil),
 		(*Effect_SetPolicy)(nil),

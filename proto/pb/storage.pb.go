@@ -721,9 +721,10 @@ func (x *StoredSite) GetStreamId() []byte {
 // StoredSettings is the small cluster-wide state that most operations consult.
 type StoredSettings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`     // The cluster version.
-	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"` // Counts the changes to the sites, node states and policy.
-	Sites         []*StoredSite          `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`        // Ordered by ID.
+	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`                                     // The cluster version.
+	InitialFormat uint32                 `protobuf:"varint,15,opt,name=initial_format,json=initialFormat,proto3" json:"initial_format,omitempty"` // BootstrapCommand.cluster_version.
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`                                 // Counts the changes to the sites, node states and policy.
+	Sites         []*StoredSite          `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`                                        // Ordered by ID.
 	PolicyDigest  []byte                 `protobuf:"bytes,4,opt,name=policy_digest,json=policyDigest,proto3" json:"policy_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -762,6 +763,13 @@ func (*StoredSettings) Descriptor() ([]byte, []int) {
 func (x *StoredSettings) GetFormat() uint32 {
 	if x != nil {
 		return x.Format
+	}
+	return 0
+}
+
+func (x *StoredSettings) GetInitialFormat() uint32 {
+	if x != nil {
+		return x.InitialFormat
 	}
 	return 0
 }
@@ -1172,9 +1180,10 @@ const file_storage_proto_rawDesc = "" +
 	"\tstream_id\x18\x0f \x01(\fR\bstreamId\x1aS\n" +
 	"\x0fNodeStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\x96\x01\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xbd\x01\n" +
 	"\x0eStoredSettings\x12\x16\n" +
-	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1a\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12%\n" +
+	"\x0einitial_format\x18\x0f \x01(\rR\rinitialFormat\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
 	"\x05sites\x18\x03 \x03(\v2\x15.shotfs.v1.StoredSiteR\x05sites\x12#\n" +
 	"\rpolicy_digest\x18\x04 \x01(\fR\fpolicyDigest\"@\n" +

@@ -117,7 +117,7 @@ func BenchmarkExportState(b *testing.B) {
 	require.NoError(b, tree.IngestTables(b.Context(), database, paths))
 	b.SetBytes(database.Metrics().Total().TablesSize)
 	for b.Loop() {
-		for keys := namespace.NewInstallProgress(1, 1, nil).GetMissingRanges()[0]; !bytes.Equal(keys.GetStart(), keys.GetEnd()); {
+		for keys := namespace.NewInstallProgress(1, core.MinClusterVersion, 1, nil).GetMissingRanges()[0]; !bytes.Equal(keys.GetStart(), keys.GetEnd()); {
 			keys.Start, err = namespace.NewView(database).ExportState(keys, 8<<20, 2, io.Discard, consensus.NewTableOptions())
 			require.NoError(b, err)
 		}

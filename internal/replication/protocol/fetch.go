@@ -111,7 +111,7 @@ func (t *task) serveFetch(site core.SiteID, after *pb.StreamHead) error {
 		if err != nil || len(records) == 0 {
 			return err
 		}
-		envelope := newSegmentEnvelope(records)
+		envelope := newSegmentEnvelope(core.PackRecords(records))
 		envelope.Channel = bulkChannel
 		t.sendEnvelope(site, envelope)
 		position += uint64(len(records))

@@ -43,7 +43,7 @@ func (b *inbox) resetTo(position uint64) {
 
 // addRecord discards duplicates, and records for which there is no room.
 func (b *inbox) addRecord(record *pb.Record) {
-	position, size := record.GetPosition(), proto.Size(record)
+	position, size := record.GetPosition(), proto.Size(core.PackRecord(record))
 	if position <= b.received || b.records[position].record != nil {
 		return
 	}

@@ -63,7 +63,7 @@ func (e *Engine) loadState() error {
 
 // proposeCommand calls done once the engine has taken in the command's result. A refusal is passed as the error.
 func (e *Engine) proposeCommand(command *pb.Command, done func(*namespace.Result, error)) {
-	command.Time = e.Environment.GetTime().UnixNano()
+	command.Time, command.Format = e.Environment.GetTime().UnixNano(), namespace.GetCommandFormat(command)
 	e.Environment.Propose(command, func(result *namespace.Result, err error) {
 		if err != nil {
 			done(nil, err)

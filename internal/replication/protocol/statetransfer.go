@@ -145,5 +145,6 @@ func (t *task) exportState(recipient core.SiteID, exportID uint64) (*pb.InstallP
 		return nil, err
 	}
 	splitKeys, err := t.Environment.ListSplitKeys(stateRangeCount)
-	return namespace.NewInstallProgress(t.Site, export.GetExportId(), splitKeys), err
+	version, versionErr := namespace.ReadView(t.Environment.View, (*namespace.View).GetClusterVersion)
+	return namespace.NewInstallProgress(t.Site, version, export.GetExportId(), splitKeys), cmp.Or(err, versionErr)
 }

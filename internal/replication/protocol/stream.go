@@ -23,7 +23,7 @@ const (
 // pushRecords sends newly committed records to every reachable site. The sender keeps
 // no state per peer, so a slow peer delays nobody: one that misses a segment fetches it.
 func (e *Engine) pushRecords() {
-	for records := e.unsentRecords; len(records) > 0; {
+	for records := core.PackRecords(e.unsentRecords); len(records) > 0; {
 		count := 0
 		for size := 0; count < len(records) && size < segmentSize; count++ {
 			size += proto.Size(records[count])
@@ -48,7 +48,12 @@ func (e *Engine) receiveSegment(envelope *pb.Envelope) {
 	if e.recovery.importsPaused || envelope.GetIncarnation() != e.peers[envelope.GetSource()].incarnation {
 		return
 	}
-	for _, record := range envelope.GetSegment().GetRecords() {
+	for _, packed := range envelope.GetSegment().GetRecords() {
+		record, err := core.UnpackRecord(packed)
+		if err != nil {
+			e.Logger.Error("discarding the rest of a segment", "source", e.getSiteName(core.SiteID(envelope.GetSource())), "error", err)
+			return
+		}
 		if stream := core.SiteID(record.GetSite()); e.canImport(stream) {
 			e.compareOwnSuccessor(record)
 			e.getInbox(stream).addRecord(record)
@@ -85,7 +90,7 @@ func (e *Engine) proposeImports() (hasProposed bool) {
 		}
 		e.importsInFlight++
 		hasProposed = true
-		command := &pb.Command{Step: &pb.Command_Import{Import: &pb.ImportCommand{Records: records}}}
+		command := &pb.Command{Step: &pb.Command_Import{Import: &pb.ImportCommand{Records: core.PackRecords(records)}}}
 		e.proposeCommand(command, func(_ *namespace.Result, err error) {
 			e.importsInFlight--
 			e.finishImport(records, err)
@@ -125,6 +130,10 @@ func (e *Engine) areDependenciesProposed(record *pb.Record) bool {
 func (e *Engine) finishImport(records []*pb.Record, err error) {
 	if err != nil {
 		e.Logger.Warn("an import failed; its records will be fetched again", "error", err)
+	}
+	if core.GetKind(err) == core.KindCursorExpired && !e.recovery.installing {
+		e.recovery.needsState = true
+		e.requireRecovery("the records of a peer do not apply to this site's initial state", core.SiteID(records[0].GetSite()))
 	}
 	for _, record := range records {
 		stream := core.SiteID(record.GetSite())

@@ -110,7 +110,7 @@ func Open(fileSystem vfs.FS, directory string) (*Store, error) {
 func (s *Store) checkFormat() error {
 	var version uint32
 	found, err := getValue(s.index, []byte{prefixVersion}, &version)
-	if err = errors.Join(err, core.CheckFormatVersion("its index", version, formatVersion)); found || err != nil {
+	if err = errors.Join(err, core.CheckClusterVersion("its index", version)); found || err != nil {
 		return err
 	}
 	names, err := s.fileSystem.List(s.directory)

@@ -258,7 +258,7 @@ func TestReadDuringReplacementSeesNoCorruption(t *testing.T) {
 }
 
 func TestOlderOrNewerFormatIsRefused(t *testing.T) {
-	for version, remedy := range map[uint32]string{1: "export the files", formatVersion + 1: "upgrade shotfs"} {
+	for version, remedy := range map[uint32]string{1: "export the files", core.MaxClusterVersion + 1: "upgrade shotfs"} {
 		memory := vfs.NewCrashableMem()
 		s := openStore(t, memory, memoryDirectory)
 		require.NoError(t, s.index.Set([]byte{prefixVersion}, encodeFixed(nil, version), pebble.Sync))
