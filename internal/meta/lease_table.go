@@ -42,7 +42,8 @@ type position struct {
 
 // leaseReport holds for all active leases of the site.
 type leaseReport struct {
-	leaseCount int
+	leaseCount    int
+	liveFileCount uint64
 	// No client will read a version that was superseded within pinVector, unless
 	// pins has it. pinVector is nil until every lease has renewed with this leader.
 	pinVector            core.Vector
@@ -78,6 +79,7 @@ func (t *leaseTable) advanceClock(activeLeases []*pb.Lease, current position) *l
 		if summary := state.renewal.GetFailedSaves(); summary != nil {
 			report.failedSaves = append(report.failedSaves, summary)
 		}
+		report.liveFileCount += uint64(state.renewal.GetLiveFileCount())
 		pinsIndex = min(pinsIndex, state.renewal.GetPinsIndex())
 		for _, pin := range state.renewal.GetPins() {
 			pins[[2]uint64{pin.GetInode(), pin.GetVersionNumber()}] = pin

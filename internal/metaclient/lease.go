@@ -26,6 +26,10 @@ type Lease struct {
 	hasEnded    atomic.Bool
 	inodeCount  atomic.Uint64
 
+	liveFileCount atomic.Uint32
+	// siteLiveFileCount is as of the last renewal.
+	siteLiveFileCount atomic.Uint64
+
 	mutex          sync.Mutex
 	lastSequence   uint64
 	completedBelow uint64
@@ -54,6 +58,12 @@ func (l *Lease) HasEnded() bool { return l.hasEnded.Load() }
 
 // RunAfterEnd runs callback in its own goroutine once the lease ends or its Client is closed.
 func (l *Lease) RunAfterEnd(callback func()) { context.AfterFunc(l.renewal, callback) }
+
+// ExchangeLiveFileCount sets the number of open live files that renewals report, and returns that of the whole site.
+func (l *Lease) ExchangeLiveFileCount(count uint32) (siteCount uint64) {
+	l.liveFileCount.Store(count)
+	return max(l.siteLiveFileCount.Load(), uint64(count))
+}
 
 // End gives the lease up.
 func (l *Lease) End(ctx context.Context) error {
@@ -144,8 +154,10 @@ func (l *Lease) renewPeriodically(ctx context.Context, pins *PinSet, index uint6
 		if summarizeFailedSaves := l.client.options.SummarizeFailedSaves; summarizeFailedSaves != nil {
 			request.FailedSaves = summarizeFailedSaves()
 		}
+		request.LiveFileCount = l.liveFileCount.Load()
 		response, err := l.client.renewLease(ctx, request)
 		if err == nil {
+			l.siteLiveFileCount.Store(response.GetLiveFileCount())
 			index, policyRevision = response.GetIndex(), response.GetPolicyRevision()
 			l.client.leader.name.Store(response.GetLeader())
 			l.client.reselectReplica(ctx)

@@ -24,7 +24,7 @@ func (v *View) findVersion(node *inode, number uint64) (*pb.Version, error) {
 	if number != node.VersionNumber {
 		version = v.findRetainedVersion(node, number).GetVersion()
 	}
-	if version == nil || !node.isRegular() {
+	if version == nil || version.Intermediate || !node.isRegular() {
 		return nil, core.Errorf(core.KindNotFound, "version %d of inode %d is not retained", number, node.id)
 	}
 	version.Chunks = v.exportChunks(node, selectExtents(v.listExtentsSince(node, number), number))
@@ -53,7 +53,7 @@ func (v *View) ListVersions(id core.InodeID, withChunks bool) ([]*pb.Version, er
 		versions := collectPage(v.scanAfter(tableVersion.makeKey(node.id), after), core.MaxListCount, func(_, value []byte) *pb.Version {
 			return decodeMessage[pb.StoredVersion](v, value).Version
 		})
-		versions = append(versions, node.getVersion())
+		versions = append(slices.DeleteFunc(versions, (*pb.Version).GetIntermediate), node.getVersion())
 		slices.Reverse(versions)
 		if withChunks && v.err == nil {
 			return v.attachChunks(node, versions)

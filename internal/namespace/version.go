@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -42,6 +43,7 @@ func (p *planner) startVersion(node *inode, id, size uint64) *versionPlan {
 // planReplace makes version, which is valid, the content of node.
 func (p *planner) planReplace(node *inode, link *pb.Link, version *pb.Version) error {
 	plan := p.startVersion(node, version.Id, version.Size)
+	plan.markIntermediate(version, cmp.Or(node.FirstDisposableVersion, node.VersionNumber+1))
 	remaining := p.listCurrentExtents(node)
 	removeExtentsBefore := func(offset uint64) {
 		for ; len(remaining) > 0 && remaining[0].Chunk.Offset < offset; remaining = remaining[1:] {
@@ -78,13 +80,24 @@ func (p *planner) planAppend(node *inode, link *pb.Link, suffix *pb.Version) err
 	}
 	plan := p.startVersion(node, suffix.Id, size)
 	plan.inlineSize = node.InlineSize
+	// No extent is disposable: an appender goes on reading the chunks that it knows, but pins only its latest version.
+	plan.markIntermediate(suffix, node.VersionNumber+2)
 	for _, chunk := range suffix.Chunks {
 		if err := plan.addChunk(chunk, node.Size+chunk.Offset); err != nil {
 			return err
 		}
 	}
-	plan.mergeTail()
+	if plan.effect.FirstDisposableVersion == 0 { // An intermediate version must not discard one that a close saved.
+		plan.mergeTail()
+	}
 	return plan.finishVersion(link)
+}
+
+// markIntermediate makes the next version intermediate if requested is.
+func (p *versionPlan) markIntermediate(requested *pb.Version, firstDisposableVersion uint64) {
+	if requested.Intermediate && p.hasClusterVersion(core.ClusterVersion3) {
+		p.effect.FirstDisposableVersion = firstDisposableVersion
+	}
 }
 
 // addChunk adds a new chunk, or one that some retained version of the file names, at offset.
@@ -172,15 +185,29 @@ func (p *versionPlan) finishVersion(link *pb.Link) error {
 	return nil
 }
 
+// canDisposeOf reports whether the current version is intermediate, and only such versions name the chunks of extents.
+func (n *inode) canDisposeOf(extents []extent) bool {
+	return n.FirstDisposableVersion != 0 && !slices.ContainsFunc(extents, func(e extent) bool {
+		return e.FirstVersion < n.FirstDisposableVersion || e.BirthVersion != 0
+	})
+}
+
 func (t *transaction) addVersion(node *inode, effect *pb.VersionEffect) {
-	removeExtent := t.expireExtent
-	if node.VersionNumber > 0 && effect.GetMergedTail() == nil {
-		removeExtent = t.supersedeExtent
-		t.writeRetainedVersion(node, &pb.StoredVersion{Version: node.getVersion(), SupersedeTime: t.record.Time, ExpiryTime: effect.GetExpiryTime()})
-	}
+	var removed []extent
 	for _, offset := range effect.GetRemovedOffsets() {
-		removeExtent(node, t.loadExtent(node, currentVersion, offset))
+		removed = append(removed, t.loadExtent(node, currentVersion, offset))
 	}
+	removeExtent := t.expireExtent
+	if node.VersionNumber > 0 && effect.GetMergedTail() == nil && !node.canDisposeOf(removed) {
+		removeExtent = t.supersedeExtent
+		superseded := node.getVersion()
+		superseded.Intermediate = node.FirstDisposableVersion != 0 // It is then stored only to expire its extents.
+		t.writeRetainedVersion(node, &pb.StoredVersion{Version: superseded, SupersedeTime: t.record.Time, ExpiryTime: effect.GetExpiryTime()})
+	}
+	for _, e := range removed {
+		removeExtent(node, e)
+	}
+	node.FirstDisposableVersion = effect.GetFirstDisposableVersion()
 	version := effect.GetVersion()
 	node.VersionId, node.VersionNumber, node.Size, node.Origin = version.GetId(), version.GetNumber(), version.GetSize(), version.GetOrigin()
 	node.CommitTime, node.ModifyTime = t.record.Time, t.record.Time

@@ -367,13 +367,15 @@ func (x *Chunk) GetNew() bool {
 
 // Version is one immutable state of a file's content.
 type Version struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`        // Random and nonzero; chosen by the writer.
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"` // Counts per inode; assigned by the owner.
-	Size          uint64                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	Chunks        []*Chunk               `protobuf:"bytes,4,rep,name=chunks,proto3" json:"chunks,omitempty"`                            // Ordered by offset, without overlap. Gaps read as zeros.
-	Origin        uint32                 `protobuf:"varint,5,opt,name=origin,proto3" json:"origin,omitempty"`                           // The writer's site.
-	CommitTime    int64                  `protobuf:"varint,6,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"` // Unix nanoseconds, like every time in this package.
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`        // Random and nonzero; chosen by the writer.
+	Number     uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"` // Counts per inode; assigned by the owner.
+	Size       uint64                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Chunks     []*Chunk               `protobuf:"bytes,4,rep,name=chunks,proto3" json:"chunks,omitempty"`                            // Ordered by offset, without overlap. Gaps read as zeros.
+	Origin     uint32                 `protobuf:"varint,5,opt,name=origin,proto3" json:"origin,omitempty"`                           // The writer's site.
+	CommitTime int64                  `protobuf:"varint,6,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"` // Unix nanoseconds, like every time in this package.
+	// A periodic save of a live file, which is not retained once it is superseded. Queries do not report it.
+	Intermediate  bool `protobuf:"varint,7,opt,name=intermediate,proto3" json:"intermediate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +450,13 @@ func (x *Version) GetCommitTime() int64 {
 		return x.CommitTime
 	}
 	return 0
+}
+
+func (x *Version) GetIntermediate() bool {
+	if x != nil {
+		return x.Intermediate
+	}
+	return false
 }
 
 type Xattr struct {
@@ -1129,7 +1138,7 @@ const file_common_proto_rawDesc = "" +
 	"\x11bucket_generation\x18\a \x01(\rR\x10bucketGeneration\x12\x1f\n" +
 	"\vinline_data\x18\b \x01(\fR\n" +
 	"inlineData\x12\x10\n" +
-	"\x03new\x18\t \x01(\bR\x03new\"\xa8\x01\n" +
+	"\x03new\x18\t \x01(\bR\x03new\"\xcc\x01\n" +
 	"\aVersion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -1137,7 +1146,8 @@ const file_common_proto_rawDesc = "" +
 	"\x06chunks\x18\x04 \x03(\v2\x10.shotfs.v1.ChunkR\x06chunks\x12\x16\n" +
 	"\x06origin\x18\x05 \x01(\rR\x06origin\x12\x1f\n" +
 	"\vcommit_time\x18\x06 \x01(\x03R\n" +
-	"commitTime\"1\n" +
+	"commitTime\x12\"\n" +
+	"\fintermediate\x18\a \x01(\bR\fintermediate\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\xb0\x03\n" +

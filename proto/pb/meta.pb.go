@@ -809,7 +809,8 @@ type RenewLeaseRequest struct {
 	PinsIndex uint64 `protobuf:"varint,3,opt,name=pins_index,json=pinsIndex,proto3" json:"pins_index,omitempty"`
 	// The client caches no byte that this revision of the policy forbids at its site.
 	PurgedPolicyRevision uint64             `protobuf:"varint,4,opt,name=purged_policy_revision,json=purgedPolicyRevision,proto3" json:"purged_policy_revision,omitempty"`
-	FailedSaves          *FailedSaveSummary `protobuf:"bytes,5,opt,name=failed_saves,json=failedSaves,proto3" json:"failed_saves,omitempty"` // Absent if the client has none.
+	FailedSaves          *FailedSaveSummary `protobuf:"bytes,5,opt,name=failed_saves,json=failedSaves,proto3" json:"failed_saves,omitempty"`           // Absent if the client has none.
+	LiveFileCount        uint32             `protobuf:"varint,15,opt,name=live_file_count,json=liveFileCount,proto3" json:"live_file_count,omitempty"` // The live files that the client has open for writing.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -877,6 +878,13 @@ func (x *RenewLeaseRequest) GetFailedSaves() *FailedSaveSummary {
 		return x.FailedSaves
 	}
 	return nil
+}
+
+func (x *RenewLeaseRequest) GetLiveFileCount() uint32 {
+	if x != nil {
+		return x.LiveFileCount
+	}
+	return 0
 }
 
 // FailedSaveSummary describes the failed saves that one client keeps.
@@ -969,6 +977,7 @@ type RenewLeaseResponse struct {
 	Index          uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"` // The leader's applied index: a candidate for the next pins_index.
 	PolicyRevision uint64                 `protobuf:"varint,3,opt,name=policy_revision,json=policyRevision,proto3" json:"policy_revision,omitempty"`
 	Leader         string                 `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
+	LiveFileCount  uint64                 `protobuf:"varint,15,opt,name=live_file_count,json=liveFileCount,proto3" json:"live_file_count,omitempty"` // Of the whole site.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1022,6 +1031,13 @@ func (x *RenewLeaseResponse) GetLeader() string {
 		return x.Leader
 	}
 	return ""
+}
+
+func (x *RenewLeaseResponse) GetLiveFileCount() uint64 {
+	if x != nil {
+		return x.LiveFileCount
+	}
+	return 0
 }
 
 type RelayLeasesRequest struct {
@@ -1935,14 +1951,15 @@ const file_meta_proto_rawDesc = "" +
 	"\fmore_entries\x18\x04 \x01(\bR\vmoreEntries\x12.\n" +
 	"\bversions\x18\x05 \x03(\v2\x12.shotfs.v1.VersionR\bversions\x12\x14\n" +
 	"\x05paths\x18\x06 \x03(\fR\x05paths\x12+\n" +
-	"\x11allowed_locations\x18\a \x01(\x04R\x10allowedLocations\"\xe3\x01\n" +
+	"\x11allowed_locations\x18\a \x01(\x04R\x10allowedLocations\"\x8b\x02\n" +
 	"\x11RenewLeaseRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\"\n" +
 	"\x04pins\x18\x02 \x03(\v2\x0e.shotfs.v1.PinR\x04pins\x12\x1d\n" +
 	"\n" +
 	"pins_index\x18\x03 \x01(\x04R\tpinsIndex\x124\n" +
 	"\x16purged_policy_revision\x18\x04 \x01(\x04R\x14purgedPolicyRevision\x12?\n" +
-	"\ffailed_saves\x18\x05 \x01(\v2\x1c.shotfs.v1.FailedSaveSummaryR\vfailedSaves\"\xc4\x01\n" +
+	"\ffailed_saves\x18\x05 \x01(\v2\x1c.shotfs.v1.FailedSaveSummaryR\vfailedSaves\x12&\n" +
+	"\x0flive_file_count\x18\x0f \x01(\rR\rliveFileCount\"\xc4\x01\n" +
 	"\x11FailedSaveSummary\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x1f\n" +
@@ -1951,11 +1968,12 @@ const file_meta_proto_rawDesc = "" +
 	"\flatest_error\x18\x04 \x01(\fR\vlatestError\x12\x1f\n" +
 	"\vlatest_time\x18\x05 \x01(\x03R\n" +
 	"latestTime\x12 \n" +
-	"\vcertificate\x18\x06 \x01(\tR\vcertificate\"q\n" +
+	"\vcertificate\x18\x06 \x01(\tR\vcertificate\"\x99\x01\n" +
 	"\x12RenewLeaseResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12'\n" +
 	"\x0fpolicy_revision\x18\x03 \x01(\x04R\x0epolicyRevision\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\tR\x06leaderJ\x04\b\x02\x10\x03\"\xa0\x01\n" +
+	"\x06leader\x18\x04 \x01(\tR\x06leader\x12&\n" +
+	"\x0flive_file_count\x18\x0f \x01(\x04R\rliveFileCountJ\x04\b\x02\x10\x03\"\xa0\x01\n" +
 	"\x12RelayLeasesRequest\x128\n" +
 	"\brenewals\x18\x01 \x03(\v2\x1c.shotfs.v1.RenewLeaseRequestR\brenewals\x12-\n" +
 	"\x06grants\x18\x02 \x03(\v2\x15.shotfs.v1.GrantLeaseR\x06grants\x12!\n" +

@@ -1657,9 +1657,10 @@ type VersionEffect struct {
 	ExpiryTime     int64                  `protobuf:"varint,3,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"` // Of the superseded version.
 	// If set, the only chunk is this removed inline chunk followed by the record's
 	// inline bytes. The superseded version is a prefix of the new one and is not retained.
-	MergedTail    *Chunk `protobuf:"bytes,4,opt,name=merged_tail,json=mergedTail,proto3" json:"merged_tail,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MergedTail             *Chunk `protobuf:"bytes,4,opt,name=merged_tail,json=mergedTail,proto3" json:"merged_tail,omitempty"`
+	FirstDisposableVersion uint64 `protobuf:"varint,15,opt,name=first_disposable_version,json=firstDisposableVersion,proto3" json:"first_disposable_version,omitempty"` // The inode's new StoredInode.first_disposable_version.
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *VersionEffect) Reset() {
@@ -1718,6 +1719,13 @@ func (x *VersionEffect) GetMergedTail() *Chunk {
 		return x.MergedTail
 	}
 	return nil
+}
+
+func (x *VersionEffect) GetFirstDisposableVersion() uint64 {
+	if x != nil {
+		return x.FirstDisposableVersion
+	}
+	return 0
 }
 
 // DeleteEffect retains an inode that has lost its last name.
@@ -2339,14 +2347,15 @@ const file_record_proto_rawDesc = "" +
 	"\fCreateEffect\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.shotfs.v1.FileTypeR\x04type\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\x12%\n" +
-	"\x0esymlink_target\x18\x03 \x01(\fR\rsymlinkTarget\"\xba\x01\n" +
+	"\x0esymlink_target\x18\x03 \x01(\fR\rsymlinkTarget\"\xf4\x01\n" +
 	"\rVersionEffect\x12,\n" +
 	"\aversion\x18\x01 \x01(\v2\x12.shotfs.v1.VersionR\aversion\x12'\n" +
 	"\x0fremoved_offsets\x18\x02 \x03(\x04R\x0eremovedOffsets\x12\x1f\n" +
 	"\vexpiry_time\x18\x03 \x01(\x03R\n" +
 	"expiryTime\x121\n" +
 	"\vmerged_tail\x18\x04 \x01(\v2\x10.shotfs.v1.ChunkR\n" +
-	"mergedTail\"Y\n" +
+	"mergedTail\x128\n" +
+	"\x18first_disposable_version\x18\x0f \x01(\x04R\x16firstDisposableVersion\"Y\n" +
 	"\fDeleteEffect\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\x12\x1f\n" +

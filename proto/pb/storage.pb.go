@@ -26,34 +26,37 @@ const (
 // StoredInode is an inode without its chunk list. On disk the three sint64
 // times are differences from change_time, which are usually zero or small.
 type StoredInode struct {
-	state                  protoimpl.MessageState `protogen:"open.v1"`
-	Type                   FileType               `protobuf:"varint,1,opt,name=type,proto3,enum=shotfs.v1.FileType" json:"type,omitempty"`
-	Mode                   uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
-	Uid                    uint32                 `protobuf:"varint,3,opt,name=uid,proto3" json:"uid,omitempty"`
-	Gid                    uint32                 `protobuf:"varint,4,opt,name=gid,proto3" json:"gid,omitempty"`
-	Parent                 uint64                 `protobuf:"fixed64,5,opt,name=parent,proto3" json:"parent,omitempty"` // With name: the only link, one of several, or the last one removed.
-	Name                   []byte                 `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
-	VersionNumber          uint64                 `protobuf:"varint,7,opt,name=version_number,json=versionNumber,proto3" json:"version_number,omitempty"`
-	Origin                 uint32                 `protobuf:"varint,8,opt,name=origin,proto3" json:"origin,omitempty"`
-	ChangeTime             int64                  `protobuf:"fixed64,9,opt,name=change_time,json=changeTime,proto3" json:"change_time,omitempty"`
-	AccessTime             int64                  `protobuf:"zigzag64,10,opt,name=access_time,json=accessTime,proto3" json:"access_time,omitempty"`
-	ModifyTime             int64                  `protobuf:"zigzag64,11,opt,name=modify_time,json=modifyTime,proto3" json:"modify_time,omitempty"`
-	CommitTime             int64                  `protobuf:"zigzag64,12,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
-	VersionId              uint64                 `protobuf:"fixed64,13,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
-	Size                   uint64                 `protobuf:"varint,14,opt,name=size,proto3" json:"size,omitempty"`
-	FirstExtent            *StoredExtent          `protobuf:"bytes,15,opt,name=first_extent,json=firstExtent,proto3" json:"first_extent,omitempty"`                                     // The current extent at offset 0; the others have their own keys.
-	OtherExtentCount       uint32                 `protobuf:"varint,16,opt,name=other_extent_count,json=otherExtentCount,proto3" json:"other_extent_count,omitempty"`                   // Current extents at other offsets.
-	InlineSize             uint64                 `protobuf:"varint,17,opt,name=inline_size,json=inlineSize,proto3" json:"inline_size,omitempty"`                                       // Inline bytes of the current version.
-	UnprotectedExtentCount uint32                 `protobuf:"varint,18,opt,name=unprotected_extent_count,json=unprotectedExtentCount,proto3" json:"unprotected_extent_count,omitempty"` // Current extents with fewer than two failure domains.
-	Xattrs                 []*Xattr               `protobuf:"bytes,19,rep,name=xattrs,proto3" json:"xattrs,omitempty"`
-	SymlinkTarget          []byte                 `protobuf:"bytes,20,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
-	Owner                  uint32                 `protobuf:"varint,21,opt,name=owner,proto3" json:"owner,omitempty"` // Zero if the owner of parent owns this inode. May name a retired site.
-	Home                   uint32                 `protobuf:"varint,22,opt,name=home,proto3" json:"home,omitempty"`   // Nonzero while borrowed.
-	SubdirectoryCount      uint32                 `protobuf:"varint,23,opt,name=subdirectory_count,json=subdirectoryCount,proto3" json:"subdirectory_count,omitempty"`
-	HardLinked             bool                   `protobuf:"varint,24,opt,name=hard_linked,json=hardLinked,proto3" json:"hard_linked,omitempty"` // Once set, each link has its own key.
-	HardLinkCount          uint32                 `protobuf:"varint,25,opt,name=hard_link_count,json=hardLinkCount,proto3" json:"hard_link_count,omitempty"`
-	Deletion               *StoredDeletion        `protobuf:"bytes,26,opt,name=deletion,proto3" json:"deletion,omitempty"`
-	ExpiredVersionNumber   uint64                 `protobuf:"varint,27,opt,name=expired_version_number,json=expiredVersionNumber,proto3" json:"expired_version_number,omitempty"` // This version and all earlier ones have expired.
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Type          FileType               `protobuf:"varint,1,opt,name=type,proto3,enum=shotfs.v1.FileType" json:"type,omitempty"`
+	Mode          uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
+	Uid           uint32                 `protobuf:"varint,3,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid           uint32                 `protobuf:"varint,4,opt,name=gid,proto3" json:"gid,omitempty"`
+	Parent        uint64                 `protobuf:"fixed64,5,opt,name=parent,proto3" json:"parent,omitempty"` // With name: the only link, one of several, or the last one removed.
+	Name          []byte                 `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
+	VersionNumber uint64                 `protobuf:"varint,7,opt,name=version_number,json=versionNumber,proto3" json:"version_number,omitempty"`
+	Origin        uint32                 `protobuf:"varint,8,opt,name=origin,proto3" json:"origin,omitempty"`
+	ChangeTime    int64                  `protobuf:"fixed64,9,opt,name=change_time,json=changeTime,proto3" json:"change_time,omitempty"`
+	AccessTime    int64                  `protobuf:"zigzag64,10,opt,name=access_time,json=accessTime,proto3" json:"access_time,omitempty"`
+	ModifyTime    int64                  `protobuf:"zigzag64,11,opt,name=modify_time,json=modifyTime,proto3" json:"modify_time,omitempty"`
+	CommitTime    int64                  `protobuf:"zigzag64,12,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	VersionId     uint64                 `protobuf:"fixed64,13,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	Size          uint64                 `protobuf:"varint,14,opt,name=size,proto3" json:"size,omitempty"`
+	FirstExtent   *StoredExtent          `protobuf:"bytes,15,opt,name=first_extent,json=firstExtent,proto3" json:"first_extent,omitempty"` // The current extent at offset 0; the others have their own keys.
+	// Nonzero if the current version is intermediate. The extents that this version number
+	// or a later one added are released as soon as a version removes them.
+	FirstDisposableVersion uint64          `protobuf:"varint,50,opt,name=first_disposable_version,json=firstDisposableVersion,proto3" json:"first_disposable_version,omitempty"`
+	OtherExtentCount       uint32          `protobuf:"varint,16,opt,name=other_extent_count,json=otherExtentCount,proto3" json:"other_extent_count,omitempty"`                   // Current extents at other offsets.
+	InlineSize             uint64          `protobuf:"varint,17,opt,name=inline_size,json=inlineSize,proto3" json:"inline_size,omitempty"`                                       // Inline bytes of the current version.
+	UnprotectedExtentCount uint32          `protobuf:"varint,18,opt,name=unprotected_extent_count,json=unprotectedExtentCount,proto3" json:"unprotected_extent_count,omitempty"` // Current extents with fewer than two failure domains.
+	Xattrs                 []*Xattr        `protobuf:"bytes,19,rep,name=xattrs,proto3" json:"xattrs,omitempty"`
+	SymlinkTarget          []byte          `protobuf:"bytes,20,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
+	Owner                  uint32          `protobuf:"varint,21,opt,name=owner,proto3" json:"owner,omitempty"` // Zero if the owner of parent owns this inode. May name a retired site.
+	Home                   uint32          `protobuf:"varint,22,opt,name=home,proto3" json:"home,omitempty"`   // Nonzero while borrowed.
+	SubdirectoryCount      uint32          `protobuf:"varint,23,opt,name=subdirectory_count,json=subdirectoryCount,proto3" json:"subdirectory_count,omitempty"`
+	HardLinked             bool            `protobuf:"varint,24,opt,name=hard_linked,json=hardLinked,proto3" json:"hard_linked,omitempty"` // Once set, each link has its own key.
+	HardLinkCount          uint32          `protobuf:"varint,25,opt,name=hard_link_count,json=hardLinkCount,proto3" json:"hard_link_count,omitempty"`
+	Deletion               *StoredDeletion `protobuf:"bytes,26,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	ExpiredVersionNumber   uint64          `protobuf:"varint,27,opt,name=expired_version_number,json=expiredVersionNumber,proto3" json:"expired_version_number,omitempty"` // This version and all earlier ones have expired.
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -191,6 +194,13 @@ func (x *StoredInode) GetFirstExtent() *StoredExtent {
 		return x.FirstExtent
 	}
 	return nil
+}
+
+func (x *StoredInode) GetFirstDisposableVersion() uint64 {
+	if x != nil {
+		return x.FirstDisposableVersion
+	}
+	return 0
 }
 
 func (x *StoredInode) GetOtherExtentCount() uint32 {
@@ -1107,7 +1117,7 @@ var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\frecord.proto\"\xb5\a\n" +
+	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\frecord.proto\"\xef\a\n" +
 	"\vStoredInode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.shotfs.v1.FileTypeR\x04type\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -1129,7 +1139,8 @@ const file_storage_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\r \x01(\x06R\tversionId\x12\x12\n" +
 	"\x04size\x18\x0e \x01(\x04R\x04size\x12:\n" +
-	"\ffirst_extent\x18\x0f \x01(\v2\x17.shotfs.v1.StoredExtentR\vfirstExtent\x12,\n" +
+	"\ffirst_extent\x18\x0f \x01(\v2\x17.shotfs.v1.StoredExtentR\vfirstExtent\x128\n" +
+	"\x18first_disposable_version\x182 \x01(\x04R\x16firstDisposableVersion\x12,\n" +
 	"\x12other_extent_count\x18\x10 \x01(\rR\x10otherExtentCount\x12\x1f\n" +
 	"\vinline_size\x18\x11 \x01(\x04R\n" +
 	"inlineSize\x128\n" +
