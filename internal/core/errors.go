@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -78,6 +79,8 @@ type Error struct {
 	Leader string
 	// NotExecuted means that this send of a mutation has no effect, whatever Kind is.
 	NotExecuted bool
+	// OutageDuration is, with KindUnreachable, how long the outage has lasted. It is zero if that is unknown.
+	OutageDuration time.Duration
 
 	cause error
 }
@@ -137,6 +140,7 @@ func EncodeError(err error) *pb.Error {
 	encoded := &pb.Error{Kind: uint32(GetKind(err)), Message: []byte(err.Error())}
 	if typedError, ok := errors.AsType[*Error](err); ok {
 		encoded.Leader, encoded.NotExecuted = typedError.Leader, typedError.NotExecuted
+		encoded.OutageNanoseconds = int64(typedError.OutageDuration)
 	}
 	return encoded
 }
@@ -146,5 +150,8 @@ func DecodeError(encoded *pb.Error) error {
 	if encoded == nil {
 		return nil
 	}
-	return &Error{Kind: ErrorKind(encoded.GetKind()), Message: string(encoded.GetMessage()), Leader: encoded.GetLeader(), NotExecuted: encoded.GetNotExecuted()}
+	return &Error{
+		Kind: ErrorKind(encoded.GetKind()), Message: string(encoded.GetMessage()), Leader: encoded.GetLeader(),
+		NotExecuted: encoded.GetNotExecuted(), OutageDuration: time.Duration(encoded.GetOutageNanoseconds()),
+	}
 }

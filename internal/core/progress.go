@@ -27,13 +27,29 @@ func (p *Progress) GetTime() time.Time {
 // WithIdleTimeout returns a context that ends with cause once timeout has passed
 // since both this call and the last Record.
 func (p *Progress) WithIdleTimeout(ctx context.Context, timeout time.Duration, cause error) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	stop := startRepeatingTimer(timeout, func() time.Duration {
-		remaining := timeout - time.Since(p.GetTime())
-		if remaining <= 0 {
-			cancel(cause)
+	return withRepeatedCheck(ctx, timeout, func() (time.Duration, error) {
+		if remaining := timeout - time.Since(p.GetTime()); remaining > 0 {
+			return remaining, nil
 		}
-		return remaining
+		return 0, cause
+	})
+}
+
+// CancelOnFailure returns a context that ends once check, which runs every interval, fails. That error is its cause.
+func CancelOnFailure(ctx context.Context, interval time.Duration, check func() error) (context.Context, context.CancelFunc) {
+	return withRepeatedCheck(ctx, interval, func() (time.Duration, error) { return interval, check() })
+}
+
+// withRepeatedCheck calls check after delay, and again after each delay that it returns, until its error ends the context.
+func withRepeatedCheck(ctx context.Context, delay time.Duration, check func() (nextDelay time.Duration, err error)) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := startRepeatingTimer(delay, func() time.Duration {
+		nextDelay, err := check()
+		if err != nil {
+			cancel(err)
+			return 0
+		}
+		return nextDelay
 	})
 	return ctx, func() {
 		stop()

@@ -46,7 +46,7 @@ func (c *Client) Query(ctx context.Context, queries ...*pb.Query) ([]*pb.Answer,
 	}
 	select {
 	case <-timeout:
-		return nil, 0, core.Errorf(core.KindTimeout, "no meta node of site %d answered within %v", c.site, c.GetTimeout())
+		return nil, 0, core.Errorf(core.KindTimeout, "no meta node of site %s answered within %v", c.getSiteName(), c.GetTimeout())
 	case <-read.done:
 		return read.answers, read.index, read.err
 	case <-ctx.Done():

@@ -56,6 +56,8 @@ type Client struct {
 	hasReplicaChanged atomic.Bool // idleStream may lead to a node other than replica.
 	siteState         atomic.Pointer[pb.SiteState]
 
+	leaderOutages, replicaOutages *core.OutageDetector // Nil without DetectOutages.
+
 	// lifetime bounds the barrier streams.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -83,6 +85,8 @@ func (c *Client) Config() *config.Cluster { return c.endpoint.Config() }
 // Site returns the site that c talks to.
 func (c *Client) Site() core.SiteID { return c.site }
 
+func (c *Client) getSiteName() string { return c.Config().GetLocationName(c.site.Location()) }
+
 // Mutate submits mutation to the leader, unchanged on every retry: it must be
 // idempotent or carry a request ID. Lease.Mutate assigns one.
 func (c *Client) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.MutationResult, error) {
@@ -104,13 +108,15 @@ func (c *Client) CheckChunks(ctx context.Context, location core.Location, stamps
 
 // GetLeaderStatus returns the status of the site's leader.
 func (c *Client) GetLeaderStatus(ctx context.Context) (*pb.MetaStatus, error) {
-	return CallLeader(ctx, c, func(ctx context.Context, connection *grpc.ClientConn) (*pb.MetaStatus, error) {
-		status, err := pb.NewMetaClient(connection).GetStatus(ctx, &pb.MetaStatusRequest{})
-		if err == nil && status.GetNode() != status.GetLeader() {
-			return nil, &core.Error{Kind: core.KindNotLeader, Message: status.GetNode() + " is not the leader", Leader: status.GetLeader()}
-		}
-		return status, err
-	})
+	return CallLeader(ctx, c, requestLeaderStatus)
+}
+
+func requestLeaderStatus(ctx context.Context, connection *grpc.ClientConn) (*pb.MetaStatus, error) {
+	status, err := pb.NewMetaClient(connection).GetStatus(ctx, &pb.MetaStatusRequest{})
+	if err == nil && status.GetNode() != status.GetLeader() {
+		return nil, &core.Error{Kind: core.KindNotLeader, Message: status.GetNode() + " is not the leader", Leader: status.GetLeader()}
+	}
+	return status, err
 }
 
 // bindRequest returns the Call that sends request to a unary method of the meta service.

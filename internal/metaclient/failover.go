@@ -34,12 +34,16 @@ type Call[Response any] func(ctx context.Context, connection *grpc.ClientConn) (
 
 // CallLeader runs call until the site's leader answers it. Other nodes must fail with core.KindNotLeader.
 func CallLeader[Response any](ctx context.Context, client *Client, call Call[Response]) (Response, error) {
-	return callWithFailover(ctx, client, &client.leader, client.listLeaderCandidates(), call)
+	return core.CallUnlessDown(ctx, client.leaderOutages, func(ctx context.Context) (Response, error) {
+		return callWithFailover(ctx, client, &client.leader, client.listLeaderCandidates(), call)
+	})
 }
 
 // CallReplica runs call until any meta node of the site answers it.
 func CallReplica[Response any](ctx context.Context, client *Client, call Call[Response]) (Response, error) {
-	return callWithFailover(ctx, client, &client.replica, client.rankNodes(), call)
+	return core.CallUnlessDown(ctx, client.replicaOutages, func(ctx context.Context) (Response, error) {
+		return callWithFailover(ctx, client, &client.replica, client.rankNodes(), call)
+	})
 }
 
 // preferredNode is the name of the node that answered last.
@@ -103,7 +107,7 @@ func callWithFailover[Response any](
 	ctx context.Context, client *Client, preferred *preferredNode, nodes []config.Node, call Call[Response],
 ) (response Response, err error) {
 	if len(nodes) == 0 {
-		return response, core.Errorf(core.KindUnavailable, "the configuration lists no meta node of site %d", client.site)
+		return response, core.Errorf(core.KindUnavailable, "the configuration lists no meta node of site %s", client.getSiteName())
 	}
 	ctx, cancel := client.withDefaultTimeout(ctx)
 	defer cancel()
@@ -162,7 +166,7 @@ func (f *failover[Response]) waitForAnswer(ctx context.Context, delay time.Durat
 			timer.Reset(addJitter(retryDelay))
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 		case <-ctx.Done():
-			return response, core.Errorf(core.GetKind(ctx.Err()), "no meta node of site %d answered (%s): %w", f.client.site, lastFailure, ctx.Err())
+			return response, core.Errorf(core.GetKind(ctx.Err()), "no meta node of site %s answered (%s): %w", f.client.getSiteName(), lastFailure, ctx.Err())
 		}
 	}
 }

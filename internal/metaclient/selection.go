@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/config"
-	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 const (
@@ -97,8 +96,7 @@ func (c *Client) isClearlyFaster(ctx context.Context, candidate, current config.
 
 // probeNode reports whether node passes a barrier before ctx ends.
 func (c *Client) probeNode(ctx context.Context, node config.Node) bool {
-	passBarrier := bindRequest(pb.MetaClient.CheckChunks, &pb.CheckChunksRequest{Location: uint32(c.site)})
-	return runAttempt(ctx, c.endpoint, node, passBarrier).err == nil
+	return runAttempt(ctx, c.endpoint, node, c.passBarrier).err == nil
 }
 
 func (c *Client) moveReads(node config.Node) {

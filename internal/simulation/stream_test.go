@@ -158,10 +158,14 @@ func TestIsolatedSiteCommitsNoDurableChange(t *testing.T) {
 	vector := s.lon.getStatus().Vector
 	rename := newRename(newLink(s.lon.directory, "frame"), newLink(s.lon.directory, "renamed"))
 	require.Less(t, s.measureDuration(func() { s.lon.requireFailure(core.KindUnreachable, rename) }), commitAllowance)
-	require.GreaterOrEqual(t, s.measureDuration(func() { s.lon.requireFailure(core.KindUnreachable, s.lon.newAppend(s.lon.directory)) }), saveTimeout)
+	require.Less(t, s.measureDuration(func() {
+		_, err := s.lon.executeRequest(s.lon.newAppend(s.lon.directory))
+		require.InDelta(t, outageDuration, core.GetOutageDuration(err), float64(time.Second))
+	}), commitAllowance)
 	require.Equal(t, vector, s.lon.getStatus().Vector)
 
-	s.scheduleEvent(saveTimeout-2*time.Second, heal)
+	heal()
+	s.runFor(time.Second)
 	s.lon.saveFile("frame")
 }
 

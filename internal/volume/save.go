@@ -85,9 +85,23 @@ func (s *server) checkOffSiteCandidates(candidates core.LocationSet) error {
 		return core.Errorf(core.KindUnprotected, "no other site or bucket may hold a second copy; add one, or use `durability: site`")
 	}
 	if !slices.ContainsFunc(slices.Collect(candidates.All()), s.network.isReachable) {
-		return core.Errorf(core.KindUnreachable, "no other site or bucket is reachable for the off-site copy")
+		return core.NewOutageError(s.network.getOutageDuration(candidates), "no other site or bucket is reachable for the off-site copy")
 	}
 	return nil
+}
+
+// getOutageDuration returns how long nothing at any of locations has answered.
+func (n *network) getOutageDuration(locations core.LocationSet) time.Duration {
+	var durations []time.Duration
+	for location := range locations.All() {
+		for _, monitor := range n.listMonitors(location) {
+			durations = append(durations, monitor.GetOutageDuration())
+		}
+	}
+	if len(durations) == 0 {
+		return 0
+	}
+	return slices.Min(durations)
 }
 
 // saveCopy stores content in this site and, in parallel, at one of candidates if there are any.

@@ -22,6 +22,7 @@ type Client struct {
 	site       core.SiteID
 	directory  *peers.Directory
 	earlyBytes *semaphore.Weighted
+	outages    *core.OutageDetector // Nil without DetectOutages.
 }
 
 // New returns a client of the volumes of site. It does no I/O.
@@ -45,11 +46,15 @@ func (c *Client) SetNodeStates(stateByNode map[string]pb.NodeState) {
 // reason to call the next. The own site may only be overloaded, so such failures are
 // retried for save_timeout, and for at least core.RemoteTimeout.
 func callPrimary[Result any](ctx context.Context, c *Client, key []byte, call func(context.Context, pb.VolumeClient) (Result, error)) (Result, error) {
+	return core.CallUnlessDown(ctx, c.outages, func(ctx context.Context) (Result, error) { return callWithFailover(ctx, c, key, call) })
+}
+
+func callWithFailover[Result any](ctx context.Context, c *Client, key []byte, call func(context.Context, pb.VolumeClient) (Result, error)) (Result, error) {
 	type answer struct {
 		result Result
 		err    error
 	}
-	deadline := time.Now().Add(max(time.Duration(c.endpoint.Config().SaveTimeout), core.RemoteTimeout))
+	deadline := time.Now().Add(max(c.getSaveTimeout(), core.RemoteTimeout))
 	final, err := peers.Retry(ctx, func(error) bool { return time.Now().Before(deadline) }, func() (answer, error) {
 		return peers.Hedge(ctx, peers.NewAttempts(c.directory.RankByHealth(c.site, key), func(ctx context.Context, peer *peers.Peer) (answer, error) {
 			result, err := call(ctx, peer.Control)
@@ -60,7 +65,7 @@ func callPrimary[Result any](ctx context.Context, c *Client, key []byte, call fu
 		}))
 	})
 	if err != nil && ctx.Err() == nil {
-		err = core.Errorf(core.KindUnavailable, "no volume of site %d can serve: %w", c.site, err)
+		err = core.Errorf(core.KindUnavailable, "no volume of site %s can serve: %w", c.getSiteName(), err)
 	}
 	return final.result, peers.SelectError(err, final.err)
 }

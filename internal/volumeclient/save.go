@@ -40,7 +40,7 @@ type SaveRequest struct {
 
 // Save makes a chunk durable on two machines of this site and at one other
 // location, and returns those locations. A copy in the bucket has generation 0.
-// Save retries outages until ctx ends, and then returns the outage's error.
+// Save retries outages until ctx ends or core.IsLastingOutage, and then returns the outage's error.
 func (c *Client) Save(ctx context.Context, request SaveRequest) (core.LocationSet, error) {
 	header := &pb.SaveChunkRequest{
 		Chunk:              DescribeChunk(request.Chunk, 0),
@@ -49,7 +49,9 @@ func (c *Client) Save(ctx context.Context, request SaveRequest) (core.LocationSe
 		PreferredLocations: uint64(request.Preferred),
 		SiteOnly:           request.SiteOnly,
 	}
-	isOutage := func(err error) bool { return peers.IsTransient(err) || core.GetKind(err) == core.KindUnreachable }
+	isOutage := func(err error) bool {
+		return peers.IsTransient(err) || core.GetKind(err) == core.KindUnreachable && !core.IsLastingOutage(err, c.getSaveTimeout())
+	}
 	return peers.Retry(ctx, isOutage, func() (core.LocationSet, error) {
 		return callPrimary(ctx, c, header.GetChunk().GetId(), func(ctx context.Context, volume pb.VolumeClient) (core.LocationSet, error) {
 			return c.uploadChunk(ctx, volume, header, request)

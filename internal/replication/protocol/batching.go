@@ -95,7 +95,7 @@ func (e *Engine) proposeBatch() {
 
 // waitForBatch delays only a save that waits for another site anyway, so serial local operations stay fast.
 func (t *task) waitForBatch(mutation *pb.Mutation) error {
-	if !waitsForOutage(mutation) || t.isOnlySite() {
+	if !isDurableSave(mutation) || t.isOnlySite() {
 		return nil
 	}
 	isInline := func(chunk *pb.Chunk) bool { return len(chunk.GetInlineData()) > 0 }

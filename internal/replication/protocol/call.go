@@ -38,7 +38,7 @@ func (t *task) callSite(site core.SiteID, request *pb.PeerRequest) (*pb.PeerResp
 	defer delete(t.pendingCalls, id)
 
 	deadline := min(t.deadline, t.uptime+core.RemoteTimeout)
-	isSettled := func() bool { return pending.response != nil || !t.isReachable(site) || t.uptime >= deadline }
+	isSettled := func() bool { return pending.response != nil || t.isBlocked(site, request) || t.uptime >= deadline }
 	// The heartbeats that arrive first after an outage are old, so the peer's uptime
 	// and the round trip are estimated anew for each attempt and during each wait.
 	for margin := minRetransmitMargin; !isSettled(); margin = min(2*margin, maxRetransmitMargin) {
@@ -58,24 +58,21 @@ func (t *task) callSite(site core.SiteID, request *pb.PeerRequest) (*pb.PeerResp
 		}); err != nil {
 			return nil, err
 		}
-		if pending.response == nil && t.isBlockedByRecovery(p, request, deadline) {
-			return nil, core.Errorf(core.KindUnreachable, "site %s accepts no changes until it has recovered", t.getSiteName(site))
-		}
 	}
 	switch {
 	case pending.response != nil:
 		return pending.response, nil
-	case t.isReachable(site):
+	case !t.isBlocked(site, request):
 		return nil, core.Errorf(core.KindTimeout, "site %s did not answer before the deadline", t.getSiteName(site))
 	}
 	return nil, t.newUnreachableError(site)
 }
 
-// isBlockedByRecovery reports whether an unanswered request must fail as in an outage.
-// A recovering site sends heartbeats, but drops every request for a change.
-func (e *Engine) isBlockedByRecovery(p *peer, request *pb.PeerRequest, deadline time.Duration) bool {
+// isBlocked reports whether request to site fails at once. A recovering site drops every request
+// for a change. Other requests are part of a recovery or a catch-up, or wait for one on purpose.
+func (e *Engine) isBlocked(site core.SiteID, request *pb.PeerRequest) bool {
 	isChange := request.GetMutation() != nil || request.GetBorrowInode() != 0
-	return isChange && p.heartbeat.GetRecovering() && e.uptime >= min(deadline, p.recoveryTime+core.OutageTimeout)
+	return !e.isReachable(site) || isChange && e.hasKnownOutage(site)
 }
 
 // callAndCatchUp is callSite that also applies everything that site had applied when it

@@ -130,6 +130,7 @@ func (e *Engine) Advance(uptime time.Duration) error {
 		e.startFetches()
 		e.expireServedRequests()
 	}
+	e.updateOutages()
 	e.resumeTasks()
 	e.proposeBatch()
 	return e.failure

@@ -47,7 +47,7 @@ func (t *task) collectObjects(objects []namespace.Object, holds *holdList) error
 	// back while holding higher ones would break the order, so every attempt starts anew.
 	t.releaseHolds(holds)
 	for _, object := range objects {
-		if object.Owner != t.Site && !t.isReachable(object.Owner) {
+		if object.Owner != t.Site && t.hasKnownOutage(object.Owner) {
 			return t.newUnreachableError(object.Owner)
 		}
 	}

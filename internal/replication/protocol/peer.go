@@ -25,8 +25,8 @@ type peer struct {
 	// contactTime is the arrival of the last heartbeat which showed that the peer hears
 	// this site. It is zero or negative until then.
 	contactTime     time.Duration
-	unansweredCount int           // Heartbeats sent since the last such one arrived.
-	recoveryTime    time.Duration // The arrival of the first heartbeat of the peer's latest recovery.
+	unansweredCount int // Heartbeats sent since the last such one arrived.
+	outage          peerOutage
 	roundTrip       time.Duration
 	relay           core.SiteID // The first hop toward the peer; zero for the direct link.
 	forked          bool        // The peer has a different record at a position of the own stream.
@@ -48,6 +48,7 @@ func (e *Engine) inheritSilence() {
 	for _, previous := range e.PreviousPeers {
 		if site, silence := previous.GetSite(), time.Duration(previous.GetSilenceNanoseconds()); int(site) < len(e.peers) {
 			e.peers[site].contactTime, e.peers[site].unansweredCount = -silence, int(silence/heartbeatInterval)
+			e.peers[site].outage.startTime = -max(silence, time.Duration(previous.GetOutageNanoseconds()))
 		}
 	}
 }
@@ -61,16 +62,6 @@ func (e *Engine) hasHeartbeatWithin(site core.SiteID, duration time.Duration) bo
 // getActivePeers returns the other sites that are neither retired nor fenced.
 func (e *Engine) getActivePeers() siteSet { return e.state.members.without(e.Site) &^ e.state.fenced }
 
-// isIsolated reports whether other sites exist and none is reachable.
-func (e *Engine) isIsolated() bool {
-	for site := range e.getActivePeers().all() {
-		if e.isReachable(site) {
-			return false
-		}
-	}
-	return !e.isOnlySite()
-}
-
 func (e *Engine) isOnlySite() bool { return e.state.members.without(e.Site) == 0 }
 
 // GetPeerStatus describes every other site that is not retired.
@@ -79,24 +70,18 @@ func (e *Engine) GetPeerStatus() []*pb.PeerStatus {
 	position := e.state.applied.Get(e.Site)
 	for site := range e.state.members.without(e.Site).all() {
 		p := &e.peers[site]
-		status := &pb.PeerStatus{
+		statuses = append(statuses, &pb.PeerStatus{
 			Site:                 uint32(site),
 			Reachable:            p.contactTime > 0 && e.isReachable(site),
 			RelaySite:            uint32(p.relay),
 			RoundTripNanoseconds: int64(p.roundTrip),
 			SilenceNanoseconds:   int64(e.getSilence(site)),
 			LagRecords:           position - min(position, p.applied.Get(e.Site)),
-		}
-		for stream, peerPosition := range p.applied {
-			status.BacklogRecords += peerPosition - min(peerPosition, e.state.applied.Get(core.SiteID(stream)))
-		}
-		statuses = append(statuses, status)
+			BacklogRecords:       countBacklog(e.state.applied, p.applied),
+			OutageNanoseconds:    int64(e.getOutageDuration(site)),
+		})
 	}
 	return statuses
-}
-
-func (e *Engine) newUnreachableError(site core.SiteID) error {
-	return core.Errorf(core.KindUnreachable, "site %s is unreachable from site %s", e.getSiteName(site), e.getSiteName(e.Site))
 }
 
 // sendHeartbeats also addresses fenced sites, so that one that returns learns of its retirement.
@@ -175,9 +160,6 @@ func (e *Engine) receiveHeartbeat(sender core.SiteID, envelope *pb.Envelope) {
 	p := &e.peers[source]
 	if p.incarnation != envelope.GetIncarnation() {
 		e.nextHeartbeat = 0 // A new leader can send no request before it has a heartbeat.
-	}
-	if heartbeat.GetRecovering() && !p.heartbeat.GetRecovering() {
-		p.recoveryTime = e.uptime
 	}
 	e.knownSites = e.knownSites.with(source)
 	p.incarnation, p.heartbeat, p.heartbeatTime = envelope.GetIncarnation(), heartbeat, e.uptime

@@ -18,28 +18,26 @@ type outcome struct {
 
 // Submit executes mutation wherever its objects are owned, and calls done once this site
 // has applied it and, if it is durable, a second site has too. Only a durable CommitFile
-// waits for an outage to end, or for longer than core.RemoteTimeout. After cancel the
+// waits for longer than core.RemoteTimeout, and nothing waits for a known outage to end. After cancel the
 // mutation is not proposed or forwarded again.
 //
 // required is an optional, possibly outdated View.GetRequiredObjects. It saves a forwarded
 // mutation one Raft commit. The caller must then have passed a read barrier instead, because
 // the client may have read from a replica that is ahead of the leader.
 func (e *Engine) Submit(mutation *pb.Mutation, required []namespace.Object, timeout time.Duration, done func(*pb.MutationResult, error)) (cancel func()) {
-	if !waitsForOutage(mutation) {
+	if !isDurableSave(mutation) {
 		timeout = min(timeout, core.RemoteTimeout)
 	}
 	return e.startTask(e.uptime+timeout, func(t *task) { done(t.submitMutation(mutation, required)) }).cancel
 }
 
-func waitsForOutage(mutation *pb.Mutation) bool {
+func isDurableSave(mutation *pb.Mutation) bool {
 	return mutation.GetDurable() && mutation.GetCommitFile() != nil
 }
 
 func (t *task) submitMutation(mutation *pb.Mutation, required []namespace.Object) (*pb.MutationResult, error) {
-	if mutation.GetDurable() && (mutation.GetFlush() == nil || mutation.GetFlush().GetProbe()) {
-		if err := t.requireSecondSite(mutation, func() bool { return !t.isIsolated() }); err != nil {
-			return nil, err
-		}
+	if mutation.GetDurable() && (mutation.GetFlush() == nil || mutation.GetFlush().GetProbe()) && t.isIsolated() {
+		return nil, t.newIsolationError()
 	}
 	for step := (outcome{executor: t.chooseExecutor(required)}); ; {
 		err := t.checkServing()
@@ -79,15 +77,14 @@ func (t *task) waitUntilDurable(mutation *pb.Mutation) error {
 		return nil
 	}
 	position := t.state.applied.Get(t.Site)
-	return t.requireSecondSite(mutation, func() bool { return t.replicatedPrefix >= position || t.isOnlySite() })
+	return t.requireSecondSite(func() bool { return t.replicatedPrefix >= position || t.isOnlySite() })
 }
 
 // requireSecondSite waits for a condition that only another site can make true.
-func (t *task) requireSecondSite(mutation *pb.Mutation, condition func() bool) error {
-	failsAtOnce := !waitsForOutage(mutation)
-	err := t.waitUntil(func() bool { return condition() || failsAtOnce && t.isIsolated() })
-	if !condition() && t.isIsolated() && !t.stopped {
-		return core.Errorf(core.KindUnreachable, "no other site is reachable from site %s, so the change cannot be made durable", t.getSiteName(t.Site))
+func (t *task) requireSecondSite(condition func() bool) error {
+	err := t.waitUntil(func() bool { return condition() || t.isIsolated() })
+	if err == nil && !condition() {
+		return t.newIsolationError()
 	}
 	return err
 }

@@ -172,7 +172,7 @@ func (h *hedger[Result]) recordIfDown(monitor *Monitor) bool {
 	if !monitor.IsDown() {
 		return false
 	}
-	h.err = SelectError(h.err, core.Errorf(core.KindUnreachable, "%s is unreachable", monitor.name))
+	h.err = SelectError(h.err, core.NewOutageError(monitor.GetOutageDuration(), "%s is unreachable", monitor.name))
 	return true
 }
 
@@ -194,7 +194,8 @@ func SelectError(first, second error) error {
 		}
 		return len(kindsBySignificance)
 	}
-	if getSignificance(second) > getSignificance(first) {
+	isShorterOutage := getSignificance(second) == getSignificance(first) && core.GetOutageDuration(second) < core.GetOutageDuration(first)
+	if getSignificance(second) > getSignificance(first) || isShorterOutage {
 		return second
 	}
 	return first

@@ -206,6 +206,19 @@ func (m *Monitor) IsDown() bool {
 	return m.silence >= core.OutageTimeout || m.hasFailedFor(core.OutageTimeout)
 }
 
+// GetOutageDuration returns the time since the first probe that the peer has not answered, or zero.
+func (m *Monitor) GetOutageDuration() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.silentSince.IsZero() {
+		return 0
+	}
+	if m.failureCount < downFailureCount {
+		return m.silence // Unlike the clock, it leaves out a pause of this process.
+	}
+	return time.Since(m.silentSince)
+}
+
 // IsSilentFor reports whether probes have been failing for at least duration.
 func (m *Monitor) IsSilentFor(duration time.Duration) bool {
 	m.mutex.Lock()

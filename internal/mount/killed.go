@@ -1,0 +1,50 @@
+package mount
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+// A thread whose request the mount has read cannot die before the reply. INTERRUPT does not
+// identify such a thread: the kernel sends it for any signal, only for the first, and never
+// for FLUSH. But every fatal signal leaves SIGKILL pending in each thread of its process.
+
+// killPollInterval is long enough for a request at a healthy site to finish without a poll.
+const killPollInterval = time.Second
+
+var errCallerKilled = core.Errorf(core.KindCanceled, "the caller was killed while it waited")
+
+// withCaller returns the context of a request of thread, which ends if thread is killed. Other signals do not end it.
+func (fs *fileSystem) withCaller(thread uint32) (context.Context, context.CancelFunc) {
+	return core.CancelOnFailure(fs.ctx, killPollInterval, func() error {
+		if hasPendingKill(thread) {
+			return errCallerKilled
+		}
+		return nil
+	})
+}
+
+// runUnlessKilled is withCaller for work that must finish, such as a save. If thread
+// is killed it returns errCallerKilled, and work continues in the background.
+func (fs *fileSystem) runUnlessKilled(thread uint32, work func() error) error {
+	ctx, cancel := fs.withCaller(thread)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- work() }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func hasPendingKill(thread uint32) bool {
+	pending, _ := strconv.ParseUint(readStatusText(thread, "SigPnd"), 16, 64)
+	return pending&(1<<(unix.SIGKILL-1)) != 0
+}
