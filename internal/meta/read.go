@@ -119,5 +119,6 @@ func (s *server) Sync(ctx context.Context, request *pb.SyncRequest) (*pb.SyncRes
 	if err != nil {
 		return nil, err
 	}
-	return &pb.SyncResponse{}, s.replicator.Sync(ctx, core.InodeID(request.GetInode()))
+	unreachableSite, err := s.replicator.Sync(ctx, core.InodeID(request.GetInode()))
+	return &pb.SyncResponse{UnreachableSite: unreachableSite}, err
 }

@@ -93,9 +93,16 @@ func (c *Client) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.Mutatio
 	return CallLeader(ctx, c, bindRequest(pb.MetaClient.Mutate, mutation))
 }
 
-// Sync returns once the site has every earlier change at, above and below inode.
+// SyncTree returns once the site has every earlier change at, above and below inode. Of the
+// changes that unreachableSite, unless empty, has made above inode, it may have only the durable ones.
+func (c *Client) SyncTree(ctx context.Context, inode core.InodeID) (unreachableSite string, err error) {
+	response, err := CallLeader(ctx, c, bindRequest(pb.MetaClient.Sync, &pb.SyncRequest{Inode: uint64(inode)}))
+	return response.GetUnreachableSite(), err
+}
+
+// Sync is SyncTree for a caller that has no user to tell of an unreachable site.
 func (c *Client) Sync(ctx context.Context, inode core.InodeID) error {
-	_, err := CallLeader(ctx, c, bindRequest(pb.MetaClient.Sync, &pb.SyncRequest{Inode: uint64(inode)}))
+	_, err := c.SyncTree(ctx, inode)
 	return err
 }
 

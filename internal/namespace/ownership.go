@@ -44,16 +44,23 @@ func (v *View) ListBorrowed(owner core.SiteID) ([]Object, error) {
 	return finishRead(v, slices.DeleteFunc(objects, func(object Object) bool { return object.Owner != owner }), nil)
 }
 
-// GetSubtreeOwners returns the sites that own an inode, its ancestors or anything
-// below it. It walks the subtree until it has found every site or ctx ends.
-func (v *View) GetSubtreeOwners(ctx context.Context, id core.InodeID) (core.LocationSet, error) {
-	owners, err := readFromInode(v, id, func(top *inode) core.LocationSet {
-		owners := core.NewLocationSet(v.getObject(top).Owner.Location())
-		for _, link := range v.listLinks(top, core.MaxLinkCount) {
+// GetAncestorOwners returns the sites that own a directory above any name of an inode.
+func (v *View) GetAncestorOwners(id core.InodeID) (core.LocationSet, error) {
+	return readFromInode(v, id, func(node *inode) (owners core.LocationSet) {
+		for _, link := range v.listLinks(node, core.MaxLinkCount) {
 			for _, ancestor := range v.listAncestry(v.loadDirectory(link.Parent)) {
 				owners = owners.With(v.getObject(ancestor).Owner.Location())
 			}
 		}
+		return owners
+	})
+}
+
+// GetSubtreeOwners returns the sites that own an inode or anything below it.
+// It walks the subtree until it has found every site or ctx ends.
+func (v *View) GetSubtreeOwners(ctx context.Context, id core.InodeID) (core.LocationSet, error) {
+	owners, err := readFromInode(v, id, func(top *inode) core.LocationSet {
+		owners := core.NewLocationSet(v.getObject(top).Owner.Location())
 		activeSites := v.getActiveSites()
 		for _, node := range v.walkSubtree(top.id) {
 			if owners == activeSites || ctx.Err() != nil {

@@ -112,16 +112,17 @@ func (r *Replicator) predictRemoteObjects(ctx context.Context, mutation *pb.Muta
 }
 
 // Sync returns once this site has every change at, above and below inode that any site made before the call.
-func (r *Replicator) Sync(ctx context.Context, inode core.InodeID) error {
+// See protocol.CheckSynced for its result.
+func (r *Replicator) Sync(ctx context.Context, inode core.InodeID) (unreachableSite string, err error) {
 	timeout := limitTimeout(ctx, core.RemoteTimeout)
 	unsynced, err := callEngine(ctx, r, func(engine *protocol.Engine, done func([]core.SiteID, error)) func() {
 		engine.Sync(timeout, done)
 		return nil
 	})
 	if err != nil {
-		return err
+		return "", err
 	}
-	return r.viewNamespace(func(view *namespace.View) error {
+	return namespace.ReadView(r.viewNamespace, func(view *namespace.View) (string, error) {
 		return protocol.CheckSynced(ctx, view, inode, unsynced, r.GetPeerStatus())
 	})
 }

@@ -97,7 +97,7 @@ func (s *site) syncDirectory(directory core.InodeID, done completion) {
 	current.stepEngine(func() {
 		current.engine.Sync(core.RemoteTimeout, func(unreachable []core.SiteID, err error) {
 			if err == nil {
-				err = protocol.CheckSynced(context.Background(), s.getView(), directory, unreachable, current.engine.GetPeerStatus())
+				_, err = protocol.CheckSynced(context.Background(), s.getView(), directory, unreachable, current.engine.GetPeerStatus())
 			}
 			if err == nil && !s.outdated && !s.retiring {
 				s.countEvent("sync", "site", s.id, "unreachable", unreachable)

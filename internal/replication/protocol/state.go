@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"context"
 	"strconv"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -131,36 +130,4 @@ func CheckServing(view *namespace.View) error {
 		return errRecovering
 	}
 	return err
-}
-
-// CheckSynced fails if one of the sites for which Engine.Sync failed owns inode, an ancestor
-// or a descendant. peers only selects the error.
-func CheckSynced(ctx context.Context, view *namespace.View, inode core.InodeID, unsynced []core.SiteID, peers []*pb.PeerStatus) error {
-	if len(unsynced) == 0 {
-		return nil
-	}
-	owners, err := view.GetSubtreeOwners(ctx, inode)
-	if err != nil {
-		return err
-	}
-	status, err := view.GetStatus()
-	if err != nil {
-		return err
-	}
-	for _, site := range unsynced {
-		if state := newSiteState(status); owners.Contains(site.Location()) {
-			return state.newUnsyncedError(site, peers)
-		}
-	}
-	return nil
-}
-
-func (s *siteState) newUnsyncedError(owner core.SiteID, peers []*pb.PeerStatus) error {
-	const ownership = "owns the path, an ancestor or something below it"
-	for _, peer := range peers {
-		if core.SiteID(peer.GetSite()) == owner && peer.GetReachable() && peer.GetBacklogRecords() > 0 {
-			return core.Errorf(core.KindWouldBlock, "this site is still %d records behind site %s, which %s; try again", peer.GetBacklogRecords(), s.getSiteName(owner), ownership)
-		}
-	}
-	return core.Errorf(core.KindUnreachable, "site %s is unreachable and %s", s.getSiteName(owner), ownership)
 }

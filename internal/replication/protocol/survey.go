@@ -1,9 +1,6 @@
 package protocol
 
 import (
-	"slices"
-	"time"
-
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -59,17 +56,4 @@ func (t *task) servePositionQuery(source core.SiteID, query *pb.PositionQuery) e
 func (e *Engine) discardUnproposedRecords(stream core.SiteID) {
 	queue := e.getInbox(stream)
 	queue.resetTo(queue.proposed)
-}
-
-// Sync applies everything that the reachable sites had applied before the call, and
-// passes the other sites to done. The caller decides whether they own anything of interest.
-func (e *Engine) Sync(timeout time.Duration, done func(unreachable []core.SiteID, err error)) {
-	e.startTask(e.uptime+timeout, func(t *task) {
-		if err := t.checkServing(); err != nil {
-			done(nil, err)
-			return
-		}
-		unanswered, err := t.surveySites(&pb.PositionQuery{})
-		done(slices.Collect((unanswered | t.state.members&t.state.fenced).all()), err)
-	})
 }
