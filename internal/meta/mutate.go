@@ -83,6 +83,9 @@ func (s *server) prepareMutation(view *namespace.View, mutation *pb.Mutation) er
 		if err != nil {
 			return err
 		}
+		if err := policy.CheckClusterVersion(request.GetSource(), s.getClusterVersion()); err != nil {
+			return err
+		}
 		return newPolicy.CheckLocations(s.endpoint.Config().GetLocations())
 	}
 	if !mutation.GetDurable() {

@@ -38,6 +38,9 @@ func (s *server) Read(stream pb.Meta_ReadServer) error {
 			passBarrier = s.barriers.passSharedBarrier
 		}
 		response, err := s.answerRequest(identity, request, func(read viewFunc) error { return s.readWithNotice(stream, passBarrier, read) })
+		if err == nil {
+			response.SiteState, err = s.excerpts.adaptSiteState(stream.Context(), response.GetSiteState())
+		}
 		if err != nil {
 			response = &pb.ReadResponse{Error: core.EncodeError(err)}
 		}

@@ -12,6 +12,10 @@ import (
 )
 
 func (s *server) GetStatus(ctx context.Context, _ *pb.MetaStatusRequest) (*pb.MetaStatus, error) {
+	siteState, err := s.excerpts.adaptSiteState(ctx, s.state.siteState.Load())
+	if err != nil {
+		return nil, err
+	}
 	groupStatus := s.group.GetStatus()
 	status := &pb.MetaStatus{
 		Node:         s.node.Name,
@@ -20,13 +24,13 @@ func (s *server) GetStatus(ctx context.Context, _ *pb.MetaStatusRequest) (*pb.Me
 		AppliedIndex: groupStatus.AppliedIndex,
 		DiskBytes:    groupStatus.DiskBytes,
 		Peers:        s.replicator.GetPeerStatus(),
-		SiteState:    s.state.siteState.Load(),
+		SiteState:    siteState,
 		LeaseCount:   uint32(s.getLeaseReport().leaseCount),
 	}
 	if transport.GetPeerIdentity(ctx).Role == config.RoleAdmin { // Their paths may be outside a mount's subtree.
 		status.FailedSaves = s.getLeaseReport().failedSaves
 	}
-	err := s.group.View(func(reader pebble.Reader, _ uint64) error {
+	err = s.group.View(func(reader pebble.Reader, _ uint64) error {
 		view := namespace.NewView(reader)
 		namespaceStatus, err := view.GetStatus()
 		status.AppliedVector, status.StableVector = namespaceStatus.Vector, namespaceStatus.StableVector

@@ -102,3 +102,11 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 	}
 	return identity, errors.Join(siteErr, readOnlyErr, identity.Validate())
 }
+
+// CheckWritable fails with core.KindReadOnly for a read-only certificate.
+func (i Identity) CheckWritable() error {
+	if i.ReadOnly {
+		return core.Errorf(core.KindReadOnly, "certificate %q is read-only", i.Name)
+	}
+	return nil
+}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -38,6 +39,9 @@ func (p *progressReporter) addFile(f *file, problem error) {
 
 func (s server) PrefetchTree(request *pb.PrefetchTreeRequest, stream grpc.ServerStreamingServer[pb.TreeProgress]) error {
 	ctx := stream.Context()
+	if err := transport.GetPeerIdentity(ctx).CheckWritable(); err != nil && request.PinNanoseconds != nil {
+		return err
+	}
 	if err := s.waitUntilApplied(ctx, func(vector core.Vector) bool { return vector.Covers(request.GetAppliedVector()) }); err != nil {
 		return err
 	}

@@ -1,14 +1,15 @@
 package placement
 
 import (
-	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/namespace"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -35,10 +36,6 @@ type server struct {
 	*Service
 }
 
-func getCallerSubtree(ctx context.Context) string {
-	return cmp.Or(transport.GetPeerIdentity(ctx).Subtree, "/")
-}
-
 func requireAdministrator(ctx context.Context, action string) error {
 	if role := transport.GetPeerIdentity(ctx).Role; role != config.RoleAdmin {
 		return core.Errorf(core.KindPermission, "role %s may not %s", role, action)
@@ -60,11 +57,8 @@ func (s server) openInode(ctx context.Context, inode uint64) (*reconciler, *file
 		return nil, nil, core.Errorf(core.KindNotFound, "inode %d does not exist", inode)
 	}
 	subtree := getCallerSubtree(ctx)
-	for _, path := range f.linkPaths {
-		if core.IsWithin(path, subtree) {
-			f.path = path
-			return r, f, nil
-		}
+	if f.selectPathWithin(subtree) {
+		return r, f, nil
 	}
 	return nil, nil, core.Errorf(core.KindPermission, "inode %d is outside the certificate's subtree %q", inode, subtree)
 }
@@ -86,10 +80,15 @@ func (s server) LocateFile(ctx context.Context, request *pb.LocateFileRequest) (
 	if err != nil {
 		return nil, err
 	}
+	rules, err := namespace.ReadView(s.options.View, (*namespace.View).GetPolicy)
+	if err != nil {
+		return nil, err
+	}
+	ruleNames := slices.DeleteFunc(listVisibleRules(ctx, rules), func(name string) bool { return !slices.Contains(f.objective.Rules, name) })
 	topology := r.getTopology()
 	response := &pb.FileLocation{
 		VersionNumber: f.current.GetNumber(), Size: f.current.GetSize(), Origin: f.current.GetOrigin(), Owner: f.inode.GetOwnerSite(),
-		Rules: f.objective.Rules, PlaceOn: uint64(f.objective.PlaceOn), Allowed: uint64(f.objective.Allowed & (topology.existing | inlineSet)),
+		Rules: ruleNames, PlaceOn: uint64(f.objective.PlaceOn), Allowed: uint64(f.objective.Allowed & (topology.existing | inlineSet)),
 		Problem: r.problems.getReason(f.inode.GetId()), BytesByLocation: map[uint32]uint64{},
 	}
 	if f.current != nil {

@@ -26,14 +26,14 @@ type surveyBuilder struct {
 	counted []*pb.FileUsage
 }
 
-func newSurveyBuilder(topology topology, rules *policy.Policy, revision uint64) *surveyBuilder {
+func newSurveyBuilder(topology topology, ruleNames []string, revision uint64) *surveyBuilder {
 	b := &surveyBuilder{topology: topology, ruleByName: map[string]*pb.RuleAlignment{}, survey: &pb.Survey{
 		PolicyRevision: revision, Locations: map[uint32]*pb.LocationUsage{},
 		Total: &pb.FileUsage{}, Misaligned: &pb.FileUsage{}, Unprotected: &pb.FileUsage{}, SiteDurability: &pb.FileUsage{},
 	}}
-	for _, rule := range rules.Rules() {
-		alignment := &pb.RuleAlignment{Name: rule.Name, Matched: &pb.FileUsage{}, Misaligned: &pb.FileUsage{}}
-		b.survey.Rules, b.ruleByName[rule.Name] = append(b.survey.Rules, alignment), alignment
+	for _, name := range ruleNames {
+		alignment := &pb.RuleAlignment{Name: name, Matched: &pb.FileUsage{}, Misaligned: &pb.FileUsage{}}
+		b.survey.Rules, b.ruleByName[name] = append(b.survey.Rules, alignment), alignment
 	}
 	return b
 }
@@ -159,7 +159,7 @@ func (r *reconciler) surveyTree(ctx context.Context, request *pb.SurveyRequest, 
 			walk.task = nil
 		}
 	}
-	builder := newSurveyBuilder(r.getTopology(), walk.policy, state.document.GetRevision())
+	builder := newSurveyBuilder(r.getTopology(), listVisibleRules(ctx, walk.policy), state.document.GetRevision())
 	return builder.survey, r.walkTree(ctx, walk, func(files []*file) error {
 		builder.addFiles(files)
 		return report(builder.survey)

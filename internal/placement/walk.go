@@ -114,7 +114,7 @@ func (w *walker) readPage(ctx context.Context, start *pb.WalkPosition) page {
 	}
 	defer w.walkSlots.Release(1)
 	result.err = w.options.View(func(view *namespace.View) (err error) {
-		reader := pageReader{filter: w.filter, isRecursive: w.task.GetRecursive(), following: []*pb.WalkPosition{start}}
+		reader := pageReader{filter: w.filter, subtree: getCallerSubtree(ctx), isRecursive: w.task.GetRecursive(), following: []*pb.WalkPosition{start}}
 		reader.fileReader, err = newFileReader(view, w.policy)
 		for err == nil && len(reader.following) > 0 && reader.entryCount < walkPageSize {
 			var files []*file
@@ -130,6 +130,7 @@ func (w *walker) readPage(ctx context.Context, start *pb.WalkPosition) page {
 type pageReader struct {
 	fileReader
 	filter      *policy.Policy
+	subtree     string
 	isRecursive bool
 	// following are the positions that the page leads to, the first last.
 	following  []*pb.WalkPosition
@@ -148,6 +149,7 @@ func (r *pageReader) readPosition(position *pb.WalkPosition) ([]*file, error) {
 	case position.GetAfterExpiry() != nil:
 		return r.readDeletedPage(root, position.GetAfterExpiry())
 	case !root.isDirectory():
+		root.selectPathWithin(r.subtree)
 		return []*file{root}, nil
 	}
 	return r.readDirectoryPage(root, position.GetAfterName())

@@ -119,8 +119,10 @@ func (p *parser) parseRules(_ string, node *yaml.Node) error {
 	return nil
 }
 
+func formatDefaultName(ruleIndex int) string { return fmt.Sprintf("rule-%d", ruleIndex+1) }
+
 func (p *parser) parseRule(node *yaml.Node) error {
-	rule := &Rule{Name: fmt.Sprintf("rule-%d", len(p.rules)+1), Line: node.Line, settings: settings{allowed: core.AllLocations}}
+	rule := &Rule{Name: formatDefaultName(len(p.rules)), Line: node.Line, settings: settings{allowed: core.AllLocations}}
 	err := visitMapping(node, ruleKeys, func(key string, value *yaml.Node) error { return p.parseKey(rule, key, value) })
 	if err != nil {
 		return err

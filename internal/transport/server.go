@@ -29,6 +29,7 @@ const (
 type Rule struct {
 	SameSite []config.Role // Allowed from the server's own site. An administrator belongs to every site.
 	AnySite  []config.Role
+	IsWrite  bool // Refused to a read-only certificate.
 }
 
 // Rules maps a full method name ("/shotfs.v1.Meta/Read") or a service name
@@ -108,6 +109,9 @@ func (a authorizer) authorizeCall(ctx context.Context, method string) error {
 		rule = a.rules[strings.Trim(service, "/")]
 	}
 	caller := GetPeerIdentity(ctx)
+	if rule.IsWrite && caller.ReadOnly {
+		return caller.CheckWritable()
+	}
 	sameSite := caller.Site == a.site || caller.Role == config.RoleAdmin
 	if slices.Contains(rule.AnySite, caller.Role) || sameSite && slices.Contains(rule.SameSite, caller.Role) {
 		return checkCallerVersion(ctx)

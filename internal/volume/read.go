@@ -71,6 +71,9 @@ func (r chunkRange) encodeRequest(scope pb.VolumeScope, locations core.LocationS
 func decodeRange(ctx context.Context, request *pb.ReadChunkRequest) (chunkRange, error) {
 	r := newChunkRange(request.GetChunk(), core.LocationSet(request.GetAllowedLocations()), request.GetTrafficClass())
 	r.offset, r.length = int(request.GetOffset()), int(request.GetLength())
+	if err := transport.GetPeerIdentity(ctx).CheckWritable(); err != nil && request.GetPinNanoseconds() != 0 {
+		return r, err
+	}
 	return r, cmp.Or(validateRequest(ctx, request.GetScope()), core.ValidateBlockRange(r.chunk, r.offset, r.length), validateClass(r.class))
 }
 

@@ -125,10 +125,10 @@ func newAccessRules() transport.Rules {
 	managers := []config.Role{config.RoleMeta, config.RoleAdmin}
 	clients := transport.Rule{SameSite: []config.Role{config.RoleMeta, config.RoleAdmin, config.RoleMount}, AnySite: volumes}
 	return transport.Rules{
-		pb.Volume_SaveChunk_FullMethodName:        {SameSite: clients.SameSite},
+		pb.Volume_SaveChunk_FullMethodName:        {SameSite: clients.SameSite, IsWrite: true},
 		pb.Volume_ReadChunk_FullMethodName:        clients,
 		pb.Volume_ConfirmChunks_FullMethodName:    clients,
-		pb.Volume_DiscardChunks_FullMethodName:    clients,
+		pb.Volume_DiscardChunks_FullMethodName:    {SameSite: clients.SameSite, AnySite: volumes, IsWrite: true},
 		pb.Volume_GetVolumeStatus_FullMethodName:  clients,
 		pb.Volume_ReplicateChunk_FullMethodName:   {SameSite: managers},
 		pb.Volume_ReplicateBatch_FullMethodName:   {SameSite: managers},
