@@ -111,15 +111,6 @@ func (c siteClient) getLocationName(location uint32) string {
 	return c.cluster.GetLocationName(core.Location(location))
 }
 
-// listLocationNames returns the names in a core.LocationSet, never as nil.
-func (c siteClient) listLocationNames(locations uint64) []string {
-	names := []string{}
-	for location := range core.LocationSet(locations).All() {
-		names = append(names, c.cluster.GetLocationName(location))
-	}
-	return names
-}
-
 // runWithLease calls run with a lease, under which a retried mutation takes effect once.
 func (c siteClient) runWithLease(ctx context.Context, run func(*metaclient.Lease) error) error {
 	lease, err := c.meta.AcquireLease(ctx, nil)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -47,18 +48,18 @@ func newStatusCommand() *cobra.Command {
 }
 
 func (r clusterStatusReport) printText(output io.Writer) {
-	fmt.Fprintln(output, "NODE\tSTATE\tSTORED\tRAFT ROLE")
+	fmt.Fprintln(output, "NODE\tSTATE\tSTORED\tRAFT ROLE OR ERROR")
 	for _, node := range r.Nodes {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", node.Name, node.State, node.Stored, node.RaftRole)
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", node.Name, node.State, node.Stored, node.RaftRole+escapeText(node.Error))
 	}
 	fmt.Fprintln(output, "\nFROM\tTO\tSTATE\tROUND TRIP\tLAG (RECORDS)\tSENT\tRECEIVED")
 	for _, link := range r.Links {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%d ms\t%d\t%s\t%s\n",
-			link.From, link.To, link.State, link.RoundTrip.Milliseconds(), link.LagRecordCount, link.Sent, link.Received)
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+			link.From, link.To, link.State, link.FormatRoundTrip(), link.LagRecordCount, link.Sent, link.Received)
 	}
 	fmt.Fprintln(output, "\nSITE\tSTATE\tCLIENTS\tSTORED\tCACHED\tAVAILABLE\tCAPACITY\tFILES TO PLACE\tUNSTABLE RECORDS")
 	for _, site := range r.Sites {
-		fmt.Fprintf(output, "%s\t%s\t%d\t%s\t%s\t%s\t%s\t%d\t%d\n",
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
 			site.Name, site.State, site.ClientCount, site.Stored, site.Cached, site.Available, site.Capacity, site.QueuedFileCount, site.UnstableRecordCount)
 	}
 	if alignment := r.Alignment; alignment == nil {
@@ -67,6 +68,9 @@ func (r clusterStatusReport) printText(output io.Writer) {
 		fmt.Fprintf(output, "\nFiles: %d (%s). Not yet aligned: %d (%s). Unprotected: %d (%s). Surveyed at %s.\n",
 			alignment.Total.FileCount, alignment.Total.Size, alignment.Misaligned.FileCount, alignment.Misaligned.Size,
 			alignment.Unprotected.FileCount, alignment.Unprotected.Size, alignment.SurveyTime.Format(time.DateTime))
+		if len(alignment.MissingSites) > 0 {
+			fmt.Fprintf(output, "These are the figures of %s, without the latest changes of %s.\n", alignment.Site, strings.Join(alignment.MissingSites, ", "))
+		}
 	}
 	for _, failures := range r.FailedSaves {
 		fmt.Fprintln(output, escapeText(fmt.Sprintf("Failed saves on %s at %s: %d. The latest is %s: %s",

@@ -148,6 +148,15 @@ func (c *Cluster) GetLocations() core.LocationSet {
 	return locations
 }
 
+// ListLocationNames returns the names of locations, never as nil.
+func (c *Cluster) ListLocationNames(locations core.LocationSet) []string {
+	names := []string{}
+	for location := range locations.All() {
+		names = append(names, c.GetLocationName(location))
+	}
+	return names
+}
+
 // GetLocationName returns a site's name, "bucket" or "inline".
 func (c *Cluster) GetLocationName(location core.Location) string {
 	switch location {

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/config"
@@ -10,17 +11,17 @@ import (
 
 // LinkStatus describes the link from a site to another site or the bucket, as the former sees it.
 type LinkStatus struct {
-	From      string        `json:"from"`
-	To        string        `json:"to"`
-	State     State         `json:"state"`
-	Relay     string        `json:"relay,omitempty"`
-	RoundTrip time.Duration `json:"round_trip_nanoseconds"`
+	From      string                `json:"from"`
+	To        string                `json:"to"`
+	State     State                 `json:"state"`
+	Relay     string                `json:"relay,omitempty"`
+	RoundTrip Figure[time.Duration] `json:"round_trip_nanoseconds"`
 	// LagRecordCount counts the records of From that To has not applied.
-	LagRecordCount uint64      `json:"lag_records"`
-	Bandwidth      config.Rate `json:"bytes_per_second"`
+	LagRecordCount Figure[uint64] `json:"lag_records"`
+	Bandwidth      config.Rate    `json:"bytes_per_second"`
 	// Sent and Received count the chunk bytes that the running volumes of both ends have moved since each started.
-	Sent     config.Size `json:"sent_bytes"`
-	Received config.Size `json:"received_bytes"`
+	Sent     Figure[config.Size] `json:"sent_bytes"`
+	Received Figure[config.Size] `json:"received_bytes"`
 }
 
 func (s *Status) addLinks(cluster *config.Cluster, locations core.LocationSet, probes Probes) {
@@ -37,16 +38,27 @@ func (s *Status) addLinks(cluster *config.Cluster, locations core.LocationSet, p
 				case from:
 					link.addVolumeReport(findLinkReport(probe.Volume, to))
 				case to:
-					link.Received += config.Size(findLinkReport(probe.Volume, from).GetSentBytes())
+					link.Received.addValue(config.Size(findLinkReport(probe.Volume, from).GetSentBytes()))
 				}
 			}
 			link.addLeaderReport(cluster, leader.Meta, to)
-			if link.State == StateUnreachable || link.State == StateRelayed {
-				s.addProblemf("link %s to %s is %s", link.From, link.To, link.State)
-			}
 			s.Links = append(s.Links, link)
 		}
 	}
+	s.addLinkProblems()
+}
+
+// convertRoundTrip treats zero as not yet measured.
+func convertRoundTrip(nanoseconds int64) Figure[time.Duration] {
+	return newFigure(time.Duration(nanoseconds), nanoseconds > 0)
+}
+
+// FormatRoundTrip returns the round trip in whole milliseconds.
+func (l LinkStatus) FormatRoundTrip() string {
+	if !l.RoundTrip.IsKnown {
+		return l.RoundTrip.String()
+	}
+	return fmt.Sprintf("%d ms", l.RoundTrip.Value.Milliseconds())
 }
 
 // findLinkReport returns nil if the volume did not answer or does not know the location.
@@ -60,12 +72,12 @@ func findLinkReport(volume *pb.VolumeStatus, location core.Location) *pb.VolumeL
 }
 
 func (l *LinkStatus) addVolumeReport(report *pb.VolumeLinkStatus) {
-	l.Sent += config.Size(report.GetSentBytes())
+	l.Sent.addValue(config.Size(report.GetSentBytes()))
 	if l.To == config.BucketName {
-		l.Received += config.Size(report.GetReceivedBytes())
+		l.Received.addValue(config.Size(report.GetReceivedBytes()))
 	}
 	if report.GetReachable() {
-		l.State, l.RoundTrip = StateReady, time.Duration(report.GetRoundTripNanoseconds())
+		l.State, l.RoundTrip = StateReady, convertRoundTrip(report.GetRoundTripNanoseconds())
 	} else if report != nil && l.State == StateUnknown {
 		l.State = StateUnreachable
 	}
@@ -77,9 +89,9 @@ func (l *LinkStatus) addLeaderReport(cluster *config.Cluster, leader *pb.MetaSta
 		if core.Location(peer.GetSite()) != to {
 			continue
 		}
-		l.State, l.LagRecordCount, l.RoundTrip = StateReady, peer.GetLagRecords(), time.Duration(peer.GetRoundTripNanoseconds())
+		l.State, l.LagRecordCount, l.RoundTrip = StateReady, newFigure(peer.GetLagRecords(), true), convertRoundTrip(peer.GetRoundTripNanoseconds())
 		if !peer.GetReachable() {
-			l.State = StateUnreachable
+			l.State, l.RoundTrip = StateUnreachable, Figure[time.Duration]{}
 		} else if relay := peer.GetRelaySite(); relay != 0 {
 			l.State, l.Relay = StateRelayed, cluster.GetLocationName(core.Location(relay))
 		}

@@ -26,7 +26,9 @@ func (s *Status) CollectMetrics(metrics chan<- prometheus.Metric) {
 	for _, site := range s.Sites {
 		if site.State != StateRetired {
 			sendGauge(siteReadyMetric, valueByState[site.State], site.Name)
-			sendGauge(unstableRecordsMetric, float64(site.UnstableRecordCount), site.Name)
+		}
+		if site.UnstableRecordCount.IsKnown {
+			sendGauge(unstableRecordsMetric, float64(site.UnstableRecordCount.Value), site.Name)
 		}
 	}
 	for _, node := range s.Nodes {
@@ -36,6 +38,8 @@ func (s *Status) CollectMetrics(metrics chan<- prometheus.Metric) {
 	}
 	for _, link := range s.Links {
 		sendGauge(linkReadyMetric, valueByState[link.State], link.From, link.To)
-		sendGauge(lagRecordsMetric, float64(link.LagRecordCount), link.From, link.To)
+		if link.LagRecordCount.IsKnown {
+			sendGauge(lagRecordsMetric, float64(link.LagRecordCount.Value), link.From, link.To)
+		}
 	}
 }

@@ -3,7 +3,6 @@ package monitor
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -19,16 +18,18 @@ type State string
 
 // States. Not each applies to all of sites, nodes and links.
 const (
-	StateReady       State = "ready"
-	StateNotReady    State = "not ready"
-	StateRecovering  State = "recovering"
-	StateNoLeader    State = "without leader"
-	StateRelayed     State = "relayed"
-	StateUnreachable State = "unreachable"
-	StateUnknown     State = "unknown"
-	StateDraining    State = "draining"
-	StateRemoved     State = "removed"
-	StateRetired     State = "retired"
+	StateReady         State = "ready"
+	StateNotReady      State = "not ready"
+	StateRecovering    State = "recovering"
+	StateNoLeader      State = "without leader"
+	StateCutOff        State = "cut off"
+	StateTooFewVolumes State = "short of volumes"
+	StateRelayed       State = "relayed"
+	StateUnreachable   State = "unreachable"
+	StateUnknown       State = "unknown"
+	StateDraining      State = "draining"
+	StateRemoved       State = "removed"
+	StateRetired       State = "retired"
 )
 
 // Status is the state of a cluster as its nodes report it.
@@ -39,34 +40,35 @@ type Status struct {
 	Nodes       []NodeStatus  `json:"nodes"`
 	Links       []LinkStatus  `json:"links"`
 	FailedSaves []FailedSaves `json:"failed_saves"`
+	Views       []View        `json:"-"`
 }
 
 // SiteStatus describes one site. Sizes are sums over the volumes that answered.
 type SiteStatus struct {
-	Name           string `json:"name"`
-	State          State  `json:"state"`
-	Leader         string `json:"leader"`
-	ClientCount    uint32 `json:"client_count"`
-	PolicyRevision uint64 `json:"policy_revision"`
+	Name           string         `json:"name"`
+	State          State          `json:"state"`
+	Leader         string         `json:"leader"`
+	ClientCount    Figure[uint32] `json:"client_count"`
+	PolicyRevision Figure[uint64] `json:"policy_revision"`
 	// UnstableRecordCount counts the records that some site has not confirmed. They hold back deletion.
-	UnstableRecordCount uint64      `json:"unstable_record_count"`
-	QueuedFileCount     uint64      `json:"queued_file_count"` // Files that wait for placement.
-	Capacity            config.Size `json:"capacity_bytes"`
-	Stored              config.Size `json:"stored_bytes"`
-	Cached              config.Size `json:"cached_bytes"`
-	Available           config.Size `json:"available_bytes"`
+	UnstableRecordCount Figure[uint64]      `json:"unstable_record_count"`
+	QueuedFileCount     Figure[uint64]      `json:"queued_file_count"` // Files that wait for placement.
+	Capacity            Figure[config.Size] `json:"capacity_bytes"`
+	Stored              Figure[config.Size] `json:"stored_bytes"`
+	Cached              Figure[config.Size] `json:"cached_bytes"`
+	Available           Figure[config.Size] `json:"available_bytes"`
 }
 
 // NodeStatus describes one meta or volume node.
 type NodeStatus struct {
-	Name         string      `json:"name"`
-	Site         string      `json:"site"`
-	Role         config.Role `json:"role"`
-	State        State       `json:"state"`
-	Error        string      `json:"error,omitempty"`
-	RaftRole     string      `json:"raft_role,omitempty"` // "leader", "voter" or "learner".
-	AppliedIndex uint64      `json:"applied_index,omitempty"`
-	Stored       config.Size `json:"stored_bytes"`
+	Name         string              `json:"name"`
+	Site         string              `json:"site"`
+	Role         config.Role         `json:"role"`
+	State        State               `json:"state"`
+	Error        string              `json:"error,omitempty"`
+	RaftRole     string              `json:"raft_role,omitempty"` // "leader", "voter" or "learner".
+	AppliedIndex uint64              `json:"applied_index,omitempty"`
+	Stored       Figure[config.Size] `json:"stored_bytes"`
 }
 
 // FailedSaves describes the saves that one mount could not complete and still keeps.
@@ -85,6 +87,7 @@ func CollectStatus(ctx context.Context, endpoint *transport.Endpoint) *Status {
 	cluster := endpoint.Config()
 	status := &Status{Time: time.Now(), Problems: []string{}, Links: []LinkStatus{}, FailedSaves: []FailedSaves{}}
 	probes := ProbeNodes(ctx, endpoint)
+	status.Views = probes.SelectViews(cluster)
 	placements := collectPlacementStatuses(ctx, endpoint, cluster.Sites, probes)
 	activeLocations := cluster.GetLocations()
 	for index, site := range cluster.Sites {
@@ -132,42 +135,31 @@ func requestPlacementStatus(ctx context.Context, endpoint *transport.Endpoint, p
 	return pb.NewPlacementClient(connection).GetPlacementStatus(ctx, request)
 }
 
-func (s *Status) addProblemf(format string, arguments ...any) {
-	s.Problems = append(s.Problems, fmt.Sprintf(format, arguments...))
-}
-
 func (s *Status) addSite(site config.Site, probes Probes, placement *pb.SitePlacementStatus) {
 	leader, hasLeader := probes.FindLeader(site.ID)
 	summary := SiteStatus{
-		Name: site.Name, State: StateNoLeader, Leader: leader.Node.Name, ClientCount: leader.Meta.GetLeaseCount(),
-		PolicyRevision: leader.Meta.GetSiteState().GetPolicy().GetRevision(), QueuedFileCount: placement.GetQueuedFileCount(),
+		Name: site.Name, State: probes.getSiteState(site.ID), Leader: leader.Node.Name,
+		ClientCount:         newFigure(leader.Meta.GetLeaseCount(), hasLeader),
+		PolicyRevision:      newFigure(leader.Meta.GetSiteState().GetPolicy().GetRevision(), hasLeader),
+		UnstableRecordCount: newFigure(uint64(0), hasLeader),
+		QueuedFileCount:     newFigure(placement.GetQueuedFileCount(), placement != nil),
 	}
 	for origin, applied := range leader.Meta.GetAppliedVector() {
-		summary.UnstableRecordCount += applied - min(applied, core.Vector(leader.Meta.GetStableVector()).Get(core.SiteID(origin)))
-	}
-	if hasLeader {
-		summary.State = getMetaState(leader)
+		summary.UnstableRecordCount.addValue(applied - min(applied, core.Vector(leader.Meta.GetStableVector()).Get(core.SiteID(origin))))
 	}
 	if summary.State != StateReady {
 		s.addProblemf("site %s is %s", site.Name, summary.State)
 	}
+	firstNodeIndex := len(s.Nodes)
 	for _, probe := range probes {
 		if probe.Node.Site == site.ID {
 			s.addNode(site.Name, probe, probes.GetNodeState(probe.Node))
-			summary.Capacity += config.Size(probe.Volume.GetCapacityBytes())
-			summary.Stored += config.Size(probe.Volume.GetStoredBytes())
-			summary.Cached += config.Size(probe.Volume.GetCacheBytes())
-			summary.Available += config.Size(probe.Volume.GetAvailableBytes())
+			summary.addVolume(probe.Volume)
 		}
 	}
 	s.Sites = append(s.Sites, summary)
-
-	if placement.GetFull() {
-		s.addProblemf("site %s has no space for more instances", site.Name)
-	}
-	for _, problem := range placement.GetProblems() {
-		s.addProblemf("site %s cannot align %s: %s", site.Name, problem.GetPath(), problem.GetReason())
-	}
+	s.addNodeProblems(s.Nodes[firstNodeIndex:])
+	s.addPlacementProblems(site.Name, placement)
 	for _, failures := range leader.Meta.GetFailedSaves() {
 		s.FailedSaves = append(s.FailedSaves, FailedSaves{
 			Site: site.Name, Host: string(failures.GetHost()), Certificate: failures.GetCertificate(), Count: failures.GetCount(),
@@ -176,22 +168,55 @@ func (s *Status) addSite(site config.Site, probes Probes, placement *pb.SitePlac
 	}
 }
 
+func (s *SiteStatus) addVolume(volume *pb.VolumeStatus) {
+	if volume != nil {
+		s.Capacity.addValue(config.Size(volume.GetCapacityBytes()))
+		s.Stored.addValue(config.Size(volume.GetStoredBytes()))
+		s.Cached.addValue(config.Size(volume.GetCacheBytes()))
+		s.Available.addValue(config.Size(volume.GetAvailableBytes()))
+	}
+}
+
+// getSiteState returns StateReady only for a site that can both serve and save.
+func (p Probes) getSiteState(site core.SiteID) State {
+	leader, hasLeader := p.FindLeader(site)
+	machines, workingMachines := map[string]bool{}, map[string]bool{}
+	for _, probe := range p {
+		if probe.Node.Site == site && probe.Node.Role == config.RoleVolume && p.GetNodeState(probe.Node) != pb.NodeState_NODE_STATE_REMOVED {
+			machines[probe.Node.Machine] = true
+			if probe.Err == nil {
+				workingMachines[probe.Node.Machine] = true
+			}
+		}
+	}
+	switch {
+	case !hasLeader:
+		return StateNoLeader
+	case getMetaState(leader) != StateReady:
+		return getMetaState(leader)
+	case len(leader.Meta.GetPeers()) > 0 && leader.getConnectedSites().Len() == 1:
+		return StateCutOff
+	case len(workingMachines) < min(core.SiteCopyCount, len(machines)):
+		return StateTooFewVolumes
+	}
+	return StateReady
+}
+
 func (s *Status) addNode(siteName string, probe Probe, membership pb.NodeState) {
 	node := NodeStatus{
 		Name: probe.Node.Name, Site: siteName, Role: probe.Node.Role, State: StateReady, RaftRole: getRaftRole(probe),
-		AppliedIndex: probe.Meta.GetAppliedIndex(), Stored: config.Size(cmp.Or(probe.Meta.GetDiskBytes(), probe.Volume.GetStoredBytes())),
+		AppliedIndex: probe.Meta.GetAppliedIndex(),
+		Stored:       newFigure(config.Size(cmp.Or(probe.Meta.GetDiskBytes(), probe.Volume.GetStoredBytes())), probe.Err == nil),
 	}
 	switch {
 	case membership == pb.NodeState_NODE_STATE_REMOVED:
 		node.State = StateRemoved
 	case probe.Err != nil:
 		node.State, node.Error = StateUnreachable, probe.Err.Error()
-		s.addProblemf("%s is unreachable: %v", node.Name, probe.Err)
 	case membership == pb.NodeState_NODE_STATE_DRAINING:
 		node.State = StateDraining
 	case probe.Meta != nil && getMetaState(probe) != StateReady:
 		node.State = getMetaState(probe)
-		s.addProblemf("%s is %s", node.Name, node.State)
 	}
 	if count := probe.Volume.GetDamagedChunkCount(); count > 0 {
 		s.addProblemf("%s has damaged chunks that are not yet repaired: %d", node.Name, count)

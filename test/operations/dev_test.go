@@ -93,7 +93,7 @@ func TestStatusReportsInjectedFaults(t *testing.T) {
 	require.Equal(t, []string{"lon-volume-2"}, directory.listNames(t, devcluster.StateStopped))
 	require.Equal(t, []string{"van-meta-3"}, directory.listNames(t, devcluster.StatePaused))
 	waitForText(t, func() string { return runShotfs(t, "status", "--config", configPath) },
-		"lon-volume-2 is unreachable", "van-meta-3 is unreachable", "link lon to van is unreachable", "link van to bucket is unreachable")
+		"lon-volume-2 is unreachable", "van-meta-3 is unreachable", "link lon to van is unreachable", "links van to lon, bucket are unreachable")
 	require.Equal(t, 1, harness.RunCommand(t, exec.Command(harness.BuildBinary(t), "status", "--check", "--config", configPath)).ExitCode)
 
 	directory.runCommand(t, "start", "lon")

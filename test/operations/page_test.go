@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -39,21 +40,6 @@ func waitForPageText(t *testing.T, address string, expected ...string) {
 		_, body := fetchPage(t, address, "")
 		return body
 	}, expected...)
-}
-
-// renderInChromium returns the page's DOM after its script has refreshed it.
-func renderInChromium(t *testing.T, address string) string {
-	t.Helper()
-	harness.RequirePrograms(t, "chromium")
-	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-		"--disable-component-update", "--disable-sync", "--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
-		"--user-data-dir=" + t.TempDir(), "--virtual-time-budget=5000", "--dump-dom",
-	}
-	if os.Geteuid() == 0 { // Chromium does not start as root with its sandbox.
-		arguments = append(arguments, "--no-sandbox")
-	}
-	return harness.RunProgram(t, "chromium", append(arguments, address)...)
 }
 
 // failSave makes a save fail at lon, from a client whose own configuration has a short save_timeout.
@@ -89,17 +75,17 @@ func TestStatusPageShowsClusterAndKeepsMarkupAsText(t *testing.T) {
 	address := status.StatusPage + "?path=" + url.QueryEscape("/"+markupName)
 	expected := []string{
 		"<bdi>/" + html.EscapeString(markupName), "<bdi>/failed" + html.EscapeString(markupName),
-		"<b>bucket</b> 200 KiB", `"row">all-frames`, `class="latency"`, "van-volume-3", "mounts with failed saves: 1", "</html>",
+		"bucket (place_on)", `"row">all-frames`, `class="latency"`, "van-volume-3", "mounts with failed saves: 1", "</html>",
 	}
 	waitForPageText(t, address, append(expected, `lon → van<td class="latency"`, `van → lon<td class="latency"`)...)
-	waitForPageText(t, status.StatusPage+"?path=/missing", "<bdi>/missing</bdi></h2>\n"+`  <p class="error">`)
+	waitForPageText(t, status.StatusPage+"?path=/missing", "<bdi>/missing</bdi>", "does not exist")
 	waitForPageText(t, status.StatusPage+"metrics", `shotfs_cluster_link_ready{from="lon",to="van"} 1`, "shotfs_cluster_mounts_with_failed_saves 1")
 	statusCode, _ := fetchPage(t, address, "other.example")
 	require.Equal(t, http.StatusMisdirectedRequest, statusCode)
 
-	document := renderInChromium(t, address)
-	for _, substring := range append(expected, `role="alert" hidden`) {
-		require.Contains(t, document, substring)
-	}
-	require.NotRegexp(t, `>[^<]*<(img|script>)`, document)
+	browser := openInChromium(t, address)
+	browser.waitForRefresh(t)
+	browser.waitFor(t, `document.querySelector("#file").textContent.includes(`+strconv.Quote(markupName)+`)`)
+	browser.waitFor(t, `document.querySelector("#disconnected").hidden && !document.querySelector("main img, main script")`)
+	browser.waitFor(t, `document.documentElement.scrollWidth <= innerWidth`)
 }

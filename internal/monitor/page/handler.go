@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -26,7 +27,7 @@ var (
 
 	pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
 		"formatCount": func(count uint64, noun string) string { return english.Plural(int(count), noun, "") },
-		"formatSize":  humanize.IBytes,
+		"join":        strings.Join,
 		"formatRate":  func(bytesPerSecond float64) string { return humanize.SIWithDigits(8*bytesPerSecond, 1, "bit/s") },
 		"formatTime":  func(value time.Time) string { return value.UTC().Format(time.DateTime) + " UTC" },
 	}).Parse(templateSource))
@@ -36,9 +37,8 @@ var (
 type view struct {
 	*sample
 	*details
-	Path        string
-	File        *fileView
-	LocateError error
+	Path    string
+	Results []lookupResult
 }
 
 // NewHandler serves the page at / and the metrics at /metrics.
@@ -70,8 +70,11 @@ func (p *Page) servePage(writer http.ResponseWriter, request *http.Request) {
 	default:
 	}
 	data := view{sample: p.sample.Load(), details: p.details.Load(), Path: request.URL.Query().Get("path")}
+	if time.Since(data.collectionTime) > maxDetailAge {
+		data.details = &details{}
+	}
 	if data.Path != "" {
-		data.File, data.LocateError = p.locateFile(request.Context(), data.Path)
+		data.Results = p.locatePath(request.Context(), data.Views, data.Path)
 	}
 	writer.Header().Set("Content-Type", "text/html; charset=utf-8")
 	writer.Header().Set("Cache-Control", "no-store")

@@ -69,9 +69,9 @@ func newSample(previous *sample, status *monitor.Status) *sample {
 		history := previousByLink[[2]string{link.From, link.To}]
 		next.LinkHistories = append(next.LinkHistories, linkHistory{
 			LinkStatus:      link,
-			SendRates:       history.SendRates.appendValue(computeRate(history.Sent, link.Sent, history.SendRates)),
-			ReceiveRates:    history.ReceiveRates.appendValue(computeRate(history.Received, link.Received, history.ReceiveRates)),
-			LagRecordCounts: history.LagRecordCounts.appendValue(float64(link.LagRecordCount)),
+			SendRates:       history.SendRates.appendValue(computeRate(history.Sent.Value, link.Sent.Value, history.SendRates)),
+			ReceiveRates:    history.ReceiveRates.appendValue(computeRate(history.Received.Value, link.Received.Value, history.ReceiveRates)),
+			LagRecordCounts: history.LagRecordCounts.appendValue(float64(link.LagRecordCount.Value)),
 		})
 	}
 	return next

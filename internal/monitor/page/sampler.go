@@ -2,8 +2,9 @@
 package page
 
 import (
+	"cmp"
 	"context"
-	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,8 @@ import (
 const (
 	sampleInterval = 2 * time.Second
 	detailInterval = 5 * time.Second
+	// maxDetailAge hides the details that were collected for an earlier visit.
+	maxDetailAge = 30 * time.Second
 )
 
 // Page samples a cluster and serves the result. It is also a prometheus.Collector.
@@ -38,8 +41,18 @@ type sample struct {
 
 // details cost a namespace survey and a lease, so they are collected only while someone views the page.
 type details struct {
-	Alignment    *monitor.Alignment
-	Measurements []canary.Measurement
+	Alignment      *monitor.Alignment
+	Measurements   []measurement
+	CanaryErr      error
+	collectionTime time.Time
+}
+
+// IsCollected is false until the first collection after a visit has finished.
+func (d *details) IsCollected() bool { return !d.collectionTime.IsZero() }
+
+type measurement struct {
+	canary.Measurement
+	WasStale bool // When it was read.
 }
 
 // New returns a Page with a first sample. The endpoint needs the role admin.
@@ -69,41 +82,29 @@ func (p *Page) Run(ctx context.Context) {
 }
 
 func (p *Page) collectDetails(ctx context.Context) {
-	measurements, err := p.readMeasurements(ctx)
-	if err != nil && ctx.Err() == nil {
-		slog.Warn("cannot read the canary's measurements", "error", err)
+	next := &details{Alignment: monitor.CollectAlignment(ctx, p.endpoint)}
+	for _, view := range p.sample.Load().Views {
+		measurements, err := p.readMeasurements(ctx, view)
+		next.CanaryErr = cmp.Or(next.CanaryErr, err)
+		for _, latest := range measurements {
+			if slices.Contains(view.ConnectedSites, latest.To) {
+				next.Measurements = append(next.Measurements, measurement{latest, latest.IsStale()})
+			}
+		}
 	}
-	p.details.Store(&details{Alignment: monitor.CollectAlignment(ctx, p.endpoint), Measurements: measurements})
+	next.collectionTime = time.Now()
+	p.details.Store(next)
 }
 
-func (p *Page) readMeasurements(ctx context.Context) ([]canary.Measurement, error) {
+func (p *Page) readMeasurements(ctx context.Context, view monitor.View) ([]canary.Measurement, error) {
 	ctx, cancel := context.WithTimeout(ctx, core.RemoteTimeout)
 	defer cancel()
-	readySite, err := p.findReadySite()
-	if err != nil {
-		return nil, err
-	}
-	reader, err := client.Connect(ctx, client.Options{ConfigPath: p.endpoint.Config().Path, Certificate: p.endpoint.Identity().Name, Site: readySite})
+	reader, err := client.Connect(ctx, client.Options{ConfigPath: p.endpoint.Config().Path, Certificate: p.endpoint.Identity().Name, Site: view.Site.Name})
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	var siteNames []string
-	for _, site := range p.sample.Load().Sites {
-		if site.State != monitor.StateRetired {
-			siteNames = append(siteNames, site.Name)
-		}
-	}
-	return canary.ReadMeasurements(ctx, reader, siteNames)
-}
-
-func (p *Page) findReadySite() (string, error) {
-	for _, site := range p.sample.Load().Sites {
-		if site.State == monitor.StateReady {
-			return site.Name, nil
-		}
-	}
-	return "", core.Errorf(core.KindUnavailable, "no site is ready")
+	return canary.ReadMeasurements(ctx, reader, slices.Concat(view.ConnectedSites, view.MissingSites))
 }
 
 // Describe implements prometheus.Collector. It describes nothing, which makes the collector unchecked.
