@@ -111,6 +111,6 @@ func mayChangeRetention(previous *pb.PolicyDocument, state *pb.SiteState) bool {
 }
 
 func isScheduledLate(view *namespace.View, expiry namespace.Expiry) (bool, error) {
-	objective, err := view.GetObjective(expiry.Inode, time.Now().UnixNano())
-	return int64(objective.KeepVersions) < expiry.Time-expiry.StartTime, err
+	retention, err := view.GetRetention(expiry.Inode, time.Now().UnixNano())
+	return int64(retention) < expiry.Time-expiry.StartTime, err
 }

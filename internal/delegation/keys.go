@@ -108,6 +108,10 @@ func (s *changeSet) addMutation(mutation *pb.Mutation) {
 		s.addInode(operation.RestoreVersion.GetInode())
 	case *pb.Mutation_RestoreEntry:
 		s.addLink(operation.RestoreEntry.GetLink())
+	case *pb.Mutation_RevertEntry:
+		s.addLink(operation.RevertEntry.GetLink())
+		s.addLink(operation.RevertEntry.GetSource())
+		s.addInode(operation.RevertEntry.GetInode())
 	case *pb.Mutation_AddLocations:
 		s.addLocationChanges(operation.AddLocations.GetChanges())
 	case *pb.Mutation_DropLocations:

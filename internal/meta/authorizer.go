@@ -50,10 +50,11 @@ func (a authorizer) checkInodes(inodes ...uint64) error {
 // checkTraversal requires the entry name of inode, or inode itself if name is
 // empty, to be in the subtree or one of its ancestors.
 func (a authorizer) checkTraversal(inode uint64, name []byte) error {
-	return a.checkAnyPath(inode, func(inodePath string) bool {
-		target := path.Join(inodePath, string(name))
-		return a.isInSubtree(target) || core.IsWithin(a.identity.Subtree, target)
-	})
+	return a.checkAnyPath(inode, func(inodePath string) bool { return a.isTraversable(path.Join(inodePath, string(name))) })
+}
+
+func (a authorizer) isTraversable(absolutePath string) bool {
+	return a.isInSubtree(absolutePath) || core.IsWithin(a.identity.Subtree, absolutePath)
 }
 
 // checkQuery covers all but lookups, which are checked name by name.
@@ -95,7 +96,10 @@ func (a authorizer) checkMutation(mutation *pb.Mutation, operation operationInfo
 			return err
 		}
 	}
-	return a.checkInodes(operation.inodes...)
+	if err := a.checkInodes(operation.inodes...); err != nil {
+		return err
+	}
+	return a.checkRestoredVersion(mutation)
 }
 
 // checkLease requires an active lease that was granted to the caller's certificate.

@@ -1,6 +1,8 @@
 package meta
 
 import (
+	"cmp"
+
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -56,6 +58,9 @@ func classifyOperation(mutation *pb.Mutation) (operationClass, []uint64) {
 		return classWrite, []uint64{operation.RestoreVersion.GetInode()}
 	case *pb.Mutation_RestoreEntry:
 		return classWrite, []uint64{operation.RestoreEntry.GetLink().GetParent(), operation.RestoreEntry.GetInode()}
+	case *pb.Mutation_RevertEntry:
+		link, source := operation.RevertEntry.GetLink(), operation.RevertEntry.GetSource()
+		return classWrite, []uint64{link.GetParent(), cmp.Or(source, link).GetParent(), operation.RevertEntry.GetInode()}
 	case *pb.Mutation_SetLock:
 		if operation.SetLock.GetLock().GetType() == pb.LockType_LOCK_TYPE_EXCLUSIVE && !operation.SetLock.GetTest() {
 			return classWrite, []uint64{operation.SetLock.GetInode()}

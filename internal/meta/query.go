@@ -30,10 +30,13 @@ func (e queryExecutor) executeQuery(query *pb.Query) (*pb.Answer, error) {
 	case *pb.Query_List:
 		return listEntries(e.view.ListEntries, request.List, withChunks)
 	case *pb.Query_ListDeleted:
-		return listEntries(e.view.ListDeletedEntries, request.ListDeleted, withChunks)
+		return listEntries(e.listDeletedEntries, request.ListDeleted, withChunks)
 	case *pb.Query_ListVersions:
-		versions, err := e.view.ListVersions(core.InodeID(request.ListVersions), withChunks)
-		return &pb.Answer{Versions: versions}, err
+		return e.listVersions(request.ListVersions, withChunks)
+	case *pb.Query_NameHistory:
+		return e.listNameHistory(request.NameHistory)
+	case *pb.Query_PastInode:
+		return e.getPastInode(request.PastInode, withChunks)
 	case *pb.Query_GetPaths:
 		return e.listPaths(request.GetPaths)
 	case *pb.Query_Resolve:

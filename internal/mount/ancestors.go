@@ -205,7 +205,7 @@ func (fs *fileSystem) verifyDirectory(n *node) (err error) {
 
 // observeAttributesLocked stores attributes that another mount may have changed.
 func (fs *fileSystem) observeAttributesLocked(n *node, inode *pb.Inode) {
-	if n.directory != nil && !haveEqualPermissions(n.attributes, inode) {
+	if n.directory != nil && !core.HaveEqualPermissions(n.attributes, inode) {
 		fs.invalidateAttributes(n)
 		if n.directory.getDisplacement() == nil {
 			n.directory.displacement = newDisplacement(nil)

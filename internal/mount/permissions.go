@@ -15,26 +15,7 @@ import (
 // The kernel checks permissions, against every group of the caller. The file
 // system inherits groups and ACLs, and keeps the mode and the access ACL in step.
 
-const (
-	accessACLName  = "system.posix_acl_access"
-	defaultACLName = "system.posix_acl_default"
-
-	permissionBits = 0o777
-)
-
-// The layout of an ACL, from <linux/posix_acl_xattr.h>: a version, then entries
-// of a 16-bit tag, 16-bit permissions and a 32-bit ID, all little-endian.
-const (
-	aclVersion          = 2
-	aclHeaderSize       = 4
-	aclEntrySize        = 8
-	aclPermissionOffset = 2
-
-	aclTagOwner = 0x01
-	aclTagGroup = 0x04
-	aclTagMask  = 0x10
-	aclTagOther = 0x20
-)
+const permissionBits = 0o777
 
 // acl is a POSIX ACL.
 type acl struct {
@@ -47,18 +28,18 @@ type acl struct {
 
 // parseACL decodes a copy of encoded.
 func parseACL(encoded []byte) (*acl, error) {
-	if len(encoded)%aclEntrySize != aclHeaderSize || binary.LittleEndian.Uint32(encoded) != aclVersion {
-		return nil, core.Errorf(core.KindInvalid, "value of %d bytes is not a version %d ACL", len(encoded), aclVersion)
+	if len(encoded)%core.ACLEntrySize != core.ACLHeaderSize || binary.LittleEndian.Uint32(encoded) != core.ACLVersion {
+		return nil, core.Errorf(core.KindInvalid, "value of %d bytes is not a version %d ACL", len(encoded), core.ACLVersion)
 	}
 	parsed := &acl{encoded: bytes.Clone(encoded)}
-	for entry := range slices.Chunk(parsed.encoded[aclHeaderSize:], aclEntrySize) {
+	for entry := range slices.Chunk(parsed.encoded[core.ACLHeaderSize:], core.ACLEntrySize) {
 		switch tag := binary.LittleEndian.Uint16(entry); {
-		case tag == aclTagOther:
-			parsed.classes[0] = &entry[aclPermissionOffset]
-		case tag == aclTagMask || tag == aclTagGroup && !parsed.hasMask:
-			parsed.classes[1], parsed.hasMask = &entry[aclPermissionOffset], tag == aclTagMask
-		case tag == aclTagOwner:
-			parsed.classes[2] = &entry[aclPermissionOffset]
+		case tag == core.ACLTagOther:
+			parsed.classes[0] = &entry[core.ACLPermissionOffset]
+		case tag == core.ACLTagMask || tag == core.ACLTagGroup && !parsed.hasMask:
+			parsed.classes[1], parsed.hasMask = &entry[core.ACLPermissionOffset], tag == core.ACLTagMask
+		case tag == core.ACLTagOwner:
+			parsed.classes[2] = &entry[core.ACLPermissionOffset]
 		}
 	}
 	if slices.Contains(parsed.classes[:], nil) {
@@ -82,14 +63,14 @@ func (a *acl) addToChange(change *pb.AttributeChange, mode uint32) {
 		*class = byte(mode >> (3 * index) & 7)
 	}
 	if a.hasMask {
-		change.SetXattrs = append(change.SetXattrs, &pb.Xattr{Name: []byte(accessACLName), Value: a.encoded})
+		change.SetXattrs = append(change.SetXattrs, &pb.Xattr{Name: []byte(core.AccessACLName), Value: a.encoded})
 	}
 }
 
 // addModeChange makes change implement chmod on inode.
 func addModeChange(change *pb.AttributeChange, inode *pb.Inode, mode uint32) error {
 	change.Mode = &mode
-	encoded, exists := getXattrValue(inode, accessACLName)
+	encoded, exists := core.GetXattrValue(inode, core.AccessACLName)
 	if !exists {
 		return nil
 	}
@@ -112,7 +93,7 @@ func newAccessACLChange(inode *pb.Inode, encoded []byte, clearSetgid bool) (*pb.
 	}
 	change := &pb.AttributeChange{}
 	if !accessACL.hasMask {
-		change.RemoveXattrs = [][]byte{[]byte(accessACLName)}
+		change.RemoveXattrs = [][]byte{[]byte(core.AccessACLName)}
 	}
 	accessACL.addToChange(change, mode)
 	return change, nil
@@ -130,7 +111,7 @@ func newInitialAttributes(parent *pb.Inode, creator fuse.Owner, mode, umask uint
 		}
 	}
 	change := &pb.AttributeChange{Uid: &creator.Uid, Gid: &creator.Gid, Mode: new(mode &^ umask)}
-	encoded, exists := getXattrValue(parent, defaultACLName)
+	encoded, exists := core.GetXattrValue(parent, core.DefaultACLName)
 	if !exists || fileType == syscall.S_IFLNK {
 		return change, nil
 	}
@@ -141,7 +122,7 @@ func newInitialAttributes(parent *pb.Inode, creator fuse.Owner, mode, umask uint
 	// A default ACL replaces the umask.
 	inherited.addToChange(change, mode&^permissionBits|mode&inherited.getPermissions())
 	if fileType == syscall.S_IFDIR {
-		change.SetXattrs = append(change.SetXattrs, &pb.Xattr{Name: []byte(defaultACLName), Value: encoded})
+		change.SetXattrs = append(change.SetXattrs, &pb.Xattr{Name: []byte(core.DefaultACLName), Value: encoded})
 	}
 	return change, nil
 }
@@ -161,15 +142,4 @@ func newPrivilegeRemoval(inode *pb.Inode) *pb.AttributeChange {
 
 func (fs *fileSystem) removePrivileges(n *node) error {
 	return fs.applyAttributeChange(n, func(inode *pb.Inode) (*pb.AttributeChange, error) { return newPrivilegeRemoval(inode), nil })
-}
-
-func haveEqualPermissions(a, b *pb.Inode) bool {
-	for _, name := range []string{accessACLName, defaultACLName} {
-		aclOfA, _ := getXattrValue(a, name)
-		aclOfB, _ := getXattrValue(b, name)
-		if !bytes.Equal(aclOfA, aclOfB) {
-			return false
-		}
-	}
-	return a.GetMode() == b.GetMode() && a.GetUid() == b.GetUid() && a.GetGid() == b.GetGid()
 }

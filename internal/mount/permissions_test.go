@@ -20,7 +20,7 @@ func FuzzChmodUpdatesACL(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte, mode uint32) {
 		original, change := string(encoded), &pb.AttributeChange{}
-		err := addModeChange(change, &pb.Inode{Xattrs: []*pb.Xattr{{Name: []byte(accessACLName), Value: encoded}}}, mode)
+		err := addModeChange(change, &pb.Inode{Xattrs: []*pb.Xattr{{Name: []byte(core.AccessACLName), Value: encoded}}}, mode)
 		require.Equal(t, original, string(encoded), "the inode is shared and must not change")
 		if err != nil {
 			require.Equal(t, core.KindInvalid, core.GetKind(err))

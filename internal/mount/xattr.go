@@ -6,21 +6,11 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 const capabilityXattrName = "security.capability"
-
-func getXattrValue(inode *pb.Inode, name string) (value []byte, exists bool) {
-	for _, xattr := range inode.GetXattrs() {
-		if string(xattr.GetName()) == name {
-			return xattr.GetValue(), true
-		}
-	}
-	return nil, false
-}
-
-func isACLName(name string) bool { return name == accessACLName || name == defaultACLName }
 
 func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
 	n := fs.getNode(header.NodeId)
@@ -28,14 +18,14 @@ func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 		fs.recordWriter(n, header.Pid)
 	}
 	maxAge := n.getMaxAttributeAge()
-	if name == accessACLName {
+	if name == core.AccessACLName {
 		maxAge = cacheTimeout // Path walks ask for it, and validateAncestors checks it.
 	}
 	inode, err := fs.refreshAttributes(n, maxAge)
 	if err != nil {
 		return 0, fs.reportError(header.Pid, "getxattr", n, err)
 	}
-	value, exists := getXattrValue(inode, name)
+	value, exists := core.GetXattrValue(inode, name)
 	if !exists {
 		return 0, fuse.ENODATA
 	}
@@ -66,7 +56,7 @@ func copyXattrReply(destination, value []byte) (uint32, fuse.Status) {
 
 func (fs *fileSystem) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	return fs.changeAttributes(input.Pid, fs.getNode(input.NodeId), func(inode *pb.Inode) (*pb.AttributeChange, error) {
-		if name == accessACLName {
+		if name == core.AccessACLName {
 			return newAccessACLChange(inode, value, input.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0)
 		}
 		change := &pb.AttributeChange{SetXattrs: []*pb.Xattr{{Name: []byte(name), Value: bytes.Clone(value)}}}
@@ -83,9 +73,9 @@ func (fs *fileSystem) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name s
 func (fs *fileSystem) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	return fs.changeAttributes(header.Pid, fs.getNode(header.NodeId), func(inode *pb.Inode) (*pb.AttributeChange, error) {
 		change := &pb.AttributeChange{RemoveXattrs: [][]byte{[]byte(name)}}
-		if !isACLName(name) {
+		if !core.IsACLName(name) {
 			change.XattrCondition = pb.XattrCondition_XATTR_CONDITION_PRESENT
-		} else if _, exists := getXattrValue(inode, name); !exists {
+		} else if _, exists := core.GetXattrValue(inode, name); !exists {
 			change.RemoveXattrs = nil
 		}
 		return change, nil

@@ -24,7 +24,11 @@ func (p *planner) planAttributes(node *inode, changes ...*pb.AttributeChange) er
 		if xattrs, err = core.ChangeXattrs(xattrs, change); err != nil {
 			return err
 		}
-		p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_SetAttributes{SetAttributes: change}})
+		effect := &pb.Effect{Inode: node.id, Change: &pb.Effect_SetAttributes{SetAttributes: change}}
+		if isBeingCreated := node.ChangeTime == 0; !isBeingCreated && changesPermissions(node, change) {
+			effect.HistoryExpiryTime = p.getFirstHistoryExpiryTime(node)
+		}
+		p.addEffect(effect)
 	}
 	return nil
 }
@@ -36,9 +40,9 @@ func (t *transaction) setAttributes(node *inode, change *pb.AttributeChange) {
 	node.AccessTime, node.ModifyTime = changed.AccessTime, changed.ModifyTime
 	node.advanceChangeTime(t.record.Time)
 
-	changesPermissions := change.Mode != nil || change.Uid != nil || change.Gid != nil || len(change.SetXattrs)+len(change.RemoveXattrs) > 0
+	mayChangePermissions := change.Mode != nil || change.Uid != nil || change.Gid != nil || len(change.SetXattrs)+len(change.RemoveXattrs) > 0
 	isBeingCreated := node.Parent == 0
-	if node.isDirectory() && changesPermissions && !isBeingCreated {
+	if node.isDirectory() && mayChangePermissions && !isBeingCreated {
 		t.result.ChangedDirectories = append(t.result.ChangedDirectories, core.InodeID(node.id))
 	}
 }

@@ -20,7 +20,7 @@ func (e *BulkEncoder) EncodeInode(id uint64, stored *pb.StoredInode) (key, value
 
 // EncodeEntry returns the pair of an inode's name.
 func (e *BulkEncoder) EncodeEntry(id uint64, fileType pb.FileType, link *pb.Link) (key, value []byte) {
-	return makeEntryKey(link), encodeEntry(&inode{StoredInode: &pb.StoredInode{Type: fileType}, id: id})
+	return makeEntryKey(link), encodeEntry(&inode{StoredInode: &pb.StoredInode{Type: fileType}, id: id}, nil)
 }
 
 // EncodeChunk returns the pair in the chunk index of a file's only chunk.

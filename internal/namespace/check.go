@@ -57,7 +57,10 @@ func (v *View) checkPair(key, value []byte) error {
 	switch table(key[0]) {
 	case tableInode:
 		node := v.decodeInode(getKeyNumber(key, 0), value)
-		return cmp.Or(v.checkNames(node), v.checkOwner(node), v.checkChildren(node), v.checkExtents(node))
+		return cmp.Or(v.checkNames(node), v.checkOwner(node), v.checkChildren(node), v.checkExtents(node), v.checkHistory(node))
+	case tableHistory:
+		node := v.findInode(getKeyNumber(key, 0))
+		return checkInvariant(node != nil && getKeyNumber(key, 2) <= node.History.GetLastSequence(), "a history entry is counted by its inode")
 	case tableEntry:
 		return v.checkEntry(&pb.Link{Parent: getKeyNumber(key, 0), Name: getKeySuffix(key, 1)}, value)
 	case tableChunk:
@@ -105,12 +108,24 @@ func (v *View) checkNames(node *inode) error {
 		return checkInvariant(len(links) == 0 && v.hasKey(makeDeletedEntryKey(node)) && v.isExpiryScheduled(node, node.VersionNumber),
 			"a deleted inode has no link, is listed as deleted and is scheduled to expire")
 	}
-	lacksEntry := func(link *pb.Link) bool { return !bytes.Equal(v.readBytes(makeEntryKey(link)), encodeEntry(node)) }
+	lacksEntry := func(link *pb.Link) bool {
+		value := v.readBytes(makeEntryKey(link))
+		return len(value) <= numberSize || value[0] != byte(node.Type) || getTrailingNumber(value) != node.id
+	}
 	return cmp.Or(
 		checkInvariant(node.id == rootInode || !slices.ContainsFunc(links, lacksEntry), "each link has a directory entry"),
 		checkInvariant(node.isDirectory() || (len(links) > 0 && len(links) == int(node.getLinkCount())), "the link count is the number of links"),
 		checkInvariant(!node.isDirectory() || v.reachesRoot(node), "a directory is reachable from the root"),
 	)
+}
+
+func (v *View) checkHistory(node *inode) error {
+	if !node.hasHistory() {
+		return nil
+	}
+	prefix := tableHistory.makeKey(node.id)
+	return checkInvariant(bytes.HasPrefix(v.findFirstKey(prefix, prefix), makeHistoryPrefix(node.id, node.History.FirstTime)) &&
+		v.isExpiryScheduled(node, historyVersion), "an inode's history starts at first_time and is scheduled to expire")
 }
 
 func (v *View) reachesRoot(node *inode) bool {

@@ -50,6 +50,13 @@ func (s *testSite) chooseOperation() proto.Message {
 		s.newAddLocation(path, location), s.newDropLocation(path, chooseRandom(s.random, location, core.LocationInline)),
 		&pb.RestoreVersion{Inode: retained.Inode, VersionNumber: retained.VersionNumber, NewVersionId: s.random.Uint64()},
 		&pb.RestoreEntry{Link: s.makeLink(path), Inode: retained.Inode},
+		&pb.RevertEntry{
+			Link: s.makeLink(path), Inode: retained.Inode, ExpectedInode: id, VersionNumber: retained.VersionNumber, NewVersionId: s.random.Uint64(),
+		},
+		&pb.RevertEntry{
+			Link: s.makeLink(path), Inode: s.statPath(otherPath).GetId(), ExpectedInode: id, Source: chooseRandom(s.random, nil, s.makeLink(otherPath)),
+			VersionNumber: s.random.Uint64N(3), NewVersionId: s.random.Uint64(), Attributes: &pb.AttributeChange{Uid: new(s.random.Uint32())},
+		},
 		&pb.ExpireVersions{Versions: []*pb.Pin{retained}}, s.newExpiry(),
 		&pb.ApplyPolicy{Source: fmt.Appendf(nil, "rules: [{name: r, match: /**, keep_versions: %ds}]", s.random.IntN(60))},
 		&pb.SetNodeState{Node: fmt.Sprint("volume-", s.id), State: pb.NodeState(s.random.IntN(3))},

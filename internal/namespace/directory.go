@@ -25,8 +25,18 @@ const (
 	DetailChunks
 )
 
-func encodeEntry(node *inode) []byte {
-	return binary.BigEndian.AppendUint64([]byte{byte(node.Type)}, node.id)
+// encodeEntry takes an encoded pb.StoredLinkOrigin, which is empty at cluster version 2.
+func encodeEntry(node *inode, origin []byte) []byte {
+	value := append(make([]byte, 0, 1+len(origin)+numberSize), byte(node.Type))
+	return binary.BigEndian.AppendUint64(append(value, origin...), node.id)
+}
+
+func (v *View) decodeLinkOrigin(value []byte) *pb.StoredLinkOrigin {
+	if len(value) <= numberSize {
+		v.recordError(fmt.Errorf("a directory entry has only %d bytes", len(value)))
+		return &pb.StoredLinkOrigin{}
+	}
+	return decodeMessage[pb.StoredLinkOrigin](v, value[1:len(value)-numberSize])
 }
 
 func decodeEntry(value []byte) (id uint64, fileType pb.FileType) {

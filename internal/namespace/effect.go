@@ -27,6 +27,7 @@ func (t *transaction) applyEffect(effect *pb.Effect) {
 	switch change := effect.GetChange().(type) {
 	case *pb.Effect_Create:
 		t.createInode(effect.Inode, change.Create)
+		t.createdInode = effect.Inode
 	case *pb.Effect_CompleteRequest:
 		t.completeRequest(change.CompleteRequest)
 	case *pb.Effect_RaiseSaveHorizon:
@@ -59,10 +60,12 @@ func (t *transaction) applyEffect(effect *pb.Effect) {
 func (t *transaction) applyInodeEffect(node *inode, effect *pb.Effect) {
 	switch change := effect.GetChange().(type) {
 	case *pb.Effect_SetAttributes:
+		t.recordPermissions(node, effect)
 		t.setAttributes(node, change.SetAttributes)
 	case *pb.Effect_AddLink:
 		t.addLink(node, change.AddLink)
 	case *pb.Effect_RemoveLink:
+		t.recordRemoval(node, effect)
 		t.removeLink(node, change.RemoveLink)
 	case *pb.Effect_MarkHardLinked:
 		t.markHardLinked(node, change.MarkHardLinked)
@@ -73,7 +76,7 @@ func (t *transaction) applyInodeEffect(node *inode, effect *pb.Effect) {
 	case *pb.Effect_Undelete:
 		t.undeleteInode(node)
 	case *pb.Effect_Expire:
-		t.expireVersions(node, change.Expire.GetVersionNumber())
+		t.applyExpiry(node, change.Expire)
 	case *pb.Effect_Reschedule:
 		t.rescheduleExpiry(node, change.Reschedule)
 	case *pb.Effect_AddLocation:

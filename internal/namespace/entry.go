@@ -166,7 +166,8 @@ func (p *planner) planAddLink(node *inode, link *pb.Link) {
 }
 
 func (p *planner) planRemoveLink(node *inode, link *pb.Link) {
-	p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_RemoveLink{RemoveLink: link}})
+	expiryTime := p.getFirstHistoryExpiryTime(p.loadDirectory(link.GetParent()))
+	p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_RemoveLink{RemoveLink: link}, HistoryExpiryTime: expiryTime})
 }
 
 // planNewName gives node the name link and makes it the mutation's result.
@@ -181,13 +182,25 @@ func (p *planner) planLinkEntry(request *pb.LinkEntry) error {
 	if node == nil {
 		return newInodeNotFoundError(request.GetInode())
 	}
-	if node.isDirectory() {
-		return core.Errorf(core.KindNotPermitted, "inode %d is a directory and cannot be hard-linked", node.id)
+	if err := checkLinkable(node); err != nil {
+		return err
 	}
 	target, err := p.requireFreeEntry(request.Link, node)
 	if err := cmp.Or(err, checkLinked(node)); err != nil {
 		return err
 	}
+	return p.planHardLink(node, target)
+}
+
+func checkLinkable(node *inode) error {
+	if node.isDirectory() {
+		return core.Errorf(core.KindNotPermitted, "inode %d is a directory and cannot be hard-linked", node.id)
+	}
+	return nil
+}
+
+// planHardLink gives node, which is linked, a further name.
+func (p *planner) planHardLink(node *inode, target entry) error {
 	if node.getLinkCount() >= core.MaxLinkCount {
 		return core.Errorf(core.KindTooManyLinks, "inode %d has reached the limit of %d links", node.id, core.MaxLinkCount)
 	}
@@ -248,7 +261,7 @@ func (t *transaction) modifyParent(link *pb.Link) *inode {
 }
 
 func (t *transaction) addLink(node *inode, link *pb.Link) {
-	t.writeBytes(makeEntryKey(link), encodeEntry(node))
+	t.writeBytes(makeEntryKey(link), encodeEntry(node, t.encodeLinkOrigin(node, link)))
 	if parent := t.modifyParent(link); node.isDirectory() {
 		parent.SubdirectoryCount++
 	}

@@ -4,18 +4,18 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/policy"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// maxExpiryExtentCount bounds the duration of one apply step. Once an ExpireVersions
-// has removed this many extents, its other versions stay in the queue, due.
-const maxExpiryExtentCount = 2048
+// maxExpiryKeyCount bounds the duration of one apply step. Once an ExpireVersions
+// has removed this many extents and history entries, its other versions stay in the queue, due.
+const maxExpiryKeyCount = 2048
 
-// Expiry is an entry of the expiry queue: a retained version, or a deleted inode
-// under the number of its last version (zero unless it is a regular file).
+// Expiry is an entry of the expiry queue: a retained version, a deleted inode under the number
+// of its last version (zero unless it is a regular file), or an inode's history under the maximum number.
 type Expiry struct {
 	// Time is the end of retention, by the policy in force when the entry was written.
 	Time int64
@@ -44,10 +44,32 @@ func (v *View) ListExpiries(after Expiry, dueTime int64, limit int) ([]Expiry, e
 	}), nil)
 }
 
+// GetRetention returns how long the active policy keeps the versions and the history of an inode.
+func (v *View) GetRetention(id core.InodeID, now int64) (time.Duration, error) {
+	return readFromInode(v, id, func(node *inode) time.Duration { return v.getRetention(node, now) })
+}
+
+func (v *View) getRetention(node *inode, now int64) time.Duration {
+	var paths []string // Without rules, every path has the default.
+	if v.loadPolicy() != nil {
+		paths = v.listPaths(node)
+	}
+	return v.getRetentionAtPaths(paths, node, now)
+}
+
+// getRetentionAtPaths keeps a directory for as long as anything below it, which is found only through it.
+func (v *View) getRetentionAtPaths(paths []string, node *inode, now int64) time.Duration {
+	rules := v.loadPolicy()
+	if rules != nil && node.isDirectory() && v.hasClusterVersion(core.ClusterVersion3) {
+		return rules.GetScope(paths[0]).GetLongestRetention()
+	}
+	return rules.EvaluateLinks(paths, node.getPolicyAttributes(), now).KeepVersions
+}
+
 // getExpiryTime saturates instead of overflowing.
-func getExpiryTime(startTime int64, objective policy.Objective) int64 {
+func getExpiryTime(startTime int64, retention time.Duration) int64 {
 	startTime = max(startTime, 0)
-	return startTime + min(int64(objective.KeepVersions), math.MaxInt64-startTime)
+	return startTime + min(int64(retention), math.MaxInt64-startTime)
 }
 
 // isDeletionEntry reports whether an expiry entry with versionNumber stands for the whole inode.
@@ -57,6 +79,9 @@ func (n *inode) isDeletionEntry(versionNumber uint64) bool {
 
 // findRetention returns when the retention of an expiry entry started and is scheduled to end.
 func (v *View) findRetention(node *inode, versionNumber uint64) (startTime, expiryTime int64, exists bool) {
+	if versionNumber == historyVersion {
+		return node.History.GetFirstTime(), node.History.GetExpiryTime(), node.hasHistory()
+	}
 	if node.isDeletionEntry(versionNumber) {
 		return node.Deletion.Time, node.Deletion.ExpiryTime, true
 	}
@@ -69,26 +94,40 @@ func (p *planner) planExpireVersions(request *pb.ExpireVersions) {
 	versions := slices.SortedFunc(slices.Values(request.GetVersions()), func(a, b *pb.Pin) int {
 		return cmp.Or(cmp.Compare(a.GetInode(), b.GetInode()), cmp.Compare(b.GetVersionNumber(), a.GetVersionNumber()))
 	})
-	var expiredInode uint64
-	extentCount := 0
+	var expiredInode, expiredHistoryInode uint64
+	var isHistoryRemoved bool
+	keyCount := 0
 	for _, version := range versions {
-		node := p.findInode(version.GetInode())
-		if node == nil || node.id == expiredInode || !p.isOwned(node) {
+		node, isHistory := p.findInode(version.GetInode()), version.GetVersionNumber() == historyVersion
+		if node == nil || node.id == expiredInode || (isHistory && node.id == expiredHistoryInode) || !p.isOwned(node) {
 			continue
 		}
 		startTime, scheduledTime, exists := p.findRetention(node, version.VersionNumber)
 		if !exists {
 			continue
 		}
-		effect := &pb.ExpiryEffect{VersionNumber: version.VersionNumber}
-		if expiryTime := getExpiryTime(startTime, p.getObjective(node, p.now)); expiryTime <= p.now && extentCount < maxExpiryExtentCount {
-			p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_Expire{Expire: effect}})
-			expiredInode = node.id
-			extentCount += p.countExpiringExtents(node, version.VersionNumber)
-		} else if expiryTime != scheduledTime {
-			effect.ExpiryTime = expiryTime
-			p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_Reschedule{Reschedule: effect}})
+		effect, retention := &pb.ExpiryEffect{VersionNumber: version.VersionNumber}, p.getRetention(node, p.now)
+		if expiryTime := getExpiryTime(startTime, retention); expiryTime > p.now || keyCount >= maxExpiryKeyCount {
+			if expiryTime != scheduledTime {
+				effect.ExpiryTime = expiryTime
+				p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_Reschedule{Reschedule: effect}})
+			}
+			continue
 		}
+		// A deleted inode expires after its history, which may take several commands.
+		if isHistory || (node.isDeletionEntry(version.VersionNumber) && node.hasHistory()) {
+			if node.id != expiredHistoryInode {
+				var entryCount int
+				entryCount, isHistoryRemoved = p.planHistoryExpiry(node, retention)
+				expiredHistoryInode, keyCount = node.id, keyCount+entryCount
+			}
+			if isHistory || !isHistoryRemoved {
+				continue
+			}
+		}
+		p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_Expire{Expire: effect}})
+		expiredInode = node.id
+		keyCount += p.countExpiringExtents(node, version.VersionNumber)
 	}
 }
 
@@ -102,12 +141,24 @@ func (v *View) countExpiringExtents(node *inode, lastNumber uint64) (count int) 
 	return count
 }
 
+func (t *transaction) applyExpiry(node *inode, effect *pb.ExpiryEffect) {
+	if effect.GetVersionNumber() == historyVersion {
+		t.expireHistory(node, effect)
+	} else {
+		t.expireVersions(node, effect.GetVersionNumber())
+	}
+}
+
 func (t *transaction) expireVersions(node *inode, lastNumber uint64) {
 	// Starting above the versions expired earlier avoids scanning their tombstones.
 	firstNumber := node.ExpiredVersionNumber + 1
 	node.ExpiredVersionNumber = lastNumber
 	for key, value := range t.scanRange(tableVersion.makeKey(node.id, firstNumber), tableVersion.makeKey(node.id, lastNumber+1)) {
-		t.deleteKey(makeExpiryKey(decodeMessage[pb.StoredVersion](t.View, value).ExpiryTime, node.id, getKeyNumber(key, 1)))
+		stored := decodeMessage[pb.StoredVersion](t.View, value)
+		if t.recordsHistory() {
+			node.ExpiredVersionTime = max(node.ExpiredVersionTime, stored.SupersedeTime)
+		}
+		t.deleteKey(makeExpiryKey(stored.ExpiryTime, node.id, getKeyNumber(key, 1)))
 		t.deleteKey(key)
 	}
 	for _, expired := range t.listSupersededExtents(node, firstNumber, lastNumber) {
@@ -131,7 +182,10 @@ func (t *transaction) expireInode(node *inode) {
 }
 
 func (t *transaction) rescheduleExpiry(node *inode, effect *pb.ExpiryEffect) {
-	if node.isDeletionEntry(effect.GetVersionNumber()) {
+	if effect.GetVersionNumber() == historyVersion {
+		t.deleteKey(makeHistoryExpiryKey(node))
+		t.scheduleHistoryExpiry(node, effect.GetExpiryTime())
+	} else if node.isDeletionEntry(effect.GetVersionNumber()) {
 		t.setDeletionKeys(node, false)
 		node.Deletion.ExpiryTime = effect.GetExpiryTime()
 		t.setDeletionKeys(node, true)

@@ -176,12 +176,13 @@ func TestExpiryFollowsTheCurrentPolicy(t *testing.T) {
 	s.requireSuccess(s.newRemove("/frame"))
 	require.Empty(t, s.listExpiries(s.now))
 	s.advanceTime(policy.DefaultKeepVersions)
-	require.Len(t, s.listExpiries(s.now), 2)
+	const entryCount = 3 // The first version, the deleted inode and the history of the root.
+	require.Len(t, s.listExpiries(s.now), entryCount)
 
 	s.applyPolicy("{name: week, match: /**, keep_versions: 7d}")
 	s.requireSuccess(s.newExpiry())
 	require.Empty(t, s.listExpiries(s.now))
-	require.Len(t, s.newExpiry().Versions, 2)
+	require.Len(t, s.newExpiry().Versions, entryCount)
 
 	s.applyPolicy(keepNothingRule)
 	s.requireSuccess(s.newExpiry())
@@ -191,7 +192,7 @@ func TestExpiryFollowsTheCurrentPolicy(t *testing.T) {
 func TestExpiryOfLargeFilesTakesSeveralSteps(t *testing.T) {
 	s := newTestCluster(t).lon
 	for _, path := range []string{"/first", "/second"} {
-		s.saveLargeFile(path, maxExpiryExtentCount)
+		s.saveLargeFile(path, maxExpiryKeyCount)
 		s.saveFrame(path)
 	}
 	s.applyPolicy(keepNothingRule)

@@ -17,7 +17,7 @@ const (
 	tableSettings       table = 0x01 // -> StoredSettings
 	tablePolicy         table = 0x02 // -> PolicyEffect
 	tableInode          table = 0x10 // inode -> StoredInode
-	tableEntry          table = 0x11 // parent, name -> type, inode
+	tableEntry          table = 0x11 // parent, name -> type, StoredLinkOrigin, inode
 	tableChunk          table = 0x12 // chunk ID -> StoredChunk
 	tableExtent         table = 0x13 // inode, last version, offset -> StoredExtent
 	tableVersion        table = 0x14 // inode, number -> StoredVersion
@@ -26,6 +26,7 @@ const (
 	tableExpiry         table = 0x17 // time, inode, version number
 	tableBorrowed       table = 0x18 // inode
 	tableUnprotected    table = 0x19 // inode
+	tableHistory        table = 0x1f // inode, time, sequence -> StoredHistoryEntry
 	tableReservation    table = 0x20 // parent, name, 0, lease
 	tableLock           table = 0x21 // inode, lease -> LockEffect
 	tableLeasedKey      table = 0x22 // lease, key of a reservation, lock or nonce
@@ -46,6 +47,7 @@ const (
 	tableGarbage        table = 0x42 // site, position, subject -> StoredGarbage
 	tableGarbageSubject table = 0x43 // subject -> site and position of its latest tableGarbage key
 	tableInline         table = 0x44 // inode, chunk ID -> bytes
+	tableHistoryStart   table = 0x4f // -> time
 	endSharedTables     table = 0x80
 )
 

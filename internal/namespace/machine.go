@@ -120,6 +120,7 @@ type transaction struct {
 	// record is the record whose effects are being applied.
 	record      *pb.Record
 	dirtyInodes []*inode
+	recordScope
 }
 
 // applyCommand returns the command's refusal, if any.

@@ -145,6 +145,8 @@ func (p *planner) planOperation(mutation *pb.Mutation) error {
 			p.planExpireSaveOutcomes(operation.ExpireSaveOutcomes)
 			return nil
 		}
+	case *pb.Mutation_RevertEntry:
+		return p.planRevertEntry(operation.RevertEntry)
 	case *pb.Mutation_ApplyPolicy:
 		return p.planApplyPolicy(operation.ApplyPolicy)
 	}

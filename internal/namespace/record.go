@@ -145,6 +145,7 @@ func (t *transaction) applyRecord(record *pb.Record, value []byte) {
 	for _, effect := range record.Effects {
 		t.applyEffect(effect)
 	}
+	t.finishRecordHistory()
 	t.writeBytes(tableRecord.makeKey(uint64(site), record.Position), value)
 	t.machine.vector, t.machine.headHashes[site] = t.machine.vector.With(site, record.Position), record.Hash
 	t.result.Records = append(t.result.Records, record)

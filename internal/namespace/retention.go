@@ -14,6 +14,8 @@ const (
 	encodedChunkSize   = 48
 )
 
+var errNoNewVersionID = core.Errorf(core.KindInvalid, "new_version_id is zero")
+
 func (v *View) findRetainedVersion(node *inode, number uint64) *pb.StoredVersion {
 	return readMessage[pb.StoredVersion](v, tableVersion.makeKey(node.id, number))
 }
@@ -103,7 +105,7 @@ func (t *transaction) writeRetainedVersion(node *inode, stored *pb.StoredVersion
 
 func (p *planner) planRestoreVersion(request *pb.RestoreVersion) error {
 	if request.GetNewVersionId() == 0 {
-		return core.Errorf(core.KindInvalid, "new_version_id is zero")
+		return errNoNewVersionID
 	}
 	node, err := p.requireInode(request.Inode)
 	if err != nil {
@@ -121,7 +123,7 @@ func (p *planner) planRestoreVersion(request *pb.RestoreVersion) error {
 // its own, because its directory may be deleted and expire before it does.
 func (p *planner) planDeletion(node *inode) {
 	path := p.getPath(node.getLink())
-	effect := &pb.DeleteEffect{Path: []byte(path), ExpiryTime: getExpiryTime(p.now, p.evaluatePath(path, node, p.now))}
+	effect := &pb.DeleteEffect{Path: []byte(path), ExpiryTime: getExpiryTime(p.now, p.getRetentionAtPaths([]string{path}, node, p.now))}
 	if node.Owner == 0 {
 		effect.Owner = uint32(p.getObject(node).Home)
 	}
@@ -151,6 +153,10 @@ func (p *planner) planRestoreEntry(request *pb.RestoreEntry) error {
 	if node.isLinked() {
 		return core.Errorf(core.KindExists, "inode %d is not deleted", node.id)
 	}
+	return p.planUndeletion(node, target)
+}
+
+func (p *planner) planUndeletion(node *inode, target entry) (err error) {
 	if node.isDirectory() {
 		err = p.checkDepth(target.parent)
 	}
@@ -164,6 +170,7 @@ func (p *planner) planRestoreEntry(request *pb.RestoreEntry) error {
 
 func (t *transaction) undeleteInode(node *inode) {
 	t.setDeletionKeys(node, false)
+	t.unlinks = append(t.unlinks, unlink{inode: node.id, parent: node.Parent, time: node.Deletion.GetTime()})
 	node.Deletion = nil
 	if !node.isDirectory() && !node.HardLinked {
 		t.setOwner(node, nil)

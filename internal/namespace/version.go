@@ -35,7 +35,7 @@ func (p *planner) startVersion(node *inode, id, size uint64) *versionPlan {
 	version := &pb.Version{Id: id, Number: node.VersionNumber + 1, Size: size, Origin: uint32(p.origin)}
 	plan := &versionPlan{planner: p, node: node, objective: p.getObjective(node, p.now), effect: &pb.VersionEffect{Version: version}}
 	if node.VersionNumber > 0 {
-		plan.effect.ExpiryTime = getExpiryTime(p.now, plan.objective)
+		plan.effect.ExpiryTime = getExpiryTime(p.now, plan.objective.KeepVersions)
 	}
 	return plan
 }

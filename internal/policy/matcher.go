@@ -29,6 +29,8 @@ type node struct {
 	ruleIndexes []int
 	// forbiddenBelow are the locations that a rule ending in this state or a later one forbids.
 	forbiddenBelow core.LocationSet
+	// retentionRuleIndexes are the rules with keep_versions that end in this state or a later one.
+	retentionRuleIndexes []int
 }
 
 type wildcardEdge struct {
@@ -65,17 +67,23 @@ func compileRules(rules []*Rule) *Policy {
 	root := &node{}
 	for index, rule := range rules {
 		for _, segments := range rule.patterns {
-			forbidden := core.AllLocations &^ rule.allowed
 			state := root
-			state.forbiddenBelow |= forbidden
+			state.addReachableRule(index, rule)
 			for _, segment := range segments {
 				state = state.addChild(segment)
-				state.forbiddenBelow |= forbidden
+				state.addReachableRule(index, rule)
 			}
 			state.ruleIndexes = append(state.ruleIndexes, index)
 		}
 	}
 	return &Policy{rules: rules, root: root}
+}
+
+func (n *node) addReachableRule(index int, rule *Rule) {
+	n.forbiddenBelow |= core.AllLocations &^ rule.allowed
+	if rule.HasRetention() {
+		n.retentionRuleIndexes = append(n.retentionRuleIndexes, index)
+	}
 }
 
 // addChild returns the state after segment, creating it if necessary.

@@ -373,6 +373,8 @@ type Query struct {
 	//	*Query_ListVersions
 	//	*Query_GetPaths
 	//	*Query_Resolve
+	//	*Query_NameHistory
+	//	*Query_PastInode
 	Query         isQuery_Query `protobuf_oneof:"query"`
 	OmitChunks    bool          `protobuf:"varint,10,opt,name=omit_chunks,json=omitChunks,proto3" json:"omit_chunks,omitempty"` // Versions come without their chunk lists.
 	unknownFields protoimpl.UnknownFields
@@ -479,6 +481,24 @@ func (x *Query) GetResolve() *ResolveQuery {
 	return nil
 }
 
+func (x *Query) GetNameHistory() *NameHistoryQuery {
+	if x != nil {
+		if x, ok := x.Query.(*Query_NameHistory); ok {
+			return x.NameHistory
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetPastInode() *PastInodeQuery {
+	if x != nil {
+		if x, ok := x.Query.(*Query_PastInode); ok {
+			return x.PastInode
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetOmitChunks() bool {
 	if x != nil {
 		return x.OmitChunks
@@ -518,6 +538,14 @@ type Query_Resolve struct {
 	Resolve *ResolveQuery `protobuf:"bytes,7,opt,name=resolve,proto3,oneof"` // Answer.entries
 }
 
+type Query_NameHistory struct {
+	NameHistory *NameHistoryQuery `protobuf:"bytes,20,opt,name=name_history,json=nameHistory,proto3,oneof"` // Answer.name_history
+}
+
+type Query_PastInode struct {
+	PastInode *PastInodeQuery `protobuf:"bytes,21,opt,name=past_inode,json=pastInode,proto3,oneof"` // Answer.inode and Answer.past_status
+}
+
 func (*Query_Lookup) isQuery_Query() {}
 
 func (*Query_GetInode) isQuery_Query() {}
@@ -531,6 +559,10 @@ func (*Query_ListVersions) isQuery_Query() {}
 func (*Query_GetPaths) isQuery_Query() {}
 
 func (*Query_Resolve) isQuery_Query() {}
+
+func (*Query_NameHistory) isQuery_Query() {}
+
+func (*Query_PastInode) isQuery_Query() {}
 
 type ListQuery struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -716,7 +748,9 @@ type Answer struct {
 	Paths       [][]byte               `protobuf:"bytes,6,rep,name=paths,proto3" json:"paths,omitempty"`
 	// For a regular file in inode, or at the end of a ResolveQuery: the
 	// core.LocationSet that residency rules allow.
-	AllowedLocations uint64 `protobuf:"varint,7,opt,name=allowed_locations,json=allowedLocations,proto3" json:"allowed_locations,omitempty"`
+	AllowedLocations uint64           `protobuf:"varint,7,opt,name=allowed_locations,json=allowedLocations,proto3" json:"allowed_locations,omitempty"`
+	NameHistory      *NameHistory     `protobuf:"bytes,20,opt,name=name_history,json=nameHistory,proto3" json:"name_history,omitempty"`
+	PastStatus       *PastInodeStatus `protobuf:"bytes,21,opt,name=past_status,json=pastStatus,proto3" json:"past_status,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -798,6 +832,20 @@ func (x *Answer) GetAllowedLocations() uint64 {
 		return x.AllowedLocations
 	}
 	return 0
+}
+
+func (x *Answer) GetNameHistory() *NameHistory {
+	if x != nil {
+		return x.NameHistory
+	}
+	return nil
+}
+
+func (x *Answer) GetPastStatus() *PastInodeStatus {
+	if x != nil {
+		return x.PastStatus
+	}
+	return nil
 }
 
 type RenewLeaseRequest struct {
@@ -1895,7 +1943,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\vstamp.proto\"\x8a\x01\n" +
+	"meta.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\rhistory.proto\x1a\x0emutation.proto\x1a\vstamp.proto\"\x8a\x01\n" +
 	"\vReadRequest\x12\x1f\n" +
 	"\vsince_index\x18\x01 \x01(\x04R\n" +
 	"sinceIndex\x12.\n" +
@@ -1919,7 +1967,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x1aS\n" +
 	"\x0fNodeStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xdd\x02\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xdb\x03\n" +
 	"\x05Query\x12)\n" +
 	"\x06lookup\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkH\x00R\x06lookup\x12\x1d\n" +
 	"\tget_inode\x18\x02 \x01(\x04H\x00R\bgetInode\x12*\n" +
@@ -1927,7 +1975,10 @@ const file_meta_proto_rawDesc = "" +
 	"\flist_deleted\x18\x04 \x01(\v2\x14.shotfs.v1.ListQueryH\x00R\vlistDeleted\x12%\n" +
 	"\rlist_versions\x18\x05 \x01(\x04H\x00R\flistVersions\x12\x1d\n" +
 	"\tget_paths\x18\x06 \x01(\x04H\x00R\bgetPaths\x123\n" +
-	"\aresolve\x18\a \x01(\v2\x17.shotfs.v1.ResolveQueryH\x00R\aresolve\x12\x1f\n" +
+	"\aresolve\x18\a \x01(\v2\x17.shotfs.v1.ResolveQueryH\x00R\aresolve\x12@\n" +
+	"\fname_history\x18\x14 \x01(\v2\x1b.shotfs.v1.NameHistoryQueryH\x00R\vnameHistory\x12:\n" +
+	"\n" +
+	"past_inode\x18\x15 \x01(\v2\x19.shotfs.v1.PastInodeQueryH\x00R\tpastInode\x12\x1f\n" +
 	"\vomit_chunks\x18\n" +
 	" \x01(\bR\n" +
 	"omitChunksB\a\n" +
@@ -1943,7 +1994,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05names\x18\x02 \x03(\fR\x05names\"L\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12&\n" +
-	"\x05inode\x18\x02 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\"\xa3\x02\n" +
+	"\x05inode\x18\x02 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\"\x9b\x03\n" +
 	"\x06Answer\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12&\n" +
 	"\x05inode\x18\x02 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\x123\n" +
@@ -1951,7 +2002,10 @@ const file_meta_proto_rawDesc = "" +
 	"\fmore_entries\x18\x04 \x01(\bR\vmoreEntries\x12.\n" +
 	"\bversions\x18\x05 \x03(\v2\x12.shotfs.v1.VersionR\bversions\x12\x14\n" +
 	"\x05paths\x18\x06 \x03(\fR\x05paths\x12+\n" +
-	"\x11allowed_locations\x18\a \x01(\x04R\x10allowedLocations\"\x8b\x02\n" +
+	"\x11allowed_locations\x18\a \x01(\x04R\x10allowedLocations\x129\n" +
+	"\fname_history\x18\x14 \x01(\v2\x16.shotfs.v1.NameHistoryR\vnameHistory\x12;\n" +
+	"\vpast_status\x18\x15 \x01(\v2\x1a.shotfs.v1.PastInodeStatusR\n" +
+	"pastStatus\"\x8b\x02\n" +
 	"\x11RenewLeaseRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\"\n" +
 	"\x04pins\x18\x02 \x03(\v2\x0e.shotfs.v1.PinR\x04pins\x12\x1d\n" +
@@ -2119,17 +2173,21 @@ var file_meta_proto_goTypes = []any{
 	(*PolicyDocument)(nil),      // 27: shotfs.v1.PolicyDocument
 	(*SiteInfo)(nil),            // 28: shotfs.v1.SiteInfo
 	(*Link)(nil),                // 29: shotfs.v1.Link
-	(*Inode)(nil),               // 30: shotfs.v1.Inode
-	(*Version)(nil),             // 31: shotfs.v1.Version
-	(*Pin)(nil),                 // 32: shotfs.v1.Pin
-	(*GrantLease)(nil),          // 33: shotfs.v1.GrantLease
-	(*MutationResult)(nil),      // 34: shotfs.v1.MutationResult
-	(FileType)(0),               // 35: shotfs.v1.FileType
-	(*ChunkStamp)(nil),          // 36: shotfs.v1.ChunkStamp
-	(*StoreStamp)(nil),          // 37: shotfs.v1.StoreStamp
-	(*StampStatus)(nil),         // 38: shotfs.v1.StampStatus
-	(NodeState)(0),              // 39: shotfs.v1.NodeState
-	(*Mutation)(nil),            // 40: shotfs.v1.Mutation
+	(*NameHistoryQuery)(nil),    // 30: shotfs.v1.NameHistoryQuery
+	(*PastInodeQuery)(nil),      // 31: shotfs.v1.PastInodeQuery
+	(*Inode)(nil),               // 32: shotfs.v1.Inode
+	(*Version)(nil),             // 33: shotfs.v1.Version
+	(*NameHistory)(nil),         // 34: shotfs.v1.NameHistory
+	(*PastInodeStatus)(nil),     // 35: shotfs.v1.PastInodeStatus
+	(*Pin)(nil),                 // 36: shotfs.v1.Pin
+	(*GrantLease)(nil),          // 37: shotfs.v1.GrantLease
+	(*MutationResult)(nil),      // 38: shotfs.v1.MutationResult
+	(FileType)(0),               // 39: shotfs.v1.FileType
+	(*ChunkStamp)(nil),          // 40: shotfs.v1.ChunkStamp
+	(*StoreStamp)(nil),          // 41: shotfs.v1.StoreStamp
+	(*StampStatus)(nil),         // 42: shotfs.v1.StampStatus
+	(NodeState)(0),              // 43: shotfs.v1.NodeState
+	(*Mutation)(nil),            // 44: shotfs.v1.Mutation
 }
 var file_meta_proto_depIdxs = []int32{
 	5,  // 0: shotfs.v1.ReadRequest.queries:type_name -> shotfs.v1.Query
@@ -2143,49 +2201,53 @@ var file_meta_proto_depIdxs = []int32{
 	6,  // 8: shotfs.v1.Query.list:type_name -> shotfs.v1.ListQuery
 	6,  // 9: shotfs.v1.Query.list_deleted:type_name -> shotfs.v1.ListQuery
 	7,  // 10: shotfs.v1.Query.resolve:type_name -> shotfs.v1.ResolveQuery
-	30, // 11: shotfs.v1.DirectoryEntry.inode:type_name -> shotfs.v1.Inode
-	26, // 12: shotfs.v1.Answer.error:type_name -> shotfs.v1.Error
-	30, // 13: shotfs.v1.Answer.inode:type_name -> shotfs.v1.Inode
-	8,  // 14: shotfs.v1.Answer.entries:type_name -> shotfs.v1.DirectoryEntry
-	31, // 15: shotfs.v1.Answer.versions:type_name -> shotfs.v1.Version
-	32, // 16: shotfs.v1.RenewLeaseRequest.pins:type_name -> shotfs.v1.Pin
-	11, // 17: shotfs.v1.RenewLeaseRequest.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
-	10, // 18: shotfs.v1.RelayLeasesRequest.renewals:type_name -> shotfs.v1.RenewLeaseRequest
-	33, // 19: shotfs.v1.RelayLeasesRequest.grants:type_name -> shotfs.v1.GrantLease
-	12, // 20: shotfs.v1.RelayLeasesResponse.common:type_name -> shotfs.v1.RenewLeaseResponse
-	34, // 21: shotfs.v1.RelayLeasesResponse.grants:type_name -> shotfs.v1.MutationResult
-	0,  // 22: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
-	35, // 23: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
-	18, // 24: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
-	36, // 25: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
-	37, // 26: shotfs.v1.CheckChunksRequest.store_stamp:type_name -> shotfs.v1.StoreStamp
-	1,  // 27: shotfs.v1.CheckChunksResponse.verdicts:type_name -> shotfs.v1.ChunkVerdict
-	24, // 28: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
-	4,  // 29: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
-	11, // 30: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
-	38, // 31: shotfs.v1.MetaStatus.stamps:type_name -> shotfs.v1.StampStatus
-	39, // 32: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	2,  // 33: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
-	40, // 34: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
-	10, // 35: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
-	13, // 36: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
-	15, // 37: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
-	17, // 38: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
-	20, // 39: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
-	22, // 40: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
-	3,  // 41: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
-	34, // 42: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
-	12, // 43: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
-	14, // 44: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
-	16, // 45: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
-	19, // 46: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
-	21, // 47: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
-	23, // 48: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
-	41, // [41:49] is the sub-list for method output_type
-	33, // [33:41] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	30, // 11: shotfs.v1.Query.name_history:type_name -> shotfs.v1.NameHistoryQuery
+	31, // 12: shotfs.v1.Query.past_inode:type_name -> shotfs.v1.PastInodeQuery
+	32, // 13: shotfs.v1.DirectoryEntry.inode:type_name -> shotfs.v1.Inode
+	26, // 14: shotfs.v1.Answer.error:type_name -> shotfs.v1.Error
+	32, // 15: shotfs.v1.Answer.inode:type_name -> shotfs.v1.Inode
+	8,  // 16: shotfs.v1.Answer.entries:type_name -> shotfs.v1.DirectoryEntry
+	33, // 17: shotfs.v1.Answer.versions:type_name -> shotfs.v1.Version
+	34, // 18: shotfs.v1.Answer.name_history:type_name -> shotfs.v1.NameHistory
+	35, // 19: shotfs.v1.Answer.past_status:type_name -> shotfs.v1.PastInodeStatus
+	36, // 20: shotfs.v1.RenewLeaseRequest.pins:type_name -> shotfs.v1.Pin
+	11, // 21: shotfs.v1.RenewLeaseRequest.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
+	10, // 22: shotfs.v1.RelayLeasesRequest.renewals:type_name -> shotfs.v1.RenewLeaseRequest
+	37, // 23: shotfs.v1.RelayLeasesRequest.grants:type_name -> shotfs.v1.GrantLease
+	12, // 24: shotfs.v1.RelayLeasesResponse.common:type_name -> shotfs.v1.RenewLeaseResponse
+	38, // 25: shotfs.v1.RelayLeasesResponse.grants:type_name -> shotfs.v1.MutationResult
+	0,  // 26: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
+	39, // 27: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
+	18, // 28: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
+	40, // 29: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
+	41, // 30: shotfs.v1.CheckChunksRequest.store_stamp:type_name -> shotfs.v1.StoreStamp
+	1,  // 31: shotfs.v1.CheckChunksResponse.verdicts:type_name -> shotfs.v1.ChunkVerdict
+	24, // 32: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
+	4,  // 33: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
+	11, // 34: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
+	42, // 35: shotfs.v1.MetaStatus.stamps:type_name -> shotfs.v1.StampStatus
+	43, // 36: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	2,  // 37: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
+	44, // 38: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
+	10, // 39: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
+	13, // 40: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
+	15, // 41: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
+	17, // 42: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
+	20, // 43: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
+	22, // 44: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
+	3,  // 45: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
+	38, // 46: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
+	12, // 47: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
+	14, // 48: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
+	16, // 49: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
+	19, // 50: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
+	21, // 51: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
+	23, // 52: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
+	45, // [45:53] is the sub-list for method output_type
+	37, // [37:45] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -2194,6 +2256,7 @@ func file_meta_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_history_proto_init()
 	file_mutation_proto_init()
 	file_stamp_proto_init()
 	file_meta_proto_msgTypes[3].OneofWrappers = []any{
@@ -2204,6 +2267,8 @@ func file_meta_proto_init() {
 		(*Query_ListVersions)(nil),
 		(*Query_GetPaths)(nil),
 		(*Query_Resolve)(nil),
+		(*Query_NameHistory)(nil),
+		(*Query_PastInode)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -210,6 +210,7 @@ type Mutation struct {
 	//	*Mutation_RestoreVersion
 	//	*Mutation_RestoreEntry
 	//	*Mutation_Flush
+	//	*Mutation_RevertEntry
 	//	*Mutation_GrantLease
 	//	*Mutation_EndLease
 	//	*Mutation_ApplyPolicy
@@ -381,6 +382,15 @@ func (x *Mutation) GetFlush() *Flush {
 	if x != nil {
 		if x, ok := x.Operation.(*Mutation_Flush); ok {
 			return x.Flush
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetRevertEntry() *RevertEntry {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_RevertEntry); ok {
+			return x.RevertEntry
 		}
 	}
 	return nil
@@ -560,6 +570,10 @@ type Mutation_Flush struct {
 	Flush *Flush `protobuf:"bytes,20,opt,name=flush,proto3,oneof"`
 }
 
+type Mutation_RevertEntry struct {
+	RevertEntry *RevertEntry `protobuf:"bytes,28,opt,name=revert_entry,json=revertEntry,proto3,oneof"`
+}
+
 type Mutation_GrantLease struct {
 	GrantLease *GrantLease `protobuf:"bytes,30,opt,name=grant_lease,json=grantLease,proto3,oneof"`
 }
@@ -637,6 +651,8 @@ func (*Mutation_RestoreVersion) isMutation_Operation() {}
 func (*Mutation_RestoreEntry) isMutation_Operation() {}
 
 func (*Mutation_Flush) isMutation_Operation() {}
+
+func (*Mutation_RevertEntry) isMutation_Operation() {}
 
 func (*Mutation_GrantLease) isMutation_Operation() {}
 
@@ -1698,6 +1714,100 @@ func (x *RestoreEntry) GetInode() uint64 {
 	return 0
 }
 
+// RevertEntry atomically makes link a name of inode, and gives that inode earlier content
+// and attributes. It fails with KindConflict if link or source refers to an unexpected inode.
+type RevertEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Link          *Link                  `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
+	Inode         uint64                 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`                                      // It may be deleted, or already have the name.
+	ExpectedInode uint64                 `protobuf:"varint,3,opt,name=expected_inode,json=expectedInode,proto3" json:"expected_inode,omitempty"` // What link refers to now, or zero. Another inode is replaced, and must not be a directory.
+	Source        *Link                  `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`                                     // If present, the name of inode that moves to link.
+	VersionNumber uint64                 `protobuf:"varint,5,opt,name=version_number,json=versionNumber,proto3" json:"version_number,omitempty"` // Unless zero, this version is committed again, as by RestoreVersion.
+	NewVersionId  uint64                 `protobuf:"fixed64,6,opt,name=new_version_id,json=newVersionId,proto3" json:"new_version_id,omitempty"`
+	Attributes    *AttributeChange       `protobuf:"bytes,7,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevertEntry) Reset() {
+	*x = RevertEntry{}
+	mi := &file_mutation_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevertEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevertEntry) ProtoMessage() {}
+
+func (x *RevertEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_mutation_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevertEntry.ProtoReflect.Descriptor instead.
+func (*RevertEntry) Descriptor() ([]byte, []int) {
+	return file_mutation_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RevertEntry) GetLink() *Link {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *RevertEntry) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *RevertEntry) GetExpectedInode() uint64 {
+	if x != nil {
+		return x.ExpectedInode
+	}
+	return 0
+}
+
+func (x *RevertEntry) GetSource() *Link {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *RevertEntry) GetVersionNumber() uint64 {
+	if x != nil {
+		return x.VersionNumber
+	}
+	return 0
+}
+
+func (x *RevertEntry) GetNewVersionId() uint64 {
+	if x != nil {
+		return x.NewVersionId
+	}
+	return 0
+}
+
+func (x *RevertEntry) GetAttributes() *AttributeChange {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
 // Flush changes nothing. With durable it waits until a second site has
 // everything that this site has applied, which implements directory fsync.
 type Flush struct {
@@ -1712,7 +1822,7 @@ type Flush struct {
 
 func (x *Flush) Reset() {
 	*x = Flush{}
-	mi := &file_mutation_proto_msgTypes[17]
+	mi := &file_mutation_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1834,7 @@ func (x *Flush) String() string {
 func (*Flush) ProtoMessage() {}
 
 func (x *Flush) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[17]
+	mi := &file_mutation_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1847,7 @@ func (x *Flush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flush.ProtoReflect.Descriptor instead.
 func (*Flush) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{17}
+	return file_mutation_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Flush) GetInode() uint64 {
@@ -1771,7 +1881,7 @@ type GrantLease struct {
 
 func (x *GrantLease) Reset() {
 	*x = GrantLease{}
-	mi := &file_mutation_proto_msgTypes[18]
+	mi := &file_mutation_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1893,7 @@ func (x *GrantLease) String() string {
 func (*GrantLease) ProtoMessage() {}
 
 func (x *GrantLease) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[18]
+	mi := &file_mutation_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1906,7 @@ func (x *GrantLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantLease.ProtoReflect.Descriptor instead.
 func (*GrantLease) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{18}
+	return file_mutation_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GrantLease) GetClientName() string {
@@ -1827,7 +1937,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_mutation_proto_msgTypes[19]
+	mi := &file_mutation_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1949,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[19]
+	mi := &file_mutation_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1962,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{19}
+	return file_mutation_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -1899,7 +2009,7 @@ type EndLease struct {
 
 func (x *EndLease) Reset() {
 	*x = EndLease{}
-	mi := &file_mutation_proto_msgTypes[20]
+	mi := &file_mutation_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2021,7 @@ func (x *EndLease) String() string {
 func (*EndLease) ProtoMessage() {}
 
 func (x *EndLease) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[20]
+	mi := &file_mutation_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2034,7 @@ func (x *EndLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLease.ProtoReflect.Descriptor instead.
 func (*EndLease) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{20}
+	return file_mutation_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EndLease) GetLeases() []uint64 {
@@ -1943,7 +2053,7 @@ type ApplyPolicy struct {
 
 func (x *ApplyPolicy) Reset() {
 	*x = ApplyPolicy{}
-	mi := &file_mutation_proto_msgTypes[21]
+	mi := &file_mutation_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2065,7 @@ func (x *ApplyPolicy) String() string {
 func (*ApplyPolicy) ProtoMessage() {}
 
 func (x *ApplyPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[21]
+	mi := &file_mutation_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2078,7 @@ func (x *ApplyPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyPolicy.ProtoReflect.Descriptor instead.
 func (*ApplyPolicy) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{21}
+	return file_mutation_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ApplyPolicy) GetSource() []byte {
@@ -1989,7 +2099,7 @@ type SetOwner struct {
 
 func (x *SetOwner) Reset() {
 	*x = SetOwner{}
-	mi := &file_mutation_proto_msgTypes[22]
+	mi := &file_mutation_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2111,7 @@ func (x *SetOwner) String() string {
 func (*SetOwner) ProtoMessage() {}
 
 func (x *SetOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[22]
+	mi := &file_mutation_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2124,7 @@ func (x *SetOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwner.ProtoReflect.Descriptor instead.
 func (*SetOwner) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{22}
+	return file_mutation_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetOwner) GetInodes() []uint64 {
@@ -2042,7 +2152,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_mutation_proto_msgTypes[23]
+	mi := &file_mutation_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2164,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[23]
+	mi := &file_mutation_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2177,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{23}
+	return file_mutation_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetNodeState) GetNode() string {
@@ -2094,7 +2204,7 @@ type AddSite struct {
 
 func (x *AddSite) Reset() {
 	*x = AddSite{}
-	mi := &file_mutation_proto_msgTypes[24]
+	mi := &file_mutation_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2216,7 @@ func (x *AddSite) String() string {
 func (*AddSite) ProtoMessage() {}
 
 func (x *AddSite) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[24]
+	mi := &file_mutation_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2229,7 @@ func (x *AddSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSite.ProtoReflect.Descriptor instead.
 func (*AddSite) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{24}
+	return file_mutation_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AddSite) GetSite() uint32 {
@@ -2146,7 +2256,7 @@ type RetireSite struct {
 
 func (x *RetireSite) Reset() {
 	*x = RetireSite{}
-	mi := &file_mutation_proto_msgTypes[25]
+	mi := &file_mutation_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2268,7 @@ func (x *RetireSite) String() string {
 func (*RetireSite) ProtoMessage() {}
 
 func (x *RetireSite) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[25]
+	mi := &file_mutation_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2281,7 @@ func (x *RetireSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSite.ProtoReflect.Descriptor instead.
 func (*RetireSite) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{25}
+	return file_mutation_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RetireSite) GetSite() uint32 {
@@ -2198,7 +2308,7 @@ type RaiseClusterVersion struct {
 
 func (x *RaiseClusterVersion) Reset() {
 	*x = RaiseClusterVersion{}
-	mi := &file_mutation_proto_msgTypes[26]
+	mi := &file_mutation_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2320,7 @@ func (x *RaiseClusterVersion) String() string {
 func (*RaiseClusterVersion) ProtoMessage() {}
 
 func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[26]
+	mi := &file_mutation_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2333,7 @@ func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseClusterVersion.ProtoReflect.Descriptor instead.
 func (*RaiseClusterVersion) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{26}
+	return file_mutation_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RaiseClusterVersion) GetVersion() uint32 {
@@ -2246,7 +2356,7 @@ type LocationChange struct {
 
 func (x *LocationChange) Reset() {
 	*x = LocationChange{}
-	mi := &file_mutation_proto_msgTypes[27]
+	mi := &file_mutation_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2368,7 @@ func (x *LocationChange) String() string {
 func (*LocationChange) ProtoMessage() {}
 
 func (x *LocationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[27]
+	mi := &file_mutation_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2381,7 @@ func (x *LocationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationChange.ProtoReflect.Descriptor instead.
 func (*LocationChange) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{27}
+	return file_mutation_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LocationChange) GetInode() uint64 {
@@ -2312,7 +2422,7 @@ type AddLocations struct {
 
 func (x *AddLocations) Reset() {
 	*x = AddLocations{}
-	mi := &file_mutation_proto_msgTypes[28]
+	mi := &file_mutation_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2434,7 @@ func (x *AddLocations) String() string {
 func (*AddLocations) ProtoMessage() {}
 
 func (x *AddLocations) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[28]
+	mi := &file_mutation_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2447,7 @@ func (x *AddLocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLocations.ProtoReflect.Descriptor instead.
 func (*AddLocations) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{28}
+	return file_mutation_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AddLocations) GetChanges() []*LocationChange {
@@ -2357,7 +2467,7 @@ type DropLocations struct {
 
 func (x *DropLocations) Reset() {
 	*x = DropLocations{}
-	mi := &file_mutation_proto_msgTypes[29]
+	mi := &file_mutation_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2479,7 @@ func (x *DropLocations) String() string {
 func (*DropLocations) ProtoMessage() {}
 
 func (x *DropLocations) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[29]
+	mi := &file_mutation_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2492,7 @@ func (x *DropLocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropLocations.ProtoReflect.Descriptor instead.
 func (*DropLocations) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{29}
+	return file_mutation_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DropLocations) GetChanges() []*LocationChange {
@@ -2404,7 +2514,7 @@ type ExpireVersions struct {
 
 func (x *ExpireVersions) Reset() {
 	*x = ExpireVersions{}
-	mi := &file_mutation_proto_msgTypes[30]
+	mi := &file_mutation_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2526,7 @@ func (x *ExpireVersions) String() string {
 func (*ExpireVersions) ProtoMessage() {}
 
 func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[30]
+	mi := &file_mutation_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2539,7 @@ func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireVersions.ProtoReflect.Descriptor instead.
 func (*ExpireVersions) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{30}
+	return file_mutation_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExpireVersions) GetVersions() []*Pin {
@@ -2450,7 +2560,7 @@ type AcknowledgeDeletions struct {
 
 func (x *AcknowledgeDeletions) Reset() {
 	*x = AcknowledgeDeletions{}
-	mi := &file_mutation_proto_msgTypes[31]
+	mi := &file_mutation_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2572,7 @@ func (x *AcknowledgeDeletions) String() string {
 func (*AcknowledgeDeletions) ProtoMessage() {}
 
 func (x *AcknowledgeDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[31]
+	mi := &file_mutation_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2585,7 @@ func (x *AcknowledgeDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeDeletions.ProtoReflect.Descriptor instead.
 func (*AcknowledgeDeletions) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{31}
+	return file_mutation_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AcknowledgeDeletions) GetCursors() map[string]uint64 {
@@ -2503,7 +2613,7 @@ type SetLocalValue struct {
 
 func (x *SetLocalValue) Reset() {
 	*x = SetLocalValue{}
-	mi := &file_mutation_proto_msgTypes[32]
+	mi := &file_mutation_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2625,7 @@ func (x *SetLocalValue) String() string {
 func (*SetLocalValue) ProtoMessage() {}
 
 func (x *SetLocalValue) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[32]
+	mi := &file_mutation_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2638,7 @@ func (x *SetLocalValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLocalValue.ProtoReflect.Descriptor instead.
 func (*SetLocalValue) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{32}
+	return file_mutation_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetLocalValue) GetValues() map[string][]byte {
@@ -2546,7 +2656,7 @@ const file_mutation_proto_rawDesc = "" +
 	"\tRequestId\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\xa0\r\n" +
+	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\xdd\r\n" +
 	"\bMutation\x123\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\v2\x14.shotfs.v1.RequestIdR\trequestId\x12\x18\n" +
@@ -2565,7 +2675,8 @@ const file_mutation_proto_rawDesc = "" +
 	"\bset_lock\x18\x11 \x01(\v2\x12.shotfs.v1.SetLockH\x00R\asetLock\x12D\n" +
 	"\x0frestore_version\x18\x12 \x01(\v2\x19.shotfs.v1.RestoreVersionH\x00R\x0erestoreVersion\x12>\n" +
 	"\rrestore_entry\x18\x13 \x01(\v2\x17.shotfs.v1.RestoreEntryH\x00R\frestoreEntry\x12(\n" +
-	"\x05flush\x18\x14 \x01(\v2\x10.shotfs.v1.FlushH\x00R\x05flush\x128\n" +
+	"\x05flush\x18\x14 \x01(\v2\x10.shotfs.v1.FlushH\x00R\x05flush\x12;\n" +
+	"\frevert_entry\x18\x1c \x01(\v2\x16.shotfs.v1.RevertEntryH\x00R\vrevertEntry\x128\n" +
 	"\vgrant_lease\x18\x1e \x01(\v2\x15.shotfs.v1.GrantLeaseH\x00R\n" +
 	"grantLease\x122\n" +
 	"\tend_lease\x18\x1f \x01(\v2\x13.shotfs.v1.EndLeaseH\x00R\bendLease\x12;\n" +
@@ -2673,7 +2784,17 @@ const file_mutation_proto_rawDesc = "" +
 	"\x0enew_version_id\x18\x03 \x01(\x06R\fnewVersionId\"I\n" +
 	"\fRestoreEntry\x12#\n" +
 	"\x04link\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkR\x04link\x12\x14\n" +
-	"\x05inode\x18\x02 \x01(\x04R\x05inode\"T\n" +
+	"\x05inode\x18\x02 \x01(\x04R\x05inode\"\xa1\x02\n" +
+	"\vRevertEntry\x12#\n" +
+	"\x04link\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkR\x04link\x12\x14\n" +
+	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12%\n" +
+	"\x0eexpected_inode\x18\x03 \x01(\x04R\rexpectedInode\x12'\n" +
+	"\x06source\x18\x04 \x01(\v2\x0f.shotfs.v1.LinkR\x06source\x12%\n" +
+	"\x0eversion_number\x18\x05 \x01(\x04R\rversionNumber\x12$\n" +
+	"\x0enew_version_id\x18\x06 \x01(\x06R\fnewVersionId\x12:\n" +
+	"\n" +
+	"attributes\x18\a \x01(\v2\x1a.shotfs.v1.AttributeChangeR\n" +
+	"attributes\"T\n" +
 	"\x05Flush\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\bR\x05probe\x12\x1f\n" +
@@ -2758,7 +2879,7 @@ func file_mutation_proto_rawDescGZIP() []byte {
 }
 
 var file_mutation_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_mutation_proto_goTypes = []any{
 	(CommitMode)(0),              // 0: shotfs.v1.CommitMode
 	(XattrCondition)(0),          // 1: shotfs.v1.XattrCondition
@@ -2779,33 +2900,34 @@ var file_mutation_proto_goTypes = []any{
 	(*SetLock)(nil),              // 16: shotfs.v1.SetLock
 	(*RestoreVersion)(nil),       // 17: shotfs.v1.RestoreVersion
 	(*RestoreEntry)(nil),         // 18: shotfs.v1.RestoreEntry
-	(*Flush)(nil),                // 19: shotfs.v1.Flush
-	(*GrantLease)(nil),           // 20: shotfs.v1.GrantLease
-	(*Lease)(nil),                // 21: shotfs.v1.Lease
-	(*EndLease)(nil),             // 22: shotfs.v1.EndLease
-	(*ApplyPolicy)(nil),          // 23: shotfs.v1.ApplyPolicy
-	(*SetOwner)(nil),             // 24: shotfs.v1.SetOwner
-	(*SetNodeState)(nil),         // 25: shotfs.v1.SetNodeState
-	(*AddSite)(nil),              // 26: shotfs.v1.AddSite
-	(*RetireSite)(nil),           // 27: shotfs.v1.RetireSite
-	(*RaiseClusterVersion)(nil),  // 28: shotfs.v1.RaiseClusterVersion
-	(*LocationChange)(nil),       // 29: shotfs.v1.LocationChange
-	(*AddLocations)(nil),         // 30: shotfs.v1.AddLocations
-	(*DropLocations)(nil),        // 31: shotfs.v1.DropLocations
-	(*ExpireVersions)(nil),       // 32: shotfs.v1.ExpireVersions
-	(*AcknowledgeDeletions)(nil), // 33: shotfs.v1.AcknowledgeDeletions
-	(*SetLocalValue)(nil),        // 34: shotfs.v1.SetLocalValue
-	nil,                          // 35: shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	nil,                          // 36: shotfs.v1.SetLocalValue.ValuesEntry
-	(*Inode)(nil),                // 37: shotfs.v1.Inode
-	(*Lock)(nil),                 // 38: shotfs.v1.Lock
-	(*Link)(nil),                 // 39: shotfs.v1.Link
-	(*Version)(nil),              // 40: shotfs.v1.Version
-	(*Xattr)(nil),                // 41: shotfs.v1.Xattr
-	(FileType)(0),                // 42: shotfs.v1.FileType
-	(NodeState)(0),               // 43: shotfs.v1.NodeState
-	(*ChunkStamp)(nil),           // 44: shotfs.v1.ChunkStamp
-	(*Pin)(nil),                  // 45: shotfs.v1.Pin
+	(*RevertEntry)(nil),          // 19: shotfs.v1.RevertEntry
+	(*Flush)(nil),                // 20: shotfs.v1.Flush
+	(*GrantLease)(nil),           // 21: shotfs.v1.GrantLease
+	(*Lease)(nil),                // 22: shotfs.v1.Lease
+	(*EndLease)(nil),             // 23: shotfs.v1.EndLease
+	(*ApplyPolicy)(nil),          // 24: shotfs.v1.ApplyPolicy
+	(*SetOwner)(nil),             // 25: shotfs.v1.SetOwner
+	(*SetNodeState)(nil),         // 26: shotfs.v1.SetNodeState
+	(*AddSite)(nil),              // 27: shotfs.v1.AddSite
+	(*RetireSite)(nil),           // 28: shotfs.v1.RetireSite
+	(*RaiseClusterVersion)(nil),  // 29: shotfs.v1.RaiseClusterVersion
+	(*LocationChange)(nil),       // 30: shotfs.v1.LocationChange
+	(*AddLocations)(nil),         // 31: shotfs.v1.AddLocations
+	(*DropLocations)(nil),        // 32: shotfs.v1.DropLocations
+	(*ExpireVersions)(nil),       // 33: shotfs.v1.ExpireVersions
+	(*AcknowledgeDeletions)(nil), // 34: shotfs.v1.AcknowledgeDeletions
+	(*SetLocalValue)(nil),        // 35: shotfs.v1.SetLocalValue
+	nil,                          // 36: shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	nil,                          // 37: shotfs.v1.SetLocalValue.ValuesEntry
+	(*Inode)(nil),                // 38: shotfs.v1.Inode
+	(*Lock)(nil),                 // 39: shotfs.v1.Lock
+	(*Link)(nil),                 // 40: shotfs.v1.Link
+	(*Version)(nil),              // 41: shotfs.v1.Version
+	(*Xattr)(nil),                // 42: shotfs.v1.Xattr
+	(FileType)(0),                // 43: shotfs.v1.FileType
+	(NodeState)(0),               // 44: shotfs.v1.NodeState
+	(*ChunkStamp)(nil),           // 45: shotfs.v1.ChunkStamp
+	(*Pin)(nil),                  // 46: shotfs.v1.Pin
 }
 var file_mutation_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Mutation.request_id:type_name -> shotfs.v1.RequestId
@@ -2819,58 +2941,62 @@ var file_mutation_proto_depIdxs = []int32{
 	16, // 8: shotfs.v1.Mutation.set_lock:type_name -> shotfs.v1.SetLock
 	17, // 9: shotfs.v1.Mutation.restore_version:type_name -> shotfs.v1.RestoreVersion
 	18, // 10: shotfs.v1.Mutation.restore_entry:type_name -> shotfs.v1.RestoreEntry
-	19, // 11: shotfs.v1.Mutation.flush:type_name -> shotfs.v1.Flush
-	20, // 12: shotfs.v1.Mutation.grant_lease:type_name -> shotfs.v1.GrantLease
-	22, // 13: shotfs.v1.Mutation.end_lease:type_name -> shotfs.v1.EndLease
-	23, // 14: shotfs.v1.Mutation.apply_policy:type_name -> shotfs.v1.ApplyPolicy
-	24, // 15: shotfs.v1.Mutation.set_owner:type_name -> shotfs.v1.SetOwner
-	25, // 16: shotfs.v1.Mutation.set_node_state:type_name -> shotfs.v1.SetNodeState
-	26, // 17: shotfs.v1.Mutation.add_site:type_name -> shotfs.v1.AddSite
-	27, // 18: shotfs.v1.Mutation.retire_site:type_name -> shotfs.v1.RetireSite
-	28, // 19: shotfs.v1.Mutation.raise_cluster_version:type_name -> shotfs.v1.RaiseClusterVersion
-	30, // 20: shotfs.v1.Mutation.add_locations:type_name -> shotfs.v1.AddLocations
-	31, // 21: shotfs.v1.Mutation.drop_locations:type_name -> shotfs.v1.DropLocations
-	32, // 22: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
-	33, // 23: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
-	34, // 24: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
-	8,  // 25: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
-	37, // 26: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
-	21, // 27: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
-	38, // 28: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
-	39, // 29: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
-	0,  // 30: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
-	40, // 31: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
-	9,  // 32: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
-	9,  // 33: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
-	6,  // 34: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
-	7,  // 35: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
-	6,  // 36: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	39, // 37: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
-	41, // 38: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
-	1,  // 39: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
-	39, // 40: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
-	42, // 41: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
-	9,  // 42: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
-	39, // 43: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
-	39, // 44: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
-	39, // 45: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
-	39, // 46: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
-	39, // 47: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
-	9,  // 48: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
-	38, // 49: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
-	39, // 50: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
-	43, // 51: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
-	44, // 52: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
-	29, // 53: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
-	29, // 54: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
-	45, // 55: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
-	35, // 56: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	36, // 57: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	20, // 11: shotfs.v1.Mutation.flush:type_name -> shotfs.v1.Flush
+	19, // 12: shotfs.v1.Mutation.revert_entry:type_name -> shotfs.v1.RevertEntry
+	21, // 13: shotfs.v1.Mutation.grant_lease:type_name -> shotfs.v1.GrantLease
+	23, // 14: shotfs.v1.Mutation.end_lease:type_name -> shotfs.v1.EndLease
+	24, // 15: shotfs.v1.Mutation.apply_policy:type_name -> shotfs.v1.ApplyPolicy
+	25, // 16: shotfs.v1.Mutation.set_owner:type_name -> shotfs.v1.SetOwner
+	26, // 17: shotfs.v1.Mutation.set_node_state:type_name -> shotfs.v1.SetNodeState
+	27, // 18: shotfs.v1.Mutation.add_site:type_name -> shotfs.v1.AddSite
+	28, // 19: shotfs.v1.Mutation.retire_site:type_name -> shotfs.v1.RetireSite
+	29, // 20: shotfs.v1.Mutation.raise_cluster_version:type_name -> shotfs.v1.RaiseClusterVersion
+	31, // 21: shotfs.v1.Mutation.add_locations:type_name -> shotfs.v1.AddLocations
+	32, // 22: shotfs.v1.Mutation.drop_locations:type_name -> shotfs.v1.DropLocations
+	33, // 23: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
+	34, // 24: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
+	35, // 25: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
+	8,  // 26: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
+	38, // 27: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
+	22, // 28: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
+	39, // 29: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
+	40, // 30: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
+	0,  // 31: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
+	41, // 32: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
+	9,  // 33: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
+	9,  // 34: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
+	6,  // 35: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
+	7,  // 36: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
+	6,  // 37: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	40, // 38: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
+	42, // 39: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
+	1,  // 40: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
+	40, // 41: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
+	43, // 42: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
+	9,  // 43: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
+	40, // 44: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
+	40, // 45: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
+	40, // 46: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
+	40, // 47: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
+	40, // 48: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
+	9,  // 49: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
+	39, // 50: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
+	40, // 51: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
+	40, // 52: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
+	40, // 53: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
+	9,  // 54: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
+	44, // 55: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
+	45, // 56: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
+	30, // 57: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
+	30, // 58: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
+	46, // 59: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
+	36, // 60: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	37, // 61: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_mutation_proto_init() }
@@ -2891,6 +3017,7 @@ func file_mutation_proto_init() {
 		(*Mutation_RestoreVersion)(nil),
 		(*Mutation_RestoreEntry)(nil),
 		(*Mutation_Flush)(nil),
+		(*Mutation_RevertEntry)(nil),
 		(*Mutation_GrantLease)(nil),
 		(*Mutation_EndLease)(nil),
 		(*Mutation_ApplyPolicy)(nil),
@@ -2913,7 +3040,7 @@ func file_mutation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mutation_proto_rawDesc), len(file_mutation_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

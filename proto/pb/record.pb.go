@@ -1176,9 +1176,11 @@ type Effect struct {
 	//	*Effect_AddSite
 	//	*Effect_RetireSite
 	//	*Effect_RaiseSaveHorizon
-	Change        isEffect_Change `protobuf_oneof:"change"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Change isEffect_Change `protobuf_oneof:"change"`
+	// For remove_link and set_attributes: when the change's history entry expires, if it is the first of its inode.
+	HistoryExpiryTime int64 `protobuf:"varint,40,opt,name=history_expiry_time,json=historyExpiryTime,proto3" json:"history_expiry_time,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Effect) Reset() {
@@ -1437,6 +1439,13 @@ func (x *Effect) GetRaiseSaveHorizon() int64 {
 		if x, ok := x.Change.(*Effect_RaiseSaveHorizon); ok {
 			return x.RaiseSaveHorizon
 		}
+	}
+	return 0
+}
+
+func (x *Effect) GetHistoryExpiryTime() int64 {
+	if x != nil {
+		return x.HistoryExpiryTime
 	}
 	return 0
 }
@@ -1793,11 +1802,12 @@ func (x *DeleteEffect) GetExpiryTime() int64 {
 // As `expire` it is the release record: it removes that version and all earlier
 // ones, and releases the chunks that no remaining version names.
 type ExpiryEffect struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VersionNumber uint64                 `protobuf:"varint,1,opt,name=version_number,json=versionNumber,proto3" json:"version_number,omitempty"`
-	ExpiryTime    int64                  `protobuf:"varint,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"` // For `reschedule`.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	VersionNumber     uint64                 `protobuf:"varint,1,opt,name=version_number,json=versionNumber,proto3" json:"version_number,omitempty"`
+	ExpiryTime        int64                  `protobuf:"varint,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`                        // For `reschedule`, and for the history that remains.
+	HistoryCutoffTime int64                  `protobuf:"varint,3,opt,name=history_cutoff_time,json=historyCutoffTime,proto3" json:"history_cutoff_time,omitempty"` // With the maximum version_number: history entries up to this time expire.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ExpiryEffect) Reset() {
@@ -1840,6 +1850,13 @@ func (x *ExpiryEffect) GetVersionNumber() uint64 {
 func (x *ExpiryEffect) GetExpiryTime() int64 {
 	if x != nil {
 		return x.ExpiryTime
+	}
+	return 0
+}
+
+func (x *ExpiryEffect) GetHistoryCutoffTime() int64 {
+	if x != nil {
+		return x.HistoryCutoffTime
 	}
 	return 0
 }
@@ -2307,8 +2324,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05inode\x18\x04 \x01(\x04R\x05inode\x120\n" +
 	"\tfile_type\x18\x05 \x01(\x0e2\x13.shotfs.v1.FileTypeR\bfileType\x12%\n" +
 	"\x0eversion_number\x18\x06 \x01(\x04R\rversionNumber\x12\x12\n" +
-	"\x04size\x18\a \x01(\x04R\x04size\"\xe1\n" +
-	"\n" +
+	"\x04size\x18\a \x01(\x04R\x04size\"\x91\v\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x121\n" +
 	"\x06create\x18\x02 \x01(\v2\x17.shotfs.v1.CreateEffectH\x00R\x06create\x12C\n" +
@@ -2342,7 +2358,8 @@ const file_record_proto_rawDesc = "" +
 	"\badd_site\x18\x16 \x01(\v2\x12.shotfs.v1.AddSiteH\x00R\aaddSite\x128\n" +
 	"\vretire_site\x18\x17 \x01(\v2\x15.shotfs.v1.RetireSiteH\x00R\n" +
 	"retireSite\x12.\n" +
-	"\x12raise_save_horizon\x18\x1e \x01(\x03H\x00R\x10raiseSaveHorizonB\b\n" +
+	"\x12raise_save_horizon\x18\x1e \x01(\x03H\x00R\x10raiseSaveHorizon\x12.\n" +
+	"\x13history_expiry_time\x18( \x01(\x03R\x11historyExpiryTimeB\b\n" +
 	"\x06change\"t\n" +
 	"\fCreateEffect\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.shotfs.v1.FileTypeR\x04type\x12\x14\n" +
@@ -2360,11 +2377,12 @@ const file_record_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\x12\x1f\n" +
 	"\vexpiry_time\x18\x03 \x01(\x03R\n" +
-	"expiryTime\"V\n" +
+	"expiryTime\"\x86\x01\n" +
 	"\fExpiryEffect\x12%\n" +
 	"\x0eversion_number\x18\x01 \x01(\x04R\rversionNumber\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
-	"expiryTime\"7\n" +
+	"expiryTime\x12.\n" +
+	"\x13history_cutoff_time\x18\x03 \x01(\x03R\x11historyCutoffTime\"7\n" +
 	"\vOwnerEffect\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\rR\x04home\"j\n" +

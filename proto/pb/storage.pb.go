@@ -57,6 +57,8 @@ type StoredInode struct {
 	HardLinkCount          uint32          `protobuf:"varint,25,opt,name=hard_link_count,json=hardLinkCount,proto3" json:"hard_link_count,omitempty"`
 	Deletion               *StoredDeletion `protobuf:"bytes,26,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	ExpiredVersionNumber   uint64          `protobuf:"varint,27,opt,name=expired_version_number,json=expiredVersionNumber,proto3" json:"expired_version_number,omitempty"` // This version and all earlier ones have expired.
+	ExpiredVersionTime     int64           `protobuf:"varint,40,opt,name=expired_version_time,json=expiredVersionTime,proto3" json:"expired_version_time,omitempty"`       // When that version was superseded, unless it expired at cluster version 2.
+	History                *StoredHistory  `protobuf:"bytes,41,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -287,6 +289,294 @@ func (x *StoredInode) GetExpiredVersionNumber() uint64 {
 	return 0
 }
 
+func (x *StoredInode) GetExpiredVersionTime() int64 {
+	if x != nil {
+		return x.ExpiredVersionTime
+	}
+	return 0
+}
+
+func (x *StoredInode) GetHistory() *StoredHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// StoredHistory summarizes the history entries of one inode.
+type StoredHistory struct {
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	LastSequence           uint64                 `protobuf:"varint,1,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"` // Zero if there is no entry.
+	FirstTime              int64                  `protobuf:"varint,2,opt,name=first_time,json=firstTime,proto3" json:"first_time,omitempty"`
+	ExpiryTime             int64                  `protobuf:"varint,3,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`                           // Of the first entry.
+	ExpiredRemovalTime     int64                  `protobuf:"varint,4,opt,name=expired_removal_time,json=expiredRemovalTime,proto3" json:"expired_removal_time,omitempty"` // The time of the latest expired entry of each type.
+	ExpiredPermissionsTime int64                  `protobuf:"varint,5,opt,name=expired_permissions_time,json=expiredPermissionsTime,proto3" json:"expired_permissions_time,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *StoredHistory) Reset() {
+	*x = StoredHistory{}
+	mi := &file_storage_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredHistory) ProtoMessage() {}
+
+func (x *StoredHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredHistory.ProtoReflect.Descriptor instead.
+func (*StoredHistory) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StoredHistory) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *StoredHistory) GetFirstTime() int64 {
+	if x != nil {
+		return x.FirstTime
+	}
+	return 0
+}
+
+func (x *StoredHistory) GetExpiryTime() int64 {
+	if x != nil {
+		return x.ExpiryTime
+	}
+	return 0
+}
+
+func (x *StoredHistory) GetExpiredRemovalTime() int64 {
+	if x != nil {
+		return x.ExpiredRemovalTime
+	}
+	return 0
+}
+
+func (x *StoredHistory) GetExpiredPermissionsTime() int64 {
+	if x != nil {
+		return x.ExpiredPermissionsTime
+	}
+	return 0
+}
+
+// StoredHistoryEntry is the state that one change ended.
+type StoredHistoryEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to State:
+	//
+	//	*StoredHistoryEntry_Removal
+	//	*StoredHistoryEntry_Permissions
+	State         isStoredHistoryEntry_State `protobuf_oneof:"state"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredHistoryEntry) Reset() {
+	*x = StoredHistoryEntry{}
+	mi := &file_storage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredHistoryEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredHistoryEntry) ProtoMessage() {}
+
+func (x *StoredHistoryEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredHistoryEntry.ProtoReflect.Descriptor instead.
+func (*StoredHistoryEntry) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoredHistoryEntry) GetState() isStoredHistoryEntry_State {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *StoredHistoryEntry) GetRemoval() *StoredRemoval {
+	if x != nil {
+		if x, ok := x.State.(*StoredHistoryEntry_Removal); ok {
+			return x.Removal
+		}
+	}
+	return nil
+}
+
+func (x *StoredHistoryEntry) GetPermissions() *Inode {
+	if x != nil {
+		if x, ok := x.State.(*StoredHistoryEntry_Permissions); ok {
+			return x.Permissions
+		}
+	}
+	return nil
+}
+
+type isStoredHistoryEntry_State interface {
+	isStoredHistoryEntry_State()
+}
+
+type StoredHistoryEntry_Removal struct {
+	Removal *StoredRemoval `protobuf:"bytes,1,opt,name=removal,proto3,oneof"`
+}
+
+type StoredHistoryEntry_Permissions struct {
+	Permissions *Inode `protobuf:"bytes,2,opt,name=permissions,proto3,oneof"` // Only mode, uid, gid and the ACLs.
+}
+
+func (*StoredHistoryEntry_Removal) isStoredHistoryEntry_State() {}
+
+func (*StoredHistoryEntry_Permissions) isStoredHistoryEntry_State() {}
+
+// StoredRemoval is a former entry of a directory.
+type StoredRemoval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Entry         []byte                 `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"` // The value that the entry's key had.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredRemoval) Reset() {
+	*x = StoredRemoval{}
+	mi := &file_storage_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRemoval) ProtoMessage() {}
+
+func (x *StoredRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRemoval.ProtoReflect.Descriptor instead.
+func (*StoredRemoval) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StoredRemoval) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *StoredRemoval) GetEntry() []byte {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+// StoredLinkOrigin is the part of a directory entry that says when and from where its inode arrived.
+type StoredLinkOrigin struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Time             int64                  `protobuf:"fixed64,1,opt,name=time,proto3" json:"time,omitempty"`
+	PreviousParent   uint64                 `protobuf:"fixed64,2,opt,name=previous_parent,json=previousParent,proto3" json:"previous_parent,omitempty"`      // Zero unless the inode came from another directory.
+	UnlinkedDuration int64                  `protobuf:"varint,3,opt,name=unlinked_duration,json=unlinkedDuration,proto3" json:"unlinked_duration,omitempty"` // How long the inode had been deleted.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *StoredLinkOrigin) Reset() {
+	*x = StoredLinkOrigin{}
+	mi := &file_storage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredLinkOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredLinkOrigin) ProtoMessage() {}
+
+func (x *StoredLinkOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredLinkOrigin.ProtoReflect.Descriptor instead.
+func (*StoredLinkOrigin) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StoredLinkOrigin) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *StoredLinkOrigin) GetPreviousParent() uint64 {
+	if x != nil {
+		return x.PreviousParent
+	}
+	return 0
+}
+
+func (x *StoredLinkOrigin) GetUnlinkedDuration() int64 {
+	if x != nil {
+		return x.UnlinkedDuration
+	}
+	return 0
+}
+
 type StoredDeletion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
@@ -298,7 +588,7 @@ type StoredDeletion struct {
 
 func (x *StoredDeletion) Reset() {
 	*x = StoredDeletion{}
-	mi := &file_storage_proto_msgTypes[1]
+	mi := &file_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +600,7 @@ func (x *StoredDeletion) String() string {
 func (*StoredDeletion) ProtoMessage() {}
 
 func (x *StoredDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[1]
+	mi := &file_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +613,7 @@ func (x *StoredDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDeletion.ProtoReflect.Descriptor instead.
 func (*StoredDeletion) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{1}
+	return file_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredDeletion) GetTime() int64 {
@@ -359,7 +649,7 @@ type StoredExtent struct {
 
 func (x *StoredExtent) Reset() {
 	*x = StoredExtent{}
-	mi := &file_storage_proto_msgTypes[2]
+	mi := &file_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +661,7 @@ func (x *StoredExtent) String() string {
 func (*StoredExtent) ProtoMessage() {}
 
 func (x *StoredExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[2]
+	mi := &file_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +674,7 @@ func (x *StoredExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredExtent.ProtoReflect.Descriptor instead.
 func (*StoredExtent) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{2}
+	return file_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredExtent) GetFirstVersion() uint64 {
@@ -419,7 +709,7 @@ type StoredExtentKey struct {
 
 func (x *StoredExtentKey) Reset() {
 	*x = StoredExtentKey{}
-	mi := &file_storage_proto_msgTypes[3]
+	mi := &file_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +721,7 @@ func (x *StoredExtentKey) String() string {
 func (*StoredExtentKey) ProtoMessage() {}
 
 func (x *StoredExtentKey) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[3]
+	mi := &file_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +734,7 @@ func (x *StoredExtentKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredExtentKey.ProtoReflect.Descriptor instead.
 func (*StoredExtentKey) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{3}
+	return file_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredExtentKey) GetLastVersion() uint64 {
@@ -472,7 +762,7 @@ type StoredChunk struct {
 
 func (x *StoredChunk) Reset() {
 	*x = StoredChunk{}
-	mi := &file_storage_proto_msgTypes[4]
+	mi := &file_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +774,7 @@ func (x *StoredChunk) String() string {
 func (*StoredChunk) ProtoMessage() {}
 
 func (x *StoredChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[4]
+	mi := &file_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +787,7 @@ func (x *StoredChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredChunk.ProtoReflect.Descriptor instead.
 func (*StoredChunk) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{4}
+	return file_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredChunk) GetInode() uint64 {
@@ -525,7 +815,7 @@ type StoredVersion struct {
 
 func (x *StoredVersion) Reset() {
 	*x = StoredVersion{}
-	mi := &file_storage_proto_msgTypes[5]
+	mi := &file_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +827,7 @@ func (x *StoredVersion) String() string {
 func (*StoredVersion) ProtoMessage() {}
 
 func (x *StoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[5]
+	mi := &file_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +840,7 @@ func (x *StoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
 func (*StoredVersion) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{5}
+	return file_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredVersion) GetVersion() *Version {
@@ -589,7 +879,7 @@ type StoredLease struct {
 
 func (x *StoredLease) Reset() {
 	*x = StoredLease{}
-	mi := &file_storage_proto_msgTypes[6]
+	mi := &file_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +891,7 @@ func (x *StoredLease) String() string {
 func (*StoredLease) ProtoMessage() {}
 
 func (x *StoredLease) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[6]
+	mi := &file_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +904,7 @@ func (x *StoredLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLease.ProtoReflect.Descriptor instead.
 func (*StoredLease) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{6}
+	return file_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredLease) GetLease() *Lease {
@@ -665,7 +955,7 @@ type StoredSite struct {
 
 func (x *StoredSite) Reset() {
 	*x = StoredSite{}
-	mi := &file_storage_proto_msgTypes[7]
+	mi := &file_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +967,7 @@ func (x *StoredSite) String() string {
 func (*StoredSite) ProtoMessage() {}
 
 func (x *StoredSite) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[7]
+	mi := &file_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +980,7 @@ func (x *StoredSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSite.ProtoReflect.Descriptor instead.
 func (*StoredSite) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{7}
+	return file_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredSite) GetInfo() *SiteInfo {
@@ -742,7 +1032,7 @@ type StoredSettings struct {
 
 func (x *StoredSettings) Reset() {
 	*x = StoredSettings{}
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +1044,7 @@ func (x *StoredSettings) String() string {
 func (*StoredSettings) ProtoMessage() {}
 
 func (x *StoredSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +1057,7 @@ func (x *StoredSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSettings.ProtoReflect.Descriptor instead.
 func (*StoredSettings) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{8}
+	return file_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredSettings) GetFormat() uint32 {
@@ -816,7 +1106,7 @@ type StoredTrimMark struct {
 
 func (x *StoredTrimMark) Reset() {
 	*x = StoredTrimMark{}
-	mi := &file_storage_proto_msgTypes[9]
+	mi := &file_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +1118,7 @@ func (x *StoredTrimMark) String() string {
 func (*StoredTrimMark) ProtoMessage() {}
 
 func (x *StoredTrimMark) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[9]
+	mi := &file_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +1131,7 @@ func (x *StoredTrimMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredTrimMark.ProtoReflect.Descriptor instead.
 func (*StoredTrimMark) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{9}
+	return file_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredTrimMark) GetPosition() uint64 {
@@ -873,7 +1163,7 @@ type StoredGarbage struct {
 
 func (x *StoredGarbage) Reset() {
 	*x = StoredGarbage{}
-	mi := &file_storage_proto_msgTypes[10]
+	mi := &file_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1175,7 @@ func (x *StoredGarbage) String() string {
 func (*StoredGarbage) ProtoMessage() {}
 
 func (x *StoredGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[10]
+	mi := &file_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1188,7 @@ func (x *StoredGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredGarbage.ProtoReflect.Descriptor instead.
 func (*StoredGarbage) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{10}
+	return file_storage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoredGarbage) GetDeletion() *ChunkDeletion {
@@ -955,7 +1245,7 @@ type StoredQueuedDeletion struct {
 
 func (x *StoredQueuedDeletion) Reset() {
 	*x = StoredQueuedDeletion{}
-	mi := &file_storage_proto_msgTypes[11]
+	mi := &file_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1257,7 @@ func (x *StoredQueuedDeletion) String() string {
 func (*StoredQueuedDeletion) ProtoMessage() {}
 
 func (x *StoredQueuedDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[11]
+	mi := &file_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1270,7 @@ func (x *StoredQueuedDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQueuedDeletion.ProtoReflect.Descriptor instead.
 func (*StoredQueuedDeletion) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{11}
+	return file_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoredQueuedDeletion) GetDeletion() *ChunkDeletion {
@@ -1022,7 +1312,7 @@ type StoredLocalState struct {
 
 func (x *StoredLocalState) Reset() {
 	*x = StoredLocalState{}
-	mi := &file_storage_proto_msgTypes[12]
+	mi := &file_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1324,7 @@ func (x *StoredLocalState) String() string {
 func (*StoredLocalState) ProtoMessage() {}
 
 func (x *StoredLocalState) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[12]
+	mi := &file_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1337,7 @@ func (x *StoredLocalState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLocalState.ProtoReflect.Descriptor instead.
 func (*StoredLocalState) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{12}
+	return file_storage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoredLocalState) GetFencedSites() uint64 {
@@ -1117,7 +1407,7 @@ var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\frecord.proto\"\xef\a\n" +
+	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\frecord.proto\"\xd5\b\n" +
 	"\vStoredInode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.shotfs.v1.FileTypeR\x04type\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -1154,7 +1444,28 @@ const file_storage_proto_rawDesc = "" +
 	"hardLinked\x12&\n" +
 	"\x0fhard_link_count\x18\x19 \x01(\rR\rhardLinkCount\x125\n" +
 	"\bdeletion\x18\x1a \x01(\v2\x19.shotfs.v1.StoredDeletionR\bdeletion\x124\n" +
-	"\x16expired_version_number\x18\x1b \x01(\x04R\x14expiredVersionNumber\"Y\n" +
+	"\x16expired_version_number\x18\x1b \x01(\x04R\x14expiredVersionNumber\x120\n" +
+	"\x14expired_version_time\x18( \x01(\x03R\x12expiredVersionTime\x122\n" +
+	"\ahistory\x18) \x01(\v2\x18.shotfs.v1.StoredHistoryR\ahistory\"\xe0\x01\n" +
+	"\rStoredHistory\x12#\n" +
+	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x12\x1d\n" +
+	"\n" +
+	"first_time\x18\x02 \x01(\x03R\tfirstTime\x12\x1f\n" +
+	"\vexpiry_time\x18\x03 \x01(\x03R\n" +
+	"expiryTime\x120\n" +
+	"\x14expired_removal_time\x18\x04 \x01(\x03R\x12expiredRemovalTime\x128\n" +
+	"\x18expired_permissions_time\x18\x05 \x01(\x03R\x16expiredPermissionsTime\"\x89\x01\n" +
+	"\x12StoredHistoryEntry\x124\n" +
+	"\aremoval\x18\x01 \x01(\v2\x18.shotfs.v1.StoredRemovalH\x00R\aremoval\x124\n" +
+	"\vpermissions\x18\x02 \x01(\v2\x10.shotfs.v1.InodeH\x00R\vpermissionsB\a\n" +
+	"\x05state\"9\n" +
+	"\rStoredRemoval\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
+	"\x05entry\x18\x02 \x01(\fR\x05entry\"|\n" +
+	"\x10StoredLinkOrigin\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x10R\x04time\x12'\n" +
+	"\x0fprevious_parent\x18\x02 \x01(\x06R\x0epreviousParent\x12+\n" +
+	"\x11unlinked_duration\x18\x03 \x01(\x03R\x10unlinkedDuration\"Y\n" +
 	"\x0eStoredDeletion\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
@@ -1244,57 +1555,65 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_storage_proto_goTypes = []any{
 	(*StoredInode)(nil),          // 0: shotfs.v1.StoredInode
-	(*StoredDeletion)(nil),       // 1: shotfs.v1.StoredDeletion
-	(*StoredExtent)(nil),         // 2: shotfs.v1.StoredExtent
-	(*StoredExtentKey)(nil),      // 3: shotfs.v1.StoredExtentKey
-	(*StoredChunk)(nil),          // 4: shotfs.v1.StoredChunk
-	(*StoredVersion)(nil),        // 5: shotfs.v1.StoredVersion
-	(*StoredLease)(nil),          // 6: shotfs.v1.StoredLease
-	(*StoredSite)(nil),           // 7: shotfs.v1.StoredSite
-	(*StoredSettings)(nil),       // 8: shotfs.v1.StoredSettings
-	(*StoredTrimMark)(nil),       // 9: shotfs.v1.StoredTrimMark
-	(*StoredGarbage)(nil),        // 10: shotfs.v1.StoredGarbage
-	(*StoredQueuedDeletion)(nil), // 11: shotfs.v1.StoredQueuedDeletion
-	(*StoredLocalState)(nil),     // 12: shotfs.v1.StoredLocalState
-	nil,                          // 13: shotfs.v1.StoredSite.NodeStatesEntry
-	nil,                          // 14: shotfs.v1.StoredLocalState.GarbageCursorsEntry
-	nil,                          // 15: shotfs.v1.StoredLocalState.DeletionCursorsEntry
-	(FileType)(0),                // 16: shotfs.v1.FileType
-	(*Xattr)(nil),                // 17: shotfs.v1.Xattr
-	(*Chunk)(nil),                // 18: shotfs.v1.Chunk
-	(*Version)(nil),              // 19: shotfs.v1.Version
-	(*Lease)(nil),                // 20: shotfs.v1.Lease
-	(*SiteInfo)(nil),             // 21: shotfs.v1.SiteInfo
-	(*ChunkDeletion)(nil),        // 22: shotfs.v1.ChunkDeletion
-	(*InstallProgress)(nil),      // 23: shotfs.v1.InstallProgress
-	(NodeState)(0),               // 24: shotfs.v1.NodeState
+	(*StoredHistory)(nil),        // 1: shotfs.v1.StoredHistory
+	(*StoredHistoryEntry)(nil),   // 2: shotfs.v1.StoredHistoryEntry
+	(*StoredRemoval)(nil),        // 3: shotfs.v1.StoredRemoval
+	(*StoredLinkOrigin)(nil),     // 4: shotfs.v1.StoredLinkOrigin
+	(*StoredDeletion)(nil),       // 5: shotfs.v1.StoredDeletion
+	(*StoredExtent)(nil),         // 6: shotfs.v1.StoredExtent
+	(*StoredExtentKey)(nil),      // 7: shotfs.v1.StoredExtentKey
+	(*StoredChunk)(nil),          // 8: shotfs.v1.StoredChunk
+	(*StoredVersion)(nil),        // 9: shotfs.v1.StoredVersion
+	(*StoredLease)(nil),          // 10: shotfs.v1.StoredLease
+	(*StoredSite)(nil),           // 11: shotfs.v1.StoredSite
+	(*StoredSettings)(nil),       // 12: shotfs.v1.StoredSettings
+	(*StoredTrimMark)(nil),       // 13: shotfs.v1.StoredTrimMark
+	(*StoredGarbage)(nil),        // 14: shotfs.v1.StoredGarbage
+	(*StoredQueuedDeletion)(nil), // 15: shotfs.v1.StoredQueuedDeletion
+	(*StoredLocalState)(nil),     // 16: shotfs.v1.StoredLocalState
+	nil,                          // 17: shotfs.v1.StoredSite.NodeStatesEntry
+	nil,                          // 18: shotfs.v1.StoredLocalState.GarbageCursorsEntry
+	nil,                          // 19: shotfs.v1.StoredLocalState.DeletionCursorsEntry
+	(FileType)(0),                // 20: shotfs.v1.FileType
+	(*Xattr)(nil),                // 21: shotfs.v1.Xattr
+	(*Inode)(nil),                // 22: shotfs.v1.Inode
+	(*Chunk)(nil),                // 23: shotfs.v1.Chunk
+	(*Version)(nil),              // 24: shotfs.v1.Version
+	(*Lease)(nil),                // 25: shotfs.v1.Lease
+	(*SiteInfo)(nil),             // 26: shotfs.v1.SiteInfo
+	(*ChunkDeletion)(nil),        // 27: shotfs.v1.ChunkDeletion
+	(*InstallProgress)(nil),      // 28: shotfs.v1.InstallProgress
+	(NodeState)(0),               // 29: shotfs.v1.NodeState
 }
 var file_storage_proto_depIdxs = []int32{
-	16, // 0: shotfs.v1.StoredInode.type:type_name -> shotfs.v1.FileType
-	2,  // 1: shotfs.v1.StoredInode.first_extent:type_name -> shotfs.v1.StoredExtent
-	17, // 2: shotfs.v1.StoredInode.xattrs:type_name -> shotfs.v1.Xattr
-	1,  // 3: shotfs.v1.StoredInode.deletion:type_name -> shotfs.v1.StoredDeletion
-	18, // 4: shotfs.v1.StoredExtent.chunk:type_name -> shotfs.v1.Chunk
-	3,  // 5: shotfs.v1.StoredChunk.extents:type_name -> shotfs.v1.StoredExtentKey
-	19, // 6: shotfs.v1.StoredVersion.version:type_name -> shotfs.v1.Version
-	20, // 7: shotfs.v1.StoredLease.lease:type_name -> shotfs.v1.Lease
-	21, // 8: shotfs.v1.StoredSite.info:type_name -> shotfs.v1.SiteInfo
-	13, // 9: shotfs.v1.StoredSite.node_states:type_name -> shotfs.v1.StoredSite.NodeStatesEntry
-	7,  // 10: shotfs.v1.StoredSettings.sites:type_name -> shotfs.v1.StoredSite
-	22, // 11: shotfs.v1.StoredGarbage.deletion:type_name -> shotfs.v1.ChunkDeletion
-	22, // 12: shotfs.v1.StoredQueuedDeletion.deletion:type_name -> shotfs.v1.ChunkDeletion
-	14, // 13: shotfs.v1.StoredLocalState.garbage_cursors:type_name -> shotfs.v1.StoredLocalState.GarbageCursorsEntry
-	15, // 14: shotfs.v1.StoredLocalState.deletion_cursors:type_name -> shotfs.v1.StoredLocalState.DeletionCursorsEntry
-	23, // 15: shotfs.v1.StoredLocalState.install_progress:type_name -> shotfs.v1.InstallProgress
-	24, // 16: shotfs.v1.StoredSite.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	20, // 0: shotfs.v1.StoredInode.type:type_name -> shotfs.v1.FileType
+	6,  // 1: shotfs.v1.StoredInode.first_extent:type_name -> shotfs.v1.StoredExtent
+	21, // 2: shotfs.v1.StoredInode.xattrs:type_name -> shotfs.v1.Xattr
+	5,  // 3: shotfs.v1.StoredInode.deletion:type_name -> shotfs.v1.StoredDeletion
+	1,  // 4: shotfs.v1.StoredInode.history:type_name -> shotfs.v1.StoredHistory
+	3,  // 5: shotfs.v1.StoredHistoryEntry.removal:type_name -> shotfs.v1.StoredRemoval
+	22, // 6: shotfs.v1.StoredHistoryEntry.permissions:type_name -> shotfs.v1.Inode
+	23, // 7: shotfs.v1.StoredExtent.chunk:type_name -> shotfs.v1.Chunk
+	7,  // 8: shotfs.v1.StoredChunk.extents:type_name -> shotfs.v1.StoredExtentKey
+	24, // 9: shotfs.v1.StoredVersion.version:type_name -> shotfs.v1.Version
+	25, // 10: shotfs.v1.StoredLease.lease:type_name -> shotfs.v1.Lease
+	26, // 11: shotfs.v1.StoredSite.info:type_name -> shotfs.v1.SiteInfo
+	17, // 12: shotfs.v1.StoredSite.node_states:type_name -> shotfs.v1.StoredSite.NodeStatesEntry
+	11, // 13: shotfs.v1.StoredSettings.sites:type_name -> shotfs.v1.StoredSite
+	27, // 14: shotfs.v1.StoredGarbage.deletion:type_name -> shotfs.v1.ChunkDeletion
+	27, // 15: shotfs.v1.StoredQueuedDeletion.deletion:type_name -> shotfs.v1.ChunkDeletion
+	18, // 16: shotfs.v1.StoredLocalState.garbage_cursors:type_name -> shotfs.v1.StoredLocalState.GarbageCursorsEntry
+	19, // 17: shotfs.v1.StoredLocalState.deletion_cursors:type_name -> shotfs.v1.StoredLocalState.DeletionCursorsEntry
+	28, // 18: shotfs.v1.StoredLocalState.install_progress:type_name -> shotfs.v1.InstallProgress
+	29, // 19: shotfs.v1.StoredSite.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -1305,13 +1624,17 @@ func file_storage_proto_init() {
 	file_common_proto_init()
 	file_mutation_proto_init()
 	file_record_proto_init()
+	file_storage_proto_msgTypes[2].OneofWrappers = []any{
+		(*StoredHistoryEntry_Removal)(nil),
+		(*StoredHistoryEntry_Permissions)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,130 @@
+package namespace
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// ListNameHistory returns one page, for which it reads at most core.MaxListCount entries.
+func (v *View) ListNameHistory(query *pb.NameHistoryQuery) (*pb.NameHistory, error) {
+	directory := v.findInode(query.GetDirectory())
+	if err := checkDirectory(query.GetDirectory(), directory); err != nil {
+		return finishRead[*pb.NameHistory](v, nil, err)
+	}
+	page := &pb.NameHistory{StartTime: v.readHistoryStartTime(), ExpiredTime: directory.History.GetExpiredRemovalTime()}
+	scanCount := 0
+	for _, keys := range listNameHistoryRanges(directory, query) {
+		for key, value := range v.scanRange(slices.MaxFunc([][]byte{keys.Start, query.Cursor}, bytes.Compare), keys.End) {
+			if scanCount == core.MaxListCount {
+				page.Cursor = bytes.Clone(key)
+				return finishRead(v, page, nil)
+			}
+			scanCount++
+			v.addToNameHistory(page, query.Name, key, value)
+		}
+	}
+	return finishRead(v, page, nil)
+}
+
+// listNameHistoryRanges returns the keys of the present entries and then those of the history, so
+// that an entry which is removed between two pages is not missed.
+func listNameHistoryRanges(directory *inode, query *pb.NameHistoryQuery) []*pb.KeyRange {
+	entries := &pb.KeyRange{Start: makeEntryKey(&pb.Link{Parent: directory.id, Name: query.Name})}
+	entries.End = getNextKey(entries.Start)
+	if len(query.Name) == 0 {
+		entries.End = getPrefixEnd(entries.Start)
+	}
+	if !directory.hasHistory() {
+		return []*pb.KeyRange{entries}
+	}
+	start := getPrefixEnd(makeHistoryPrefix(directory.id, max(query.SinceTime, directory.History.FirstTime-1)))
+	return []*pb.KeyRange{entries, {Start: start, End: getPrefixEnd(tableHistory.makeKey(directory.id))}}
+}
+
+// addToNameHistory adds a pair of tableEntry or tableHistory, unless name is set and the pair is of another name.
+func (v *View) addToNameHistory(page *pb.NameHistory, name, key, value []byte) {
+	interval := &pb.NameInterval{Name: getKeySuffix(key, 1), EndTime: math.MaxInt64}
+	if table(key[0]) == tableHistory {
+		entry, endTime := decodeMessage[pb.StoredHistoryEntry](v, value), int64(getKeyNumber(key, 1))
+		if entry.GetRemoval() == nil {
+			page.Permissions = append(page.Permissions, &pb.PastPermissions{Inode: entry.GetPermissions(), EndTime: endTime})
+			return
+		}
+		interval.Name, interval.EndTime, value = entry.GetRemoval().Name, endTime, entry.GetRemoval().Entry
+	}
+	if len(name) > 0 && !bytes.Equal(name, interval.Name) {
+		return
+	}
+	interval.InodeId, interval.StartTime = getTrailingNumber(value), v.decodeLinkOrigin(value).Time
+	if node := v.findInode(interval.InodeId); node != nil {
+		interval.Inode = v.exportInode(node, false)
+	}
+	page.Intervals = append(page.Intervals, interval)
+}
+
+// GetPastInode answers a pb.PastInodeQuery. The inode must have existed at pastTime.
+func (v *View) GetPastInode(id core.InodeID, pastTime int64, withChunks bool) (*pb.Inode, *pb.PastInodeStatus, error) {
+	status := &pb.PastInodeStatus{}
+	past, err := readFromInode(v, id, func(node *inode) *pb.Inode {
+		past := v.exportInode(node, false)
+		status.PermissionsExpired = pastTime < node.History.GetExpiredPermissionsTime()
+		status.KeptAName = node.id == rootInode || slices.ContainsFunc(v.listLinks(node, core.MaxLinkCount), func(link *pb.Link) bool {
+			return v.decodeLinkOrigin(v.readBytes(makeEntryKey(link))).Time <= pastTime
+		})
+		for entryTime, entry := range v.scanHistory(node, pastTime) {
+			if permissions := entry.GetPermissions(); permissions != nil && entryTime > pastTime {
+				past.Mode, past.Uid, past.Gid = permissions.Mode, permissions.Uid, permissions.Gid
+				past.Xattrs = core.MergeXattrs(past.Xattrs, core.NewPermissionChange(permissions))
+				break
+			}
+		}
+		if node.isRegular() {
+			past.Version = v.exportPastVersion(node, pastTime, withChunks, status)
+		}
+		return past
+	})
+	if past.GetType() == pb.FileType_FILE_TYPE_REGULAR && past.Version == nil {
+		return nil, nil, core.Errorf(core.KindNotFound, "the version that inode %d had at time %d has expired", id, pastTime)
+	}
+	return past, status, err
+}
+
+// exportPastVersion returns nil if the version of pastTime has expired. It sets the fields of status that describe the version.
+func (v *View) exportPastVersion(node *inode, pastTime int64, withChunks bool, status *pb.PastInodeStatus) *pb.Version {
+	selected := &pb.StoredVersion{Version: node.getVersion(), SupersedeTime: math.MaxInt64}
+	if pastTime < node.CommitTime {
+		if pastTime < node.ExpiredVersionTime {
+			return nil
+		}
+		selected = cmp.Or(v.findNearestRetainedVersion(node, pastTime), selected)
+		status.ApproximateVersion = pastTime < selected.Version.CommitTime || pastTime >= selected.SupersedeTime
+	}
+	version := selected.Version
+	if withChunks || version.Number != node.VersionNumber {
+		extents := v.listExtentsSince(node, version.Number)
+		pastExtents := selectExtents(extents, version.Number)
+		status.ContentChanged = version.Size != node.Size ||
+			!slices.EqualFunc(pastExtents, selectExtents(extents, node.VersionNumber), func(a, b extent) bool { return isSameExtent(a.Chunk, b.Chunk) })
+		if withChunks {
+			version.Chunks = v.exportChunks(node, pastExtents)
+		}
+	}
+	return version
+}
+
+// findNearestRetainedVersion returns the last retained version committed up to pastTime, or else the first, or nil.
+func (v *View) findNearestRetainedVersion(node *inode, pastTime int64) (nearest *pb.StoredVersion) {
+	for _, value := range v.scanAfter(tableVersion.makeKey(node.id), tableVersion.makeKey(node.id, node.ExpiredVersionNumber)) {
+		stored := decodeMessage[pb.StoredVersion](v, value)
+		if stored.GetVersion().GetCommitTime() > pastTime {
+			return cmp.Or(nearest, stored)
+		}
+		nearest = stored
+	}
+	return nearest
+}
