@@ -32,6 +32,21 @@ func groupItems[T any](items []T, getKey func(T) string) [][]T {
 	return groups
 }
 
+// addSiteProblems says why a site does not serve or does not delete.
+func (s *Status) addSiteProblems(site SiteStatus, leader *pb.MetaStatus) {
+	if site.State != StateReady {
+		s.addProblemf("site %s is %s", site.Name, site.State)
+	}
+	if refusal := leader.GetServingRefusal(); refusal != "" {
+		s.addProblemf("site %s does not serve: %s", site.Name, refusal)
+	} else if refusal := leader.GetStamps().GetDeletionRefusal(); refusal != "" {
+		s.addProblemf("site %s deletes nothing: %s", site.Name, refusal)
+	}
+	for _, refusal := range leader.GetStamps().GetStoreRefusals() {
+		s.addProblemf("site %s: %s", site.Name, refusal)
+	}
+}
+
 // addNodeProblems adds one problem for each unhealthy state of a site's nodes.
 func (s *Status) addNodeProblems(nodes []NodeStatus) {
 	for _, group := range groupItems(nodes, func(node NodeStatus) string { return string(node.State) }) {

@@ -147,9 +147,7 @@ func (s *Status) addSite(site config.Site, probes Probes, placement *pb.SitePlac
 	for origin, applied := range leader.Meta.GetAppliedVector() {
 		summary.UnstableRecordCount.addValue(applied - min(applied, core.Vector(leader.Meta.GetStableVector()).Get(core.SiteID(origin))))
 	}
-	if summary.State != StateReady {
-		s.addProblemf("site %s is %s", site.Name, summary.State)
-	}
+	s.addSiteProblems(summary, leader.Meta)
 	firstNodeIndex := len(s.Nodes)
 	for _, probe := range probes {
 		if probe.Node.Site == site.ID {

@@ -69,7 +69,7 @@ func (r *reconciler) watchTopology(ctx context.Context) error {
 		if isSiteFull(volumes, previous.full.Contains(next.self)) {
 			next.full = next.full.With(next.self)
 		}
-		r.setTopology(previous, next)
+		r.setTopology(next)
 		r.observeVolumes(volumes)
 		volumeCount := countAnsweringVolumes(volumes)
 		if next.reachable&^previous.reachable != 0 || storing&^previousStoring != 0 || volumeCount > previousVolumeCount {
@@ -153,7 +153,7 @@ func isSiteFull(volumes []volumeclient.NodeStatus, wasFull bool) bool {
 	return fullCount > 0 && len(volumes)-fullCount < core.SiteCopyCount
 }
 
-func (r *reconciler) setTopology(previous, next topology) {
+func (r *reconciler) setTopology(next topology) {
 	r.topology.Store(&next)
 	encoded := &pb.PlacementTopology{Existing: uint64(next.existing), Lost: uint64(next.existing &^ next.counting), Full: uint64(next.full)}
 	var isChanged bool
