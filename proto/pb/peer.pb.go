@@ -724,6 +724,7 @@ type PeerRequest struct {
 	//	*PeerRequest_FetchAfter
 	//	*PeerRequest_ExportId
 	Body          isPeerRequest_Body `protobuf_oneof:"body"`
+	BorrowRight   Right              `protobuf:"varint,15,opt,name=borrow_right,json=borrowRight,proto3,enum=shotfs.v1.Right" json:"borrow_right,omitempty"` // Of borrow_inode.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -843,6 +844,13 @@ func (x *PeerRequest) GetExportId() uint64 {
 		}
 	}
 	return 0
+}
+
+func (x *PeerRequest) GetBorrowRight() Right {
+	if x != nil {
+		return x.BorrowRight
+	}
+	return Right_RIGHT_UNSPECIFIED
 }
 
 type isPeerRequest_Body interface {
@@ -1148,7 +1156,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12#\n" +
 	"\rechoed_uptime\x18\x04 \x01(\x03R\fechoedUptime\x12\x1d\n" +
 	"\n" +
-	"round_trip\x18\x05 \x01(\x03R\troundTrip\"\xb2\x03\n" +
+	"round_trip\x18\x05 \x01(\x03R\troundTrip\"\xe7\x03\n" +
 	"\vPeerRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x17destination_incarnation\x18\x02 \x01(\x06R\x16destinationIncarnation\x12#\n" +
@@ -1161,7 +1169,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x0eposition_query\x18\f \x01(\v2\x18.shotfs.v1.PositionQueryH\x00R\rpositionQuery\x128\n" +
 	"\vfetch_after\x18\r \x01(\v2\x15.shotfs.v1.StreamHeadH\x00R\n" +
 	"fetchAfter\x12\x1d\n" +
-	"\texport_id\x18\x0e \x01(\x06H\x00R\bexportIdB\x06\n" +
+	"\texport_id\x18\x0e \x01(\x06H\x00R\bexportId\x123\n" +
+	"\fborrow_right\x18\x0f \x01(\x0e2\x10.shotfs.v1.RightR\vborrowRightB\x06\n" +
 	"\x04body\"2\n" +
 	"\rPositionQuery\x12!\n" +
 	"\ffor_recovery\x18\x01 \x01(\bR\vforRecovery\"\xf1\x02\n" +
@@ -1216,10 +1225,11 @@ var file_peer_proto_goTypes = []any{
 	(*KeyRange)(nil),              // 14: shotfs.v1.KeyRange
 	(*Record)(nil),                // 15: shotfs.v1.Record
 	(*Mutation)(nil),              // 16: shotfs.v1.Mutation
-	(*Error)(nil),                 // 17: shotfs.v1.Error
-	(*MutationResult)(nil),        // 18: shotfs.v1.MutationResult
-	(*InstallProgress)(nil),       // 19: shotfs.v1.InstallProgress
-	(*Pin)(nil),                   // 20: shotfs.v1.Pin
+	(Right)(0),                    // 17: shotfs.v1.Right
+	(*Error)(nil),                 // 18: shotfs.v1.Error
+	(*MutationResult)(nil),        // 19: shotfs.v1.MutationResult
+	(*InstallProgress)(nil),       // 20: shotfs.v1.InstallProgress
+	(*Pin)(nil),                   // 21: shotfs.v1.Pin
 }
 var file_peer_proto_depIdxs = []int32{
 	14, // 0: shotfs.v1.ReadStateRequest.keys:type_name -> shotfs.v1.KeyRange
@@ -1235,22 +1245,23 @@ var file_peer_proto_depIdxs = []int32{
 	16, // 10: shotfs.v1.PeerRequest.mutation:type_name -> shotfs.v1.Mutation
 	11, // 11: shotfs.v1.PeerRequest.position_query:type_name -> shotfs.v1.PositionQuery
 	6,  // 12: shotfs.v1.PeerRequest.fetch_after:type_name -> shotfs.v1.StreamHead
-	17, // 13: shotfs.v1.PeerResponse.error:type_name -> shotfs.v1.Error
-	18, // 14: shotfs.v1.PeerResponse.result:type_name -> shotfs.v1.MutationResult
-	16, // 15: shotfs.v1.PeerResponse.remainder:type_name -> shotfs.v1.Mutation
-	19, // 16: shotfs.v1.PeerResponse.export:type_name -> shotfs.v1.InstallProgress
-	20, // 17: shotfs.v1.StabilityReport.pins:type_name -> shotfs.v1.Pin
-	5,  // 18: shotfs.v1.Peer.Deliver:input_type -> shotfs.v1.Envelope
-	1,  // 19: shotfs.v1.Peer.BeginRecovery:input_type -> shotfs.v1.BeginRecoveryRequest
-	3,  // 20: shotfs.v1.Peer.ReadState:input_type -> shotfs.v1.ReadStateRequest
-	0,  // 21: shotfs.v1.Peer.Deliver:output_type -> shotfs.v1.DeliverResponse
-	2,  // 22: shotfs.v1.Peer.BeginRecovery:output_type -> shotfs.v1.BeginRecoveryResponse
-	4,  // 23: shotfs.v1.Peer.ReadState:output_type -> shotfs.v1.StatePiece
-	21, // [21:24] is the sub-list for method output_type
-	18, // [18:21] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 13: shotfs.v1.PeerRequest.borrow_right:type_name -> shotfs.v1.Right
+	18, // 14: shotfs.v1.PeerResponse.error:type_name -> shotfs.v1.Error
+	19, // 15: shotfs.v1.PeerResponse.result:type_name -> shotfs.v1.MutationResult
+	16, // 16: shotfs.v1.PeerResponse.remainder:type_name -> shotfs.v1.Mutation
+	20, // 17: shotfs.v1.PeerResponse.export:type_name -> shotfs.v1.InstallProgress
+	21, // 18: shotfs.v1.StabilityReport.pins:type_name -> shotfs.v1.Pin
+	5,  // 19: shotfs.v1.Peer.Deliver:input_type -> shotfs.v1.Envelope
+	1,  // 20: shotfs.v1.Peer.BeginRecovery:input_type -> shotfs.v1.BeginRecoveryRequest
+	3,  // 21: shotfs.v1.Peer.ReadState:input_type -> shotfs.v1.ReadStateRequest
+	0,  // 22: shotfs.v1.Peer.Deliver:output_type -> shotfs.v1.DeliverResponse
+	2,  // 23: shotfs.v1.Peer.BeginRecovery:output_type -> shotfs.v1.BeginRecoveryResponse
+	4,  // 24: shotfs.v1.Peer.ReadState:output_type -> shotfs.v1.StatePiece
+	22, // [22:25] is the sub-list for method output_type
+	19, // [19:22] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

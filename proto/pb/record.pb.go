@@ -23,6 +23,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Right is the part of an inode's ownership that a site lends by itself.
+type Right int32
+
+const (
+	Right_RIGHT_UNSPECIFIED Right = 0 // The whole object.
+	Right_RIGHT_NAME        Right = 1
+	Right_RIGHT_MOVE        Right = 2
+)
+
+// Enum value maps for Right.
+var (
+	Right_name = map[int32]string{
+		0: "RIGHT_UNSPECIFIED",
+		1: "RIGHT_NAME",
+		2: "RIGHT_MOVE",
+	}
+	Right_value = map[string]int32{
+		"RIGHT_UNSPECIFIED": 0,
+		"RIGHT_NAME":        1,
+		"RIGHT_MOVE":        2,
+	}
+)
+
+func (x Right) Enum() *Right {
+	p := new(Right)
+	*p = x
+	return p
+}
+
+func (x Right) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Right) Descriptor() protoreflect.EnumDescriptor {
+	return file_record_proto_enumTypes[0].Descriptor()
+}
+
+func (Right) Type() protoreflect.EnumType {
+	return &file_record_proto_enumTypes[0]
+}
+
+func (x Right) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Right.Descriptor instead.
+func (Right) EnumDescriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{0}
+}
+
 // Command is one entry of a site's Raft log.
 type Command struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -360,7 +410,8 @@ type TransferCommand struct {
 	Site   uint32                 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
 	// The object keeps its home: the first site that lent it. A transfer to the
 	// home ends the loan. Without borrow, site becomes the home.
-	Borrow        bool `protobuf:"varint,3,opt,name=borrow,proto3" json:"borrow,omitempty"`
+	Borrow        bool  `protobuf:"varint,3,opt,name=borrow,proto3" json:"borrow,omitempty"`
+	Right         Right `protobuf:"varint,4,opt,name=right,proto3,enum=shotfs.v1.Right" json:"right,omitempty"` // Lends only this right. Site zero returns it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +465,13 @@ func (x *TransferCommand) GetBorrow() bool {
 		return x.Borrow
 	}
 	return false
+}
+
+func (x *TransferCommand) GetRight() Right {
+	if x != nil {
+		return x.Right
+	}
+	return Right_RIGHT_UNSPECIFIED
 }
 
 // FenceCommand adds to the site-local set of fenced sites.
@@ -1175,10 +1233,13 @@ type Effect struct {
 	//	*Effect_SetNodeState
 	//	*Effect_AddSite
 	//	*Effect_RetireSite
+	//	*Effect_SetHolder
+	//	*Effect_SettleDeparture
 	//	*Effect_RaiseSaveHorizon
 	Change isEffect_Change `protobuf_oneof:"change"`
 	// For remove_link and set_attributes: when the change's history entry expires, if it is the first of its inode.
 	HistoryExpiryTime int64 `protobuf:"varint,40,opt,name=history_expiry_time,json=historyExpiryTime,proto3" json:"history_expiry_time,omitempty"`
+	HasForeignParent  bool  `protobuf:"varint,41,opt,name=has_foreign_parent,json=hasForeignParent,proto3" json:"has_foreign_parent,omitempty"` // Another site owns the parent in add_link or remove_link.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1434,6 +1495,24 @@ func (x *Effect) GetRetireSite() *RetireSite {
 	return nil
 }
 
+func (x *Effect) GetSetHolder() *HolderEffect {
+	if x != nil {
+		if x, ok := x.Change.(*Effect_SetHolder); ok {
+			return x.SetHolder
+		}
+	}
+	return nil
+}
+
+func (x *Effect) GetSettleDeparture() *Departure {
+	if x != nil {
+		if x, ok := x.Change.(*Effect_SettleDeparture); ok {
+			return x.SettleDeparture
+		}
+	}
+	return nil
+}
+
 func (x *Effect) GetRaiseSaveHorizon() int64 {
 	if x != nil {
 		if x, ok := x.Change.(*Effect_RaiseSaveHorizon); ok {
@@ -1448,6 +1527,13 @@ func (x *Effect) GetHistoryExpiryTime() int64 {
 		return x.HistoryExpiryTime
 	}
 	return 0
+}
+
+func (x *Effect) GetHasForeignParent() bool {
+	if x != nil {
+		return x.HasForeignParent
+	}
+	return false
 }
 
 type isEffect_Change interface {
@@ -1546,6 +1632,14 @@ type Effect_RetireSite struct {
 	RetireSite *RetireSite `protobuf:"bytes,23,opt,name=retire_site,json=retireSite,proto3,oneof"`
 }
 
+type Effect_SetHolder struct {
+	SetHolder *HolderEffect `protobuf:"bytes,42,opt,name=set_holder,json=setHolder,proto3,oneof"`
+}
+
+type Effect_SettleDeparture struct {
+	SettleDeparture *Departure `protobuf:"bytes,43,opt,name=settle_departure,json=settleDeparture,proto3,oneof"`
+}
+
 type Effect_RaiseSaveHorizon struct {
 	RaiseSaveHorizon int64 `protobuf:"varint,30,opt,name=raise_save_horizon,json=raiseSaveHorizon,proto3,oneof"` // Outcomes with a lower SaveId.time are removed.
 }
@@ -1595,6 +1689,10 @@ func (*Effect_SetNodeState) isEffect_Change() {}
 func (*Effect_AddSite) isEffect_Change() {}
 
 func (*Effect_RetireSite) isEffect_Change() {}
+
+func (*Effect_SetHolder) isEffect_Change() {}
+
+func (*Effect_SettleDeparture) isEffect_Change() {}
 
 func (*Effect_RaiseSaveHorizon) isEffect_Change() {}
 
@@ -1913,6 +2011,119 @@ func (x *OwnerEffect) GetHome() uint32 {
 	return 0
 }
 
+type HolderEffect struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Right         Right                  `protobuf:"varint,1,opt,name=right,proto3,enum=shotfs.v1.Right" json:"right,omitempty"`
+	Site          uint32                 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"` // Zero ends the loan.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HolderEffect) Reset() {
+	*x = HolderEffect{}
+	mi := &file_record_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HolderEffect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HolderEffect) ProtoMessage() {}
+
+func (x *HolderEffect) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HolderEffect.ProtoReflect.Descriptor instead.
+func (*HolderEffect) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *HolderEffect) GetRight() Right {
+	if x != nil {
+		return x.Right
+	}
+	return Right_RIGHT_UNSPECIFIED
+}
+
+func (x *HolderEffect) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+// Departure identifies a record that removed an entry from another site's directory.
+type Departure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	Site          uint32                 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Departure) Reset() {
+	*x = Departure{}
+	mi := &file_record_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Departure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Departure) ProtoMessage() {}
+
+func (x *Departure) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Departure.ProtoReflect.Descriptor instead.
+func (*Departure) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Departure) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Departure) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *Departure) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 type ReservationEffect struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Link          *Link                  `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
@@ -1924,7 +2135,7 @@ type ReservationEffect struct {
 
 func (x *ReservationEffect) Reset() {
 	*x = ReservationEffect{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2147,7 @@ func (x *ReservationEffect) String() string {
 func (*ReservationEffect) ProtoMessage() {}
 
 func (x *ReservationEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2160,7 @@ func (x *ReservationEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationEffect.ProtoReflect.Descriptor instead.
 func (*ReservationEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReservationEffect) GetLink() *Link {
@@ -1984,7 +2195,7 @@ type LockEffect struct {
 
 func (x *LockEffect) Reset() {
 	*x = LockEffect{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2207,7 @@ func (x *LockEffect) String() string {
 func (*LockEffect) ProtoMessage() {}
 
 func (x *LockEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2220,7 @@ func (x *LockEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockEffect.ProtoReflect.Descriptor instead.
 func (*LockEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LockEffect) GetLease() uint64 {
@@ -2036,7 +2247,7 @@ type PolicyEffect struct {
 
 func (x *PolicyEffect) Reset() {
 	*x = PolicyEffect{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2259,7 @@ func (x *PolicyEffect) String() string {
 func (*PolicyEffect) ProtoMessage() {}
 
 func (x *PolicyEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2272,7 @@ func (x *PolicyEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyEffect.ProtoReflect.Descriptor instead.
 func (*PolicyEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PolicyEffect) GetDocument() *PolicyDocument {
@@ -2091,7 +2302,7 @@ type RequestEffect struct {
 
 func (x *RequestEffect) Reset() {
 	*x = RequestEffect{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2314,7 @@ func (x *RequestEffect) String() string {
 func (*RequestEffect) ProtoMessage() {}
 
 func (x *RequestEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2327,7 @@ func (x *RequestEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestEffect.ProtoReflect.Descriptor instead.
 func (*RequestEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RequestEffect) GetId() *RequestId {
@@ -2163,7 +2374,7 @@ type RequestOutcome struct {
 
 func (x *RequestOutcome) Reset() {
 	*x = RequestOutcome{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2386,7 @@ func (x *RequestOutcome) String() string {
 func (*RequestOutcome) ProtoMessage() {}
 
 func (x *RequestOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2399,7 @@ func (x *RequestOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestOutcome.ProtoReflect.Descriptor instead.
 func (*RequestOutcome) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RequestOutcome) GetInode() uint64 {
@@ -2265,11 +2476,12 @@ const file_record_proto_rawDesc = "" +
 	"\x05sites\x18\x01 \x03(\v2\x13.shotfs.v1.SiteInfoR\x05sites\x12'\n" +
 	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\"<\n" +
 	"\rImportCommand\x12+\n" +
-	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"U\n" +
+	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"}\n" +
 	"\x0fTransferCommand\x12\x16\n" +
 	"\x06inodes\x18\x01 \x03(\x04R\x06inodes\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x16\n" +
-	"\x06borrow\x18\x03 \x01(\bR\x06borrow\"$\n" +
+	"\x06borrow\x18\x03 \x01(\bR\x06borrow\x12&\n" +
+	"\x05right\x18\x04 \x01(\x0e2\x10.shotfs.v1.RightR\x05right\"$\n" +
 	"\fFenceCommand\x12\x14\n" +
 	"\x05sites\x18\x01 \x03(\rR\x05sites\"1\n" +
 	"\x0fRecoveryCommand\x12\x1e\n" +
@@ -2324,7 +2536,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05inode\x18\x04 \x01(\x04R\x05inode\x120\n" +
 	"\tfile_type\x18\x05 \x01(\x0e2\x13.shotfs.v1.FileTypeR\bfileType\x12%\n" +
 	"\x0eversion_number\x18\x06 \x01(\x04R\rversionNumber\x12\x12\n" +
-	"\x04size\x18\a \x01(\x04R\x04size\"\x91\v\n" +
+	"\x04size\x18\a \x01(\x04R\x04size\"\xbc\f\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x121\n" +
 	"\x06create\x18\x02 \x01(\v2\x17.shotfs.v1.CreateEffectH\x00R\x06create\x12C\n" +
@@ -2357,9 +2569,13 @@ const file_record_proto_rawDesc = "" +
 	"\x0eset_node_state\x18\x15 \x01(\v2\x17.shotfs.v1.SetNodeStateH\x00R\fsetNodeState\x12/\n" +
 	"\badd_site\x18\x16 \x01(\v2\x12.shotfs.v1.AddSiteH\x00R\aaddSite\x128\n" +
 	"\vretire_site\x18\x17 \x01(\v2\x15.shotfs.v1.RetireSiteH\x00R\n" +
-	"retireSite\x12.\n" +
+	"retireSite\x128\n" +
+	"\n" +
+	"set_holder\x18* \x01(\v2\x17.shotfs.v1.HolderEffectH\x00R\tsetHolder\x12A\n" +
+	"\x10settle_departure\x18+ \x01(\v2\x14.shotfs.v1.DepartureH\x00R\x0fsettleDeparture\x12.\n" +
 	"\x12raise_save_horizon\x18\x1e \x01(\x03H\x00R\x10raiseSaveHorizon\x12.\n" +
-	"\x13history_expiry_time\x18( \x01(\x03R\x11historyExpiryTimeB\b\n" +
+	"\x13history_expiry_time\x18( \x01(\x03R\x11historyExpiryTime\x12,\n" +
+	"\x12has_foreign_parent\x18) \x01(\bR\x10hasForeignParentB\b\n" +
 	"\x06change\"t\n" +
 	"\fCreateEffect\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.shotfs.v1.FileTypeR\x04type\x12\x14\n" +
@@ -2385,7 +2601,14 @@ const file_record_proto_rawDesc = "" +
 	"\x13history_cutoff_time\x18\x03 \x01(\x03R\x11historyCutoffTime\"7\n" +
 	"\vOwnerEffect\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x12\n" +
-	"\x04home\x18\x02 \x01(\rR\x04home\"j\n" +
+	"\x04home\x18\x02 \x01(\rR\x04home\"J\n" +
+	"\fHolderEffect\x12&\n" +
+	"\x05right\x18\x01 \x01(\x0e2\x10.shotfs.v1.RightR\x05right\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\rR\x04site\"O\n" +
+	"\tDeparture\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"j\n" +
 	"\x11ReservationEffect\x12#\n" +
 	"\x04link\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkR\x04link\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x1a\n" +
@@ -2409,7 +2632,13 @@ const file_record_proto_rawDesc = "" +
 	"\x0fpolicy_revision\x18\x04 \x01(\x04R\x0epolicyRevision\x12&\n" +
 	"\x05error\x18\x05 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12&\n" +
 	"\x05lease\x18\x06 \x01(\v2\x10.shotfs.v1.LeaseR\x05lease\x12'\n" +
-	"\x0fminimum_attempt\x18\x0f \x01(\rR\x0eminimumAttemptB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
+	"\x0fminimum_attempt\x18\x0f \x01(\rR\x0eminimumAttempt*>\n" +
+	"\x05Right\x12\x15\n" +
+	"\x11RIGHT_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"RIGHT_NAME\x10\x01\x12\x0e\n" +
+	"\n" +
+	"RIGHT_MOVE\x10\x02B'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
 	file_record_proto_rawDescOnce sync.Once
@@ -2423,116 +2652,124 @@ func file_record_proto_rawDescGZIP() []byte {
 	return file_record_proto_rawDescData
 }
 
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_record_proto_goTypes = []any{
-	(*Command)(nil),           // 0: shotfs.v1.Command
-	(*BootstrapCommand)(nil),  // 1: shotfs.v1.BootstrapCommand
-	(*ImportCommand)(nil),     // 2: shotfs.v1.ImportCommand
-	(*TransferCommand)(nil),   // 3: shotfs.v1.TransferCommand
-	(*FenceCommand)(nil),      // 4: shotfs.v1.FenceCommand
-	(*RecoveryCommand)(nil),   // 5: shotfs.v1.RecoveryCommand
-	(*StabilityCommand)(nil),  // 6: shotfs.v1.StabilityCommand
-	(*ExportCommand)(nil),     // 7: shotfs.v1.ExportCommand
-	(*InstallCommand)(nil),    // 8: shotfs.v1.InstallCommand
-	(*InstallProgress)(nil),   // 9: shotfs.v1.InstallProgress
-	(*KeyRange)(nil),          // 10: shotfs.v1.KeyRange
-	(*StatePage)(nil),         // 11: shotfs.v1.StatePage
-	(*Record)(nil),            // 12: shotfs.v1.Record
-	(*RecordEvent)(nil),       // 13: shotfs.v1.RecordEvent
-	(*Effect)(nil),            // 14: shotfs.v1.Effect
-	(*CreateEffect)(nil),      // 15: shotfs.v1.CreateEffect
-	(*VersionEffect)(nil),     // 16: shotfs.v1.VersionEffect
-	(*DeleteEffect)(nil),      // 17: shotfs.v1.DeleteEffect
-	(*ExpiryEffect)(nil),      // 18: shotfs.v1.ExpiryEffect
-	(*OwnerEffect)(nil),       // 19: shotfs.v1.OwnerEffect
-	(*ReservationEffect)(nil), // 20: shotfs.v1.ReservationEffect
-	(*LockEffect)(nil),        // 21: shotfs.v1.LockEffect
-	(*PolicyEffect)(nil),      // 22: shotfs.v1.PolicyEffect
-	(*RequestEffect)(nil),     // 23: shotfs.v1.RequestEffect
-	(*RequestOutcome)(nil),    // 24: shotfs.v1.RequestOutcome
-	(*Mutation)(nil),          // 25: shotfs.v1.Mutation
-	(*RetireSite)(nil),        // 26: shotfs.v1.RetireSite
-	(*SiteInfo)(nil),          // 27: shotfs.v1.SiteInfo
-	(*Pin)(nil),               // 28: shotfs.v1.Pin
-	(WatchEventType)(0),       // 29: shotfs.v1.WatchEventType
-	(*Link)(nil),              // 30: shotfs.v1.Link
-	(FileType)(0),             // 31: shotfs.v1.FileType
-	(*AttributeChange)(nil),   // 32: shotfs.v1.AttributeChange
-	(*LocationChange)(nil),    // 33: shotfs.v1.LocationChange
-	(*Lease)(nil),             // 34: shotfs.v1.Lease
-	(*SetNodeState)(nil),      // 35: shotfs.v1.SetNodeState
-	(*AddSite)(nil),           // 36: shotfs.v1.AddSite
-	(*Version)(nil),           // 37: shotfs.v1.Version
-	(*Chunk)(nil),             // 38: shotfs.v1.Chunk
-	(*Lock)(nil),              // 39: shotfs.v1.Lock
-	(*PolicyDocument)(nil),    // 40: shotfs.v1.PolicyDocument
-	(*RequestId)(nil),         // 41: shotfs.v1.RequestId
-	(*SaveId)(nil),            // 42: shotfs.v1.SaveId
-	(*Error)(nil),             // 43: shotfs.v1.Error
+	(Right)(0),                // 0: shotfs.v1.Right
+	(*Command)(nil),           // 1: shotfs.v1.Command
+	(*BootstrapCommand)(nil),  // 2: shotfs.v1.BootstrapCommand
+	(*ImportCommand)(nil),     // 3: shotfs.v1.ImportCommand
+	(*TransferCommand)(nil),   // 4: shotfs.v1.TransferCommand
+	(*FenceCommand)(nil),      // 5: shotfs.v1.FenceCommand
+	(*RecoveryCommand)(nil),   // 6: shotfs.v1.RecoveryCommand
+	(*StabilityCommand)(nil),  // 7: shotfs.v1.StabilityCommand
+	(*ExportCommand)(nil),     // 8: shotfs.v1.ExportCommand
+	(*InstallCommand)(nil),    // 9: shotfs.v1.InstallCommand
+	(*InstallProgress)(nil),   // 10: shotfs.v1.InstallProgress
+	(*KeyRange)(nil),          // 11: shotfs.v1.KeyRange
+	(*StatePage)(nil),         // 12: shotfs.v1.StatePage
+	(*Record)(nil),            // 13: shotfs.v1.Record
+	(*RecordEvent)(nil),       // 14: shotfs.v1.RecordEvent
+	(*Effect)(nil),            // 15: shotfs.v1.Effect
+	(*CreateEffect)(nil),      // 16: shotfs.v1.CreateEffect
+	(*VersionEffect)(nil),     // 17: shotfs.v1.VersionEffect
+	(*DeleteEffect)(nil),      // 18: shotfs.v1.DeleteEffect
+	(*ExpiryEffect)(nil),      // 19: shotfs.v1.ExpiryEffect
+	(*OwnerEffect)(nil),       // 20: shotfs.v1.OwnerEffect
+	(*HolderEffect)(nil),      // 21: shotfs.v1.HolderEffect
+	(*Departure)(nil),         // 22: shotfs.v1.Departure
+	(*ReservationEffect)(nil), // 23: shotfs.v1.ReservationEffect
+	(*LockEffect)(nil),        // 24: shotfs.v1.LockEffect
+	(*PolicyEffect)(nil),      // 25: shotfs.v1.PolicyEffect
+	(*RequestEffect)(nil),     // 26: shotfs.v1.RequestEffect
+	(*RequestOutcome)(nil),    // 27: shotfs.v1.RequestOutcome
+	(*Mutation)(nil),          // 28: shotfs.v1.Mutation
+	(*RetireSite)(nil),        // 29: shotfs.v1.RetireSite
+	(*SiteInfo)(nil),          // 30: shotfs.v1.SiteInfo
+	(*Pin)(nil),               // 31: shotfs.v1.Pin
+	(WatchEventType)(0),       // 32: shotfs.v1.WatchEventType
+	(*Link)(nil),              // 33: shotfs.v1.Link
+	(FileType)(0),             // 34: shotfs.v1.FileType
+	(*AttributeChange)(nil),   // 35: shotfs.v1.AttributeChange
+	(*LocationChange)(nil),    // 36: shotfs.v1.LocationChange
+	(*Lease)(nil),             // 37: shotfs.v1.Lease
+	(*SetNodeState)(nil),      // 38: shotfs.v1.SetNodeState
+	(*AddSite)(nil),           // 39: shotfs.v1.AddSite
+	(*Version)(nil),           // 40: shotfs.v1.Version
+	(*Chunk)(nil),             // 41: shotfs.v1.Chunk
+	(*Lock)(nil),              // 42: shotfs.v1.Lock
+	(*PolicyDocument)(nil),    // 43: shotfs.v1.PolicyDocument
+	(*RequestId)(nil),         // 44: shotfs.v1.RequestId
+	(*SaveId)(nil),            // 45: shotfs.v1.SaveId
+	(*Error)(nil),             // 46: shotfs.v1.Error
 }
 var file_record_proto_depIdxs = []int32{
-	1,  // 0: shotfs.v1.Command.bootstrap:type_name -> shotfs.v1.BootstrapCommand
-	25, // 1: shotfs.v1.Command.mutation:type_name -> shotfs.v1.Mutation
-	2,  // 2: shotfs.v1.Command.import:type_name -> shotfs.v1.ImportCommand
-	3,  // 3: shotfs.v1.Command.transfer:type_name -> shotfs.v1.TransferCommand
-	4,  // 4: shotfs.v1.Command.fence:type_name -> shotfs.v1.FenceCommand
-	26, // 5: shotfs.v1.Command.retire:type_name -> shotfs.v1.RetireSite
-	5,  // 6: shotfs.v1.Command.recovery:type_name -> shotfs.v1.RecoveryCommand
-	6,  // 7: shotfs.v1.Command.stability:type_name -> shotfs.v1.StabilityCommand
-	8,  // 8: shotfs.v1.Command.install:type_name -> shotfs.v1.InstallCommand
-	7,  // 9: shotfs.v1.Command.export:type_name -> shotfs.v1.ExportCommand
-	27, // 10: shotfs.v1.BootstrapCommand.sites:type_name -> shotfs.v1.SiteInfo
-	12, // 11: shotfs.v1.ImportCommand.records:type_name -> shotfs.v1.Record
-	28, // 12: shotfs.v1.StabilityCommand.pins:type_name -> shotfs.v1.Pin
-	9,  // 13: shotfs.v1.InstallCommand.begin:type_name -> shotfs.v1.InstallProgress
-	11, // 14: shotfs.v1.InstallCommand.page:type_name -> shotfs.v1.StatePage
-	10, // 15: shotfs.v1.InstallProgress.missing_ranges:type_name -> shotfs.v1.KeyRange
-	10, // 16: shotfs.v1.StatePage.keys:type_name -> shotfs.v1.KeyRange
-	14, // 17: shotfs.v1.Record.effects:type_name -> shotfs.v1.Effect
-	13, // 18: shotfs.v1.Record.events:type_name -> shotfs.v1.RecordEvent
-	29, // 19: shotfs.v1.RecordEvent.type:type_name -> shotfs.v1.WatchEventType
-	30, // 20: shotfs.v1.RecordEvent.link:type_name -> shotfs.v1.Link
-	30, // 21: shotfs.v1.RecordEvent.previous_link:type_name -> shotfs.v1.Link
-	31, // 22: shotfs.v1.RecordEvent.file_type:type_name -> shotfs.v1.FileType
-	15, // 23: shotfs.v1.Effect.create:type_name -> shotfs.v1.CreateEffect
-	32, // 24: shotfs.v1.Effect.set_attributes:type_name -> shotfs.v1.AttributeChange
-	30, // 25: shotfs.v1.Effect.add_link:type_name -> shotfs.v1.Link
-	30, // 26: shotfs.v1.Effect.remove_link:type_name -> shotfs.v1.Link
-	16, // 27: shotfs.v1.Effect.add_version:type_name -> shotfs.v1.VersionEffect
-	17, // 28: shotfs.v1.Effect.delete:type_name -> shotfs.v1.DeleteEffect
-	23, // 29: shotfs.v1.Effect.complete_request:type_name -> shotfs.v1.RequestEffect
-	33, // 30: shotfs.v1.Effect.add_location:type_name -> shotfs.v1.LocationChange
-	33, // 31: shotfs.v1.Effect.drop_location:type_name -> shotfs.v1.LocationChange
-	18, // 32: shotfs.v1.Effect.expire:type_name -> shotfs.v1.ExpiryEffect
-	18, // 33: shotfs.v1.Effect.reschedule:type_name -> shotfs.v1.ExpiryEffect
-	19, // 34: shotfs.v1.Effect.set_owner:type_name -> shotfs.v1.OwnerEffect
-	20, // 35: shotfs.v1.Effect.set_reservation:type_name -> shotfs.v1.ReservationEffect
-	21, // 36: shotfs.v1.Effect.set_locks:type_name -> shotfs.v1.LockEffect
-	19, // 37: shotfs.v1.Effect.mark_hard_linked:type_name -> shotfs.v1.OwnerEffect
-	34, // 38: shotfs.v1.Effect.grant_lease:type_name -> shotfs.v1.Lease
-	22, // 39: shotfs.v1.Effect.set_policy:type_name -> shotfs.v1.PolicyEffect
-	35, // 40: shotfs.v1.Effect.set_node_state:type_name -> shotfs.v1.SetNodeState
-	36, // 41: shotfs.v1.Effect.add_site:type_name -> shotfs.v1.AddSite
-	26, // 42: shotfs.v1.Effect.retire_site:type_name -> shotfs.v1.RetireSite
-	31, // 43: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
-	37, // 44: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
-	38, // 45: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
-	30, // 46: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
-	39, // 47: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
-	40, // 48: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
-	27, // 49: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
-	41, // 50: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
-	24, // 51: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
-	42, // 52: shotfs.v1.RequestEffect.save_id:type_name -> shotfs.v1.SaveId
-	42, // 53: shotfs.v1.RequestEffect.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	39, // 54: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
-	43, // 55: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
-	34, // 56: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	2,  // 0: shotfs.v1.Command.bootstrap:type_name -> shotfs.v1.BootstrapCommand
+	28, // 1: shotfs.v1.Command.mutation:type_name -> shotfs.v1.Mutation
+	3,  // 2: shotfs.v1.Command.import:type_name -> shotfs.v1.ImportCommand
+	4,  // 3: shotfs.v1.Command.transfer:type_name -> shotfs.v1.TransferCommand
+	5,  // 4: shotfs.v1.Command.fence:type_name -> shotfs.v1.FenceCommand
+	29, // 5: shotfs.v1.Command.retire:type_name -> shotfs.v1.RetireSite
+	6,  // 6: shotfs.v1.Command.recovery:type_name -> shotfs.v1.RecoveryCommand
+	7,  // 7: shotfs.v1.Command.stability:type_name -> shotfs.v1.StabilityCommand
+	9,  // 8: shotfs.v1.Command.install:type_name -> shotfs.v1.InstallCommand
+	8,  // 9: shotfs.v1.Command.export:type_name -> shotfs.v1.ExportCommand
+	30, // 10: shotfs.v1.BootstrapCommand.sites:type_name -> shotfs.v1.SiteInfo
+	13, // 11: shotfs.v1.ImportCommand.records:type_name -> shotfs.v1.Record
+	0,  // 12: shotfs.v1.TransferCommand.right:type_name -> shotfs.v1.Right
+	31, // 13: shotfs.v1.StabilityCommand.pins:type_name -> shotfs.v1.Pin
+	10, // 14: shotfs.v1.InstallCommand.begin:type_name -> shotfs.v1.InstallProgress
+	12, // 15: shotfs.v1.InstallCommand.page:type_name -> shotfs.v1.StatePage
+	11, // 16: shotfs.v1.InstallProgress.missing_ranges:type_name -> shotfs.v1.KeyRange
+	11, // 17: shotfs.v1.StatePage.keys:type_name -> shotfs.v1.KeyRange
+	15, // 18: shotfs.v1.Record.effects:type_name -> shotfs.v1.Effect
+	14, // 19: shotfs.v1.Record.events:type_name -> shotfs.v1.RecordEvent
+	32, // 20: shotfs.v1.RecordEvent.type:type_name -> shotfs.v1.WatchEventType
+	33, // 21: shotfs.v1.RecordEvent.link:type_name -> shotfs.v1.Link
+	33, // 22: shotfs.v1.RecordEvent.previous_link:type_name -> shotfs.v1.Link
+	34, // 23: shotfs.v1.RecordEvent.file_type:type_name -> shotfs.v1.FileType
+	16, // 24: shotfs.v1.Effect.create:type_name -> shotfs.v1.CreateEffect
+	35, // 25: shotfs.v1.Effect.set_attributes:type_name -> shotfs.v1.AttributeChange
+	33, // 26: shotfs.v1.Effect.add_link:type_name -> shotfs.v1.Link
+	33, // 27: shotfs.v1.Effect.remove_link:type_name -> shotfs.v1.Link
+	17, // 28: shotfs.v1.Effect.add_version:type_name -> shotfs.v1.VersionEffect
+	18, // 29: shotfs.v1.Effect.delete:type_name -> shotfs.v1.DeleteEffect
+	26, // 30: shotfs.v1.Effect.complete_request:type_name -> shotfs.v1.RequestEffect
+	36, // 31: shotfs.v1.Effect.add_location:type_name -> shotfs.v1.LocationChange
+	36, // 32: shotfs.v1.Effect.drop_location:type_name -> shotfs.v1.LocationChange
+	19, // 33: shotfs.v1.Effect.expire:type_name -> shotfs.v1.ExpiryEffect
+	19, // 34: shotfs.v1.Effect.reschedule:type_name -> shotfs.v1.ExpiryEffect
+	20, // 35: shotfs.v1.Effect.set_owner:type_name -> shotfs.v1.OwnerEffect
+	23, // 36: shotfs.v1.Effect.set_reservation:type_name -> shotfs.v1.ReservationEffect
+	24, // 37: shotfs.v1.Effect.set_locks:type_name -> shotfs.v1.LockEffect
+	20, // 38: shotfs.v1.Effect.mark_hard_linked:type_name -> shotfs.v1.OwnerEffect
+	37, // 39: shotfs.v1.Effect.grant_lease:type_name -> shotfs.v1.Lease
+	25, // 40: shotfs.v1.Effect.set_policy:type_name -> shotfs.v1.PolicyEffect
+	38, // 41: shotfs.v1.Effect.set_node_state:type_name -> shotfs.v1.SetNodeState
+	39, // 42: shotfs.v1.Effect.add_site:type_name -> shotfs.v1.AddSite
+	29, // 43: shotfs.v1.Effect.retire_site:type_name -> shotfs.v1.RetireSite
+	21, // 44: shotfs.v1.Effect.set_holder:type_name -> shotfs.v1.HolderEffect
+	22, // 45: shotfs.v1.Effect.settle_departure:type_name -> shotfs.v1.Departure
+	34, // 46: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
+	40, // 47: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
+	41, // 48: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
+	0,  // 49: shotfs.v1.HolderEffect.right:type_name -> shotfs.v1.Right
+	33, // 50: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
+	42, // 51: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
+	43, // 52: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
+	30, // 53: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
+	44, // 54: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
+	27, // 55: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
+	45, // 56: shotfs.v1.RequestEffect.save_id:type_name -> shotfs.v1.SaveId
+	45, // 57: shotfs.v1.RequestEffect.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	42, // 58: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
+	46, // 59: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
+	37, // 60: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2584,6 +2821,8 @@ func file_record_proto_init() {
 		(*Effect_SetNodeState)(nil),
 		(*Effect_AddSite)(nil),
 		(*Effect_RetireSite)(nil),
+		(*Effect_SetHolder)(nil),
+		(*Effect_SettleDeparture)(nil),
 		(*Effect_RaiseSaveHorizon)(nil),
 	}
 	type x struct{}
@@ -2591,13 +2830,14 @@ func file_record_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   25,
+			NumEnums:      1,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_record_proto_goTypes,
 		DependencyIndexes: file_record_proto_depIdxs,
+		EnumInfos:         file_record_proto_enumTypes,
 		MessageInfos:      file_record_proto_msgTypes,
 	}.Build()
 	File_record_proto = out.File

@@ -59,6 +59,9 @@ type StoredInode struct {
 	ExpiredVersionNumber   uint64          `protobuf:"varint,27,opt,name=expired_version_number,json=expiredVersionNumber,proto3" json:"expired_version_number,omitempty"` // This version and all earlier ones have expired.
 	ExpiredVersionTime     int64           `protobuf:"varint,40,opt,name=expired_version_time,json=expiredVersionTime,proto3" json:"expired_version_time,omitempty"`       // When that version was superseded, unless it expired at cluster version 2.
 	History                *StoredHistory  `protobuf:"bytes,41,opt,name=history,proto3" json:"history,omitempty"`
+	NameHolder             uint32          `protobuf:"varint,51,opt,name=name_holder,json=nameHolder,proto3" json:"name_holder,omitempty"`             // The site that has borrowed RIGHT_NAME, or zero.
+	MoveHolder             uint32          `protobuf:"varint,52,opt,name=move_holder,json=moveHolder,proto3" json:"move_holder,omitempty"`             // Likewise for RIGHT_MOVE.
+	DepartureCount         uint32          `protobuf:"varint,53,opt,name=departure_count,json=departureCount,proto3" json:"departure_count,omitempty"` // Departures that the owner has not settled.
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -301,6 +304,27 @@ func (x *StoredInode) GetHistory() *StoredHistory {
 		return x.History
 	}
 	return nil
+}
+
+func (x *StoredInode) GetNameHolder() uint32 {
+	if x != nil {
+		return x.NameHolder
+	}
+	return 0
+}
+
+func (x *StoredInode) GetMoveHolder() uint32 {
+	if x != nil {
+		return x.MoveHolder
+	}
+	return 0
+}
+
+func (x *StoredInode) GetDepartureCount() uint32 {
+	if x != nil {
+		return x.DepartureCount
+	}
+	return 0
 }
 
 // StoredHistory summarizes the history entries of one inode.
@@ -1407,7 +1431,7 @@ var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\frecord.proto\"\xd5\b\n" +
+	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\frecord.proto\"\xc0\t\n" +
 	"\vStoredInode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.shotfs.v1.FileTypeR\x04type\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -1446,7 +1470,12 @@ const file_storage_proto_rawDesc = "" +
 	"\bdeletion\x18\x1a \x01(\v2\x19.shotfs.v1.StoredDeletionR\bdeletion\x124\n" +
 	"\x16expired_version_number\x18\x1b \x01(\x04R\x14expiredVersionNumber\x120\n" +
 	"\x14expired_version_time\x18( \x01(\x03R\x12expiredVersionTime\x122\n" +
-	"\ahistory\x18) \x01(\v2\x18.shotfs.v1.StoredHistoryR\ahistory\"\xe0\x01\n" +
+	"\ahistory\x18) \x01(\v2\x18.shotfs.v1.StoredHistoryR\ahistory\x12\x1f\n" +
+	"\vname_holder\x183 \x01(\rR\n" +
+	"nameHolder\x12\x1f\n" +
+	"\vmove_holder\x184 \x01(\rR\n" +
+	"moveHolder\x12'\n" +
+	"\x0fdeparture_count\x185 \x01(\rR\x0edepartureCount\"\xe0\x01\n" +
 	"\rStoredHistory\x12#\n" +
 	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x12\x1d\n" +
 	"\n" +
