@@ -1698,6 +1698,7 @@ type MetaStatus struct {
 	FailedSaves    []*FailedSaveSummary   `protobuf:"bytes,13,rep,name=failed_saves,json=failedSaves,proto3" json:"failed_saves,omitempty"`          // On the leader only, for administrators.
 	ServingRefusal string                 `protobuf:"bytes,30,opt,name=serving_refusal,json=servingRefusal,proto3" json:"serving_refusal,omitempty"` // Why this node's namespace does not serve. Empty if it does.
 	Stamps         *StampStatus           `protobuf:"bytes,31,opt,name=stamps,proto3" json:"stamps,omitempty"`
+	Archive        *ArchiveStatus         `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1837,6 +1838,13 @@ func (x *MetaStatus) GetStamps() *StampStatus {
 	return nil
 }
 
+func (x *MetaStatus) GetArchive() *ArchiveStatus {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
 // PeerStatus is what a site's leader knows of another site.
 type PeerStatus struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -1936,6 +1944,67 @@ func (x *PeerStatus) GetOutageNanoseconds() int64 {
 		return x.OutageNanoseconds
 	}
 	return 0
+}
+
+// ArchiveStatus is present on the leader of a cluster's only site, if there is a bucket.
+type ArchiveStatus struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"` // A rebuild would reach this record.
+	LagRecords    uint64                 `protobuf:"varint,2,opt,name=lag_records,json=lagRecords,proto3" json:"lag_records,omitempty"`
+	Problem       string                 `protobuf:"bytes,3,opt,name=problem,proto3" json:"problem,omitempty"` // Why changes cannot be made durable, or checkpoints cannot be written.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveStatus) Reset() {
+	*x = ArchiveStatus{}
+	mi := &file_meta_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveStatus) ProtoMessage() {}
+
+func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
+func (*ArchiveStatus) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ArchiveStatus) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetLagRecords() uint64 {
+	if x != nil {
+		return x.LagRecords
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
 }
 
 var File_meta_proto protoreflect.FileDescriptor
@@ -2070,7 +2139,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"may_delete\x18\x02 \x01(\bR\tmayDelete\x12)\n" +
 	"\x10deletion_refusal\x18\x03 \x01(\tR\x0fdeletionRefusal\"\x13\n" +
-	"\x11MetaStatusRequest\"\xb1\x04\n" +
+	"\x11MetaStatusRequest\"\xe5\x04\n" +
 	"\n" +
 	"MetaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2093,7 +2162,8 @@ const file_meta_proto_rawDesc = "" +
 	"recovering\x12?\n" +
 	"\ffailed_saves\x18\r \x03(\v2\x1c.shotfs.v1.FailedSaveSummaryR\vfailedSaves\x12'\n" +
 	"\x0fserving_refusal\x18\x1e \x01(\tR\x0eservingRefusal\x12.\n" +
-	"\x06stamps\x18\x1f \x01(\v2\x16.shotfs.v1.StampStatusR\x06stamps\"\xc3\x02\n" +
+	"\x06stamps\x18\x1f \x01(\v2\x16.shotfs.v1.StampStatusR\x06stamps\x122\n" +
+	"\aarchive\x18( \x01(\v2\x18.shotfs.v1.ArchiveStatusR\aarchive\"\xc3\x02\n" +
 	"\n" +
 	"PeerStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1c\n" +
@@ -2105,7 +2175,12 @@ const file_meta_proto_rawDesc = "" +
 	"lagRecords\x12'\n" +
 	"\x0fbacklog_records\x18\a \x01(\x04R\x0ebacklogRecords\x12/\n" +
 	"\x13silence_nanoseconds\x18\b \x01(\x03R\x12silenceNanoseconds\x12-\n" +
-	"\x12outage_nanoseconds\x18\t \x01(\x03R\x11outageNanosecondsJ\x04\b\x06\x10\a*\x8a\x01\n" +
+	"\x12outage_nanoseconds\x18\t \x01(\x03R\x11outageNanosecondsJ\x04\b\x06\x10\a\"f\n" +
+	"\rArchiveStatus\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1f\n" +
+	"\vlag_records\x18\x02 \x01(\x04R\n" +
+	"lagRecords\x12\x18\n" +
+	"\aproblem\x18\x03 \x01(\tR\aproblem*\x8a\x01\n" +
 	"\x0eWatchEventType\x12 \n" +
 	"\x1cWATCH_EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16WATCH_EVENT_TYPE_SAVED\x10\x01\x12\x1c\n" +
@@ -2141,7 +2216,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_meta_proto_goTypes = []any{
 	(WatchEventType)(0),         // 0: shotfs.v1.WatchEventType
 	(ChunkVerdict)(0),           // 1: shotfs.v1.ChunkVerdict
@@ -2168,86 +2243,88 @@ var file_meta_proto_goTypes = []any{
 	(*MetaStatusRequest)(nil),   // 22: shotfs.v1.MetaStatusRequest
 	(*MetaStatus)(nil),          // 23: shotfs.v1.MetaStatus
 	(*PeerStatus)(nil),          // 24: shotfs.v1.PeerStatus
-	nil,                         // 25: shotfs.v1.SiteState.NodeStatesEntry
-	(*Error)(nil),               // 26: shotfs.v1.Error
-	(*PolicyDocument)(nil),      // 27: shotfs.v1.PolicyDocument
-	(*SiteInfo)(nil),            // 28: shotfs.v1.SiteInfo
-	(*Link)(nil),                // 29: shotfs.v1.Link
-	(*NameHistoryQuery)(nil),    // 30: shotfs.v1.NameHistoryQuery
-	(*PastInodeQuery)(nil),      // 31: shotfs.v1.PastInodeQuery
-	(*Inode)(nil),               // 32: shotfs.v1.Inode
-	(*Version)(nil),             // 33: shotfs.v1.Version
-	(*NameHistory)(nil),         // 34: shotfs.v1.NameHistory
-	(*PastInodeStatus)(nil),     // 35: shotfs.v1.PastInodeStatus
-	(*Pin)(nil),                 // 36: shotfs.v1.Pin
-	(*GrantLease)(nil),          // 37: shotfs.v1.GrantLease
-	(*MutationResult)(nil),      // 38: shotfs.v1.MutationResult
-	(FileType)(0),               // 39: shotfs.v1.FileType
-	(*ChunkStamp)(nil),          // 40: shotfs.v1.ChunkStamp
-	(*StoreStamp)(nil),          // 41: shotfs.v1.StoreStamp
-	(*StampStatus)(nil),         // 42: shotfs.v1.StampStatus
-	(NodeState)(0),              // 43: shotfs.v1.NodeState
-	(*Mutation)(nil),            // 44: shotfs.v1.Mutation
+	(*ArchiveStatus)(nil),       // 25: shotfs.v1.ArchiveStatus
+	nil,                         // 26: shotfs.v1.SiteState.NodeStatesEntry
+	(*Error)(nil),               // 27: shotfs.v1.Error
+	(*PolicyDocument)(nil),      // 28: shotfs.v1.PolicyDocument
+	(*SiteInfo)(nil),            // 29: shotfs.v1.SiteInfo
+	(*Link)(nil),                // 30: shotfs.v1.Link
+	(*NameHistoryQuery)(nil),    // 31: shotfs.v1.NameHistoryQuery
+	(*PastInodeQuery)(nil),      // 32: shotfs.v1.PastInodeQuery
+	(*Inode)(nil),               // 33: shotfs.v1.Inode
+	(*Version)(nil),             // 34: shotfs.v1.Version
+	(*NameHistory)(nil),         // 35: shotfs.v1.NameHistory
+	(*PastInodeStatus)(nil),     // 36: shotfs.v1.PastInodeStatus
+	(*Pin)(nil),                 // 37: shotfs.v1.Pin
+	(*GrantLease)(nil),          // 38: shotfs.v1.GrantLease
+	(*MutationResult)(nil),      // 39: shotfs.v1.MutationResult
+	(FileType)(0),               // 40: shotfs.v1.FileType
+	(*ChunkStamp)(nil),          // 41: shotfs.v1.ChunkStamp
+	(*StoreStamp)(nil),          // 42: shotfs.v1.StoreStamp
+	(*StampStatus)(nil),         // 43: shotfs.v1.StampStatus
+	(NodeState)(0),              // 44: shotfs.v1.NodeState
+	(*Mutation)(nil),            // 45: shotfs.v1.Mutation
 }
 var file_meta_proto_depIdxs = []int32{
 	5,  // 0: shotfs.v1.ReadRequest.queries:type_name -> shotfs.v1.Query
 	9,  // 1: shotfs.v1.ReadResponse.answers:type_name -> shotfs.v1.Answer
 	4,  // 2: shotfs.v1.ReadResponse.site_state:type_name -> shotfs.v1.SiteState
-	26, // 3: shotfs.v1.ReadResponse.error:type_name -> shotfs.v1.Error
-	27, // 4: shotfs.v1.SiteState.policy:type_name -> shotfs.v1.PolicyDocument
-	28, // 5: shotfs.v1.SiteState.sites:type_name -> shotfs.v1.SiteInfo
-	25, // 6: shotfs.v1.SiteState.node_states:type_name -> shotfs.v1.SiteState.NodeStatesEntry
-	29, // 7: shotfs.v1.Query.lookup:type_name -> shotfs.v1.Link
+	27, // 3: shotfs.v1.ReadResponse.error:type_name -> shotfs.v1.Error
+	28, // 4: shotfs.v1.SiteState.policy:type_name -> shotfs.v1.PolicyDocument
+	29, // 5: shotfs.v1.SiteState.sites:type_name -> shotfs.v1.SiteInfo
+	26, // 6: shotfs.v1.SiteState.node_states:type_name -> shotfs.v1.SiteState.NodeStatesEntry
+	30, // 7: shotfs.v1.Query.lookup:type_name -> shotfs.v1.Link
 	6,  // 8: shotfs.v1.Query.list:type_name -> shotfs.v1.ListQuery
 	6,  // 9: shotfs.v1.Query.list_deleted:type_name -> shotfs.v1.ListQuery
 	7,  // 10: shotfs.v1.Query.resolve:type_name -> shotfs.v1.ResolveQuery
-	30, // 11: shotfs.v1.Query.name_history:type_name -> shotfs.v1.NameHistoryQuery
-	31, // 12: shotfs.v1.Query.past_inode:type_name -> shotfs.v1.PastInodeQuery
-	32, // 13: shotfs.v1.DirectoryEntry.inode:type_name -> shotfs.v1.Inode
-	26, // 14: shotfs.v1.Answer.error:type_name -> shotfs.v1.Error
-	32, // 15: shotfs.v1.Answer.inode:type_name -> shotfs.v1.Inode
+	31, // 11: shotfs.v1.Query.name_history:type_name -> shotfs.v1.NameHistoryQuery
+	32, // 12: shotfs.v1.Query.past_inode:type_name -> shotfs.v1.PastInodeQuery
+	33, // 13: shotfs.v1.DirectoryEntry.inode:type_name -> shotfs.v1.Inode
+	27, // 14: shotfs.v1.Answer.error:type_name -> shotfs.v1.Error
+	33, // 15: shotfs.v1.Answer.inode:type_name -> shotfs.v1.Inode
 	8,  // 16: shotfs.v1.Answer.entries:type_name -> shotfs.v1.DirectoryEntry
-	33, // 17: shotfs.v1.Answer.versions:type_name -> shotfs.v1.Version
-	34, // 18: shotfs.v1.Answer.name_history:type_name -> shotfs.v1.NameHistory
-	35, // 19: shotfs.v1.Answer.past_status:type_name -> shotfs.v1.PastInodeStatus
-	36, // 20: shotfs.v1.RenewLeaseRequest.pins:type_name -> shotfs.v1.Pin
+	34, // 17: shotfs.v1.Answer.versions:type_name -> shotfs.v1.Version
+	35, // 18: shotfs.v1.Answer.name_history:type_name -> shotfs.v1.NameHistory
+	36, // 19: shotfs.v1.Answer.past_status:type_name -> shotfs.v1.PastInodeStatus
+	37, // 20: shotfs.v1.RenewLeaseRequest.pins:type_name -> shotfs.v1.Pin
 	11, // 21: shotfs.v1.RenewLeaseRequest.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
 	10, // 22: shotfs.v1.RelayLeasesRequest.renewals:type_name -> shotfs.v1.RenewLeaseRequest
-	37, // 23: shotfs.v1.RelayLeasesRequest.grants:type_name -> shotfs.v1.GrantLease
+	38, // 23: shotfs.v1.RelayLeasesRequest.grants:type_name -> shotfs.v1.GrantLease
 	12, // 24: shotfs.v1.RelayLeasesResponse.common:type_name -> shotfs.v1.RenewLeaseResponse
-	38, // 25: shotfs.v1.RelayLeasesResponse.grants:type_name -> shotfs.v1.MutationResult
+	39, // 25: shotfs.v1.RelayLeasesResponse.grants:type_name -> shotfs.v1.MutationResult
 	0,  // 26: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
-	39, // 27: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
+	40, // 27: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
 	18, // 28: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
-	40, // 29: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
-	41, // 30: shotfs.v1.CheckChunksRequest.store_stamp:type_name -> shotfs.v1.StoreStamp
+	41, // 29: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
+	42, // 30: shotfs.v1.CheckChunksRequest.store_stamp:type_name -> shotfs.v1.StoreStamp
 	1,  // 31: shotfs.v1.CheckChunksResponse.verdicts:type_name -> shotfs.v1.ChunkVerdict
 	24, // 32: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
 	4,  // 33: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
 	11, // 34: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
-	42, // 35: shotfs.v1.MetaStatus.stamps:type_name -> shotfs.v1.StampStatus
-	43, // 36: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	2,  // 37: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
-	44, // 38: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
-	10, // 39: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
-	13, // 40: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
-	15, // 41: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
-	17, // 42: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
-	20, // 43: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
-	22, // 44: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
-	3,  // 45: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
-	38, // 46: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
-	12, // 47: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
-	14, // 48: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
-	16, // 49: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
-	19, // 50: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
-	21, // 51: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
-	23, // 52: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
-	45, // [45:53] is the sub-list for method output_type
-	37, // [37:45] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	43, // 35: shotfs.v1.MetaStatus.stamps:type_name -> shotfs.v1.StampStatus
+	25, // 36: shotfs.v1.MetaStatus.archive:type_name -> shotfs.v1.ArchiveStatus
+	44, // 37: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	2,  // 38: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
+	45, // 39: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
+	10, // 40: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
+	13, // 41: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
+	15, // 42: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
+	17, // 43: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
+	20, // 44: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
+	22, // 45: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
+	3,  // 46: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
+	39, // 47: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
+	12, // 48: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
+	14, // 49: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
+	16, // 50: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
+	19, // 51: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
+	21, // 52: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
+	23, // 53: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
+	46, // [46:54] is the sub-list for method output_type
+	38, // [38:46] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -2276,7 +2353,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -523,6 +523,7 @@ func (x *FenceCommand) GetSites() []uint32 {
 type RecoveryCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Recovering    bool                   `protobuf:"varint,1,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	ArchiveEpoch  uint64                 `protobuf:"varint,14,opt,name=archive_epoch,json=archiveEpoch,proto3" json:"archive_epoch,omitempty"` // If set, the shared state has just been rebuilt from the archive.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +563,13 @@ func (x *RecoveryCommand) GetRecovering() bool {
 		return x.Recovering
 	}
 	return false
+}
+
+func (x *RecoveryCommand) GetArchiveEpoch() uint64 {
+	if x != nil {
+		return x.ArchiveEpoch
+	}
+	return 0
 }
 
 // StabilityCommand does a bounded amount of garbage collection.
@@ -2483,11 +2491,12 @@ const file_record_proto_rawDesc = "" +
 	"\x06borrow\x18\x03 \x01(\bR\x06borrow\x12&\n" +
 	"\x05right\x18\x04 \x01(\x0e2\x10.shotfs.v1.RightR\x05right\"$\n" +
 	"\fFenceCommand\x12\x14\n" +
-	"\x05sites\x18\x01 \x03(\rR\x05sites\"1\n" +
+	"\x05sites\x18\x01 \x03(\rR\x05sites\"V\n" +
 	"\x0fRecoveryCommand\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x01 \x01(\bR\n" +
-	"recovering\"\xa4\x01\n" +
+	"recovering\x12#\n" +
+	"\rarchive_epoch\x18\x0e \x01(\x04R\farchiveEpoch\"\xa4\x01\n" +
 	"\x10StabilityCommand\x12#\n" +
 	"\rstable_vector\x18\x01 \x03(\x04R\fstableVector\x12\x1d\n" +
 	"\n" +

@@ -1330,6 +1330,7 @@ type StoredLocalState struct {
 	TrimmedDeletionSequence uint64                 `protobuf:"varint,8,opt,name=trimmed_deletion_sequence,json=trimmedDeletionSequence,proto3" json:"trimmed_deletion_sequence,omitempty"`
 	DeletionCursors         map[string]uint64      `protobuf:"bytes,9,rep,name=deletion_cursors,json=deletionCursors,proto3" json:"deletion_cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	InstallProgress         *InstallProgress       `protobuf:"bytes,15,opt,name=install_progress,json=installProgress,proto3" json:"install_progress,omitempty"` // Present while installing.
+	ArchiveEpoch            uint64                 `protobuf:"varint,40,opt,name=archive_epoch,json=archiveEpoch,proto3" json:"archive_epoch,omitempty"`         // The sequence of the fence after which the site was last rebuilt.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1425,6 +1426,13 @@ func (x *StoredLocalState) GetInstallProgress() *InstallProgress {
 		return x.InstallProgress
 	}
 	return nil
+}
+
+func (x *StoredLocalState) GetArchiveEpoch() uint64 {
+	if x != nil {
+		return x.ArchiveEpoch
+	}
+	return 0
 }
 
 var File_storage_proto protoreflect.FileDescriptor
@@ -1552,7 +1560,7 @@ const file_storage_proto_rawDesc = "" +
 	"\bdeletion\x18\x01 \x01(\v2\x18.shotfs.v1.ChunkDeletionR\bdeletion\x12!\n" +
 	"\ffrom_volumes\x18\x02 \x01(\bR\vfromVolumes\x12\x1f\n" +
 	"\vfrom_bucket\x18\x03 \x01(\bR\n" +
-	"fromBucket\"\xa3\x05\n" +
+	"fromBucket\"\xc8\x05\n" +
 	"\x10StoredLocalState\x12!\n" +
 	"\ffenced_sites\x18\x01 \x01(\x04R\vfencedSites\x12\x1e\n" +
 	"\n" +
@@ -1564,7 +1572,8 @@ const file_storage_proto_rawDesc = "" +
 	"\x16last_deletion_sequence\x18\a \x01(\x04R\x14lastDeletionSequence\x12:\n" +
 	"\x19trimmed_deletion_sequence\x18\b \x01(\x04R\x17trimmedDeletionSequence\x12[\n" +
 	"\x10deletion_cursors\x18\t \x03(\v20.shotfs.v1.StoredLocalState.DeletionCursorsEntryR\x0fdeletionCursors\x12E\n" +
-	"\x10install_progress\x18\x0f \x01(\v2\x1a.shotfs.v1.InstallProgressR\x0finstallProgress\x1aA\n" +
+	"\x10install_progress\x18\x0f \x01(\v2\x1a.shotfs.v1.InstallProgressR\x0finstallProgress\x12#\n" +
+	"\rarchive_epoch\x18( \x01(\x04R\farchiveEpoch\x1aA\n" +
 	"\x13GarbageCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aB\n" +

@@ -1311,22 +1311,24 @@ func (x *VolumeStatusRequest) GetWithLinks() bool {
 }
 
 type VolumeStatus struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	Node                string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	State               NodeState              `protobuf:"varint,2,opt,name=state,proto3,enum=shotfs.v1.NodeState" json:"state,omitempty"`
-	Incarnation         uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // Changes at every start.
-	CapacityBytes       uint64                 `protobuf:"varint,4,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	AvailableBytes      uint64                 `protobuf:"varint,5,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"` // For durable copies; includes the evictable cache.
-	StoredBytes         uint64                 `protobuf:"varint,6,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	ChunkCount          uint64                 `protobuf:"varint,7,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
-	CacheBytes          uint64                 `protobuf:"varint,8,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
-	ReachableLocations  uint64                 `protobuf:"varint,9,opt,name=reachable_locations,json=reachableLocations,proto3" json:"reachable_locations,omitempty"` // Over direct links.
-	DamagedChunkCount   uint64                 `protobuf:"varint,11,opt,name=damaged_chunk_count,json=damagedChunkCount,proto3" json:"damaged_chunk_count,omitempty"` // Corrupt copies that are not yet repaired.
-	Links               []*VolumeLinkStatus    `protobuf:"bytes,12,rep,name=links,proto3" json:"links,omitempty"`
-	DiskStalled         bool                   `protobuf:"varint,13,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`                           // A write is overdue: prefer another volume.
-	SweptPolicyRevision uint64                 `protobuf:"varint,14,opt,name=swept_policy_revision,json=sweptPolicyRevision,proto3" json:"swept_policy_revision,omitempty"` // The revision under which the last complete sweep started.
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	state                     protoimpl.MessageState `protogen:"open.v1"`
+	Node                      string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	State                     NodeState              `protobuf:"varint,2,opt,name=state,proto3,enum=shotfs.v1.NodeState" json:"state,omitempty"`
+	Incarnation               uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // Changes at every start.
+	CapacityBytes             uint64                 `protobuf:"varint,4,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	AvailableBytes            uint64                 `protobuf:"varint,5,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"` // For durable copies; includes the evictable cache.
+	StoredBytes               uint64                 `protobuf:"varint,6,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	ChunkCount                uint64                 `protobuf:"varint,7,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
+	CacheBytes                uint64                 `protobuf:"varint,8,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
+	ReachableLocations        uint64                 `protobuf:"varint,9,opt,name=reachable_locations,json=reachableLocations,proto3" json:"reachable_locations,omitempty"` // Over direct links.
+	DamagedChunkCount         uint64                 `protobuf:"varint,11,opt,name=damaged_chunk_count,json=damagedChunkCount,proto3" json:"damaged_chunk_count,omitempty"` // Corrupt copies that are not yet repaired.
+	Links                     []*VolumeLinkStatus    `protobuf:"bytes,12,rep,name=links,proto3" json:"links,omitempty"`
+	DiskStalled               bool                   `protobuf:"varint,13,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`                                                     // A write is overdue: prefer another volume.
+	SweptPolicyRevision       uint64                 `protobuf:"varint,14,opt,name=swept_policy_revision,json=sweptPolicyRevision,proto3" json:"swept_policy_revision,omitempty"`                           // The revision under which the last complete sweep started.
+	BucketError               string                 `protobuf:"bytes,40,opt,name=bucket_error,json=bucketError,proto3" json:"bucket_error,omitempty"`                                                      // Why the latest requests to the bucket failed, if they did.
+	BucketSweptPolicyRevision *uint64                `protobuf:"varint,41,opt,name=bucket_swept_policy_revision,json=bucketSweptPolicyRevision,proto3,oneof" json:"bucket_swept_policy_revision,omitempty"` // Like swept_policy_revision, for this volume's share of the bucket.
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *VolumeStatus) Reset() {
@@ -1446,6 +1448,20 @@ func (x *VolumeStatus) GetDiskStalled() bool {
 func (x *VolumeStatus) GetSweptPolicyRevision() uint64 {
 	if x != nil {
 		return x.SweptPolicyRevision
+	}
+	return 0
+}
+
+func (x *VolumeStatus) GetBucketError() string {
+	if x != nil {
+		return x.BucketError
+	}
+	return ""
+}
+
+func (x *VolumeStatus) GetBucketSweptPolicyRevision() uint64 {
+	if x != nil && x.BucketSweptPolicyRevision != nil {
+		return *x.BucketSweptPolicyRevision
 	}
 	return 0
 }
@@ -1615,7 +1631,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x13retransmitted_bytes\x18\x06 \x01(\x04R\x12retransmittedBytes\"4\n" +
 	"\x13VolumeStatusRequest\x12\x1d\n" +
 	"\n" +
-	"with_links\x18\x01 \x01(\bR\twithLinks\"\x96\x04\n" +
+	"with_links\x18\x01 \x01(\bR\twithLinks\"\xa0\x05\n" +
 	"\fVolumeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05state\x12 \n" +
@@ -1631,7 +1647,10 @@ const file_volume_proto_rawDesc = "" +
 	"\x13damaged_chunk_count\x18\v \x01(\x04R\x11damagedChunkCount\x121\n" +
 	"\x05links\x18\f \x03(\v2\x1b.shotfs.v1.VolumeLinkStatusR\x05links\x12!\n" +
 	"\fdisk_stalled\x18\r \x01(\bR\vdiskStalled\x122\n" +
-	"\x15swept_policy_revision\x18\x0e \x01(\x04R\x13sweptPolicyRevisionJ\x04\b\n" +
+	"\x15swept_policy_revision\x18\x0e \x01(\x04R\x13sweptPolicyRevision\x12!\n" +
+	"\fbucket_error\x18( \x01(\tR\vbucketError\x12D\n" +
+	"\x1cbucket_swept_policy_revision\x18) \x01(\x04H\x00R\x19bucketSweptPolicyRevision\x88\x01\x01B\x1f\n" +
+	"\x1d_bucket_swept_policy_revisionJ\x04\b\n" +
 	"\x10\v\"\xc8\x01\n" +
 	"\x10VolumeLinkStatus\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\rR\blocation\x12\x1c\n" +
@@ -1788,6 +1807,7 @@ func file_volume_proto_init() {
 	}
 	file_common_proto_init()
 	file_stamp_proto_init()
+	file_volume_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
