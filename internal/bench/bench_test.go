@@ -84,7 +84,8 @@ func newSharedDirectoryTarget(t *testing.T) Target {
 func TestDeliverOnOneSharedDirectory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		options := NewDeliverOptions()
-		options.Duration, options.FramesPerMinute, options.FrameSize, options.ShotFrameCount, options.LookupsPerSecond = 12*time.Second, 2000, 1000, 4, 50
+		options.Duration, options.FramesPerMinute, options.FrameSize, options.ShotFrameCount = 12*time.Second, 2000, 1000, 4
+		options.LookupsPerSecond = 49.99 // A local directory shows a frame while it is written, so none may coincide with a save.
 		report, err := RunDeliver(t.Context(), newSharedDirectoryTarget(t), options)
 		require.NoError(t, err)
 		require.NoError(t, report.CheckResults())
@@ -95,6 +96,40 @@ func TestDeliverOnOneSharedDirectory(t *testing.T) {
 		require.Positive(t, report.Listing.Count)
 		require.Equal(t, 400-options.ShotFrameCount*report.ShotDelivery.Count, report.Audit.Count)
 	})
+}
+
+func TestStudioMixUsesEveryMethod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		target, options := newSharedDirectoryTarget(t), NewDeliverOptions()
+		options.Mix, options.Duration, options.FramesPerMinute, options.FrameSize, options.ShotFrameCount = MixStudio, 8*time.Second, 1999, 1000, 4
+		options.LookupsPerSecond = 0
+		report, err := RunDeliver(t.Context(), target, options)
+		require.NoError(t, err)
+		require.NoError(t, report.CheckResults())
+		require.Equal(t, 160, report.PublishScript.Count)
+		require.Positive(t, report.LongListing.Count)
+		for _, pattern := range []string{
+			"frames-hot/*/*/v003/manifest-*.json", "frames-hot/*/*/v003/depth0.*.exr", "frames-hot/*/*/logs/*.log", "publish/*/*/latest-*/frame.exr",
+		} {
+			matches, err := filepath.Glob(target.Sites[0].GetPath(0, filepath.Join(report.Directory, studioShowPath, pattern)))
+			require.NoError(t, err)
+			require.NotEmpty(t, matches, pattern)
+		}
+	})
+}
+
+func TestStudioFrameSizesHaveTheRequestedMean(t *testing.T) {
+	const frameCount = 200_000
+	for _, mean := range []int64{StudioFrameSize, largeFrameSize} {
+		run := deliverRun{options: DeliverOptions{Mix: MixStudio, FrameSize: mean}}
+		var totalSize, maxSize int64
+		for number := range frameCount {
+			size := run.getFrameSize(frameID{Number: number})
+			totalSize, maxSize = totalSize+size, max(maxSize, size)
+		}
+		require.InEpsilon(t, mean, totalSize/frameCount, 0.03)
+		require.GreaterOrEqual(t, maxSize, int64(largeFrameSize))
+	}
 }
 
 func TestManifestAheadOfItsFrameVoidsTheRun(t *testing.T) {

@@ -21,6 +21,7 @@ const (
 
 // DeliverOptions describes the load of the main job. Rates are totals over all sites.
 type DeliverOptions struct {
+	Mix                string        `json:"mix"`
 	Duration           time.Duration `json:"duration_nanoseconds"`
 	FramesPerMinute    float64       `json:"frames_per_minute"`
 	FrameSize          int64         `json:"frame_size"`
@@ -47,7 +48,7 @@ type DeliverOptions struct {
 // NewDeliverOptions returns the studio's peak load, with small frames.
 func NewDeliverOptions() DeliverOptions {
 	return DeliverOptions{
-		Duration: time.Minute, FramesPerMinute: 40_000, FrameSize: 100_000, ShotFrameCount: 48,
+		Mix: MixPlain, Duration: time.Minute, FramesPerMinute: 40_000, FrameSize: 100_000, ShotFrameCount: 48,
 		PublishesPerSecond: 20, LookupsPerSecond: 1000, ListingsPerSecond: 2,
 		DeliveryInterval: 5 * time.Second, Timeout: time.Minute,
 	}
@@ -61,6 +62,8 @@ func (o DeliverOptions) Validate() error {
 		}
 	}
 	switch {
+	case o.Mix != MixStudio && o.Mix != MixPlain:
+		return core.Errorf(core.KindInvalid, "the mix is %q, expected %s or %s", o.Mix, MixStudio, MixPlain)
 	case o.Duration <= 0 || o.Timeout <= 0:
 		return core.Errorf(core.KindInvalid, "duration %v and timeout %v must be positive", o.Duration, o.Timeout)
 	case !slices.Contains([]string{"", nodeLeader, nodeFollower, nodeVolume}, o.getFailedNode()):
@@ -77,21 +80,22 @@ func (o DeliverOptions) Validate() error {
 
 // deliverRun is the state of one run of the deliver workload.
 type deliverRun struct {
-	target    Target
-	options   DeliverOptions
-	worker    Worker
-	writers   writerPool // May be nil.
-	load      ClusterLoad
-	id        uint64
-	directory string // Holds every file of the run.
-	sites     []*siteState
+	target           Target
+	options          DeliverOptions
+	worker           Worker
+	writers          writerPool // May be nil.
+	load             ClusterLoad
+	id               uint64
+	directory        string // Holds every file of the run.
+	publishDirectory string
+	sites            []*siteState
 	// sequences has one sequence for each site, and last the one that receives 75% of the frames.
 	sequences []*sequence
 
-	frameSave, frameClose, closeOverFloor, lookup, listing, audit latencyRecorder
-	publishes                                                     publishRecorder
-	wrongReads                                                    wrongReadRecorder
-	watcher                                                       manifestWatcher
+	frameSave, frameClose, closeOverFloor, task, lookup, listing, longListing, audit latencyRecorder
+	publishes                                                                        publishRecorder
+	wrongReads                                                                       wrongReadRecorder
+	watcher                                                                          manifestWatcher
 }
 
 // RunDeliver runs the main job on target: farms save and re-render frames, every site
@@ -144,33 +148,37 @@ func newDeliverRun(target Target, options DeliverOptions, worker Worker) *delive
 		r.id = uint64(worker.StartTime.Unix())
 	}
 	r.directory = fmt.Sprintf("bench-%016x", r.id)
-	for _, recorder := range []*latencyRecorder{&r.frameSave, &r.frameClose, &r.closeOverFloor, &r.lookup, &r.listing, &r.audit} {
+	for _, recorder := range []*latencyRecorder{&r.frameSave, &r.frameClose, &r.closeOverFloor, &r.task, &r.lookup, &r.listing, &r.longListing, &r.audit} {
 		recorder.timeout = options.Timeout
 	}
 	for index, site := range target.Sites {
 		r.sites = append(r.sites, &siteState{Site: site, index: index, savedGenerations: map[frameID]uint64{}, seenGenerations: map[frameID]uint64{}})
-		r.sequences = append(r.sequences, &sequence{site: r.sites[index], directory: filepath.Join(r.directory, fmt.Sprint("frames-", index))})
+		r.sequences = append(r.sequences, &sequence{site: r.sites[index], owner: index, directory: filepath.Join(r.directory, fmt.Sprint("frames-", index))})
 	}
 	r.sequences = append(r.sequences, &sequence{site: r.sites[0], directory: filepath.Join(r.directory, "frames-hot")})
+	r.publishDirectory = r.directory
+	if r.isStudioMix() {
+		r.applyStudioLayout()
+	}
 	return r
 }
 
 func (r *deliverRun) createDirectories(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.options.Timeout)
 	defer cancel()
-	if err := r.target.createDirectories(ctx, map[string]int{r.directory: 0}); err != nil {
-		return err
-	}
 	ownersByPath := map[string]int{}
 	for _, sequence := range r.sequences {
-		ownersByPath[sequence.directory] = sequence.site.index
+		ownersByPath[sequence.directory] = sequence.owner
+		if r.isStudioMix() {
+			ownersByPath[sequence.getLogDirectory()] = sequence.owner
+		}
 	}
 	for publisher := range r.sites {
 		for _, owner := range []int{publisher, chooseRemoteOwner(publisher) % len(r.sites)} {
 			ownersByPath[r.getManifestDirectory(publisher, owner)] = owner
 		}
 	}
-	return r.target.createDirectories(ctx, ownersByPath)
+	return r.target.createTrees(ctx, ownersByPath)
 }
 
 // generateLoad returns the time from the start until the last frame was saved.
@@ -186,12 +194,8 @@ func (r *deliverRun) generateLoad(ctx context.Context) (renderDuration time.Dura
 	var generators sync.WaitGroup
 	defer generators.Wait()
 	generators.Go(func() { load.runShare(ctx, r.worker, r.options.PublishesPerSecond, r.publishManifest) })
-	generators.Go(func() {
-		load.runShare(ctx, r.worker, r.options.LookupsPerSecond, r.newBackgroundRead(&r.lookup, r.checkLookup))
-	})
-	generators.Go(func() {
-		load.runShare(ctx, r.worker, r.options.ListingsPerSecond, r.newBackgroundRead(&r.listing, checkListing))
-	})
+	generators.Go(func() { load.runShare(ctx, r.worker, r.options.LookupsPerSecond, r.lookUpFrame) })
+	generators.Go(func() { load.runShare(ctx, r.worker, r.options.ListingsPerSecond, r.listFrames) })
 	load.runShare(ctx, r.worker, r.options.FramesPerMinute/60, r.saveFrame)
 	return max(time.Since(load.startTime), load.duration)
 }

@@ -10,36 +10,64 @@ import (
 	"time"
 )
 
-// newBackgroundRead returns an operation that runs check on the path of a frame that
-// a site has already read. It does nothing until that site has read one.
-func (r *deliverRun) newBackgroundRead(recorder *latencyRecorder, check func(framePath string) error) func(context.Context, int, time.Time) {
-	return func(ctx context.Context, index int, scheduledTime time.Time) {
-		site := r.sites[index%len(r.sites)]
-		frame, found := site.chooseSeenFrame(rand.New(rand.NewPCG(r.id, uint64(index))))
-		if !found {
-			return
-		}
-		err := ctx.Err()
-		if err == nil {
-			err = check(site.GetPath(index/len(r.sites), r.getFramePath(frame)))
-		}
-		recorder.recordSample(time.Since(scheduledTime), r.wrongReads.recordResult(err))
+// One listing in longListingPeriod of MixStudio also reads the attributes of each entry, as `ls -l` does.
+const longListingPeriod = 5
+
+// lookUpFrame checks the size of a frame that a site has already read. It does nothing until that site has read one.
+func (r *deliverRun) lookUpFrame(ctx context.Context, index int, scheduledTime time.Time) {
+	site := r.sites[index%len(r.sites)]
+	if frame, found := site.chooseSeenFrame(rand.New(rand.NewPCG(r.id, uint64(index)))); found {
+		r.recordRead(ctx, &r.lookup, scheduledTime, func() error {
+			return checkSize(site.GetPath(index/len(r.sites), r.getFramePath(frame)), r.getFrameSize(frame))
+		})
 	}
 }
 
-func (r *deliverRun) checkLookup(framePath string) error {
+// listFrames lists the directory of a frame that a site has read or, in every second round of MixStudio, has just saved.
+func (r *deliverRun) listFrames(ctx context.Context, index int, scheduledTime time.Time) {
+	site, round := r.sites[index%len(r.sites)], index/len(r.sites)
+	frame, found := site.chooseSeenFrame(rand.New(rand.NewPCG(r.id, uint64(index))))
+	if saved := site.getLastFrame(); r.isStudioMix() && round%2 == 0 {
+		frame, found = saved.First, saved.Count > 0
+	}
+	recorder, isLong := &r.listing, r.isStudioMix() && index%longListingPeriod == 0
+	if isLong {
+		recorder = &r.longListing
+	}
+	if found {
+		r.recordRead(ctx, recorder, scheduledTime, func() error { return checkListing(site.GetPath(round/2, r.getFramePath(frame)), isLong) })
+	}
+}
+
+func (r *deliverRun) recordRead(ctx context.Context, recorder *latencyRecorder, scheduledTime time.Time, read func() error) {
+	err := ctx.Err()
+	if err == nil {
+		err = read()
+	}
+	recorder.recordSample(time.Since(scheduledTime), r.wrongReads.recordResult(err))
+}
+
+func checkSize(framePath string, expectedSize int64) error {
 	info, err := os.Stat(framePath)
-	if err == nil && info.Size() != r.options.FrameSize {
-		return fmt.Errorf("%w: %s has size %d, expected %d", errTorn, framePath, info.Size(), r.options.FrameSize)
+	if err == nil && info.Size() != expectedSize {
+		return fmt.Errorf("%w: %s has size %d, expected %d", errTorn, framePath, info.Size(), expectedSize)
 	}
 	return convertToDangling(err)
 }
 
-func checkListing(framePath string) error {
+func checkListing(framePath string, readsAttributes bool) error {
 	directory, name := filepath.Split(framePath)
 	entries, err := os.ReadDir(directory)
 	if err == nil && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == name }) {
 		return fmt.Errorf("%w: the listing of %s lacks %s", errStale, directory, name)
 	}
-	return convertToDangling(err)
+	if err != nil || !readsAttributes {
+		return convertToDangling(err)
+	}
+	for _, entry := range entries {
+		if _, err := entry.Info(); err != nil && (filepath.Ext(entry.Name()) != ".tmp" || !isNotExist(err)) {
+			return convertToDangling(err)
+		}
+	}
+	return nil
 }

@@ -50,6 +50,7 @@ type shotRender struct {
 // sequence is a directory into which one site renders shot after shot.
 type sequence struct {
 	site      *siteState
+	owner     int // Index of the site that owns directory.
 	directory string
 
 	mutex      sync.Mutex
@@ -82,11 +83,19 @@ func (s *sequence) requestRerender(shot frameRange) {
 }
 
 func (r *deliverRun) getFramePath(frame frameID) string {
-	return filepath.Join(r.sequences[frame.Sequence].directory, fmt.Sprintf("layer%d.%07d.exr", r.worker.Index, frame.Number))
+	passName, number := "layer", frame.Number
+	if r.isStudioMix() {
+		passName, number = passNames[number%len(passNames)], number/len(passNames)
+	}
+	return filepath.Join(r.sequences[frame.Sequence].directory, fmt.Sprintf("%s%d.%07d.exr", passName, r.worker.Index, number))
+}
+
+func (r *deliverRun) getFileID(frame frameID) uint64 {
+	return uint64(r.worker.Index)<<40 | uint64(frame.Sequence)<<32 | uint64(frame.Number)
 }
 
 func (r *deliverRun) newFrameHeader(frame frameID, generation uint64) contentHeader {
-	return contentHeader{RunID: r.id, FileID: uint64(r.worker.Index)<<40 | uint64(frame.Sequence)<<32 | uint64(frame.Number), Generation: generation, Size: r.options.FrameSize}
+	return contentHeader{RunID: r.id, FileID: r.getFileID(frame), Generation: generation, Size: r.getFrameSize(frame)}
 }
 
 // saveFrame renders every fourth frame into the sites' own sequences, in turn, and the rest into the last sequence.
@@ -104,6 +113,12 @@ func (r *deliverRun) saveFrame(ctx context.Context, index int, scheduledTime tim
 		return
 	}
 	shot, frame := sequence.startFrame(sequenceIndex, r.options.ShotFrameCount)
+	release, err := sequence.site.claimFrame(ctx, frame)
+	if err != nil {
+		r.frameSave.recordSample(time.Since(scheduledTime), err)
+		return
+	}
+	defer release()
 	if r.writeFrame(frame, shot.Generation, scheduledTime) == nil {
 		sequence.site.recordSavedFrame(shot, frame)
 	}
@@ -119,19 +134,41 @@ func (s Site) computeCloseFloor(size int64) time.Duration {
 	return 2 * s.getNearestRoundTrip()
 }
 
-// writeFrame saves one frame at the site of its sequence, and records the latencies.
-func (r *deliverRun) writeFrame(frame frameID, generation uint64, scheduledTime time.Time) error {
-	site := r.sequences[frame.Sequence].site
-	path := site.GetPath(frame.Number, r.getFramePath(frame))
-	var closeLatency time.Duration
-	var err error
-	r.writers.runWriter(func() { closeLatency, err = writeContent(path, r.newFrameHeader(frame, generation)) })
-	r.frameSave.recordSample(time.Since(scheduledTime), err)
-	r.frameClose.recordSample(closeLatency, err)
-	if floor := site.computeCloseFloor(r.options.FrameSize); floor > 0 {
-		r.closeOverFloor.recordSample(closeLatency-floor, err)
+// writeFrame saves one frame at the site of its sequence, with its task's log if it has one.
+func (r *deliverRun) writeFrame(frame frameID, generation uint64, scheduledTime time.Time) (err error) {
+	// The first frames of tasks would otherwise all fall on one client.
+	site, clientIndex := r.sequences[frame.Sequence].site, frame.Number
+	logPath := r.getTaskLogPath(frame, generation)
+	if logPath != "" {
+		clientIndex /= framesPerTask
 	}
+	render := func() {
+		var closeLatency time.Duration
+		closeLatency, err = r.runSaveMethod(site.GetPath(clientIndex, r.getFramePath(frame)), frame, generation)
+		r.frameSave.recordSample(time.Since(scheduledTime), err)
+		r.frameClose.recordSample(closeLatency, err)
+		if floor := site.computeCloseFloor(r.getFrameSize(frame)); floor > 0 {
+			r.closeOverFloor.recordSample(closeLatency-floor, err)
+		}
+	}
+	if logPath == "" {
+		r.writers.runWriter(render)
+		return err
+	}
+	r.writers.runWriter(func() {
+		logErr := runTask(site.GetPath(clientIndex, logPath), render)
+		r.task.recordSample(time.Since(scheduledTime), logErr)
+	})
 	return err
+}
+
+// readUntilCorrect counts a wrong read and then waits for the right bytes, so that weaker systems get a delivery time too.
+func (r *deliverRun) readUntilCorrect(ctx context.Context, read func() error) error {
+	err := r.wrongReads.recordResult(read())
+	if isWrongRead(err) {
+		err = retryWhile(ctx, isWrongRead, read)
+	}
+	return cmp.Or(err, ctx.Err())
 }
 
 // readFrame verifies a frame at site. It must be at least as new as minGeneration,
@@ -145,16 +182,11 @@ func (r *deliverRun) readFrame(site *siteState, clientIndex int, frame frameID, 
 	return err
 }
 
-// readFrames reads frames in order on one thread, as a player does. It counts a wrong
-// read and then waits for the right bytes, so that weaker systems get a delivery time too.
+// readFrames reads frames in order on one thread, as a player does.
 func (r *deliverRun) readFrames(ctx context.Context, site *siteState, clientIndex int, frames frameRange) error {
 	for offset := range frames.Count {
 		readFrame := func() error { return r.readFrame(site, clientIndex, frames.getFrame(offset), frames.Generation) }
-		err := r.wrongReads.recordResult(readFrame())
-		if isWrongRead(err) {
-			err = retryWhile(ctx, isWrongRead, readFrame)
-		}
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+		if err := r.readUntilCorrect(ctx, readFrame); err != nil {
 			return err
 		}
 	}
@@ -181,13 +213,22 @@ func (r *deliverRun) auditFrames(ctx context.Context) {
 		}
 		readers.Go(func() error {
 			startTime := time.Now()
-			err := retryWhile(arrivalContext, isDelayed, func() error { return r.readFrame(site, rangeIndex, frame, generations[frame]) })
+			err := retryWhile(arrivalContext, isDelayed, func() error { return r.auditFrame(site, rangeIndex, frame, generations[frame]) })
 			r.audit.recordSample(time.Since(startTime), r.wrongReads.recordResult(err))
 			return nil
 		})
 		r.reportProgress(index, len(frames), "verifying")
 	}
 	_ = readers.Wait() // The readers record their errors.
+}
+
+func (r *deliverRun) auditFrame(site *siteState, clientIndex int, frame frameID, generation uint64) error {
+	if logPath := r.getTaskLogPath(frame, generation); logPath != "" {
+		if err := verifyTaskLog(site.GetPath(clientIndex, logPath)); err != nil {
+			return err
+		}
+	}
+	return r.readFrame(site, clientIndex, frame, generation)
 }
 
 // collectSavedGenerations returns the last saved generation of every frame. Workers exchange
@@ -210,7 +251,7 @@ func (r *deliverRun) collectSavedGenerations(ctx context.Context) map[frameID]ui
 	local := r.sites[slices.IndexFunc(r.target.Sites, Site.isLocal)]
 	err := writeManifest(local.GetPath(0, getPath(local)), encodeManifest(getPath(local), saved...))
 	for _, site := range r.sites {
-		ranges, readError := readManifest(ctx, local.Site, 0, getPath(site))
+		ranges, readError := readManifest(ctx, local.GetPath(0, ""), getPath(site))
 		err = cmp.Or(err, r.wrongReads.recordResult(readError))
 		for _, frames := range ranges {
 			generations[frames.First] = frames.Generation

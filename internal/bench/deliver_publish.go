@@ -15,8 +15,12 @@ import (
 	"time"
 )
 
-// One publish in remotePublishPeriod goes to a directory that another site owns.
-const remotePublishPeriod = 4
+// A site's workstation publishes and reads one manifest in each of these periods, so that it is
+// idle for seconds in between. They are coprime to the number of methods.
+const (
+	workstationPublishPeriod = 17
+	workstationReadPeriod    = 97
+)
 
 // chooseRemoteOwner returns the first site other than publisher.
 func chooseRemoteOwner(publisher int) int {
@@ -27,7 +31,7 @@ func chooseRemoteOwner(publisher int) int {
 }
 
 func (r *deliverRun) getManifestDirectory(publisher, owner int) string {
-	return filepath.Join(r.directory, fmt.Sprintf("manifests-%d-owner-%d", publisher, owner))
+	return filepath.Join(r.publishDirectory, fmt.Sprintf("manifests-%d-owner-%d", publisher, owner))
 }
 
 // getNearestRoundTrip returns the round trip to the nearest other site, or zero if none is known.
@@ -73,11 +77,8 @@ const (
 // manifest once it can have arrived, and then reads the frames that it names.
 func (r *deliverRun) publishManifest(ctx context.Context, index int, scheduledTime time.Time) {
 	publisher, round := r.sites[index%len(r.sites)], index/len(r.sites)
-	owner := publisher.index
-	if round%remotePublishPeriod == remotePublishPeriod-1 {
-		owner = chooseRemoteOwner(publisher.index)
-	}
-	path := filepath.Join(r.getManifestDirectory(publisher.index, owner), fmt.Sprintf("manifest-%d-%d.json", r.worker.Index, index))
+	script := r.newPublishScript(index)
+	owner, path := script.owner, script.manifestPath
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -87,7 +88,7 @@ func (r *deliverRun) publishManifest(ctx context.Context, index int, scheduledTi
 		if site != publisher && site.isLocal() {
 			readers.Go(func() {
 				_ = sleepUntil(ctx, scheduledTime.Add(r.getPollDelay(publisher.index, owner, site.index))) // receiveManifest reports an ended ctx.
-				r.publishes.addOutcome(filepath.Base(path), r.receiveManifest(ctx, site, round, path, scheduledTime))
+				r.publishes.addOutcome(filepath.Base(path), r.receiveManifest(ctx, site, chooseClient(round, index, workstationReadPeriod), script, scheduledTime))
 			})
 		}
 	}
@@ -98,9 +99,15 @@ func (r *deliverRun) publishManifest(ctx context.Context, index int, scheduledTi
 		return
 	}
 	frames, kind := publisher.chooseManifestFrames(scheduledTime, r.options.DeliveryInterval)
-	err := writeManifest(publisher.GetPath(round, path), encodeManifest(path, frames))
+	root, preparationStartTime := publisher.GetPath(chooseClient(round+round/len(studioPublishMethods), round, workstationPublishPeriod), ""), time.Now()
+	err := r.prepareVersion(ctx, script, root, frames)
+	preparation := time.Since(preparationStartTime)
+	if err == nil {
+		err = script.publishVersion(root, frames)
+	}
 	r.publishes.addOutcome(filepath.Base(path), publishOutcome{
-		Kind: kind, Floor: r.target.computePublishFloor(publisher.index, owner), Published: newSlowestResult(0, err), scheduledTime: scheduledTime,
+		Kind: kind, Floor: r.target.computePublishFloor(publisher.index, owner), Preparation: preparation,
+		Published: newSlowestResult(0, err), Script: newSlowestResult(time.Since(scheduledTime), err), scheduledTime: scheduledTime,
 	})
 	if err != nil {
 		cancel()
@@ -113,6 +120,14 @@ func (r *deliverRun) publishManifest(ctx context.Context, index int, scheduledTi
 	}
 }
 
+// chooseClient returns workstationIndex for one sequenceNumber in each period, and otherwise clientIndex.
+func chooseClient(clientIndex, sequenceNumber, period int) int {
+	if sequenceNumber%period == period-1 {
+		return workstationIndex
+	}
+	return clientIndex
+}
+
 // getPollDelay returns when reader starts to poll for a manifest. Earlier polls would only
 // add load. Plain directories may belong to a system whose close waits for no other site.
 func (r *deliverRun) getPollDelay(publisher, owner, reader int) time.Duration {
@@ -122,14 +137,15 @@ func (r *deliverRun) getPollDelay(publisher, owner, reader int) time.Duration {
 	return r.target.computeArrivalFloor(publisher, owner, reader)
 }
 
-func (r *deliverRun) receiveManifest(ctx context.Context, site *siteState, clientIndex int, path string, scheduledTime time.Time) (outcome publishOutcome) {
-	ranges, err := readManifest(ctx, site.Site, clientIndex, path)
+func (r *deliverRun) receiveManifest(ctx context.Context, site *siteState, clientIndex int, script publishScript, scheduledTime time.Time) (outcome publishOutcome) {
+	root := site.GetPath(clientIndex, "")
+	ranges, err := readManifest(ctx, root, script.manifestPath)
 	outcome.Published = newSlowestResult(time.Since(scheduledTime), r.wrongReads.recordResult(err))
 	for _, frames := range ranges {
 		if frames.Count > 1 {
 			clientIndex = 0 // One client of each site plays all shots, so a re-render meets its caches.
 		}
-		err = cmp.Or(err, r.readFrames(ctx, site, clientIndex, frames))
+		err = cmp.Or(err, r.readFrames(ctx, site, clientIndex, frames), r.verifyVersion(ctx, script, root, frames))
 	}
 	outcome.Delivered = newSlowestResult(time.Since(scheduledTime), err)
 	return outcome
@@ -148,18 +164,18 @@ func encodeManifest(path string, frames ...frameRange) []byte {
 	return encoded
 }
 
-// readManifest polls until path exists at a client of site, and returns the frames that it names.
-func readManifest(ctx context.Context, site Site, clientIndex int, path string) ([]frameRange, error) {
+// readManifest polls until path exists at the client whose directory is root, and returns the frames that it names.
+func readManifest(ctx context.Context, root, path string) ([]frameRange, error) {
 	var encoded []byte
 	if err := retryWhile(ctx, isNotExist, func() (err error) {
-		encoded, err = os.ReadFile(site.GetPath(clientIndex, path))
+		encoded, err = os.ReadFile(filepath.Join(root, path))
 		return err
 	}); err != nil {
 		return nil, err
 	}
 	var content manifestContent
 	if json.Unmarshal(encoded, &content) != nil || !bytes.Equal(encoded, encodeManifest(path, content.Frames...)) {
-		return nil, fmt.Errorf("%w: manifest %s has %d bytes at site %s that were not published", errTorn, path, len(encoded), site.Name)
+		return nil, fmt.Errorf("%w: manifest %s has %d bytes in %s that were not published", errTorn, path, len(encoded), root)
 	}
 	return content.Frames, nil
 }

@@ -16,7 +16,8 @@ type DeliverReport struct {
 	WrongReads              WrongReads  `json:"wrong_reads"`
 	Load                    ClusterLoad `json:"load,omitzero"`
 
-	Publish          LatencySummary `json:"publish"`            // Until the slowest site has read the manifest.
+	Publish          LatencySummary `json:"publish"`            // From the manifest's create until the slowest site has read it.
+	PublishScript    LatencySummary `json:"publish_script"`     // Until the publisher has finished every step.
 	PublishOverFloor LatencySummary `json:"publish_over_floor"` // Publish minus each publish's floor.
 	Watch            LatencySummary `json:"watch"`              // Until the change feed of the owning site has the manifest.
 	FrameDelivery    LatencySummary `json:"frame_delivery"`     // Until the slowest site has read the manifest and its one frame.
@@ -27,15 +28,17 @@ type DeliverReport struct {
 	CloseOverFloor   LatencySummary `json:"close_over_floor"`   // FrameClose minus its site's floor.
 	Lookup           LatencySummary `json:"lookup"`
 	Listing          LatencySummary `json:"listing"`
-	Audit            LatencySummary `json:"audit"` // Each read of the final verification, which is closed-loop.
+	LongListing      LatencySummary `json:"long_listing"` // With the attributes of each entry.
+	Task             LatencySummary `json:"task"`         // A frame and then its log.
+	Audit            LatencySummary `json:"audit"`        // Each read of the final verification, which is closed-loop.
 }
 
 func (r *DeliverReport) listRows() []latencyRow {
 	return []latencyRow{
-		{"publish", r.Publish}, {"publish minus floor", r.PublishOverFloor}, {"watch", r.Watch},
+		{"publish", r.Publish}, {"publish minus floor", r.PublishOverFloor}, {"publish script", r.PublishScript}, {"watch", r.Watch},
 		{"frame delivery", r.FrameDelivery}, {"shot delivery", r.ShotDelivery}, {"re-render delivery", r.RerenderDelivery},
 		{"frame save", r.FrameSave}, {"frame close", r.FrameClose}, {"close minus floor", r.CloseOverFloor},
-		{"lookup", r.Lookup}, {"listing", r.Listing}, {"final verification", r.Audit},
+		{"frame and log", r.Task}, {"lookup", r.Lookup}, {"listing", r.Listing}, {"long listing", r.LongListing}, {"final verification", r.Audit},
 	}
 }
 
@@ -48,8 +51,8 @@ func (r *DeliverReport) CheckResults() error {
 func (r *DeliverReport) WriteText(writer io.Writer) {
 	fmt.Fprintf(writer, "%d sites, %d clients (%d kernel mounts), %v in %s\n",
 		len(r.Target.Sites), r.Target.ClientCount, r.Target.KernelMountCount, r.Offered.Duration, r.Directory)
-	fmt.Fprintf(writer, "Frames of %d bytes, %d per shot: %.0f/min achieved, %.0f/min offered\n",
-		r.Offered.FrameSize, r.Offered.ShotFrameCount, r.AchievedFramesPerMinute, r.Offered.FramesPerMinute)
+	fmt.Fprintf(writer, "The %s mix, %d bytes per frame, %d frames per shot: %.0f/min achieved, %.0f/min offered\n",
+		r.Offered.Mix, r.Offered.FrameSize, r.Offered.ShotFrameCount, r.AchievedFramesPerMinute, r.Offered.FramesPerMinute)
 	r.Load.writeText(writer)
 	fmt.Fprintf(writer, "Wrong reads: %d stale, %d torn, %d dangling\n\n", r.WrongReads.Stale, r.WrongReads.Torn, r.WrongReads.Dangling)
 	writeLatencyTable(writer, r.listRows())

@@ -26,6 +26,8 @@ type DeliverResult struct {
 	CloseOverFloor latencyHistogram          `json:"close_over_floor"`
 	Lookup         latencyHistogram          `json:"lookup"`
 	Listing        latencyHistogram          `json:"listing"`
+	LongListing    latencyHistogram          `json:"long_listing"`
+	Task           latencyHistogram          `json:"task"`
 	Audit          latencyHistogram          `json:"audit"`
 	Watch          latencyHistogram          `json:"watch"`
 }
@@ -56,10 +58,13 @@ func (s *slowestResult) getError() error {
 
 // publishOutcome is one publish, as seen by some of the sites.
 type publishOutcome struct {
-	Kind      manifestKind  `json:"kind,omitempty"`              // Set by the publisher.
-	Floor     time.Duration `json:"floor_nanoseconds,omitempty"` // Set by the publisher, if it knows the round trips.
-	Published slowestResult `json:"published,omitzero"`
-	Delivered slowestResult `json:"delivered,omitzero"`
+	Kind  manifestKind  `json:"kind,omitempty"`              // Set by the publisher.
+	Floor time.Duration `json:"floor_nanoseconds,omitempty"` // Set by the publisher, if it knows the round trips.
+	// Preparation is the time that the publish script ran before it created the manifest.
+	Preparation time.Duration `json:"preparation_nanoseconds,omitempty"`
+	Script      slowestResult `json:"script,omitzero"`
+	Published   slowestResult `json:"published,omitzero"`
+	Delivered   slowestResult `json:"delivered,omitzero"`
 
 	scheduledTime time.Time // Set by the publisher.
 }
@@ -79,25 +84,30 @@ func (r *publishRecorder) addOutcome(manifestName string, other publishOutcome) 
 	outcome := r.outcomes[manifestName]
 	outcome.Kind, outcome.Floor = cmp.Or(outcome.Kind, other.Kind), cmp.Or(outcome.Floor, other.Floor)
 	outcome.scheduledTime = cmp.Or(outcome.scheduledTime, other.scheduledTime)
+	outcome.Preparation = cmp.Or(outcome.Preparation, other.Preparation)
+	outcome.Script.addResult(other.Script)
 	outcome.Published.addResult(other.Published)
 	outcome.Delivered.addResult(other.Delivered)
 	r.outcomes[manifestName] = outcome
 }
 
 func (r *publishRecorder) fillReport(report *DeliverReport) {
-	var publish, publishOverFloor latencyHistogram
+	var publish, publishOverFloor, script latencyHistogram
 	deliveries := map[manifestKind]*latencyHistogram{manifestOfFrame: {}, manifestOfShot: {}, manifestOfRerender: {}}
 	timeout := report.Offered.Timeout
 	for _, outcome := range r.outcomes {
-		publish.addSample(outcome.Published.Latency, timeout, outcome.Published.getError())
+		script.addSample(outcome.Script.Latency, timeout, outcome.Script.getError())
+		latency := outcome.Published.Latency - outcome.Preparation
+		publish.addSample(latency, timeout, outcome.Published.getError())
 		if outcome.Floor > 0 {
-			publishOverFloor.addSample(outcome.Published.Latency-outcome.Floor, timeout, outcome.Published.getError())
+			publishOverFloor.addSample(latency-outcome.Floor, timeout, outcome.Published.getError())
 		}
 		if delivery := deliveries[outcome.Kind]; delivery != nil {
-			delivery.addSample(outcome.Delivered.Latency, timeout, outcome.Delivered.getError())
+			delivery.addSample(outcome.Delivered.Latency-outcome.Preparation, timeout, outcome.Delivered.getError())
 		}
 	}
 	report.Publish, report.PublishOverFloor = publish.buildSummary(), publishOverFloor.buildSummary()
+	report.PublishScript = script.buildSummary()
 	report.FrameDelivery = deliveries[manifestOfFrame].buildSummary()
 	report.ShotDelivery = deliveries[manifestOfShot].buildSummary()
 	report.RerenderDelivery = deliveries[manifestOfRerender].buildSummary()
@@ -109,6 +119,7 @@ func (r *deliverRun) buildResult(renderDuration time.Duration) *DeliverResult {
 		WrongReads: r.wrongReads.counts, Publishes: r.publishes.outcomes, Load: r.load,
 		FrameSave: r.frameSave.histogram, FrameClose: r.frameClose.histogram, CloseOverFloor: r.closeOverFloor.histogram,
 		Lookup: r.lookup.histogram, Listing: r.listing.histogram, Audit: r.audit.histogram, Watch: r.watcher.latency.histogram,
+		LongListing: r.longListing.histogram, Task: r.task.histogram,
 	}
 }
 
@@ -128,6 +139,8 @@ func mergeDeliverResults(results []*DeliverResult) (*DeliverReport, error) {
 		total.CloseOverFloor.addHistogram(result.CloseOverFloor)
 		total.Lookup.addHistogram(result.Lookup)
 		total.Listing.addHistogram(result.Listing)
+		total.LongListing.addHistogram(result.LongListing)
+		total.Task.addHistogram(result.Task)
 		total.Audit.addHistogram(result.Audit)
 		total.Watch.addHistogram(result.Watch)
 	}
@@ -135,7 +148,7 @@ func mergeDeliverResults(results []*DeliverResult) (*DeliverReport, error) {
 		return nil, fmt.Errorf("site %s has no result", report.Target.Sites[index].Name)
 	}
 	publishes.fillReport(report)
-	report.Watch = total.Watch.buildSummary()
+	report.Watch, report.LongListing, report.Task = total.Watch.buildSummary(), total.LongListing.buildSummary(), total.Task.buildSummary()
 	report.FrameSave, report.FrameClose, report.CloseOverFloor = total.FrameSave.buildSummary(), total.FrameClose.buildSummary(), total.CloseOverFloor.buildSummary()
 	report.Lookup, report.Listing, report.Audit = total.Lookup.buildSummary(), total.Listing.buildSummary(), total.Audit.buildSummary()
 	report.AchievedFramesPerMinute = float64(report.FrameSave.Count-report.FrameSave.MissCount) / total.RenderDuration.Minutes()

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"math/rand/v2"
+	"path/filepath"
 	"sync"
 	"time"
 )
@@ -12,6 +13,9 @@ const zipfExponent = 1.1
 type siteState struct {
 	Site
 	index int
+	// workstation is the directory of a client that neither renders nor lists, or "". Directories lacks it.
+	workstation   string
+	claimedFrames sync.Map
 
 	mutex            sync.Mutex
 	savedGenerations map[frameID]uint64
@@ -23,6 +27,23 @@ type siteState struct {
 	newShotInterval  time.Duration
 	seenGenerations  map[frameID]uint64
 	seenFrames       []frameID // In the order of their first read.
+}
+
+// workstationIndex is the client index of a site's workstation, or of its first client if it has none.
+const workstationIndex = -1
+
+// GetPath is Site.GetPath that also accepts workstationIndex.
+func (s *siteState) GetPath(clientIndex int, relativePath string) string {
+	if clientIndex == workstationIndex && s.workstation != "" {
+		return filepath.Join(s.workstation, relativePath)
+	}
+	return s.Site.GetPath(max(clientIndex, 0), relativePath)
+}
+
+func (s *siteState) getLastFrame() frameRange {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lastFrame
 }
 
 func (s *siteState) recordSavedFrame(shot *shotRender, frame frameID) {

@@ -111,6 +111,22 @@ func (t Target) createDirectories(ctx context.Context, ownersByPath map[string]i
 	return group.Wait()
 }
 
+// createTrees is createDirectories that first creates their ancestors, at the first site.
+func (t Target) createTrees(ctx context.Context, ownersByPath map[string]int) error {
+	parents := map[string]int{}
+	for path := range ownersByPath {
+		if parent := filepath.Dir(path); parent != "." {
+			parents[parent] = 0
+		}
+	}
+	if len(parents) > 0 {
+		if err := t.createTrees(ctx, parents); err != nil {
+			return err
+		}
+	}
+	return t.createDirectories(ctx, ownersByPath)
+}
+
 func (t Target) waitUntilVisible(ctx context.Context, path string) error {
 	for _, site := range t.Sites {
 		for clientIndex := range site.Directories {

@@ -31,8 +31,9 @@ after a stale, torn or dangling read, or an operation that failed or timed out.`
 	targetFlags.mountCount, flags.Lookup("mounts").DefValue = deliverMountCount, strconv.Itoa(deliverMountCount)
 	flags.Var((*config.Duration)(&options.Duration), "duration", "length of the load")
 	flags.Float64Var(&options.FramesPerMinute, "rate", options.FramesPerMinute, "`FRAMES` per minute")
-	frameSize := config.Size(options.FrameSize)
-	flags.Var(&frameSize, "frame-size", "size of a frame")
+	flags.StringVar(&options.Mix, "mix", bench.MixStudio, "`MIX` of operations: studio, or plain for frames of one size that are overwritten in place")
+	var frameSize config.Size
+	flags.Var(&frameSize, "frame-size", "mean size of a frame (default 250KB, or 100KB with --mix plain)")
 	flags.IntVar(&options.ShotFrameCount, "shot-frames", options.ShotFrameCount, "`FRAMES` per shot")
 	flags.Float64Var(&options.PublishesPerSecond, "publish-rate", options.PublishesPerSecond, "`MANIFESTS` per second")
 	flags.Float64Var(&options.LookupsPerSecond, "lookup-rate", options.LookupsPerSecond, "background `LOOKUPS` per second")
@@ -43,7 +44,11 @@ after a stale, torn or dangling read, or an operation that failed or timed out.`
 	command.MarkFlagsMutuallyExclusive("kill", "pause")
 	watch := flags.Bool("watch", false, "also measure when the change feed reports each manifest at the site that owns it")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		options.FrameSize = int64(frameSize)
+		if flags.Changed("frame-size") {
+			options.FrameSize = int64(frameSize)
+		} else if options.Mix == bench.MixStudio {
+			options.FrameSize = bench.StudioFrameSize
+		}
 		if *watch {
 			options.Watch = followLocalPath
 		}
