@@ -75,6 +75,9 @@ func (v *View) checkPair(key, value []byte) error {
 	case tableDeletedEntry:
 		node := v.findInode(getTrailingNumber(key))
 		return checkInvariant(node != nil && !node.isLinked() && bytes.Equal(key, makeDeletedEntryKey(node)), "a deleted entry names a deleted inode")
+	case tableDeparture:
+		node := v.findInode(getKeyNumber(key, 0))
+		return checkInvariant(node.isLinked() && node.DepartureCount > 0, "a departure is counted by a linked directory")
 	case tableHardLink, tableBorrowed, tableUnprotected:
 		return checkInvariant(v.findInode(getKeyNumber(key, 0)) != nil, "an indexed inode exists")
 	case tableReservation, tableLock:
@@ -141,7 +144,7 @@ func (v *View) checkOwner(node *inode) error {
 	return cmp.Or(
 		checkInvariant(isObject == (node.Owner != 0), "exactly the directories, hard-linked files and deleted inodes have an owner"),
 		checkInvariant(node.Owner == 0 || v.getActiveSites().Contains(v.getObject(node).Owner.Location()), "the owner is an active site"),
-		checkInvariant(v.hasKey(tableBorrowed.makeKey(node.id)) == (node.Home != 0), "exactly the borrowed objects are indexed"),
+		checkInvariant(v.hasKey(tableBorrowed.makeKey(node.id)) == node.hasOpenLoan(), "exactly the borrowed objects are indexed"),
 	)
 }
 

@@ -213,7 +213,7 @@ func (s *testSite) submitMutation(mutation *pb.Mutation) (*pb.MutationResult, er
 		owner := s.getSite(missing.Owner)
 		owner.importFrom(executor)
 		if slices.ContainsFunc(result.Required, func(object Object) bool { return object.Owner != owner.id }) {
-			owner.requireApply(&pb.TransferCommand{Inodes: []uint64{uint64(missing.Inode)}, Site: uint32(executor.id), Borrow: true})
+			owner.requireApply(missing.ID().NewLoan(executor.id))
 			executor.importFrom(owner)
 		} else {
 			executor = owner
@@ -223,7 +223,7 @@ func (s *testSite) submitMutation(mutation *pb.Mutation) (*pb.MutationResult, er
 
 func (s *testSite) returnBorrowed() {
 	for _, object := range mustGet(s.newView().ListBorrowed(s.id)) {
-		s.requireApply(&pb.TransferCommand{Inodes: []uint64{uint64(object.Inode)}, Site: uint32(object.Home)})
+		s.requireApply(object.ID().NewLoan(object.Home))
 	}
 }
 

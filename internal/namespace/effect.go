@@ -63,10 +63,10 @@ func (t *transaction) applyInodeEffect(node *inode, effect *pb.Effect) {
 		t.recordPermissions(node, effect)
 		t.setAttributes(node, change.SetAttributes)
 	case *pb.Effect_AddLink:
-		t.addLink(node, change.AddLink)
+		t.addLink(node, change.AddLink, effect.GetHasForeignParent())
 	case *pb.Effect_RemoveLink:
 		t.recordRemoval(node, effect)
-		t.removeLink(node, change.RemoveLink)
+		t.removeLink(node, change.RemoveLink, effect.GetHasForeignParent())
 	case *pb.Effect_MarkHardLinked:
 		t.markHardLinked(node, change.MarkHardLinked)
 	case *pb.Effect_AddVersion:
@@ -83,6 +83,10 @@ func (t *transaction) applyInodeEffect(node *inode, effect *pb.Effect) {
 		t.addLocation(node, change.AddLocation)
 	case *pb.Effect_DropLocation:
 		t.dropLocation(node, change.DropLocation)
+	case *pb.Effect_SetHolder:
+		t.setHolder(node, change.SetHolder)
+	case *pb.Effect_SettleDeparture:
+		t.settleDeparture(node, effect)
 	case *pb.Effect_SetOwner:
 		t.setOwner(node, change.SetOwner)
 	default:

@@ -161,13 +161,13 @@ func (p *planner) checkDepth(parent *inode) error {
 	return nil
 }
 
-func (p *planner) planAddLink(node *inode, link *pb.Link) {
-	p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_AddLink{AddLink: link}})
+func (p *planner) planAddLink(node *inode, link *pb.Link) *pb.Effect {
+	return p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_AddLink{AddLink: link}})
 }
 
-func (p *planner) planRemoveLink(node *inode, link *pb.Link) {
+func (p *planner) planRemoveLink(node *inode, link *pb.Link) *pb.Effect {
 	expiryTime := p.getFirstHistoryExpiryTime(p.loadDirectory(link.GetParent()))
-	p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_RemoveLink{RemoveLink: link}, HistoryExpiryTime: expiryTime})
+	return p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_RemoveLink{RemoveLink: link}, HistoryExpiryTime: expiryTime})
 }
 
 // planNewName gives node the name link and makes it the mutation's result.
@@ -208,7 +208,7 @@ func (p *planner) planHardLink(node *inode, target entry) error {
 		return err
 	}
 	if !node.HardLinked {
-		owner := &pb.OwnerEffect{Owner: uint32(p.getObject(node).Home)}
+		owner := &pb.OwnerEffect{Owner: p.getFirstOwner(node)}
 		p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_MarkHardLinked{MarkHardLinked: owner}})
 	}
 	p.planNewName(node, target.link)
@@ -220,8 +220,7 @@ func (p *planner) planRemoveEntry(request *pb.RemoveEntry) error {
 	if err != nil {
 		return err
 	}
-	// A subdirectory is required too: only its owner knows that it is empty.
-	if err := p.requireOwnership(target.parent, target.child); err != nil {
+	if err := p.requireObjects(p.listRemovalRequirements(target)...); err != nil {
 		return err
 	}
 	if target.child == nil {
@@ -243,7 +242,7 @@ func (p *planner) planRemoval(target entry, expectDirectory bool) error {
 		return newEntryError(core.KindIsDirectory, target.link, "is a directory")
 	case !node.isDirectory() && expectDirectory:
 		return newEntryError(core.KindNotDirectory, target.link, "is not a directory")
-	case node.isDirectory() && (p.hasPrefix(tableEntry.makeKey(node.id)) || p.hasPrefix(tableReservation.makeKey(node.id))):
+	case node.isDirectory() && !p.isEmpty(node):
 		return newEntryError(core.KindNotEmpty, target.link, "is not empty")
 	}
 	p.planRemoveLink(node, target.link)
@@ -253,16 +252,22 @@ func (p *planner) planRemoval(target entry, expectDirectory bool) error {
 	return nil
 }
 
-func (t *transaction) modifyParent(link *pb.Link) *inode {
+func (v *View) isEmpty(directory *inode) bool {
+	return !v.hasPrefix(tableEntry.makeKey(directory.id)) && !v.hasPrefix(tableReservation.makeKey(directory.id))
+}
+
+func (t *transaction) modifyParent(link *pb.Link, isForeign bool) *inode {
 	parent := t.modifyInode(link.GetParent())
-	parent.ModifyTime = t.record.Time
+	if !isForeign {
+		parent.ModifyTime = t.record.Time
+	}
 	parent.advanceChangeTime(t.record.Time)
 	return parent
 }
 
-func (t *transaction) addLink(node *inode, link *pb.Link) {
+func (t *transaction) addLink(node *inode, link *pb.Link, hasForeignParent bool) {
 	t.writeBytes(makeEntryKey(link), encodeEntry(node, t.encodeLinkOrigin(node, link)))
-	if parent := t.modifyParent(link); node.isDirectory() {
+	if parent := t.modifyParent(link, hasForeignParent); node.isDirectory() {
 		parent.SubdirectoryCount++
 	}
 	node.Parent, node.Name = link.GetParent(), link.GetName()
@@ -273,9 +278,9 @@ func (t *transaction) addLink(node *inode, link *pb.Link) {
 	}
 }
 
-func (t *transaction) removeLink(node *inode, link *pb.Link) {
+func (t *transaction) removeLink(node *inode, link *pb.Link, hasForeignParent bool) {
 	t.deleteKey(makeEntryKey(link))
-	if parent := t.modifyParent(link); node.isDirectory() {
+	if parent := t.modifyParent(link, hasForeignParent); node.isDirectory() {
 		parent.SubdirectoryCount--
 		t.result.ChangedDirectories = append(t.result.ChangedDirectories, core.InodeID(node.id))
 	}
@@ -290,6 +295,7 @@ func (t *transaction) removeLink(node *inode, link *pb.Link) {
 }
 
 func (t *transaction) markHardLinked(node *inode, effect *pb.OwnerEffect) {
+	t.endLoans(node)
 	node.HardLinked, node.HardLinkCount, node.Owner = true, 1, effect.GetOwner()
 	t.writeBytes(makeHardLinkKey(node.id, node.getLink()), nil)
 }

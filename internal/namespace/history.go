@@ -143,22 +143,27 @@ func (t *transaction) recordRemoval(node *inode, effect *pb.Effect) {
 	}
 	link := effect.GetRemoveLink()
 	removal := &pb.StoredRemoval{Name: link.GetName(), Entry: t.readBytes(makeEntryKey(link))}
-	t.appendHistory(t.modifyInode(link.GetParent()), effect, &pb.StoredHistoryEntry{State: &pb.StoredHistoryEntry_Removal{Removal: removal}})
+	parent, entry := t.modifyInode(link.GetParent()), &pb.StoredHistoryEntry{State: &pb.StoredHistoryEntry_Removal{Removal: removal}}
+	if effect.GetHasForeignParent() {
+		t.addDeparture(parent, entry)
+	} else {
+		t.appendHistory(parent, t.record.Time, effect, entry)
+	}
 	t.unlinks = append(t.unlinks, unlink{inode: node.id, parent: link.GetParent(), time: t.record.Time})
 }
 
 // recordPermissions precedes the application of a set_attributes effect.
 func (t *transaction) recordPermissions(node *inode, effect *pb.Effect) {
 	if t.recordsHistory() && node.id != t.createdInode && changesPermissions(node, effect.GetSetAttributes()) {
-		t.appendHistory(node, effect, &pb.StoredHistoryEntry{State: &pb.StoredHistoryEntry_Permissions{Permissions: node.getPermissions()}})
+		t.appendHistory(node, t.record.Time, effect, &pb.StoredHistoryEntry{State: &pb.StoredHistoryEntry_Permissions{Permissions: node.getPermissions()}})
 	}
 }
 
-func (t *transaction) appendHistory(node *inode, effect *pb.Effect, entry *pb.StoredHistoryEntry) {
+func (t *transaction) appendHistory(node *inode, commitTime int64, effect *pb.Effect, entry *pb.StoredHistoryEntry) {
 	if node.History == nil {
 		node.History = &pb.StoredHistory{}
 	}
-	history, commitTime := node.History, t.record.Time
+	history := node.History
 	if !node.hasHistory() {
 		history.FirstTime = commitTime
 		t.scheduleHistoryExpiry(node, effect.GetHistoryExpiryTime())

@@ -27,6 +27,7 @@ const (
 	tableBorrowed       table = 0x18 // inode
 	tableUnprotected    table = 0x19 // inode
 	tableHistory        table = 0x1f // inode, time, sequence -> StoredHistoryEntry
+	tableDeparture      table = 0x1a // directory, time, site, position -> StoredHistoryEntry
 	tableReservation    table = 0x20 // parent, name, 0, lease
 	tableLock           table = 0x21 // inode, lease -> LockEffect
 	tableLeasedKey      table = 0x22 // lease, key of a reservation, lock or nonce

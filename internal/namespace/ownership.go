@@ -3,44 +3,74 @@ package namespace
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// Object is a unit of ownership: a directory with its entries and files, a file
-// that was ever hard-linked, or a deleted inode. Owner and Home are never retired sites.
+// Object is a unit of ownership: a directory with its entries and files, a file that was ever
+// hard-linked, a deleted inode, or one right over an inode. Owner and Home are never retired sites.
 type Object struct {
 	Inode core.InodeID
+	Right pb.Right
 	Owner core.SiteID
-	// Home is the site to which a borrowed object returns. It is Owner otherwise.
+	// Home is the site to which a borrowed object returns. It is Owner otherwise, and zero for a right.
 	Home core.SiteID
+	// IsLeaf means that lending the object takes no other inode from its owner.
+	IsLeaf bool
+}
+
+// ObjectID identifies an Object, whoever owns it.
+type ObjectID struct {
+	Inode core.InodeID
+	Right pb.Right
+}
+
+// ID returns the identity of o.
+func (o Object) ID() ObjectID { return ObjectID{o.Inode, o.Right} }
+
+// NewLoan returns the command that lends the object to site, or returns it if site is its Home.
+func (id ObjectID) NewLoan(site core.SiteID) *pb.TransferCommand {
+	return &pb.TransferCommand{Inodes: []uint64{uint64(id.Inode)}, Right: id.Right, Site: uint32(site), Borrow: true}
 }
 
 // getObject returns the object that contains node. Heirs are resolved here, on
 // reading, which also covers a transfer that was concurrent with a retirement.
 func (v *View) getObject(node *inode) Object {
+	if node.Owner == 0 && node.NameHolder != 0 {
+		return v.getRight(node, pb.Right_RIGHT_NAME)
+	}
 	if node.Owner == 0 {
 		node = v.loadDirectory(node.Parent)
 	}
 	return Object{
-		Inode: core.InodeID(node.id),
-		Owner: v.resolveSite(core.SiteID(node.Owner)),
-		Home:  v.resolveSite(core.SiteID(cmp.Or(node.Home, node.Owner))),
+		Inode:  core.InodeID(node.id),
+		Owner:  v.resolveSite(core.SiteID(node.Owner)),
+		Home:   v.resolveSite(core.SiteID(cmp.Or(node.Home, node.Owner))),
+		IsLeaf: !node.isDirectory(),
 	}
 }
 
 // GetObject returns the object that contains an inode, or KindNotFound.
 func (v *View) GetObject(id core.InodeID) (Object, error) { return readFromInode(v, id, v.getObject) }
 
-// ListBorrowed returns the objects that owner has borrowed and not yet returned, in
-// inode order. After a retirement Home can equal Owner; a transfer there still ends the loan.
+// ResolveObject returns the object that now has the right in id, or KindNotFound.
+func (v *View) ResolveObject(id ObjectID) (Object, error) {
+	return readFromInode(v, id.Inode, func(node *inode) Object { return v.getRight(node, id.Right) })
+}
+
+// ListBorrowed returns the objects that owner must transfer to their Home, in inode order. Home can
+// equal Owner: that transfer ends a loan from a retired site, or settles a directory's departures.
 func (v *View) ListBorrowed(owner core.SiteID) ([]Object, error) {
-	objects := collectPage(v.scanPrefix(tableBorrowed.makeKey()), math.MaxInt, func(key, _ []byte) Object {
-		return v.getObject(v.loadInode(getKeyNumber(key, 0)))
-	})
+	var objects []Object
+	for key := range v.scanPrefix(tableBorrowed.makeKey()) {
+		node := v.loadInode(getKeyNumber(key, 0))
+		if node.Home != 0 || node.DepartureCount != 0 {
+			objects = append(objects, v.getObject(node))
+		}
+		objects = append(objects, v.listLentRights(node)...)
+	}
 	return finishRead(v, slices.DeleteFunc(objects, func(object Object) bool { return object.Owner != owner }), nil)
 }
 
@@ -75,6 +105,11 @@ func (v *View) GetSubtreeOwners(ctx context.Context, id core.InodeID) (core.Loca
 
 func (p *planner) isOwned(node *inode) bool { return p.getObject(node).Owner == p.site }
 
+// getFirstOwner returns the owner of a file that becomes an object of its own.
+func (p *planner) getFirstOwner(node *inode) uint32 {
+	return uint32(p.getObject(p.loadDirectory(node.Parent)).Home)
+}
+
 // requireOwnership returns errNotOwner unless this site owns each of nodes that is not
 // nil. A plan calls it once, before any check whose answer another site could change.
 func (p *planner) requireOwnership(nodes ...*inode) error {
@@ -83,11 +118,17 @@ func (p *planner) requireOwnership(nodes ...*inode) error {
 			p.required = append(p.required, p.getObject(node))
 		}
 	}
+	return p.requireObjects()
+}
+
+// requireObjects is requireOwnership for objects.
+func (p *planner) requireObjects(objects ...Object) error {
+	p.required = append(p.required, objects...)
 	if !slices.ContainsFunc(p.required, func(object Object) bool { return object.Owner != p.site }) {
 		return nil
 	}
-	slices.SortFunc(p.required, func(a, b Object) int { return cmp.Compare(a.Inode, b.Inode) })
-	p.required = slices.Compact(p.required)
+	slices.SortFunc(p.required, func(a, b Object) int { return cmp.Or(cmp.Compare(a.Inode, b.Inode), cmp.Compare(a.Right, b.Right)) })
+	p.required = slices.CompactFunc(p.required, func(a, b Object) bool { return a.ID() == b.ID() })
 	return errNotOwner
 }
 
@@ -133,29 +174,38 @@ func (p *planner) planSetOwner(request *pb.SetOwner, durable bool) error {
 }
 
 func (p *planner) planTransfer(command *pb.TransferCommand) error {
-	if err := p.checkActiveSite(command.GetSite()); err != nil {
+	isRight := command.GetRight() != pb.Right_RIGHT_UNSPECIFIED
+	if err := p.checkActiveSite(command.GetSite()); err != nil && (!isRight || command.GetSite() != 0) {
 		return err
 	}
 	for _, id := range command.Inodes {
 		node := p.findInode(id)
-		if node == nil || node.Owner == 0 || !p.isOwned(node) {
-			continue
-		}
-		effect := &pb.OwnerEffect{Owner: command.Site}
-		if home := uint32(p.getObject(node).Home); command.Borrow && home != command.Site {
-			effect.Home = home
-		}
-		if effect.Owner != node.Owner || effect.Home != node.Home {
-			p.addEffect(&pb.Effect{Inode: id, Change: &pb.Effect_SetOwner{SetOwner: effect}})
+		switch {
+		case node == nil:
+		case isRight:
+			p.planLoan(node, command.GetRight(), command.GetSite())
+		case node.Owner != 0 && p.isOwned(node):
+			p.planOwnerChange(node, command)
 		}
 	}
 	return nil
 }
 
-func (t *transaction) setOwner(node *inode, effect *pb.OwnerEffect) {
-	if node.Home != 0 || effect.GetHome() != 0 {
-		t.setIndexKey(tableBorrowed.makeKey(node.id), effect.GetHome() != 0)
-		t.result.ControlChanged = true
+func (p *planner) planOwnerChange(node *inode, command *pb.TransferCommand) {
+	p.planSettlement(node)
+	effect := &pb.OwnerEffect{Owner: command.Site}
+	if home := uint32(p.getObject(node).Home); command.Borrow && home != command.Site {
+		effect.Home = home
 	}
+	if effect.Owner != node.Owner || effect.Home != node.Home {
+		p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_SetOwner{SetOwner: effect}})
+	}
+}
+
+func (t *transaction) setOwner(node *inode, effect *pb.OwnerEffect) {
+	isLoan := node.Home != 0 || effect.GetHome() != 0
 	node.Owner, node.Home = effect.GetOwner(), effect.GetHome()
+	if isLoan {
+		t.indexLoans(node)
+	}
 }

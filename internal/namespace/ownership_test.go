@@ -21,24 +21,26 @@ func TestRequiredObjects(t *testing.T) {
 		operation proto.Message
 		expected  []string
 	}{
-		"save":                             {s.newSave("/a/file", "x"), []string{"/a"}},
-		"mkdir":                            {s.newMkdir("/a/new"), []string{"/a"}},
-		"unlink":                           {s.newRemove("/a/file"), []string{"/a"}},
-		"rename of a file in place":        {s.newRename("/a/file", "/a/new"), []string{"/a"}},
-		"rename of a directory in place":   {s.newRename("/a/c", "/a/new"), []string{"/a"}},
-		"save of a hard-linked file":       {s.newSave("/b/linked", "x"), []string{"/a/linked"}},
-		"unlink of a hard-linked file":     {s.newRemove("/b/linked"), []string{"/b", "/a/linked"}},
-		"rmdir":                            {s.newRemove("/a/c"), []string{"/a", "/a/c"}},
-		"move of a file":                   {s.newRename("/a/file", "/b/d/e/new"), []string{"/a", "/b/d/e"}},
-		"move of a directory":              {s.newRename("/a/c", "/b/d/e/new"), []string{"/a", "/a/c", "/b", "/b/d", "/b/d/e"}},
-		"move of a directory to ancestors": {s.newRename("/b/d/e", "/new"), []string{"/", "/b/d", "/b/d/e"}},
-		"policy":                           {&pb.ApplyPolicy{}, []string{"/"}},
-		"lease":                            {&pb.GrantLease{}, nil},
+		"save":                              {s.newSave("/a/file", "x"), []string{"/a"}},
+		"mkdir":                             {s.newMkdir("/a/new"), []string{"/a"}},
+		"unlink":                            {s.newRemove("/a/file"), []string{"/a"}},
+		"rename of a file in place":         {s.newRename("/a/file", "/a/new"), []string{"/a", "name of /a/file"}},
+		"rename of a directory in place":    {s.newRename("/a/c", "/a/new"), []string{"/a", "name of /a/c"}},
+		"save of a hard-linked file":        {s.newSave("/b/linked", "x"), []string{"/a/linked"}},
+		"unlink of a hard-linked file":      {s.newRemove("/b/linked"), []string{"/b", "/a/linked"}},
+		"rmdir":                             {s.newRemove("/a/c"), []string{"/a", "/a/c"}},
+		"rmdir of a directory with entries": {s.newRemove("/b/d"), []string{"/b/d", "name of /b/d"}},
+		"move of a file":                    {s.newRename("/a/file", "/b/d/e/new"), []string{"/b/d/e", "name of /a/file"}},
+		"move of a directory":               {s.newRename("/a/c", "/b/d/e/new"), []string{"name of /a/c", "move of /a/c", "move of /b", "move of /b/d", "/b/d/e", "move of /b/d/e"}},
+		"move of a directory to ancestors":  {s.newRename("/b/d/e", "/new"), []string{"/", "name of /b/d/e", "move of /b/d/e"}},
+		"policy":                            {&pb.ApplyPolicy{}, []string{"/"}},
+		"lease":                             {&pb.GrantLease{}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var paths []string
 			for _, object := range mustGet(s.newView().GetRequiredObjects(s.newMutation(test.operation))) {
-				paths = append(paths, mustGet(s.newView().GetPaths(object.Inode))[0])
+				prefix := map[pb.Right]string{pb.Right_RIGHT_NAME: "name of ", pb.Right_RIGHT_MOVE: "move of "}[object.Right]
+				paths = append(paths, prefix+mustGet(s.newView().GetPaths(object.Inode))[0])
 			}
 			require.Equal(t, test.expected, paths)
 		})
@@ -78,6 +80,33 @@ func TestDirectoryRenameCommutesWithChangesInsideIt(t *testing.T) {
 	c.requireConvergence()
 	require.Nil(t, c.mum.statPath("/shot"))
 	require.NotNil(t, c.mum.statPath("/final/second"))
+}
+
+func TestRemovalFromAForeignDirectoryCommutesWithItsOwnersChanges(t *testing.T) {
+	c := newTestCluster(t)
+	c.van.makeDirectories("/published")
+	c.lon.saveFrame("/frame")
+	name := ObjectID{Inode: core.InodeID(c.lon.statPath("/frame").Id), Right: pb.Right_RIGHT_NAME}
+	c.lon.requireApply(name.NewLoan(c.van.id))
+	c.replicateAll()
+	previousTime := c.van.statPath("/").ModifyTime
+	c.van.requireApply(c.van.newMutation(c.van.newRename("/frame", "/published/frame")))
+	require.NotEqual(t, previousTime, c.van.statPath("/").ModifyTime)
+	require.NotEmpty(t, c.lon.applyStep(c.lon.newMutation(c.lon.newRemove("/frame"))).Required)
+	c.lon.saveFrame("/other")
+	c.lon.requireSuccess(c.lon.newRemove("/other"))
+	c.requireConvergence()
+
+	c.van.returnBorrowed()
+	c.lon.returnBorrowed()
+	c.requireConvergence()
+	view := c.mum.newView()
+	require.False(t, view.hasPrefix(tableBorrowed.makeKey()))
+	var removedNames []string
+	for _, entry := range view.scanHistory(view.loadInode(rootInode), 0) {
+		removedNames = append(removedNames, string(entry.GetRemoval().GetName()))
+	}
+	require.ElementsMatch(t, []string{"frame", "other"}, removedNames)
 }
 
 func TestBorrowedDirectoryAcceptsChangesAndKeepsItsHome(t *testing.T) {

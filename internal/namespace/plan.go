@@ -153,7 +153,10 @@ func (p *planner) planOperation(mutation *pb.Mutation) error {
 	return core.Errorf(core.KindUnsupported, "unsupported mutation type %T", mutation.GetOperation())
 }
 
-func (p *planner) addEffect(effect *pb.Effect) { p.record.Effects = append(p.record.Effects, effect) }
+func (p *planner) addEffect(effect *pb.Effect) *pb.Effect {
+	p.record.Effects = append(p.record.Effects, effect)
+	return effect
+}
 
 // addEvent tells watchers of a change to node, which has or had the name link.
 func (p *planner) addEvent(eventType pb.WatchEventType, node *inode, link *pb.Link) *pb.RecordEvent {

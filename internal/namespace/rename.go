@@ -22,16 +22,11 @@ func (p *planner) planRenameEntry(request *pb.RenameEntry) error {
 	if err := cmp.Or(sourceErr, destinationErr); err != nil {
 		return err
 	}
-	moves, required := []move{{source, destination}}, []*inode{source.parent, destination.parent}
+	moves := []move{{source, destination}}
 	if request.Exchange {
 		moves = append(moves, move{destination, source})
-	} else if !request.NoReplace {
-		required = append(required, destination.child)
 	}
-	for _, m := range moves {
-		required = append(required, p.listMoveRequirements(m)...)
-	}
-	if err := p.requireOwnership(required...); err != nil {
+	if err := p.requireObjects(p.listRenameRequirements(request, moves)...); err != nil {
 		return err
 	}
 	if err := p.checkRenameEntries(request, source, destination); err != nil {
@@ -55,16 +50,33 @@ func (p *planner) planRenameEntry(request *pb.RenameEntry) error {
 	return nil
 }
 
-// listMoveRequirements returns what a move needs besides the two parents.
-//
-// A directory's name belongs to its parent's owner, but its parent changes only at
-// its own owner. Owning the destination's ancestors below the common ancestor
-// therefore keeps them in place, so that no concurrent move can close a cycle.
-func (p *planner) listMoveRequirements(m move) []*inode {
-	if !m.from.child.isDirectory() {
-		return []*inode{m.from.child}
+func (p *planner) listRenameRequirements(request *pb.RenameEntry, moves []move) []Object {
+	source, destination, lendsRights := moves[0].from, moves[0].to, p.hasClusterVersion(core.ClusterVersion3)
+	if lendsRights && source.child == nil {
+		return []Object{p.getObject(source.parent)}
 	}
-	if !m.changesParent() || !m.to.parent.isLinked() {
+	required := []Object{p.getObject(destination.parent)}
+	if !request.Exchange && !request.NoReplace {
+		required = p.listRemovalRequirements(destination)
+	}
+	if !lendsRights {
+		required = append(required, p.getObject(source.parent))
+	}
+	for _, m := range moves {
+		if node := m.from.child; node != nil && (lendsRights || !node.isDirectory()) {
+			required = append(required, p.getRight(node, pb.Right_RIGHT_NAME))
+		}
+		for _, directory := range p.listFixedDirectories(m) {
+			required = append(required, p.getRight(directory, pb.Right_RIGHT_MOVE))
+		}
+	}
+	return required
+}
+
+// listFixedDirectories returns the directories whose move rights m needs: the one that it moves, and the
+// destination's ancestors below the common ancestor, so that no concurrent move can close a cycle.
+func (p *planner) listFixedDirectories(m move) []*inode {
+	if !m.from.child.isDirectory() || !m.changesParent() || !m.to.parent.isLinked() {
 		return nil
 	}
 	sourceAncestry, ancestry := p.listAncestry(m.from.parent), p.listAncestry(m.to.parent)
@@ -107,10 +119,10 @@ func (p *planner) checkRenameMove(m move) error {
 // planMoves removes every old name before it adds a new one, as an exchange requires.
 func (p *planner) planMoves(moves []move) {
 	for _, m := range moves {
-		p.planRemoveLink(m.from.child, m.from.link)
+		p.planRemoveLink(m.from.child, m.from.link).HasForeignParent = !p.isOwned(m.from.parent)
 	}
 	for _, m := range moves {
-		p.planAddLink(m.from.child, m.to.link)
+		p.planAddLink(m.from.child, m.to.link).HasForeignParent = !p.isOwned(m.to.parent)
 		p.addEvent(pb.WatchEventType_WATCH_EVENT_TYPE_RENAMED, m.from.child, m.to.link).PreviousLink = m.from.link
 	}
 }

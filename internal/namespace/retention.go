@@ -122,15 +122,17 @@ func (p *planner) planRestoreVersion(request *pb.RestoreVersion) error {
 // planDeletion retains node, which is losing its only name. It becomes an object of
 // its own, because its directory may be deleted and expire before it does.
 func (p *planner) planDeletion(node *inode) {
+	p.planSettlement(node)
 	path := p.getPath(node.getLink())
 	effect := &pb.DeleteEffect{Path: []byte(path), ExpiryTime: getExpiryTime(p.now, p.getRetentionAtPaths([]string{path}, node, p.now))}
 	if node.Owner == 0 {
-		effect.Owner = uint32(p.getObject(node).Home)
+		effect.Owner = p.getFirstOwner(node)
 	}
 	p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_Delete{Delete: effect}})
 }
 
 func (t *transaction) deleteInode(node *inode, effect *pb.DeleteEffect) {
+	t.endLoans(node)
 	node.Owner = cmp.Or(effect.GetOwner(), node.Owner)
 	node.Deletion = &pb.StoredDeletion{Time: t.record.Time, ExpiryTime: effect.GetExpiryTime(), Path: effect.GetPath()}
 	t.setDeletionKeys(node, true)

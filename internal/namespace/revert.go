@@ -23,7 +23,12 @@ func (p *planner) planRevertEntry(request *pb.RevertEntry) error {
 	if err := cmp.Or(targetErr, sourceErr); err != nil {
 		return err
 	}
-	ownershipErr := p.requireOwnership(node, source.parent, target.parent, target.child)
+	reverted := p.getObject(node)
+	if !node.isDirectory() {
+		reverted = p.getRight(node, pb.Right_RIGHT_NAME)
+	}
+	p.required = append(p.required, reverted)
+	ownershipErr := p.requireOwnership(target.parent, target.child)
 	if err := cmp.Or(ownershipErr, checkLinked(target.parent), target.checkChildID(request.ExpectedInode)); err != nil {
 		return err
 	}

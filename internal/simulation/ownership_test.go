@@ -50,31 +50,37 @@ func TestRenameThatLosesAHeldObjectDoesNotDeadlock(t *testing.T) {
 
 func TestHeldObjectAcceptsChangesAndReturnsAfterAnAbort(t *testing.T) {
 	s := newScenario(t)
-	moved := s.mum.makeDirectory(s.van.directory, "moved")
+	s.lon.saveFile("frame")
+	source := newLink(s.lon.directory, "frame")
+	file, replaced := core.InodeID(s.lon.findInode(source).GetId()), s.mum.makeDirectory(s.van.directory, "replaced")
 	s.dropsMessage = func(_ link, envelope *pb.Envelope) bool {
-		return envelope.GetRequest().GetBorrowInode() == uint64(moved)
+		return envelope.GetRequest().GetBorrowInode() == uint64(replaced)
 	}
-	rename := s.van.startRequest(newRename(newLink(s.van.directory, "moved"), newLink(s.lon.directory, "moved")))
+	rename := s.van.startRequest(newRename(source, newLink(s.van.directory, "replaced")))
 	s.runFor(time.Second)
-	require.Equal(t, s.van.id, s.lon.getOwner(s.lon.directory))
+	require.Equal(t, s.van.id, s.lon.getOwner(file))
 	require.Less(t, s.measureDuration(func() { s.lon.saveFile("frame") }), roundTrip+commitAllowance)
 
 	s.runFor(core.RemoteTimeout - time.Second)
 	require.Equal(t, core.KindTimeout, core.GetKind(rename.err))
-	require.Equal(t, s.lon.id, s.lon.getOwner(s.lon.directory))
+	require.Equal(t, s.lon.id, s.lon.getOwner(file))
 }
 
 func TestNewLeaderReturnsBorrowedObjects(t *testing.T) {
 	s := newScenario(t)
-	s.van.saveFile("frame")
-	s.van.startRequest(newRename(newLink(s.van.directory, "frame"), newLink(s.lon.directory, "frame")))
+	s.lon.saveFile("frame")
+	s.runFor(roundTrip)
+	source := newLink(s.lon.directory, "frame")
+	file := core.InodeID(s.lon.findInode(source).GetId())
+	s.van.startRequest(newRename(source, newLink(s.van.directory, "frame")))
 	s.runFor(roundTrip * 3 / 4)
 	s.van.stopLeaders()
 	s.runFor(saveTimeout)
-	require.Equal(t, s.van.id, s.lon.getOwner(s.lon.directory))
+	require.Equal(t, s.van.id, s.lon.getOwner(file))
+	s.lon.saveFile("other")
 	s.van.electLeader()
 	s.runFor(2 * time.Second)
-	require.Equal(t, s.lon.id, s.lon.getOwner(s.lon.directory))
+	require.Equal(t, s.lon.id, s.lon.getOwner(file))
 }
 
 func TestRenameCycleAcrossSites(t *testing.T) {

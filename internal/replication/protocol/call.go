@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/namespace"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -50,6 +51,7 @@ func (t *task) callSite(site core.SiteID, request *pb.PeerRequest) (*pb.PeerResp
 				ExpiryUptime:           int64(p.convertUptime(deadline)),
 				Vector:                 request.GetVector(),
 				FencedSites:            uint64(t.state.fenced),
+				BorrowRight:            request.GetBorrowRight(),
 				Body:                   request.GetBody(),
 			}}})
 		}
@@ -168,7 +170,7 @@ func (t *task) serveRequest(source core.SiteID, request *pb.PeerRequest, respons
 		served, err = t.executeMutation(body.Mutation)
 		response.Result, response.Remainder = served.result, served.remainder
 	case *pb.PeerRequest_BorrowInode:
-		err = t.lendObject(source, core.InodeID(body.BorrowInode))
+		err = t.lendObject(source, namespace.ObjectID{Inode: core.InodeID(body.BorrowInode), Right: request.GetBorrowRight()})
 	case *pb.PeerRequest_PositionQuery:
 		err = t.servePositionQuery(source, body.PositionQuery)
 	case *pb.PeerRequest_FetchAfter:

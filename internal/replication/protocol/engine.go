@@ -86,7 +86,7 @@ type Engine struct {
 	pendingCalls   map[uint64]*pendingCall
 	servedRequests map[requestKey]*servedRequest
 
-	heldObjects     map[core.InodeID]struct{}
+	heldObjects     map[namespace.ObjectID]struct{}
 	borrowedScanDue bool
 
 	recovery recoveryState
@@ -100,7 +100,7 @@ func NewEngine(options Options) (*Engine, error) {
 		unsentHeads:     map[core.SiteID]*pb.StreamHead{},
 		pendingCalls:    map[uint64]*pendingCall{},
 		servedRequests:  map[requestKey]*servedRequest{},
-		heldObjects:     map[core.InodeID]struct{}{},
+		heldObjects:     map[namespace.ObjectID]struct{}{},
 	}
 	if err := e.loadState(); err != nil {
 		return nil, err

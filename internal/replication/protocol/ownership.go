@@ -13,28 +13,28 @@ import (
 // A hold only keeps this leader from lending or returning an object: a held object still
 // accepts changes. Safety never rests on a hold, because the namespace checks ownership as
 // it applies each mutation. So holds can live in memory, and end with their task's deadline.
-type holdList []core.InodeID
+type holdList []namespace.ObjectID
 
-func (e *Engine) isHeld(inode core.InodeID) bool {
-	_, held := e.heldObjects[inode]
+func (e *Engine) isHeld(id namespace.ObjectID) bool {
+	_, held := e.heldObjects[id]
 	return held
 }
 
-func (t *task) acquireHold(inode core.InodeID, holds *holdList) error {
-	if slices.Contains(*holds, inode) {
+func (t *task) acquireHold(id namespace.ObjectID, holds *holdList) error {
+	if slices.Contains(*holds, id) {
 		return nil
 	}
-	if err := t.waitUntil(func() bool { return !t.isHeld(inode) }); err != nil {
+	if err := t.waitUntil(func() bool { return !t.isHeld(id) }); err != nil {
 		return err
 	}
-	t.heldObjects[inode] = struct{}{}
-	*holds = append(*holds, inode)
+	t.heldObjects[id] = struct{}{}
+	*holds = append(*holds, id)
 	return nil
 }
 
 func (e *Engine) releaseHolds(holds *holdList) {
-	for _, inode := range *holds {
-		delete(e.heldObjects, inode)
+	for _, id := range *holds {
+		delete(e.heldObjects, id)
 		e.borrowedScanDue = true
 	}
 	*holds = nil
@@ -52,26 +52,30 @@ func (t *task) collectObjects(objects []namespace.Object, holds *holdList) error
 		}
 	}
 	for _, object := range objects {
-		if err := t.acquireHold(object.Inode, holds); err != nil {
+		if err := t.acquireHold(object.ID(), holds); err != nil {
 			return err
 		}
-		if err := t.borrowObject(object.Inode); err != nil {
+		if err := t.borrowObject(object.ID()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (t *task) borrowObject(inode core.InodeID) error {
+func (e *Engine) resolveObject(id namespace.ObjectID) (namespace.Object, error) {
+	return namespace.ReadView(e.Environment.View, func(view *namespace.View) (namespace.Object, error) { return view.ResolveObject(id) })
+}
+
+func (t *task) borrowObject(id namespace.ObjectID) error {
 	for {
-		object, err := namespace.ReadView(t.Environment.View, func(view *namespace.View) (namespace.Object, error) { return view.GetObject(inode) })
+		object, err := t.resolveObject(id)
 		if core.IsNotFound(err) {
 			return nil // The next attempt of the mutation no longer requires it.
 		}
-		if err != nil || object.Owner == t.Site || object.Inode != inode {
+		if err != nil || object.Owner == t.Site || object.ID() != id {
 			return err
 		}
-		request := &pb.PeerRequest{Vector: t.state.applied, Body: &pb.PeerRequest_BorrowInode{BorrowInode: uint64(inode)}}
+		request := &pb.PeerRequest{Vector: t.state.applied, BorrowRight: id.Right, Body: &pb.PeerRequest_BorrowInode{BorrowInode: uint64(id.Inode)}}
 		if _, err := t.callAndCatchUp(object.Owner, request); err != nil {
 			return err
 		}
@@ -79,27 +83,26 @@ func (t *task) borrowObject(inode core.InodeID) error {
 }
 
 // lendObject does nothing if this site no longer owns the object. The response then shows site who does.
-func (t *task) lendObject(site core.SiteID, inode core.InodeID) error {
+func (t *task) lendObject(site core.SiteID, id namespace.ObjectID) error {
 	// A local task that holds the object but does not have it yet may be waiting for site.
-	for t.isHeld(inode) {
-		object, err := namespace.ReadView(t.Environment.View, func(view *namespace.View) (namespace.Object, error) { return view.GetObject(inode) })
+	for t.isHeld(id) {
+		object, err := t.resolveObject(id)
 		if core.IsNotFound(err) || err == nil && object.Owner != t.Site {
 			return nil
 		}
-		if err := t.waitAtMost(retryInterval, func() bool { return !t.isHeld(inode) }); err != nil {
+		if err := t.waitAtMost(retryInterval, func() bool { return !t.isHeld(id) }); err != nil {
 			return err
 		}
 	}
 	if err := t.checkServing(); err != nil {
 		return err
 	}
-	_, err := t.commitCommand(newTransferCommand(inode, site))
+	_, err := t.commitCommand(newTransferCommand(id, site))
 	return err
 }
 
-func newTransferCommand(inode core.InodeID, site core.SiteID) *pb.Command {
-	transfer := &pb.TransferCommand{Inodes: []uint64{uint64(inode)}, Site: uint32(site), Borrow: true}
-	return &pb.Command{Step: &pb.Command_Transfer{Transfer: transfer}}
+func newTransferCommand(id namespace.ObjectID, site core.SiteID) *pb.Command {
+	return &pb.Command{Step: &pb.Command_Transfer{Transfer: id.NewLoan(site)}}
 }
 
 // returnBorrowedObjects sends home every borrowed object that no task holds. That ends
@@ -112,8 +115,8 @@ func (t *task) returnBorrowedObjects() error {
 	t.borrowedScanDue = false
 	var transfers []func() (*namespace.Result, error)
 	for _, object := range objects {
-		if !t.isHeld(object.Inode) {
-			transfers = append(transfers, t.startCommand(newTransferCommand(object.Inode, object.Home)))
+		if !t.isHeld(object.ID()) {
+			transfers = append(transfers, t.startCommand(newTransferCommand(object.ID(), object.Home)))
 		}
 	}
 	for _, waitForTransfer := range transfers {

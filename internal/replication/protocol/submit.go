@@ -120,15 +120,18 @@ func (t *task) executeMutation(mutation *pb.Mutation) (outcome, error) {
 	}
 }
 
-// chooseExecutor returns the site that has to borrow the fewest objects, preferring this one.
+// chooseExecutor returns the site that has to borrow the fewest directories, and then the fewest objects, preferring this one.
 func (e *Engine) chooseExecutor(objects []namespace.Object) core.SiteID {
-	var objectCounts [core.MaxSiteID + 1]int
+	var weights [core.MaxSiteID + 1]int
 	for _, required := range objects {
-		objectCounts[required.Owner]++
+		weights[required.Owner]++
+		if !required.IsLeaf {
+			weights[required.Owner] += len(objects)
+		}
 	}
 	executor := e.Site
 	for _, required := range objects {
-		if objectCounts[required.Owner] > objectCounts[executor] {
+		if weights[required.Owner] > weights[executor] {
 			executor = required.Owner
 		}
 	}
