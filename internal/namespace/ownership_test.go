@@ -129,8 +129,9 @@ func TestNewDirectoryBelongsToTheCallerUnlessARuleNamesAnOwner(t *testing.T) {
 	c.van.makeDirectories("/other", "/shot", "/shot/lighting")
 	require.EqualValues(t, c.van.id, c.van.statPath("/shot").OwnerSite)
 	require.EqualValues(t, c.mum.id, c.van.statPath("/shot/lighting").OwnerSite)
-	require.Equal(t, lonVanLocations, mustGet(c.van.newView().GetSubtreeOwners(t.Context(), c.van.getInodeID("/other"))))
-	require.Equal(t, core.NewLocationSet(1, 2, 3), mustGet(c.van.newView().GetSubtreeOwners(t.Context(), c.van.getInodeID("/shot"))))
+	require.Equal(t, core.NewLocationSet(2), mustGet(c.van.newView().GetSubtreeOwners(t.Context(), c.van.getInodeID("/other"))))
+	require.Equal(t, core.NewLocationSet(2, 3), mustGet(c.van.newView().GetSubtreeOwners(t.Context(), c.van.getInodeID("/shot"))))
+	require.Equal(t, lonVanLocations, mustGet(c.van.newView().GetAncestorOwners(c.van.getInodeID("/shot/lighting"))))
 }
 
 func TestSetOwnerSpansSeveralOwners(t *testing.T) {
