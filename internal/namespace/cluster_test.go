@@ -42,6 +42,7 @@ type testSite struct {
 	db         *pebble.DB
 	fileSystem vfs.FS
 	machine    *Machine
+	log        *commandLog
 
 	lease                    *pb.Lease
 	sequence, usedInodeCount uint64
@@ -149,9 +150,16 @@ func (s *testSite) getVector() core.Vector { return mustGet(s.newView().GetVecto
 func (s *testSite) applyStep(step proto.Message) *Result {
 	s.t.Helper()
 	s.advanceTime(time.Microsecond)
+	command := setOneof(&pb.Command{Time: s.now}, proto.Clone(step))
+	defer s.recordCommand(command)
+	return s.commitCommand(command)
+}
+
+func (s *testSite) commitCommand(command *pb.Command) *Result {
+	s.t.Helper()
 	batch := s.db.NewIndexedBatch()
 	defer batch.Close()
-	result, err := s.machine.Apply(batch, 1, setOneof(&pb.Command{Time: s.now}, proto.Clone(step)))
+	result, err := s.machine.Apply(batch, 1, command)
 	require.NoError(s.t, err)
 	if result.Replacement != nil {
 		require.NoError(s.t, result.Replacement.Apply(s.db, s.fileSystem, "page"))
