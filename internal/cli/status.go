@@ -72,6 +72,7 @@ func (r clusterStatusReport) printText(output io.Writer) {
 			fmt.Fprintf(output, "These are the figures of %s, without the latest changes of %s.\n", alignment.Site, strings.Join(alignment.MissingSites, ", "))
 		}
 	}
+	fmt.Fprintln(output, r.DescribeClusterVersion())
 	for _, failures := range r.FailedSaves {
 		fmt.Fprintln(output, escapeText(fmt.Sprintf("Failed saves on %s at %s: %d. The latest is %s: %s",
 			failures.Host, failures.Site, failures.Count, failures.LatestPath, failures.LatestError)))

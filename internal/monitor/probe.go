@@ -5,6 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/transport"
@@ -20,6 +23,8 @@ type Probe struct {
 	Meta   *pb.MetaStatus
 	Volume *pb.VolumeStatus
 	Err    error
+	// MaxClusterVersion is the highest that both the node and this build support.
+	MaxClusterVersion core.ClusterVersion
 }
 
 // Probes has one Probe for each node, in the order of the configuration.
@@ -58,11 +63,13 @@ func (p *Probe) requestStatus(ctx context.Context, endpoint *transport.Endpoint)
 	if err != nil {
 		return err
 	}
+	var server peer.Peer
 	if p.Node.Role == config.RoleMeta {
-		p.Meta, err = pb.NewMetaClient(connection).GetStatus(ctx, &pb.MetaStatusRequest{})
+		p.Meta, err = pb.NewMetaClient(connection).GetStatus(ctx, &pb.MetaStatusRequest{}, grpc.Peer(&server))
 	} else {
-		p.Volume, err = pb.NewVolumeClient(connection).GetVolumeStatus(ctx, &pb.VolumeStatusRequest{WithLinks: true})
+		p.Volume, err = pb.NewVolumeClient(connection).GetVolumeStatus(ctx, &pb.VolumeStatusRequest{WithLinks: true}, grpc.Peer(&server))
 	}
+	p.MaxClusterVersion = transport.GetNodeVersion(&server)
 	return err
 }
 

@@ -41,6 +41,10 @@ type Status struct {
 	Links       []LinkStatus  `json:"links"`
 	FailedSaves []FailedSaves `json:"failed_saves"`
 	Views       []View        `json:"-"`
+
+	ClusterVersion Figure[uint32] `json:"cluster_version"`
+	// UpgradeBlockers names the nodes that keep the cluster version below that of an upgraded node.
+	UpgradeBlockers []string `json:"upgrade_blockers,omitempty"`
 }
 
 // SiteStatus describes one site. Sizes are sums over the volumes that answered.
@@ -69,6 +73,8 @@ type NodeStatus struct {
 	RaftRole     string              `json:"raft_role,omitempty"` // "leader", "voter" or "learner".
 	AppliedIndex uint64              `json:"applied_index,omitempty"`
 	Stored       Figure[config.Size] `json:"stored_bytes"`
+
+	MaxClusterVersion core.ClusterVersion `json:"max_cluster_version,omitempty"`
 }
 
 // FailedSaves describes the saves that one mount could not complete and still keeps.
@@ -98,6 +104,7 @@ func CollectStatus(ctx context.Context, endpoint *transport.Endpoint) *Status {
 		}
 		status.addSite(site, probes, placements[index])
 	}
+	status.addClusterVersion(probes)
 	status.addLinks(cluster, activeLocations, probes)
 	slices.SortFunc(status.FailedSaves, func(a, b FailedSaves) int { return b.LatestTime.Compare(a.LatestTime) })
 	if count := len(status.FailedSaves); count > 0 {
@@ -203,8 +210,8 @@ func (p Probes) getSiteState(site core.SiteID) State {
 func (s *Status) addNode(siteName string, probe Probe, membership pb.NodeState) {
 	node := NodeStatus{
 		Name: probe.Node.Name, Site: siteName, Role: probe.Node.Role, State: StateReady, RaftRole: getRaftRole(probe),
-		AppliedIndex: probe.Meta.GetAppliedIndex(),
-		Stored:       newFigure(config.Size(cmp.Or(probe.Meta.GetDiskBytes(), probe.Volume.GetStoredBytes())), probe.Err == nil),
+		AppliedIndex: probe.Meta.GetAppliedIndex(), MaxClusterVersion: probe.MaxClusterVersion,
+		Stored: newFigure(config.Size(cmp.Or(probe.Meta.GetDiskBytes(), probe.Volume.GetStoredBytes())), probe.Err == nil),
 	}
 	switch {
 	case membership == pb.NodeState_NODE_STATE_REMOVED:
