@@ -184,6 +184,9 @@ func (c *Cluster) getPath(elements ...string) string {
 // Directory returns the absolute path of the cluster's directory.
 func (c *Cluster) Directory() string { return c.directory }
 
+// Binary returns the path of the executable that the cluster starts.
+func (c *Cluster) Binary() string { return c.binary }
+
 // ConfigPath returns the path of the administrator's configuration file.
 func (c *Cluster) ConfigPath() string { return c.getPath(configFileName) }
 

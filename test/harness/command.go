@@ -92,7 +92,7 @@ func requireSuccess(t testing.TB, command *exec.Cmd) string {
 // NewCommand returns a shotfs command with SHOTFS_CONFIG set to the cluster's configuration.
 func (c *Cluster) NewCommand(t testing.TB, arguments ...string) *exec.Cmd {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), BuildBinary(t), arguments...)
+	command := exec.CommandContext(t.Context(), c.Binary(), arguments...)
 	command.Env = append(os.Environ(), "SHOTFS_CONFIG="+c.ConfigPath())
 	return command
 }

@@ -1,0 +1,106 @@
+package upgrade_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"flag"
+	"math"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/devcluster"
+	"github.com/tallowmere/shotfs/internal/pki"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/test/harness"
+)
+
+// fixturePath is the directory of a stopped dev cluster of the release after populateCluster: its configuration,
+// Raft logs, namespaces, placement checkpoints, volume stores, caches, bucket and failed saves. It has no private key.
+const fixturePath = "testdata/version-2-cluster.tar.gz"
+
+var shouldWriteFixture = flag.Bool("write-fixture", false, "first let the release write "+fixturePath)
+
+func writeFixture(t *testing.T) {
+	c := startReleaseCluster(t, 1, "lon", "van").release
+	populateCluster(t, c)
+	require.NoError(t, c.Down(t.Context()))
+	host, err := os.Hostname()
+	require.NoError(t, err)
+	for _, mount := range []string{"lon-mount-1", "van-mount-1"} {
+		replaceText(t, filepath.Join(c.Directory(), "data", mount, "lease-v1"), host, "render001")
+	}
+	harness.RunProgram(t, "tar", "-czf", fixturePath, "--xattrs", "--numeric-owner", "-C", c.Directory(), "data", "dev.yaml", "shotfs.yaml", "certificates/issued")
+}
+
+func replaceText(t *testing.T, path, previous, replacement string) {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(previous), []byte(replacement)), 0o644))
+}
+
+// extractFixture returns the stopped cluster, with a loopback address and credentials of its own.
+func extractFixture(t *testing.T) *harness.Cluster {
+	directory := harness.CreateClusterDirectory(t)
+	harness.RunProgram(t, "tar", "-xzf", fixturePath, "--xattrs", "--no-same-owner", "-C", directory)
+	previousHost, _, err := net.SplitHostPort(openCluster(t, directory, "").Config().Proxy.Address)
+	require.NoError(t, err)
+	host := transport.ChooseLoopbackHost()
+	for _, name := range []string{"dev.yaml", "shotfs.yaml"} {
+		replaceText(t, filepath.Join(directory, name), previousHost+":", host+":")
+		replaceText(t, filepath.Join(directory, name), previousHost+"\n", host+"\n")
+	}
+	c := openCluster(t, directory, harness.BuildBinary(t))
+	require.NoError(t, config.WriteYAML(c.Config().Bucket.CredentialsFile, config.BucketCredentials{AccessKey: rand.Text(), SecretKey: rand.Text()}, 0o600))
+	require.NoError(t, c.UpdateConfig(func(*config.Cluster) {})) // It issues the certificates.
+	return c
+}
+
+func TestStoresOfTheReleaseOpenWhole(t *testing.T) {
+	t.Parallel()
+	harness.RequireFUSE(t)
+	if *shouldWriteFixture {
+		writeFixture(t)
+	}
+	c := extractFixture(t)
+	const silentNode = "van-volume-1"
+	for _, name := range []string{"emulator", config.BucketName, "lon-volume-1", "van-meta-1", "lon-meta-1"} {
+		require.NoError(t, c.Start(t.Context(), name))
+	}
+	rootOwner, err := c.FindProcesses("lon-meta-1")
+	require.NoError(t, err)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.Regexp(t, "cannot rise yet.*"+silentNode, rootOwner[0].ReadLogTail(math.MaxInt))
+	}, harness.WaitTimeout, 50*time.Millisecond)
+	require.NoError(t, checkClusterVersion(t, c, core.ClusterVersion2))
+
+	require.NoError(t, c.Start(t.Context(), devcluster.AllProcesses))
+	require.NoError(t, c.WaitUntilReady(t.Context()))
+	waitForRaise(t, c)
+	verifyPopulatedCluster(t, c)
+}
+
+func TestCertificatesOfBothBuildsHaveOneIdentity(t *testing.T) {
+	paths, err := filepath.Glob(filepath.Join(extractFixture(t).Config().CertificateDirectory, "issued", "van-mount-1", "*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 2)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		block, _ := pem.Decode(content)
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		require.NoError(t, err)
+		identity, err := pki.ParseIdentity(certificate)
+		require.NoError(t, err)
+		require.Equal(t, pki.Identity{Name: "van-mount-1", Role: config.RoleMount, Site: 2}, identity)
+	}
+}

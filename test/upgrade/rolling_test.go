@@ -1,0 +1,176 @@
+package upgrade_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/coretest"
+	"github.com/tallowmere/shotfs/internal/devcluster"
+	"github.com/tallowmere/shotfs/test/harness"
+)
+
+const (
+	liveRule        = "name: logs, match: /lon/**, live: true"
+	publishInterval = 100 * time.Millisecond
+)
+
+// publishFrame saves a frame, appends its path to a list and renames a manifest into place. It adds them to saved.
+func publishFrame(c *harness.Cluster, site string, number int, saved harness.Contents) error {
+	framePath, listPath, manifestPath := fmt.Sprintf("%s/%d.exr", site, number), site+"/list", site+"/manifest"
+	saved[framePath], saved[manifestPath] = coretest.GenerateData(2*core.MaxInlineSize), []byte(framePath)
+	saved[listPath] = append(saved[listPath], framePath...)
+	return errors.Join(
+		os.WriteFile(c.GetPath(site, framePath), saved[framePath], 0o644),
+		appendToFile(c.GetPath(site, listPath), framePath),
+		os.WriteFile(c.GetPath(site, manifestPath+".tmp"), saved[manifestPath], 0o644),
+		os.Rename(c.GetPath(site, manifestPath+".tmp"), c.GetPath(site, manifestPath)),
+	)
+}
+
+func readLatestFrame(c *harness.Cluster, site, publisher string) error {
+	framePath, err := os.ReadFile(c.GetPath(site, publisher, "manifest"))
+	if err == nil {
+		_, err = os.ReadFile(c.GetPath(site, string(framePath)))
+	}
+	return err
+}
+
+// startLoad makes each site publish frames and read those of the next site. The returned
+// function ends that, and requires that no call failed and that every site shows every save.
+func startLoad(t *testing.T, c *harness.Cluster, sites ...string) (finish func()) {
+	savedBySite := map[string]harness.Contents{}
+	for _, site := range sites {
+		savedBySite[site] = harness.Contents{}
+		require.NoError(t, os.Mkdir(c.GetPath(site, site), 0o755))
+		require.NoError(t, publishFrame(c, site, 0, savedBySite[site]))
+		requireContents(t, c, savedBySite[site])
+	}
+	c.Run(t, "owner", c.GetPath(sites[0], sites[0]), sites[1]) // The first site's saves are forwarded.
+	var writers errgroup.Group
+	var isStopped atomic.Bool
+	for index, site := range sites {
+		writers.Go(func() (err error) {
+			ticks := time.Tick(publishInterval)
+			for number := 1; err == nil && !isStopped.Load(); number++ {
+				<-ticks
+				err = errors.Join(publishFrame(c, site, number, savedBySite[site]), readLatestFrame(c, site, sites[(index+1)%len(sites)]))
+			}
+			return err
+		})
+	}
+	stopWriters := func() {
+		isStopped.Store(true)
+		require.NoError(t, writers.Wait())
+	}
+	t.Cleanup(stopWriters)
+	return func() {
+		stopWriters()
+		for site, saved := range savedBySite {
+			t.Logf("%s saved %d files", site, len(saved))
+			requireContents(t, c, saved)
+		}
+	}
+}
+
+func listNodeNames(c *harness.Cluster) (names []string) {
+	for _, site := range c.Config().Sites {
+		for _, node := range site.Nodes {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+func TestRollingUpgradeUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := startReleaseCluster(t, 3, "lon", "van")
+	populateCluster(t, c.release)
+	restartProcess(t, c.Cluster, "lon-mount-1") // The mount of van remains that of the release.
+	finishLoad := startLoad(t, c.Cluster, "lon", "van")
+
+	names := listNodeNames(c.Cluster)
+	lastName := names[len(names)-1]
+	for _, name := range names[:len(names)-1] {
+		restartProcess(t, c.Cluster, name)
+	}
+	for _, name := range []string{"lon-meta-1", "lon-volume-1"} { // Until the version rises, a node can be downgraded.
+		restartProcess(t, c.release, name)
+		restartProcess(t, c.Cluster, name)
+	}
+	require.NoError(t, checkClusterVersion(t, c.Cluster, core.ClusterVersion2))
+	require.Regexp(t, "Cluster version 2.* "+lastName, c.Run(t, "status"))
+	policyPath := harness.WritePolicy(t, append(slices.Clone(releaseRules), liveRule)...)
+	require.Contains(t, harness.RunCommand(t, c.NewCommand(t, "policy", "apply", policyPath)).Stderr, `key "live" needs cluster version 3`)
+
+	restartProcess(t, c.Cluster, lastName)
+	waitForRaise(t, c.Cluster)
+	require.Contains(t, c.Run(t, "status"), "Cluster version 3")
+	c.Run(t, "policy", "apply", policyPath)
+	require.Contains(t, c.Run(t, "policy", "show"), liveRule)
+
+	for _, role := range []config.Role{config.RoleMeta, config.RoleVolume} {
+		c.requireReleaseRefusesStore(t, role)
+	}
+	finishLoad()
+
+	restartProcess(t, c.release, "van-mount-1")
+	requireContents(t, c.release, c.WriteFiles(t, "van", "lon/after", 100, 1<<20))
+	require.Equal(t, len(retriedContents), strings.Count(harness.RunCommand(t, c.NewCommand(t, "errors", c.GetPath("van"))).Stdout, "kept:"))
+	restartProcess(t, c.Cluster, "van-mount-1")
+	verifyPopulatedCluster(t, c.Cluster)
+}
+
+func (c mixedCluster) requireReleaseRefusesStore(t *testing.T, role config.Role) {
+	name := devcluster.FormatName("lon", role, 2)
+	require.NoError(t, c.Stop(t.Context(), name))
+	ctx, cancel := context.WithTimeout(t.Context(), harness.WaitTimeout)
+	defer cancel()
+	result := harness.RunCommand(t, exec.CommandContext(ctx, c.release.Binary(), string(role), "--config", c.ConfigPath(), "--name", name))
+	require.Contains(t, result.Stderr, "has format version 3, but this build supports only version 2: upgrade shotfs")
+	restartProcess(t, c.Cluster, name)
+}
+
+// Without its state, an upgraded site knows the cluster's version only from its peers.
+func TestEmptySitesJoinAtTheClusterVersion(t *testing.T) {
+	t.Parallel()
+	ctx, c := t.Context(), startReleaseCluster(t, 1, "lon", "van")
+	files := c.WriteFiles(t, "lon", "before", 100, 1<<20)
+	require.NoError(t, c.Stop(ctx, "lon"))
+	require.NoError(t, c.WipeDisk("lon-meta-1"))
+	restartProcess(t, c.Cluster, "lon")
+	addSite := func(name string) {
+		require.NoError(t, c.AddSite(ctx, name, harness.DefaultRoundTrip))
+		c.Run(t, "site", "add", name)
+		require.NoError(t, c.Start(ctx, name))
+		require.NoError(t, c.WaitUntilReady(ctx))
+		requireContents(t, c.Cluster, files)
+		requireContents(t, c.Cluster, c.WriteFiles(t, name, name, 100))
+	}
+	addSite("mum")
+	requireContents(t, c.Cluster, c.WriteFiles(t, "lon", "after", 100))
+	require.NoError(t, checkClusterVersion(t, c.Cluster, core.ClusterVersion2))
+
+	restartProcess(t, c.Cluster, "van")
+	waitForRaise(t, c.Cluster)
+	addSite("syd")
+	require.NoError(t, checkClusterVersion(t, c.Cluster, core.MaxClusterVersion))
+
+	// A replaced machine that has the release installed has no store to refuse.
+	require.NoError(t, c.Stop(ctx, "syd-volume-1"))
+	require.NoError(t, c.WipeDisk("syd-volume-1"))
+	require.NoError(t, openCluster(t, c.Directory(), c.release.Binary()).Start(ctx, "syd-volume-1"))
+	require.Contains(t, c.Run(t, "status"), "syd-volume-1 supports only cluster version 2")
+}
