@@ -39,6 +39,13 @@ func (c cluster) restrictMount(site string, restrictions ...string) string {
 	return name
 }
 
+// runWithCertificate omits SHOTFS_CONFIG, with which a command uses the administrator's certificate.
+func (c cluster) runWithCertificate(certificate string, arguments ...string) harness.Result {
+	command := c.NewCommand(c.t, arguments...)
+	command.Env = []string{"SHOTFS_CERTIFICATE=" + certificate}
+	return harness.RunCommand(c.t, command)
+}
+
 func (c cluster) connectToNode(certificate, nodeName string) *grpc.ClientConn {
 	endpoint, err := transport.OpenEndpoint(c.ConfigPath(), certificate)
 	require.NoError(c.t, err)
@@ -62,14 +69,12 @@ func (c cluster) testSubtreeCertificate() {
 	)
 	certificate := c.restrictMount("van", "--subtree", "/shows/kestrel")
 
-	show := c.NewCommand(t, "policy", "show")
-	show.Env = append(show.Env, "SHOTFS_CERTIFICATE="+certificate)
 	status, err := pb.NewMetaClient(c.connectToNode(certificate, "van-meta-1")).GetStatus(t.Context(), &pb.MetaStatusRequest{})
 	require.NoError(t, err)
 	for source, output := range map[string]string{
-		"policy show":   harness.RunCommand(t, show).Stdout,
-		"policy status": c.Run(t, "policy", "status", c.GetPath("van"), "--json"),
-		"where":         c.Run(t, "where", c.GetPath("van", "shared.exr")),
+		"policy show":   c.runWithCertificate(certificate, "policy", "show", "--config", c.ConfigPath()).Stdout,
+		"policy status": c.runWithCertificate(certificate, "policy", "status", c.GetPath("van"), "--json").Stdout,
+		"where":         c.runWithCertificate(certificate, "where", c.GetPath("van", "shared.exr")).Stdout,
 		"GetStatus":     status.String(),
 	} {
 		require.Contains(t, output, "both-shows", source)
@@ -84,10 +89,10 @@ func (c cluster) testReadOnlyCertificate() {
 	files := c.writeFiles("lon", "review", frameSize)
 	certificate := c.restrictMount("mum", "--read-only")
 	for _, flags := range [][]string{{"--pin", "1h"}, {"--pin", "0"}, {"--pin", "1h", "--site", "van"}} {
-		result := c.runCommand(append([]string{"prefetch", c.GetPath("mum", "review")}, flags...)...)
+		result := c.runWithCertificate(certificate, append([]string{"prefetch", c.GetPath("mum", "review")}, flags...)...)
 		require.Contains(t, result.Stderr, "is read-only", flags)
 	}
-	c.Run(t, "prefetch", c.GetPath("mum", "review"))
+	require.Zero(t, c.runWithCertificate(certificate, "prefetch", c.GetPath("mum", "review")).ExitCode)
 	c.requireContents("mum", files)
 
 	volume := pb.NewVolumeClient(c.connectToNode(certificate, "mum-volume-1"))
