@@ -67,8 +67,8 @@ func (r copyReport) String() string {
 	return fmt.Sprintf("%d files copied (%s), %d up to date, %d directories", r.CopiedFiles, config.Size(r.CopiedBytes), r.SkippedFiles, r.Directories)
 }
 
-// runCopy runs copyTree with a client of its own, so that no byte passes through the kernel mount.
-func runCopy(command *cobra.Command, mountPath string, copyTree func(*fsclient.Client, string, *treecopy.Statistics) error) error {
+// runWithFileClient calls run with a client of its own, so that no byte passes through the kernel mount.
+func runWithFileClient(command *cobra.Command, mountPath string, run func(client *fsclient.Client, namespacePath string) error) error {
 	located, endpoint, err := openMountPath(command.Context(), mountPath)
 	if err != nil {
 		return err
@@ -79,15 +79,20 @@ func runCopy(command *cobra.Command, mountPath string, copyTree func(*fsclient.C
 		return err
 	}
 	defer client.Close()
+	return run(client, located.NamespacePath)
+}
 
-	var statistics treecopy.Statistics
-	progress := startProgress(command, "Copying")
-	progressContext, stopUpdates := context.WithCancel(command.Context())
-	go core.RunPeriodically(progressContext, copyProgressInterval, func() { progress.setCompleted(0, 0, newCopyReport(&statistics).String()) })
-	err = copyTree(client, located.NamespacePath, &statistics)
-	stopUpdates()
-	progress.stop()
+func runCopy(command *cobra.Command, mountPath string, copyTree func(*fsclient.Client, string, *treecopy.Statistics) error) error {
+	return runWithFileClient(command, mountPath, func(client *fsclient.Client, namespacePath string) error {
+		var statistics treecopy.Statistics
+		progress := startProgress(command, "Copying")
+		progressContext, stopUpdates := context.WithCancel(command.Context())
+		go core.RunPeriodically(progressContext, copyProgressInterval, func() { progress.setCompleted(0, 0, newCopyReport(&statistics).String()) })
+		err := copyTree(client, namespacePath, &statistics)
+		stopUpdates()
+		progress.stop()
 
-	report := newCopyReport(&statistics)
-	return errors.Join(err, printReport(command, report, func(output io.Writer) { fmt.Fprintln(output, report) }))
+		report := newCopyReport(&statistics)
+		return errors.Join(err, printReport(command, report, func(output io.Writer) { fmt.Fprintln(output, report) }))
+	})
 }

@@ -3,39 +3,123 @@ package cli
 import (
 	"fmt"
 	"io"
+	"os"
+	"path"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/config"
-	"github.com/tallowmere/shotfs/internal/metaclient"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/restore"
 )
 
+// maxClockSkew is how far a commit time, which a meta node assigns, may be ahead of this machine's clock.
+const maxClockSkew = time.Minute
+
 func init() { registerCommand(newRestoreCommand) }
 
+type restoreReport struct {
+	restore.Report
+	RestoredCount int  `json:"restored"`
+	DryRun        bool `json:"dry_run"`
+}
+
 func newRestoreCommand() *cobra.Command {
-	var versionNumber uint64
-	var maxAge config.Duration
-	command := newPathCommand("restore PATH", "Bring back a file's previous version, or a deleted file or tree", func(command *cobra.Command, client siteClient, path string) error {
-		return client.runWithLease(command.Context(), func(lease *metaclient.Lease) error {
-			progress := startProgress(command, "Restoring")
-			describeCount := func(count int64) string { return english.Plural(int(count), "entry", "") }
-			restoredCount, err := restore.Run(command.Context(), client.meta, lease, restore.Request{
-				Path: path, VersionNumber: versionNumber, MaxAge: time.Duration(maxAge),
-				OnProgress: func(count int64) { progress.setCompleted(0, 0, describeCount(count)) },
-			})
-			progress.stop()
-			if err != nil {
-				return err
+	var request restore.Request
+	command := &cobra.Command{
+		Use:   "restore PATH",
+		Short: "Return a file or tree to an earlier time, or bring back what was overwritten or deleted",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if !request.Time.IsZero() && (request.VersionNumber != 0 || request.MaxAge != 0) {
+				return core.Errorf(core.KindInvalid, "--at cannot be combined with --version or --since")
 			}
-			return printReport(command, map[string]int64{"restored": restoredCount}, func(output io.Writer) {
-				fmt.Fprintln(output, "restored", describeCount(restoredCount))
+			localPath, linkName := arguments[0], ""
+			if !request.Time.IsZero() {
+				localPath, linkName = splitFinalSymlink(localPath)
+			}
+			return runWithFileClient(command, localPath, func(client *fsclient.Client, namespacePath string) error {
+				request.Path = path.Join(namespacePath, linkName)
+				return runRestore(command, client, request)
 			})
-		})
+		},
+	}
+	addJSONFlag(command)
+	command.Flags().Func("at", "return PATH to this commit `TIME`: RFC 3339, or a duration ago such as 90m", func(text string) (err error) {
+		request.Time, err = parsePastTime(text, time.Now())
+		return err
 	})
-	command.Flags().Uint64Var(&versionNumber, "version", 0, "the version `NUMBER` of a file (default: the previous content)")
-	command.Flags().Var(&maxAge, "since", "in a tree, only what was deleted within this `DURATION` (default: all that is retained)")
+	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "list the changes without making them")
+	command.Flags().Uint64Var(&request.VersionNumber, "version", 0, "the version `NUMBER` of a file (default: the previous content)")
+	command.Flags().Var((*config.Duration)(&request.MaxAge), "since", "in a tree, only what was deleted within this `DURATION` (default: all that is retained)")
 	return command
+}
+
+// splitFinalSymlink returns the directory and the name of a symbolic link, and any other path with an empty name.
+func splitFinalSymlink(localPath string) (remainingPath, linkName string) {
+	if _, err := os.Readlink(localPath); err != nil {
+		return localPath, ""
+	}
+	return path.Dir(localPath), path.Base(localPath)
+}
+
+func parsePastTime(text string, now time.Time) (time.Time, error) {
+	pastTime, err := time.Parse(time.RFC3339, strings.Replace(strings.ToUpper(text), " ", "T", 1)) // RFC 3339 allows both variants.
+	if err != nil {
+		age, err := config.ParseDuration(strings.TrimSuffix(text, " ago"))
+		if err != nil {
+			return time.Time{}, fmt.Errorf("expected an RFC 3339 time such as %s, or a duration such as 90m", now.Format(time.RFC3339))
+		}
+		pastTime = now.Add(-time.Duration(age))
+	}
+	if pastTime.Unix() <= 0 || pastTime.After(now.Add(maxClockSkew)) {
+		return time.Time{}, fmt.Errorf("expected a time between 1970 and now, %s", now.Format(time.RFC3339))
+	}
+	return pastTime, nil
+}
+
+func getProcessCredentials() (core.Credentials, error) {
+	groups, err := os.Getgroups()
+	credentials := core.Credentials{UID: uint32(os.Geteuid())}
+	for _, group := range append(groups, os.Getegid()) {
+		credentials.GIDs = append(credentials.GIDs, uint32(group))
+	}
+	return credentials, err
+}
+
+func runRestore(command *cobra.Command, client *fsclient.Client, request restore.Request) (err error) {
+	request.Caller, err = getProcessCredentials()
+	if err != nil {
+		return err
+	}
+	progress := startProgress(command, "Restoring")
+	request.OnProgress = func(completedCount, totalCount int64) { progress.setCompleted(completedCount, totalCount, "") }
+	report := restoreReport{DryRun: request.DryRun}
+	report.Report, err = restore.Run(command.Context(), client, request)
+	progress.stop()
+	if err != nil {
+		return err
+	}
+	if !request.DryRun {
+		report.RestoredCount = len(report.Changes)
+	}
+	return printReport(command, report, report.printText)
+}
+
+func (r restoreReport) printText(output io.Writer) {
+	verb := "restored"
+	if r.DryRun {
+		verb = "would restore"
+		for _, change := range r.Changes {
+			fmt.Fprintf(output, "%s\t%s\n", change.Action, escapeText(change.Path))
+		}
+	}
+	for _, path := range r.ApproximatePaths {
+		fmt.Fprintln(output, escapeText(path), "was growing at that time: the nearest retained version stands for it")
+	}
+	fmt.Fprintln(output, verb, english.Plural(len(r.Changes), "entry", ""))
 }

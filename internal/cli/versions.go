@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"context"
+	"cmp"
 	"fmt"
 	"io"
 	"path"
@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/metaclient"
 	"github.com/tallowmere/shotfs/internal/restore"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -28,8 +27,12 @@ type versionReport struct {
 	Version uint64    `json:"version"`
 	Size    uint64    `json:"size"`
 	Time    time.Time `json:"time"`
+	EndTime time.Time `json:"until,omitzero"`
 	Origin  string    `json:"origin"`
 	Current bool      `json:"current"`
+	// EarlierFile marks a file that had the path before the latest one. Its version numbers are its own.
+	EarlierFile   bool   `json:"earlier_file"`
+	SymlinkTarget string `json:"symlink_target,omitempty"`
 }
 
 type deletionReport struct {
@@ -40,45 +43,78 @@ type deletionReport struct {
 }
 
 func newVersionsCommand() *cobra.Command {
-	return newPathCommand("versions PATH", "List a file's retained versions, or a directory's deleted entries", runVersions)
+	var linkName string
+	const description = "List what a path has held, and a directory's deleted entries"
+	command := newPathCommand("versions PATH", description, func(command *cobra.Command, client siteClient, namespacePath string) error {
+		return runVersions(command, client, path.Join(namespacePath, linkName))
+	})
+	runAtPath := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		arguments[0], linkName = splitFinalSymlink(arguments[0])
+		return runAtPath(command, arguments)
+	}
+	return command
 }
 
-func runVersions(command *cobra.Command, client siteClient, filePath string) error {
-	entry, err := restore.FindEntry(command.Context(), client.meta, filePath)
+func runVersions(command *cobra.Command, client siteClient, namespacePath string) error {
+	caller, err := getProcessCredentials()
 	if err != nil {
+		return err
+	}
+	ctx, reader := command.Context(), restore.Reader{Meta: client.meta, Caller: caller}
+	entry, err := reader.FindEntry(ctx, namespacePath)
+	if err != nil {
+		return err
+	}
+	versions, versionsErr := reader.ListVersions(ctx, entry)
+	children, childrenErr := reader.ListChildren(ctx, entry, "")
+	if err := cmp.Or(versionsErr, childrenErr); err != nil {
 		return err
 	}
 	report := versionsReport{Versions: []versionReport{}, Deleted: []deletionReport{}}
-	if entry.Deleted != nil {
-		report.addDeletion(filePath, entry.Deleted)
+	for _, held := range versions {
+		report.Versions = append(report.Versions, newVersionReport(client, entry, held))
 	}
-	if inode := entry.GetLatest(); core.IsDirectory(inode) {
-		err = report.addDeletedEntries(command.Context(), client.meta, filePath, inode)
-	} else {
-		err = report.addVersions(command.Context(), client, inode)
-	}
-	if err != nil {
-		return err
+	for _, listed := range append([]*restore.Entry{entry}, children...) {
+		if listed.Deleted != nil {
+			report.addDeletion(listed.Path, listed.Deleted)
+		}
 	}
 	return printReport(command, report, report.printText)
 }
 
-func (r *versionsReport) addVersions(ctx context.Context, client siteClient, inode *pb.Inode) error {
-	versions, err := client.meta.ListVersions(ctx, core.InodeID(inode.GetId()))
-	for index, version := range versions {
-		r.Versions = append(r.Versions, versionReport{
-			Version: version.GetNumber(), Size: version.GetSize(), Time: time.Unix(0, version.GetCommitTime()),
-			Origin: client.getLocationName(version.GetOrigin()), Current: index == 0 && inode.GetLinkCount() > 0,
-		})
+func newVersionReport(client siteClient, entry *restore.Entry, held restore.HeldVersion) versionReport {
+	report := versionReport{
+		Version: held.Version.GetNumber(), Size: held.Version.GetSize(), Time: time.Unix(0, held.StartTime), Current: held.EndTime == 0,
+		EarlierFile: held.Inode.GetId() != entry.GetLatest().GetId(), SymlinkTarget: string(held.Inode.GetSymlinkTarget()),
 	}
-	return err
+	if held.Version != nil {
+		report.Origin = client.getLocationName(held.Version.GetOrigin())
+	}
+	if !report.Current {
+		report.EndTime = time.Unix(0, held.EndTime)
+	}
+	return report
 }
 
-func (r *versionsReport) addDeletedEntries(ctx context.Context, meta *metaclient.Client, directoryPath string, directory *pb.Inode) error {
-	return restore.VisitDeletedEntries(ctx, meta, directory.GetId(), func(entry *pb.DirectoryEntry) error {
-		r.addDeletion(path.Join(directoryPath, string(entry.GetName())), entry.GetInode())
-		return nil
-	})
+// printText prints the exact time, which `restore --at` accepts, and only a number that `restore --version` accepts.
+func (r versionReport) printText(output io.Writer) {
+	label, size, state := fmt.Sprint("version ", r.Version), config.Size(r.Size).String(), "retained"
+	if r.Current {
+		state = "current"
+	}
+	switch {
+	case r.SymlinkTarget != "":
+		label, size = "symlink", "to "+escapeText(r.SymlinkTarget)
+	case r.Version == 0:
+		label = "special file"
+	case r.EarlierFile:
+		label = "earlier file"
+	}
+	if r.Origin != "" {
+		state += ", saved at " + r.Origin
+	}
+	fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", label, r.Time.Format(time.RFC3339Nano), size, state)
 }
 
 func (r *versionsReport) addDeletion(deletedPath string, inode *pb.Inode) {
@@ -90,17 +126,13 @@ func (r *versionsReport) addDeletion(deletedPath string, inode *pb.Inode) {
 
 func (r *versionsReport) printText(output io.Writer) {
 	for _, version := range r.Versions {
-		state := "retained"
-		if version.Current {
-			state = "current"
-		}
-		fmt.Fprintf(output, "version %d\t%s\t%s\t%s, saved at %s\n", version.Version, version.Time.Format(time.DateTime), config.Size(version.Size), state, version.Origin)
+		version.printText(output)
 	}
 	for _, deletion := range r.Deleted {
 		size := config.Size(deletion.Size).String()
 		if deletion.Directory {
 			size = "directory"
 		}
-		fmt.Fprintf(output, "deleted\t%s\t%s\t%s\n", deletion.Time.Format(time.DateTime), size, escapeText(deletion.Path))
+		fmt.Fprintf(output, "deleted\t%s\t%s\t%s\n", deletion.Time.Format(time.RFC3339Nano), size, escapeText(deletion.Path))
 	}
 }

@@ -20,6 +20,11 @@ func NewInodeQuery(id core.InodeID) *pb.Query {
 	return &pb.Query{Query: &pb.Query_GetInode{GetInode: uint64(id)}}
 }
 
+// NewPastInodeQuery returns the query for an inode as it was at a commit time.
+func NewPastInodeQuery(id core.InodeID, pastTime int64) *pb.Query {
+	return &pb.Query{Query: &pb.Query_PastInode{PastInode: &pb.PastInodeQuery{Inode: uint64(id), Time: pastTime}}}
+}
+
 // NewPathsQuery returns the query for the absolute paths of an inode.
 func NewPathsQuery(id core.InodeID) *pb.Query {
 	return &pb.Query{Query: &pb.Query_GetPaths{GetPaths: uint64(id)}}

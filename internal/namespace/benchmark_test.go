@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/consensus"
 	"github.com/tallowmere/shotfs/internal/core"
@@ -29,22 +30,34 @@ func (c *testCluster) openDiskSite(id core.SiteID) *testSite {
 }
 
 // newShotCommands returns the commits of one directory of single-chunk frames, with
-// the entropy of real ones: random IDs, checksums, sizes and nanosecond times.
-func (s *testSite) newShotCommands(shotIndex int) []*pb.Command {
+// the entropy of real ones: random IDs, checksums, sizes and nanosecond times. With isRenamed, each is
+// committed under a temporary name.
+func (s *testSite) newShotCommands(shotIndex int, isRenamed bool) (commands []*pb.Command) {
 	directory := s.requireSuccess(s.newMkdir(fmt.Sprintf("/shows/kestrel/shots/sh%06d_lighting_v003", shotIndex))).Inode.Id
-	commands := make([]*pb.Command, framesPerShot)
-	for index := range commands {
+	addCommand := func(operation proto.Message) {
+		mutation := s.newMutation(operation)
+		mutation.RequestId.CompletedBelow = s.sequence
+		commands = append(commands, setOneof(&pb.Command{Time: s.now}, mutation))
+	}
+	for index := range framesPerShot {
 		s.advanceTime(time.Duration(s.random.Int64N(int64(time.Second))))
+		link := &pb.Link{Parent: directory, Name: fmt.Appendf(nil, "sh%06d_beauty_v003.%d.exr", shotIndex, 1001+index)}
+		firstLink := link
+		if isRenamed {
+			firstLink = &pb.Link{Parent: directory, Name: fmt.Appendf(nil, "%s.tmp", link.Name)}
+		}
 		chunk := s.newChunk("", lonVanLocations)
 		chunk.Length, chunk.Checksum = 1+s.random.Uint32N(core.MaxChunkSize), s.random.Uint64()
-		mutation := s.newMutation(&pb.CommitFile{
+		addCommand(&pb.CommitFile{
 			Inode: s.allocateInode(), Version: s.newVersion(chunk),
-			Link:              &pb.Link{Parent: directory, Name: fmt.Appendf(nil, "sh%06d_beauty_v003.%d.exr", shotIndex, 1001+index)},
+			Link:              firstLink,
 			InitialAttributes: &pb.AttributeChange{Mode: new(uint32(0o644)), Uid: new(uint32(1000)), Gid: new(uint32(1000))},
 			Attributes:        &pb.AttributeChange{ModifyTime: new(s.now - s.random.Int64N(int64(time.Second)))},
 		})
-		mutation.RequestId.CompletedBelow = s.sequence
-		commands[index] = setOneof(&pb.Command{Time: s.now}, mutation)
+		if isRenamed {
+			s.advanceTime(time.Duration(s.random.Int64N(int64(time.Second))))
+			addCommand(&pb.RenameEntry{Source: firstLink, Destination: link})
+		}
 	}
 	return commands
 }
@@ -63,7 +76,12 @@ func (s *testSite) applyTimed(commands ...*pb.Command) (records []*pb.Record, du
 
 // BenchmarkCommit reports the rates at which the owner commits frames and another site
 // imports them, and the size on disk once the stream is trimmed. One iteration is one shot.
-func BenchmarkCommit(b *testing.B) {
+func BenchmarkCommit(b *testing.B) { measureSaves(b, false) }
+
+// BenchmarkRenamedSave is BenchmarkCommit for frames that are then renamed. Its rates count frames.
+func BenchmarkRenamedSave(b *testing.B) { measureSaves(b, true) }
+
+func measureSaves(b *testing.B, isRenamed bool) {
 	c := &testCluster{t: b, now: testStartTime, random: rand.New(rand.NewPCG(1, 1))}
 	owner, importer := c.openDiskSite(1), c.openDiskSite(2)
 	owner.renewLease()
@@ -71,7 +89,7 @@ func BenchmarkCommit(b *testing.B) {
 	owner.makeDirectories("/shows", "/shows/kestrel", "/shows/kestrel/shots")
 	var commitDuration, importDuration time.Duration
 	for shotIndex := 0; b.Loop(); shotIndex++ {
-		commands := owner.newShotCommands(shotIndex)
+		commands := owner.newShotCommands(shotIndex, isRenamed)
 		importer.importFrom(owner)
 		for batch := range slices.Chunk(commands, commandsPerBatch) {
 			records, duration := owner.applyTimed(batch...)

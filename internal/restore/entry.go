@@ -1,106 +1,166 @@
-// Package restore finds retained versions and deleted files, and brings them back.
 package restore
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"maps"
+	"path"
+	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// Entry is a name with the inodes that have it and last had it. At least one of them is set.
+// Entry is a path with the inodes that have it and had it.
 type Entry struct {
-	Link    *pb.Link // Nil for the root.
+	Path    string
 	Live    *pb.Inode
-	Deleted *pb.Inode // Removed, or replaced by a rename.
+	Deleted *pb.Inode // The last that was removed, or replaced by a rename.
+
+	// holders are the periods during which a retained inode had the whole path, newest first.
+	holders []holder
+	denied  deniedPeriods
 }
 
-// GetLatest returns the live inode, or else the deleted one.
-func (e Entry) GetLatest() *pb.Inode { return cmp.Or(e.Live, e.Deleted) }
+type holder struct {
+	period
+	inode *pb.Inode
+}
 
-// FindEntry resolves an absolute path, through deleted directories where a name is missing.
-func FindEntry(ctx context.Context, meta *metaclient.Client, path string) (Entry, error) {
-	entries, err := resolveEntries(ctx, meta, path)
+// GetLatest returns the live inode, or else the deleted one. It is nil if every holder was renamed.
+func (e *Entry) GetLatest() *pb.Inode { return cmp.Or(e.Live, e.Deleted) }
+
+// listDirectories returns each directory that has or had the path.
+func (e *Entry) listDirectories() []*pb.Inode {
+	directoryByID := map[uint64]*pb.Inode{}
+	for _, held := range append([]holder{{inode: e.Live}, {inode: e.Deleted}}, e.holders...) {
+		if core.IsDirectory(held.inode) {
+			directoryByID[held.inode.GetId()] = held.inode
+		}
+	}
+	return slices.Collect(maps.Values(directoryByID))
+}
+
+// FindEntry resolves an absolute path, through every directory that has had the path of an ancestor.
+func (r Reader) FindEntry(ctx context.Context, path string) (*Entry, error) {
+	entries, err := r.resolveEntries(ctx, path)
 	if err != nil {
-		return Entry{}, err
+		return nil, err
 	}
 	return entries[len(entries)-1], nil
 }
 
 // resolveEntries returns an Entry for the root and for each element of path.
-func resolveEntries(ctx context.Context, meta *metaclient.Client, path string) ([]Entry, error) {
-	root, err := meta.GetInode(ctx, core.RootInode)
+func (r Reader) resolveEntries(ctx context.Context, path string) ([]*Entry, error) {
+	root, err := r.Meta.GetInode(ctx, core.RootInode)
 	if err != nil {
 		return nil, err
 	}
-	entries := []Entry{{Live: root}}
+	entries := []*Entry{{Path: "/", Live: root, holders: []holder{{period{0, presentTime}, root}}}}
 	for _, name := range core.SplitPath(path) {
-		entry, err := lookUpEntry(ctx, meta, &pb.Link{Parent: entries[len(entries)-1].GetLatest().GetId(), Name: []byte(name)})
+		if err := core.ValidateName([]byte(name)); err != nil {
+			return nil, err
+		}
+		children, err := r.ListChildren(ctx, entries[len(entries)-1], name)
 		if err != nil {
 			return nil, err
 		}
-		if entry.GetLatest() == nil {
+		if len(children) == 0 {
 			return nil, core.Errorf(core.KindNotFound, "%s: %q does not exist and is not retained", path, name)
 		}
-		entries = append(entries, entry)
+		entries = append(entries, children[0])
 	}
 	return entries, nil
 }
 
-func lookUpEntry(ctx context.Context, meta *metaclient.Client, link *pb.Link) (Entry, error) {
-	if err := core.ValidateName(link.GetName()); err != nil {
-		return Entry{}, err
-	}
-	lookup := &pb.Query{Query: &pb.Query_Lookup{Lookup: link}, OmitChunks: true}
-	answers, _, err := meta.Query(ctx, lookup, newDeletedQuery(link.GetParent(), getPreviousName(link.GetName()), 1))
-	if err != nil {
-		return Entry{}, err
-	}
-	if err := core.DecodeError(answers[0].GetError()); err != nil && !core.IsNotFound(err) {
-		return Entry{}, err
-	}
-	// A certificate with a subtree may look up the subtree's ancestors but not list them.
-	if err := core.DecodeError(answers[1].GetError()); err != nil && core.GetKind(err) != core.KindPermission {
-		return Entry{}, err
-	}
-	entry := Entry{Link: link, Live: answers[0].GetInode()}
-	if deleted := answers[1].GetEntries(); len(deleted) > 0 && bytes.Equal(deleted[0].GetName(), link.GetName()) {
-		entry.Deleted = deleted[0].GetInode()
-	}
-	return entry, nil
+// childSet collects the children of parent: all or, unless name is empty, only that one.
+type childSet struct {
+	Reader
+	parent      *Entry
+	name        string
+	childByName map[string]*Entry
+	denied      deniedPeriods
 }
 
-// getPreviousName returns the greatest valid name that sorts before name.
-func getPreviousName(name []byte) []byte {
-	previous, last := bytes.Clone(name), len(name)-1
-	if previous[last]--; previous[last] == 0 {
-		return previous[:last]
+// ListChildren returns, ordered by name, the present and former entries of the directories that have had
+// the path of parent. Unless name is empty, it returns only that one. It omits what the caller could not see.
+func (r Reader) ListChildren(ctx context.Context, parent *Entry, name string) ([]*Entry, error) {
+	set := &childSet{Reader: r, parent: parent, name: name, childByName: map[string]*Entry{}, denied: slices.Clone(parent.denied)}
+	for _, directory := range parent.listDirectories() {
+		err := r.checkReadable(parent.Path, getDirectoryAccess(name), directory)
+		if err == nil {
+			err = set.addDirectory(ctx, directory)
+		} else if directory.GetId() != parent.GetLatest().GetId() {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	return append(previous, bytes.Repeat([]byte{0xff}, core.MaxNameLength-len(name))...)
+	children := slices.SortedFunc(maps.Values(set.childByName), func(a, b *Entry) int { return cmp.Compare(a.Path, b.Path) })
+	for _, child := range children {
+		child.denied = set.denied
+		slices.SortFunc(child.holders, func(a, b holder) int { return cmp.Compare(b.endTime, a.endTime) })
+	}
+	return children, nil
 }
 
-func newDeletedQuery(directory uint64, afterName []byte, limit uint32) *pb.Query {
-	query := &pb.ListQuery{Directory: directory, AfterName: afterName, Limit: limit, WithAttributes: true}
-	return &pb.Query{Query: &pb.Query_ListDeleted{ListDeleted: query}, OmitChunks: true}
+func (s *childSet) getChild(name []byte) *Entry {
+	if s.childByName[string(name)] == nil {
+		s.childByName[string(name)] = &Entry{Path: path.Join(s.parent.Path, string(name))}
+	}
+	return s.childByName[string(name)]
 }
 
-// VisitDeletedEntries calls visit with the most recently deleted, retained inode of each name in directory.
-func VisitDeletedEntries(ctx context.Context, meta *metaclient.Client, directory uint64, visit func(*pb.DirectoryEntry) error) error {
-	for afterName, hasMore := []byte(nil), true; hasMore; {
-		answer, err := meta.QueryOne(ctx, newDeletedQuery(directory, afterName, core.MaxListCount))
+func (s *childSet) addDirectory(ctx context.Context, directory *pb.Inode) error {
+	if s.hasHistory() {
+		history, err := s.readNameHistory(ctx, directory.GetId(), s.name, 0)
 		if err != nil {
 			return err
 		}
-		for _, entry := range answer.GetEntries() {
-			if err := visit(entry); err != nil {
-				return err
-			}
-			afterName = entry.GetName()
-		}
-		hasMore = answer.GetMoreEntries()
+		s.addHistory(directory, history)
 	}
-	return nil
+	if directory.GetId() == s.parent.Live.GetId() {
+		entries, err := s.listLiveEntries(ctx, directory.GetId(), s.name)
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			s.getChild(entry.GetName()).Live = entry.GetInode()
+		}
+	} else if directory.GetLinkCount() > 0 {
+		return nil // It has moved, with its deleted entries.
+	}
+	entries, err := s.listDeletedEntries(ctx, directory.GetId(), s.name)
+	for _, entry := range entries {
+		deletionTime := entry.GetInode().GetChangeTime()
+		if !s.denied.hidesState(deletionTime) && deletionTime > s.getChild(entry.GetName()).Deleted.GetChangeTime() {
+			s.getChild(entry.GetName()).Deleted = entry.GetInode()
+		}
+	}
+	return err
+}
+
+// addHistory adds the parts of the history of directory during which it had the parent's path.
+func (s *childSet) addHistory(directory *pb.Inode, history *pb.NameHistory) {
+	heldPeriods := slices.DeleteFunc(slices.Clone(s.parent.holders), func(held holder) bool { return held.inode.GetId() != directory.GetId() })
+	var startTime int64
+	if len(heldPeriods) > 0 && len(s.parent.holders) > len(heldPeriods) {
+		startTime = heldPeriods[len(heldPeriods)-1].startTime // Until then, the permissions of another directory applied.
+	}
+	for _, permissions := range history.GetPermissions() {
+		if !s.Caller.HasAccess(permissions.GetInode(), getDirectoryAccess(s.name)) {
+			s.denied = append(s.denied, period{startTime, permissions.GetEndTime()})
+		}
+		startTime = permissions.GetEndTime()
+	}
+	for _, interval := range history.GetIntervals() {
+		for _, held := range heldPeriods {
+			overlap := period{max(held.startTime, interval.GetStartTime()), min(held.endTime, interval.GetEndTime())}
+			if interval.GetInode() != nil && overlap.startTime < overlap.endTime && !s.denied.hidesState(overlap.endTime) {
+				child := s.getChild(interval.GetName())
+				child.holders = append(child.holders, holder{overlap, interval.GetInode()})
+			}
+		}
+	}
 }

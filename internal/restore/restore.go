@@ -4,175 +4,179 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"path"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// concurrency is the number of entries restored at one time, which hides the round trip to their owner.
-const concurrency = 128
+const (
+	// concurrency is the number of entries restored at one time, which hides the round trip to their owner.
+	concurrency = 128
+	// copyConcurrency bounds the files whose bytes are copied at one time, and so their buffers.
+	copyConcurrency = 16
+
+	temporaryNamePrefix = ".shotfs-restore-"
+)
 
 // Request selects what to restore.
 type Request struct {
-	Path string
-	// VersionNumber selects a version of a file. Zero selects its previous content.
+	Path   string
+	Caller core.Credentials
+	// Time, unless zero, returns Path and everything below it to that commit time. Otherwise a file gets
+	// its previous content, and a directory gets back every deleted entry below it whose name is free.
+	Time time.Time
+	// VersionNumber, unless zero, selects a version of a file instead of its previous content.
 	VersionNumber uint64
-	// MaxAge, unless zero, leaves out the entries of a tree that were deleted longer ago.
+	// MaxAge, unless zero, leaves out the entries of a directory that were deleted longer ago.
 	MaxAge time.Duration
-	// OnProgress receives the number of entries restored so far, from any goroutine.
-	OnProgress func(restoredCount int64)
+	// DryRun makes every check and no change.
+	DryRun bool
+	// OnProgress, unless nil, receives the number of changes made so far and their total, from any goroutine.
+	OnProgress func(completedCount, totalCount int64)
+}
+
+// Action is what a restore does to one path.
+type Action string
+
+// The values of Action.
+const (
+	ActionCreate      Action = "create"
+	ActionReplace     Action = "replace"
+	ActionRemove      Action = "remove"
+	ActionPermissions Action = "permissions" // Only the mode, owner, group or ACLs change.
+)
+
+// Change is one path that a restore changes.
+type Change struct {
+	Path   string `json:"path"`
+	Action Action `json:"action"`
+}
+
+// Report is what a restore did or, for a dry run, would do. Its lists are ordered by path.
+type Report struct {
+	Changes []Change `json:"changes"`
+	// ApproximatePaths were growing at Request.Time, and get the nearest version that was retained.
+	ApproximatePaths []string `json:"approximate"`
+}
+
+// plan is one way of restoring. Its prepare method only reads, and fills in the report.
+type plan interface {
+	prepare(ctx context.Context) error
+	// execute returns the inode of the restored path.
+	execute(ctx context.Context) (uint64, error)
 }
 
 type restorer struct {
-	Request
-	meta          *metaclient.Client
-	lease         *metaclient.Lease
-	startTime     time.Time
-	workers       errgroup.Group
-	restoredCount atomic.Int64
+	Reader
+	request Request
+	client  *fsclient.Client
+	lease   *metaclient.Lease
+	workers *semaphore.Weighted
+
+	mutex          sync.Mutex // Guards report, and the maps of a plan.
+	report         Report
+	completedCount atomic.Int64
 }
 
-// Run restores request.Path, with any deleted ancestors, and returns the number
-// of entries restored. A directory gets back every deleted entry below it whose
-// name is free, so an interrupted Run can be repeated. Nothing is lost: content
-// that a restored version supersedes is retained in its turn.
-func Run(ctx context.Context, meta *metaclient.Client, lease *metaclient.Lease, request Request) (restoredCount int64, err error) {
-	entries, err := resolveEntries(ctx, meta, request.Path)
+// Run restores request.Path, with any missing ancestors. Whatever that replaces or removes is retained in its turn.
+func Run(ctx context.Context, client *fsclient.Client, request Request) (Report, error) {
+	r := &restorer{
+		Reader: Reader{Meta: client.Meta(), Caller: request.Caller}, request: request, client: client,
+		workers: semaphore.NewWeighted(concurrency), report: Report{Changes: []Change{}, ApproximatePaths: []string{}},
+	}
+	var selected plan = &undoPlan{restorer: r}
+	if !request.Time.IsZero() {
+		selected = newTimePlan(r)
+	}
+	if err := selected.prepare(ctx); err != nil {
+		return Report{}, err
+	}
+	slices.SortFunc(r.report.Changes, func(a, b Change) int { return cmp.Compare(a.Path, b.Path) })
+	slices.Sort(r.report.ApproximatePaths)
+	if request.DryRun || len(r.report.Changes) == 0 {
+		return r.report, nil
+	}
+	if err := r.executePlan(ctx, selected); err != nil {
+		return Report{}, fmt.Errorf("stopped after %d of %d changes: %w", r.completedCount.Load(), len(r.report.Changes), err)
+	}
+	return r.report, nil
+}
+
+func (r *restorer) executePlan(ctx context.Context, selected plan) (err error) {
+	r.lease, err = r.Meta.AcquireLease(ctx, nil)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	r := &restorer{Request: request, meta: meta, lease: lease, startTime: time.Now()}
-	r.workers.SetLimit(concurrency)
-	target := entries[len(entries)-1]
-	if err := r.checkVersionNumber(ctx, target.GetLatest()); err != nil {
-		return 0, err
-	}
-	for _, entry := range entries {
-		if entry.Live == nil && err == nil {
-			err = r.restoreEntry(ctx, entry.Link, entry.Deleted)
-		}
-	}
+	defer func() { _ = r.lease.End(ctx) }() // Otherwise the lease expires.
+	inode, err := selected.execute(ctx)
 	if err == nil {
-		err = r.restoreContent(ctx, target)
+		_, err = r.lease.Mutate(ctx, &pb.Mutation{Durable: true, Operation: &pb.Mutation_Flush{Flush: &pb.Flush{Inode: inode}}})
 	}
-	if err := cmp.Or(err, r.workers.Wait()); err != nil {
-		return r.restoredCount.Load(), err
-	}
-	if r.restoredCount.Load() == 0 {
-		return 0, core.Errorf(core.KindNotFound, "%s has no retained version or deleted entry to restore", request.Path)
-	}
-	_, err = lease.Mutate(ctx, &pb.Mutation{Durable: true, Operation: &pb.Mutation_Flush{Flush: &pb.Flush{Inode: target.GetLatest().GetId()}}})
-	return r.restoredCount.Load(), err
+	return err
 }
 
-// checkVersionNumber fails before anything has changed if the requested version is not retained.
-func (r *restorer) checkVersionNumber(ctx context.Context, inode *pb.Inode) error {
-	if r.VersionNumber == 0 {
-		return nil
-	}
-	versions, err := r.meta.ListVersions(ctx, core.InodeID(inode.GetId()))
-	for _, version := range versions {
-		if version.GetNumber() == r.VersionNumber {
-			return nil
-		}
-	}
-	return cmp.Or(err, core.Errorf(core.KindNotFound, "version %d of %s is not retained", r.VersionNumber, r.Path))
+func (r *restorer) addChange(path string, action Action) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.Changes = append(r.report.Changes, Change{Path: path, Action: action})
 }
 
-func (r *restorer) restoreContent(ctx context.Context, target Entry) error {
-	switch inode := target.GetLatest(); {
-	case r.VersionNumber != 0:
-		return r.restoreVersion(ctx, inode, r.VersionNumber)
-	case core.IsDirectory(inode):
-		return r.restoreTree(ctx, r.Path, inode)
-	case target.Live != nil:
-		return r.restorePreviousContent(ctx, target)
+func (r *restorer) countCompletedChange() {
+	if count := r.completedCount.Add(1); r.request.OnProgress != nil {
+		r.request.OnProgress(count, int64(len(r.report.Changes)))
+	}
+}
+
+func (r *restorer) submitMutation(ctx context.Context, path string, mutation *pb.Mutation) error {
+	if _, err := r.lease.Mutate(ctx, mutation); err != nil {
+		return fmt.Errorf("restore %s: %w", path, err)
 	}
 	return nil
 }
 
-// restorePreviousContent undoes the later of an overwrite in place and a replacement by rename.
-func (r *restorer) restorePreviousContent(ctx context.Context, target Entry) error {
-	if replaced := target.Deleted; replaced != nil && !core.IsDirectory(replaced) {
-		if current := target.Live.GetVersion(); current.GetNumber() <= 1 || replaced.GetChangeTime() >= current.GetCommitTime() {
-			return r.restoreReplacedFile(ctx, target)
-		}
-	}
-	versions, err := r.meta.ListVersions(ctx, core.InodeID(target.Live.GetId()))
-	if err != nil || len(versions) < 2 {
-		return err
-	}
-	return r.restoreVersion(ctx, target.Live, versions[1].GetNumber())
-}
-
-// restoreReplacedFile goes through a temporary name, so that readers never find the name missing.
-func (r *restorer) restoreReplacedFile(ctx context.Context, target Entry) error {
-	temporary := &pb.Link{Parent: target.Link.GetParent(), Name: fmt.Appendf(nil, ".shotfs-restore-%d", target.Deleted.GetId())}
-	if err := r.restoreEntry(ctx, temporary, target.Deleted); err != nil {
-		return err
-	}
-	_, err := r.lease.Mutate(ctx, &pb.Mutation{Operation: &pb.Mutation_RenameEntry{RenameEntry: &pb.RenameEntry{Source: temporary, Destination: target.Link}}})
-	return err
-}
-
-// restoreTree visits the live subdirectories first, so that it enters each restored one only once.
-func (r *restorer) restoreTree(ctx context.Context, directoryPath string, directory *pb.Inode) error {
-	for entry, err := range r.meta.ListAll(ctx, core.InodeID(directory.GetId()), true) {
-		if err == nil && core.IsDirectory(entry.GetInode()) {
-			err = r.startWork(func() error {
-				return r.restoreTree(ctx, path.Join(directoryPath, string(entry.GetName())), entry.GetInode())
-			})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return VisitDeletedEntries(ctx, r.meta, directory.GetId(), func(entry *pb.DirectoryEntry) error {
-		if r.MaxAge != 0 && entry.GetInode().GetChangeTime() < r.startTime.Add(-r.MaxAge).UnixNano() {
-			return nil
-		}
-		return r.startWork(func() error {
-			entryPath := path.Join(directoryPath, string(entry.GetName()))
-			switch err := r.restoreEntry(ctx, &pb.Link{Parent: directory.GetId(), Name: entry.GetName()}, entry.GetInode()); {
-			case core.GetKind(err) == core.KindExists:
-				return nil
-			case err != nil:
-				return fmt.Errorf("restore %s: %w", entryPath, err)
-			case core.IsDirectory(entry.GetInode()):
-				return r.restoreTree(ctx, entryPath, entry.GetInode())
-			}
-			return nil
-		})
-	})
-}
-
-// startWork runs work in the caller if no worker is free: a worker that waited for another could deadlock.
-func (r *restorer) startWork(work func() error) error {
-	if r.workers.TryGo(work) {
-		return nil
-	}
-	return work()
-}
-
-func (r *restorer) restoreEntry(ctx context.Context, link *pb.Link, inode *pb.Inode) error {
-	return r.submitRestore(ctx, &pb.Mutation{Operation: &pb.Mutation_RestoreEntry{RestoreEntry: &pb.RestoreEntry{Link: link, Inode: inode.GetId()}}})
-}
-
-func (r *restorer) restoreVersion(ctx context.Context, inode *pb.Inode, number uint64) error {
-	request := &pb.RestoreVersion{Inode: inode.GetId(), VersionNumber: number, NewVersionId: core.NewVersionID()}
-	return r.submitRestore(ctx, &pb.Mutation{Operation: &pb.Mutation_RestoreVersion{RestoreVersion: request}})
-}
-
-func (r *restorer) submitRestore(ctx context.Context, mutation *pb.Mutation) error {
-	_, err := r.lease.Mutate(ctx, mutation)
+// submitChange submits the mutation that completes a Change.
+func (r *restorer) submitChange(ctx context.Context, path string, mutation *pb.Mutation) error {
+	err := r.submitMutation(ctx, path, mutation)
 	if err == nil {
-		r.OnProgress(r.restoredCount.Add(1))
+		r.countCompletedChange()
 	}
 	return err
+}
+
+func newTemporaryLink(parent uint64) *pb.Link {
+	return &pb.Link{Parent: parent, Name: fmt.Appendf(nil, "%s%016x", temporaryNamePrefix, core.NewVersionID())}
+}
+
+func newRename(source, destination *pb.Link) *pb.Mutation {
+	return &pb.Mutation{Operation: &pb.Mutation_RenameEntry{RenameEntry: &pb.RenameEntry{Source: source, Destination: destination}}}
+}
+
+// visitConcurrently calls visit for each of items, until one fails. Calls may nest: it visits in the
+// caller if no worker is free, because a worker that waited for another could deadlock.
+func visitConcurrently[T any](ctx context.Context, workers *semaphore.Weighted, items []T, visit func(context.Context, T) error) error {
+	group, untilFailure := errgroup.WithContext(ctx)
+	var err error
+	for _, item := range items {
+		switch {
+		case err != nil || untilFailure.Err() != nil:
+			return cmp.Or(err, group.Wait(), ctx.Err())
+		case len(items) > 1 && workers.TryAcquire(1):
+			group.Go(func() error {
+				defer workers.Release(1)
+				return visit(ctx, item)
+			})
+		default:
+			err = visit(ctx, item)
+		}
+	}
+	return cmp.Or(err, group.Wait())
 }

@@ -142,24 +142,10 @@ func (t *exportTask) writeRegularFile(ctx context.Context, outputPath string) (e
 		return err
 	}
 	size := int64(t.source.GetVersion().GetSize())
-	err = sparseCopy{
-		size: size,
-		findExtent: func(offset int64) (start, end int64, err error) {
-			if start, ok := input.FindData(offset); ok {
-				end, _ = input.FindHole(start)
-				return start, end, nil
-			}
-			return 0, 0, nil
-		},
-		readAt: func(buffer []byte, offset int64) error {
-			_, err := input.ReadAt(ctx, buffer, offset)
-			return err
-		},
-		writeAt: func(buffer []byte, offset int64) error {
-			_, err := output.WriteAt(buffer, offset)
-			return err
-		},
-	}.run(t.statistics)
+	err = newFileCopy(ctx, input, func(buffer []byte, offset int64) error {
+		_, err := output.WriteAt(buffer, offset)
+		return err
+	}).run(t.statistics)
 	// Without the fsync, a power loss could leave an incomplete file that looks up to date.
 	return errors.Join(err, output.Truncate(size), output.Sync(), output.Close())
 }

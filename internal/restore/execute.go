@@ -1,0 +1,129 @@
+package restore
+
+import (
+	"context"
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// execute removes last, and never deletes a file that it still needs: under `keep_versions: 0` that would lose it.
+func (p *timePlan) execute(ctx context.Context) (uint64, error) {
+	if err := p.restoreDirectories(ctx, p.root); err != nil {
+		return 0, err
+	}
+	if err := visitConcurrently(ctx, p.workers, slices.Collect(maps.Values(p.fileByID)), p.restoreFile); err != nil {
+		return 0, err
+	}
+	return p.target.restoredID, p.removeSurplus(ctx, p.root)
+}
+
+func (n *pathNode) getRestoredLink() *pb.Link {
+	return &pb.Link{Parent: n.parent.restoredID, Name: []byte(path.Base(n.path))}
+}
+
+// newPastAttributes returns the attributes of a new inode that stands for past.
+func newPastAttributes(past *pb.Inode) *pb.AttributeChange {
+	attributes := core.NewPermissionChange(past)
+	attributes.SetXattrs, attributes.RemoveXattrs = past.GetXattrs(), nil
+	return attributes
+}
+
+// needsTemporaryName reports whether the live inode of node must move to a temporary name, because the restored one cannot replace it.
+func (p *timePlan) needsTemporaryName(node *pathNode) bool {
+	return node.action == ActionReplace && !node.keepsInode() &&
+		(core.IsDirectory(node.live) || core.IsDirectory(node.past) || len(p.fileByID[node.live.GetId()].restoredNodes) > 0)
+}
+
+// restoreDirectories restores the directories at and below node, and frees the names that files need.
+func (p *timePlan) restoreDirectories(ctx context.Context, node *pathNode) error {
+	if p.needsTemporaryName(node) {
+		source := node.liveLink
+		node.liveLink, node.hasTemporaryName = newTemporaryLink(source.GetParent()), true
+		if err := p.submitMutation(ctx, node.path, newRename(source, node.liveLink)); err != nil {
+			return err
+		}
+	}
+	node.restoredID = node.live.GetId()
+	if core.IsDirectory(node.past) && node.action != "" {
+		if err := p.restoreDirectory(ctx, node); err != nil {
+			return err
+		}
+	}
+	return visitConcurrently(ctx, p.workers, node.children, p.restoreDirectories)
+}
+
+func (p *timePlan) restoreDirectory(ctx context.Context, node *pathNode) error {
+	mutation, permissions := &pb.Mutation{}, core.NewPermissionChange(node.past)
+	switch {
+	case node.keepsInode():
+		mutation.Operation = &pb.Mutation_SetAttributes{SetAttributes: &pb.SetAttributes{Inode: node.restoredID, Attributes: permissions}}
+	case node.interval.GetInode().GetLinkCount() == 0:
+		node.restoredID = node.past.GetId()
+		mutation.Operation = &pb.Mutation_RevertEntry{RevertEntry: &pb.RevertEntry{Link: node.getRestoredLink(), Inode: node.restoredID, Attributes: permissions}}
+	default:
+		id, err := p.lease.AllocateInode()
+		if err != nil {
+			return err
+		}
+		node.restoredID = uint64(id)
+		mutation.Operation = &pb.Mutation_CreateInode{CreateInode: &pb.CreateInode{
+			Link: node.getRestoredLink(), Inode: node.restoredID, Type: node.past.GetType(), Attributes: newPastAttributes(node.past),
+		}}
+	}
+	return p.submitChange(ctx, node.path, mutation)
+}
+
+// restoreFile moves the surplus names of a file to its restored paths, and links the remaining paths.
+// The first mutation also restores the content and the permissions.
+func (p *timePlan) restoreFile(ctx context.Context, group *fileGroup) (err error) {
+	var id uint64
+	for index, node := range group.restoredNodes {
+		request := &pb.RevertEntry{Link: node.getRestoredLink(), Inode: id}
+		switch {
+		case index > 0:
+		case group.isCopied:
+			request.Source = newTemporaryLink(node.parent.restoredID)
+			request.Inode, err = p.copyFile(ctx, node, request.Source)
+			if err != nil {
+				return err
+			}
+		default:
+			request.Inode, request.Attributes = node.past.GetId(), core.NewPermissionChange(node.past)
+			if node.action != ActionPermissions {
+				request.VersionNumber, request.NewVersionId = node.past.GetVersion().GetNumber(), core.NewVersionID()
+			}
+		}
+		id, node.restoredID = request.Inode, request.Inode
+		if !node.hasTemporaryName {
+			request.ExpectedInode = node.live.GetId()
+		}
+		if !node.keepsInode() && len(group.surplusNodes) > 0 {
+			source := group.surplusNodes[0]
+			request.Source, source.liveLink, group.surplusNodes = source.liveLink, nil, group.surplusNodes[1:]
+		}
+		if err := p.submitChange(ctx, node.path, &pb.Mutation{Operation: &pb.Mutation_RevertEntry{RevertEntry: request}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeSurplus removes what did not exist at and below node, and what still has a temporary name.
+func (p *timePlan) removeSurplus(ctx context.Context, node *pathNode) error {
+	err := visitConcurrently(ctx, p.workers, node.children, p.removeSurplus)
+	if err == nil && node.liveLink != nil && (node.action == ActionRemove || node.hasTemporaryName) {
+		request := &pb.RemoveEntry{Link: node.liveLink, Directory: core.IsDirectory(node.live), ExpectedVersionId: node.live.GetVersion().GetId()}
+		if group := p.fileByID[node.live.GetId()]; group != nil && len(group.restoredNodes) > 0 {
+			request.ExpectedVersionId = 0 // Restoring its other names has added a version.
+		}
+		err = p.submitMutation(ctx, node.path, &pb.Mutation{Operation: &pb.Mutation_RemoveEntry{RemoveEntry: request}})
+	}
+	if err == nil && node.action == ActionRemove {
+		p.countCompletedChange()
+	}
+	return err
+}
