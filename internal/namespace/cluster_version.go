@@ -34,8 +34,12 @@ func (p *planner) planRaiseClusterVersion(version core.ClusterVersion) error {
 }
 
 func (t *transaction) raiseClusterVersion(version core.ClusterVersion) {
+	hadHistory := t.hasClusterVersion(core.ClusterVersion3)
 	t.loadSettings().Format = max(t.loadSettings().Format, version)
 	t.publishSettings()
+	if !hadHistory && t.hasClusterVersion(core.ClusterVersion3) {
+		t.advanceHistoryStart()
+	}
 }
 
 // GetCommandFormat returns the Command.format to propose command with. It is nonzero for the commands that can change the

@@ -99,15 +99,18 @@ func (p *planner) planHistoryExpiry(node *inode, retention time.Duration) (entry
 
 func (t *transaction) recordsHistory() bool { return t.record.Format >= core.ClusterVersion3 }
 
-// finishRecordHistory moves the start of history past each record that recorded none: the one that
-// raises the cluster version, and those of sites that had yet to apply it. It uses this site's time of
-// applying them, which also follows every record applied earlier. So the value differs between sites.
 func (t *transaction) finishRecordHistory() {
 	t.recordScope = recordScope{unlinks: t.unlinks[:0]}
 	if !t.recordsHistory() && t.hasClusterVersion(core.ClusterVersion3) {
-		startTime := max(t.readHistoryStartTime(), t.now, t.record.Time)
-		t.writeBytes(tableHistoryStart.makeKey(), binary.BigEndian.AppendUint64(nil, uint64(startTime)))
+		t.advanceHistoryStart() // The record's site had yet to apply the raise of the cluster version.
 	}
+}
+
+// advanceHistoryStart moves the start of history past the current record. It uses this site's time of
+// applying it, which also follows every record applied earlier. So the value differs between sites.
+func (t *transaction) advanceHistoryStart() {
+	startTime := max(t.readHistoryStartTime(), t.now, t.record.Time)
+	t.writeBytes(tableHistoryStart.makeKey(), binary.BigEndian.AppendUint64(nil, uint64(startTime)))
 }
 
 func (v *View) readHistoryStartTime() (startTime int64) {
