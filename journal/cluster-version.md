@@ -20,7 +20,8 @@ bootstrapped at the build's highest version, which would have put an emptied sit
 | The certificate authority's subject | Chosen. `init` creates it once, every node has it, nobody can edit it, and the release ignores it. |
 
 An authority can still be newer than its cluster, if a new `init` prepared servers of the release. A site that bootstrapped
-at 3 and is sent a record of format 2 refuses it and copies a peer's state.
+at 3 and is sent a record of format 2 refuses it and copies a peer's state, unless another peer has already confirmed
+version 3. At first such a site also refused the connections of all released nodes, so it could never have received that record.
 
 ## Knowing that every server is upgraded
 

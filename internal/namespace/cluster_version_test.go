@@ -48,6 +48,9 @@ func TestSiteBootstrappedAtAHigherVersionCannotReplayTheStreams(t *testing.T) {
 	emptied.requireApply(&pb.BootstrapCommand{Sites: testSites, ClusterVersion: core.ClusterVersion3})
 	records := mustGet(c.lon.newView().GetRecords(c.lon.id, 0, 1, c.van.id))
 	coretest.RequireKind(t, core.KindCursorExpired, emptied.applyStep(&pb.ImportCommand{Records: records}).Refusal)
+
+	emptied.requireApply(&pb.ImportCommand{Records: mustGet(newTestCluster(t).mum.newView().GetRecords(c.mum.id, 0, 1, c.van.id))})
+	coretest.RequireKind(t, core.KindUnsupported, emptied.applyStep(&pb.ImportCommand{Records: records}).Refusal)
 }
 
 func TestRecordInAnotherEncodingIsImportedAndRelayed(t *testing.T) {

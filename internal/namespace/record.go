@@ -106,13 +106,17 @@ func (t *transaction) importRecords(records []*pb.Record) error {
 	return nil
 }
 
-// checkRecordFormat fails with KindCursorExpired if this site was bootstrapped at a higher cluster version than
-// the record's site was. Their initial states differ, so only a copy of a peer's state can bring it up to date.
+// checkRecordFormat fails if this site was bootstrapped at a higher cluster version than the record's site, since their
+// initial states differ. Unless a peer's record has confirmed that version, the kind is KindCursorExpired: this site must copy a peer's state.
 func (t *transaction) checkRecordFormat(record *pb.Record) error {
 	if err := core.CheckClusterVersion("a record", record.Format); err != nil || record.Format >= t.loadSettings().InitialFormat {
 		return err
 	}
-	return core.Errorf(core.KindCursorExpired, "record %d of site %d has format %d, but this site's namespace was created at cluster version %d",
+	kind := core.KindUnsupported
+	if core.Vector(nil).Covers(t.machine.vector.With(t.machine.site, 0)) {
+		kind = core.KindCursorExpired
+	}
+	return core.Errorf(kind, "record %d of site %d has format %d, but this site's namespace was created at cluster version %d",
 		record.Position, record.Site, record.Format, t.loadSettings().InitialFormat)
 }
 

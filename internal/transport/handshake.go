@@ -69,7 +69,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, nodeName string, plain
 		h.versionRefusals.recordHandshakeError(nodeName, err)
 		return nil, nil, err
 	}
-	if err := connection.checkNodeVersion(h.clusterVersion.Load()); err != nil {
+	if err := connection.checkClusterVersion(); err != nil {
 		return nil, nil, errors.Join(err, connection.Close())
 	}
 	return connection, authInfo{connection}, nil

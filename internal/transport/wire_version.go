@@ -83,9 +83,13 @@ func (c *trackedConnection) checkNodeVersion(version core.ClusterVersion) error 
 	return core.Errorf(core.KindUnsupported, "node %s supports cluster version %d, but version %d is required: upgrade shotfs on it", c.identity.Name, c.version, version)
 }
 
-func checkCallerVersion(ctx context.Context) error {
-	connection := findConnection(ctx)
-	return connection.checkNodeVersion(connection.handshaker.clusterVersion.Load())
+// checkClusterVersion accepts the meta nodes of other sites, from which an emptied site learns the cluster's
+// version. Their records and snapshots have their own format checks.
+func (c *trackedConnection) checkClusterVersion() error {
+	if c.identity.Role == config.RoleMeta && c.identity.Site != c.handshaker.credentials.Identity().Site {
+		return nil
+	}
+	return c.checkNodeVersion(c.handshaker.clusterVersion.Load())
 }
 
 // alertNoApplicationProtocol is a server's refusal of every offered version (RFC 7301).

@@ -61,7 +61,7 @@ func extractFixture(t *testing.T) *harness.Cluster {
 	}
 	c := openCluster(t, directory, harness.BuildBinary(t))
 	require.NoError(t, config.WriteYAML(c.Config().Bucket.CredentialsFile, config.BucketCredentials{AccessKey: rand.Text(), SecretKey: rand.Text()}, 0o600))
-	require.NoError(t, c.UpdateConfig(func(*config.Cluster) {})) // It issues the certificates.
+	issueCertificates(t, c)
 	return c
 }
 

@@ -71,3 +71,8 @@ func restartProcess(t *testing.T, c *harness.Cluster, name string) {
 	require.NoError(t, c.Start(t.Context(), name))
 	require.NoError(t, c.WaitUntilReady(t.Context()), "after the restart of %s", name)
 }
+
+// issueCertificates creates the certificate authority and the certificates that c lacks.
+func issueCertificates(t *testing.T, c *harness.Cluster) {
+	require.NoError(t, c.UpdateConfig(func(*config.Cluster) {}))
+}

@@ -143,14 +143,33 @@ func (c mixedCluster) requireReleaseRefusesStore(t *testing.T, role config.Role)
 	restartProcess(t, c.Cluster, name)
 }
 
+// recoverUpgradedSite upgrades lon with an empty meta node, and returns the files that it had saved before.
+func (c mixedCluster) recoverUpgradedSite(t *testing.T) harness.Contents {
+	files := c.WriteFiles(t, "lon", "before", 100, 1<<20)
+	require.NoError(t, c.Stop(t.Context(), "lon"))
+	require.NoError(t, c.WipeDisk("lon-meta-1"))
+	restartProcess(t, c.Cluster, "lon")
+	harness.WaitUntil(t, func() error { return c.CheckContents("lon", files) })
+	requireContents(t, c.Cluster, c.WriteFiles(t, "lon", "after", 100))
+	require.NoError(t, checkClusterVersion(t, c.Cluster, core.ClusterVersion2))
+	return files
+}
+
+func TestEmptySiteTrustsItsPeersOverANewerAuthority(t *testing.T) {
+	t.Parallel()
+	c := startReleaseCluster(t, 1, "lon", "van")
+	require.NoError(t, c.Down(t.Context()))
+	require.NoError(t, os.RemoveAll(c.Config().CertificateDirectory))
+	issueCertificates(t, c.Cluster)
+	restartProcess(t, c.release, devcluster.AllProcesses)
+	c.recoverUpgradedSite(t)
+}
+
 // Without its state, an upgraded site knows the cluster's version only from its peers.
 func TestEmptySitesJoinAtTheClusterVersion(t *testing.T) {
 	t.Parallel()
 	ctx, c := t.Context(), startReleaseCluster(t, 1, "lon", "van")
-	files := c.WriteFiles(t, "lon", "before", 100, 1<<20)
-	require.NoError(t, c.Stop(ctx, "lon"))
-	require.NoError(t, c.WipeDisk("lon-meta-1"))
-	restartProcess(t, c.Cluster, "lon")
+	files := c.recoverUpgradedSite(t)
 	addSite := func(name string) {
 		require.NoError(t, c.AddSite(ctx, name, harness.DefaultRoundTrip))
 		c.Run(t, "site", "add", name)
@@ -160,7 +179,6 @@ func TestEmptySitesJoinAtTheClusterVersion(t *testing.T) {
 		requireContents(t, c.Cluster, c.WriteFiles(t, name, name, 100))
 	}
 	addSite("mum")
-	requireContents(t, c.Cluster, c.WriteFiles(t, "lon", "after", 100))
 	require.NoError(t, checkClusterVersion(t, c.Cluster, core.ClusterVersion2))
 
 	restartProcess(t, c.Cluster, "van")
