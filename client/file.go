@@ -187,6 +187,6 @@ func (f *File) Close() (err error) {
 
 // Abort frees the file and discards the writes since the last Sync.
 func (f *File) Abort() error {
-	f.file.Abandon()
+	f.file.Discard()
 	return f.Close()
 }

@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"path"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mountcontrol"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -22,6 +25,8 @@ type mountFailureReport struct {
 	Time      time.Time `json:"time"`
 	Size      uint64    `json:"size,omitempty"`
 	DataPath  string    `json:"data_path,omitempty"`
+	Outcome   string    `json:"outcome,omitempty"`
+	Retry     string    `json:"retry,omitempty"`
 }
 
 func convertMountFailures(response *pb.MountResponse) []mountFailureReport {
@@ -35,6 +40,8 @@ func convertMountFailures(response *pb.MountResponse) []mountFailureReport {
 			Time:      time.Unix(0, failure.GetTime()),
 			Size:      failure.GetSize(),
 			DataPath:  string(failure.GetDataPath()),
+			Outcome:   failure.GetOutcome(),
+			Retry:     failure.GetRetry(),
 		})
 	}
 	return reports
@@ -49,8 +56,12 @@ func newErrorsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "errors PATH",
 		Short: "List or retry the failed saves under PATH, whose bytes the mount kept",
-		Long: `List the failed saves under PATH, whose bytes this mount kept. A retry never replaces
-a version that was saved after the failure. The exit code is 1 if a failed save remains.`,
+		Long: `List your failed saves under PATH, whose bytes this mount kept, in the order of their closes.
+Root sees those of all users. The exit code is 1 if a failed save remains.
+
+The mount retries those marked "automatic" by itself, and stops at the first that is not.
+--retry also runs those marked "manual". No retry replaces a later version or recreates a
+name that was deleted or renamed. The bytes of a killed writer are listed but never retried.`,
 		Args: cobra.ExactArgs(1),
 	}
 	shouldRetry := command.Flags().Bool("retry", false, "save them again")
@@ -85,14 +96,17 @@ func collectFailedSaves(ctx context.Context, located *mountcontrol.Path, shouldR
 	}
 	report := &errorsReport{FailedSaves: []mountFailureReport{}}
 	for _, save := range convertMountFailures(response) {
-		if !located.Contains(save.Path) {
+		if path.IsAbs(save.Path) && !located.Contains(save.Path) { // A mount without meta nodes knows only the name.
 			continue
 		}
-		if shouldRetry {
+		if shouldRetry && save.Retry != fsclient.RetryNever {
 			request := &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_RETRY_SAVE, SaveId: save.ID}
 			_, err := mountcontrol.Call(ctx, located.Directory, request)
 			if err == nil {
 				report.SavedPaths = append(report.SavedPaths, save.Path)
+				continue
+			}
+			if core.IsNotFound(err) { // The mount has retried it meanwhile, or it was discarded.
 				continue
 			}
 			save.Error = err.Error()
@@ -103,14 +117,17 @@ func collectFailedSaves(ctx context.Context, located *mountcontrol.Path, shouldR
 }
 
 func (r *errorsReport) printText(writer io.Writer) {
-	for _, path := range r.SavedPaths {
-		fmt.Fprintln(writer, "Saved", escapeText(path))
+	for _, savedPath := range r.SavedPaths {
+		fmt.Fprintln(writer, "Saved", escapeText(savedPath))
 	}
 	if len(r.FailedSaves) == 0 {
 		fmt.Fprintln(writer, "No failed saves.")
 	}
 	for _, save := range r.FailedSaves {
 		fmt.Fprintf(writer, "%s\n  id:\t%s\n  time:\t%s\n  error:\t%s\n", escapeText(save.Path), save.ID, save.Time.Format(time.DateTime), escapeText(save.Error))
+		if save.Retry != "" {
+			fmt.Fprintf(writer, "  outcome:\t%s\n  retry:\t%s\n", save.Outcome, save.Retry)
+		}
 		if save.DataPath != "" {
 			fmt.Fprintf(writer, "  kept:\t%d bytes in %s\n", save.Size, escapeText(save.DataPath))
 		}

@@ -164,7 +164,7 @@ func (b *Buffer) MarkCommitted(version *pb.Version) {
 	if !slices.ContainsFunc(b.segments, (*segment).isLocal) {
 		b.local.closeSpillFile()
 	}
-	b.suffixOffset, b.isRewritten = b.size, false
+	b.MarkUnchanged()
 	b.hasUploadFailed.Store(false)
 }
 
@@ -178,11 +178,27 @@ func (b *Buffer) RetainUploads() {
 	}
 }
 
-// MarkInDoubt records that the last built version may or may not be committed. A
-// later commit names none of its new chunks, and does not repeat its suffix.
-func (b *Buffer) MarkInDoubt() {
-	b.RetainUploads()
-	b.suffixOffset = b.size
+// Seal leaves the appended suffix to a save that outlives this commit, so that later
+// commits do not repeat it. It returns the offset of that suffix.
+func (b *Buffer) Seal() (suffixOffset int64) {
+	suffixOffset, b.suffixOffset = b.suffixOffset, b.size
+	return suffixOffset
+}
+
+// Unseal reverts the last Seal, whose save will never be committed.
+func (b *Buffer) Unseal(suffixOffset int64) { b.suffixOffset = suffixOffset }
+
+// MarkUnchanged records that a copy of the content was committed. The bytes stay local.
+func (b *Buffer) MarkUnchanged() { b.suffixOffset, b.isRewritten = b.size, false }
+
+// GetExportSize returns the number of bytes that Export writes.
+func (b *Buffer) GetExportSize() (size uint64) {
+	for _, current := range b.getCommitSegments() {
+		if current.committed == nil {
+			size += uint64(current.length)
+		}
+	}
+	return size
 }
 
 // Export writes the uncommitted bytes of the next commit to output, and returns its

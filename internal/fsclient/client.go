@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fanout"
 	"github.com/tallowmere/shotfs/internal/metaclient"
+	"github.com/tallowmere/shotfs/internal/pendingsave"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -80,6 +81,9 @@ type Client struct {
 	sequences    sequenceTable
 	policy       atomic.Pointer[activePolicy]
 
+	acknowledgements acknowledgementQueue
+	retrier          sync.WaitGroup // Of retryAutomatically.
+
 	unsynced         unsyncedTable
 	hasUnsyncedTimer atomic.Bool // A call of expireUnsyncedChanges is scheduled.
 
@@ -127,6 +131,9 @@ func connectWithMetaEndpoint(ctx context.Context, options Options, metaEndpoint 
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
+	if options.RetriesFailedSaves {
+		c.retrier.Go(c.retryAutomatically)
+	}
 	return c, nil
 }
 
@@ -136,6 +143,7 @@ func (c *Client) openStorage() (err error) {
 		if c.cacheLock, err = lockDirectory(directory); err != nil {
 			return err
 		}
+		c.failedSaves.retryWrite = func(write func() error) error { return c.cache.RetryWithEviction(write) }
 		if err := c.failedSaves.loadRecords(filepath.Join(directory, "failed-saves")); err != nil {
 			return err
 		}
@@ -184,6 +192,7 @@ func lockDirectory(directory string) (*os.File, error) {
 // Close ends the lease. Uncommitted writes of files that are still open are lost.
 func (c *Client) Close() (err error) {
 	c.cancel()
+	c.retrier.Wait()
 	if lease := c.lease.Load(); lease != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), endLeaseTimeout)
 		defer cancel()
@@ -256,6 +265,9 @@ func (c *Client) allocateInode(ctx context.Context) (core.InodeID, error) {
 	}
 	return lease.AllocateInode()
 }
+
+// isRefusal reports whether err proves that a mutation had no effect.
+func isRefusal(err error) bool { return !pendingsave.IsTransient(err) }
 
 // submitMutation applies a mutation that depends on nothing that the lease holds.
 func (c *Client) submitMutation(ctx context.Context, mutation *pb.Mutation) (*pb.MutationResult, error) {

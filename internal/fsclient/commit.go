@@ -3,19 +3,14 @@ package fsclient
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/metaclient"
+	"github.com/tallowmere/shotfs/internal/pendingsave"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
-
-// reissueDelay separates the reissues of a commit while this site has not yet
-// applied the change that made the owner refuse it.
-const reissueDelay = 10 * time.Millisecond
-
-const pathQueryTimeout = 500 * time.Millisecond
 
 // maxOpenObservationAge is how long what an open saw can stand in for the barrier of a commit.
 const maxOpenObservationAge = 250 * time.Millisecond
@@ -59,6 +54,7 @@ func (f *File) getCommitError() error {
 
 // commitDraft commits the file if necessary. The caller has started the save timeout.
 func (f *File) commitDraft(ctx context.Context) error {
+	f.adoptRetriedSaves()
 	if f.needsCommit() {
 		if failed := f.attemptCommit(ctx); failed != nil {
 			f.keepFailedSave(context.WithoutCancel(ctx), failed)
@@ -68,60 +64,75 @@ func (f *File) commitDraft(ctx context.Context) error {
 }
 
 // attemptCommit returns nil on success. Otherwise it sets commitError, and returns the argument of keepFailedSave.
-func (f *File) attemptCommit(ctx context.Context) *pb.PendingSave {
-	startTime := time.Now()
-	attempt := &save{store: f.store, content: f.content, request: f.buildRequest(f.contentVersionID), checkLease: f.checkLocks}
-	if err := f.commitWhileWaiting(ctx, attempt); err != nil {
-		if cause := context.Cause(ctx); cause != nil {
-			err = core.Errorf(core.GetKind(cause), "%w: %w", cause, err)
-		}
-		failed := f.describeFailure(context.WithoutCancel(ctx), attempt, err)
-		if attempt.requestID != nil && !f.content.IsRewritten() && f.content.IsChanged() {
-			f.failedAppendCount.Add(1)
-		}
-		f.commitError = fmt.Errorf("save %q: %w", failed.GetPath(), err)
-		return failed
+func (f *File) attemptCommit(ctx context.Context) *failedSave {
+	startTime, attempt := time.Now(), f.sealDraft()
+	if err := f.runSave(ctx, attempt); err != nil {
+		return f.recordFailure(context.WithoutCancel(ctx), attempt.state, err)
 	}
-	f.client.failedSaves.supersedeRecords(f.failedSaveID, f.link)
-	f.failedSaveID = ""
 	commitDuration.Observe(time.Since(startTime).Seconds())
 	return nil
 }
 
-// commitWhileWaiting commits against the version that is current now. A conflict
-// is reissued only here, while the caller waits: a commit that is delayed past
-// the caller's timeout can therefore never replace a later save.
-func (f *File) commitWhileWaiting(ctx context.Context, attempt *save) error {
-	for err := f.writeError; ; err = core.Sleep(ctx, reissueDelay) {
-		if err != nil {
-			return err
-		}
-		observed, err := f.store.refreshObservation(ctx)
-		if core.GetKind(err) == core.KindTimeout && ctx.Err() == nil {
-			continue // The site's meta nodes may return within save_timeout.
-		}
-		if core.IsNotFound(err) && f.isUnlinked {
-			return nil // As in POSIX, writes to a file that this client deleted are lost with it.
-		}
-		if core.IsNotFound(err) {
-			observed, err = f.observeAsNewFile(ctx)
-		}
-		if err != nil {
-			return err
-		}
-		if f.base == nil && observed.current != nil && uint64(observed.current.ID()) == f.inode.GetId() {
-			f.base = observed.current // Another draft, or a commit in doubt, created it.
-		}
-		attempt.request = f.buildRequest(observed.getVersion().GetId())
-		result, err := attempt.commitContent(ctx)
-		if err == nil {
-			f.adoptCommit(attempt.request, result)
-			return nil
-		}
-		if core.GetKind(err) != core.KindConflict && !core.IsNotFound(err) {
-			return err
-		}
+// sealDraft returns the save of the uncommitted changes.
+func (f *File) sealDraft() *save {
+	f.wasLockHeld = f.wasLockHeld || f.client.holdsAnyLock()
+	attempt := f.client.sealSave(f.store, f.content, f.buildRequest(0))
+	attempt.checkLease = f.checkLocks
+	attempt.observe = func(ctx context.Context) (*observation, error) {
+		defer f.updateTarget(attempt.state.GetCommit())
+		return f.observeForCommit(ctx)
 	}
+	return attempt
+}
+
+// updateTarget follows a change of base: the file may have been created or deleted since request was built.
+func (f *File) updateTarget(request *pb.CommitFile) {
+	current := f.buildRequest(0)
+	if request.GetLink() == nil || current.GetLink() == nil { // Otherwise the machine has chosen the inode ID.
+		request.Inode = current.GetInode()
+	}
+	request.Link, request.Mode, request.InitialAttributes = current.GetLink(), current.GetMode(), current.GetInitialAttributes()
+}
+
+// runSave commits attempt after the earlier saves of its file, while the caller waits.
+func (f *File) runSave(ctx context.Context, attempt *save) error {
+	unlock, err := f.settleEarlierSaves(ctx, attempt.state)
+	defer unlock()
+	f.updateTarget(attempt.state.GetCommit())
+	if f.base != nil { // It is the base of a save that fails before it observes the file.
+		attempt.state.Commit.BaseVersionId, attempt.state.BaseVersionNumber = f.base.Inode.GetVersion().GetId(), f.base.Inode.GetVersion().GetNumber()
+	}
+	if err := cmp.Or(f.writeError, err); err != nil {
+		return err
+	}
+	isRewritten := f.content.IsRewritten()
+	result := attempt.runMachine(ctx, pendingsave.WaitingCaller)
+	if result.Outcome == pendingsave.Committed {
+		f.adoptCommit(attempt.state.GetCommit(), result.Commit)
+	} else if !errors.Is(result.Err, errUnlinked) {
+		return result.Err
+	}
+	f.removeCoveredSaves(isRewritten)
+	f.client.failedSaves.markSuperseded(f.link, attempt.state.GetSequence())
+	f.wasLockHeld = false
+	return nil
+}
+
+// errUnlinked ends a save without a failure. As in POSIX, writes to a file that this client deleted are lost with it.
+var errUnlinked = errors.New("this client has deleted the file")
+
+func (f *File) observeForCommit(ctx context.Context) (*observation, error) {
+	observed, err := f.store.refreshObservation(ctx)
+	if core.IsNotFound(err) && f.isUnlinked {
+		return nil, errUnlinked
+	}
+	if core.IsNotFound(err) {
+		observed, err = f.observeAsNewFile(ctx)
+	}
+	if err == nil && f.base == nil && observed.current != nil && uint64(observed.current.ID()) == f.inode.GetId() {
+		f.base = observed.current // Another draft, or a commit in doubt, created it.
+	}
+	return observed, err
 }
 
 // observeAsNewFile handles a file that another client deleted or replaced while
@@ -190,46 +201,9 @@ func (f *File) adoptCommit(request *pb.CommitFile, result *pb.MutationResult) {
 
 // adoptName makes the inode in the result of a commit the file's base.
 func (f *File) adoptName(result *pb.MutationResult) {
-	f.setBase(&Entry{Link: f.link, Inode: result.GetInode(), allowed: f.store.allowed})
+	f.setBase(&Entry{Link: f.link, Inode: result.GetInode(), allowed: f.store.getAllowed()})
 	f.initialAttributes, f.hasReservation = nil, false
 	pin := metaclient.Pin{Inode: f.base.ID(), VersionNumber: cmp.Or(result.GetVersionNumber(), result.GetInode().GetVersion().GetNumber())}
 	f.client.pins.Add(pin)
 	f.setPin(pin)
-}
-
-// describePath returns the file's path or, if that cannot be read promptly, its name.
-func (f *File) describePath(ctx context.Context) string {
-	if f.store.observed != nil {
-		return f.store.observed.path
-	}
-	ctx, cancel := context.WithTimeout(ctx, pathQueryTimeout)
-	defer cancel()
-	path, _ := f.client.GetPath(ctx, f.link)
-	return cmp.Or(path, f.link.Name)
-}
-
-func (f *File) describeFailure(ctx context.Context, attempt *save, cause error) *pb.PendingSave {
-	record := &pb.PendingSave{
-		Path: []byte(f.describePath(ctx)), Link: f.link.encode(), Error: core.EncodeError(cause), Time: time.Now().UnixNano(),
-		Commit: attempt.request, RequestId: attempt.requestID, BlocksRename: true,
-	}
-	if core.GetKind(cause) == core.KindLeaseEnded && attempt.requestID == nil {
-		record.Commit.BaseVersionId = f.contentVersionID // A retry must not undo the work of the lock's next holder.
-	}
-	if f.writeError != nil {
-		record.Commit = nil // The content is incomplete.
-	}
-	return record
-}
-
-// keepFailedSave stores record with the bytes of the commit that failed.
-func (f *File) keepFailedSave(ctx context.Context, record *pb.PendingSave) {
-	failedSaveCount.Inc()
-	id := f.client.failedSaves.addRecord(ctx, record, f.content, f.failedSaveID)
-	if f.failedSaveID = id; record.GetRequestId() != nil {
-		f.isCreationInDoubt = true
-		if f.content.MarkInDoubt(); !f.content.IsRewritten() {
-			f.failedSaveID = "" // Only its retry can append this suffix exactly once.
-		}
-	}
 }

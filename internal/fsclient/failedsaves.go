@@ -1,6 +1,7 @@
 package fsclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,48 +11,77 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/content"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/pendingsave"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 const (
-	failedSaveFormatVersion = 1
+	failedSaveFormatVersion = 2
 	recordFileName          = "record"
 	dataFileName            = "data"
 )
 
-// FailedSave describes a commit that failed.
-type FailedSave struct {
-	ID    string    `json:"id"`
-	Path  string    `json:"path"`
-	Error string    `json:"error"`
-	Time  time.Time `json:"time"`
-	Size  uint64    `json:"size"`
-	// DataPath is the file that has the unsaved bytes. It is empty if they could not be kept.
-	DataPath string `json:"data_path,omitempty"`
+// failedSave is a pending save in the cache directory.
+type failedSave struct {
+	id string
+	// exclusive is held while the save is being stored, retried or replaced.
+	exclusive *semaphore.Weighted
+	state     atomic.Pointer[pb.PendingSave]    // Each value is immutable. Commit is nil if the bytes were not kept.
+	result    atomic.Pointer[pb.MutationResult] // Set once the save is committed.
+	isRemoved atomic.Bool
 }
 
-// failedSaveStore keeps each failed save in a directory of its own. The record is
-// written after the data, so a directory without one is incomplete. A store that
-// was not loaded keeps nothing.
-type failedSaveStore struct {
-	directory  string
-	retryMutex sync.Mutex // Serializes retries, so that none is applied twice.
+func newFailedSave(id string, state *pb.PendingSave) *failedSave {
+	failed := &failedSave{id: id, exclusive: semaphore.NewWeighted(1)}
+	failed.state.Store(state)
+	return failed
+}
 
-	mutex   sync.Mutex
-	records map[string]*pb.PendingSave // By ID. The records are immutable.
-	// blockedLinks has the IDs of the records with BlocksRename.
-	blockedLinks map[Link][]string
+func (f *failedSave) lock(ctx context.Context) error {
+	if f.exclusive.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+func (f *failedSave) unlock() { f.exclusive.Release(1) }
+
+func (f *failedSave) getRetryPolicy() pb.RetryPolicy {
+	if state := f.state.Load(); state.GetCommit().GetVersion() != nil {
+		return state.GetRetryPolicy()
+	}
+	return pb.RetryPolicy_RETRY_POLICY_NEVER
+}
+
+func (f *failedSave) isAutomatic() bool {
+	return f.getRetryPolicy() == pb.RetryPolicy_RETRY_POLICY_AUTOMATIC
+}
+
+// failedSaveStore keeps each failed save in a directory of its own. A store that was not loaded keeps nothing.
+type failedSaveStore struct {
+	directory    string
+	lastSequence atomic.Uint64
+	changed      core.Signal
+	progress     core.Progress // Of the uploads of all retries.
+	// retryWrite repeats a write for which the disk has no space, while it can make some.
+	retryWrite func(write func() error) error
+
+	// writeMutex serializes changes to stored records. It is taken before mutex, which no disk access holds.
+	writeMutex sync.Mutex
+	mutex      sync.Mutex
+	saves      []*failedSave // In the order of their closes.
 }
 
 func (s *failedSaveStore) loadRecords(directory string) error {
-	s.directory, s.records, s.blockedLinks = directory, map[string]*pb.PendingSave{}, map[Link][]string{}
+	s.directory = directory
 	entries, err := os.ReadDir(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -67,169 +97,245 @@ func (s *failedSaveStore) loadRecords(directory string) error {
 func (s *failedSaveStore) loadRecord(id string) error {
 	encoded, err := os.ReadFile(filepath.Join(s.directory, id, recordFileName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return s.removeRecord(id)
+		return os.RemoveAll(filepath.Join(s.directory, id))
 	}
 	if err != nil {
 		return err
 	}
-	record := &pb.PendingSave{}
-	if err := proto.Unmarshal(encoded, record); err != nil {
-		record = &pb.PendingSave{Error: core.EncodeError(fmt.Errorf("the record beside %q is corrupt: %w", s.getDataPath(id), err))}
+	state := &pb.PendingSave{}
+	if err := proto.Unmarshal(encoded, state); err != nil {
+		state = &pb.PendingSave{Error: core.EncodeError(fmt.Errorf("the record beside %q is corrupt: %w", s.getDataPath(id), err))}
 	}
-	if err := core.CheckFormatVersion("the record", record.GetFormatVersion(), failedSaveFormatVersion); err != nil {
+	if state.GetFormatVersion() == 1 {
+		migrateFormat1(state)
+	}
+	if err := core.CheckFormatVersion("the record", state.GetFormatVersion(), failedSaveFormatVersion); err != nil {
 		return err
 	}
-	s.indexRecord(id, record)
+	s.lastSequence.Store(max(s.lastSequence.Load(), state.GetSequence()))
+	s.insertSave(newFailedSave(id, state))
 	return nil
+}
+
+// migrateFormat1 leaves the retry to a person, because format 1 does not say whether the writer held a lock.
+func migrateFormat1(state *pb.PendingSave) {
+	state.FormatVersion, state.NameTime = failedSaveFormatVersion, state.GetTime()
+	if commit := state.GetCommit(); commit != nil {
+		commit.SaveId, state.OriginalBaseVersionId = &pb.SaveId{Time: state.GetTime(), Nonce: commit.GetVersion().GetId()}, commit.GetBaseVersionId()
+	}
 }
 
 func (s *failedSaveStore) getDataPath(id string) string {
 	return filepath.Join(s.directory, id, dataFileName)
 }
 
-func (s *failedSaveStore) indexRecord(id string, record *pb.PendingSave) {
+func (s *failedSaveStore) insertSave(failed *failedSave) {
+	defer s.changed.Broadcast()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.records[id] = record
-	if link := decodeLink(record.GetLink()); record.GetBlocksRename() {
-		s.blockedLinks[link] = append(s.blockedLinks[link], id)
-	}
+	index, _ := slices.BinarySearchFunc(s.saves, failed.state.Load(), func(other *failedSave, state *pb.PendingSave) int {
+		return cmp.Or(cmp.Compare(other.state.Load().GetSequence(), state.GetSequence()), cmp.Compare(other.state.Load().GetTime(), state.GetTime()))
+	})
+	s.saves = slices.Insert(s.saves, index, failed)
 }
 
-// addRecord lists a failure and returns its ID. If it can keep the bytes of buffer, it
-// removes the failed save previousID, which they supersede.
-func (s *failedSaveStore) addRecord(ctx context.Context, record *pb.PendingSave, buffer *content.Buffer, previousID string) string {
+// listSaves returns the selected saves in the order of their closes.
+func (s *failedSaveStore) listSaves(isSelected func(*pb.PendingSave) bool) (selected []*failedSave) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, failed := range s.saves {
+		if isSelected(failed.state.Load()) {
+			selected = append(selected, failed)
+		}
+	}
+	return selected
+}
+
+// findSave returns the first selected save, or nil.
+func (s *failedSaveStore) findSave(isSelected func(*failedSave) bool) *failedSave {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index := slices.IndexFunc(s.saves, isSelected); index >= 0 {
+		return s.saves[index]
+	}
+	return nil
+}
+
+// findOldestSave ignores the bytes of killed writers, which no later save depends on.
+func (s *failedSaveStore) findOldestSave() *failedSave {
+	return s.findSave(func(failed *failedSave) bool { return !failed.state.Load().GetIsAbandoned() })
+}
+
+func (s *failedSaveStore) listSavesOfFile(state *pb.PendingSave) []*failedSave {
+	return s.listSaves(func(other *pb.PendingSave) bool {
+		return !other.GetIsAbandoned() && pendingsave.IsSameFile(state, other)
+	})
+}
+
+// addSave lists a failure without disk access. The result is locked, and the caller must pass it to keepBytes.
+func (s *failedSaveStore) addSave(state *pb.PendingSave) *failedSave {
+	state.FormatVersion = failedSaveFormatVersion
+	failed := newFailedSave(fmt.Sprintf("%016x", core.NewVersionID()), state)
+	failed.exclusive.TryAcquire(1)
+	if s.directory != "" {
+		slog.Error("save failed", "path", string(state.GetPath()), "error", core.DecodeError(state.GetError()))
+		s.insertSave(failed)
+	}
+	return failed
+}
+
+// keepBytes stores failed with the uncommitted bytes of buffer, unlocks it, and reports whether it can be retried.
+// A record without a commit precedes the bytes, so that a crash cannot let later saves pass this one unnoticed.
+func (s *failedSaveStore) keepBytes(ctx context.Context, failed *failedSave, buffer *content.Buffer) bool {
+	defer failed.unlock()
 	if s.directory == "" {
-		return ""
+		return false
 	}
-	slog.Error("save failed", "path", string(record.GetPath()), "error", core.DecodeError(record.GetError()))
-	id := fmt.Sprintf("%016x", core.NewVersionID())
-	record.FormatVersion = failedSaveFormatVersion
-	err := s.writeData(ctx, id, record.GetCommit(), buffer)
-	if err != nil {
-		record.Commit = nil
-	}
-	if err = errors.Join(err, s.writeRecord(id, record)); err == nil && previousID != "" && record.GetCommit() != nil {
-		err = s.removeRecord(previousID)
+	incomplete := proto.CloneOf(failed.state.Load())
+	commit := incomplete.GetCommit()
+	incomplete.Commit = nil
+	err := s.writeRecord(failed.id, incomplete)
+	if err == nil && commit != nil {
+		err = s.retryWrite(func() error { return s.writeData(ctx, failed.id, commit, buffer) })
 	}
 	if err != nil {
-		slog.Error("cannot keep a failed save", "path", string(record.GetPath()), "error", err)
+		slog.Error("cannot keep a failed save", "path", string(incomplete.GetPath()), "error", err)
+		commit = nil
 	}
-	s.indexRecord(id, record)
-	return id
+	logUpdateError(s.updateSave(failed, func(state *pb.PendingSave) {
+		if commit == nil {
+			state.Commit = nil
+		} else {
+			state.Commit.Version = commit.GetVersion()
+		}
+	}))
+	return commit != nil
+}
+
+func logUpdateError(err error) {
+	if err != nil {
+		slog.Error("cannot update a failed save", "error", err)
+	}
 }
 
 // writeData exports buffer, and describes the result in commit.
 func (s *failedSaveStore) writeData(ctx context.Context, id string, commit *pb.CommitFile, buffer *content.Buffer) error {
-	if err := os.MkdirAll(filepath.Join(s.directory, id), 0o700); err != nil || commit == nil {
-		return err
-	}
 	file, err := renameio.NewPendingFile(s.getDataPath(id), renameio.WithTempDir(filepath.Join(s.directory, id)))
 	if err != nil {
 		return err
 	}
 	version, err := buffer.Export(ctx, file)
-	if err != nil {
-		return errors.Join(err, file.Cleanup())
+	if err == nil {
+		commit.Version.Size, commit.Version.Chunks = version.GetSize(), version.GetChunks()
+		err = file.CloseAtomicallyReplace()
 	}
-	commit.Version.Size, commit.Version.Chunks = version.GetSize(), version.GetChunks()
-	return file.CloseAtomicallyReplace()
+	return errors.Join(err, file.Cleanup())
 }
 
-func (s *failedSaveStore) writeRecord(id string, record *pb.PendingSave) error {
-	encoded, err := proto.Marshal(record)
+func (s *failedSaveStore) writeRecord(id string, state *pb.PendingSave) error {
+	encoded, err := proto.Marshal(state)
 	if err != nil {
 		return err
 	}
 	directory := filepath.Join(s.directory, id)
-	return renameio.WriteFile(filepath.Join(directory, recordFileName), encoded, 0o600, renameio.WithTempDir(directory))
+	return s.retryWrite(func() error {
+		if err := os.MkdirAll(directory, 0o700); err != nil {
+			return err
+		}
+		return renameio.WriteFile(filepath.Join(directory, recordFileName), encoded, 0o600, renameio.WithTempDir(directory))
+	})
 }
 
-// updateRecord applies change to a record, if it still exists.
-func (s *failedSaveStore) updateRecord(id string, change func(*pb.PendingSave)) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.records[id] == nil {
+// updateSave applies change to the state of failed, unless that was removed.
+func (s *failedSaveStore) updateSave(failed *failedSave, change func(*pb.PendingSave)) error {
+	defer s.changed.Broadcast()
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if failed.isRemoved.Load() {
 		return nil
 	}
-	s.records[id] = proto.CloneOf(s.records[id])
-	change(s.records[id])
-	return s.writeRecord(id, s.records[id])
+	state := proto.CloneOf(failed.state.Load())
+	change(state)
+	failed.state.Store(state)
+	return s.writeRecord(failed.id, state)
 }
 
-func (s *failedSaveStore) getRecord(id string) (*pb.PendingSave, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.records[id] == nil {
-		return nil, core.Errorf(core.KindNotFound, "no failed save has the ID %q", id)
-	}
-	return s.records[id], nil
+// storeProgress stores what a pendingsave.Machine has changed in current, and the error of its run, if it has ended.
+func (s *failedSaveStore) storeProgress(failed *failedSave, current *pb.PendingSave, runError error) error {
+	return s.updateSave(failed, func(state *pb.PendingSave) {
+		state.Commit.Attempt, state.RequestId, state.IsInDoubt = current.GetCommit().GetAttempt(), current.GetRequestId(), current.GetIsInDoubt()
+		if current.GetRequestId() != nil { // A resend needs an inode ID of that request's lease.
+			state.Commit.Inode = current.GetCommit().GetInode()
+		}
+		if runError != nil {
+			state.Error = core.EncodeError(runError)
+		}
+		if runError != nil && !pendingsave.IsTransient(runError) {
+			stopAutomaticRetry(state)
+		}
+	})
 }
 
-func (s *failedSaveStore) removeRecord(id string) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	link := decodeLink(s.records[id].GetLink())
-	delete(s.records, id)
-	if s.blockedLinks[link] = slices.DeleteFunc(s.blockedLinks[link], func(other string) bool { return other == id }); len(s.blockedLinks[link]) == 0 {
-		delete(s.blockedLinks, link)
+func stopAutomaticRetry(state *pb.PendingSave) {
+	if state.GetRetryPolicy() == pb.RetryPolicy_RETRY_POLICY_AUTOMATIC {
+		state.RetryPolicy = pb.RetryPolicy_RETRY_POLICY_MANUAL
 	}
-	return os.RemoveAll(filepath.Join(s.directory, id))
 }
 
-// supersedeRecords records that link was saved or removed, so that its failed saves stop
-// blocking a rename. They stay listed, except the one with the optional replacedID.
-func (s *failedSaveStore) supersedeRecords(replacedID string, link Link) {
-	var err error
-	if replacedID != "" {
-		err = s.removeRecord(replacedID)
+// removeSave deletes failed, which must be locked. result is nil unless it was committed.
+// The next save of its file is updated first: after a crash in between, the recorded outcome repeats that.
+func (s *failedSaveStore) removeSave(failed *failedSave, result *pb.MutationResult) error {
+	if s.directory == "" || failed.isRemoved.Load() {
+		return nil
 	}
+	previous := failed.state.Load()
+	saves := slices.DeleteFunc(s.listSavesOfFile(previous), func(other *failedSave) bool { return other.state.Load().GetCommit() == nil })
+	if index := slices.Index(saves, failed); index >= 0 && index+1 < len(saves) {
+		logUpdateError(s.updateSave(saves[index+1], func(next *pb.PendingSave) { pendingsave.Rebase(next, previous, result) }))
+	}
+	defer s.changed.Broadcast()
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	failed.result.Store(result)
+	failed.isRemoved.Store(true)
 	s.mutex.Lock()
-	ids := s.blockedLinks[link]
-	delete(s.blockedLinks, link)
+	s.saves = slices.DeleteFunc(s.saves, func(other *failedSave) bool { return other == failed })
 	s.mutex.Unlock()
-	for _, id := range ids {
-		err = errors.Join(err, s.updateRecord(id, func(record *pb.PendingSave) { record.BlocksRename = false }))
+	directory := filepath.Join(s.directory, failed.id)
+	return errors.Join(os.RemoveAll(filepath.Join(directory, recordFileName)), os.RemoveAll(directory))
+}
+
+func (s *failedSaveStore) listSavesOfLink(link Link, isSelected func(*pb.PendingSave) bool) []*failedSave {
+	return s.listSaves(func(state *pb.PendingSave) bool { return decodeLink(state.GetLink()) == link && isSelected(state) })
+}
+
+// markSuperseded records that link was saved or created after the failed saves below sequence.
+func (s *failedSaveStore) markSuperseded(link Link, sequence uint64) {
+	for _, failed := range s.listSavesOfLink(link, func(state *pb.PendingSave) bool { return state.GetBlocksRename() && state.GetSequence() < sequence }) {
+		logUpdateError(s.updateSave(failed, func(state *pb.PendingSave) {
+			state.BlocksRename = false
+			stopAutomaticRetry(state)
+		}))
 	}
-	if err != nil {
-		slog.Warn("cannot update a failed save", "name", link.Name, "error", err)
+}
+
+// markUnlinked records that this client removed link, which the namespace may never have had.
+func (s *failedSaveStore) markUnlinked(link Link) {
+	conflict := core.Errorf(core.KindConflict, "conflict: %q was deleted or replaced after the save failed", link.Name)
+	for _, failed := range s.listSavesOfLink(link, func(state *pb.PendingSave) bool { return state.GetRetryPolicy() != pb.RetryPolicy_RETRY_POLICY_NEVER }) {
+		logUpdateError(s.updateSave(failed, func(state *pb.PendingSave) {
+			state.BlocksRename, state.RetryPolicy, state.Error = false, pb.RetryPolicy_RETRY_POLICY_NEVER, core.EncodeError(conflict)
+		}))
 	}
 }
 
 // checkRename fails if the last save of link failed. Renderers ignore the error
 // of close, and would otherwise publish the previous content under the final name.
 func (s *failedSaveStore) checkRename(link Link) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	ids := s.blockedLinks[link]
-	if len(ids) == 0 {
+	saves := s.listSavesOfLink(link, (*pb.PendingSave).GetBlocksRename)
+	if len(saves) == 0 {
 		return nil
 	}
-	record := s.records[ids[len(ids)-1]]
-	return core.Errorf(core.KindConflict, "the last save of %q failed: %s", record.GetPath(), record.GetError().GetMessage())
-}
-
-// ListFailedSaves returns the failed saves in the cache directory, oldest first.
-func (c *Client) ListFailedSaves() []FailedSave {
-	store := &c.failedSaves
-	store.mutex.Lock()
-	defer store.mutex.Unlock()
-	failures := make([]FailedSave, 0, len(store.records))
-	for id, record := range store.records {
-		failure := FailedSave{ID: id, Path: string(record.GetPath()), Error: string(record.GetError().GetMessage()), Time: time.Unix(0, record.GetTime())}
-		if commit := record.GetCommit(); commit != nil {
-			failure.Size, failure.DataPath = commit.GetVersion().GetSize(), store.getDataPath(id)
-		}
-		failures = append(failures, failure)
-	}
-	slices.SortFunc(failures, func(a, b FailedSave) int { return a.Time.Compare(b.Time) })
-	return failures
-}
-
-// DiscardFailedSave deletes a failed save and its bytes.
-func (c *Client) DiscardFailedSave(id string) error {
-	if _, err := c.failedSaves.getRecord(id); err != nil {
-		return err
-	}
-	return c.failedSaves.removeRecord(id)
+	state := saves[len(saves)-1].state.Load()
+	return core.Errorf(core.KindConflict, "the last save of %q failed: %s", state.GetPath(), state.GetError().GetMessage())
 }

@@ -2,13 +2,14 @@ package fsclient
 
 import (
 	"os"
+	"slices"
 
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // summarizeFailedSaves returns what lease renewals report for the cluster's status, or nil.
 func (c *Client) summarizeFailedSaves() *pb.FailedSaveSummary {
-	failures := c.ListFailedSaves()
+	failures := slices.DeleteFunc(c.ListFailedSaves(), func(failure FailedSave) bool { return failure.IsAbandoned })
 	if len(failures) == 0 {
 		return nil
 	}

@@ -58,10 +58,13 @@ type File struct {
 	isUnlinked, isAbandoned, isClosed bool
 	// writeError means that the content lacks bytes that the application wrote.
 	writeError error
-	// commitError is the result of every commit until the next write.
+	// commitError is the result of every commit until the next write, or until a retry succeeds.
 	commitError error
-	// failedSaveID is the failed save that the next commit supersedes.
-	failedSaveID string
+	// failedSaves and unkeptSave are the saves of this File that precede its next one.
+	failedSaves []*failedSave
+	unkeptSave  *unkeptSave
+	// wasLockHeld means that this client held a lock, on any file, during an uncommitted write.
+	wasLockHeld bool
 }
 
 func (c *Client) newFile(link Link, options OpenOptions) *File {
@@ -81,14 +84,15 @@ func (f *File) adoptVersion(entry *Entry) {
 	}
 	f.content = f.client.buffers.NewBuffer(f.store, entry.Inode.GetVersion())
 	f.contentVersionID = entry.Inode.GetVersion().GetId()
-	f.pendingAttributes, f.writeError, f.commitError, f.failedSaveID = nil, nil, nil, ""
+	f.pendingAttributes, f.writeError, f.commitError, f.failedSaves, f.unkeptSave = nil, nil, nil, nil, nil
 	f.setBase(entry)
 	f.setPin(getPin(entry.Inode))
 }
 
 func (f *File) setBase(entry *Entry) {
 	f.base, f.inode = entry, copyAttributes(entry.Inode)
-	f.store.inode, f.store.allowed = entry.ID(), entry.allowed
+	f.store.inode.Store(uint64(entry.ID()))
+	f.store.allowed.Store(uint64(entry.allowed))
 }
 
 func (f *File) setPin(pin metaclient.Pin) {
@@ -140,8 +144,8 @@ func (f *File) GetEntry() *Entry { return f.state.Load().entry }
 // IsDirty reports whether Sync has anything to commit.
 func (f *File) IsDirty() bool { return f.state.Load().isDirty }
 
-// GetFailedAppendCount returns the number of failed commits whose appends no later
-// commit repeats, because they may have taken effect. Only RetryFailedSave can save those.
+// GetFailedAppendCount returns the number of failed commits whose appends no later commit
+// repeats. Only a retry of the failed save can commit those.
 func (f *File) GetFailedAppendCount() uint64 { return f.failedAppendCount.Load() }
 
 // ReadAt returns fewer bytes than len(buffer) only at the end of the file, with a nil error.
@@ -238,20 +242,13 @@ func (f *File) applyChange(ctx context.Context, change content.Change) error {
 	if kind := core.GetKind(err); kind == core.KindInvalid || kind == core.KindTooLarge {
 		return err
 	}
-	f.writeError, f.commitError = err, nil
+	f.writeError, f.commitError, f.wasLockHeld = err, nil, f.wasLockHeld || f.client.holdsAnyLock()
 	if f.pendingAttributes == nil {
 		f.pendingAttributes = &pb.AttributeChange{}
 	}
 	now := time.Now().UnixNano()
 	f.pendingAttributes.ModifyTime, f.inode.ModifyTime, f.inode.ChangeTime = &now, now, now
 	return err
-}
-
-// Abandon prevents every further commit, as when the writer was killed.
-func (f *File) Abandon() {
-	f.lock()
-	defer f.publishAndUnlock()
-	f.isAbandoned = true
 }
 
 // Close commits the file like Sync, and frees it even if that fails.

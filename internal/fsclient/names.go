@@ -2,6 +2,7 @@ package fsclient
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -63,7 +64,7 @@ func (c *Client) createName(ctx context.Context, link Link, mutation *pb.Mutatio
 	if err != nil {
 		return nil, err
 	}
-	c.failedSaves.supersedeRecords("", link)
+	c.failedSaves.markSuperseded(link, math.MaxUint64)
 	return &Entry{Link: link, Inode: result.GetInode()}, nil
 }
 
@@ -169,7 +170,7 @@ func (c *Client) Remove(ctx context.Context, link Link, isDirectory bool) error 
 
 // markUnlinked records that a name no longer refers to its drafts, which must be locked.
 func (c *Client) markUnlinked(ctx context.Context, state nameState) {
-	c.failedSaves.supersedeRecords("", state.link)
+	c.failedSaves.markUnlinked(state.link)
 	for _, file := range state.drafts {
 		file.cancelReservation(ctx)
 		file.isUnlinked, file.inode.LinkCount = true, max(file.inode.GetLinkCount(), 1)-1

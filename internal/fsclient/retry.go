@@ -3,120 +3,134 @@ package fsclient
 import (
 	"cmp"
 	"context"
-	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
 	"os"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallowmere/shotfs/internal/content"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/pendingsave"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// RetryFailedSave commits a failed save and then discards it. The commit has the
-// original request ID and base version: it takes effect at most once, and fails
-// with core.KindConflict if the file has changed, so it never replaces a later save.
+const (
+	// maxProbeDelay bounds how long after the end of an outage the automatic retries begin.
+	maxProbeDelay = 2 * time.Second
+	// maxRetryDelay separates retries that fail although the sites are reachable. Each may upload the content.
+	maxRetryDelay = time.Minute
+)
+
+// RetryFailedSave commits a failed save, unless it already is committed, and then discards it. It fails with
+// core.KindConflict if the file was since replaced, deleted or renamed, and with core.KindNotFound only for an unknown id.
 func (c *Client) RetryFailedSave(ctx context.Context, id string) error {
-	c.failedSaves.retryMutex.Lock()
-	defer c.failedSaves.retryMutex.Unlock()
-	record, err := c.failedSaves.getRecord(id)
+	failed, err := c.failedSaves.getSave(id)
 	if err != nil {
 		return err
 	}
-	if record.GetCommit().GetVersion() == nil {
-		return core.Errorf(core.KindUnsupported, "the bytes of %q were not kept", record.GetPath())
+	saves := c.failedSaves.listSavesOfFile(failed.state.Load())
+	for _, earlier := range saves[:max(slices.Index(saves, failed), 0)] {
+		cause := core.DecodeError(earlier.state.Load().GetError())
+		if earlier.getRetryPolicy() != pb.RetryPolicy_RETRY_POLICY_NEVER && pendingsave.IsTransient(cause) {
+			return fmt.Errorf("the earlier save %s of the file must be retried or discarded first: %w", earlier.id, cause)
+		}
 	}
-	attempt, err := c.restoreSave(ctx, id, record)
-	if err != nil {
-		return err
-	}
-	defer attempt.content.Close()
-	ctx, cancel := attempt.store.withSaveTimeout(ctx)
-	defer cancel()
-	if err := attempt.retryCommit(ctx); err != nil {
-		attempt.content.RetainUploads()
-		return errors.Join(err, c.failedSaves.updateRecord(id, func(record *pb.PendingSave) {
-			record.RequestId, record.Commit, record.Error = attempt.requestID, attempt.request, core.EncodeError(err)
-		}))
-	}
-	return c.failedSaves.removeRecord(id)
+	return c.retrySave(ctx, failed, pendingsave.ManualRetry)
 }
 
-func (c *Client) restoreSave(ctx context.Context, id string, record *pb.PendingSave) (*save, error) {
-	request, link := proto.CloneOf(record.GetCommit()), decodeLink(record.GetLink())
-	inode, size := core.InodeID(request.GetInode()), int64(request.GetVersion().GetSize())
+// retrySave returns nil once failed is committed.
+func (c *Client) retrySave(ctx context.Context, failed *failedSave, trigger pendingsave.Trigger) error {
+	if err := failed.lock(ctx); err != nil {
+		return err
+	}
+	defer failed.unlock()
+	switch state := failed.state.Load(); {
+	case failed.result.Load() != nil:
+		return nil
+	case failed.isRemoved.Load():
+		return core.Errorf(core.KindNotFound, "the failed save %q was discarded", failed.id)
+	case state.GetCommit().GetVersion() == nil:
+		return core.Errorf(core.KindUnsupported, "the bytes of %q were not kept", state.GetPath())
+	case state.GetRetryPolicy() == pb.RetryPolicy_RETRY_POLICY_NEVER, trigger == pendingsave.AutomaticRetry && !failed.isAutomatic():
+		return core.Errorf(core.KindConflict, "%s", state.GetError().GetMessage())
+	}
+	return c.runStoredSave(ctx, failed, trigger)
+}
+
+// runStoredSave runs failed, which must be locked, and removes it if it is committed.
+func (c *Client) runStoredSave(ctx context.Context, failed *failedSave, trigger pendingsave.Trigger) error {
+	state := proto.CloneOf(failed.state.Load())
+	request, link := state.GetCommit(), decodeLink(state.GetLink())
 	store := newChunkStore(c, func(ctx context.Context) (*observation, error) {
+		size := int64(request.GetVersion().GetSize())
 		if request.GetLink() != nil {
 			return c.observeName(ctx, link, size, true)
 		}
-		return c.observeInode(ctx, inode, link, size, true)
+		return c.observeInode(ctx, core.InodeID(request.GetInode()), link, size, true)
 	})
-	if _, err := store.refreshObservation(ctx); err != nil {
-		return nil, err
+	store.progress = &c.failedSaves.progress
+	ctx, cancel := store.withSaveTimeout(ctx)
+	defer cancel()
+	attempt := &save{state: state, store: store, observe: store.refreshObservation, stored: failed}
+	result := attempt.runMachine(ctx, trigger)
+	if attempt.content != nil {
+		attempt.content.Close()
 	}
-	data, err := os.Open(c.failedSaves.getDataPath(id))
+	if result.Outcome == pendingsave.Committed {
+		logUpdateError(c.failedSaves.removeSave(failed, result.Commit))
+	} else {
+		logUpdateError(c.failedSaves.storeProgress(failed, state, result.Err))
+	}
+	return result.Err
+}
+
+func (c *Client) loadContent(ctx context.Context, failed *failedSave, store *chunkStore) (*content.Buffer, error) {
+	data, err := os.Open(c.failedSaves.getDataPath(failed.id))
 	if err != nil {
 		return nil, err
 	}
 	defer data.Close()
-	buffer, err := c.buffers.Import(ctx, store, request.GetVersion(), data)
-	return &save{store: store, content: buffer, request: request, requestID: record.GetRequestId()}, err
+	return c.buffers.Import(ctx, store, failed.state.Load().GetCommit().GetVersion(), data)
 }
 
-// retryCommit is run for a save that may already have taken effect. Once the owner has
-// forgotten its request ID, the file's versions tell instead.
-func (s *save) retryCommit(ctx context.Context) error {
-	if s.requestID == nil {
-		return s.runAsNewRequest(ctx)
+// retryAutomatically retries only the oldest failed save, so that no manifest precedes
+// its frames. One that needs a person therefore holds back all later ones.
+func (c *Client) retryAutomatically() {
+	var oldest *failedSave
+	isRetryDue := func() bool {
+		oldest = c.failedSaves.findOldestSave()
+		return oldest != nil && oldest.isAutomatic()
 	}
-	_, err := s.commitContent(ctx)
-	if kind := core.GetKind(err); kind != core.KindRequestExpired && kind != core.KindLeaseEnded {
-		return err
+	for c.lifetime.Err() == nil && c.failedSaves.changed.WaitUntil(c.lifetime, isRetryDue) == nil {
+		c.retryWhileOldest(c.lifetime, oldest)
 	}
-	client := s.store.client
-	if err := client.syncWithOwner(ctx, core.InodeID(cmp.Or(s.request.GetLink().GetParent(), s.request.GetInode()))); err != nil {
-		return err
-	}
-	observed, err := s.store.refreshObservation(ctx)
-	if err == nil && s.request.GetLink() != nil && observed.current != nil {
-		// The owner of an existing file executes the commit. That of a hard-linked file may not own the directory.
-		if err = client.syncWithOwner(ctx, observed.current.ID()); err == nil {
-			observed, err = s.store.refreshObservation(ctx)
+}
+
+func (c *Client) retryWhileOldest(ctx context.Context, failed *failedSave) {
+	probes := pendingsave.Backoff{MaxDelay: maxProbeDelay, DrawJitter: rand.N[time.Duration]}
+	retries := pendingsave.Backoff{MaxDelay: maxRetryDelay, DrawJitter: rand.N[time.Duration]}
+	for delay := time.Duration(0); core.Sleep(ctx, delay) == nil && c.failedSaves.findOldestSave() == failed && failed.isAutomatic(); {
+		state := failed.state.Load()
+		switch {
+		case !c.canRetry(ctx, state):
+			delay = probes.DrawDelay()
+		case c.retrySave(ctx, failed, pendingsave.AutomaticRetry) != nil:
+			delay = retries.DrawDelay()
+		default:
+			slog.Info("a failed save is now committed", "path", string(state.GetPath()))
+			return
 		}
 	}
-	if err != nil {
-		return err
-	}
-	inode := core.InodeID(s.request.GetInode())
-	if observed.current != nil {
-		inode = observed.current.ID()
-	}
-	versions, err := client.meta.ListVersions(ctx, inode)
-	switch {
-	case err != nil && !core.IsNotFound(err):
-		return err
-	case slices.ContainsFunc(versions, func(version *pb.Version) bool { return version.GetId() == s.request.GetVersion().GetId() }):
-		return client.SyncDirectory(ctx, inode)
-	case observed.getVersion().GetId() != s.request.GetBaseVersionId():
-		return core.Errorf(core.KindConflict, "%q has changed since the save failed", observed.path)
-	}
-	return s.runAsNewRequest(ctx)
 }
 
-// syncWithOwner first makes the owner of id apply what this site has, the end of a lease included.
-// Otherwise an owner that is catching up could execute a waiting request of that lease after the sync.
-func (c *Client) syncWithOwner(ctx context.Context, id core.InodeID) error {
-	probe := &pb.Mutation{Operation: &pb.Mutation_Flush{Flush: &pb.Flush{Inode: uint64(id), Probe: true}}}
-	if _, err := c.submitMutation(ctx, probe); err != nil && !core.IsNotFound(err) {
-		return err
-	}
-	return c.meta.Sync(ctx, id)
-}
-
-func (s *save) runAsNewRequest(ctx context.Context) error {
-	if s.requestID = nil; s.request.GetLink() != nil {
-		s.request.Inode = 0 // A later commit of the same draft may have used the ID.
-	}
-	_, err := s.commitContent(ctx)
-	return err
+// canRetry reports whether the sites that the save needs are reachable, and its owner checks a pb.RetryCondition.
+func (c *Client) canRetry(ctx context.Context, state *pb.PendingSave) bool {
+	request := state.GetCommit()
+	owned := core.InodeID(cmp.Or(request.GetLink().GetParent(), request.GetInode()))
+	err := c.probeOwner(ctx, owned, decodeLink(state.GetLink()), request.GetVersion().GetSize())
+	return (err == nil || isRefusal(err)) && c.meta.GetClusterVersion() >= core.ClusterVersion3
 }

@@ -21,8 +21,6 @@ import (
 type chunkStore struct {
 	client     *Client
 	observe    func(context.Context) (*observation, error)
-	inode      core.InodeID
-	allowed    core.LocationSet
 	isUncached bool
 	// observed decides where early uploads go. The commit repeats those that it made wrongly.
 	observed       *observation
@@ -32,12 +30,16 @@ type chunkStore struct {
 	firstEarlyObservation atomic.Pointer[observation]
 	// relocatedChunks maps a chunk ID, as a string, to a newer *pb.Chunk than the pinned version has.
 	relocatedChunks sync.Map
-	progress        core.Progress
+	progress        *core.Progress
+	// inode is a core.InodeID and allowed a core.LocationSet. A commit sets them while reads use them.
+	inode, allowed atomic.Uint64
 }
 
 func newChunkStore(client *Client, observe func(context.Context) (*observation, error)) *chunkStore {
-	return &chunkStore{client: client, observe: observe}
+	return &chunkStore{client: client, observe: observe, progress: &core.Progress{}}
 }
+
+func (s *chunkStore) getAllowed() core.LocationSet { return core.LocationSet(s.allowed.Load()) }
 
 // refreshObservation reads the file's current state.
 func (s *chunkStore) refreshObservation(ctx context.Context) (*observation, error) {
@@ -46,8 +48,9 @@ func (s *chunkStore) refreshObservation(ctx context.Context) (*observation, erro
 	if err != nil {
 		return nil, err
 	}
-	s.observed, s.observedPolicy, s.allowed = observed, currentPolicy, observed.objective.Allowed
-	return observed, s.client.checkResidency(s.allowed, observed.path)
+	s.observed, s.observedPolicy = observed, currentPolicy
+	s.allowed.Store(uint64(observed.objective.Allowed))
+	return observed, s.client.checkResidency(s.getAllowed(), observed.path)
 }
 
 // GetTarget implements content.Store. A file may stay open for hours, so each call passes a barrier to see a new residency rule.
@@ -125,16 +128,16 @@ func (s *chunkStore) ReadChunk(ctx context.Context, chunk *pb.Chunk, buffer []by
 
 func (s *chunkStore) readFromLocations(ctx context.Context, chunk *pb.Chunk, buffer []byte, offset int) error {
 	if s.isUncached || isInline(chunk) {
-		data, err := s.client.volumes.Read(ctx, chunk, s.allowed, offset, len(buffer))
+		data, err := s.client.volumes.Read(ctx, chunk, s.getAllowed(), offset, len(buffer))
 		copy(buffer, data)
 		return err
 	}
-	return s.client.cache.Read(ctx, chunkcache.Range{Chunk: chunk, Allowed: s.allowed, Offset: offset, Length: len(buffer)}, buffer)
+	return s.client.cache.Read(ctx, chunkcache.Range{Chunk: chunk, Allowed: s.getAllowed(), Offset: offset, Length: len(buffer)}, buffer)
 }
 
 // findRelocatedChunk returns the namespace's description of chunk if it is known to differ.
 func (s *chunkStore) findRelocatedChunk(ctx context.Context, chunk *pb.Chunk) *pb.Chunk {
-	versions, _ := s.client.meta.ListVersions(ctx, s.inode) // On failure the read's own error stands.
+	versions, _ := s.client.meta.ListVersions(ctx, core.InodeID(s.inode.Load())) // On failure the read's own error stands.
 	for _, version := range versions {
 		for _, current := range version.GetChunks() {
 			if bytes.Equal(current.GetId(), chunk.GetId()) && !proto.Equal(current, chunk) {

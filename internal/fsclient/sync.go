@@ -13,19 +13,21 @@ import (
 // outageProbeInterval is how often a waiting call other than Sync asks whether its commit can succeed.
 const outageProbeInterval = 400 * time.Millisecond
 
-// Sync commits the file if it is dirty, and returns once the version is durable.
-// It fails after save_timeout without progress. The client then keeps the bytes
-// as a failed save, and Sync returns the same error until the next write.
-// Meanwhile the file can be read and written. Such writes belong to the next commit.
-func (f *File) Sync(ctx context.Context) error {
+// Sync commits the file if it is dirty, and returns once the version is durable. It fails after
+// save_timeout without progress. The client then keeps the bytes as a failed save, which the next
+// Sync retries. Meanwhile the file can be read and written. Such writes belong to the next commit.
+func (f *File) Sync(ctx context.Context) error { return f.syncWithSaveTimeout(ctx, true) }
+
+// SyncNewChanges is Sync for the release of a descriptor, for which no application
+// waits. If nothing was written since a save failed, it returns that error again.
+func (f *File) SyncNewChanges(ctx context.Context) error { return f.syncWithSaveTimeout(ctx, false) }
+
+func (f *File) syncWithSaveTimeout(ctx context.Context, retriesFailedSave bool) error {
 	ctx, cancel := f.store.withSaveTimeout(ctx)
 	defer cancel()
 	f.lock() // The commits ahead of this one time out before it.
-	return f.commitAndUnlock(ctx)
+	return f.commitAndUnlock(ctx, retriesFailedSave)
 }
-
-// SyncNewChanges is Sync for the release of a descriptor, for which no application waits.
-func (f *File) SyncNewChanges(ctx context.Context) error { return f.Sync(ctx) }
 
 // SyncUnlessCutOff is Sync for a call that does not wait for an outage to end, such as
 // a rename or truncate(2). It fails once a site that the commit needs is known to be unreachable.
@@ -35,7 +37,7 @@ func (f *File) SyncUnlessCutOff(ctx context.Context) error {
 	if err := f.lockWithContext(ctx); err != nil {
 		return err
 	}
-	return f.commitAndUnlock(ctx)
+	return f.commitAndUnlock(ctx, true)
 }
 
 // withOutageProbe returns a context that ends at the save timeout, or once probeOutage fails.
@@ -62,8 +64,12 @@ func (f *File) probeOutage(ctx context.Context) error {
 	if state.isNamed {
 		owned = entry.ID()
 	}
-	observed, err := f.client.observeName(ctx, entry.Link, int64(entry.Inode.GetVersion().GetSize()), false)
-	_, err = f.client.submitMutation(ctx, &pb.Mutation{
+	return f.client.probeOwner(ctx, owned, entry.Link, entry.Inode.GetVersion().GetSize())
+}
+
+func (c *Client) probeOwner(ctx context.Context, owned core.InodeID, link Link, size uint64) error {
+	observed, err := c.observeName(ctx, link, int64(size), false)
+	_, err = c.submitMutation(ctx, &pb.Mutation{
 		Durable:   err != nil || !observed.objective.SiteDurability,
 		Operation: &pb.Mutation_Flush{Flush: &pb.Flush{Inode: uint64(owned), Probe: true}},
 	})
@@ -71,18 +77,26 @@ func (f *File) probeOutage(ctx context.Context) error {
 }
 
 // commitAndUnlock commits with only File.operations held, and with a backlog for writes.
-func (f *File) commitAndUnlock(ctx context.Context) error {
-	if !f.needsCommit() {
-		defer f.unlock()
+func (f *File) commitAndUnlock(ctx context.Context, retriesFailedSave bool) error {
+	f.adoptRetriedSaves()
+	needsCommit := f.needsCommit()
+	if !needsCommit && (!retriesFailedSave || f.getCommitError() == nil || f.isClosed) {
+		defer f.publishAndUnlock()
 		return f.getCommitError()
 	}
 	f.backlog = f.content.NewBacklog()
 	f.mutex.Unlock()
-	failed := f.attemptCommit(ctx)
+	if !needsCommit {
+		f.retryOwnSaves(ctx)
+	}
+	var failed *failedSave
+	if f.needsCommit() {
+		failed = f.attemptCommit(ctx)
+	}
 	ctx = context.WithoutCancel(ctx)
 	if failed == nil {
-		f.applyBacklogAndUnlock(ctx)
-		return nil
+		defer f.applyBacklogAndUnlock(ctx)
+		return f.commitError
 	}
 	// Keeping the bytes of a large file can take longer than save_timeout leaves.
 	err, isKept := f.commitError, make(chan struct{})

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/pendingsave"
 	"github.com/tallowmere/shotfs/internal/policy"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -91,18 +92,14 @@ func (c *Client) upgradeFile(ctx context.Context, inode *pb.Inode, destinationPa
 	})
 	ctx, cancel := store.withSaveTimeout(ctx)
 	defer cancel()
-	if _, err := store.refreshObservation(ctx); err != nil {
-		return err
-	}
-	attempt := &save{store: store, content: c.buffers.NewBuffer(store, version), request: &pb.CommitFile{
+	attempt := c.sealSave(store, c.buffers.NewBuffer(store, version), &pb.CommitFile{
 		Inode: inode.GetId(), BaseVersionId: version.GetId(), Version: &pb.Version{Id: core.NewVersionID()},
 		Attributes: &pb.AttributeChange{ModifyTime: new(inode.GetModifyTime())},
-	}}
+	})
 	defer attempt.content.Close()
 	// The commit of a rewritten file confirms every chunk, and uploads the unprotected ones again.
 	if err := attempt.content.Truncate(ctx, int64(version.GetSize())); err != nil {
 		return err
 	}
-	_, err = attempt.commitContent(ctx)
-	return err
+	return attempt.runMachine(ctx, pendingsave.FixedBase).Err
 }

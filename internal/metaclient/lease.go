@@ -13,7 +13,7 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// ErrResent accompanies core.KindLeaseEnded if the request may have been executed before the lease ended.
+// ErrResent accompanies core.KindLeaseEnded, or an error with NotExecuted, if an earlier send may have been executed.
 // Owners forget the requests of an ended lease, so the caller must not repeat it under another.
 var ErrResent = errors.New("an earlier send of the request may have taken effect")
 
@@ -125,7 +125,7 @@ func (l *Lease) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.Mutation
 	}
 	sender := mutationSender{mutation: mutation}
 	result, err := CallLeader(ctx, l.client, sender.sendMutation)
-	if core.GetKind(err) == core.KindLeaseEnded && sender.mayHaveTakenEffect() {
+	if (core.GetKind(err) == core.KindLeaseEnded || core.EncodeError(err).GetNotExecuted()) && sender.mayHaveTakenEffect() {
 		err = fmt.Errorf("%w: %w", err, ErrResent)
 	}
 	if mutation.GetRequestId().GetLease() == l.grant.GetId() {

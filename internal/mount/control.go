@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mountcontrol"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -54,13 +55,16 @@ func (fs *fileSystem) executeControl(ctx context.Context, caller fuse.Caller, ha
 	case pb.MountOperation_MOUNT_OPERATION_VERIFY:
 		return fs.verifyFile(ctx, handle.node, string(request.GetName()))
 	case pb.MountOperation_MOUNT_OPERATION_LIST_FAILED_SAVES:
-		response.Failures = fs.listFailedSaves()
+		response.Failures = fs.listFailedSaves(caller)
 		return nil
 	case pb.MountOperation_MOUNT_OPERATION_RETRY_SAVE:
+		if err := fs.checkSaveAccess(caller, request.GetSaveId()); err != nil {
+			return err
+		}
 		return fs.client.RetryFailedSave(fs.ctx, request.GetSaveId())
 	case pb.MountOperation_MOUNT_OPERATION_DISCARD_SAVE:
-		if caller.Uid != 0 && int(caller.Uid) != os.Geteuid() {
-			return core.Errorf(core.KindNotPermitted, "only root and the user who runs the mount may discard a failed save")
+		if err := fs.checkSaveAccess(caller, request.GetSaveId()); err != nil {
+			return err
 		}
 		return fs.client.DiscardFailedSave(request.GetSaveId())
 	case pb.MountOperation_MOUNT_OPERATION_START_TASK:
@@ -120,9 +124,25 @@ func (fs *fileSystem) verifyFile(ctx context.Context, directory *node, name stri
 	return fs.client.Verify(ctx, entry)
 }
 
-func (fs *fileSystem) listFailedSaves() []*pb.MountFailure {
+// mayAccessSave admits the writer, and those who can read the cache directory anyway: root and the mount's user.
+func mayAccessSave(caller fuse.Caller, save fsclient.FailedSave) bool {
+	return caller.Uid == 0 || int(caller.Uid) == os.Geteuid() || (save.UID != nil && *save.UID == caller.Uid)
+}
+
+// checkSaveAccess gives the same error for another user's failed save as for an unknown id.
+func (fs *fileSystem) checkSaveAccess(caller fuse.Caller, id string) error {
+	if save, exists := fs.client.FindFailedSave(id); !exists || !mayAccessSave(caller, save) {
+		return core.Errorf(core.KindNotFound, "uid %d has no failed save with the ID %q", caller.Uid, id)
+	}
+	return nil
+}
+
+func (fs *fileSystem) listFailedSaves(caller fuse.Caller) []*pb.MountFailure {
 	var failures []*pb.MountFailure
 	for _, save := range fs.client.ListFailedSaves() {
+		if !mayAccessSave(caller, save) {
+			continue
+		}
 		failures = append(failures, &pb.MountFailure{
 			Operation: "save",
 			Path:      []byte(save.Path),
@@ -131,6 +151,8 @@ func (fs *fileSystem) listFailedSaves() []*pb.MountFailure {
 			SaveId:    save.ID,
 			Size:      save.Size,
 			DataPath:  []byte(save.DataPath),
+			Retry:     save.Retry,
+			Outcome:   string(save.Outcome),
 		})
 	}
 	return failures

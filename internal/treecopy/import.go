@@ -198,7 +198,7 @@ func (t *importTask) writeRegularFile(ctx context.Context, existing *pb.Inode) (
 		err = file.SetAttributes(ctx, t.buildAttributes(existing))
 	}
 	if err != nil {
-		file.Abandon()
+		file.Discard()
 	}
 	err = errors.Join(err, file.Close(ctx))
 	return file.GetEntry().ID(), err

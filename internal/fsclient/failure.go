@@ -1,0 +1,106 @@
+package fsclient
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/pendingsave"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// This file turns a save that failed into a failed save. Its methods need File.operations, and either File.mutex or a backlog.
+
+// failureQueryTimeout bounds the reads that describe a failure.
+const failureQueryTimeout = 500 * time.Millisecond
+
+// holdsAnyLock covers all files and processes: a lock on one file often guards
+// another, such as a database's journal, and the writer may have inherited it.
+func (c *Client) holdsAnyLock() bool {
+	c.locks.mutex.Lock()
+	defer c.locks.mutex.Unlock()
+	return len(c.locks.holders) > 0
+}
+
+// describeFailure adds to state what a person and a retry need to know.
+func (f *File) describeFailure(ctx context.Context, state *pb.PendingSave, cause error) {
+	ctx, cancel := context.WithTimeout(ctx, failureQueryTimeout)
+	defer cancel()
+	state.Link, state.Error, state.Time, state.Uid = f.link.encode(), core.EncodeError(cause), time.Now().UnixNano(), new(f.options.UID)
+	if observed := f.store.observed; observed == nil {
+		absolutePath, _ := f.client.GetPath(ctx, f.link)
+		state.Path = []byte(cmp.Or(absolutePath, f.link.Name))
+	} else {
+		state.Path = []byte(observed.path)
+		if f.base != nil && observed.current != nil && len(observed.otherPaths) == 0 { // Another client may have renamed the open file.
+			state.Link = &pb.Link{Parent: observed.current.Inode.GetParent(), Name: []byte(path.Base(observed.path))}
+		}
+	}
+	if f.base == nil {
+		state.NameTime = state.GetCommit().GetSaveId().GetTime()
+		if parent, err := f.client.GetEntry(ctx, f.link.Parent); err == nil {
+			state.NameTime = parent.Inode.GetChangeTime() // By the clock that also stamps a removal.
+		}
+	}
+}
+
+// recordFailure lists a failed save and sets commitError. The caller must pass the result to keepFailedSave.
+func (f *File) recordFailure(ctx context.Context, state *pb.PendingSave, cause error) *failedSave {
+	f.describeFailure(ctx, state, cause)
+	if f.checkLocks(f.client.lease.Load()) != nil {
+		state.Commit.BaseVersionId = f.contentVersionID // A retry must not undo the work of the lock's next holder.
+	}
+	state.BlocksRename, state.OriginalBaseVersionId = true, state.GetCommit().GetBaseVersionId()
+	if pendingsave.IsTransient(cause) && !f.wasLockHeld {
+		state.RetryPolicy = pb.RetryPolicy_RETRY_POLICY_AUTOMATIC
+	}
+	if f.writeError != nil {
+		state.Commit = nil // The content is incomplete.
+	}
+	if !f.content.IsRewritten() && f.content.IsChanged() {
+		f.failedAppendCount.Add(1)
+	}
+	failedSaveCount.Inc()
+	f.commitError = fmt.Errorf("save %q: %w", state.GetPath(), cause)
+	return f.client.failedSaves.addSave(state)
+}
+
+// keepFailedSave stores the bytes of the commit that failed.
+func (f *File) keepFailedSave(ctx context.Context, failed *failedSave) {
+	state := proto.CloneOf(failed.state.Load())
+	if f.unkeptSave != nil && !f.content.IsRewritten() { // The start of this suffix depends on the outcome of that save.
+		state.Commit = nil
+		failed.state.Store(state)
+	}
+	if f.client.failedSaves.keepBytes(ctx, failed, f.content) {
+		f.content.Seal()
+		f.isCreationInDoubt = f.isCreationInDoubt || pendingsave.GetOutcome(state) == pendingsave.Unknown
+		f.removeReplacedSave(failed)
+	} else {
+		f.rememberUnkeptSave(state)
+	}
+	f.failedSaves = append(f.failedSaves, failed)
+}
+
+// removeReplacedSave keeps repeated fsyncs of one file from storing a copy each. The previous
+// save stays if it may be committed, or if the failed save of another file may depend on it.
+func (f *File) removeReplacedSave(latest *failedSave) {
+	if len(f.failedSaves) == 0 || !f.content.IsRewritten() {
+		return
+	}
+	store, previous := &f.client.failedSaves, f.failedSaves[len(f.failedSaves)-1]
+	next := store.findSave(func(other *failedSave) bool {
+		return other.state.Load().GetSequence() > previous.state.Load().GetSequence()
+	})
+	if next == latest && previous.exclusive.TryAcquire(1) {
+		defer previous.unlock()
+		if pendingsave.GetOutcome(previous.state.Load()) == pendingsave.Rejected {
+			logUpdateError(store.removeSave(previous, nil))
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package fsclient
+
+import (
+	"context"
+
+	"github.com/tallowmere/shotfs/internal/content"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/metaclient"
+	"github.com/tallowmere/shotfs/internal/policy"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// observation is the state of a file that is about to be saved, as of one barrier.
+type observation struct {
+	current    *Entry // Nil if the name does not exist or the inode was deleted. It lists chunks only if the save reuses some.
+	path       string
+	otherPaths []string // Of a hard-linked file.
+	objective  policy.Objective
+}
+
+func (o *observation) getVersion() *pb.Version {
+	if o.current == nil {
+		return nil
+	}
+	return o.current.Inode.GetVersion()
+}
+
+func (o *observation) getTarget(lease core.LeaseID) content.Target {
+	return content.Target{Lease: lease, Allowed: o.objective.Allowed, Preferred: o.objective.PlaceOn, SiteOnly: o.objective.SiteDurability}
+}
+
+func setChunkListing(query *pb.Query, withChunks bool) *pb.Query {
+	query.OmitChunks = !withChunks
+	return query
+}
+
+// observeName observes the file that has the given name, if any does.
+func (c *Client) observeName(ctx context.Context, link Link, size int64, withChunks bool) (*observation, error) {
+	answers, index, err := c.meta.Query(ctx, setChunkListing(link.newLookupQuery(), withChunks), metaclient.NewPathsQuery(link.Parent))
+	if err != nil {
+		return nil, err
+	}
+	observed := &observation{}
+	if observed.current, err = decodeEntry(link, answers[0], index); err != nil && !core.IsNotFound(err) {
+		return nil, err
+	}
+	if observed.path, err = link.joinPath(answers[1]); err != nil {
+		return nil, err
+	}
+	observed.objective, err = c.evaluatePolicy([]string{observed.path}, size)
+	return observed, err
+}
+
+// observeInode observes a committed file. It fails with core.KindNotFound if the file was deleted.
+func (c *Client) observeInode(ctx context.Context, id core.InodeID, link Link, size int64, withChunks bool) (*observation, error) {
+	answers, index, err := c.meta.Query(ctx, setChunkListing(metaclient.NewInodeQuery(id), withChunks), metaclient.NewPathsQuery(id))
+	if err != nil {
+		return nil, err
+	}
+	current, err := decodeEntry(link, answers[0], index)
+	if err != nil {
+		return nil, err
+	}
+	if err := core.DecodeError(answers[1].GetError()); err != nil {
+		return nil, err
+	}
+	paths := metaclient.DecodePaths(answers[1])
+	if current.Inode.GetLinkCount() == 0 || len(paths) == 0 {
+		return nil, core.Errorf(core.KindNotFound, "%q was deleted", link.Name)
+	}
+	objective, err := c.evaluatePolicy(paths, size)
+	return &observation{current: current, path: paths[0], otherPaths: paths[1:], objective: objective}, err
+}

@@ -1,0 +1,114 @@
+package fsclient
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+func (s *save) storeContent(ctx context.Context, lease core.LeaseID, refusal error) (version *pb.Version, err error) {
+	if s.content == nil {
+		s.content, err = s.store.client.loadContent(ctx, s.stored, s.store)
+	} else if refusal != nil {
+		err = s.recoverFromRefusal(ctx, refusal)
+	}
+	if err != nil {
+		return nil, err
+	}
+	version, err = s.buildVersion(ctx, lease)
+	if err == nil {
+		s.version, s.target = version, s.store.observed.getTarget(0)
+	}
+	return version, err
+}
+
+// buildVersion makes every chunk durable. Chunks that were stored earlier may
+// have lost a location since, so they are confirmed while the others upload, and
+// uploaded again if necessary.
+func (s *save) buildVersion(ctx context.Context, lease core.LeaseID) (*pb.Version, error) {
+	s.content.UpdateLocations(s.store.observed.getVersion())
+	stored := slices.DeleteFunc(s.content.ListStoredChunks(), isInline)
+	if len(stored) == 0 {
+		return s.uploadContent(ctx, lease)
+	}
+	var unprotected map[string]bool
+	var confirmation errgroup.Group
+	confirmation.Go(func() (err error) {
+		unprotected, err = s.findUnprotectedChunks(ctx, stored)
+		return err
+	})
+	version, err := s.uploadContent(ctx, lease)
+	if confirmationError := confirmation.Wait(); err == nil {
+		err = confirmationError
+	}
+	if err != nil || len(unprotected) == 0 {
+		return version, err
+	}
+	if _, err := s.content.ReplaceChunks(ctx, func(chunk *pb.Chunk) bool { return unprotected[string(chunk.GetId())] }); err != nil {
+		return nil, err
+	}
+	return s.uploadContent(ctx, lease)
+}
+
+func (s *save) uploadContent(ctx context.Context, lease core.LeaseID) (*pb.Version, error) {
+	target := s.store.observed.getTarget(lease)
+	if s.content.Size() <= core.MaxInlineSize && !s.isInlineRefused && !target.SiteOnly && target.Allowed.Contains(core.LocationInline) {
+		return s.content.BuildInlineVersion(ctx)
+	}
+	return s.content.BuildVersion(ctx, target)
+}
+
+// isProtected reports whether copies at locations meet the file's durability.
+func (s *save) isProtected(locations core.LocationSet) bool {
+	objective := s.store.observed.objective
+	locations &= objective.Allowed
+	return locations.SurvivesSiteLoss() || (objective.SiteDurability && locations != 0)
+}
+
+// findUnprotectedChunks returns the IDs of the chunks that too few locations confirm.
+func (s *save) findUnprotectedChunks(ctx context.Context, chunks []*pb.Chunk) (map[string]bool, error) {
+	confirmed, err := s.store.client.volumes.Confirm(ctx, chunks)
+	unprotected := map[string]bool{}
+	for index, locations := range confirmed {
+		if !s.isProtected(locations) {
+			unprotected[string(chunks[index].GetId())] = true
+		}
+	}
+	return unprotected, err
+}
+
+// recoverFromRefusal changes the content's representation so that refusal does
+// not recur. It returns refusal if nothing can.
+func (s *save) recoverFromRefusal(ctx context.Context, refusal error) error {
+	switch core.GetKind(refusal) {
+	case core.KindInlineRefused:
+		if !s.isInlineRefused {
+			s.isInlineRefused = true
+			return nil
+		}
+		return s.replaceChunks(ctx, refusal, isInline)
+	case core.KindChunkReleased:
+		isCurrent := map[string]bool{}
+		for _, chunk := range s.store.observed.getVersion().GetChunks() {
+			isCurrent[string(chunk.GetId())] = true
+		}
+		return s.replaceChunks(ctx, refusal, func(chunk *pb.Chunk) bool { return !chunk.GetNew() && !isCurrent[string(chunk.GetId())] })
+	case core.KindUnprotected: // The policy or the path changed after the observation.
+		if s.store.observed.getTarget(0) != s.target {
+			return nil
+		}
+	}
+	return refusal
+}
+
+func (s *save) replaceChunks(ctx context.Context, refusal error, isSelected func(*pb.Chunk) bool) error {
+	count, err := s.content.ReplaceChunks(ctx, isSelected)
+	if err == nil && count == 0 {
+		return refusal
+	}
+	return err
+}
