@@ -27,9 +27,14 @@ func (b *Buffer) getCommitSegments() []*segment {
 
 // buildVersion describes each segment of the commit by the chunk that describe returns for it.
 func (b *Buffer) buildVersion(describe func(source *segment, offset int64) (*pb.Chunk, error)) (*pb.Version, error) {
-	version := &pb.Version{Size: uint64(b.size - b.getCommitOffset())}
-	for _, current := range b.getCommitSegments() {
-		offset := current.offset - b.getCommitOffset()
+	return b.buildRange(b.getCommitOffset(), b.size, describe)
+}
+
+// buildRange requires that no segment crosses start or end.
+func (b *Buffer) buildRange(start, end int64, describe func(source *segment, offset int64) (*pb.Chunk, error)) (*pb.Version, error) {
+	version := &pb.Version{Size: uint64(end - start)}
+	for _, current := range b.segments[b.findSegment(start):b.findSegment(end)] {
+		offset := current.offset - start
 		chunk := proto.CloneOf(current.committed)
 		if current.committed == nil {
 			var err error
@@ -204,7 +209,16 @@ func (b *Buffer) GetExportSize() (size uint64) {
 // Export writes the uncommitted bytes of the next commit to output, and returns its
 // content. The chunks that are in output have an offset there and no ID.
 func (b *Buffer) Export(ctx context.Context, output io.WriterAt) (*pb.Version, error) {
-	return b.buildVersion(func(source *segment, offset int64) (*pb.Chunk, error) {
+	return b.exportRange(ctx, output, b.getCommitOffset(), b.size)
+}
+
+// ExportSealed is Export for the suffix of the last Seal, which returned suffixOffset.
+func (b *Buffer) ExportSealed(ctx context.Context, output io.WriterAt, suffixOffset int64) (*pb.Version, error) {
+	return b.exportRange(ctx, output, suffixOffset, b.suffixOffset)
+}
+
+func (b *Buffer) exportRange(ctx context.Context, output io.WriterAt, start, end int64) (*pb.Version, error) {
+	return b.buildRange(start, end, func(source *segment, offset int64) (*pb.Chunk, error) {
 		data, err := b.getSegmentData(ctx, source)
 		if err != nil {
 			return nil, err

@@ -39,7 +39,7 @@ func (f *File) Abandon() {
 	if state.GetDataSize() > maxAbandonedSize {
 		state.Commit, state.DataSize = nil, 0
 	}
-	store.keepBytes(ctx, store.addSave(state), f.content)
+	store.keepBytes(ctx, store.addSave(state), f.content.Export)
 	store.trimAbandonedSaves(ctx)
 }
 

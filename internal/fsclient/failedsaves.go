@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -17,7 +18,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallowmere/shotfs/internal/content"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/pendingsave"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -184,9 +184,12 @@ func (s *failedSaveStore) addSave(state *pb.PendingSave) *failedSave {
 	return failed
 }
 
-// keepBytes stores failed with the uncommitted bytes of buffer, unlocks it, and reports whether it can be retried.
+// exportFunc is content.Buffer.Export.
+type exportFunc func(context.Context, io.WriterAt) (*pb.Version, error)
+
+// keepBytes stores failed with the bytes of export, unlocks it, and reports whether it can be retried.
 // A record without a commit precedes the bytes, so that a crash cannot let later saves pass this one unnoticed.
-func (s *failedSaveStore) keepBytes(ctx context.Context, failed *failedSave, buffer *content.Buffer) bool {
+func (s *failedSaveStore) keepBytes(ctx context.Context, failed *failedSave, export exportFunc) bool {
 	defer failed.unlock()
 	if s.directory == "" {
 		return false
@@ -196,7 +199,7 @@ func (s *failedSaveStore) keepBytes(ctx context.Context, failed *failedSave, buf
 	incomplete.Commit = nil
 	err := s.writeRecord(failed.id, incomplete)
 	if err == nil && commit != nil {
-		err = s.retryWrite(func() error { return s.writeData(ctx, failed.id, commit, buffer) })
+		err = s.retryWrite(func() error { return s.writeData(ctx, failed.id, commit, export) })
 	}
 	if err != nil {
 		slog.Error("cannot keep a failed save", "path", string(incomplete.GetPath()), "error", err)
@@ -218,13 +221,13 @@ func logUpdateError(err error) {
 	}
 }
 
-// writeData exports buffer, and describes the result in commit.
-func (s *failedSaveStore) writeData(ctx context.Context, id string, commit *pb.CommitFile, buffer *content.Buffer) error {
+// writeData describes the result of export in commit.
+func (s *failedSaveStore) writeData(ctx context.Context, id string, commit *pb.CommitFile, export exportFunc) error {
 	file, err := renameio.NewPendingFile(s.getDataPath(id), renameio.WithTempDir(filepath.Join(s.directory, id)))
 	if err != nil {
 		return err
 	}
-	version, err := buffer.Export(ctx, file)
+	version, err := export(ctx, file)
 	if err == nil {
 		commit.Version.Size, commit.Version.Chunks = version.GetSize(), version.GetChunks()
 		err = file.CloseAtomicallyReplace()

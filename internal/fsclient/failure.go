@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"path"
 	"time"
 
@@ -73,11 +74,11 @@ func (f *File) recordFailure(ctx context.Context, state *pb.PendingSave, cause e
 // keepFailedSave stores the bytes of the commit that failed.
 func (f *File) keepFailedSave(ctx context.Context, failed *failedSave) {
 	state := proto.CloneOf(failed.state.Load())
-	if f.unkeptSave != nil && !f.content.IsRewritten() { // The start of this suffix depends on the outcome of that save.
+	if f.unkeptSave != nil && !f.content.IsRewritten() && !f.keepUnkeptSave(ctx, state) {
 		state.Commit = nil
 		failed.state.Store(state)
 	}
-	if f.client.failedSaves.keepBytes(ctx, failed, f.content) {
+	if f.client.failedSaves.keepBytes(ctx, failed, f.content.Export) {
 		f.content.Seal()
 		f.isCreationInDoubt = f.isCreationInDoubt || pendingsave.GetOutcome(state) == pendingsave.Unknown
 		f.removeReplacedSave(failed)
@@ -85,6 +86,22 @@ func (f *File) keepFailedSave(ctx context.Context, failed *failedSave) {
 		f.rememberUnkeptSave(state)
 	}
 	f.failedSaves = append(f.failedSaves, failed)
+}
+
+// keepUnkeptSave stores the append in doubt that precedes the failed save next, and reports whether it could.
+func (f *File) keepUnkeptSave(ctx context.Context, next *pb.PendingSave) bool {
+	store, unkept, state := &f.client.failedSaves, f.unkeptSave, proto.CloneOf(next)
+	state.Commit, state.Sequence, state.BaseVersionNumber = unkept.state.GetCommit(), unkept.state.GetSequence(), unkept.state.GetBaseVersionNumber()
+	state.IsInDoubt, state.RequestId = unkept.state.GetIsInDoubt(), unkept.state.GetRequestId()
+	failed := store.addSave(proto.CloneOf(state))
+	f.failedSaves = append(f.failedSaves, failed)
+	isKept := store.keepBytes(ctx, failed, func(ctx context.Context, output io.WriterAt) (*pb.Version, error) {
+		return f.content.ExportSealed(ctx, output, unkept.suffixOffset)
+	})
+	if isKept {
+		f.unkeptSave = nil
+	}
+	return isKept
 }
 
 // removeReplacedSave keeps repeated fsyncs of one file from storing a copy each. The previous

@@ -45,7 +45,6 @@ type interceptingEndpoint struct {
 	t           *testing.T
 	connections sync.Map
 	interceptor atomic.Pointer[commitInterceptor]
-	probedInode atomic.Uint64 // Of the latest probe of an owner.
 }
 
 func (e *interceptingEndpoint) GetConnection(node config.Node) (*grpc.ClientConn, error) {
@@ -65,8 +64,6 @@ func (e *interceptingEndpoint) interceptCall(
 		if interceptor := e.interceptor.Swap(nil); interceptor != nil {
 			return (*interceptor)(mutation, send)
 		}
-	} else if mutation.GetFlush().GetProbe() {
-		e.probedInode.Store(mutation.GetFlush().GetInode())
 	}
 	return send()
 }

@@ -38,35 +38,8 @@ func TestResentAppendIsNotRepeatedUnderANewLease(t *testing.T) {
 	f := newFixture(t)
 	f.writer.writeFile("log", nil)
 	f.writer.loseResponseAndLease(core.KindUnavailable)
-	err := f.writer.startAppend("log", "line").Close(t.Context())
+	require.NoError(t, f.writer.startAppend("log", "line").Close(t.Context()))
 	f.neighbor.requireContent("log", []byte("line"))
-	coretest.RequireKind(t, core.KindLeaseEnded, err)
-	require.NoError(t, f.writer.retryOnlyFailedSave())
-	f.neighbor.requireContent("log", []byte("line"))
-}
-
-func TestRetryUnderANewLeaseFirstTellsTheOwnerThatTheOldOneEnded(t *testing.T) {
-	f := newFixture(t)
-	f.writer.writeFile("log", nil)
-	inode := f.remote.getInode("log").GetId()
-	f.remote.loseNextCommit(false)
-	require.Error(t, f.remote.startAppend("log", "line").Close(t.Context()))
-	f.remote.expireLease()
-	f.remote.endpoint.probedInode.Store(0)
-	require.NoError(t, f.remote.retryOnlyFailedSave())
-	require.Equal(t, inode, f.remote.endpoint.probedInode.Load())
-	f.writer.requireContent("log", []byte("line"))
-}
-
-// A hard link can give the name to a file that has another owner than its directory.
-func TestRetriedCreationAlsoProbesTheFileThatTookItsName(t *testing.T) {
-	f := newFixture(t)
-	f.remote.loseNextCommit(false)
-	require.Error(t, f.remote.startAppend("log", "line").Close(t.Context()))
-	f.writer.writeFile("log", nil)
-	f.remote.expireLease()
-	coretest.RequireKind(t, core.KindConflict, f.remote.retryOnlyFailedSave())
-	require.Equal(t, f.writer.getInode("log").GetId(), f.remote.endpoint.probedInode.Load())
 }
 
 func TestResentExchangeIsNotRepeatedUnderANewLease(t *testing.T) {

@@ -141,7 +141,7 @@ func (f *File) adoptRetriedSaves() {
 			continue
 		}
 		if isWholeDraft := f.commitError != nil && index == len(f.failedSaves)-1; isWholeDraft {
-			f.commitError = nil
+			f.commitError, f.unkeptSave = nil, nil
 			f.content.MarkUnchanged()
 			if proto.Equal(f.pendingAttributes, failed.state.Load().GetCommit().GetAttributes()) {
 				f.pendingAttributes = nil

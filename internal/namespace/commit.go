@@ -164,3 +164,8 @@ func checkVersionLimits(size uint64, chunkCount int) error {
 func isChunkData(chunk *pb.Chunk, data []byte) bool {
 	return len(data) == int(chunk.GetLength()) && core.ComputeChecksumTable(data).Digest() == chunk.GetChecksum()
 }
+
+// GetLatestLink returns a name of an inode or, if it was deleted, the last one that it had.
+func (v *View) GetLatestLink(id core.InodeID) (*pb.Link, error) {
+	return readFromInode(v, id, (*inode).getLink)
+}

@@ -89,6 +89,8 @@ type Engine struct {
 	heldObjects     map[namespace.ObjectID]struct{}
 	borrowedScanDue bool
 
+	turns turnTable
+
 	recovery recoveryState
 }
 
@@ -101,6 +103,7 @@ func NewEngine(options Options) (*Engine, error) {
 		pendingCalls:    map[uint64]*pendingCall{},
 		servedRequests:  map[requestKey]*servedRequest{},
 		heldObjects:     map[namespace.ObjectID]struct{}{},
+		turns:           turnTable{},
 	}
 	if err := e.loadState(); err != nil {
 		return nil, err

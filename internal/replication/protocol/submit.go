@@ -89,8 +89,8 @@ func (t *task) requireSecondSite(condition func() bool) error {
 	return err
 }
 
-// executeMutation commits mutation here, borrowing objects as needed, unless another site owns more of them.
-func (t *task) executeMutation(mutation *pb.Mutation) (outcome, error) {
+// commitAsOwner commits mutation here, borrowing objects as needed, unless another site owns more of them.
+func (t *task) commitAsOwner(mutation *pb.Mutation) (outcome, error) {
 	if err := t.waitForBatch(mutation); err != nil {
 		return outcome{}, err
 	}
