@@ -124,6 +124,7 @@ func connectWithMetaEndpoint(ctx context.Context, options Options, metaEndpoint 
 		OnDirectoriesChanged: options.OnDirectoriesChanged, OnSiteState: c.applySiteState, GetPurgedRevision: c.getPurgedRevision,
 		SummarizeFailedSaves: c.summarizeFailedSaves, WaitsForSaveTimeout: true,
 	})
+	c.meta.DetectOutages(c.volumes.DetectOutages(c.lifetime))
 	err := c.openStorage()
 	if err == nil {
 		err = options.Endpoint.CallUnlessIncompatible(ctx, options.Endpoint.Config().ListVoters(options.Site), c.acquireFirstLease)

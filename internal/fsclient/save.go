@@ -70,7 +70,7 @@ func (c *Client) sealSave(store *chunkStore, buffer *content.Buffer, request *pb
 // runMachine returns once the save has an outcome or ctx ends.
 func (s *save) runMachine(ctx context.Context, trigger pendingsave.Trigger) pendingsave.Result {
 	client := s.store.client
-	machine := pendingsave.NewMachine(s.state, trigger, client.getSaveTimeout(commitTimeoutMargin), rand.N)
+	machine := pendingsave.NewMachine(s.state, trigger, core.GetOutageWaitLimit(time.Duration(client.options.Endpoint.Config().SaveTimeout)), rand.N)
 	for machine.GetResult() == nil {
 		if err := s.executeStep(ctx, machine); err != nil {
 			machine.Stop(err)
@@ -78,7 +78,11 @@ func (s *save) runMachine(ctx context.Context, trigger pendingsave.Trigger) pend
 	}
 	result := *machine.GetResult()
 	if cause := context.Cause(ctx); cause != nil && result.Err != nil {
-		result.Err = core.Errorf(core.GetKind(cause), "%w: %w", cause, cmp.Or(machine.GetLastError(), result.Err))
+		detail := cmp.Or(machine.GetLastError(), result.Err)
+		result.Err = cause
+		if core.GetKind(cause) != core.KindUnreachable {
+			result.Err = core.Errorf(core.GetKind(cause), "%w: %w", cause, detail)
+		}
 	}
 	if machine.IsAcknowledgeable() {
 		client.acknowledgements.addSave(s.state.GetCommit().GetSaveId())

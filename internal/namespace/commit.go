@@ -69,7 +69,7 @@ func (p *planner) checkCommitCondition(request *pb.CommitFile, target entry) err
 	if p.hasClusterVersion(core.ClusterVersion3) {
 		condition = request.RetryCondition
 	}
-	if err := p.checkNameIsUnchanged(condition, target); err != nil {
+	if err := p.checkRetryCondition(condition, target); err != nil {
 		return err
 	}
 	var currentID uint64
@@ -87,27 +87,6 @@ func (p *planner) checkCommitCondition(request *pb.CommitFile, target entry) err
 		return core.Errorf(core.KindConflict, "%q has version ID %016x, expected base_version_id %016x", target.link.Name, currentID, request.BaseVersionId)
 	}
 	return nil
-}
-
-func (p *planner) checkNameIsUnchanged(condition *pb.RetryCondition, target entry) error {
-	if link := condition.GetLink(); link != nil {
-		if named := p.findChild(link); named == nil || target.child == nil || named.id != target.child.id {
-			return newEntryError(core.KindConflict, link, "was deleted or renamed after the save failed")
-		}
-	}
-	if nameTime := condition.GetNameTime(); nameTime != 0 && p.findLastDeletionTime(target.link) > nameTime {
-		return newEntryError(core.KindConflict, target.link, "was created and then deleted or renamed after the save failed")
-	}
-	return nil
-}
-
-// findLastDeletionTime returns zero unless a deleted inode that had the name link is retained.
-func (v *View) findLastDeletionTime(link *pb.Link) int64 {
-	prefix := tableDeletedEntry.makeLinkPrefix(link)
-	if key := v.findFirstKey(prefix, prefix); key != nil {
-		return v.loadInode(getTrailingNumber(key)).Deletion.GetTime()
-	}
-	return 0
 }
 
 func (p *planner) planFirstCommit(request *pb.CommitFile) error {

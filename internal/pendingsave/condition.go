@@ -75,7 +75,7 @@ func (m *Machine) addCondition(commit *pb.CommitFile) {
 	if m.followsCurrentVersion() {
 		return
 	}
-	commit.RetryCondition = &pb.RetryCondition{RequiresBaseVersion: m.requiresBaseVersion()}
+	commit.RetryCondition = &pb.RetryCondition{RequiresBaseVersion: m.requiresBaseVersion(), RequiresNoLock: m.isRetry()}
 	if commit.GetLink() != nil {
 		commit.RetryCondition.NameTime = m.save.GetNameTime()
 	} else if m.save.GetLink().GetParent() != 0 {

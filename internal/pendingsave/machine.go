@@ -178,7 +178,7 @@ func (m *Machine) Stop(cause error) {
 func (m *Machine) handleError(err error) {
 	switch getRecovery(err) {
 	case recoverByRepeating:
-		if time.Duration(core.EncodeError(err).GetOutageNanoseconds()) >= m.outageWaitLimit {
+		if core.GetOutageDuration(err) >= m.outageWaitLimit {
 			m.Stop(err)
 		} else {
 			m.delayNextStep(err)

@@ -974,6 +974,7 @@ type RetryCondition struct {
 	Link                *Link                  `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`                                                             // For a commit by inode: this must still be one of its names.
 	NameTime            int64                  `protobuf:"varint,2,opt,name=name_time,json=nameTime,proto3" json:"name_time,omitempty"`                                    // For a commit by link, unless zero: the name must not have been removed after this time.
 	RequiresBaseVersion bool                   `protobuf:"varint,3,opt,name=requires_base_version,json=requiresBaseVersion,proto3" json:"requires_base_version,omitempty"` // base_version_id applies in every mode.
+	RequiresNoLock      bool                   `protobuf:"varint,4,opt,name=requires_no_lock,json=requiresNoLock,proto3" json:"requires_no_lock,omitempty"`                // No other lease may hold a lock on the file.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1025,6 +1026,13 @@ func (x *RetryCondition) GetNameTime() int64 {
 func (x *RetryCondition) GetRequiresBaseVersion() bool {
 	if x != nil {
 		return x.RequiresBaseVersion
+	}
+	return false
+}
+
+func (x *RetryCondition) GetRequiresNoLock() bool {
+	if x != nil {
+		return x.RequiresNoLock
 	}
 	return false
 }
@@ -2720,11 +2728,12 @@ const file_mutation_proto_rawDesc = "" +
 	"\x12acknowledged_saves\x18\x14 \x03(\v2\x11.shotfs.v1.SaveIdR\x11acknowledgedSaves\"2\n" +
 	"\x06SaveId\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x86\x01\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xb0\x01\n" +
 	"\x0eRetryCondition\x12#\n" +
 	"\x04link\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkR\x04link\x12\x1b\n" +
 	"\tname_time\x18\x02 \x01(\x03R\bnameTime\x122\n" +
-	"\x15requires_base_version\x18\x03 \x01(\bR\x13requiresBaseVersion\"5\n" +
+	"\x15requires_base_version\x18\x03 \x01(\bR\x13requiresBaseVersion\x12(\n" +
+	"\x10requires_no_lock\x18\x04 \x01(\bR\x0erequiresNoLock\"5\n" +
 	"\x12ExpireSaveOutcomes\x12\x1f\n" +
 	"\vbefore_time\x18\x01 \x01(\x03R\n" +
 	"beforeTime\"\xf7\x02\n" +
