@@ -36,6 +36,11 @@ func (p *planner) planRequest(mutation *pb.Mutation) error {
 			return nil
 		}
 	}
+	p.saveOutcome = p.findSaveOutcome(mutation.GetCommitFile())
+	if p.saveOutcome.GetVersionNumber() != 0 {
+		p.outcome = p.saveOutcome
+		return nil
+	}
 	p.lease = stored
 	err := p.planOperation(mutation)
 	if mutation.GetSetLock().GetTest() || (err != nil && !p.isFinalRefusal(err)) {

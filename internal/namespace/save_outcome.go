@@ -30,18 +30,23 @@ func (p *planner) recordsOutcome(request *pb.CommitFile) bool {
 	return request.GetSaveId() != nil && p.hasClusterVersion(core.ClusterVersion3)
 }
 
-// planSave commits a save at most once, under whichever request IDs it arrives.
+// findSaveOutcome returns the outcome of a committed save, the fence of another, or nil.
+func (p *planner) findSaveOutcome(request *pb.CommitFile) *pb.RequestOutcome {
+	if !p.recordsOutcome(request) {
+		return nil
+	}
+	return readMessage[pb.RequestOutcome](p.View, makeSaveOutcomeKey(request.SaveId))
+}
+
+// planSave plans a save that is not committed.
 func (p *planner) planSave(request *pb.CommitFile) error {
 	if !p.recordsOutcome(request) {
 		return p.planCommitFile(request)
 	}
-	recorded := readMessage[pb.RequestOutcome](p.View, makeSaveOutcomeKey(request.SaveId))
+	recorded := p.saveOutcome
 	switch {
 	case p.lease == nil:
 		return errLeaseRequired
-	case recorded.GetVersionNumber() != 0:
-		p.outcome = recorded
-		return nil
 	case request.ResolveOnly:
 		return p.planFence(request, recorded)
 	case request.Attempt < recorded.GetMinimumAttempt():

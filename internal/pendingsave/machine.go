@@ -94,9 +94,10 @@ type Machine struct {
 	version          *pb.Version // The stored content.
 	refusal          error       // What the next StepStore must correct.
 	recordsOutcome   bool        // The cluster version was at least 3 at the last observation.
-	wasInDoubt       bool        // Before the send in progress.
-	isUnverifiable   bool        // The owner has forgotten save.RequestId.
-	isCurrentVersion bool        // The last observation showed the version of this save.
+	hasResolved      bool
+	wasInDoubt       bool // Before the send in progress.
+	isUnverifiable   bool // The owner has forgotten save.RequestId.
+	isCurrentVersion bool // The last observation showed the version of this save.
 }
 
 // Seal gives commit, whose version has an ID but no content, the identity of a new save.
@@ -134,9 +135,9 @@ func (m *Machine) GetDelay() time.Duration { return m.delay }
 func (m *Machine) GetRefusal() error { return m.refusal }
 
 // IsAcknowledgeable reports whether the owner may forget the save. That of a retry must outlast
-// the failed save on disk, and a fence must outlast the sends that it excludes.
+// the failed save on disk, and that of a lost request ID must outlast its delayed sends.
 func (m *Machine) IsAcknowledgeable() bool {
-	return m.result.Outcome == Committed && m.recordsOutcome && !m.isRetry() && m.save.GetCommit().GetAttempt() == 0
+	return m.result.Outcome == Committed && m.recordsOutcome && !m.isRetry() && !m.hasResolved
 }
 
 func (m *Machine) isRetry() bool { return m.trigger == ManualRetry || m.trigger == AutomaticRetry }
@@ -232,6 +233,7 @@ func (m *Machine) BuildMutation() *pb.Mutation {
 	commit := proto.CloneOf(m.save.GetCommit())
 	if m.step == StepResolve {
 		commit = &pb.CommitFile{Inode: commit.GetInode(), Link: commit.GetLink(), SaveId: commit.GetSaveId(), Attempt: commit.GetAttempt() + 1, ResolveOnly: true}
+		m.hasResolved = true
 		if m.requestID == nil {
 			m.requestID = m.lease.BeginRequest()
 		}

@@ -32,6 +32,8 @@ func TestExecReportsFailuresThatBlenderIgnores(t *testing.T) {
 	w.a.runScript(t, "shotfs sync ..; mkdir scratch; ln -sf ../scratch/texture.png shot/texture.png")
 	directory(w.a.getPath("scratch")).writeTexture(t)
 	w.remote.syncSite(t)
+	// A lock keeps the mount from retrying by itself.
+	require.NoError(t, unix.Flock(int(shot.openFile(t, "lock", os.O_CREATE|os.O_RDWR).Fd()), unix.LOCK_EX))
 	require.NoError(t, w.cluster.Partition(t.Context(), "van", devcluster.Others))
 
 	const render = blenderCommand + " scene.blend --render-output %s --render-frame 1001 && echo Blender succeeded"
