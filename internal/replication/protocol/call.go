@@ -134,6 +134,7 @@ func (e *Engine) receiveRequest(envelope *pb.Envelope) {
 	// A duplicate may expire later than this attempt, but not after the deadline of their call.
 	served := &servedRequest{expiry: max(expiry, e.uptime+core.RemoteTimeout)}
 	e.servedRequests[key] = served
+	e.peers[source].actsAsMember = e.peers[source].actsAsMember || request.GetMutation() != nil
 	e.adoptFences(parseSiteSet(request.GetFencedSites()))
 	e.startTask(expiry, func(t *task) {
 		response := &pb.PeerResponse{Id: key.id, DestinationIncarnation: key.incarnation}

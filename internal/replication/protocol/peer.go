@@ -29,6 +29,7 @@ type peer struct {
 	outage          peerOutage
 	roundTrip       time.Duration
 	relay           core.SiteID // The first hop toward the peer; zero for the direct link.
+	actsAsMember    bool        // The peer has sent a change, or a heartbeat that lists it as a member.
 	forked          bool        // The peer has a different record at a position of the own stream.
 
 	pendingReport, coveredReport *pb.StabilityReport
@@ -162,6 +163,7 @@ func (e *Engine) receiveHeartbeat(sender core.SiteID, envelope *pb.Envelope) {
 		e.nextHeartbeat = 0 // A new leader can send no request before it has a heartbeat.
 	}
 	e.knownSites = e.knownSites.with(source)
+	p.actsAsMember = parseSiteSet(heartbeat.GetMemberSites()).contains(source)
 	p.incarnation, p.heartbeat, p.heartbeatTime = envelope.GetIncarnation(), heartbeat, e.uptime
 	if heard := p.findHeardSite(e.Site); heard != nil {
 		p.contactTime, p.unansweredCount = e.uptime, 0

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"cmp"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -64,10 +66,23 @@ func (t *task) retireSite(retirement *pb.RetireSite) (outcome, error) {
 	if coordinator := t.getCoordinator(); coordinator != t.Site {
 		return outcome{executor: coordinator}, nil
 	}
-	if err := t.surveyAllSites(&pb.PositionQuery{}); err != nil {
+	if err := t.surveySurvivors(); err != nil {
 		return outcome{}, core.Errorf(core.GetKind(err),
 			"site %s is fenced, but its retirement needs every remaining site; repeat it once they are reachable or retired: %w", t.getSiteName(site), err)
 	}
 	_, err := t.commitCommand(&pb.Command{Step: &pb.Command_Retire{Retire: retirement}})
 	return outcome{result: &pb.MutationResult{}}, err
+}
+
+// surveySurvivors also catches up with each reachable site that acts as a member and is none here. Its
+// addition may be known only to the sites being retired, and it may have the most of their streams.
+func (t *task) surveySurvivors() error {
+	err := t.surveyAllSites(&pb.PositionQuery{})
+	for index := range t.peers {
+		if site := core.SiteID(index); err == nil && t.peers[site].actsAsMember && !t.state.members.contains(site) && t.isReachable(site) {
+			_, err = t.callAndCatchUp(site, &pb.PeerRequest{Body: &pb.PeerRequest_PositionQuery{PositionQuery: &pb.PositionQuery{}}})
+			err = cmp.Or(err, t.surveyAllSites(&pb.PositionQuery{}))
+		}
+	}
+	return err
 }
