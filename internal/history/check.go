@@ -86,7 +86,7 @@ func (c *checker) mergeHistories(histories []History) {
 func (c *checker) indexVersions() {
 	c.writeByVersion, c.survivingVersions = map[Version]*Operation{}, map[Version]bool{}
 	for _, operation := range c.operations {
-		if !operation.Kind.isRead() && !operation.Version.IsZero() {
+		if !operation.Kind.isRead() && operation.Kind != KindRetry && !operation.Version.IsZero() {
 			c.writeByVersion[operation.Version] = operation
 		}
 	}
@@ -118,7 +118,7 @@ func (c *checker) checkPath(path string, operations []*Operation) {
 	finals := c.listFinalReads(path)
 	c.checkConvergence(finals)
 	if len(selectKind(operations, KindStage, KindClaim, KindMove)) > 0 {
-		c.checkClaims(selectKind(operations, KindClaim), finals)
+		c.checkClaims(selectKind(operations, KindClaim), selectKind(operations, KindRetry), finals)
 		return
 	}
 	operations = append(slices.DeleteFunc(slices.Clone(operations), func(operation *Operation) bool { return operation.Kind == KindFinal }), finals...)

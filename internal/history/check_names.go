@@ -27,11 +27,11 @@ func (c *checker) findWinner(competitors []*Operation) *Operation {
 }
 
 // checkClaims checks the exclusive creations of one path.
-func (c *checker) checkClaims(claims, finals []*Operation) {
+func (c *checker) checkClaims(claims, retries, finals []*Operation) {
 	if len(claims) == 0 {
 		return
 	}
-	winner, candidates := c.findWinner(claims), selectOperations(claims, (*Operation).mayTakeEffect)
+	winner, candidates := c.findWinner(slices.Concat(claims, retries)), selectOperations(claims, (*Operation).mayTakeEffect)
 	for _, claim := range claims {
 		if claim.Outcome == OutcomeRefused && c.hasEveryHistory && (len(candidates) == 0 || c.isBefore(claim.End, candidates[0].Start)) {
 			c.report.addViolation(PromiseConvergent, claim, "returned EEXIST, but no other client had created the name")

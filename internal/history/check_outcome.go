@@ -15,7 +15,7 @@ func (c *checker) checkOutcome(operation *Operation) {
 		}
 	case operation.Kind == KindReread && c.hasChangedVersion(operation):
 		c.report.addViolation(PromiseAtomic, operation, "used a descriptor that had opened another version (%v, size %d)", operation.Previous, operation.Size)
-	case operation.Kind.isRead():
+	case operation.Kind.isRead(), operation.Kind == KindRetry && operation.isOK():
 		c.checkOrigin(operation, operation.Version)
 	}
 	if operation.Kind != KindAudit {

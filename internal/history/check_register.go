@@ -41,7 +41,7 @@ func (c *checker) indexManifestReads() {
 
 func (c *checker) checkRegister(path string, operations []*Operation) {
 	r := register{checker: c, effectDeadlines: map[Version]Time{}, bounds: map[boundScope][]lowerBound{}}
-	// A commit is conditional, so even a save that failed never replaces a later one.
+	// A commit is conditional, so a save that failed never replaces a later one, not even by a retry.
 	for _, save := range selectKind(operations, KindSave) {
 		r.effectDeadlines[save.Version] = save.End
 	}
@@ -49,6 +49,10 @@ func (c *checker) checkRegister(path string, operations []*Operation) {
 	sites := groupOperations(observations, func(operation *Operation) string { return operation.Site })
 	for _, observation := range observations {
 		r.addObservation(observation, sites)
+	}
+	// A retry bounds later reads, but is no observation: it may only have found an earlier commit.
+	for _, retry := range selectOperations(selectKind(operations, KindRetry), (*Operation).isOK) {
+		r.addObservation(retry, sites)
 	}
 	for _, read := range c.manifestReads[path] {
 		if version := read.References[path]; c.survivingVersions[version] {
@@ -80,7 +84,7 @@ func (c *checker) listObservations(operations []*Operation) []*Operation {
 	for _, operation := range operations {
 		version, isKnown := operation.Version, operation.isOK()
 		switch {
-		case operation.Kind == KindReread, operation.Outcome == OutcomeAbsent && mayLackUnlink:
+		case operation.Kind == KindReread, operation.Kind == KindRetry, operation.Outcome == OutcomeAbsent && mayLackUnlink:
 			isKnown = false
 		case operation.Kind.isRead() && operation.Outcome == OutcomeAbsent:
 			version, isKnown = c.resolveAbsence(operation, unlinks, observations)

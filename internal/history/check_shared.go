@@ -31,7 +31,8 @@ func (c *checker) checkLog(operations, finals []*Operation) {
 		}
 	}
 	for _, operation := range operations {
-		if operation.Kind == KindAppend && operation.isOK() && !isPresent[operation.Version] {
+		write := c.writeByVersion[operation.Version] // For a retry, the append that it repeats.
+		if !operation.Kind.isRead() && write != nil && write.Kind == KindAppend && operation.isOK() && !isPresent[operation.Version] {
 			c.report.addViolation(PromiseDurable, operation, "is missing from the final log")
 		}
 		entries := operation.Entries

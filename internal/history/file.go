@@ -15,7 +15,7 @@ import (
 // FileSuffix ends the name of a history file.
 const FileSuffix = ".history"
 
-const formatVersion = 2
+const formatVersion = 3 // It adds KindKilledSave and KindRetry to format 2.
 
 // History is what one client, which is one mount, recorded.
 type History struct {
@@ -138,8 +138,8 @@ func decodeHistory(reader io.Reader) (History, error) {
 	if err := decoder.Decode(&header); err != nil {
 		return History{}, err
 	}
-	if header.Format != formatVersion {
-		return History{}, fmt.Errorf("format is %d, but this program reads only format %d", header.Format, formatVersion)
+	if header.Format != formatVersion && header.Format != 2 {
+		return History{}, fmt.Errorf("format is %d, but this program reads only formats 2 and %d", header.Format, formatVersion)
 	}
 	history := History{Client: header.Client, Site: header.Site}
 	for !history.IsComplete {

@@ -51,6 +51,12 @@ const (
 	KindUnlink  Kind = "unlink"  // Removes Path, which is never created again. Version identifies the removal.
 )
 
+// Kinds that add no version of their own.
+const (
+	KindKilledSave Kind = "killed-save" // As KindSave, but its process is killed before the last close.
+	KindRetry      Kind = "retry"       // Commits the failed write of Version to Path, unless that has taken effect. P1 then applies.
+)
+
 // Kinds that only read.
 const (
 	KindRead   Kind = "read"   // Opens Path and finds Version.
@@ -72,6 +78,7 @@ const (
 	OutcomeOK      Outcome = "ok"
 	OutcomeAbsent  Outcome = "absent"  // ENOENT: it had no effect.
 	OutcomeRefused Outcome = "refused" // The name or lock was taken: it had no effect.
+	OutcomeKilled  Outcome = "killed"  // The writer was killed: it had no effect.
 	OutcomeCorrupt Outcome = "corrupt" // The bytes read are not one whole version.
 	OutcomeFailed  Outcome = "failed"  // Indeterminate: it may take effect, also after its end.
 	OutcomePending Outcome = "pending" // Indeterminate: it had not returned when recording ended.
@@ -118,7 +125,9 @@ func (o *Operation) isIndeterminate() bool {
 	return o.Outcome == OutcomeFailed || o.Outcome == OutcomePending
 }
 
-func (o *Operation) mayTakeEffect() bool { return o.isOK() || o.isIndeterminate() }
+func (o *Operation) mayTakeEffect() bool {
+	return o.Kind != KindKilledSave && (o.isOK() || o.isIndeterminate())
+}
 
 func (o *Operation) String() string {
 	text := fmt.Sprintf("%s of %s by client %d at %s from %v to %v (%s, %v)", o.Kind, o.Path, o.Client, o.Site, o.Start, o.End, o.Outcome, o.Version)
