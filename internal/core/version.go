@@ -30,7 +30,3 @@ func GetInstances(version *pb.Version) LocationSet {
 	}
 	return instances
 }
-
-// MergeLockOffset is the byte, beyond the reach of fcntl, that a client locks to be
-// the next to merge its locked ranges into a file's current version.
-const MergeLockOffset = 1<<64 - 1

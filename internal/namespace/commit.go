@@ -33,11 +33,6 @@ func (p *planner) planCommitFile(request *pb.CommitFile) error {
 	if node == nil {
 		return p.planFirstCommit(request)
 	}
-	if request.RespectsMergeLock && p.hasClusterVersion(core.ClusterVersion3) {
-		if err := p.checkMergeLock(node); err != nil {
-			return err
-		}
-	}
 	p.outcome.Inode, p.outcome.VersionNumber = node.id, node.VersionNumber
 	if request.Mode == pb.CommitMode_COMMIT_MODE_APPEND {
 		err = p.planAppend(node, target.link, request.Version)

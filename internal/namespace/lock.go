@@ -44,18 +44,6 @@ func (p *planner) planSetLock(request *pb.SetLock) error {
 	return nil
 }
 
-// checkMergeLock fails while another lease has the merge lock of node.
-func (p *planner) checkMergeLock(node *inode) error {
-	for _, value := range p.scanPrefix(tableLock.makeKey(node.id)) {
-		for _, held := range decodeMessage[pb.LockEffect](p.View, value).Locks {
-			if held.Start == core.MergeLockOffset && held.Lease != p.getLeaseID() {
-				return core.Errorf(core.KindConflict, "lease %x is merging locked ranges into %q", held.Lease, node.Name)
-			}
-		}
-	}
-	return nil
-}
-
 // normalizeLock returns a validated copy of requested that belongs to the request's lease.
 func (p *planner) normalizeLock(requested *pb.Lock) (*pb.Lock, error) {
 	if p.lease == nil {

@@ -121,6 +121,9 @@ func (v *View) exportPastVersion(node *inode, pastTime int64, withChunks bool, s
 func (v *View) findNearestRetainedVersion(node *inode, pastTime int64) (nearest *pb.StoredVersion) {
 	for _, value := range v.scanAfter(tableVersion.makeKey(node.id), tableVersion.makeKey(node.id, node.ExpiredVersionNumber)) {
 		stored := decodeMessage[pb.StoredVersion](v, value)
+		if stored.GetVersion().GetIntermediate() {
+			continue
+		}
 		if stored.GetVersion().GetCommitTime() > pastTime {
 			return cmp.Or(nearest, stored)
 		}

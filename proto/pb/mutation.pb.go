@@ -780,8 +780,6 @@ type CommitFile struct {
 	Version           *Version         `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
 	InitialAttributes *AttributeChange `protobuf:"bytes,6,opt,name=initial_attributes,json=initialAttributes,proto3" json:"initial_attributes,omitempty"` // Applied only if the commit creates the inode.
 	Attributes        *AttributeChange `protobuf:"bytes,7,opt,name=attributes,proto3" json:"attributes,omitempty"`                                        // Always applied, after initial_attributes.
-	// Gives KindConflict while another lease has locked the byte at core.MergeLockOffset.
-	RespectsMergeLock bool `protobuf:"varint,15,opt,name=respects_merge_lock,json=respectsMergeLock,proto3" json:"respects_merge_lock,omitempty"`
 	// The following fields are ignored below cluster version 3. internal/pendingsave explains them.
 	SaveId  *SaveId `protobuf:"bytes,16,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"` // If the save is already committed, that outcome is returned.
 	Attempt uint32  `protobuf:"varint,17,opt,name=attempt,proto3" json:"attempt,omitempty"`            // An attempt that has been fenced fails with KindConflict.
@@ -871,13 +869,6 @@ func (x *CommitFile) GetAttributes() *AttributeChange {
 		return x.Attributes
 	}
 	return nil
-}
-
-func (x *CommitFile) GetRespectsMergeLock() bool {
-	if x != nil {
-		return x.RespectsMergeLock
-	}
-	return false
 }
 
 func (x *CommitFile) GetSaveId() *SaveId {
@@ -2708,7 +2699,7 @@ const file_mutation_proto_rawDesc = "" +
 	"\x05lease\x18\x03 \x01(\v2\x10.shotfs.v1.LeaseR\x05lease\x12:\n" +
 	"\x10conflicting_lock\x18\x04 \x01(\v2\x0f.shotfs.v1.LockR\x0fconflictingLock\x12'\n" +
 	"\x0fpolicy_revision\x18\x05 \x01(\x04R\x0epolicyRevision\x12\x14\n" +
-	"\x05index\x18\x06 \x01(\x04R\x05index\"\xee\x04\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\"\xbe\x04\n" +
 	"\n" +
 	"CommitFile\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12#\n" +
@@ -2719,8 +2710,7 @@ const file_mutation_proto_rawDesc = "" +
 	"\x12initial_attributes\x18\x06 \x01(\v2\x1a.shotfs.v1.AttributeChangeR\x11initialAttributes\x12:\n" +
 	"\n" +
 	"attributes\x18\a \x01(\v2\x1a.shotfs.v1.AttributeChangeR\n" +
-	"attributes\x12.\n" +
-	"\x13respects_merge_lock\x18\x0f \x01(\bR\x11respectsMergeLock\x12*\n" +
+	"attributes\x12*\n" +
 	"\asave_id\x18\x10 \x01(\v2\x11.shotfs.v1.SaveIdR\x06saveId\x12\x18\n" +
 	"\aattempt\x18\x11 \x01(\rR\aattempt\x12!\n" +
 	"\fresolve_only\x18\x12 \x01(\bR\vresolveOnly\x12B\n" +
