@@ -138,12 +138,13 @@ linters:
             - "!$test"
             - *commands
             - *test-tools
-            - "!${base-path}/internal/{meta,placement,collector,replication}/**"
+            - "!${base-path}/internal/{meta,placement,collector,stamp,replication}/**"
           deny:
             - {pkg: github.com/tallowmere/shotfs/internal/collector, desc: metadata is reached through RPC}
             - {pkg: github.com/tallowmere/shotfs/internal/consensus, desc: metadata is reached through RPC}
             - {pkg: github.com/tallowmere/shotfs/internal/namespace, desc: metadata is reached through RPC}
             - {pkg: github.com/tallowmere/shotfs/internal/replication, desc: metadata is reached through RPC}
+            - {pkg: github.com/tallowmere/shotfs/internal/stamp, desc: metadata is reached through RPC}
         placement:
           list-mode: lax
           files:

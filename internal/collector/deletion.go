@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -77,15 +78,7 @@ func (c *Collector) acknowledgeDeletions(ctx context.Context, progress *pb.Ackno
 func (c *Collector) readQueue() (queue namespace.DeletionQueue, names []string, err error) {
 	err = c.options.View(func(view *namespace.View) error {
 		state, stateErr := view.GetSiteState()
-		cluster := c.options.Endpoint.Config()
-		for _, node := range cluster.ListNodes(c.site, config.RoleVolume) {
-			if state.GetNodeStates()[node.Name] != pb.NodeState_NODE_STATE_REMOVED {
-				names = append(names, node.Name)
-			}
-		}
-		if cluster.Bucket != nil {
-			names = append(names, config.BucketName)
-		}
+		names = volumeclient.ListStores(c.options.Endpoint.Config(), c.site, state.GetNodeStates())
 		queue, err = view.GetDeletionQueue()
 		return cmp.Or(stateErr, err)
 	})

@@ -103,18 +103,6 @@ func (s *server) answerRequest(identity transport.Identity, request *pb.ReadRequ
 	return response, err
 }
 
-func (s *server) CheckChunks(ctx context.Context, request *pb.CheckChunksRequest) (*pb.CheckChunksResponse, error) {
-	if len(request.GetChunks()) > core.MaxListCount {
-		return nil, core.Errorf(core.KindTooLarge, "request has %d chunks, the limit is %d", len(request.GetChunks()), core.MaxListCount)
-	}
-	response := &pb.CheckChunksResponse{}
-	err := s.readAfterBarrier(ctx, func(view *namespace.View, _ uint64) (err error) {
-		response.Verdicts, err = view.CheckChunks(core.Location(request.GetLocation()), request.GetChunks())
-		return err
-	})
-	return response, err
-}
-
 func (s *server) Sync(ctx context.Context, request *pb.SyncRequest) (*pb.SyncResponse, error) {
 	err := s.checkState(ctx, func(view *namespace.View, _ uint64) error {
 		return authorizer{view: view, identity: transport.GetPeerIdentity(ctx)}.checkInodes(request.GetInode())

@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/namespace"
 	"github.com/tallowmere/shotfs/internal/placement"
 	"github.com/tallowmere/shotfs/internal/replication"
+	"github.com/tallowmere/shotfs/internal/stamp"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -45,6 +46,7 @@ type server struct {
 	group      *consensus.Group
 	replicator *replication.Replicator
 	placement  *placement.Service
+	stamps     *stamp.Keeper
 	auditLog   *auditLog
 	barriers   *barrierLimiter[error]
 
@@ -85,6 +87,8 @@ func Run(ctx context.Context, endpoint *transport.Endpoint, options Options) err
 	})
 	for _, task := range []func(){
 		func() { s.replicator.Run(ctx) },
+		func() { s.stamps.Run(ctx) },
+		func() { s.group.RunWhileLeader(ctx, s.stamps.RunAsLeader) },
 		func() { s.group.RunWhileLeader(ctx, s.maintainLeases) },
 		func() { s.group.RunWhileLeader(ctx, s.maintainClusterVersion) },
 		func() { s.group.RunWhileLeader(ctx, s.placement.RunAsLeader) },
@@ -126,6 +130,7 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 	s.replicator = replication.New(replication.Options{
 		Endpoint: endpoint, Group: s.group, GetPinReport: s.getPinReport, Restored: options.Restored,
 	})
+	s.stamps = s.newStampKeeper(options)
 	s.barriers = newBarrierLimiter(s.passBarrierBriefly)
 	s.placement = s.newPlacement()
 	s.state.observeResults = s.placement.Observe
@@ -191,6 +196,9 @@ func (s *server) readLocal(read viewFunc) error {
 			if err := s.replicator.CheckServing(checked.view); err != nil {
 				return err
 			}
+		}
+		if err := s.stamps.CheckServing(); err != nil {
+			return err
 		}
 		err := read(checked.view, index)
 		if err == nil { // A storage error would stay with the view.

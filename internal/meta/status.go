@@ -2,6 +2,8 @@ package meta
 
 import (
 	"context"
+	"errors"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -25,6 +27,7 @@ func (s *server) GetStatus(ctx context.Context, _ *pb.MetaStatusRequest) (*pb.Me
 		DiskBytes:    groupStatus.DiskBytes,
 		Peers:        s.replicator.GetPeerStatus(),
 		SiteState:    siteState,
+		Stamps:       s.stamps.GetStatus(),
 		LeaseCount:   uint32(s.getLeaseReport().leaseCount),
 	}
 	if transport.GetPeerIdentity(ctx).Role == config.RoleAdmin { // Their paths may be outside a mount's subtree.
@@ -35,7 +38,10 @@ func (s *server) GetStatus(ctx context.Context, _ *pb.MetaStatusRequest) (*pb.Me
 		namespaceStatus, err := view.GetStatus()
 		status.AppliedVector, status.StableVector = namespaceStatus.Vector, namespaceStatus.StableVector
 		status.Recovering = namespaceStatus.Recovering
-		status.Ready = groupStatus.Ready && s.replicator.CheckServing(view) == nil
+		if refusal := errors.Join(s.replicator.CheckServing(view), s.stamps.CheckServing()); refusal != nil {
+			status.ServingRefusal = strings.ReplaceAll(refusal.Error(), "\n", "; ")
+		}
+		status.Ready = groupStatus.Ready && status.ServingRefusal == ""
 		return err
 	})
 	return status, err

@@ -138,6 +138,7 @@ func (t *transaction) hasValidInlineData(record *pb.Record) bool {
 func (t *transaction) applyRecord(record *pb.Record, value []byte) {
 	site := core.SiteID(record.Site)
 	t.record = record
+	t.identifyStream(record)
 	for index, chunk := range listInlineChunks(record) {
 		if data := t.assembleInlineData(chunk, record.InlineData[index]); len(data) > 0 {
 			t.writeBytes(makeInlineKey(chunk.inode, chunk.Id), data)

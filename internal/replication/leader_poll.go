@@ -13,15 +13,23 @@ const leaderPollInterval = 500 * time.Millisecond
 
 // pollLeader keeps the leader's view of the other sites, for the case that this voter succeeds it.
 func (r *Replicator) pollLeader(ctx context.Context) {
-	connection, err := r.getLeaderConnection()
-	if err != nil || !r.options.Group.GetStatus().Voter {
+	if !r.options.Group.GetStatus().Voter {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, leaderPollInterval)
 	defer cancel()
-	if status, err := pb.NewMetaClient(connection).GetStatus(ctx, &pb.MetaStatusRequest{}); err == nil && len(status.GetPeers()) > 0 {
+	if status, err := r.GetLeaderStatus(ctx); err == nil && len(status.GetPeers()) > 0 {
 		r.leaderStatus.Store(status)
 	}
+}
+
+// GetLeaderStatus returns the status of the node that this one takes for the leader.
+func (r *Replicator) GetLeaderStatus(ctx context.Context) (*pb.MetaStatus, error) {
+	connection, err := r.getLeaderConnection()
+	if err != nil {
+		return nil, err
+	}
+	return pb.NewMetaClient(connection).GetStatus(ctx, &pb.MetaStatusRequest{})
 }
 
 func (r *Replicator) getLeaderConnection() (*grpc.ClientConn, error) {

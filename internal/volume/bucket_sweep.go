@@ -86,7 +86,7 @@ func (s *server) collectObject(ctx context.Context, key s3.ObjectKey) error {
 	if err != nil || info.Site != s.node.Site && !slices.ContainsFunc(s.network.siteState.Load().GetSites(), isRetiredWriter) {
 		return err
 	}
-	verdicts, err := s.checkChunks(ctx, core.LocationBucket, []*pb.ChunkStamp{encodeObjectStamp(key, info.Lease), encodeObjectStamp(key, 0)})
+	verdicts, err := s.checkChunksForDeletion(ctx, core.LocationBucket, []*pb.ChunkStamp{encodeObjectStamp(key, info.Lease), encodeObjectStamp(key, 0)})
 	if err != nil || !isGarbage(verdicts[0]) || !isGarbage(verdicts[1]) {
 		return err
 	}

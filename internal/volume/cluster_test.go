@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -67,6 +68,8 @@ type fakeMetadata struct {
 	mutex      sync.Mutex
 	state      *pb.SiteState
 	getVerdict verdictFunction
+
+	refusesDeletion atomic.Bool
 }
 
 func (m *fakeMetadata) GetSiteState(context.Context) (*pb.SiteState, error) {
@@ -75,14 +78,14 @@ func (m *fakeMetadata) GetSiteState(context.Context) (*pb.SiteState, error) {
 	return m.state, nil
 }
 
-func (m *fakeMetadata) CheckChunks(_ context.Context, location core.Location, stamps []*pb.ChunkStamp) (verdicts []pb.ChunkVerdict, err error) {
+func (m *fakeMetadata) CheckDeletion(_ context.Context, request *pb.CheckChunksRequest) (response *pb.CheckChunksResponse, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	verdicts = make([]pb.ChunkVerdict, len(stamps))
-	for index := 0; m.getVerdict != nil && err == nil && index < len(stamps); index++ {
-		verdicts[index], err = m.getVerdict(location, stamps[index])
+	response = &pb.CheckChunksResponse{Verdicts: make([]pb.ChunkVerdict, len(request.Chunks)), MayDelete: !m.refusesDeletion.Load()}
+	for index := 0; m.getVerdict != nil && err == nil && index < len(request.Chunks); index++ {
+		response.Verdicts[index], err = m.getVerdict(core.Location(request.Location), request.Chunks[index])
 	}
-	return verdicts, err
+	return response, err
 }
 
 func (m *fakeMetadata) setVerdictFunction(getVerdict verdictFunction) {

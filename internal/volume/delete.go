@@ -20,6 +20,9 @@ func (s *server) DeleteChunks(ctx context.Context, request *pb.DeleteChunksReque
 		_, parseErr := core.ParseChunkID(deletion.GetId())
 		err = cmp.Or(err, parseErr)
 	}
+	if err == nil {
+		err = s.checkDeletionTarget(ctx, request.GetTarget())
+	}
 	switch target := request.GetTarget(); {
 	case err != nil:
 	case target == pb.DeletionTarget_DELETION_TARGET_CACHE:
@@ -36,6 +39,19 @@ func (s *server) DeleteChunks(ctx context.Context, request *pb.DeleteChunksReque
 		err = core.Errorf(core.KindInvalid, "deletion target %v is unknown or not configured", target)
 	}
 	return &pb.VolumeAcknowledgement{}, err
+}
+
+// checkDeletionTarget fails unless the namespace may delete from target. A
+// rolled-back one can release a chunk that a later version has come to name again.
+func (s *server) checkDeletionTarget(ctx context.Context, target pb.DeletionTarget) (err error) {
+	switch target {
+	case pb.DeletionTarget_DELETION_TARGET_VOLUME:
+		_, err = s.checkChunksForDeletion(ctx, s.location, nil)
+	case pb.DeletionTarget_DELETION_TARGET_BUCKET:
+		_, err = s.checkChunksForDeletion(ctx, core.LocationBucket, nil)
+	case pb.DeletionTarget_DELETION_TARGET_CACHE:
+	}
+	return err
 }
 
 // evictReleased removes the cached copies that unconditional deletions name.
@@ -94,7 +110,7 @@ func (s *server) discardUncommitted(ctx context.Context, lease core.LeaseID, chu
 	for _, chunk := range chunks {
 		stamps = append(stamps, &pb.ChunkStamp{Id: chunk.GetId(), Lease: uint64(lease)})
 	}
-	verdicts, err := s.checkChunks(ctx, s.location, stamps)
+	verdicts, err := s.checkChunksForDeletion(ctx, s.location, stamps)
 	if err != nil {
 		return err
 	}

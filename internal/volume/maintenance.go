@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -20,6 +21,8 @@ const (
 	minSweepPause    = 15 * time.Second
 	maxSweepPause    = 6 * time.Hour
 	sweepRetryPause  = 2 * time.Second
+
+	maxRefusedSweepPause = 5 * time.Minute
 )
 
 // repeatPass calls runPass at the start, whenever getSiteFingerprint changes, and periodically.
@@ -33,7 +36,9 @@ func (s *server) repeatPass(ctx context.Context, task string, runPass func(conte
 		}
 		err := runPass(ctx)
 		pause := min(max(sweepPauseFactor*time.Since(start), minSweepPause), maxSweepPause)
-		if err != nil {
+		if errors.Is(err, errDeletionRefused) { // A refusal can last for days.
+			pause = min(max(sweepPauseFactor*time.Since(start), sweepRetryPause), maxRefusedSweepPause)
+		} else if err != nil {
 			pause = max(time.Since(start), sweepRetryPause)
 		}
 		reportPass(ctx, task, err)

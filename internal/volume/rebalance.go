@@ -3,6 +3,7 @@ package volume
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -129,7 +130,7 @@ func (s *server) queryAllHoldings(ctx context.Context, infosByPeer map[*peers.Pe
 // rebalanceConcurrently deletes the garbage among infos instead of spreading it.
 func (s *server) rebalanceConcurrently(ctx context.Context, infos []store.Info, batch *moveBatch) error {
 	infos, err := s.collectGarbage(ctx, infos)
-	if err != nil {
+	if err != nil && !errors.Is(err, errDeletionRefused) {
 		return err
 	}
 	var moves errgroup.Group

@@ -3,13 +3,11 @@ package volume
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -26,21 +24,6 @@ const (
 
 func isGarbage(verdict pb.ChunkVerdict) bool {
 	return verdict == pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE || verdict == pb.ChunkVerdict_CHUNK_VERDICT_FORBIDDEN
-}
-
-// checkChunks returns one verdict for each stamp, or an error and none.
-func (s *server) checkChunks(ctx context.Context, location core.Location, stamps []*pb.ChunkStamp) ([]pb.ChunkVerdict, error) {
-	if len(stamps) == 0 {
-		return nil, nil
-	}
-	verdicts, err := s.meta.CheckChunks(ctx, location, stamps)
-	if err != nil {
-		return nil, fmt.Errorf("check %d chunks: %w", len(stamps), err)
-	}
-	if len(verdicts) != len(stamps) {
-		return nil, core.Errorf(core.KindInternal, "got %d verdicts for %d chunks", len(verdicts), len(stamps))
-	}
-	return verdicts, nil
 }
 
 func (s *server) runSweeps(ctx context.Context) { s.repeatPass(ctx, "sweep", s.sweepDisk) }
@@ -68,14 +51,17 @@ func (s *server) sweepDisk(ctx context.Context) error {
 	return err
 }
 
-// collectGarbage deletes the garbage among infos and returns the rest.
+// collectGarbage deletes the garbage among infos and returns the rest, also with errDeletionRefused.
 func (s *server) collectGarbage(ctx context.Context, infos []store.Info) ([]store.Info, error) {
+	if len(infos) == 0 {
+		return nil, nil
+	}
 	stamps := make([]*pb.ChunkStamp, len(infos))
 	for index, info := range infos {
 		stamps[index] = info.EncodeStamp()
 	}
-	verdicts, err := s.checkChunks(ctx, s.location, stamps)
-	if err != nil {
+	verdicts, err := s.checkChunksForDeletion(ctx, s.location, stamps)
+	if err != nil && !errors.Is(err, errDeletionRefused) {
 		return nil, err
 	}
 	var kept []store.Info
@@ -86,6 +72,9 @@ func (s *server) collectGarbage(ctx context.Context, infos []store.Info) ([]stor
 		} else {
 			kept = append(kept, info)
 		}
+	}
+	if err != nil && len(deletions) > 0 {
+		return kept, err
 	}
 	maintainedChunks.WithLabelValues("collected").Add(float64(len(deletions)))
 	return kept, s.disk.store.Delete(deletions)

@@ -36,7 +36,7 @@ const (
 // metadata is the part of metaclient.Client that a volume uses.
 type metadata interface {
 	GetSiteState(context.Context) (*pb.SiteState, error)
-	CheckChunks(context.Context, core.Location, []*pb.ChunkStamp) ([]pb.ChunkVerdict, error)
+	CheckDeletion(context.Context, *pb.CheckChunksRequest) (*pb.CheckChunksResponse, error)
 }
 
 type server struct {
@@ -47,6 +47,7 @@ type server struct {
 	incarnation uint64
 	meta        metadata
 	disk        *disk
+	stampFile   *stampFile
 	network     *network
 	fetcher     *fetcher
 	repairs     repairQueue
@@ -98,6 +99,10 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 	if s.disk, err = openDisk(node); err != nil {
 		return nil, err
 	}
+	s.stampFile, err = openStampFile(s.disk)
+	if err != nil {
+		return nil, errors.Join(err, s.disk.store.Close())
+	}
 	s.fetcher = newFetcher(s.disk, s.downloadPiece)
 	return s, nil
 }
@@ -135,6 +140,8 @@ func newAccessRules() transport.Rules {
 		pb.Volume_ReadBatch_FullMethodName:        {AnySite: volumes},
 		pb.Volume_StoreBatch_FullMethodName:       {SameSite: volumes},
 		pb.Volume_DeleteChunks_FullMethodName:     {SameSite: managers},
+		pb.Volume_ReadStamp_FullMethodName:        {SameSite: managers},
+		pb.Volume_WriteStamp_FullMethodName:       {SameSite: []config.Role{config.RoleMeta}},
 		pb.Volume_StoreChunk_FullMethodName:       {AnySite: volumes},
 		pb.Volume_PrimeConnection_FullMethodName:  {AnySite: volumes},
 		pb.Volume_AcquireBandwidth_FullMethodName: {SameSite: volumes},

@@ -86,12 +86,20 @@ func (c *Client) Discard(ctx context.Context, lease core.LeaseID, chunks []*pb.C
 
 // DeleteFromVolume durably applies deletions on the volume called node.
 func (c *Client) DeleteFromVolume(ctx context.Context, node string, deletions []*pb.ChunkDeletion) error {
+	peer, err := c.findVolume(node)
+	if err != nil {
+		return err
+	}
+	return deleteFromPeer(ctx, peer, pb.DeletionTarget_DELETION_TARGET_VOLUME, deletions)
+}
+
+func (c *Client) findVolume(node string) (*peers.Peer, error) {
 	for _, peer := range c.directory.List(c.site) {
 		if peer.Node.Name == node {
-			return deleteFromPeer(ctx, peer, pb.DeletionTarget_DELETION_TARGET_VOLUME, deletions)
+			return peer, nil
 		}
 	}
-	return core.Errorf(core.KindInvalid, "site %d has no volume %q", c.site, node)
+	return nil, core.Errorf(core.KindInvalid, "site %s has no volume %q", c.endpoint.Config().GetLocationName(c.site.Location()), node)
 }
 
 // DeleteFromBucket deletes, for each deletion, the object of its BucketGeneration.

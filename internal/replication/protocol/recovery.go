@@ -43,8 +43,36 @@ func (t *task) setRecovering(recovering bool) error {
 // BeginRecovery durably stops the site from serving until it has recovered from all
 // peers. Call it when the site has been restored from a backup.
 func (e *Engine) BeginRecovery(done func(error)) {
-	e.requireRecovery("the site was restored from a backup", e.Site)
+	e.RequestRecovery("the site was restored from a backup", done)
+}
+
+// RequestRecovery is BeginRecovery for any reason.
+func (e *Engine) RequestRecovery(reason string, done func(error)) {
+	e.requireRecovery(reason, e.Site)
 	e.startTask(noDeadline, func(t *task) { done(t.waitUntil(func() bool { return !t.recovery.requested })) })
+}
+
+// ConfirmState passes nil to done once this site has applied all that any other site had applied
+// before the call. Nothing is deleted before that: the state may come from an unannounced restore.
+func (e *Engine) ConfirmState(done func(error)) {
+	e.startTask(e.uptime+core.RemoteTimeout, func(t *task) { done(t.confirmState()) })
+}
+
+func (t *task) confirmState() error {
+	if err := t.checkServing(); err != nil {
+		return err
+	}
+	// A survey costs each peer a Raft commit, so none starts that cannot succeed.
+	for site := range t.state.members.without(t.Site).all() {
+		if !t.hasHeartbeatWithin(site, linkTimeout) || !t.isReachable(site) || t.peers[site].heartbeat.GetRecovering() {
+			return t.newUnreachableError(site)
+		}
+	}
+	if err := t.surveyAllSites(&pb.PositionQuery{}); err != nil {
+		_ = t.sleep(stabilityInterval) // It spaces the caller's attempts, and err is the better cause.
+		return err
+	}
+	return t.checkServing()
 }
 
 // requireRecovery also cancels the operations in progress, which rest on the outdated state.

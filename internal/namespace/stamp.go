@@ -1,0 +1,147 @@
+package namespace
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	streamIDSize      = 16
+	witnessChunkCount = 32
+	// maxSearchedDeletionCount bounds the entries of the deletion queue that KnowsChunks reads.
+	maxSearchedDeletionCount = 1 << 16
+)
+
+// StampRelation is the result of comparing a namespace with the stamp of a store.
+type StampRelation int
+
+const (
+	// StampCovered means that the namespace has all the state that the stamp describes,
+	// has recovered since it was written, or may adopt the store.
+	StampCovered StampRelation = iota
+	// StampUnrecognized means that the namespace does not know the store's chunks, but nothing shows that it should.
+	StampUnrecognized
+	// StampAhead means that the namespace has lost state since it wrote the stamp.
+	StampAhead
+	// StampForeign means that another namespace, or another site, used the store.
+	StampForeign
+)
+
+// identifyStream names the stream of record by the first of its records that may change stored state in
+// this way. A record's hash covers its time, so a site that starts again from nothing gets another ID.
+func (t *transaction) identifyStream(record *pb.Record) {
+	if site := t.loadSite(record.Site); record.Format >= core.ClusterVersion3 && len(site.StreamId) == 0 {
+		site.StreamId = bytes.Clone(record.Hash[:streamIDSize])
+		t.writeSettings()
+	}
+}
+
+func (v *View) listStreamIDs() (ids [][]byte) {
+	for _, site := range v.loadSettings().Sites {
+		if len(site.StreamId) > 0 {
+			ids = append(ids, site.StreamId)
+		}
+	}
+	return ids
+}
+
+// BuildStamp returns the stamp that replaces previous, which must be StampCovered, in a store of site.
+func (v *View) BuildStamp(site core.SiteID, previous *pb.StoreStamp) (*pb.StoreStamp, error) {
+	vector := v.readVector()
+	hash, err := v.GetRecordHash(site, vector.Get(site))
+	stamp := &pb.StoreStamp{
+		Site: uint32(site), StreamIds: v.listStreamIDs(), WitnessChunkIds: previous.GetWitnessChunkIds(),
+		Epoch: v.loadLocalState().MinimumLeaseNumber, AppliedVector: vector, HeadHash: hash,
+	}
+	// The last witnesses stay in the stamp, for a backup that is older than the stream IDs.
+	if len(stamp.StreamIds) == 0 || previous.GetSite() == 0 {
+		stamp.WitnessChunkIds = collectPage(v.scanPrefix(tableChunk.makeKey()), witnessChunkCount, func(key, _ []byte) []byte { return getKeySuffix(key, 0) })
+	}
+	return finishRead(v, stamp, err)
+}
+
+// CompareStamp compares the namespace of site with a stamp that was read before v's barrier.
+func (v *View) CompareStamp(site core.SiteID, stamp *pb.StoreStamp) (StampRelation, error) {
+	switch core.SiteID(stamp.GetSite()) {
+	case 0:
+		return finishRead(v, v.compareProvisionalStamp(site, stamp), nil)
+	case site:
+		return finishRead(v, v.compareOwnStamp(site, stamp), nil)
+	}
+	return StampForeign, nil
+}
+
+func (v *View) compareOwnStamp(site core.SiteID, stamp *pb.StoreStamp) StampRelation {
+	// A trimmed record was stable, so the namespace is past it whatever its hash was.
+	hash, err := v.GetRecordHash(site, core.Vector(stamp.AppliedVector).Get(site))
+	hasForked := err == nil && !bytes.Equal(hash, stamp.HeadHash)
+	isIdentified := err == nil && !hasForked && len(hash) > 0 || v.sharesIdentity(stamp)
+	switch epoch := v.loadLocalState().MinimumLeaseNumber; {
+	case !isIdentified && len(stamp.StreamIds) > 0:
+		return StampForeign
+	case stamp.Epoch > epoch, stamp.Epoch == epoch && (hasForked || !v.readVector().Covers(stamp.AppliedVector)):
+		return StampAhead
+	case !isIdentified && len(stamp.WitnessChunkIds) > 0:
+		return StampUnrecognized
+	}
+	return StampCovered
+}
+
+// compareProvisionalStamp does not take a namespace that has records for foreign just because it lacks
+// the chunks: they may be garbage, or off-site copies whose commits have not arrived.
+func (v *View) compareProvisionalStamp(site core.SiteID, stamp *pb.StoreStamp) StampRelation {
+	isEmpty := len(stamp.GetSample())+len(stamp.GetStreamIds())+len(stamp.GetWitnessChunkIds()) == 0
+	isKnown := isEmpty || v.sharesIdentity(stamp) || v.knowsChunks(stamp.Sample)
+	hasUngrantedLease := slices.ContainsFunc(stamp.GetSample(), func(chunk *pb.ChunkStamp) bool {
+		return core.LeaseID(chunk.GetLease()).Site() == site && getLeaseNumber(chunk.GetLease()) > v.findSite(site).GetLastLeaseNumber()
+	})
+	switch {
+	case hasUngrantedLease && isKnown:
+		return StampAhead
+	case hasUngrantedLease, len(stamp.GetSample()) > 0 && len(v.readVector()) == 0:
+		return StampForeign
+	case isKnown:
+		return StampCovered
+	}
+	return StampUnrecognized
+}
+
+// sharesIdentity relies on stream IDs and chunk IDs being unique across all namespaces.
+func (v *View) sharesIdentity(stamp *pb.StoreStamp) bool {
+	for _, own := range v.listStreamIDs() {
+		if slices.ContainsFunc(stamp.StreamIds, func(id []byte) bool { return bytes.Equal(id, own) }) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(stamp.WitnessChunkIds, v.isChunkKnown)
+}
+
+func (v *View) isChunkKnown(id []byte) bool {
+	return v.findChunk(id) != nil || v.isGarbagePending(makeChunkSubject(id, everyLocation))
+}
+
+// KnowsChunks reports whether more than half of chunks are retained, or released and not yet deleted.
+func (v *View) KnowsChunks(chunks []*pb.ChunkStamp) (bool, error) {
+	return finishRead(v, v.knowsChunks(chunks), nil)
+}
+
+func (v *View) knowsChunks(chunks []*pb.ChunkStamp) bool {
+	unknownIDs := map[string]bool{}
+	for _, chunk := range chunks {
+		if !v.isChunkKnown(chunk.GetId()) {
+			unknownIDs[string(chunk.GetId())] = true
+		}
+	}
+	isMajorityKnown := func() bool { return 2*len(unknownIDs) < len(chunks) }
+	if !isMajorityKnown() && len(unknownIDs) > 0 {
+		deletions, err := v.ListDeletions(0, maxSearchedDeletionCount)
+		v.recordError(err)
+		for _, deletion := range deletions {
+			delete(unknownIDs, string(deletion.Chunk.GetId()))
+		}
+	}
+	return isMajorityKnown()
+}

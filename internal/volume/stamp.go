@@ -1,0 +1,104 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// errDeletionRefused means that the verdicts are valid for everything but deletion.
+var errDeletionRefused = errors.New("the meta nodes permit no deletion")
+
+// stampStorage holds the stamp of one store. Package stamp describes the protocol.
+type stampStorage interface {
+	// readStamp gives a store that has no stamp a provisional one.
+	readStamp(context.Context) (*pb.StoreStamp, error)
+	replaceStamp(ctx context.Context, previous, stamp *pb.StoreStamp) error
+}
+
+func (s *server) getStampStorage(location core.Location) (stampStorage, error) {
+	switch {
+	case location == s.location:
+		return s.stampFile, nil
+	case location == core.LocationBucket && s.network.bucket != nil:
+		return stampObject{network: s.network, site: s.node.Site}, nil
+	}
+	return nil, core.Errorf(core.KindInvalid, "volume %s has no store at location %d", s.node.Name, location)
+}
+
+// ReadStamp implements pb.VolumeServer.
+func (s *server) ReadStamp(ctx context.Context, request *pb.ReadStampRequest) (*pb.StoreStamp, error) {
+	storage, err := s.getStampStorage(core.Location(request.GetLocation()))
+	if err != nil {
+		return nil, err
+	}
+	return storage.readStamp(ctx)
+}
+
+// WriteStamp implements pb.VolumeServer.
+func (s *server) WriteStamp(ctx context.Context, request *pb.WriteStampRequest) (*pb.VolumeAcknowledgement, error) {
+	storage, err := s.getStampStorage(core.Location(request.GetLocation()))
+	if err != nil {
+		return nil, err
+	}
+	if site := core.SiteID(request.GetStamp().GetSite()); site != s.node.Site {
+		return nil, core.Errorf(core.KindInvalid, "the stamp has site ID %d, expected %d", site, s.node.Site)
+	}
+	return &pb.VolumeAcknowledgement{}, storage.replaceStamp(ctx, request.GetPrevious(), request.GetStamp())
+}
+
+func checkStampUnchanged(current, previous *pb.StoreStamp) error {
+	if !proto.Equal(current, previous) {
+		return core.Errorf(core.KindConflict, "the stamp has changed since the caller read it")
+	}
+	return nil
+}
+
+func decodeStamp(name string, encoded []byte) (*pb.StoreStamp, error) {
+	stamp := &pb.StoreStamp{}
+	if err := protojson.Unmarshal(encoded, stamp); err != nil {
+		return nil, core.Errorf(core.KindCorrupt, "decode the stamp %s: %w", name, err)
+	}
+	return stamp, nil
+}
+
+// checkChunksForDeletion is checkChunks for a caller that deletes from location. With
+// errDeletionRefused it still returns the verdicts. stamps may be empty.
+func (s *server) checkChunksForDeletion(ctx context.Context, location core.Location, stamps []*pb.ChunkStamp) ([]pb.ChunkVerdict, error) {
+	storeStamp, err := s.ReadStamp(ctx, &pb.ReadStampRequest{Location: uint32(location)})
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.requestVerdicts(ctx, &pb.CheckChunksRequest{Location: uint32(location), Chunks: stamps, StoreStamp: storeStamp})
+	if err == nil && !response.GetMayDelete() {
+		err = core.Errorf(core.KindWouldBlock, "%w: %s", errDeletionRefused, cmp.Or(response.GetDeletionRefusal(), "their build keeps no stamps"))
+	}
+	return response.GetVerdicts(), err
+}
+
+// checkChunks returns one verdict for each stamp, or an error and none.
+func (s *server) checkChunks(ctx context.Context, location core.Location, stamps []*pb.ChunkStamp) ([]pb.ChunkVerdict, error) {
+	if len(stamps) == 0 {
+		return nil, nil
+	}
+	response, err := s.requestVerdicts(ctx, &pb.CheckChunksRequest{Location: uint32(location), Chunks: stamps})
+	return response.GetVerdicts(), err
+}
+
+func (s *server) requestVerdicts(ctx context.Context, request *pb.CheckChunksRequest) (*pb.CheckChunksResponse, error) {
+	response, err := s.meta.CheckDeletion(ctx, request)
+	if err != nil {
+		return nil, fmt.Errorf("check %d chunks: %w", len(request.Chunks), err)
+	}
+	if len(response.GetVerdicts()) != len(request.Chunks) {
+		return nil, core.Errorf(core.KindInternal, "got %d verdicts for %d chunks", len(response.GetVerdicts()), len(request.Chunks))
+	}
+	return response, nil
+}

@@ -1,0 +1,97 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/renameio/v2"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/tallowmere/shotfs/internal/pebbleio"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	// stampFilePath is inside the chunk store, so that the stamp moves and disappears with the chunks.
+	stampFilePath    = "chunks/stamp-v1"
+	volumeSampleSize = 256
+)
+
+// stampFile is the stampStorage of a volume's own disk.
+type stampFile struct {
+	path       string
+	stamp      atomic.Pointer[pb.StoreStamp]
+	writeMutex sync.Mutex
+}
+
+// openStampFile samples an unstamped store before the volume accepts a chunk, and keeps that sample.
+// Otherwise a wrong namespace could come to adopt the store by the chunks that it has added itself.
+func openStampFile(d *disk) (*stampFile, error) {
+	f := &stampFile{path: filepath.Join(d.node.DataDirectory, stampFilePath)}
+	encoded, err := os.ReadFile(f.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return f, f.sampleStore(d)
+	} else if err != nil {
+		return nil, err
+	}
+	stamp, err := decodeStamp(f.path, encoded)
+	if err != nil {
+		slog.Warn("the volume counts as unstamped", "error", err)
+		return f, f.sampleStore(d)
+	}
+	f.stamp.Store(stamp)
+	return f, nil
+}
+
+func (f *stampFile) sampleStore(d *disk) error {
+	infos, err := d.store.List(nil, volumeSampleSize)
+	if err != nil {
+		return err
+	}
+	stamp := &pb.StoreStamp{}
+	for _, info := range infos {
+		stamp.Sample = append(stamp.Sample, info.EncodeStamp())
+	}
+	f.stamp.Store(stamp)
+	if len(infos) == 0 {
+		return nil // An empty sample must not outlive the process: any namespace may adopt it.
+	}
+	if err := f.writeFile(stamp); err != nil {
+		slog.Warn("cannot store the provisional stamp", "error", err) // A full volume must start in order to delete.
+	}
+	return nil
+}
+
+func (f *stampFile) readStamp(context.Context) (*pb.StoreStamp, error) { return f.stamp.Load(), nil }
+
+func (f *stampFile) replaceStamp(_ context.Context, previous, stamp *pb.StoreStamp) error {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	if err := checkStampUnchanged(f.stamp.Load(), previous); err != nil {
+		return err
+	}
+	if err := f.writeFile(stamp); err != nil {
+		return err
+	}
+	f.stamp.Store(stamp)
+	return nil
+}
+
+func (f *stampFile) writeFile(stamp *pb.StoreStamp) error {
+	encoded, err := protojson.Marshal(stamp)
+	if err != nil {
+		return err
+	}
+	directory := filepath.Dir(f.path)
+	if err := renameio.WriteFile(f.path, encoded, 0o600, renameio.WithTempDir(directory)); err != nil {
+		return err
+	}
+	return pebbleio.SyncDirectory(vfs.Default, directory)
+}

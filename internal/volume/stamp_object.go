@@ -1,0 +1,86 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strconv"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/s3"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	stampKeyPrefix   = "stamps-v1/" // Followed by the site's ID.
+	bucketSampleSize = 32
+)
+
+// stampObject is the stampStorage of one site's objects in the bucket.
+type stampObject struct {
+	network *network
+	site    core.SiteID
+}
+
+func (o stampObject) getKey() string { return stampKeyPrefix + strconv.Itoa(int(o.site)) }
+
+func (o stampObject) readStamp(ctx context.Context) (*pb.StoreStamp, error) {
+	return hedgeRoutes(ctx, o.network, slices.Values([]route{{location: core.LocationBucket}}), func(ctx context.Context, _ route) (*pb.StoreStamp, error) {
+		stamp, err := o.downloadStamp(ctx, o.getKey())
+		if core.GetKind(err) != core.KindChunkMissing {
+			return stamp, err
+		}
+		stamp, err = o.buildProvisionalStamp(ctx)
+		if err != nil || len(stamp.Sample) == 0 {
+			return stamp, err
+		}
+		return stamp, o.uploadStamp(ctx, stamp, s3.IfAbsent)
+	})
+}
+
+// replaceStamp needs no If-Match, which not every service has. If a deposed leader's
+// write overtakes its successor's, the stamp is older, but still a lower bound.
+func (o stampObject) replaceStamp(ctx context.Context, previous, stamp *pb.StoreStamp) error {
+	return o.network.callUnlessDown(ctx, route{location: core.LocationBucket}, func(ctx context.Context) error {
+		current, err := o.downloadStamp(ctx, o.getKey())
+		if core.GetKind(err) == core.KindChunkMissing && previous.GetSite() == 0 {
+			return o.uploadStamp(ctx, stamp, s3.IfAbsent)
+		}
+		if err := cmp.Or(err, checkStampUnchanged(current, previous)); err != nil {
+			return err
+		}
+		return o.uploadStamp(ctx, stamp, s3.Unconditional)
+	})
+}
+
+func (o stampObject) downloadStamp(ctx context.Context, key string) (*pb.StoreStamp, error) {
+	encoded, _, err := o.network.bucket.GetObject(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	return decodeStamp(key, encoded)
+}
+
+func (o stampObject) uploadStamp(ctx context.Context, stamp *pb.StoreStamp, condition s3.Condition) error {
+	encoded, err := protojson.Marshal(stamp)
+	if err == nil {
+		_, err = o.network.bucket.PutObject(ctx, o.getKey(), encoded, condition)
+	}
+	return err
+}
+
+// buildProvisionalStamp takes the identity from the stamp of any other site, because
+// a bucket belongs to one namespace. Without one it samples the chunks.
+func (o stampObject) buildProvisionalStamp(ctx context.Context) (*pb.StoreStamp, error) {
+	for object, err := range o.network.bucket.ListObjects(ctx, stampKeyPrefix) {
+		if err != nil {
+			return nil, err
+		}
+		other, err := o.downloadStamp(ctx, object.Key)
+		return &pb.StoreStamp{StreamIds: other.GetStreamIds(), WitnessChunkIds: other.GetWitnessChunkIds(), Sample: other.GetSample()}, err
+	}
+	sample, err := o.network.bucket.SampleChunks(ctx, bucketSampleSize)
+	return &pb.StoreStamp{Sample: sample}, err
+}
