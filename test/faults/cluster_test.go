@@ -138,9 +138,11 @@ func (c cluster) waitForDeletion(files harness.Contents, targets ...string) {
 }
 
 // listVolumes returns the names of the volumes of sites.
-func (c cluster) listVolumes(sites ...string) (names []string) {
+func (c cluster) listVolumes(sites ...string) []string { return c.listNodes(config.RoleVolume, sites) }
+
+func (c cluster) listNodes(role config.Role, sites []string) (names []string) {
 	for _, process := range c.ListProcesses() {
-		if process.Role == config.RoleVolume && slices.Contains(sites, process.Site) {
+		if process.Role == role && slices.Contains(sites, process.Site) {
 			names = append(names, process.Name)
 		}
 	}

@@ -58,12 +58,17 @@ func selectServers(_ context.Context, i *injection) error {
 	return nil
 }
 
-// selectQuorum targets every meta node of a site but one.
-func selectQuorum(_ context.Context, i *injection) error {
+// selectMetaNodes targets every meta node of a site.
+func selectMetaNodes(_ context.Context, i *injection) error {
 	i.selectLocation(i.site)
-	nodes := slices.DeleteFunc(i.processes, func(process devcluster.Process) bool { return process.Role != config.RoleMeta })
-	survivorIndex := i.choice % len(nodes)
-	i.processes = slices.Delete(nodes, survivorIndex, survivorIndex+1)
+	i.processes = slices.DeleteFunc(i.processes, func(process devcluster.Process) bool { return process.Role != config.RoleMeta })
+	return nil
+}
+
+// excludeOneProcess removes one process from the target.
+func excludeOneProcess(_ context.Context, i *injection) error {
+	survivorIndex := i.choice % len(i.processes)
+	i.processes = slices.Delete(i.processes, survivorIndex, survivorIndex+1)
 	return nil
 }
 

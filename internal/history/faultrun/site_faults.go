@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devcluster/faultydisk"
+	"github.com/tallowmere/shotfs/internal/history"
 )
 
 const (
@@ -15,16 +16,18 @@ const (
 	newSiteRoundTrip = 120 * time.Millisecond
 	// reconnectTimeout after a location returns, operations that need it must succeed again.
 	reconnectTimeout = 2 * time.Second
+	// ownSiteOutageDuration leaves the site's mounts without servers until their calls have
+	// timed out, and for long enough afterwards to show a call that waits again.
+	ownSiteOutageDuration = history.SaveTimeout + 2*history.CallTimeout
 )
 
 // listSiteFaults returns the faults that affect a whole location, its links or its data.
 func listSiteFaults() []faultKind {
-	restoreSteps := []step{
-		requireRepair, markStateLost, pauseTarget, backUpDisk, resumeTarget, waitForDuration, killTarget, restoreDisk, deleteBackup, startRestored, waitForSite, waitForLinks,
-	}
 	return []faultKind{
 		defineFault("kill-servers", selectServers, killTarget, waitForDuration, startTarget, waitForSite, waitForLinks),
-		defineFault("kill-quorum", selectQuorum, killTarget, waitForDuration, startTarget, waitForSite, waitForLinks),
+		defineFault("kill-own-site", selectServers, killTarget, waitPastTimeouts, startTarget, waitForSite, waitForLinks),
+		defineFault("pause-own-site", selectServers, pauseTarget, waitPastTimeouts, resumeTarget, waitForSite, waitForLinks),
+		defineFault("kill-quorum", selectMetaNodes, excludeOneProcess, killTarget, waitForDuration, startTarget, waitForSite, waitForLinks),
 		defineFault("kill-site", selectSite, killTarget, waitForDuration, startSite, waitForSite, waitForLinks),
 		defineFault("pause-site", selectSite, pauseTarget, waitForDuration, resumeTarget, waitForSite, waitForLinks),
 		defineFault("cut-site", selectSite, partition{}.cutTarget, waitForLinks),
@@ -38,10 +41,22 @@ func listSiteFaults() []faultKind {
 		defineFault("empty-volume-disk", selectVolume, requireRepair, killTarget, wipeDisk, startTarget, waitForSite),
 		defineFault("old-volume-disk", selectVolume, requireRepair, pauseTarget, backUpDisk, resumeTarget, waitForDuration, killTarget, restoreDisk, deleteBackup, startTarget, waitForSite),
 		defineFault("flip-chunk-bits", selectVolume, requireRepair, flipChunkBits, waitForDuration),
-		defineFault("restore-site", append([]step{selectSite}, restoreSteps...)...),
-		defineFault("restore-servers", append([]step{selectServers}, restoreSteps...)...),
+		defineRollback("restore-site", selectSite, startRestored),
+		defineRollback("restore-servers", selectServers, startRestored),
+		defineRollback("old-site-meta-disks", selectMetaNodes, startTarget),
+		defineFault("empty-site-meta-disks", selectMetaNodes, requireRepair, markStateLost, killTarget, wipeDisk, waitForDuration, startTarget, waitForSite, waitForLinks),
 		defineFault(destroySiteName, selectSite, requireRepair, markStateLost, killTarget, stopTarget, wipeDisk, waitForDuration, retireSite, addSite),
 	}
+}
+
+// defineRollback returns a fault that undoes all that the target's disks received during its duration.
+func defineRollback(name string, selectTarget, start step) faultKind {
+	return defineFault(name, selectTarget, requireRepair, markStateLost, pauseTarget, backUpDisk, resumeTarget, waitForDuration,
+		killTarget, restoreDisk, deleteBackup, start, waitForSite, waitForLinks)
+}
+
+func waitPastTimeouts(ctx context.Context, _ *injection) error {
+	return core.Sleep(ctx, ownSiteOutageDuration)
 }
 
 // waitForLinks covers the time in which heartbeats show that a location has returned.
