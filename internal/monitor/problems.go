@@ -39,7 +39,12 @@ func (s *Status) addSiteProblems(site SiteStatus, leader *pb.MetaStatus) {
 	}
 	if refusal := leader.GetServingRefusal(); refusal != "" {
 		s.addProblemf("site %s does not serve: %s", site.Name, refusal)
-	} else if refusal := leader.GetStamps().GetDeletionRefusal(); refusal != "" {
+		return
+	}
+	if !leader.GetStamps().GetOverdue() {
+		return
+	}
+	if refusal := leader.GetStamps().GetDeletionRefusal(); refusal != "" {
 		s.addProblemf("site %s deletes nothing: %s", site.Name, refusal)
 	}
 	for _, refusal := range leader.GetStamps().GetStoreRefusals() {

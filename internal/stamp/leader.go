@@ -17,8 +17,12 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// evidenceTimeout is how long a leader that does not serve yet waits for silent stores and peers.
-const evidenceTimeout = 3 * time.Second
+const (
+	// evidenceTimeout is how long a leader that does not serve yet waits for silent stores and peers.
+	evidenceTimeout = 3 * time.Second
+	// overdueDelay is the duration after which a refusal to delete is a problem to report.
+	overdueDelay = 15 * time.Second
+)
 
 var errConfirmationPending = errors.New("the confirmation is in progress")
 
@@ -48,10 +52,18 @@ func (k *Keeper) RunAsLeader(ctx context.Context) {
 	if k.GetStatus().GetDeletionRefusal() != "" {
 		t.tasks.Go(func() { t.confirmState(ctx) })
 	}
-	startTime := time.Now()
+	startTime, permissionTime := time.Now(), time.Now()
 	core.RunPeriodically(ctx, shortPollInterval, func() {
 		current := evidence{stores: t.reconcileStores(ctx), confirmationErr: *t.confirmation.Load(), isFinal: time.Since(startTime) >= evidenceTimeout}
-		k.publishStatus(current.decideStatus(k.GetStatus()))
+		status := current.decideStatus(k.GetStatus())
+		if status == nil {
+			return
+		}
+		if status.DeletionRefusal == "" && len(status.StoreRefusals) == 0 {
+			permissionTime = time.Now()
+		}
+		status.Overdue = time.Since(permissionTime) >= overdueDelay
+		k.publishStatus(status)
 	})
 }
 
@@ -104,6 +116,7 @@ type evidence struct {
 	isFinal         bool // Serving waits no longer for the rest.
 }
 
+// decideStatus returns nil if it is too early to begin serving.
 func (e evidence) decideStatus(previous *pb.StampStatus) *pb.StampStatus {
 	status := &pb.StampStatus{}
 	var unreadStores []string
@@ -133,7 +146,7 @@ func (e evidence) decideStatus(previous *pb.StampStatus) *pb.StampStatus {
 	}
 	isComplete := len(unreadStores) == 0 && status.DeletionRefusal == ""
 	if status.ServingRefusal == "" && previous.GetServingRefusal() != "" && !isComplete && !e.isFinal {
-		return previous
+		return nil
 	}
 	return status
 }

@@ -75,9 +75,12 @@ func (t *term) updateStore(ctx context.Context, s *store) error {
 	if err != nil || readErr != nil || next == nil || proto.Equal(next, s.stamp) {
 		return cmp.Or(err, readErr)
 	}
-	// A wrong namespace must not claim the empty stores among those that refuse it.
 	if err := t.CheckServing(); err != nil {
 		return err
+	}
+	// A namespace that some store refuses may be a wrong one. If it claimed the empty stores, they would refuse the right one.
+	if proto.Size(s.stamp) == 0 && len(t.GetStatus().GetStoreRefusals()) > 0 {
+		return nil
 	}
 	if !isRead && hasSameIdentity(next, s.stamp) {
 		return nil

@@ -226,6 +226,7 @@ type StampStatus struct {
 	ServingRefusal  string                 `protobuf:"bytes,1,opt,name=serving_refusal,json=servingRefusal,proto3" json:"serving_refusal,omitempty"`    // Why the stamps keep the site from serving. Empty if they do not.
 	DeletionRefusal string                 `protobuf:"bytes,2,opt,name=deletion_refusal,json=deletionRefusal,proto3" json:"deletion_refusal,omitempty"` // Why the site deletes from no store. Empty if its state is confirmed.
 	StoreRefusals   []string               `protobuf:"bytes,3,rep,name=store_refusals,json=storeRefusals,proto3" json:"store_refusals,omitempty"`       // For each store whose stamp the namespace does not cover: why not.
+	Overdue         bool                   `protobuf:"varint,4,opt,name=overdue,proto3" json:"overdue,omitempty"`                                       // The refusals of deletion have outlasted a normal start of the cluster.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -281,6 +282,13 @@ func (x *StampStatus) GetStoreRefusals() []string {
 	return nil
 }
 
+func (x *StampStatus) GetOverdue() bool {
+	if x != nil {
+		return x.Overdue
+	}
+	return false
+}
+
 var File_stamp_proto protoreflect.FileDescriptor
 
 const file_stamp_proto_rawDesc = "" +
@@ -301,11 +309,12 @@ const file_stamp_proto_rawDesc = "" +
 	"\x11WriteStampRequest\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\rR\blocation\x121\n" +
 	"\bprevious\x18\x02 \x01(\v2\x15.shotfs.v1.StoreStampR\bprevious\x12+\n" +
-	"\x05stamp\x18\x03 \x01(\v2\x15.shotfs.v1.StoreStampR\x05stamp\"\x88\x01\n" +
+	"\x05stamp\x18\x03 \x01(\v2\x15.shotfs.v1.StoreStampR\x05stamp\"\xa2\x01\n" +
 	"\vStampStatus\x12'\n" +
 	"\x0fserving_refusal\x18\x01 \x01(\tR\x0eservingRefusal\x12)\n" +
 	"\x10deletion_refusal\x18\x02 \x01(\tR\x0fdeletionRefusal\x12%\n" +
-	"\x0estore_refusals\x18\x03 \x03(\tR\rstoreRefusalsB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
+	"\x0estore_refusals\x18\x03 \x03(\tR\rstoreRefusals\x12\x18\n" +
+	"\aoverdue\x18\x04 \x01(\bR\aoverdueB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
 	file_stamp_proto_rawDescOnce sync.Once

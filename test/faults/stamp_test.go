@@ -32,7 +32,7 @@ const (
 func startSingleSite(t *testing.T, hasBucket bool, rules ...string) cluster {
 	return startCluster(t, devcluster.Options{Topology: devcluster.NewUniformTopology(harness.DefaultRoundTrip, "lon"), Configure: func(configuration *config.Cluster) {
 		if !hasBucket {
-			configuration.Bucket = nil
+			configuration.Bucket, configuration.Links = nil, nil
 		}
 	}}, rules...)
 }
@@ -78,6 +78,11 @@ func (c cluster) waitForRefusal(site, reason string) {
 	c.waitForLog(reason, c.listMetaNodes(site)...)
 }
 
+func (c cluster) waitForConfirmation(site string) {
+	c.t.Helper()
+	c.waitForMetaStatus(site, func(status *pb.MetaStatus) bool { return status.GetStamps().GetDeletionRefusal() == "" })
+}
+
 // waitForLog waits until the log of any of names has message.
 func (c cluster) waitForLog(message string, names ...string) {
 	c.t.Helper()
@@ -99,7 +104,7 @@ func (c cluster) listStampPaths(siteName string) (paths []string) {
 	site, err := c.Config().FindSite(siteName)
 	require.NoError(c.t, err)
 	if bucket := c.Config().Bucket; bucket != nil {
-		paths = append(paths, filepath.Join(c.getProcess(config.BucketName).DataDirectory, bucket.Name, "stamps-v1", fmt.Sprint(site.ID)))
+		paths = append(paths, filepath.Join(c.getProcess(config.BucketName).DataDirectory, "objects", bucket.Name, "stamps-v1", fmt.Sprint(site.ID)))
 	}
 	return paths
 }
@@ -250,7 +255,7 @@ func TestRollbackWithNothingToRecoverFromNeedsConsent(t *testing.T) {
 
 // Apart from their stamps, the stores have the format of builds that kept none.
 func TestUnstampedStoresAreAdoptedOnlyByTheirNamespace(t *testing.T) {
-	c := startCluster(t, devcluster.Options{Topology: devcluster.NewUniformTopology(harness.DefaultRoundTrip, "lon", "van")}, "match: /**, keep_versions: 0, place_on: bucket")
+	c := startCluster(t, devcluster.Options{Topology: devcluster.NewUniformTopology(harness.DefaultRoundTrip, "lon", "van")}, "match: /**, keep_versions: 0, place_on: [van, bucket]")
 	metaNodes, volumes := c.listMetaNodes("lon", "van"), c.listVolumes("lon", "van")
 	stores := append(c.listVolumes("lon", "van"), config.BucketName)
 	files := c.WriteFiles(t, "lon", "shot", shotSizes...)
@@ -264,13 +269,17 @@ func TestUnstampedStoresAreAdoptedOnlyByTheirNamespace(t *testing.T) {
 	c.applyAction(c.Start, slices.Concat(volumes, metaNodes)...)
 	c.waitForRefusal("lon", foreignReason)
 
-	// With the volumes down the empty namespace serves. It grants and ends the lease that wrote files.
-	c.applyAction(c.Stop, "lon", "van")
-	c.applyAction(c.Start, append(metaNodes, "lon-mount-1")...)
-	require.NoError(t, os.Mkdir(c.GetPath("lon", "other"), 0o755))
-	c.applyAction(c.Stop, "lon-mount-1")
+	// A recovery makes the empty namespace serve, and count the lease that wrote files as ended.
+	c.applyAction(c.Stop, "lon")
+	require.NoError(t, c.StartWithMetaFlags(t.Context(), "lon", "--restored"))
+	c.WriteFiles(t, "lon", "other", slices.Repeat(shotSizes, 2)...)
+	c.applyAction(c.Stop, volumes...) // The namespace now knows most chunks, but a restart takes no new sample.
 	c.applyAction(c.Start, volumes...)
+	c.waitForMetaStatus("lon", func(status *pb.MetaStatus) bool {
+		return len(status.GetStamps().GetStoreRefusals()) == len(c.listStampPaths("lon"))
+	})
 	for _, volume := range c.listVolumes("lon") {
+		require.NoError(t, os.Truncate(c.getProcess(volume).LogPath, 0))
 		c.waitForLog(refusedSweepMessage+": the namespace does not know the chunks", volume)
 	}
 	c.waitForCopies(files, 3, stores...)
@@ -303,7 +312,7 @@ func TestUnreachableStampBlocksDeletionButNotServing(t *testing.T) {
 	// The confirmation outlives the leader.
 	leader, err := c.FindLeader(t.Context(), "lon")
 	require.NoError(t, err)
-	c.waitForMetaStatus("lon", func(status *pb.MetaStatus) bool { return status.GetStamps().GetDeletionRefusal() == "" })
+	c.waitForConfirmation("lon")
 	c.applyAction(c.Kill, config.BucketName, leader)
 	require.NoError(t, os.RemoveAll(c.GetPath("lon", "shot")))
 	c.waitForDeletion(current, c.listVolumes("lon")...)
@@ -318,11 +327,10 @@ func TestOneForeignVolumeKeepsItsChunksAndDoesNotStopTheSite(t *testing.T) {
 	c.applyToDisks(c.BackUpDisk, volume)
 	expected := c.SearchDisks(t, foreign, volume)
 	c.applyToDisks(c.WipeDisk, "lon")
-	c.startAndWait("lon")
-	require.NoError(t, os.Mkdir(c.GetPath("lon", "other"), 0o755))
-	c.waitForStamps("lon")
+	require.NoError(t, c.StartWithMetaFlags(t.Context(), "lon", "--restored")) // The lease that wrote foreign now counts as ended.
+	c.waitForConfirmation("lon")
 
-	c.applyAction(c.Stop, "lon-mount-1", volume) // That ends a lease with the ID of the one that wrote foreign.
+	c.applyAction(c.Stop, volume)
 	c.applyToDisks(c.RestoreDisk, volume)
 	c.applyAction(c.Start, volume)
 	c.waitForLog(refusedSweepMessage+": the store "+foreignReason, volume)
