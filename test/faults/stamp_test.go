@@ -169,9 +169,8 @@ func TestSingleSiteOnEmptyMetaDirectories(t *testing.T) {
 	c.waitForRefusal("lon", "the bucket")
 
 	c.applyAction(c.Stop, "lon")
-	c.applyToDisks(c.RestoreDisk, "lon")
+	c.applyToDisks(c.RestoreDisk, slices.Concat(volumes, metaNodes)...) // The mount's cache stays empty.
 	c.startAndWait("lon")
-	c.clearMountCache("lon")
 	c.requireDeletionWorks("lon")
 	c.requireTree("lon", files)
 	c.Run(t, "fsck")
