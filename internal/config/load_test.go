@@ -95,6 +95,23 @@ func TestParseNamesLineAndCause(t *testing.T) {
 	}
 }
 
+func TestPastedSpacesAndQuotedNumbers(t *testing.T) {
+	var decoded struct {
+		Items []struct {
+			Name  string
+			Count int
+		}
+	}
+	path := filepath.Join(t.TempDir(), "pasted.yaml")
+	require.NoError(t, os.WriteFile(path, []byte("items:\n-\u00a0name:\u00a0a\u00a0b\n\u00a0\u00a0count: \u00a01\n- {name: c,\u00a0count:\u00a02}\n"), 0o600))
+	content, err := ReadFile(path, MaxFileSize)
+	require.NoError(t, err)
+	require.Equal(t, "items:\n- name: a\u00a0b\n  count:  1\n- {name: c, count: 2}\n", string(content))
+
+	_, err = DecodeYAML([]byte("items:\n- {name: '7', count: '80'}\n"), &decoded)
+	require.EqualError(t, err, "line 2: the value of count must not be quoted: write count: 80")
+}
+
 func TestInputPastLimitsIsRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "large.yaml")
 	require.NoError(t, os.WriteFile(path, nil, 0o600))

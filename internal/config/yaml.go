@@ -9,6 +9,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -28,6 +29,10 @@ type Document struct {
 var (
 	unknownKeyPattern = regexp.MustCompile(`field (.*) not found in type .*`)
 	wrongTypePattern  = regexp.MustCompile(`cannot unmarshal !!(.*) into .*`)
+	// typeErrorPattern captures the line of a string that should be a number or a Boolean.
+	typeErrorPattern = regexp.MustCompile(`^line (\d+): wrong type of value: str `)
+	// keyPattern matches a plain key with the spaces around it, no-break spaces included.
+	keyPattern = regexp.MustCompile(`(?m)(^\x{feff}?[ \x{a0}-]*|[{,][ \x{a0}]*)[\w-]+:([ \x{a0}]+|\r?$)`)
 )
 
 // DecodeYAML decodes source into target. It refuses unknown keys, duplicate keys
@@ -48,7 +53,7 @@ func DecodeYAML(source []byte, target any) (*Document, error) {
 		}
 	}
 	if !errors.Is(err, io.EOF) {
-		return nil, convertYAMLError(err)
+		return nil, document.explainQuotedValue(convertYAMLError(err))
 	}
 	return &document, nil
 }
@@ -65,6 +70,23 @@ func convertYAMLError(err error) error {
 		message = cmp.Or(prefix, "line 1: ") + "a tab in the indentation, or an unquoted value that starts with `, @ or %"
 	}
 	return core.Errorf(core.KindInvalid, "%s", message)
+}
+
+// explainQuotedValue names the key and the remedy if quotes around a value are the cause of err.
+func (d *Document) explainQuotedValue(err error) error {
+	match := typeErrorPattern.FindStringSubmatch(err.Error())
+	for nodes := []*yaml.Node{&d.root}; match != nil && len(nodes) > 0; nodes = append(nodes[1:], nodes[0].Content...) {
+		for index := 1; nodes[0].Kind == yaml.MappingNode && index < len(nodes[0].Content); index += 2 {
+			key, value := nodes[0].Content[index-1], nodes[0].Content[index]
+			unquoted := yaml.Node{Kind: yaml.ScalarNode, Value: value.Value}
+			// The decoder's message has the first seven bytes of the value.
+			isNamed := strconv.Itoa(value.Line) == match[1] && strings.Contains(err.Error(), "`"+value.Value[:min(len(value.Value), 7)])
+			if isNamed && value.ShortTag() == "!!str" && unquoted.ShortTag() != "!!str" && value.Value != "" {
+				return NewLineError(value.Line, "the value of %s must not be quoted: write %s: %s", key.Value, key.Value, value.Value)
+			}
+		}
+	}
+	return err
 }
 
 // Path addresses a value in a Document by mapping keys (strings) and sequence indexes (ints).
@@ -114,8 +136,8 @@ func NewLineError(line int, format string, arguments ...any) error {
 	return core.Errorf(core.KindInvalid, "line %d: %w", line, fmt.Errorf(format, arguments...))
 }
 
-// ReadFile returns the content of an input file of at most sizeLimit bytes.
-// Errors have core.KindInvalid.
+// ReadFile returns the content of an input file of at most sizeLimit bytes. No-break spaces around a key,
+// which text pasted from a wiki or a chat has, become spaces. Errors have core.KindInvalid.
 func ReadFile(path string, sizeLimit int) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -129,7 +151,7 @@ func ReadFile(path string, sizeLimit int) ([]byte, error) {
 	if len(content) > sizeLimit {
 		return nil, core.Errorf(core.KindInvalid, "%s exceeds the size limit of %s", path, Size(sizeLimit))
 	}
-	return content, nil
+	return keyPattern.ReplaceAllFunc(content, func(key []byte) []byte { return bytes.ReplaceAll(key, []byte("\u00a0"), []byte(" ")) }), nil
 }
 
 // EncodeYAML returns value as a YAML document.
