@@ -18,7 +18,7 @@ import (
 func init() { registerCommand(newCertCommand) }
 
 func newCertCommand() *cobra.Command {
-	command := newGroupCommand("cert", "Issue, renew and revoke certificates", newCertIssueCommand(), newCertRevokeCommand())
+	command := newGroupCommand("cert", "Issue, renew, list and revoke certificates", newCertIssueCommand(), newCertListCommand(), newCertRevokeCommand())
 	addConfigFlag(command)
 	addJSONFlag(command)
 	return command

@@ -14,7 +14,6 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -159,10 +158,7 @@ func (a *Authority) Revoke(name string) error {
 	}
 	entries := list.RevokedCertificateEntries
 	for _, certificate := range certificates {
-		hasSerial := func(entry x509.RevocationListEntry) bool {
-			return entry.SerialNumber.Cmp(certificate.SerialNumber) == 0
-		}
-		if !slices.ContainsFunc(entries, hasSerial) {
+		if !isListed(entries, certificate) {
 			entries = append(entries, x509.RevocationListEntry{SerialNumber: certificate.SerialNumber, RevocationTime: time.Now()})
 		}
 	}

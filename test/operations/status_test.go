@@ -131,5 +131,6 @@ func TestMountLogsThatItsCertificateExpired(t *testing.T) {
 	waitForText(t, func() string { return mounts[0].ReadLogTail(100) }, "expired at", "shotfs cert issue lon-mount-1")
 
 	cluster.Run(t, "cert", "issue", "lon-mount-1")
+	require.Regexp(t, `lon-mount-1 +mount +lon +\S+Z +expired.*\nlon-mount-1 .* valid, renewed.*\nlon-mount-1 .* valid `, cluster.Run(t, "cert", "list"))
 	harness.WaitUntil(t, func() error { return os.WriteFile(filepath.Join(cluster.GetPath("lon"), "renewed"), nil, 0o644) })
 }
