@@ -1,5 +1,7 @@
 GOLANGCI_LINT_VERSION := 2.15.0
 BUF_VERSION := 1.75.0
+NFPM_VERSION := 2.48.0
+DIST_DIRECTORY ?= dist
 
 # $(call find_tool,NAME,VERSION,PACKAGE) is the installed tool if it has that version, or else `go run`.
 find_tool = $(if $(findstring $(2),$(shell $(1) --version 2>/dev/null)),$(1),go run $(3)@v$(2))
@@ -33,7 +35,7 @@ generate:
 	$(BUF) generate
 
 dist:
-	packaging/build.sh dist
+	packaging/build.sh $(DIST_DIRECTORY) go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v$(NFPM_VERSION)
 
 clean:
 	rm -rf bin dist

@@ -1,33 +1,33 @@
 #!/bin/bash
-# Usage: [VERSION=1.2.3] [GOARCH=arm64] packaging/build.sh OUTPUT_DIRECTORY
-# Builds a static binary and a Debian package.
+# Usage: [VERSION=1.2.3] [GOARCH=arm64] packaging/build.sh OUTPUT_DIRECTORY NFPM_COMMAND...
+# Builds shotfs and shotfs-devtools, each as a static binary, a Debian package and an RPM.
 set -euo pipefail
 umask 022
 mkdir -p "$1"
-output_directory=$(realpath "$1")
+OUTPUT_DIRECTORY=$(realpath "$1")
+nfpm=("${@:2}")
 cd "$(dirname "$0")/.."
 
-architecture=$(go env GOARCH)
+PACKAGE_ARCH=$(go env GOARCH)
 commit=$(git log -1 --date=format:%Y%m%d%H%M --format=%cd.%h 2>/dev/null || echo unknown)
-version=${VERSION:-0.1.0~$commit}
-CGO_ENABLED=0 GOOS=linux go build -trimpath -o "$output_directory/shotfs" \
-	-ldflags="-s -w -X github.com/tallowmere/shotfs/internal/cli.releaseVersion=$version" ./cmd/shotfs
+VERSION=${VERSION:-0.2.0~$commit}
+UNIT_DIRECTORY=$(mktemp -d)
+trap 'rm -rf "$UNIT_DIRECTORY"' EXIT
+export PACKAGE_ARCH OUTPUT_DIRECTORY UNIT_DIRECTORY VERSION
 
-root=$(mktemp -d)
-trap 'rm -rf "$root"' EXIT
-chmod 755 "$root"
-install -d "$root"/{DEBIAN,etc/shotfs,lib/systemd/system,usr/share/doc/shotfs}
-install -D "$output_directory/shotfs" "$root/usr/bin/shotfs"
-install -D packaging/mount.shotfs "$root/usr/sbin/mount.shotfs"
-ln -s mount.shotfs "$root/usr/sbin/mount.fuse.shotfs"
-install -D -m 644 packaging/logrotate.conf "$root/etc/logrotate.d/shotfs"
-install -m 644 CHANGELOG.md docs/*.md examples/{farm-task.sh,smb.conf} packaging/{alerts.yaml,sysctl.conf} "$root/usr/share/doc/shotfs"
-install -m 644 packaging/systemd/*.service "$root/lib/systemd/system"
+install -m 644 packaging/systemd/*.service "$UNIT_DIRECTORY"
 for role in meta volume; do
-	sed "s/@ROLE@/$role/" packaging/systemd/node.service.in >"$root/lib/systemd/system/shotfs-$role@.service"
+	sed "s/@ROLE@/$role/" packaging/systemd/node.service.in >"$UNIT_DIRECTORY/shotfs-$role@.service"
 done
 
-install packaging/debian/{postinst,prerm} "$root/DEBIAN"
-echo /etc/logrotate.d/shotfs >"$root/DEBIAN/conffiles"
-sed "s/@VERSION@/$version/; s/@ARCHITECTURE@/$architecture/" packaging/debian/control.in >"$root/DEBIAN/control"
-dpkg-deb --root-owner-group -Zgzip --build "$root" "$output_directory"
+# build_packages NAME BUILD_TAGS
+build_packages() {
+	CGO_ENABLED=0 GOOS=linux go build -trimpath -tags "$2" -o "$OUTPUT_DIRECTORY/$1" \
+		-ldflags="-s -w -X github.com/tallowmere/shotfs/internal/cli.releaseVersion=$VERSION" ./cmd/shotfs
+	for format in deb rpm; do
+		env -u GOARCH "${nfpm[@]}" package --config "packaging/$1.yaml" --packager "$format" --target "$OUTPUT_DIRECTORY"
+	done
+}
+
+build_packages shotfs nodevtools
+build_packages shotfs-devtools ""

@@ -60,7 +60,8 @@ func DetachAbove(path string, keptCount int) error {
 			err = detachWithHelper(path)
 		}
 	}
-	if err != nil {
+	// The process of a mount that ends also detaches the stale mounts below it.
+	if remainingCount, countErr := CountMounts(path); err != nil && (countErr != nil || remainingCount > keptCount) {
 		return fmt.Errorf("unmount %s: %w", path, err)
 	}
 	return nil

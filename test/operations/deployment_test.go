@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -144,6 +145,14 @@ func TestMountHelperMountsAndReportsErrors(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(mountPoint, "frame.exr"), generateFrame(), 0o644))
 	require.Contains(t, cluster.Run(t, "where", filepath.Join(mountPoint, "frame.exr")), "bucket")
 
+	pid := findProcess(t, "--cache-dir="+cluster.Directory()+"/cache")
+	if exec.Command("choom", "-n", "-999", "true").Run() == nil {
+		waitForFileText(t, fmt.Sprintf("/proc/%d/oom_score_adj", pid), "-999")
+	}
+	require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
+	waitForFileText(t, filepath.Join(cluster.Directory(), "log"), "the mount ended with status 137")
+	waitForGlob(t, filepath.Join(mountPoint, "frame.exr"))
+
 	// The test holds the cache directory's lock, as the previous mount's process does until it exits.
 	require.NoError(t, mountpoint.Detach(mountPoint))
 	cacheLock, err := os.Open(filepath.Join(cluster.Directory(), "cache"))
@@ -155,4 +164,19 @@ func TestMountHelperMountsAndReportsErrors(t *testing.T) {
 	require.NoError(t, cacheLock.Close())
 	require.NoError(t, remount.Wait())
 	require.FileExists(t, filepath.Join(mountPoint, "frame.exr"))
+}
+
+// findProcess returns the ID of the process that has argument on its command line.
+func findProcess(t *testing.T, argument string) (pid int) {
+	t.Helper()
+	paths, err := filepath.Glob("/proc/[0-9]*/cmdline")
+	require.NoError(t, err)
+	for _, path := range paths {
+		if commandLine, _ := os.ReadFile(path); strings.Contains(string(commandLine), "\x00"+argument+"\x00") {
+			_, err = fmt.Sscanf(path, "/proc/%d/", &pid)
+			require.NoError(t, err)
+		}
+	}
+	require.Positive(t, pid, "no process has the argument %s", argument)
+	return pid
 }
