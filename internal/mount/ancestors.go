@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/delegation"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -105,7 +106,7 @@ func (fs *fileSystem) recordDirectoryLookupLocked(n *node, request entryRequest)
 		return 0
 	}
 	duration := fs.getDelegatedDuration(n)
-	if !canReadSyscalls() || duration <= kernelTimeoutMargin || time.Now().Before(request.parent.directory.uncachedUntil) {
+	if !proc.CanReadSyscalls() || duration <= kernelTimeoutMargin || time.Now().Before(request.parent.directory.uncachedUntil) {
 		return 0
 	}
 	n.directory.cachedUntil = time.Now().Add(duration)
@@ -241,7 +242,7 @@ func (fs *fileSystem) validateWalk(thread uint32, directory *node, name string) 
 			}
 		}
 		return fuse.OK
-	case name != "" && isCreatingName(thread, name):
+	case name != "" && proc.IsCreatingName(thread, name):
 		// These calls pass ESTALE from the LOOKUP of the new name to the application.
 		// They restart if it comes from the request that follows.
 		return fuse.ENOENT

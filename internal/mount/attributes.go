@@ -134,7 +134,7 @@ func (fs *fileSystem) refreshAttributes(n *node, maxAge time.Duration) (*pb.Inod
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := fs.getNode(input.NodeId)
 	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 {
-		fs.watchWriters(n, input.Pid)
+		fs.watchWriters(input)
 	}
 	if _, err := fs.refreshAttributes(n, fs.getMaxStatAge(n)); err != nil {
 		return fs.reportError(input.Pid, "stat", n, err)

@@ -15,22 +15,19 @@ var (
 	errSharedAppendFailed = errors.New("earlier appends were part of another descriptor's save, which failed; see `shotfs errors`")
 )
 
-// Flush is sent for every close of a descriptor, including those that dup and
-// fork copied. RELEASE marks the last one, but close does not wait for it. So Flush
-// commits unless it can show that another descriptor remains.
+// Flush is sent for every close of a descriptor. See closerule.go.
 func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
+	if input.Fh == watcherHandleID {
+		return fuse.OK
+	}
 	handle, _ := fs.getFileHandle(input.Fh)
 	status := fuse.OK
 	if handle.isWriter {
-		wasOnlyWriter := fs.isOnlyWriter(handle)
-		otherDescriptors, isRunning := listWriteDescriptors(input.Pid, fs.getNodeFileID(handle.open.node))
-		if !isRunning && fs.isKilledWriter(handle, input.Pid) {
+		action := fs.inspectClose(handle, input.Pid)
+		if action == actionDiscard {
 			fs.abandonDraft(handle, errWriterKilled)
 		}
-		if wasOnlyWriter && (len(otherDescriptors) > 0 || fs.hasOpenerDescriptor(handle, input.Pid)) && fs.isOnlyWriter(handle) {
-			fs.expectNewWriter(handle.open)
-		} else {
-			fs.runLocked(func() { handle.isClosed = true })
+		if action != actionDefer {
 			status = fs.commitDraft(input.Pid, handle, (*fsclient.File).Sync)
 		}
 	}
@@ -42,60 +39,24 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 	return status
 }
 
-// hasOpenerDescriptor reports whether the opener of handle is not the closer, and still has the file open for writing.
-func (fs *fileSystem) hasOpenerDescriptor(handle *fileHandle, closer uint32) bool {
-	if getProcessID(closer) == handle.opener {
-		return false
-	}
-	descriptors, _ := listWriteDescriptors(handle.opener, fs.getNodeFileID(handle.open.node))
-	return len(descriptors) > 0
-}
-
-// isOnlyWriter reports whether the file has no other active writer. /proc tells which file a
-// descriptor has, but not which handle, so only then is a descriptor known to be one of handle.
-func (fs *fileSystem) isOnlyWriter(handle *fileHandle) bool {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	for draft := range fs.drafts {
-		if draft.node.inode == handle.open.node.inode && draft.hasOtherWriter(handle) {
-			return false
-		}
-	}
-	return true
-}
-
 func (o *openFile) hasOtherWriter(handle *fileHandle) bool {
 	return o.countHandles(func(other *fileHandle) bool { return other != handle && other.isActiveWriter() }) > 0
 }
 
-// isKilledWriter reports whether thread closes handle because a signal ended its
-// process in the middle of a save. A file that another handle is writing, such as
-// a database, is not one save. Nor is a log, in which every append is complete.
-func (fs *fileSystem) isKilledWriter(handle *fileHandle, thread uint32) bool {
-	if !isKilled(thread) {
-		return false
-	}
-	if process := getProcessID(thread); process != handle.opener && !fs.hasWritten(&handle.open.writers, process) {
-		return false
-	}
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	return !handle.isAppender && !handle.open.hasOtherWriter(handle)
+// markAbandonedLocked fails every later close of open, and hides it from lookups.
+func (fs *fileSystem) markAbandonedLocked(open *openFile, cause error) {
+	open.failure = cmp.Or(open.failure, cause)
+	fs.removeKeysLocked(open.node)
 }
 
 // abandonDraft ensures that the uncommitted changes of the handle's draft are never
 // committed. It does nothing if cause is nil.
 func (fs *fileSystem) abandonDraft(handle *fileHandle, cause error) {
 	open := handle.open
-	if cause == nil || errors.Is(cause, errWriterKilled) && !open.file.IsDirty() {
+	if cause == nil {
 		return
 	}
-	fs.runLocked(func() {
-		if open.failure == nil {
-			open.failure = cause
-		}
-		fs.removeKeysLocked(open.node)
-	})
+	fs.runLocked(func() { fs.markAbandonedLocked(open, cause) })
 	open.file.Abandon()
 	fs.recordFailure(handle.tasks, "save", open.node, "", cause)
 }
@@ -103,12 +64,14 @@ func (fs *fileSystem) abandonDraft(handle *fileHandle, cause error) {
 // commitDraft commits the changes that the kernel has sent, by calling sync.
 func (fs *fileSystem) commitDraft(thread uint32, handle *fileHandle, sync func(*fsclient.File, context.Context) error) fuse.Status {
 	open := handle.open
+	fs.applyCachedAppends(handle)
 	fs.mutex.Lock()
 	file, isDraft, err := open.file, open.isDraft, open.failure
 	fs.mutex.Unlock()
 	if isDraft && err == nil {
 		isNewName := file.GetEntry().Committed == nil
-		if err = sync(file, fs.ctx); isNewName {
+		err = fs.runUnlessKilled(thread, func() error { return sync(file, fs.ctx) })
+		if isNewName {
 			fs.runLocked(func() {
 				if parent := open.node.parent; !fs.hasPendingCreateLocked(parent) { // Otherwise that commit does it.
 					parent.expireAttributes()
@@ -128,8 +91,10 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status 
 }
 
 func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
-	handle, _ := fs.getFileHandle(input.Fh)
-	fs.releaseHandle(handle)
+	if input.Fh != watcherHandleID {
+		handle, _ := fs.getFileHandle(input.Fh)
+		fs.releaseHandle(handle)
+	}
 }
 
 // releaseHandle frees handle. Stores to a shared mapping can follow the last
@@ -137,10 +102,16 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 func (fs *fileSystem) releaseHandle(handle *fileHandle) {
 	open := handle.open
 	var isLastWriter, isLastReference bool
-	fs.runLocked(func() { handle.isClosed, isLastWriter = true, handle.isWriter && !open.hasOtherWriter(handle) })
+	fs.runLocked(func() {
+		handle.isClosed, handle.isReleased = true, true
+		if handle.isWriter {
+			isLastWriter = open.failure == nil && !open.hasOtherWriter(handle)
+			fs.countWriteHandleLocked(handle, -1)
+		}
+	})
 	err := fs.releaseHandleLocks(handle)
 	if isLastWriter {
-		err = cmp.Or(open.file.Sync(fs.ctx), err)
+		err = cmp.Or(open.appends.writeEarlyPages(fs.ctx, open.file), open.file.SyncNewChanges(fs.ctx), err)
 	}
 	fs.runLocked(func() {
 		delete(open.handles, handle)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/internal/mountcontrol"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -68,7 +69,7 @@ func (fs *fileSystem) executeControl(ctx context.Context, caller fuse.Caller, ha
 		}
 		return fs.client.DiscardFailedSave(request.GetSaveId())
 	case pb.MountOperation_MOUNT_OPERATION_START_TASK:
-		return fs.startTask(handle, getProcessID(caller.Pid))
+		return fs.startTask(handle, proc.GetProcessID(caller.Pid))
 	case pb.MountOperation_MOUNT_OPERATION_FINISH_TASK:
 		return fs.finishTask(ctx, handle.task, response)
 	default:

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -49,7 +50,7 @@ func (fs *fileSystem) findTasks(thread uint32) []*task {
 		return nil
 	}
 	var tasks []*task
-	for process := getProcessID(thread); process != 0; process = getParentProcessID(process) {
+	for process := proc.GetProcessID(thread); process != 0; process = proc.ReadStatus(process).Parent {
 		fs.runLocked(func() {
 			if found := fs.tasksByProcess[process]; found != nil {
 				tasks = append(tasks, found)

@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/delegation"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/internal/transport"
 )
 
@@ -45,7 +46,9 @@ type fileSystem struct {
 
 	deviceDescriptor         int // Of /dev/fuse.
 	allowsUninspectedWriters bool
-	writeWatcher             atomic.Pointer[writeWatcher] // Nil if fanotify is unavailable.
+	writeWatcher             *writeWatcher // Nil if fanotify is unavailable.
+	disabledFeatures         kernelFeatures
+	scanner                  proc.Scanner
 
 	// directoryEpoch counts the barriers that reported changed directories.
 	directoryEpoch atomic.Uint64
@@ -61,6 +64,7 @@ type fileSystem struct {
 	nodesByHiddenName     map[string]*node
 	directoriesByGrantKey map[delegation.Key]*node
 	drafts                map[*openFile]struct{}
+	writersByInode        map[core.InodeID]inodeWriters
 	fileHandles           map[uint64]*fileHandle
 	directoryHandles      map[uint64]*directoryHandle
 	retriesByThread       map[uint32]*retry
@@ -81,6 +85,7 @@ func newFileSystem(ctx context.Context, endpoint *transport.Endpoint) *fileSyste
 		delegations:           delegation.NewHolder(),
 		directoriesByGrantKey: map[delegation.Key]*node{},
 		drafts:                map[*openFile]struct{}{},
+		writersByInode:        map[core.InodeID]inodeWriters{},
 		fileHandles:           map[uint64]*fileHandle{},
 		directoryHandles:      map[uint64]*directoryHandle{},
 		retriesByThread:       map[uint32]*retry{},

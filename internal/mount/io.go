@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"cmp"
+	"context"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -15,7 +17,9 @@ func getFileSize(file *fsclient.File) int64 {
 
 func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	handle, file := fs.getFileHandle(input.Fh)
-	length, err := file.ReadAt(fs.ctx, buffer, int64(input.Offset))
+	ctx, cancel := fs.withCaller(input.Pid)
+	defer cancel()
+	length, err := handle.open.appends.readAt(ctx, file, buffer, int64(input.Offset))
 	if err == nil && length < len(buffer) {
 		err = fs.waitForTruncation(handle.open.node, input.Pid)
 	}
@@ -27,14 +31,13 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 
 func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	handle, file := fs.getFileHandle(input.Fh)
+	handle.open.isWritten.Store(true)
 	var err error
 	if input.WriteFlags&fuse.WRITE_CACHE == 0 {
-		err = fs.writeDirect(handle.open, input, data)
+		err = fs.writeDirect(handle, input, data)
 	} else {
 		handle.open.sizeMutex.RLock()
-		previousSize := getFileSize(file)
-		err = file.WriteAt(fs.ctx, data, int64(input.Offset))
-		fs.runLocked(func() { handle.open.writers.countAddedBytes(previousSize, int64(input.Offset), int64(len(data))) })
+		err = handle.open.appends.writePages(fs.ctx, file, data, int64(input.Offset))
 		handle.open.sizeMutex.RUnlock()
 		// The kernel does not send the pages again, and write(2) has already succeeded.
 		fs.abandonDraft(handle, err)
@@ -43,7 +46,8 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 }
 
 // writeDirect handles a WRITE for which the application is waiting.
-func (fs *fileSystem) writeDirect(open *openFile, input *fuse.WriteIn, data []byte) error {
+func (fs *fileSystem) writeDirect(handle *fileHandle, input *fuse.WriteIn, data []byte) error {
+	open := handle.open
 	fs.recordWriter(open.node, input.Pid)
 	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		if err := fs.removePrivileges(open.node); err != nil {
@@ -51,18 +55,29 @@ func (fs *fileSystem) writeDirect(open *openFile, input *fuse.WriteIn, data []by
 		}
 	}
 	offset := int64(input.Offset)
+	isDirectAppender := handle.isAppender && !handle.isReadable
+	if isDirectAppender && open.appends.isEnabled.Load() {
+		fs.writeDirtyPages(open.node) // The appends before this one.
+		if err := open.appends.writeEarlyPages(fs.ctx, open.file); err != nil {
+			return err
+		}
+	}
 	// The kernel's size is larger if it holds dirty pages of another handle.
 	if input.Flags&syscall.O_APPEND == 0 || offset != getFileSize(open.file) {
 		return open.file.WriteAt(fs.ctx, data, offset)
 	}
 	err := open.file.Append(fs.ctx, data)
 	var mayHavePages bool
-	fs.runLocked(func() { mayHavePages = fs.fileHandles[input.Fh].isAppender && open.hadCachedHandle })
+	fs.runLocked(func() { mayHavePages = handle.isAppender && open.hadCachedHandle })
 	if mayHavePages {
 		// Before Linux 6.6 a direct write leaves the cached last page as it was.
 		fs.server.InodeNotify(open.node.id, offset, int64(len(data)))
 	}
 	return err
+}
+
+func (o *openFile) truncateFile(ctx context.Context, size int64) error {
+	return cmp.Or(o.appends.writeEarlyPages(ctx, o.file), o.file.Truncate(ctx, size))
 }
 
 // truncateNode sets the size of n and calls changeAttributes. Without a handle,
@@ -74,26 +89,27 @@ func (fs *fileSystem) truncateNode(n *node, input *fuse.SetAttrIn, changeAttribu
 			current.finish(status)
 		}
 	}()
-	truncate := func(file *fsclient.File) fuse.Status {
-		if int64(input.Size) < getFileSize(file) {
+	truncate := func(open *openFile) fuse.Status {
+		open.isWritten.Store(true)
+		if int64(input.Size) < getFileSize(open.file) {
 			current = n.startTruncation(input.Pid, input.Size)
 		}
-		if err := file.Truncate(fs.ctx, int64(input.Size)); err != nil {
+		if err := open.truncateFile(fs.ctx, int64(input.Size)); err != nil {
 			return fs.reportError(input.Pid, "truncate", n, err)
 		}
 		return changeAttributes()
 	}
 	if id, hasHandle := input.GetFh(); hasHandle {
 		fs.recordWriter(n, input.Pid)
-		_, file := fs.getFileHandle(id)
-		return truncate(file)
+		handle, _ := fs.getFileHandle(id)
+		return truncate(handle.open)
 	}
-	handle, status := fs.openNode(input.Pid, n, accessWrite)
+	handle, status := fs.openNode(input.Caller, n, syscall.O_WRONLY)
 	if !status.Ok() {
 		return status
 	}
 	defer fs.releaseHandle(handle)
-	status = truncate(handle.open.file)
+	status = truncate(handle.open)
 	var hasOtherWriter bool
 	fs.runLocked(func() { hasOtherWriter = handle.open.hasOtherWriter(handle) })
 	if !status.Ok() || hasOtherWriter {
@@ -112,8 +128,9 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse
 	fs.recordWriter(handle.open.node, input.Pid)
 	handle.open.sizeMutex.Lock()
 	defer handle.open.sizeMutex.Unlock()
-	var err error
-	if end := int64(input.Offset + input.Length); input.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 && end > getFileSize(file) {
+	handle.open.isWritten.Store(true)
+	err := handle.open.appends.writeEarlyPages(fs.ctx, file)
+	if end := int64(input.Offset + input.Length); err == nil && input.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 && end > getFileSize(file) {
 		err = file.Truncate(fs.ctx, end)
 	}
 	if err == nil && input.Mode&zeroingModes != 0 {

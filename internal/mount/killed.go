@@ -2,12 +2,10 @@ package mount
 
 import (
 	"context"
-	"strconv"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
 
 // A thread whose request the mount has read cannot die before the reply. INTERRUPT does not
@@ -22,7 +20,8 @@ var errCallerKilled = core.Errorf(core.KindCanceled, "the caller was killed whil
 // withCaller returns the context of a request of thread, which ends if thread is killed. Other signals do not end it.
 func (fs *fileSystem) withCaller(thread uint32) (context.Context, context.CancelFunc) {
 	return core.CancelOnFailure(fs.ctx, killPollInterval, func() error {
-		if hasPendingKill(thread) {
+		// A normal exit can leave SIGKILL pending too, and must wait for its saves.
+		if status := proc.ReadStatus(thread); status.HasPendingKill && !status.IsExiting {
 			return errCallerKilled
 		}
 		return nil
@@ -42,9 +41,4 @@ func (fs *fileSystem) runUnlessKilled(thread uint32, work func() error) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-}
-
-func hasPendingKill(thread uint32) bool {
-	pending, _ := strconv.ParseUint(readStatusText(thread, "SigPnd"), 16, 64)
-	return pending&(1<<(unix.SIGKILL-1)) != 0
 }

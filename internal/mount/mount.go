@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/internal/mountpoint"
 	"github.com/tallowmere/shotfs/internal/transport"
 )
@@ -42,8 +43,8 @@ type Options struct {
 
 // Run mounts the file system and serves it until ctx ends or it is unmounted.
 func Run(ctx context.Context, options Options) error {
-	if err := checkProcNamespace(); err != nil {
-		return err
+	if err := proc.CheckNamespace(); err != nil {
+		return core.Errorf(core.KindUnsupported, "%w", err)
 	}
 	_, _, err := inspectMountPoint(options.MountPoint) // A stale mount stays until the client has connected.
 	if err != nil {
@@ -51,11 +52,15 @@ func Run(ctx context.Context, options Options) error {
 	}
 	fs := newFileSystem(context.WithoutCancel(ctx), options.Endpoint)
 	fs.allowsUninspectedWriters = options.AllowUninspectedWriters
+	if err := fs.selectFeatures(); err != nil {
+		return err
+	}
 	fs.client, err = fsclient.Connect(ctx, fsclient.Options{
 		Endpoint:             options.Endpoint,
 		CacheDirectory:       options.CacheDirectory,
 		DiskCacheSize:        options.CacheSize,
 		Fanout:               options.Fanout,
+		RetriesFailedSaves:   true,
 		OnDirectoriesChanged: fs.markDirectoriesChanged,
 	})
 	if err != nil {
@@ -104,7 +109,7 @@ func (fs *fileSystem) newMountOptions() *fuse.MountOptions {
 		ExplicitDataCacheControl: true,
 		DisableReadDirPlus:       true, // It would return entries that expire at once.
 		DisableSplice:            true, // Replies come from memory.
-		DisabledCapabilities:     fuse.CAP_PASSTHROUGH,
+		DisabledCapabilities:     fuse.CAP_PASSTHROUGH | uint64(fs.disabledFeatures),
 		ExtraCapabilities: fuse.CAP_WRITEBACK_CACHE | fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 |
 			fuse.CAP_DONT_MASK | fuse.CAP_SETXATTR_EXT | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_IOCTL_DIR,
 		Logger: slog.NewLogLogger(slog.Default().Handler(), slog.LevelInfo),
@@ -123,13 +128,13 @@ func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
 	if err != nil {
 		return fmt.Errorf("mount %s: %w", fs.mountPoint, cmp.Or(mountpoint.CheckAvailable(), err))
 	}
-	root, err := getFileID(unix.AT_FDCWD, fs.mountPoint)
+	root, err := proc.GetFileID(unix.AT_FDCWD, fs.mountPoint)
 	if err != nil {
 		return errors.Join(fmt.Errorf("statx %s: %w", fs.mountPoint, err), mountpoint.Detach(fs.mountPoint))
 	}
-	fs.device, fs.entries = root.device, fs.client.StartEntryCache(fs.delegations)
+	fs.device, fs.entries = root.Device, fs.client.StartEntryCache(fs.delegations)
 	fs.deviceDescriptor = findDeviceDescriptor()
-	raiseDirtyPageLimit(root.device)
+	raiseDirtyPageLimit(root.Device)
 	holderContext, stopHolder := context.WithCancel(ctx)
 	defer stopHolder()
 	go fs.holdDelegations(holderContext)
@@ -138,7 +143,6 @@ func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
 		defer close(unmounted)
 		server.Serve()
 	}()
-	go fs.startWriteWatcher()
 	slog.Info("mounted", "mount_point", fs.mountPoint)
 	select {
 	case <-unmounted:
@@ -180,7 +184,7 @@ func (fs *fileSystem) commitDrafts() error {
 	})
 	var err error
 	for _, file := range files {
-		err = errors.Join(err, file.Sync(fs.ctx))
+		err = errors.Join(err, file.SyncNewChanges(fs.ctx))
 	}
 	return err
 }

@@ -6,11 +6,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
 
 // errUnsuitableNode means that an open has to be repeated on another node.
@@ -21,7 +23,9 @@ var errUnsuitableNode = errors.New("the node does not allow this access")
 type openFile struct {
 	node      *node
 	sizeMutex sync.RWMutex // Excludes writes while a request acts on the current size.
-	lockMutex sync.Mutex   // Serializes lock requests with the moves that they cause.
+	isWritten atomic.Bool  // A request other than the open has changed the content.
+	appends   cachedAppends
+	lockMutex sync.Mutex // Serializes lock requests with the moves that they cause.
 
 	file            *fsclient.File   // Constant once isDraft is set.
 	lockFile        *fsclient.File   // Holds the locks. Nil until one is requested.
@@ -42,14 +46,19 @@ type fileHandle struct {
 	open       *openFile
 	isWriter   bool
 	isAppender bool
-	opener     uint32  // The process that opened it. Set only for writers.
+	isReadable bool   // It has O_RDWR, and so can be mapped for writing.
+	opener     uint32 // The process that opened it. Set only for writers, like the next three.
+	uid        uint32
+	openTime   time.Time
 	tasks      []*task // Those of opener.
 
 	// failedAppendCount is that of the file at the open, or at the last commit through this handle.
 	failedAppendCount atomic.Uint64
 	// isClosed means that a FLUSH found no other descriptor. RELEASE normally follows.
-	isClosed    bool
-	lockHolders map[lockHolder]struct{} // Nil until the handle requests a lock.
+	isClosed       bool
+	isReleased     bool
+	mayHaveChanges bool                    // The file may have been changed through this handle.
+	lockHolders    map[lockHolder]struct{} // Nil until the handle requests a lock.
 }
 
 // countHandles returns the number of handles that satisfy predicate.
@@ -107,12 +116,13 @@ func (fs *fileSystem) getFileHandle(id uint64) (*fileHandle, *fsclient.File) {
 	return handle, handle.open.file
 }
 
-// newFileHandle returns a handle that is not yet attached to a file.
-func (fs *fileSystem) newFileHandle(thread uint32, isWriter bool) *fileHandle {
-	if !isWriter {
-		return &fileHandle{}
+// newWriteHandle returns a handle that is not yet attached to a file.
+func (fs *fileSystem) newWriteHandle(caller fuse.Caller, flags uint32) *fileHandle {
+	isReadable := flags&syscall.O_ACCMODE == syscall.O_RDWR
+	return &fileHandle{
+		isWriter: true, isAppender: flags&syscall.O_APPEND != 0, isReadable: isReadable, mayHaveChanges: isReadable || flags&syscall.O_TRUNC != 0,
+		opener: proc.GetProcessID(caller.Pid), uid: caller.Uid, openTime: time.Now(), tasks: fs.findTasks(caller.Pid),
 	}
-	return &fileHandle{isWriter: true, opener: getProcessID(thread), tasks: fs.findTasks(thread)}
 }
 
 func (fs *fileSystem) attachHandleLocked(handle *fileHandle, open *openFile) {
@@ -121,6 +131,11 @@ func (fs *fileSystem) attachHandleLocked(handle *fileHandle, open *openFile) {
 	open.handles[handle] = struct{}{}
 	open.referenceCount++
 	fs.fileHandles[handle.id] = handle
+	if handle.isWriter {
+		handle.mayHaveChanges = handle.mayHaveChanges || open.file.GetEntry().Committed == nil
+		open.writers.recordOpen(handle.opener)
+		fs.countWriteHandleLocked(handle, 1)
+	}
 }
 
 // attachFileLocked makes file the content of n.
@@ -137,6 +152,7 @@ func (fs *fileSystem) attachFileLocked(n *node, file *fsclient.File, isDraft boo
 		fs.removeKeysLocked(n)
 	}
 	n.diverged = true
+	n.open.writers.watch.isNeeded = fs.hasCapability(fuse.CAP_HANDLE_KILLPRIV_V2)
 	fs.addKeyLocked(n, nodeKey{draftID: file.GetEntry().DraftID})
 	fs.drafts[n.open] = struct{}{}
 }
@@ -151,6 +167,7 @@ func (fs *fileSystem) dropReferenceLocked(open *openFile) bool {
 		open.node.setAttributes(open.node.getAttributes())
 		fs.removeKeysLocked(open.node)
 		delete(fs.drafts, open)
+		open.writers.watch.stopWatch()
 	}
 	open.node.open = nil
 	return true
@@ -161,11 +178,15 @@ func (fs *fileSystem) fillOpenReply(out *fuse.OpenOut, handle *fileHandle, flags
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	out.Fh, out.OpenFlags = handle.id, fuse.FOPEN_KEEP_CACHE
-	if handle.isAppender = flags&syscall.O_APPEND != 0; handle.isAppender {
+	isAppender := flags&syscall.O_APPEND != 0 && flags&syscall.O_ACCMODE != syscall.O_RDONLY
+	if isAppender && (!handle.isReadable || fs.hasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP)) {
 		// The page cache would turn an append into a rewrite of the last page.
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
-	} else {
-		handle.open.hadCachedHandle = true
+		return
+	}
+	handle.open.hadCachedHandle = true
+	if isAppender {
+		handle.open.appends.isEnabled.Store(true)
 	}
 }
 
@@ -174,20 +195,32 @@ func (fs *fileSystem) checkWriter(thread, flags uint32) error {
 	if fs.allowsUninspectedWriters || fs.readOnly || getAccessMode(flags) == accessRead {
 		return nil
 	}
-	return checkInspectable(thread)
+	if err := proc.CheckInspectable(thread); err != nil {
+		return core.Errorf(core.KindPermission, "%s, so the writer's partial files would be saved: "+
+			"run the mount in the host's PID namespace with CAP_SYS_PTRACE, or with --allow-uninspected-writers", err.Error())
+	}
+	return nil
 }
 
 // Open passes no barrier: the LOOKUP that selected the node just did.
 func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if fs.writeWatcher.answerOpen(input, out) {
+		return fuse.OK
+	}
 	n := fs.getNode(input.NodeId)
 	if err := fs.checkWriter(input.Pid, input.Flags); err != nil {
 		return fs.reportError(input.Pid, "open", n, err)
 	}
-	handle, status := fs.openNode(input.Pid, n, getAccessMode(input.Flags))
+	handle, status := fs.openNode(input.Caller, n, input.Flags)
 	if !status.Ok() {
 		return status
 	}
-	if input.Mode&fuse.OPEN_KILL_SUIDGID != 0 { // go-fuse calls the field open_flags Mode.
+	hasKillFlag := fs.hasCapability(fuse.CAP_HANDLE_KILLPRIV_V2)
+	if handle.isWriter && hasKillFlag {
+		fs.invalidateAttributes(n) // See writerSet.
+	}
+	isUnprivilegedTruncation := input.Flags&syscall.O_TRUNC != 0 && input.Uid != 0
+	if input.Mode&fuse.OPEN_KILL_SUIDGID != 0 || !hasKillFlag && isUnprivilegedTruncation { // go-fuse calls the field open_flags Mode.
 		fs.abandonDraft(handle, fs.removePrivileges(n))
 	}
 	fs.fillOpenReply(out, handle, input.Flags)
@@ -195,11 +228,15 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 }
 
 // openNode returns a new handle of n, or ESTALE if the access needs another node.
-func (fs *fileSystem) openNode(thread uint32, n *node, access accessMode) (*fileHandle, fuse.Status) {
+func (fs *fileSystem) openNode(caller fuse.Caller, n *node, flags uint32) (*fileHandle, fuse.Status) {
+	thread, access := caller.Pid, getAccessMode(flags)
 	if fs.readOnly && access != accessRead {
 		return nil, fuse.EROFS
 	}
-	handle := fs.newFileHandle(thread, access != accessRead)
+	handle := &fileHandle{}
+	if access != accessRead {
+		handle = fs.newWriteHandle(caller, flags)
+	}
 	err := fs.attachToNode(handle, thread, n, access)
 	fs.mutex.Lock()
 	if errors.Is(err, errUnsuitableNode) {
@@ -221,17 +258,21 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 	if handle.open != nil {
 		if access == accessTruncate {
 			defer n.startTruncation(thread, 0).finish(fuse.OK)
-			fs.abandonDraft(handle, handle.open.file.Truncate(fs.ctx, 0))
+			fs.abandonDraft(handle, handle.open.truncateFile(fs.ctx, 0))
+			fs.runLocked(handle.open.writers.recordTruncation)
+			handle.open.isWritten.Store(false)
 		}
 		return nil
 	}
-	options := fsclient.OpenOptions{Write: handle.isWriter, Truncate: access == accessTruncate}
+	options := fsclient.OpenOptions{Write: handle.isWriter, Truncate: access == accessTruncate, UID: handle.uid}
 	fs.runLocked(func() {
 		if n.awaitsTruncation && entry.Inode.GetLinkCount() == 1 { // This open has just looked it up.
 			options.Path = fs.getVerifiedPathLocked(n.parent, n.name)
 		}
 	})
-	file, err := fs.client.Open(fs.ctx, entry, options)
+	ctx, cancel := fs.withCaller(thread)
+	defer cancel()
+	file, err := fs.client.Open(ctx, entry, options)
 	if core.IsNotFound(err) {
 		return errUnsuitableNode
 	}
@@ -247,7 +288,6 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 		}
 		fs.attachFileLocked(n, file, handle.isWriter)
 		fs.attachHandleLocked(handle, n.open)
-		n.open.writers.expectsTruncation = access == accessTruncate
 	})
 	return nil
 }
@@ -255,6 +295,7 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 // joinOpenFile attaches handle to the open file of n if it can. Otherwise it
 // returns the entry to open, or errUnsuitableNode.
 func (fs *fileSystem) joinOpenFile(handle *fileHandle, thread uint32, n *node, access accessMode) (*fsclient.Entry, error) {
+	isInherited := access == accessTruncate && fs.hasInheritedDraft(thread, n)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	r := fs.retriesByThread[thread]
@@ -262,7 +303,7 @@ func (fs *fileSystem) joinOpenFile(handle *fileHandle, thread uint32, n *node, a
 	// cannot reach another node.
 	isRepeated := r != nil && r.access == access
 	isPrivate := r != nil && len(n.keys) == 0 && r.node == n && !r.isRestartUncertain
-	if draft := n.getDraft(); n.open != nil && n.open.allowsAccess(access) || isRepeated && draft != nil && draft.failure == nil {
+	if draft := n.getDraft(); n.open != nil && n.open.allowsAccess(access) || (isRepeated || isInherited) && draft != nil && draft.failure == nil {
 		fs.attachHandleLocked(handle, n.open)
 		return nil, nil
 	}
@@ -294,16 +335,19 @@ func (fs *fileSystem) createFile(input *fuse.CreateIn, name string, out *fuse.Cr
 	}
 	var path string
 	fs.runLocked(func() { path = fs.getVerifiedPathLocked(request.parent, name) })
-	file, err := fs.client.Create(fs.ctx, request.getLink(), attributes, fsclient.OpenOptions{
+	ctx, cancel := fs.withCaller(input.Pid)
+	defer cancel()
+	file, err := fs.client.Create(ctx, request.getLink(), attributes, fsclient.OpenOptions{
 		Write:     true,
 		Truncate:  input.Flags&syscall.O_TRUNC != 0,
 		Exclusive: input.Flags&syscall.O_EXCL != 0,
 		Path:      path,
+		UID:       input.Uid,
 	})
 	if err != nil {
 		return fs.reportEntryError(request, "create", err)
 	}
-	handle := fs.newFileHandle(input.Pid, true)
+	handle := fs.newWriteHandle(input.Caller, input.Flags)
 	fs.runLocked(func() {
 		n := fs.addNodeLocked(file.GetEntry())
 		fs.attachFileLocked(n, file, true)

@@ -1,5 +1,7 @@
 package mount
 
+import "github.com/tallowmere/shotfs/internal/mount/proc"
+
 // restartProbe finds out whether ESTALE from a LOOKUP restarted the path walk.
 //
 // It did not if that LOOKUP revalidated an expired entry: the kernel then drops the
@@ -16,7 +18,7 @@ type restartProbe struct {
 
 // startProbe follows ESTALE from a LOOKUP.
 func (fs *fileSystem) startProbe(request entryRequest) {
-	mayCreate := mayBeCreatingFile(request.thread)
+	mayCreate := proc.MayBeCreatingFile(request.thread)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	if r := fs.retriesByThread[request.thread]; r != nil && r.probe == nil {

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
 
 // retryTimeout ends a retry whose system call never sent an OPEN. It counts only
@@ -70,8 +71,8 @@ func (fs *fileSystem) startRetryLocked(thread uint32, access accessMode) fuse.St
 }
 
 func (fs *fileSystem) expireRetry(thread uint32, r *retry) {
-	_, isInOpenCall := readOpenFlags(thread)
-	isBlocked := isInUninterruptibleWait(thread) || isInOpenCall
+	_, isInOpenCall := proc.ReadOpenFlags(thread)
+	isBlocked := proc.ReadStatus(thread).IsInUninterruptibleWait || isInOpenCall
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	switch {
@@ -100,7 +101,7 @@ func (fs *fileSystem) startLookup(request entryRequest) fuse.Status {
 func (fs *fileSystem) identifyTruncatingCall(thread uint32) {
 	var r *retry
 	if fs.runLocked(func() { r = fs.retriesByThread[thread] }); r != nil && r.access == accessTruncate {
-		flags, _ := readOpenFlags(thread)
+		flags, _ := proc.ReadOpenFlags(thread)
 		fs.runLocked(func() { r.isTruncating = flags&(unix.O_TRUNC|unix.O_PATH) == unix.O_TRUNC })
 	}
 }
@@ -113,7 +114,7 @@ func (fs *fileSystem) finishLookup(thread uint32, status fuse.Status) {
 			r := fs.retriesByThread[thread]
 			mayContinue = r != nil && !r.hasSeenMissingName && (r.access == accessWrite || r.access == accessTruncate)
 		})
-		mayContinue = mayContinue && mayBeCreatingFile(thread)
+		mayContinue = mayContinue && proc.MayBeCreatingFile(thread)
 	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()

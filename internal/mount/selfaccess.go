@@ -4,10 +4,12 @@ import (
 	"crypto/rand"
 	"path/filepath"
 	"runtime"
-	"strconv"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
 
 // No notification reads or reduces the size that the kernel has cached for a node, or watches
@@ -15,13 +17,12 @@ import (
 
 // findDeviceDescriptor returns this process's descriptor of /dev/fuse, which go-fuse does not expose, or -1.
 func findDeviceDescriptor() int {
-	device, _ := getFileID(unix.AT_FDCWD, "/dev/fuse")
-	names, _ := listWriteDescriptors(ownProcessID, device)
-	if len(names) == 0 {
+	device, _ := proc.GetFileID(unix.AT_FDCWD, "/dev/fuse")
+	descriptors := new(proc.Scanner).FindWriteDescriptors(proc.ReadStatus(proc.Self), proc.Target{FileID: device}, time.Now())
+	if len(descriptors) == 0 {
 		return -1
 	}
-	descriptor, _ := strconv.Atoi(names[0])
-	return descriptor
+	return descriptors[0].Number
 }
 
 // startSelfAccess calls access on a thread whose descriptor table lacks /dev/fuse. If the process
@@ -31,7 +32,7 @@ func (fs *fileSystem) startSelfAccess(access func() error) <-chan error {
 	result := make(chan error, 1)
 	go func() {
 		runtime.LockOSThread()
-		if isMainThread := unix.Gettid() == int(ownProcessID); isMainThread { // It cannot end.
+		if isMainThread := unix.Gettid() == int(proc.Self); isMainThread { // It cannot end.
 			defer runtime.UnlockOSThread()
 			result <- <-fs.startSelfAccess(access)
 			return

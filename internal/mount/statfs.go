@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
 
 const (
@@ -23,7 +24,7 @@ type capacityCache struct {
 
 // StatFs reports the usable space of this site's reachable volumes.
 func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	if isThreadOf(ownProcessID, header.Pid) {
+	if proc.IsThreadOf(proc.Self, header.Pid) {
 		return fuse.OK // fanotify_mark needs no figures, and a write waits for it.
 	}
 	capacity := &fs.capacity

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/internal/mountpoint"
 )
 
@@ -35,7 +36,7 @@ func resolveDirectory(path string) (string, error) {
 		return "", err
 	}
 	defer func() { _ = unix.Close(descriptor) }()
-	return os.Readlink(getProcPath(ownProcessID, fmt.Sprint("fd/", descriptor)))
+	return os.Readlink(proc.GetPath(proc.Self, fmt.Sprint("fd/", descriptor)))
 }
 
 // inspectMountPoint fails unless path leads to a directory that has either no shotfs mount or a stale one.

@@ -14,7 +14,7 @@ const capabilityXattrName = "security.capability"
 
 func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
 	n := fs.getNode(header.NodeId)
-	if name == capabilityXattrName {
+	if name == capabilityXattrName && len(destination) == 0 { // Unlike ls, write(2) asks only for the size.
 		fs.recordWriter(n, header.Pid)
 	}
 	maxAge := n.getMaxAttributeAge()

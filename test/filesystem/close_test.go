@@ -7,7 +7,6 @@ import (
 	"os"
 	"runtime"
 	"strconv"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -19,11 +18,13 @@ import (
 	"github.com/tallowmere/shotfs/test/harness"
 )
 
-func TestClose(t *testing.T) {
-	runInParallel(t, testFlushFromDupOrFork, testShellRedirect, testReopenAfterClose, testSharedMapping, testInterrupts,
-		testKilledWriter, testKilledWriterWithThreads, testKilledChildThatWrote, testKilledChildThatWroteBriefly, testKilledChildThatDidNotWrite,
-		testKilledChildThatOverwrote, testKilledAppender, testCloseOnExec, testRenameAndLinkCommitOpenFile, testReopenThroughProc, testCloseOfSecondOpen)
+var closeTests = []workspaceTest{
+	testFlushFromDupOrFork, testShellRedirect, testSharedMapping,
+	testKilledWriter, testKilledWriterWithThreads, testKilledChildThatWrote, testKilledChildThatWroteBriefly, testKilledChildThatDidNotWrite,
+	testKilledChildThatOverwrote, testKilledAppender, testCloseOnExec, testRenameAndLinkCommitOpenFile, testReopenThroughProc, testCloseOfSecondOpen,
 }
+
+func TestClose(t *testing.T) { runInParallel(t, append(closeTests, testReopenAfterClose, testInterrupts)...) }
 
 func testFlushFromDupOrFork(t *testing.T, w workspace) {
 	file := w.a.openFile(t, "f", os.O_WRONLY|os.O_CREATE)
@@ -140,7 +141,7 @@ func testKilledChildThatWrote(t *testing.T, w workspace) {
 	w.b.requireContent(t, "f", "old")
 }
 
-// The child neither execs nor closes, and lives for less than the interval between samples of writers.
+// The child neither execs nor closes.
 func testKilledChildThatWroteBriefly(t *testing.T, w workspace) {
 	harness.RequirePrograms(t, "python3")
 	const script = `python3 -c '
@@ -164,11 +165,6 @@ os.close(descriptor)'`
 // The file does not grow, and the parent has just written to it at a high rate.
 func testKilledChildThatOverwrote(t *testing.T, w workspace) {
 	harness.RequirePrograms(t, "python3")
-	processes, err := w.cluster.FindProcesses("lon-mount-1")
-	require.NoError(t, err)
-	if strings.Contains(processes[0].ReadLogTail(1000), "fanotify is unavailable") {
-		t.Skip("the mount cannot use fanotify")
-	}
 	const script = `python3 -c '
 import os, signal
 descriptor = os.open("f", os.O_WRONLY)

@@ -61,4 +61,3 @@ func testLinkUpgradesDurability(t *testing.T, w workspace) {
 		w.remote.requireContent(t, name, content)
 	}
 }
-

@@ -57,14 +57,18 @@ func runInParallel(t *testing.T, tests ...workspaceTest) {
 }
 
 func createWorkspace(t testing.TB, cluster *harness.Cluster) workspace {
-	name := filepath.Base(t.Name())
-	w := workspace{
+	root := workspace{
 		cluster: cluster,
-		name:    name,
-		a:       directory(cluster.GetPath("lon", name)),
-		b:       directory(filepath.Join(cluster.GetMountPoint("lon", 2), name)),
-		remote:  directory(cluster.GetPath("van", name)),
+		a:       directory(cluster.GetPath("lon")),
+		b:       directory(cluster.GetMountPoint("lon", 2)),
+		remote:  directory(cluster.GetPath("van")),
 	}
+	return root.createChild(t, filepath.Base(t.Name()))
+}
+
+func (w workspace) createChild(t testing.TB, name string) workspace {
+	w.name = filepath.Join(w.name, name)
+	w.a, w.b, w.remote = directory(w.a.getPath(name)), directory(w.b.getPath(name)), directory(w.remote.getPath(name))
 	require.NoError(t, os.Mkdir(string(w.a), 0o755))
 	w.remote.syncSite(t)
 	return w

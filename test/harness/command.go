@@ -18,7 +18,11 @@ import (
 
 // buildBinary builds into the module's bin directory, so that test packages share
 // one binary and the go command links it only when the source has changed.
+// SHOTFS_TEST_BINARY names a binary to use instead, on a machine that cannot build one.
 var buildBinary = sync.OnceValues(func() (string, error) {
+	if binary := os.Getenv("SHOTFS_TEST_BINARY"); binary != "" {
+		return binary, nil
+	}
 	modulePath, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("go env GOMOD: %w", err)

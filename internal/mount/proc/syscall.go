@@ -1,4 +1,4 @@
-package mount
+package proc
 
 import (
 	"bytes"
@@ -26,8 +26,8 @@ const syscallFieldCount = 7
 // legacyLink is the number of link(2) on amd64.
 const legacyLink = 86
 
-// canReadSyscalls reports whether Yama lets the mount read /proc/PID/syscall of its callers.
-var canReadSyscalls = sync.OnceValue(func() bool {
+// CanReadSyscalls reports whether Yama lets the mount read /proc/PID/syscall of its callers.
+var CanReadSyscalls = sync.OnceValue(func() bool {
 	const unrestricted, disabled = 0, 3
 	content, _ := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope")
 	scope, _ := strconv.Atoi(string(bytes.TrimSpace(content)))
@@ -54,10 +54,10 @@ func findOpenFlagsArgument(syscallNumber int) (index int, found bool) {
 	return 2, syscallNumber == unix.SYS_OPENAT
 }
 
-// mayBeCreatingFile reports whether thread may be in an open with O_CREAT. It
+// MayBeCreatingFile reports whether thread may be in an open with O_CREAT. It
 // reports true if the mount may not inspect the thread.
-func mayBeCreatingFile(thread uint32) bool {
-	if flags, isInOpenCall := readOpenFlags(thread); isInOpenCall {
+func MayBeCreatingFile(thread uint32) bool {
+	if flags, isInOpenCall := ReadOpenFlags(thread); isInOpenCall {
 		return flags&unix.O_CREAT != 0
 	}
 	return getSyscallNumber(readSyscall(thread)) != unix.SYS_TRUNCATE
@@ -73,8 +73,8 @@ func getSyscallNumber(fields []string) int {
 	return syscallNumber
 }
 
-// readOpenFlags returns false unless thread is known to be in open or openat.
-func readOpenFlags(thread uint32) (flags uint64, isInOpenCall bool) {
+// ReadOpenFlags returns false unless thread is known to be in open or openat.
+func ReadOpenFlags(thread uint32) (flags uint64, isInOpenCall bool) {
 	fields := readSyscall(thread)
 	index, found := findOpenFlagsArgument(getSyscallNumber(fields))
 	if found {
@@ -85,19 +85,21 @@ func readOpenFlags(thread uint32) (flags uint64, isInOpenCall bool) {
 
 // readSyscall returns the fields of /proc/thread/syscall: the call's number, then its arguments.
 func readSyscall(thread uint32) []string {
-	for range maxSyscallPollCount {
-		if content := readProcFile(thread, "syscall"); !bytes.HasPrefix(content, []byte("running")) {
-			return strings.Fields(string(content))
+	return RunProbe(func() []string {
+		for range maxSyscallPollCount {
+			if content := readFile(thread, "syscall"); !strings.HasPrefix(content, "running") {
+				return strings.Fields(content)
+			}
+			time.Sleep(syscallPollInterval)
 		}
-		time.Sleep(syscallPollInterval)
-	}
-	return nil
+		return nil
+	})
 }
 
-// isCreatingName reports whether thread is in a call of mkdir, mknod, symlink or
+// IsCreatingName reports whether thread is in a call of mkdir, mknod, symlink or
 // link that creates name. It reports false if the mount may not inspect the thread,
 // or if the call may be looking up another component with that name.
-func isCreatingName(thread uint32, name string) bool {
+func IsCreatingName(thread uint32, name string) bool {
 	fields := readSyscall(thread)
 	syscallNumber := getSyscallNumber(fields)
 	index, found := findNewPathArgument(syscallNumber)
@@ -114,6 +116,10 @@ func isCreatingName(thread uint32, name string) bool {
 // readPathArgument takes the result of readSyscall. It returns "" if the mount may not read the thread's memory.
 func readPathArgument(thread uint32, fields []string, index int) string {
 	address, _ := strconv.ParseInt(fields[1+index], 0, 64)
-	// The read is short if the path ends just before an unmapped page.
-	return unix.ByteSliceToString(readProcFileAt(thread, "mem", address, unix.PathMax))
+	return RunProbe(func() string {
+		buffer := make([]byte, unix.PathMax)
+		// The read is short if the path ends just before an unmapped page.
+		withEntry(thread, "mem", func(descriptor int) { _, _ = unix.Pread(descriptor, buffer, address) })
+		return unix.ByteSliceToString(buffer)
+	})
 }

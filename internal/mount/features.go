@@ -1,0 +1,61 @@
+package mount
+
+import (
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+// DisabledFeaturesVariable names the environment variable that lists, with commas, the optional kernel
+// features that a mount must not use. It lets tests run the code for older kernels on a new one.
+const DisabledFeaturesVariable = "SHOTFS_DISABLE_KERNEL_FEATURES"
+
+// kernelFeatures is a set of FUSE capabilities and, in bits that those do not use, of other features.
+type kernelFeatures uint64
+
+const (
+	featureFanotify kernelFeatures = 1 << (63 - iota)
+	featureEvictableMarks
+)
+
+var featuresByName = map[string]kernelFeatures{
+	"fanotify":             featureFanotify,
+	"fan_mark_evictable":   featureEvictableMarks,
+	"cache_symlinks":       fuse.CAP_CACHE_SYMLINKS,
+	"max_pages":            fuse.CAP_MAX_PAGES,
+	"explicit_inval_data":  fuse.CAP_EXPLICIT_INVAL_DATA,
+	"handle_killpriv_v2":   fuse.CAP_HANDLE_KILLPRIV_V2,
+	"setxattr_ext":         fuse.CAP_SETXATTR_EXT,
+	"direct_io_allow_mmap": fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+}
+
+// ListOptionalFeatures returns the names that DisabledFeaturesVariable accepts.
+func ListOptionalFeatures() []string { return slices.Sorted(maps.Keys(featuresByName)) }
+
+// selectFeatures precedes the mount.
+func (fs *fileSystem) selectFeatures() error {
+	for name := range strings.FieldsSeq(strings.ReplaceAll(os.Getenv(DisabledFeaturesVariable), ",", " ")) {
+		feature, exists := featuresByName[strings.ToLower(name)]
+		if !exists {
+			return core.Errorf(core.KindInvalid, "%s has %q, expected some of %v", DisabledFeaturesVariable, name, ListOptionalFeatures())
+		}
+		fs.disabledFeatures |= feature
+	}
+	if fs.disabledFeatures&featureFanotify == 0 {
+		fs.writeWatcher = newWriteWatcher()
+	}
+	if fs.writeWatcher == nil { // See writerSet.
+		fs.disabledFeatures |= fuse.CAP_HANDLE_KILLPRIV_V2
+	}
+	return nil
+}
+
+// hasCapability reports whether the kernel and the mount have agreed on one that newMountOptions requests.
+func (fs *fileSystem) hasCapability(capability uint64) bool {
+	return fs.server.KernelSettings().Flags64()&^uint64(fs.disabledFeatures)&capability != 0
+}

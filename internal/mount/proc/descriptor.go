@@ -1,0 +1,153 @@
+package proc
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// Resource types of kcmp(2).
+const (
+	compareFile   = 0
+	compareMemory = 1
+)
+
+// FileID is the st_dev and st_ino of a file.
+type FileID struct{ Device, Inode uint64 }
+
+// GetFileID identifies the file at path without a request to its file system.
+func GetFileID(directory int, path string) (FileID, error) {
+	var status unix.Statx_t
+	err := unix.Statx(directory, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &status)
+	return FileID{Device: unix.Mkdev(status.Dev_major, status.Dev_minor), Inode: status.Ino}, err
+}
+
+// Target selects the descriptors of a file.
+type Target struct {
+	FileID
+	NodeID uint64 // One of the FUSE nodes that share FileID, or zero for any.
+}
+
+// Descriptor is a descriptor that had a Target open for writing.
+type Descriptor struct {
+	Number        int
+	IsReadable    bool
+	IsCloseOnExec bool
+	table         *table
+	target        Target
+}
+
+// table reads the descriptors of one thread.
+type table struct {
+	thread uint32
+	// devicesByMountID is set if the thread is in execve, where only fdinfo is certain not to block.
+	devicesByMountID map[string]uint64
+}
+
+func newTable(owner Status) *table {
+	t := &table{thread: owner.Thread}
+	if owner.IsInExecve {
+		t.devicesByMountID = map[string]uint64{}
+		for line := range strings.Lines(readFile(owner.Thread, "mountinfo")) {
+			var mountID string
+			var major, minor uint32
+			_, _ = fmt.Sscanf(line, "%s %d %d:%d", &mountID, new(int), &major, &minor)
+			t.devicesByMountID[mountID] = unix.Mkdev(major, minor)
+		}
+	}
+	return t
+}
+
+func (t *table) getPath(number int) string { return GetPath(t.thread, "fd/"+strconv.Itoa(number)) }
+
+func (t *table) listNumbers() (numbers []int) {
+	withEntry(t.thread, "fd", func(directory int) {
+		for _, name := range listDirectory(directory) {
+			numbers = append(numbers, int(parseNumber(name)))
+		}
+	})
+	return numbers
+}
+
+func (t *table) readInfo(number int) string {
+	return readFile(t.thread, "fdinfo/"+strconv.Itoa(number))
+}
+
+// identifyFile returns the zero value if descriptor number is closed.
+func (t *table) identifyFile(number int) FileID {
+	if t.devicesByMountID != nil {
+		info := t.readInfo(number)
+		inode, err := strconv.ParseUint(findField(info, "ino"), 10, 64)
+		if err == nil || info == "" { // The field exists since Linux 5.14.
+			return FileID{Device: t.devicesByMountID[findField(info, "mnt_id")], Inode: inode}
+		}
+	}
+	file, _ := GetFileID(unix.AT_FDCWD, t.getPath(number))
+	return file
+}
+
+// getNodeID reads the file handle of descriptor number, which on FUSE starts with the node ID.
+func (t *table) getNodeID(number int) uint64 {
+	handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, t.getPath(number), unix.AT_SYMLINK_FOLLOW)
+	var halves [2]uint32
+	if err == nil {
+		_, _ = binary.Decode(handle.Bytes(), binary.NativeEndian, &halves)
+	}
+	return uint64(halves[0])<<32 | uint64(halves[1])
+}
+
+// matchDescriptor returns true if descriptor number has target open for writing.
+func (t *table) matchDescriptor(number int, target Target) (Descriptor, bool) {
+	if t.identifyFile(number) != target.FileID {
+		return Descriptor{}, false
+	}
+	flags, _ := strconv.ParseUint(findField(t.readInfo(number), "flags"), 8, 64)
+	descriptor := Descriptor{
+		Number: number, IsReadable: flags&unix.O_ACCMODE == unix.O_RDWR, IsCloseOnExec: flags&unix.O_CLOEXEC != 0, table: t, target: target,
+	}
+	return descriptor, flags&unix.O_ACCMODE != unix.O_RDONLY && (target.NodeID == 0 || t.getNodeID(number) == target.NodeID)
+}
+
+func (d Descriptor) hasChanged() bool {
+	current, matches := d.table.matchDescriptor(d.Number, d.target)
+	return !matches || current != d
+}
+
+// mayShareDescription is false only if kcmp shows two different open file descriptions.
+func (d Descriptor) mayShareDescription(other Descriptor) bool {
+	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(d.table.thread), uintptr(other.table.thread),
+		compareFile, uintptr(d.Number), uintptr(other.Number), 0)
+	return errno != 0 || order == 0
+}
+
+// HaveDescriptions reports whether descriptors provably refer to at least count open file descriptions. It may block.
+func HaveDescriptions(descriptors []Descriptor, count int) bool {
+	var distinct []Descriptor
+	for _, descriptor := range descriptors {
+		if !slices.ContainsFunc(distinct, descriptor.mayShareDescription) {
+			distinct = append(distinct, descriptor)
+		}
+		if len(distinct) == count {
+			// A number that was reused for another file before kcmp ran has also compared as different.
+			distinct = slices.DeleteFunc(distinct, Descriptor.hasChanged)
+		}
+		if len(distinct) == count {
+			return true
+		}
+	}
+	return false
+}
+
+// IsStartingProgram reports whether the thread is in execve, or is a child of vfork and so
+// is about to call it. Such a thread never uses its close-on-exec descriptors. It may block.
+func (s Status) IsStartingProgram() bool {
+	if s.IsInExecve {
+		return true
+	}
+	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(s.Thread), uintptr(s.Parent), compareMemory, 0, 0, 0)
+	return errno == 0 && order == 0 || ReadStatus(s.Thread).IsInExecve
+}

@@ -1,0 +1,125 @@
+package proc
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+// Field numbers of /proc/PID/stat, from proc_pid_stat(5).
+const (
+	statFieldState    = 3
+	statFieldFlags    = 9
+	statFieldExitCode = 52
+)
+
+// PF_EXITING and PF_SIGNALED of <linux/sched.h>.
+const (
+	flagExiting  = 0x4
+	flagSignaled = 0x400
+)
+
+// Status describes a thread. Process is zero if the thread is not visible.
+type Status struct {
+	Thread, Process, Parent uint32
+
+	IsExiting               bool // It has given up its descriptor table.
+	IsInExecve              bool // It has given up its program, and has not yet mapped the next.
+	IsInUninterruptibleWait bool
+	HasPendingKill          bool
+}
+
+// findField returns the first word of the value in the line "name: value" of content, which is not its first line.
+func findField(content, name string) string {
+	_, rest, _ := strings.Cut(content, "\n"+name+":")
+	for word := range strings.FieldsSeq(rest) {
+		return word
+	}
+	return ""
+}
+
+func parseNumber(text string) uint32 {
+	value, _ := strconv.ParseUint(text, 10, 32)
+	return uint32(value)
+}
+
+// ReadStatus reads /proc/thread/status.
+func ReadStatus(thread uint32) Status { return parseStatus(thread, readFile(thread, "status")) }
+
+func parseStatus(thread uint32, content string) Status {
+	pendingSignals, _ := strconv.ParseUint(findField(content, "SigPnd"), 16, 64)
+	return Status{
+		Thread:                  thread,
+		Process:                 parseNumber(findField(content, "Tgid")),
+		Parent:                  parseNumber(findField(content, "PPid")),
+		IsExiting:               findField(content, "FDSize") == "0",
+		IsInExecve:              findField(content, "VmExe") == "0",
+		IsInUninterruptibleWait: findField(content, "State") == "D",
+		HasPendingKill:          pendingSignals&(1<<(unix.SIGKILL-1)) != 0,
+	}
+}
+
+// IsKilled reports whether the thread is exiting because of a signal.
+func (s Status) IsKilled() bool {
+	return s.IsExiting && RunProbe(func() bool {
+		getField := readStat(s.Thread)
+		switch flags := getField(statFieldFlags); {
+		case flags&flagExiting == 0:
+			return false
+		case errors.Is(checkPtraceAccess(s.Thread), unix.EACCES):
+			// The exit code reads as zero. A normal exit sets PF_SIGNALED on all threads but
+			// its caller, so this takes one by a thread other than the first for a kill.
+			return flags&readStat(s.Process)(statFieldFlags)&flagSignaled != 0
+		default:
+			return unix.WaitStatus(getField(statFieldExitCode)).Signaled()
+		}
+	})
+}
+
+// readStat returns a function that gives the numeric fields of /proc/thread/stat. It may block.
+func readStat(thread uint32) func(fieldNumber int) uint32 {
+	content := readFile(thread, "stat")
+	// The second field is the command in parentheses, and may contain any byte.
+	fields := strings.Fields(content[strings.LastIndexByte(content, ')')+1:])
+	return func(fieldNumber int) uint32 {
+		if fieldNumber-statFieldState >= len(fields) {
+			return 0
+		}
+		return parseNumber(fields[fieldNumber-statFieldState])
+	}
+}
+
+// IsThreadOf may report false for a process of another user. Signal 0 sends nothing.
+func IsThreadOf(process, thread uint32) bool { return unix.Tgkill(int(process), int(thread), 0) == nil }
+
+// lastProcessID is the latest result of GetProcessID.
+var lastProcessID atomic.Uint32
+
+// GetProcessID returns the process of thread. It runs under the kernel's directory lock
+// in CREATE, so it first tries its latest result.
+func GetProcessID(thread uint32) uint32 {
+	process := lastProcessID.Load()
+	if !IsThreadOf(process, thread) {
+		process = ReadStatus(thread).Process
+		lastProcessID.Store(process)
+	}
+	return process
+}
+
+// ListDescendants returns up to maxCount descendants of process, children first.
+func ListDescendants(process uint32, maxCount int) []uint32 {
+	processes := []uint32{process}
+	for index := 0; index < len(processes) && len(processes) <= maxCount; index++ {
+		withEntry(processes[index], "task", func(directory int) {
+			for _, thread := range listDirectory(directory) {
+				for child := range strings.FieldsSeq(readFile(processes[index], "task/"+thread+"/children")) {
+					processes = append(processes, parseNumber(child))
+				}
+			}
+		})
+	}
+	return processes[1:min(len(processes), 1+maxCount)]
+}

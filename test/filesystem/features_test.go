@@ -1,0 +1,44 @@
+package filesystem_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/shotfs/internal/mount"
+	"github.com/tallowmere/shotfs/test/harness"
+)
+
+// TestWithoutKernelFeature repeats the tests that depend on the kernel, through a mount
+// that lacks one optional feature and through one that lacks all.
+func TestWithoutKernelFeature(t *testing.T) {
+	tests := slices.Concat(closeTests, lastCloseTests, []workspaceTest{
+		testSizeChange, testMountSeesItsUncommittedWrites, testLastCloseWinsWhole,
+		testLockMovesDescriptorToCurrentVersion, testUnlockCommits, testWritersOnOneMountShareFile,
+		testXattrs, testSparseFile, testSpecialFiles, testWriteClearsSetuid, testACLInheritance, testACLEnforcement,
+	})
+	featuresByName := map[string]string{"all": strings.Join(mount.ListOptionalFeatures(), ",")}
+	for _, feature := range mount.ListOptionalFeatures() {
+		featuresByName[strings.ReplaceAll(feature, "_", "-")] = feature // It becomes the name of a certificate.
+	}
+	cluster := harness.StartCluster(t, newClusterOptions())
+	for name, features := range featuresByName {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			root := createWorkspace(t, cluster)
+			root.a = startRestrictedMount(t, root, "env "+mount.DisabledFeaturesVariable+"="+features+` "$@"`).directory
+			require.NoError(t, os.Chmod(filepath.Dir(string(root.a)), 0o755)) // Some tests run as other users.
+			for _, test := range tests {
+				name := getTestName(test)
+				t.Run(name, func(t *testing.T) {
+					t.Parallel()
+					test(t, root.createChild(t, name))
+				})
+			}
+		})
+	}
+}

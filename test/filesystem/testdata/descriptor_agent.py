@@ -1,0 +1,50 @@
+"""Makes the system calls that a test requests, one per line, on the Unix socket in the first argument.
+
+Each process has its own connection. It first sends its process ID, and then one result per request.
+"""
+
+import os
+import sys
+from _socket import AF_UNIX, socket
+
+
+def connect():
+    connection = socket(AF_UNIX)
+    connection.connect(sys.argv[1])
+    connection.send(b"%d\n" % os.getpid())
+    return connection
+
+
+def close_descriptor(descriptor):
+    os.close(int(descriptor))
+    if descriptor == "1":  # No later open or socket may get this number.
+        os.set_inheritable(os.open(os.devnull, os.O_WRONLY), True)
+
+
+def run_program():
+    os.execv(sys.executable, [sys.executable, "-S", *sys.argv])
+
+
+CALLS = {
+    "open": lambda path, flags: os.open(path, int(flags), 0o644),
+    "write": lambda descriptor, offset, text: os.pwrite(int(descriptor), text.encode(), int(offset)),
+    "dup": lambda descriptor: os.dup(int(descriptor)),
+    "redirect": lambda descriptor: os.dup2(int(descriptor), 1),
+    "close": close_descriptor,
+    "fork": os.fork,
+    "exec": run_program,
+    "exit": lambda: os._exit(0),
+}
+
+connection = connect()
+while request := connection.recv(4096):
+    name, *arguments = request.decode().split()
+    try:
+        result = CALLS[name](*arguments) or 0
+    except OSError as error:
+        result = -error.errno
+    if name == "fork" and result == 0:
+        connection.close()
+        connection = connect()
+    else:
+        connection.send(b"%d\n" % result)
