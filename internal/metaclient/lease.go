@@ -34,10 +34,18 @@ type Lease struct {
 	lastSequence   uint64
 	completedBelow uint64
 	outstanding    map[uint64]struct{}
+
+	isExtension    bool // See AllocateInode.
+	extensionMutex sync.Mutex
+	extension      atomic.Pointer[Lease]
 }
 
 // AcquireLease returns a new lease whose renewals report pins, which may be nil.
 func (c *Client) AcquireLease(ctx context.Context, pins *PinSet) (*Lease, error) {
+	return c.acquireLease(ctx, pins, false)
+}
+
+func (c *Client) acquireLease(ctx context.Context, pins *PinSet, isExtension bool) (*Lease, error) {
 	grant := &pb.Mutation{Operation: &pb.Mutation_GrantLease{GrantLease: &pb.GrantLease{Nonce: rand.Uint64()}}}
 	result, err := CallReplica(ctx, c, bindRequest(pb.MetaClient.Mutate, grant))
 	if err != nil {
@@ -45,6 +53,7 @@ func (c *Client) AcquireLease(ctx context.Context, pins *PinSet) (*Lease, error)
 	}
 	renewalContext, stopRenewal := context.WithCancel(c.lifetime)
 	lease := &Lease{client: c, grant: result.GetLease(), renewal: renewalContext, stopRenewal: stopRenewal, completedBelow: 1, outstanding: map[uint64]struct{}{}}
+	lease.isExtension = isExtension
 	go lease.renewPeriodically(renewalContext, pins, result.GetIndex())
 	return lease, nil
 }
@@ -79,20 +88,6 @@ func (c *Client) EndLease(ctx context.Context, id core.LeaseID) error {
 	end := &pb.Mutation{Operation: &pb.Mutation_EndLease{EndLease: &pb.EndLease{Leases: []uint64{uint64(id)}}}}
 	_, err := CallReplica(ctx, c, bindRequest(pb.MetaClient.Mutate, end))
 	return err
-}
-
-// AllocateInode returns an unused inode ID. Only this lease may create the inode.
-func (l *Lease) AllocateInode() (core.InodeID, error) {
-	id := core.InodeID(l.grant.GetFirstInode() + l.inodeCount.Add(1) - 1)
-	if !l.OwnsInode(id) {
-		return 0, core.Errorf(core.KindNoSpace, "the client has used all %d inode IDs of its lease; restart it", l.grant.GetInodeCount())
-	}
-	return id, nil
-}
-
-// OwnsInode reports whether id is in the lease's range.
-func (l *Lease) OwnsInode(id core.InodeID) bool {
-	return uint64(id)-l.grant.GetFirstInode() < l.grant.GetInodeCount()
 }
 
 // BeginRequest returns a new request ID. Owners deduplicate it until CompleteRequest.
@@ -151,7 +146,7 @@ func (l *Lease) renewPeriodically(ctx context.Context, pins *PinSet, index uint6
 		if getPurgedRevision := l.client.options.GetPurgedRevision; getPurgedRevision != nil {
 			request.PurgedPolicyRevision = getPurgedRevision(policyRevision)
 		}
-		if summarizeFailedSaves := l.client.options.SummarizeFailedSaves; summarizeFailedSaves != nil {
+		if summarizeFailedSaves := l.client.options.SummarizeFailedSaves; summarizeFailedSaves != nil && !l.isExtension {
 			request.FailedSaves = summarizeFailedSaves()
 		}
 		request.LiveFileCount = l.liveFileCount.Load()

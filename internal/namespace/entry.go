@@ -145,9 +145,9 @@ func (p *planner) planCreation(id uint64, link *pb.Link, effect *pb.CreateEffect
 	switch {
 	case p.lease == nil:
 		return nil, errLeaseRequired
-	case !isInLeaseRange(p.lease.Lease, id):
+	case !isInLeaseRange(p.lease.Lease, id) && !p.isInExtensionRange(id):
 		return nil, core.Errorf(core.KindInvalid, "inode ID %d is outside the range of lease %d", id, p.getLeaseID())
-	case id <= p.lease.HighestInode && p.findInode(id) != nil:
+	case (id <= p.lease.HighestInode || !isInLeaseRange(p.lease.Lease, id)) && p.findInode(id) != nil:
 		return nil, core.Errorf(core.KindInvalid, "inode ID %d is already in use", id)
 	}
 	p.addEffect(&pb.Effect{Inode: id, Change: &pb.Effect_Create{Create: effect}})

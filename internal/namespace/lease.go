@@ -41,6 +41,13 @@ func isInLeaseRange(lease *pb.Lease, id uint64) bool {
 	return id-lease.GetFirstInode() < lease.GetInodeCount()
 }
 
+// isInExtensionRange reports whether id is in the range of another active lease of the requesting client.
+func (p *planner) isInExtensionRange(id uint64) bool {
+	base := getLeaseBase(core.LeaseID(p.lease.Lease.GetId()).Site())
+	extension := p.findLease(base | id>>leaseInodeBits&maxLeaseNumber).GetLease()
+	return p.hasClusterVersion(core.ClusterVersion3) && isInLeaseRange(extension, id) && extension.GetClientName() == p.lease.Lease.GetClientName()
+}
+
 func newLeaseEndedError(lease uint64) error {
 	return core.Errorf(core.KindLeaseEnded, "lease %d has ended", lease)
 }
