@@ -20,11 +20,13 @@ import (
 
 var closeTests = []workspaceTest{
 	testFlushFromDupOrFork, testShellRedirect, testSharedMapping,
-	testKilledWriter, testKilledWriterWithThreads, testKilledChildThatWrote, testKilledChildThatWroteBriefly, testKilledChildThatDidNotWrite,
+	testKilledWriter, testKilledWriterWithThreads, testKilledChildThatWrote, testKilledChildThatDidNotWrite,
 	testKilledChildThatOverwrote, testKilledAppender, testCloseOnExec, testRenameAndLinkCommitOpenFile, testReopenThroughProc, testCloseOfSecondOpen,
 }
 
-func TestClose(t *testing.T) { runInParallel(t, append(closeTests, testReopenAfterClose, testInterrupts)...) }
+func TestClose(t *testing.T) {
+	runInParallel(t, append(closeTests, testReopenAfterClose, testInterrupts)...)
+}
 
 func testFlushFromDupOrFork(t *testing.T, w workspace) {
 	file := w.a.openFile(t, "f", os.O_WRONLY|os.O_CREATE)
@@ -141,45 +143,20 @@ func testKilledChildThatWrote(t *testing.T, w workspace) {
 	w.b.requireContent(t, "f", "old")
 }
 
-// The child neither execs nor closes.
-func testKilledChildThatWroteBriefly(t *testing.T, w workspace) {
-	harness.RequirePrograms(t, "python3")
-	const script = `python3 -c '
-import os, signal
-descriptor = os.open("f", os.O_WRONLY | os.O_TRUNC)
-os.write(descriptor, b"new")
-if os.fork() == 0:
-    os.write(%s, b"half")
-    os.kill(os.getpid(), signal.SIGKILL)
-os.wait()
-os.close(descriptor)'`
-	for range 5 {
-		w.a.writeFile(t, "f", "old")
-		require.Contains(t, requireExitCode(t, w.a.newScript(t, fmt.Sprintf(script, "descriptor")), 1).Stderr, "Input/output error")
-		w.b.requireContent(t, "f", "old")
-		w.a.runScript(t, fmt.Sprintf(script, "1"))
-		w.b.requireContent(t, "f", "new")
-	}
-}
-
-// The file does not grow, and the parent has just written to it at a high rate.
+// The child neither execs nor closes, and the parent has just written at a high rate.
 func testKilledChildThatOverwrote(t *testing.T, w workspace) {
-	harness.RequirePrograms(t, "python3")
-	const script = `python3 -c '
-import os, signal
-descriptor = os.open("f", os.O_WRONLY)
-for _ in range(%d):
-    os.pwrite(descriptor, b"new", 0)
-if os.fork() == 0:
-    os.write(%s, b"x")
-    os.kill(os.getpid(), signal.SIGKILL)
-os.wait()
-os.close(descriptor)'`
-	for _, writeCount := range []int{1, 2, 1000} {
-		w.a.writeFile(t, "f", "old")
-		require.Contains(t, requireExitCode(t, w.a.newScript(t, fmt.Sprintf(script, writeCount, "descriptor")), 1).Stderr, "Input/output error")
-		w.b.requireContent(t, "f", "old")
-		w.a.runScript(t, fmt.Sprintf(script, writeCount, "1"))
+	parent := startAgent(t)
+	for _, writeCount := range []int{0, 1, 2, 100} {
+		for _, offset := range []int{0, len("new")} {
+			w.a.writeFile(t, "f", "old")
+			descriptor := parent.makeCall("open", w.a.getPath("f"), os.O_WRONLY)
+			parent.makeCall("race", descriptor, writeCount, descriptor, offset)
+			require.Equal(t, -int(syscall.EIO), parent.tryCall("close", descriptor), "after %d writes", writeCount)
+			w.b.requireContent(t, "f", "old")
+		}
+		descriptor := parent.makeCall("open", w.a.getPath("f"), os.O_WRONLY)
+		parent.makeCall("race", descriptor, writeCount+1, standardOutput, 0)
+		parent.makeCall("close", descriptor)
 		w.b.requireContent(t, "f", "new")
 	}
 }

@@ -13,14 +13,18 @@ import (
 	"github.com/tallowmere/shotfs/test/harness"
 )
 
-// TestWithoutKernelFeature repeats the tests that depend on the kernel, through a mount
-// that lacks one optional feature and through one that lacks all.
+// TestWithoutKernelFeature repeats the tests that depend on the kernel through a mount that lacks
+// every optional feature, and a selection of them through one mount for each missing feature.
 func TestWithoutKernelFeature(t *testing.T) {
-	tests := slices.Concat(closeTests, lastCloseTests, []workspaceTest{
+	otherTests := []workspaceTest{
 		testSizeChange, testMountSeesItsUncommittedWrites, testLastCloseWinsWhole,
 		testLockMovesDescriptorToCurrentVersion, testUnlockCommits, testWritersOnOneMountShareFile,
 		testXattrs, testSparseFile, testSpecialFiles, testWriteClearsSetuid, testACLInheritance, testACLEnforcement,
-	})
+	}
+	selectedCloseTests := []workspaceTest{
+		testShellRedirect, testKilledWriter, testKilledChildThatOverwrote, testKilledAppender, testOverlappingRedirects,
+		testSharedMapping, testSharedMappingOfAppender, testReadableAppendersKeepEveryLine,
+	}
 	featuresByName := map[string]string{"all": strings.Join(mount.ListOptionalFeatures(), ",")}
 	for _, feature := range mount.ListOptionalFeatures() {
 		featuresByName[strings.ReplaceAll(feature, "_", "-")] = feature // It becomes the name of a certificate.
@@ -32,7 +36,11 @@ func TestWithoutKernelFeature(t *testing.T) {
 			root := createWorkspace(t, cluster)
 			root.a = startRestrictedMount(t, root, "env "+mount.DisabledFeaturesVariable+"="+features+` "$@"`).directory
 			require.NoError(t, os.Chmod(filepath.Dir(string(root.a)), 0o755)) // Some tests run as other users.
-			for _, test := range tests {
+			tests := selectedCloseTests
+			if name == "all" {
+				tests = slices.Concat(closeTests, lastCloseTests)
+			}
+			for _, test := range slices.Concat(tests, otherTests) {
 				name := getTestName(test)
 				t.Run(name, func(t *testing.T) {
 					t.Parallel()

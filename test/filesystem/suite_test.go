@@ -3,6 +3,7 @@ package filesystem_test
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -37,8 +38,12 @@ type workspace struct {
 
 type workspaceTest func(*testing.T, workspace)
 
+var metaCount = flag.Int("meta-nodes", 3, "voters per site; 1 suits an emulated machine")
+
 func newClusterOptions() devcluster.Options {
-	return devcluster.Options{MountCount: 2, Topology: devcluster.NewUniformTopology(roundTrip, "lon", "van")}
+	topology := devcluster.NewUniformTopology(roundTrip, "lon", "van")
+	topology.MetaCount = *metaCount
+	return devcluster.Options{MountCount: 2, Topology: topology}
 }
 
 func getTestName(test workspaceTest) string {

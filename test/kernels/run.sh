@@ -41,10 +41,10 @@ cp -r examples "$image_directory/tests"
 cp -r test/filesystem/testdata "$image_directory/tests/test/filesystem"
 
 cat >"$image_directory/tests/run" <<END
-export PATH=/usr/sbin:/usr/bin:/sbin:/bin HOME=/tmp SHOTFS_TEST_BINARY=/run/tests/shotfs
+export PATH=/usr/sbin:/usr/bin:/sbin:/bin HOME=/tmp GOMAXPROCS=2 SHOTFS_TEST_BINARY=/run/tests/shotfs
 cd /run/tests/test/filesystem
 uname --kernel-release --kernel-version
-../../filesystem.test -test.parallel 4 ${*@Q}
+../../filesystem.test -test.parallel 2 -meta-nodes 1 ${*@Q}
 echo "exit code of the tests: \$?"
 END
 
@@ -71,7 +71,7 @@ END
 chmod +x "$image_directory/init"
 (cd "$image_directory" && find . | cpio --create --format=newc --quiet) >"$work_directory/initrd"
 
-qemu-system-x86_64 -accel tcg,thread=multi -cpu Westmere -smp "${CORE_COUNT:-4}" -m 8G -nic none -nographic -no-reboot \
+qemu-system-x86_64 -accel tcg,thread=multi -cpu Westmere -smp "${CORE_COUNT:-8}" -m 8G -nic none -nographic -no-reboot \
 	-kernel "$kernel_directory/boot/vmlinuz-$release" -initrd "$work_directory/initrd" \
 	-append "console=ttyS0 quiet panic=-1 mitigations=off tsc=reliable" \
 	-virtfs local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap </dev/null | tee "$work_directory/console"

@@ -5,6 +5,7 @@ Each process has its own connection. It first sends its process ID, and then one
 
 import os
 import sys
+from _signal import SIGKILL  # The C modules load several times faster than their wrappers.
 from _socket import AF_UNIX, socket
 
 
@@ -21,6 +22,16 @@ def close_descriptor(descriptor):
         os.set_inheritable(os.open(os.devnull, os.O_WRONLY), True)
 
 
+def race_with_killed_child(descriptor, write_count, child_descriptor, child_offset):
+    for _ in range(write_count):
+        os.pwrite(descriptor, b"new", 0)
+    child = os.fork()
+    if child == 0:
+        os.pwrite(child_descriptor, b"x", child_offset)
+        os.kill(os.getpid(), SIGKILL)
+    os.waitpid(child, 0)
+
+
 def run_program():
     os.execv(sys.executable, [sys.executable, "-S", *sys.argv])
 
@@ -31,6 +42,7 @@ CALLS = {
     "dup": lambda descriptor: os.dup(int(descriptor)),
     "redirect": lambda descriptor: os.dup2(int(descriptor), 1),
     "close": close_descriptor,
+    "race": lambda *numbers: race_with_killed_child(*map(int, numbers)),
     "fork": os.fork,
     "exec": run_program,
     "exit": lambda: os._exit(0),
