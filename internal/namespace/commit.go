@@ -64,7 +64,7 @@ func (p *planner) checkCommitCondition(request *pb.CommitFile, target entry) err
 	if p.hasClusterVersion(core.ClusterVersion3) {
 		condition = request.RetryCondition
 	}
-	if err := p.checkRetryCondition(condition, target); err != nil {
+	if err := cmp.Or(p.checkRetryCondition(condition, target), p.checkInodeIsUnused(condition.GetUnusedInode(), request)); err != nil {
 		return err
 	}
 	var currentID uint64

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -36,6 +37,20 @@ func (v *View) wasRemovedAfter(target entry, startTime int64) bool {
 	prefix := tableDeletedEntry.makeLinkPrefix(target.link)
 	key := v.findFirstKey(prefix, prefix)
 	return key != nil && v.loadInode(getTrailingNumber(key)).Deletion.GetTime() > startTime
+}
+
+// checkInodeIsUnused fails unless a deleted inode of request's name would still be retained.
+func (p *planner) checkInodeIsUnused(id uint64, request *pb.CommitFile) error {
+	if id == 0 || request.Link == nil {
+		return nil
+	}
+	// SaveId.time is from the client's clock, and in a failed save of format 1 it is the end of the close.
+	const timeMargin = 10 * time.Minute
+	retention := p.evaluatePath(p.getPath(request.Link), nil, p.now).KeepVersions
+	if p.findInode(id) != nil || getExpiryTime(request.SaveId.GetTime()-int64(timeMargin), retention) <= p.now {
+		return newEntryError(core.KindConflict, request.Link, "may have been created by this save, and then deleted or renamed")
+	}
+	return nil
 }
 
 func (p *planner) isLockedByOtherLease(node *inode) bool {

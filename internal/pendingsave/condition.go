@@ -61,6 +61,8 @@ func (m *Machine) findConflict(observed Observation) string {
 		return fmt.Sprintf("%q was renamed after the save failed", m.save.GetPath())
 	case (isReplacement || m.requiresBaseVersion()) && observed.Version.GetId() != commit.GetBaseVersionId():
 		return "the file has changed since the save began"
+	case m.isUnverifiable && commit.GetBaseVersionId() == 0 && commit.GetMode() == pb.CommitMode_COMMIT_MODE_APPEND:
+		return "it may be in a file that another client created and renamed"
 	case m.isUnverifiable && !m.recordsOutcome && (!isReplacement || commit.GetBaseVersionId() == 0):
 		return "a retry needs cluster version 3"
 	}
@@ -78,6 +80,9 @@ func (m *Machine) addCondition(commit *pb.CommitFile) {
 	commit.RetryCondition = &pb.RetryCondition{RequiresBaseVersion: m.requiresBaseVersion(), RequiresNoLock: m.isRetry()}
 	if commit.GetLink() != nil {
 		commit.RetryCondition.NameTime = m.save.GetNameTime()
+		if m.isUnverifiable && commit.GetBaseVersionId() == 0 {
+			commit.RetryCondition.UnusedInode = m.save.GetCommit().GetInode()
+		}
 	} else if m.save.GetLink().GetParent() != 0 {
 		commit.RetryCondition.Link = m.save.GetLink()
 	}

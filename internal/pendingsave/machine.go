@@ -91,6 +91,7 @@ type Machine struct {
 
 	lease            Lease
 	requestID        *pb.RequestId
+	newInode         uint64
 	version          *pb.Version // The stored content.
 	refusal          error       // What the next StepStore must correct.
 	recordsOutcome   bool        // The cluster version was at least 3 at the last observation.
@@ -216,12 +217,15 @@ func (m *Machine) beginRequest() error {
 		return nil
 	}
 	// A later save of the same open file may have used the inode ID of a failed one.
-	if commit := m.save.GetCommit(); commit.GetLink() != nil && (m.isRetry() || !m.lease.OwnsInode(core.InodeID(commit.GetInode()))) {
+	if commit := m.save.GetCommit(); commit.GetLink() != nil && (m.isRetry() || m.isUnverifiable || !m.lease.OwnsInode(core.InodeID(commit.GetInode()))) {
 		id, err := m.lease.AllocateInode()
 		if err != nil {
 			return err
 		}
-		commit.Inode = uint64(id)
+		m.newInode = uint64(id)
+		if !m.isUnverifiable { // Otherwise the previous ID is evidence of the forgotten request.
+			commit.Inode = m.newInode
+		}
 	}
 	m.requestID = m.lease.BeginRequest()
 	return nil
@@ -240,6 +244,9 @@ func (m *Machine) BuildMutation() *pb.Mutation {
 	} else {
 		commit.Version.Size, commit.Version.Chunks = m.version.GetSize(), m.version.GetChunks()
 		m.addCondition(commit)
+		if m.isUnverifiable && commit.GetLink() != nil {
+			commit.Inode = m.newInode
+		}
 		if !m.recordsOutcome {
 			commit.SaveId = nil
 		}

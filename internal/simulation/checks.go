@@ -15,6 +15,7 @@ import (
 // history is what an observer of all clients and sites has seen.
 type history struct {
 	requests          map[uint64]*request   // By sequence.
+	saves             map[uint64]*save      // By version ID.
 	records           map[string]*pb.Record // By hash; includes those that were lost with a site.
 	acknowledgedLines map[core.InodeID][]string
 }
@@ -27,7 +28,7 @@ type request struct {
 }
 
 func newHistory() history {
-	return history{requests: map[uint64]*request{}, records: map[string]*pb.Record{}, acknowledgedLines: map[core.InodeID][]string{}}
+	return history{saves: map[uint64]*save{}, requests: map[uint64]*request{}, records: map[string]*pb.Record{}, acknowledgedLines: map[core.InodeID][]string{}}
 }
 
 // observeRecord checks causality as a record is emitted.
@@ -38,7 +39,11 @@ func (s *simulation) observeRecord(record *pb.Record) {
 		if effect.GetSetOwner().GetHome() != 0 {
 			s.counts["loan"]++
 		}
-		if tracked := s.requests[effect.GetCompleteRequest().GetId().GetSequence()]; tracked != nil {
+		tracked := s.requests[effect.GetCompleteRequest().GetId().GetSequence()]
+		if committed := s.saves[effect.GetAddVersion().GetVersion().GetId()]; committed != nil {
+			tracked = &committed.request
+		}
+		if tracked != nil {
 			tracked.executions = append(tracked.executions, record)
 			if !core.Vector(record.GetDependencies()).Covers(tracked.seenVector) {
 				s.failf("the record of %v has dependencies %v, but its client had seen %v", tracked.mutation, record.GetDependencies(), tracked.seenVector)
@@ -66,10 +71,6 @@ func (s *site) observeSuccess(tracked *request) {
 	}
 	if tracked.mutation.GetDurable() && !hasSecondSite && slices.ContainsFunc(s.getStatus().Sites, wasPeer) {
 		s.failf("%v succeeded before a second site applied it", tracked.mutation)
-	}
-	if commit := tracked.mutation.GetCommitFile(); commit.GetMode() == pb.CommitMode_COMMIT_MODE_APPEND {
-		directory := core.InodeID(commit.GetLink().GetParent())
-		s.acknowledgedLines[directory] = append(s.acknowledgedLines[directory], string(commit.GetVersion().GetChunks()[0].GetInlineData()))
 	}
 }
 
@@ -214,10 +215,19 @@ func (s *site) listAdoptedRecords() map[*pb.Record]bool {
 	return adopted
 }
 
-// checkRequests checks that each request took effect at most once, and once if it succeeded.
+// checkRequests checks that each request and each save took effect at most once: once if it succeeded, and never while it was rejected.
 func (s *simulation) checkRequests(adopted map[*pb.Record]bool) {
-	for _, sequence := range slices.Sorted(maps.Keys(s.requests)) {
-		tracked := s.requests[sequence]
+	requests := maps.Clone(s.requests)
+	for _, versionID := range slices.Sorted(maps.Keys(s.saves)) {
+		checked := s.saves[versionID]
+		requests[versionID] = &checked.request
+		checked.recordContradictions()
+		if slices.ContainsFunc(checked.contradictions, func(record *pb.Record) bool { return adopted[record] }) {
+			s.failf("the save %v was rejected, but took effect", checked.state)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(requests)) {
+		tracked := requests[id]
 		executionCount := len(slices.DeleteFunc(tracked.executions, func(record *pb.Record) bool { return !adopted[record] }))
 		mayBeLost := s.getSite(core.SiteID(tracked.mutation.GetOrigin())).hasLostState() && (!tracked.mutation.GetDurable() || s.exceedsFaultTolerance())
 		if executionCount > 1 || executionCount == 0 && tracked.succeeded && !mayBeLost {

@@ -24,8 +24,10 @@ var errNoLeader = core.Errorf(core.KindUnavailable, "the site has no leader")
 type client struct {
 	*site
 
-	lease  *pb.Lease
-	pinned *pb.Inode
+	lease             *pb.Lease
+	pinned            *pb.Inode
+	failedSaves       []*save
+	acknowledgedSaves []*pb.SaveId
 }
 
 // completion receives the outcome of a mutation.
@@ -82,6 +84,10 @@ func (c *client) submitRequest(mutation *pb.Mutation, done completion) {
 		c.logEvent("response", "mutation", mutation, "error", err)
 		if err == nil {
 			c.observeSuccess(tracked)
+		}
+		if commit := mutation.GetCommitFile(); err == nil && commit.GetMode() == pb.CommitMode_COMMIT_MODE_APPEND {
+			directory := core.InodeID(commit.GetLink().GetParent())
+			c.acknowledgedLines[directory] = append(c.acknowledgedLines[directory], string(commit.GetVersion().GetChunks()[0].GetInlineData()))
 		}
 		done(result, err)
 	})
@@ -188,23 +194,32 @@ func (c *client) newMakeDirectory(link *pb.Link) *pb.Mutation {
 	return &pb.Mutation{Operation: &pb.Mutation_CreateInode{CreateInode: create}}
 }
 
-// newCommit lays chunks out consecutively.
-func (c *client) newCommit(link *pb.Link, mode pb.CommitMode, base *pb.Version, chunks ...*pb.Chunk) *pb.Mutation {
-	version := &pb.Version{Id: c.allocateID(), Chunks: chunks}
+// newVersion lays chunks out consecutively.
+func newVersion(chunks ...*pb.Chunk) *pb.Version {
+	version := &pb.Version{Chunks: chunks}
 	for _, chunk := range chunks {
 		chunk.Offset = version.Size
 		version.Size += uint64(chunk.GetLength())
 	}
+	return version
+}
+
+// newCommit is a commit without a save ID, as a client of cluster version 2 sends it.
+func (c *client) newCommit(link *pb.Link, mode pb.CommitMode, base *pb.Version, chunks ...*pb.Chunk) *pb.Mutation {
+	version := newVersion(chunks...)
+	version.Id = c.allocateID()
 	commit := &pb.CommitFile{Link: link, Inode: c.allocateInode(), Mode: mode, BaseVersionId: base.GetId(), Version: version}
 	return &pb.Mutation{Durable: true, Operation: &pb.Mutation_CommitFile{CommitFile: commit}}
 }
 
-// newInlineChunk holds one line that no other chunk has.
-func (c *client) newInlineChunk() *pb.Chunk {
-	id := c.allocateID()
-	data := fmt.Appendf(nil, "%d\n", id)
+// newLine returns a line that no other save has.
+func (c *client) newLine() []byte { return fmt.Appendf(nil, "%d\n", c.allocateID()) }
+
+func (c *client) newInlineChunk() *pb.Chunk { return c.newChunkWithData(c.newLine()) }
+
+func (c *client) newChunkWithData(data []byte) *pb.Chunk {
 	chunk := core.NewChunk(0, data)
-	chunk.Id = binary.BigEndian.AppendUint64(make([]byte, 8), id)
+	chunk.Id = binary.BigEndian.AppendUint64(make([]byte, 8), c.allocateID())
 	chunk.Locations, chunk.InlineData = uint64(core.NewLocationSet(core.LocationInline)), data
 	return chunk
 }

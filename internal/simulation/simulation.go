@@ -1,4 +1,4 @@
-// Package simulation runs the production namespace and replication protocol of several
+// Package simulation runs the production namespace, replication protocol and save logic of several
 // sites on one thread, with a virtual clock, a faulty network and random clients, and
 // checks the guarantees of shotfs. A seed determines the whole run.
 //
@@ -37,12 +37,22 @@ func RunSeed(seed uint64, logger *slog.Logger) (Summary, error) {
 	s.createFixtures()
 	s.startWorkload()
 	s.startFaults()
+	if isUpgradeSeed(seed) {
+		s.scheduleEvent(s.drawDuration(faultDuration), func() { s.submitAdminMutation(newRaiseClusterVersion) })
+	}
 	s.runFor(faultDuration)
 	s.stopFaults()
 	s.runFor(5 * time.Second)
 	s.workloadStopped = true
 	hash := s.checkFinalState()
 	return Summary{Counts: s.counts, StateHash: hash}, s.violation
+}
+
+// isUpgradeSeed selects the clusters that start at the previous cluster version.
+func isUpgradeSeed(seed uint64) bool { return seed%7 == 6 }
+
+func newRaiseClusterVersion() *pb.Mutation {
+	return &pb.Mutation{Operation: &pb.Mutation_RaiseClusterVersion{RaiseClusterVersion: &pb.RaiseClusterVersion{Version: core.MaxClusterVersion}}}
 }
 
 type simulation struct {
@@ -78,6 +88,9 @@ func newSimulation(seed uint64, siteCount int, logger *slog.Logger) *simulation 
 	// With the longer one, a restored site replays records whose garbage its peers have collected.
 	s.recordRetention = []time.Duration{faultDuration / 2, time.Second}[seed%2]
 	bootstrap := &pb.BootstrapCommand{ClusterVersion: core.MaxClusterVersion}
+	if isUpgradeSeed(seed) {
+		bootstrap.ClusterVersion = core.MinClusterVersion
+	}
 	for range siteCount {
 		added := s.createSite()
 		bootstrap.Sites = append(bootstrap.Sites, &pb.SiteInfo{Id: uint32(added.id), Name: added.getName()})

@@ -43,6 +43,7 @@ func (s *site) startCollector() {
 	s.scheduleRepeatedly(2*time.Second, func() bool {
 		if s.leader != nil && s.isServing() {
 			s.expireVersions()
+			s.expireSaveOutcomes()
 			s.drainDeletionQueue()
 			s.deleteOrphans(drawElement(s.simulation, []core.Location{s.id.Location(), core.LocationBucket}))
 		}
@@ -61,6 +62,18 @@ func (s *site) expireVersions() {
 	}
 	if len(expire.Versions) > 0 {
 		s.submitMutation(&pb.Mutation{Operation: &pb.Mutation_ExpireVersions{ExpireVersions: expire}}, ignoreOutcome)
+	}
+}
+
+// saveOutcomeRetention makes some outcomes expire before their saves are retried.
+const saveOutcomeRetention = faultDuration / 2
+
+func (s *site) expireSaveOutcomes() {
+	expire := &pb.ExpireSaveOutcomes{BeforeTime: s.leader.GetTime().Add(-saveOutcomeRetention).UnixNano()}
+	isDue, err := s.getView().HasSaveOutcomeBefore(expire.GetBeforeTime())
+	s.checkError(err)
+	if isDue && !s.workloadStopped {
+		s.submitMutation(&pb.Mutation{Operation: &pb.Mutation_ExpireSaveOutcomes{ExpireSaveOutcomes: expire}}, ignoreOutcome)
 	}
 }
 

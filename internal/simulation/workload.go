@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/internal/pendingsave"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -87,6 +88,10 @@ func (c *client) startOperation() {
 	case choice < 25:
 		c.changeLocations(c.findInode(c.drawLink()))
 		c.scheduleOperation(nil, nil)
+	case choice < 40 && len(c.failedSaves) > 0:
+		c.retryFailedSave(c.scheduleOperation)
+	case choice < 60:
+		c.runSave(c.drawSave(), pendingsave.WaitingCaller, c.scheduleOperation)
 	default:
 		c.submitRequest(c.drawMutation(), c.scheduleOperation)
 		if c.drawChance(0.02) {
@@ -95,6 +100,27 @@ func (c *client) startOperation() {
 	}
 }
 
+func (c *client) drawSave() *save {
+	link := c.drawLink()
+	chunks := c.findInode(link).GetVersion().GetChunks()
+	switch choice := c.random.IntN(100); {
+	case choice < 30:
+		drawn := c.sealSave(newLink(drawElement(c.simulation, c.fixtures), logName), pb.CommitMode_COMMIT_MODE_APPEND)
+		drawn.line = c.newLine()
+		return drawn
+	case choice < 50: // Unlike a log, this name may be linked, renamed or removed meanwhile.
+		return c.sealSave(link, pb.CommitMode_COMMIT_MODE_APPEND)
+	case choice < 75 && len(chunks) == 0:
+		return c.sealSave(link, pb.CommitMode_COMMIT_MODE_EXCLUSIVE)
+	case choice < 75:
+		drawn := c.sealSave(link, pb.CommitMode_COMMIT_MODE_REPLACE)
+		drawn.reusedChunk = chunks[0]
+		return drawn
+	}
+	return c.sealSave(link, pb.CommitMode_COMMIT_MODE_REPLACE)
+}
+
+// drawMutation includes commits without a save ID, because mounts of the previous version remain.
 func (c *client) drawMutation() *pb.Mutation {
 	link := c.drawLink()
 	existing, choice := c.findInode(link), c.random.IntN(100)
@@ -102,7 +128,7 @@ func (c *client) drawMutation() *pb.Mutation {
 	switch {
 	case choice < 15:
 		return c.newAppend(drawElement(c.simulation, c.fixtures))
-	case existing == nil && choice < 45:
+	case existing == nil && choice < 65:
 		return c.newMakeDirectory(link)
 	case existing == nil:
 		return c.newCommit(link, pb.CommitMode_COMMIT_MODE_EXCLUSIVE, nil, c.uploadChunk())

@@ -966,6 +966,7 @@ type RetryCondition struct {
 	NameTime            int64                  `protobuf:"varint,2,opt,name=name_time,json=nameTime,proto3" json:"name_time,omitempty"`                                    // For a commit by link, unless zero: the name must not have been removed after this time.
 	RequiresBaseVersion bool                   `protobuf:"varint,3,opt,name=requires_base_version,json=requiresBaseVersion,proto3" json:"requires_base_version,omitempty"` // base_version_id applies in every mode.
 	RequiresNoLock      bool                   `protobuf:"varint,4,opt,name=requires_no_lock,json=requiresNoLock,proto3" json:"requires_no_lock,omitempty"`                // No other lease may hold a lock on the file.
+	UnusedInode         uint64                 `protobuf:"varint,5,opt,name=unused_inode,json=unusedInode,proto3" json:"unused_inode,omitempty"`                           // Unless zero: this inode must not have been created since the save began.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1026,6 +1027,13 @@ func (x *RetryCondition) GetRequiresNoLock() bool {
 		return x.RequiresNoLock
 	}
 	return false
+}
+
+func (x *RetryCondition) GetUnusedInode() uint64 {
+	if x != nil {
+		return x.UnusedInode
+	}
+	return 0
 }
 
 // ExpireSaveOutcomes removes a bounded number of the outcomes whose SaveId.time is below before_time.
@@ -2718,12 +2726,13 @@ const file_mutation_proto_rawDesc = "" +
 	"\x12acknowledged_saves\x18\x14 \x03(\v2\x11.shotfs.v1.SaveIdR\x11acknowledgedSaves\"2\n" +
 	"\x06SaveId\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xb0\x01\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xd3\x01\n" +
 	"\x0eRetryCondition\x12#\n" +
 	"\x04link\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkR\x04link\x12\x1b\n" +
 	"\tname_time\x18\x02 \x01(\x03R\bnameTime\x122\n" +
 	"\x15requires_base_version\x18\x03 \x01(\bR\x13requiresBaseVersion\x12(\n" +
-	"\x10requires_no_lock\x18\x04 \x01(\bR\x0erequiresNoLock\"5\n" +
+	"\x10requires_no_lock\x18\x04 \x01(\bR\x0erequiresNoLock\x12!\n" +
+	"\funused_inode\x18\x05 \x01(\x04R\vunusedInode\"5\n" +
 	"\x12ExpireSaveOutcomes\x12\x1f\n" +
 	"\vbefore_time\x18\x01 \x01(\x03R\n" +
 	"beforeTime\"\xf7\x02\n" +
