@@ -116,7 +116,7 @@ func (r *restorer) executePlan(ctx context.Context, selected plan) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { _ = r.lease.End(ctx) }() // Otherwise the lease expires.
+	defer func() { _ = r.lease.End(context.WithoutCancel(ctx)) }() // This also voids the mutations that an interruption left in flight.
 	inode, err := selected.execute(ctx)
 	if err == nil {
 		_, err = r.lease.Mutate(ctx, &pb.Mutation{Durable: true, Operation: &pb.Mutation_Flush{Flush: &pb.Flush{Inode: inode}}})

@@ -53,6 +53,16 @@ func checkPermissions(w workspace) {
 	require.Contains(w.t, harness.RunProgram(w.t, "getfacl", "-n", w.getPath("acl")), "user:1001:r--")
 }
 
+func (w workspace) connectClient(certificateName string) *fsclient.Client {
+	endpoint, err := transport.OpenEndpoint(w.ConfigPath(), certificateName)
+	require.NoError(w.t, err)
+	w.t.Cleanup(func() { endpoint.Close() })
+	client, err := fsclient.Connect(w.t.Context(), fsclient.Options{Endpoint: endpoint})
+	require.NoError(w.t, err)
+	w.t.Cleanup(func() { client.Close() })
+	return client
+}
+
 func checkSubtreeCertificate(w workspace) {
 	t, ctx := w.t, w.t.Context()
 	w.runScript(`mkdir -p show/work other/tree
@@ -64,12 +74,7 @@ func checkSubtreeCertificate(w workspace) {
 	w.runScript("for name in moved linked tree/nested; do echo third > show/$name; done")
 
 	w.Run(t, "cert", "issue", "vendor", "--site", "lon", "--subtree", "/Subtree/show")
-	endpoint, err := transport.OpenEndpoint(w.ConfigPath(), "vendor")
-	require.NoError(t, err)
-	defer endpoint.Close()
-	client, err := fsclient.Connect(ctx, fsclient.Options{Endpoint: endpoint})
-	require.NoError(t, err)
-	defer client.Close()
+	client := w.connectClient("vendor")
 	lease, err := client.Meta().AcquireLease(ctx, nil)
 	require.NoError(t, err)
 	runRestore := func(name string, request restore.Request) error {

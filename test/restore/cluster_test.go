@@ -36,6 +36,7 @@ func TestHistory(t *testing.T) {
 		"MovedDirectory":     checkMovedDirectory,
 		"Links":              checkLinks,
 		"GrowingFile":        checkGrowingFile,
+		"Interruption":       checkInterruptedRestore,
 		"InvalidInput":       checkInvalidInput,
 		"Expiry":             checkExpiry,
 		"Permissions":        checkPermissions,

@@ -1,12 +1,14 @@
 package restore_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/restore"
 	"github.com/tallowmere/shotfs/test/harness"
 )
@@ -91,6 +93,27 @@ func checkGrowingFile(w workspace) {
 	w.readReport(&report, "restore", ".", "--at", middleTime)
 	require.Equal(w.t, []string{"/GrowingFile/journal.txt"}, report.ApproximatePaths)
 	require.Regexp(w.t, `^(line\n){1,20}$`, w.readFile("journal.txt"))
+}
+
+// checkInterruptedRestore interrupts every restore after its first change, among names that have to be exchanged.
+func checkInterruptedRestore(w workspace) {
+	w.runScript("for i in 1 2 3 4; do mkdir -p d$i/e; echo a$i > d$i/e/a; echo b$i > b$i; echo c$i > c$i; done")
+	goodTime, good := time.Now(), w.readTree()
+	w.runScript("for i in 1 2 3 4; do mv d$i x; mv b$i d$i; mv c$i b$i; mv x c$i; done")
+	client := w.connectClient("lon-mount-1")
+	interruptionCount := 0
+	harness.WaitUntil(w.t, func() error {
+		ctx, cancel := context.WithCancel(w.t.Context())
+		defer cancel()
+		_, err := restore.Run(ctx, client, restore.Request{Path: "/" + w.directory, Time: goodTime, OnProgress: func(int64, int64) { cancel() }})
+		if err != nil {
+			require.Equal(w.t, core.KindCanceled, core.GetKind(err), "error: %v", err)
+			interruptionCount++
+		}
+		return err
+	})
+	require.NotZero(w.t, interruptionCount)
+	w.requireSubtree(good, ".")
 }
 
 func checkInvalidInput(w workspace) {
