@@ -79,13 +79,14 @@ func (v *View) compareOwnStamp(site core.SiteID, stamp *pb.StoreStamp) StampRela
 	hash, err := v.GetRecordHash(site, core.Vector(stamp.AppliedVector).Get(site))
 	hasForked := err == nil && !bytes.Equal(hash, stamp.HeadHash)
 	isIdentified := err == nil && !hasForked && len(hash) > 0 || v.sharesIdentity(stamp)
+	lacksRecords := hasForked || !v.readVector().Covers(stamp.AppliedVector)
 	switch epoch := v.loadLocalState().MinimumLeaseNumber; {
-	case !isIdentified && len(stamp.StreamIds) > 0:
+	case !isIdentified && (len(stamp.StreamIds) > 0 || len(stamp.WitnessChunkIds) > 0 && lacksRecords):
 		return StampForeign
-	case stamp.Epoch > epoch, stamp.Epoch == epoch && (hasForked || !v.readVector().Covers(stamp.AppliedVector)):
+	case stamp.Epoch > epoch, stamp.Epoch == epoch && lacksRecords:
 		return StampAhead
 	case !isIdentified && len(stamp.WitnessChunkIds) > 0:
-		return StampUnrecognized
+		return StampUnrecognized // All the witnesses may have been deleted.
 	}
 	return StampCovered
 }

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/config"
@@ -46,9 +48,15 @@ func (s *store) isReadDue() bool {
 }
 
 func (t *term) watchStore(ctx context.Context, s *store) {
+	successTime, logLimit := time.Now(), rate.Sometimes{Interval: time.Minute}
 	for pause := time.Duration(0); core.Sleep(ctx, pause) == nil; {
+		if err := t.updateStore(ctx, s); err == nil {
+			successTime = time.Now()
+		} else if time.Since(successTime) >= overdueDelay {
+			logLimit.Do(func() { slog.Warn("cannot update a stamp", "store", s.describe(), "error", err) })
+		}
 		pause = volumeStampInterval
-		if t.updateStore(ctx, s) != nil && t.CheckServing() != nil {
+		if t.CheckServing() != nil {
 			pause = retryInterval
 		}
 	}
@@ -75,11 +83,8 @@ func (t *term) updateStore(ctx context.Context, s *store) error {
 	if err != nil || readErr != nil || next == nil || proto.Equal(next, s.stamp) {
 		return cmp.Or(err, readErr)
 	}
-	if err := t.CheckServing(); err != nil {
-		return err
-	}
 	// A namespace that some store refuses may be a wrong one. If it claimed the empty stores, they would refuse the right one.
-	if proto.Size(s.stamp) == 0 && len(t.GetStatus().GetStoreRefusals()) > 0 {
+	if status := t.GetStatus(); status.ServingRefusal != "" || proto.Size(s.stamp) == 0 && len(status.StoreRefusals) > 0 {
 		return nil
 	}
 	if !isRead && hasSameIdentity(next, s.stamp) {

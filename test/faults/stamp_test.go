@@ -292,7 +292,7 @@ func TestUnstampedStoresAreAdoptedOnlyByTheirNamespace(t *testing.T) {
 	c.Run(t, "fsck")
 }
 
-func TestUnreachableStampBlocksDeletionButNotServing(t *testing.T) {
+func TestUnreachableStampOrPeerBlocksDeletionButNotServing(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Topology: devcluster.NewUniformTopology(harness.DefaultRoundTrip, "lon", "van")}, "match: /**, keep_versions: 0")
 	superseded := c.WriteFiles(t, "lon", "shot", frameSize)
 	c.applyAction(c.Stop, "lon", config.BucketName)
@@ -305,7 +305,15 @@ func TestUnreachableStampBlocksDeletionButNotServing(t *testing.T) {
 	c.waitForLog(refusedSweepMessage, c.listMetaNodes("lon")...)
 	c.waitForCopies(superseded, 2, c.listVolumes("lon")...)
 
-	c.startAndWait(config.BucketName)
+	// The stamps are only a lower bound, so they permit nothing without the peer.
+	c.applyAction(c.Stop, "lon", "van")
+	c.startAndWait(config.BucketName, "lon")
+	c.waitForMetaStatus("lon", func(status *pb.MetaStatus) bool {
+		return status.GetReady() && strings.Contains(status.GetStamps().GetDeletionRefusal(), "site van is unreachable")
+	})
+	c.waitForCopies(superseded, 2, c.listVolumes("lon")...)
+
+	c.startAndWait("van")
 	c.waitForDeletion(superseded, c.listVolumes("lon")...)
 
 	// The confirmation outlives the leader.

@@ -6,14 +6,11 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"flag"
-	"math"
 	"net"
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/config"
@@ -76,11 +73,7 @@ func TestStoresOfTheReleaseOpenWhole(t *testing.T) {
 	for _, name := range []string{"emulator", config.BucketName, "lon-volume-1", "van-meta-1", "lon-meta-1"} {
 		require.NoError(t, c.Start(t.Context(), name))
 	}
-	rootOwner, err := c.FindProcesses("lon-meta-1")
-	require.NoError(t, err)
-	require.EventuallyWithT(t, func(t *assert.CollectT) {
-		assert.Regexp(t, "cannot rise yet.*"+silentNode, rootOwner[0].ReadLogTail(math.MaxInt))
-	}, harness.WaitTimeout, 50*time.Millisecond)
+	waitForLog(t, c, "lon-meta-1", "cannot rise yet.*"+silentNode)
 	require.NoError(t, checkClusterVersion(t, c, core.ClusterVersion2))
 
 	require.NoError(t, c.Start(t.Context(), devcluster.AllProcesses))

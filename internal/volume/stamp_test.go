@@ -1,0 +1,43 @@
+package volume
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+func TestNothingIsDeletedWithoutPermission(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 1, withBucket: true})
+	chunk, administrator, s := c.saveChunk(frameSize, core.LocationBucket), c.newAdministrator(lon), c.servers["lon-volume-1"]
+	c.meta.refusesDeletion.Store(true)
+	c.meta.setVerdict(verdictGarbage)
+	deletions := []*pb.ChunkDeletion{{Id: chunk.GetId()}}
+	for _, err := range []error{
+		s.sweepDisk(t.Context()), s.sweepBucket(t.Context()),
+		administrator.DeleteFromVolume(t.Context(), s.node.Name, deletions), administrator.DeleteFromBucket(t.Context(), deletions),
+	} {
+		require.ErrorContains(t, err, errDeletionRefused.Error())
+	}
+	c.meta.setVerdict(pb.ChunkVerdict_CHUNK_VERDICT_UNCOMMITTED)
+	require.ErrorContains(t, c.clients[lon].Discard(t.Context(), testLease, []*pb.Chunk{chunk.Chunk}), errDeletionRefused.Error())
+	require.Equal(t, core.NewLocationSet(lon, core.LocationBucket), c.confirmChunk(lon, chunk))
+}
+
+func TestStampIsReplacedOnlyByACallerThatHasReadIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 1, withBucket: true})
+	for _, location := range []core.Location{lon, core.LocationBucket} {
+		request := &pb.WriteStampRequest{Location: uint32(location), Previous: &pb.StoreStamp{}, Stamp: &pb.StoreStamp{Site: uint32(lon), Epoch: 1}}
+		_, err := c.servers["lon-volume-1"].WriteStamp(t.Context(), request)
+		require.NoError(t, err)
+		c.stopVolume("lon-volume-1")
+		c.startVolume("lon-volume-1")
+		c.waitForHeartbeats()
+		_, err = c.servers["lon-volume-1"].WriteStamp(t.Context(), request)
+		require.Equal(t, core.KindConflict, core.GetKind(err), "location %d: %v", location, err)
+	}
+}
