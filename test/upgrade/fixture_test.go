@@ -79,6 +79,7 @@ func TestStoresOfTheReleaseOpenWhole(t *testing.T) {
 	require.NoError(t, c.Start(t.Context(), devcluster.AllProcesses))
 	require.NoError(t, c.WaitUntilReady(t.Context()))
 	waitForRaise(t, c)
+	verifyHistoryStartsAtTheUpgrade(t, c)
 	verifyPopulatedCluster(t, c)
 }
 
