@@ -70,6 +70,10 @@ func (t *task) retireSite(retirement *pb.RetireSite) (outcome, error) {
 		return outcome{}, core.Errorf(core.GetKind(err),
 			"site %s is fenced, but its retirement needs every remaining site; repeat it once they are reachable or retired: %w", t.getSiteName(site), err)
 	}
+	// Without another survivor the survey ends at once, before adoptFences has proposed the fence.
+	if err := t.commitFences(); err != nil {
+		return outcome{}, err
+	}
 	_, err := t.commitCommand(&pb.Command{Step: &pb.Command_Retire{Retire: retirement}})
 	return outcome{result: &pb.MutationResult{}}, err
 }
