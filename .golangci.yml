@@ -138,8 +138,9 @@ linters:
             - "!$test"
             - *commands
             - *test-tools
-            - "!${base-path}/internal/{meta,placement,collector,stamp,replication}/**"
+            - "!${base-path}/internal/{meta,placement,collector,archive,stamp,replication}/**"
           deny:
+            - {pkg: github.com/tallowmere/shotfs/internal/archive, desc: metadata is reached through RPC}
             - {pkg: github.com/tallowmere/shotfs/internal/collector, desc: metadata is reached through RPC}
             - {pkg: github.com/tallowmere/shotfs/internal/consensus, desc: metadata is reached through RPC}
             - {pkg: github.com/tallowmere/shotfs/internal/namespace, desc: metadata is reached through RPC}

@@ -22,6 +22,8 @@ type Bucket struct {
 type BucketCredentials struct {
 	AccessKey string `json:"-" yaml:"access_key"`
 	SecretKey string `json:"-" yaml:"secret_key"`
+	// SessionToken accompanies temporary keys.
+	SessionToken string `json:"-" yaml:"session_token,omitempty"`
 }
 
 // String keeps the keys out of logs.
@@ -35,7 +37,7 @@ func (b *Bucket) LoadCredentials() (BucketCredentials, error) {
 	}
 	var credentials BucketCredentials
 	if _, err := DecodeYAML(content, &credentials); err != nil || credentials.AccessKey == "" || credentials.SecretKey == "" {
-		return BucketCredentials{}, core.Errorf(core.KindInvalid, "%s must be YAML with values for exactly access_key and secret_key", b.CredentialsFile)
+		return BucketCredentials{}, core.Errorf(core.KindInvalid, "%s must be YAML with values for access_key and secret_key, and no other key than session_token", b.CredentialsFile)
 	}
 	return credentials, nil
 }

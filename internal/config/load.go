@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
@@ -192,7 +194,9 @@ func (n *normalizer) normalizeBucket(bucket *Bucket, path Path) {
 	n.requiref(bucket.Name != "", path, "bucket needs a name")
 	n.requiref(bucket.CredentialsFile != "", path, "bucket needs a credentials_file")
 	bucket.CredentialsFile = n.resolvePath(bucket.CredentialsFile)
-	bucket.Region = cmp.Or(bucket.Region, DefaultRegion)
+	if valid { // An AWS endpoint that names a region accepts no other.
+		bucket.Region = cmp.Or(s3utils.GetRegionFromURL(*endpoint), bucket.Region, DefaultRegion)
+	}
 }
 
 func (n *normalizer) normalizeLink(link *Link, path Path) {

@@ -89,7 +89,6 @@ func (p Plan) buildConfig() (*config.Cluster, error) {
 	draft.Bucket = &config.Bucket{
 		Endpoint:        location.Scheme + "://" + location.Host,
 		Name:            location.Path[1:],
-		Region:          config.DefaultRegion,
 		CredentialsFile: credentialsFileName,
 	}
 	return draft, nil

@@ -24,6 +24,7 @@ func (s *server) newPlacement() *placement.Service {
 			mutation.Origin = uint32(s.node.Site)
 			return s.replicator.Submit(ctx, mutation)
 		},
+		CheckArchiveRemoved:     s.replicator.GetArchive().CheckRemoved,
 		GetPeerStatus:           s.replicator.GetPeerStatus,
 		GetPurgedPolicyRevision: func() uint64 { return s.getLeaseReport().purgedPolicyRevision },
 		EraseDeletedData: func(ctx context.Context) error {

@@ -129,6 +129,7 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 	}
 	s.replicator = replication.New(replication.Options{
 		Endpoint: endpoint, Group: s.group, GetPinReport: s.getPinReport, Restored: options.Restored,
+		CheckStamps: func() error { return s.stamps.CheckServing() },
 	})
 	s.stamps = s.newStampKeeper(options)
 	s.barriers = newBarrierLimiter(s.passBarrierBriefly)
@@ -149,7 +150,8 @@ func buildAccessRules(others ...transport.Rules) transport.Rules {
 		pb.Meta_CheckChunks_FullMethodName: readers,
 		pb.Meta_GetStatus_FullMethodName:   readers,
 
-		pb.Meta_RelayLeases_FullMethodName: {SameSite: []config.Role{config.RoleMeta}},
+		pb.SiteArchive_ServiceDesc.ServiceName: {SameSite: []config.Role{config.RoleAdmin}},
+		pb.Meta_RelayLeases_FullMethodName:     {SameSite: []config.Role{config.RoleMeta}},
 	}
 	for _, other := range others {
 		maps.Copy(rules, other)

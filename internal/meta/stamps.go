@@ -44,6 +44,10 @@ func (s *server) CheckChunks(ctx context.Context, request *pb.CheckChunksRequest
 		}
 		return err
 	})
+	// The site may have been rebuilt on other machines at any time, and the bucket then has their objects.
+	if err == nil && response.MayDelete && core.Location(request.GetLocation()) == core.LocationBucket {
+		err = s.replicator.GetArchive().Confirm(ctx)
+	}
 	return response, err
 }
 

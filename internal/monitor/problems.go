@@ -8,6 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -49,6 +50,19 @@ func (s *Status) addSiteProblems(site SiteStatus, leader *pb.MetaStatus) {
 	}
 	for _, refusal := range leader.GetStamps().GetStoreRefusals() {
 		s.addProblemf("site %s: %s", site.Name, refusal)
+	}
+}
+
+// addBucketProblems adds the problem of a site's archive, and one cause of its volumes' failed requests.
+func (s *Status) addBucketProblems(site config.Site, leader *pb.MetaStatus, probes Probes) {
+	if problem := leader.GetArchive().GetProblem(); problem != "" {
+		s.addProblemf("site %s cannot keep its namespace in the bucket: %s", site.Name, problem)
+	}
+	for _, probe := range probes {
+		if cause := probe.Volume.GetBucketError(); cause != "" && probe.Node.Site == site.ID {
+			s.addProblemf("requests of site %s to the bucket fail: %s", site.Name, cause)
+			return
+		}
 	}
 }
 

@@ -155,6 +155,7 @@ func (s *Status) addSite(site config.Site, probes Probes, placement *pb.SitePlac
 		summary.UnstableRecordCount.addValue(applied - min(applied, core.Vector(leader.Meta.GetStableVector()).Get(core.SiteID(origin))))
 	}
 	s.addSiteProblems(summary, leader.Meta)
+	s.addBucketProblems(site, leader.Meta, probes)
 	firstNodeIndex := len(s.Nodes)
 	for _, probe := range probes {
 		if probe.Node.Site == site.ID {

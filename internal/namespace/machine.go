@@ -139,6 +139,9 @@ func (t *transaction) applyCommand(command *pb.Command) error {
 	case *pb.Command_Retire:
 		return t.executePlan(func(p *planner) error { return p.planRetireSite(step.Retire) })
 	case *pb.Command_Recovery:
+		if epoch := step.Recovery.GetArchiveEpoch(); epoch != 0 {
+			t.completeRebuild(epoch)
+		}
 		return t.setRecovering(step.Recovery.GetRecovering())
 	case *pb.Command_Stability:
 		return t.advanceStability(step.Stability)

@@ -150,8 +150,11 @@ func (v *View) isWithheld(id uint64, chunkID []byte, recipient core.SiteID) bool
 	if v.loadPolicy() == nil {
 		return false
 	}
-	indexed := v.findChunk(chunkID)
-	if indexed == nil || isInline(v.loadChunk(indexed)) {
+	if recipient == BucketRecipient { // It is no relay, and the site keeps the bytes.
+		node := v.findInode(id)
+		return node == nil || !v.getObjective(node, 0).Allowed.Contains(core.LocationBucket)
+	}
+	if indexed := v.findChunk(chunkID); indexed == nil || isInline(v.loadChunk(indexed)) {
 		return false
 	}
 	return !v.getObjective(v.loadInode(id), 0).Allowed.Contains(recipient.Location())

@@ -6,12 +6,14 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -73,9 +75,10 @@ func (r *reconciler) checkFiles(ctx context.Context, files []*file, reporter *pr
 		return err
 	}
 	var directories []uint64
+	getBucketError := sync.OnceValue(func() string { return formatBucketError(r.volumes.GetStatus(ctx)...) })
 	for _, lost := range lostCopies {
 		if core.GetKind(problemByFile[lost.file]) != core.KindCorrupt && r.isStillListed(topology, lost) {
-			problemByFile[lost.file] = r.describeLoss(lost)
+			problemByFile[lost.file] = r.describeLoss(lost, getBucketError)
 			directories = append(directories, uint64(lost.file.getTaskDirectory()))
 		}
 	}
@@ -115,10 +118,24 @@ func (r *reconciler) isStillListed(topology topology, lost listedCopies) bool {
 	return false
 }
 
-func (r *reconciler) describeLoss(lost listedCopies) error {
+// formatBucketError returns a suffix for a message: why a request of one of volumes to the bucket failed, or "".
+func formatBucketError(volumes ...volumeclient.NodeStatus) string {
+	for _, volume := range volumes {
+		if cause := volume.Status.GetBucketError(); cause != "" {
+			return " (" + cause + ")"
+		}
+	}
+	return ""
+}
+
+func (r *reconciler) describeLoss(lost listedCopies, getBucketError func() string) error {
 	var names []string
 	for location := range lost.locations.All() {
-		names = append(names, r.options.Endpoint.Config().GetLocationName(location))
+		name := r.options.Endpoint.Config().GetLocationName(location)
+		if location == core.LocationBucket {
+			name += getBucketError()
+		}
+		names = append(names, name)
 	}
 	version := "a retained version"
 	if lost.plan.isCurrent {

@@ -103,10 +103,18 @@ func (r *residencyRemoval) removeForbiddenBytes(ctx context.Context, state *site
 
 // checkSweeps waits for the inventory sweeps, which delete the copies that the namespace never listed.
 func (r *residencyRemoval) checkSweeps(ctx context.Context, state *siteState) error {
+	excludesBucket := r.rules.Excludes(core.LocationBucket) && state.locations.Contains(core.LocationBucket)
 	for _, volume := range r.volumes.GetStatus(ctx) {
 		if volume.Status.GetSweptPolicyRevision() < state.document.GetResidencyRevision() {
 			return fmt.Errorf("volume %s has not yet checked its inventory against the rules", volume.Node)
 		}
+		// A build that supports only cluster version 2 reports no revision.
+		if swept := volume.Status.BucketSweptPolicyRevision; excludesBucket && swept != nil && *swept < state.document.GetResidencyRevision() {
+			return fmt.Errorf("volume %s has not yet checked its share of the bucket against the rules%s", volume.Node, formatBucketError(volume))
+		}
+	}
+	if excludesBucket {
+		return r.options.CheckArchiveRemoved()
 	}
 	return nil
 }

@@ -36,6 +36,8 @@ type Options struct {
 	// Submit applies a mutation at its owner, and returns once this site has applied it.
 	Submit        func(context.Context, *pb.Mutation) (*pb.MutationResult, error)
 	GetPeerStatus func() []*pb.PeerStatus
+	// CheckArchiveRemoved is archive.Archive.CheckRemoved.
+	CheckArchiveRemoved func() error
 	// GetPurgedPolicyRevision returns the highest policy revision for which every client has purged its cache.
 	GetPurgedPolicyRevision func() uint64
 	// EraseDeletedData removes the values that the namespace has deleted from this node's disk.

@@ -217,6 +217,11 @@ func (r *Rule) HasDurability() bool { return r.siteDurability.isSet }
 // HasLive reports whether the rule has a live key.
 func (r *Rule) HasLive() bool { return r.live.isSet }
 
+// Excludes reports whether any residency rule forbids location.
+func (p *Policy) Excludes(location core.Location) bool {
+	return slices.ContainsFunc(p.Rules(), func(rule *Rule) bool { return !rule.allowed.Contains(location) })
+}
+
 func (r *Rule) applyTo(objective *Objective) {
 	objective.Rules = append(objective.Rules, r.Name)
 	objective.PlaceOn |= r.placeOn

@@ -6,9 +6,12 @@ import (
 	"github.com/tallowmere/shotfs/internal/replication/protocol"
 )
 
-// ConfirmState succeeds, on the leader, once this site has every record that any other site had before the call.
+// ConfirmState succeeds, on the leader, once this site has every record that any other site, or the bucket, had before the call.
 func (r *Replicator) ConfirmState(ctx context.Context) error {
-	return r.runOnEngine(ctx, (*protocol.Engine).ConfirmState)
+	if err := r.runOnEngine(ctx, (*protocol.Engine).ConfirmState); err != nil {
+		return err
+	}
+	return r.archive.Confirm(ctx)
 }
 
 // RequestRecovery returns, on the leader, once the site has durably stopped serving in order to recover.

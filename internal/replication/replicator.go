@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/grpc"
 
+	"github.com/tallowmere/shotfs/internal/archive"
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/consensus"
 	"github.com/tallowmere/shotfs/internal/core"
@@ -38,6 +39,8 @@ type Options struct {
 	GetPinReport func() (core.Vector, []*pb.Pin)
 	// Restored means that the site's state comes from a backup.
 	Restored bool
+	// CheckStamps is archive.Options.CheckStamps.
+	CheckStamps func() error
 }
 
 // Replicator is one meta node's part in replication. It is safe for concurrent use.
@@ -47,22 +50,28 @@ type Replicator struct {
 	runner         atomic.Pointer[runner]        // Nil unless this node leads.
 	leaderStatus   atomic.Pointer[pb.MetaStatus] // The latest from pollLeader.
 	restorePending atomic.Bool                   // Options.Restored has not reached the replicated state yet.
+
+	archive         *archive.Archive
+	rebuildRequests chan rebuildCallback
 }
 
 // New returns a Replicator that does nothing until Run.
 func New(options Options) *Replicator {
 	r := &Replicator{options: options, site: options.Endpoint.Identity().Site}
 	r.restorePending.Store(options.Restored)
+	r.archive, r.rebuildRequests = r.newArchive(), make(chan rebuildCallback)
 	return r
 }
 
 // Register adds the service named ServiceName to server.
 func (r *Replicator) Register(server grpc.ServiceRegistrar) {
 	pb.RegisterPeerServer(server, peerService{replicator: r, exporter: newStateExporter(r)})
+	pb.RegisterSiteArchiveServer(server, archiveService{replicator: r})
 }
 
 // Run works until ctx ends. Call it on every replica.
 func (r *Replicator) Run(ctx context.Context) {
+	defer r.archive.Close()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { core.RunPeriodically(ctx, config.ReloadInterval, r.warmConnections) })
@@ -70,7 +79,7 @@ func (r *Replicator) Run(ctx context.Context) {
 	tasks.Go(func() { r.announceRestore(ctx) })
 	r.options.Group.RunWhileLeader(ctx, func(ctx context.Context) {
 		core.RunPeriodically(ctx, retryInterval, func() {
-			if err := r.runTerm(ctx); ctx.Err() == nil {
+			if err := r.runTermWithArchive(ctx); err != nil && ctx.Err() == nil {
 				slog.Error("replication stopped and will restart", "error", err)
 			}
 		})
@@ -78,10 +87,28 @@ func (r *Replicator) Run(ctx context.Context) {
 }
 
 // Submit executes mutation at the owner of its objects, and returns once this site has
-// applied it and, if it is durable, a second site has too. All of the site's mutations must
-// pass through it. A durable CommitFile waits for another site until the deadline of ctx.
-func (r *Replicator) Submit(ctx context.Context, mutation *pb.Mutation) (*pb.MutationResult, error) {
+// applied it and, if it is durable, a second site or else the bucket has it too. All of the site's
+// mutations must pass through it. A durable CommitFile waits for that until the deadline of ctx.
+func (r *Replicator) Submit(ctx context.Context, mutation *pb.Mutation) (result *pb.MutationResult, err error) {
 	timeout := limitTimeout(ctx, time.Duration(r.options.Endpoint.Config().SaveTimeout))
+	if !mutation.GetDurable() {
+		return r.submitToEngine(ctx, mutation, timeout)
+	}
+	if mutation.GetCommitFile() == nil {
+		timeout = min(timeout, core.RemoteTimeout)
+	}
+	failsEarly := mutation.GetFlush() == nil || mutation.GetFlush().GetProbe()
+	err = r.archive.MakeDurable(ctx, timeout, failsEarly, func() (err error) {
+		result, err = r.submitToEngine(ctx, mutation, timeout)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+func (r *Replicator) submitToEngine(ctx context.Context, mutation *pb.Mutation, timeout time.Duration) (*pb.MutationResult, error) {
 	required, err := r.predictRemoteObjects(ctx, mutation)
 	if err != nil {
 		return nil, err

@@ -101,6 +101,7 @@ func (r *Replicator) runTerm(ctx context.Context) error {
 	var err error
 	current.engine, err = protocol.NewEngine(protocol.Options{
 		Environment:     current,
+		Archive:         r.archive,
 		Site:            r.site,
 		Node:            r.options.Endpoint.Identity().Name,
 		Term:            r.options.Group.GetStatus().Term,

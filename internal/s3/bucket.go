@@ -3,85 +3,79 @@ package s3
 
 import (
 	"context"
-	"log/slog"
 	"net/http"
 	"net/url"
-	"time"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
-	"golang.org/x/time/rate"
 
-	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/transport"
 )
 
 // MaxConcurrentRequests bounds the S3 requests of one batch operation.
 const MaxConcurrentRequests = 64
 
-// Bucket is a client of one S3 bucket. It does not retry. It is safe for concurrent use.
+// Bucket is a client of one S3 bucket, with its own connections. It is safe for concurrent use.
 type Bucket struct {
 	name          string
 	client        *minio.Core
-	httpTransport *http.Transport
-	probeLogLimit rate.Sometimes
+	httpTransport *versionDetector
+	breakers      [operationCount]breaker
 }
 
 // OpenBucket returns a client of the bucket in endpoint's configuration. It does no network I/O.
 func OpenBucket(endpoint *transport.Endpoint) (*Bucket, error) {
 	configured := endpoint.Config().Bucket
-	keys, err := configured.LoadCredentials()
-	if err != nil {
+	provider := &fileCredentials{bucket: configured}
+	if err := provider.loadKeys(); err != nil {
 		return nil, err
 	}
 	address, err := url.Parse(configured.Endpoint)
 	if err != nil {
 		return nil, err
 	}
-	httpTransport := endpoint.NewBucketTransport()
-	client, err := minio.NewCore(address.Host, &minio.Options{
-		Creds:      credentials.NewStaticV4(keys.AccessKey, keys.SecretKey, ""),
+	b := &Bucket{name: configured.Name, httpTransport: &versionDetector{Transport: endpoint.NewBucketTransport()}}
+	b.client, err = minio.NewCore(address.Host, &minio.Options{
+		Creds:      credentials.New(provider),
 		Secure:     address.Scheme == "https",
 		Region:     configured.Region,
-		Transport:  httpTransport,
-		MaxRetries: 1,
+		Transport:  b.httpTransport,
+		MaxRetries: 1, // The library cannot repeat a paced upload. See sendRequest.
 	})
-	if err != nil {
-		return nil, err
-	}
-	return &Bucket{name: configured.Name, client: client, httpTransport: httpTransport, probeLogLimit: rate.Sometimes{Interval: time.Minute}}, nil
+	return b, err
 }
 
 // Close closes the idle connections.
 func (b *Bucket) Close() { b.httpTransport.CloseIdleConnections() }
 
-// Probe checks that the bucket answers. It logs the cause of a failure, such as a
-// wrong key or an untrusted certificate, at most once a minute.
+// Probe checks that the bucket answers.
 func (b *Bucket) Probe(ctx context.Context) error {
-	exists, err := b.client.BucketExists(ctx, b.name)
-	if err = b.convertError(err); err == nil && !exists {
-		err = core.Errorf(core.KindUnreachable, "bucket %q does not exist", b.name)
-	}
-	if err != nil {
-		b.probeLogLimit.Do(func() { slog.Warn("the bucket is unreachable", "error", err) })
-	}
-	return err
+	return b.sendRequest(ctx, operationHead, "", func() error {
+		exists, err := b.client.BucketExists(ctx, b.name)
+		if err == nil && !exists {
+			return minio.ErrorResponse{StatusCode: http.StatusNotFound, Code: minio.NoSuchBucket}
+		}
+		return err
+	})
 }
 
-func (b *Bucket) convertError(err error) error {
-	if err == nil {
-		return nil
+// versionDetector learns from the responses that the bucket keeps versions. Unlike
+// GetBucketVersioning, that needs no permission and no request, and is never outdated.
+type versionDetector struct {
+	*http.Transport
+	isVersioned atomic.Bool
+}
+
+// RoundTrip implements http.RoundTripper.
+func (d *versionDetector) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := d.Transport.RoundTrip(request)
+	if err != nil {
+		return nil, err
 	}
-	kind := core.KindUnavailable
-	switch response := minio.ToErrorResponse(err); {
-	case response.Code == minio.NoSuchKey:
-		kind = core.KindChunkMissing
-	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:
-		kind = core.KindCorrupt
-	case response.StatusCode == http.StatusInsufficientStorage || response.Code == "QuotaExceeded":
-		kind = core.KindNoSpace
-	case response.StatusCode == http.StatusForbidden || response.StatusCode == http.StatusNotFound:
-		kind = core.KindUnreachable
+	versionID := response.Header.Get("X-Amz-Version-Id")
+	if versionID != "" && versionID != "null" || response.Header.Get("X-Amz-Delete-Marker") == "true" {
+		d.isVersioned.Store(true)
 	}
-	return core.Errorf(kind, "bucket %q: %w", b.name, err)
+	return response, nil
 }

@@ -11,7 +11,6 @@ import (
 	"strconv"
 
 	"github.com/minio/minio-go/v7"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -56,36 +55,49 @@ type ObjectInfo struct {
 	Site  core.SiteID  // The site that wrote the object.
 }
 
-// PutChunk stores data, which body must yield; body exists so that the caller can pace
-// the upload. An object with a lease never replaces another: its writer is not trusted.
-func (b *Bucket) PutChunk(ctx context.Context, key ObjectKey, info ObjectInfo, data []byte, body io.Reader) error {
-	options := minio.PutObjectOptions{DisableContentSha256: true, UserMetadata: map[string]string{
-		metadataTable:              base64.StdEncoding.EncodeToString(info.Table),
-		metadataLease:              strconv.FormatUint(uint64(info.Lease), 10),
-		metadataSite:               strconv.FormatUint(uint64(info.Site), 10),
-		minio.ChecksumCRC32C.Key(): minio.ChecksumCRC32C.ChecksumBytes(data).Encoded(),
-	}}
-	if info.Lease != 0 {
-		options.SetMatchETagExcept("*")
+// PutChunk stores a chunk. An object with a lease never replaces another: its writer is not trusted.
+func (b *Bucket) PutChunk(ctx context.Context, key ObjectKey, info ObjectInfo, upload Upload) error {
+	upload.metadata = map[string]string{
+		metadataTable: base64.StdEncoding.EncodeToString(info.Table),
+		metadataLease: strconv.FormatUint(uint64(info.Lease), 10),
+		metadataSite:  strconv.FormatUint(uint64(info.Site), 10),
 	}
-	_, err := b.client.PutObject(ctx, b.name, key.String(), body, int64(len(data)), "", "", options)
-	if minio.ToErrorResponse(err).StatusCode != http.StatusPreconditionFailed {
-		return b.convertError(err)
+	condition := Unconditional
+	if info.Lease != 0 {
+		condition = IfAbsent
+	}
+	if _, err := b.UploadObject(ctx, key.String(), upload, condition); core.GetKind(err) != core.KindConflict {
+		return err
 	}
 	existing, err := b.GetChunkInfo(ctx, key)
-	if err == nil && existing.Table.Verify(len(data), info.Table.Digest()) != nil {
+	if err == nil && existing.Table.Verify(len(upload.Data), info.Table.Digest()) != nil {
 		return core.Errorf(core.KindExists, "chunk %v is already in the bucket with different content", key.ID)
 	}
 	return err
 }
 
 // GetChunkInfo returns the metadata of an object, or fails with KindChunkMissing.
+// It also succeeds for an object whose content cannot be read.
 func (b *Bucket) GetChunkInfo(ctx context.Context, key ObjectKey) (ObjectInfo, error) {
-	object, err := b.client.StatObject(ctx, b.name, key.String(), minio.StatObjectOptions{})
+	var object minio.ObjectInfo
+	err := b.sendRequest(ctx, operationHead, key.String(), func() (err error) {
+		object, err = b.client.StatObject(ctx, b.name, key.String(), minio.StatObjectOptions{})
+		return err
+	})
 	if err != nil {
-		return ObjectInfo{}, b.convertError(err)
+		return ObjectInfo{}, err
 	}
 	return decodeObjectInfo(key, object.Metadata)
+}
+
+// CheckChunk succeeds if the bucket has a copy of chunk that can be read. It downloads
+// the last byte, because HEAD also succeeds for an archived or truncated object.
+func (b *Bucket) CheckChunk(ctx context.Context, chunk *pb.Chunk) error {
+	blocks, err := b.readRange(ctx, GetObjectKey(chunk), int(chunk.GetLength())-1, 1)
+	if err != nil {
+		return err
+	}
+	return blocks.Table.Verify(int(chunk.GetLength()), chunk.GetChecksum())
 }
 
 func decodeObjectInfo(key ObjectKey, header http.Header) (ObjectInfo, error) {
@@ -100,52 +112,65 @@ func decodeObjectInfo(key ObjectKey, header http.Header) (ObjectInfo, error) {
 
 // ReadChunk returns a verified, non-empty run of whole blocks of chunk.
 func (b *Bucket) ReadChunk(ctx context.Context, chunk *pb.Chunk, offset, length int) (core.Blocks, error) {
-	var options minio.GetObjectOptions
-	if err := options.SetRange(int64(offset), int64(offset+length-1)); err != nil {
-		return core.Blocks{}, err
-	}
-	key := GetObjectKey(chunk)
-	body, _, header, err := b.client.GetObject(ctx, b.name, key.String(), options)
-	if err != nil {
-		return core.Blocks{}, b.convertError(err)
-	}
-	defer body.Close()
-	info, err := decodeObjectInfo(key, header)
+	blocks, err := b.readRange(ctx, GetObjectKey(chunk), offset, length)
 	if err != nil {
 		return core.Blocks{}, err
-	}
-	blocks := core.Blocks{Table: info.Table, Data: make([]byte, length)}
-	if _, err := io.ReadFull(body, blocks.Data); err != nil {
-		return core.Blocks{}, b.convertError(err)
 	}
 	return blocks, blocks.Verify(chunk, offset, length)
 }
 
-// DeleteChunks removes objects. Absent ones are skipped.
-func (b *Bucket) DeleteChunks(ctx context.Context, keys []ObjectKey) error {
-	requests, ctx := errgroup.WithContext(ctx)
-	requests.SetLimit(MaxConcurrentRequests)
-	for _, key := range keys {
-		requests.Go(func() error {
-			return b.convertError(b.client.RemoveObject(ctx, b.name, key.String(), minio.RemoveObjectOptions{}))
-		})
+func (b *Bucket) readRange(ctx context.Context, key ObjectKey, offset, length int) (core.Blocks, error) {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(int64(offset), int64(offset+length-1)); err != nil {
+		return core.Blocks{}, err
 	}
-	return requests.Wait()
+	data := make([]byte, length)
+	var metadata http.Header
+	err := b.sendRequest(ctx, operationGet, key.String(), func() error {
+		body, _, header, err := b.client.GetObject(ctx, b.name, key.String(), options)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		metadata = header
+		_, err = io.ReadFull(body, data)
+		return err
+	})
+	if err != nil {
+		return core.Blocks{}, err
+	}
+	info, err := decodeObjectInfo(key, metadata)
+	return core.Blocks{Table: info.Table, Data: data}, err
 }
 
-// ListChunks yields the chunks of one shard, holding one page in memory.
-// An error ends the sequence.
-func (b *Bucket) ListChunks(ctx context.Context, shard byte) iter.Seq2[ObjectKey, error] {
+// DeleteChunks is DeleteObjects for chunks.
+func (b *Bucket) DeleteChunks(ctx context.Context, keys []ObjectKey) error {
+	names := make([]string, len(keys))
+	for index, key := range keys {
+		names[index] = key.String()
+	}
+	return b.DeleteObjects(ctx, names)
+}
+
+// ShardCount is the number of values of core.ChunkID.GetShard.
+const ShardCount = 256
+
+// ListChunks yields the chunks of the shards from firstShard up to but excluding endShard,
+// including those that a delete marker hides. It holds one page in memory. An error ends the sequence.
+func (b *Bucket) ListChunks(ctx context.Context, firstShard, endShard int) iter.Seq2[ObjectKey, error] {
+	options := minio.ListObjectsOptions{Prefix: keyPrefix, StartAfter: fmt.Sprintf("%s%02x", keyPrefix, firstShard), WithVersions: true}
 	return func(yield func(ObjectKey, error) bool) {
-		options := minio.ListObjectsOptions{Prefix: fmt.Sprintf("%s%02x/", keyPrefix, shard), Recursive: true}
-		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
-			if object.Err != nil {
-				yield(ObjectKey{}, b.convertError(object.Err))
+		var previousName string
+		for version, err := range b.listEntries(ctx, options) {
+			if err != nil {
+				yield(ObjectKey{}, err)
 				return
 			}
-			if key, ok := parseObjectKey(object.Key); ok && !yield(key, nil) {
+			key, ok := parseObjectKey(version.Key)
+			if ok && version.Key != previousName && (int(key.ID.GetShard()) >= endShard || !yield(key, nil)) {
 				return
 			}
+			previousName = version.Key
 		}
 	}
 }

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"iter"
-	"net/http"
-	"time"
+	"maps"
 
 	"github.com/minio/minio-go/v7"
 
@@ -26,48 +24,57 @@ const (
 // GetObject returns a whole object, and the condition that it is still the current one.
 // For an absent key it returns IfAbsent and an error of KindChunkMissing.
 func (b *Bucket) GetObject(ctx context.Context, key string) (data []byte, ifUnchanged Condition, err error) {
-	body, object, _, err := b.client.GetObject(ctx, b.name, key, minio.GetObjectOptions{})
-	if err != nil {
-		return nil, IfAbsent, b.convertError(err)
-	}
-	defer body.Close()
-	data, err = io.ReadAll(body)
-	return data, Condition(object.ETag), b.convertError(err)
+	ifUnchanged = IfAbsent
+	err = b.sendRequest(ctx, operationGet, key, func() error {
+		body, object, _, err := b.client.GetObject(ctx, b.name, key, minio.GetObjectOptions{})
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		ifUnchanged = Condition(object.ETag)
+		data, err = io.ReadAll(body)
+		return err
+	})
+	return data, ifUnchanged, err
 }
 
-// PutObject stores data, and returns the condition that it is still the key's current object. It
-// fails with KindConflict if condition is false. After any other error the object may have been stored.
+// PutObject stores data, and returns the condition that it is still the key's current object. It fails
+// with KindConflict if condition is false, also if that is due to an earlier attempt of this call.
 func (b *Bucket) PutObject(ctx context.Context, key string, data []byte, condition Condition) (ifUnchanged Condition, err error) {
+	return b.UploadObject(ctx, key, Upload{Data: data}, condition)
+}
+
+// Upload is the content of an object.
+type Upload struct {
+	Data []byte
+	// NewBody, if set, returns a reader of Data for each attempt, so that the caller can pace it.
+	NewBody func() io.Reader
+
+	metadata map[string]string
+}
+
+// UploadObject is PutObject for an Upload.
+func (b *Bucket) UploadObject(ctx context.Context, key string, upload Upload, condition Condition) (ifUnchanged Condition, err error) {
 	options := minio.PutObjectOptions{DisableContentSha256: true, UserMetadata: map[string]string{
-		minio.ChecksumCRC32C.Key(): minio.ChecksumCRC32C.ChecksumBytes(data).Encoded(),
+		minio.ChecksumCRC32C.Key(): minio.ChecksumCRC32C.ChecksumBytes(upload.Data).Encoded(),
 	}}
+	maps.Copy(options.UserMetadata, upload.metadata)
 	if condition == IfAbsent {
 		options.SetMatchETagExcept("*")
 	} else if condition != Unconditional {
 		options.SetMatchETag(string(condition))
 	}
-	object, err := b.client.PutObject(ctx, b.name, key, bytes.NewReader(data), int64(len(data)), "", "", options)
-	if response := minio.ToErrorResponse(err); response.StatusCode == http.StatusPreconditionFailed || response.Code == minio.NoSuchKey {
-		return "", core.Errorf(core.KindConflict, "bucket %q: object %s was changed by another writer", b.name, key)
-	}
-	return Condition(object.ETag), b.convertError(err)
-}
-
-// ListedObject is an entry of a listing.
-type ListedObject struct {
-	Key          string
-	Size         int64
-	ModifiedTime time.Time
-}
-
-// ListObjects yields, in key order, the objects whose keys start with prefix. It holds one
-// page in memory. An error ends the sequence.
-func (b *Bucket) ListObjects(ctx context.Context, prefix string) iter.Seq2[ListedObject, error] {
-	return func(yield func(ListedObject, error) bool) {
-		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
-			if !yield(ListedObject{object.Key, object.Size, object.LastModified}, b.convertError(object.Err)) || object.Err != nil {
-				return
-			}
+	err = b.sendRequest(ctx, operationPut, key, func() error {
+		var body io.Reader = bytes.NewReader(upload.Data)
+		if upload.NewBody != nil {
+			body = upload.NewBody()
 		}
+		object, err := b.client.PutObject(ctx, b.name, key, body, int64(len(upload.Data)), "", "", options)
+		ifUnchanged = Condition(object.ETag)
+		return err
+	})
+	if core.GetKind(err) == core.KindChunkMissing {
+		err = core.Errorf(core.KindConflict, "object %s was deleted: %w", key, err)
 	}
+	return ifUnchanged, err
 }

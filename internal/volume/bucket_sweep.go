@@ -2,11 +2,8 @@ package volume
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/s3"
@@ -14,34 +11,48 @@ import (
 )
 
 const (
-	minBucketSweepPause   = time.Minute
-	maxBucketSweepPause   = 7 * 24 * time.Hour
-	maxConcurrentListings = 8
+	minBucketSweepPause = time.Minute
+	maxBucketSweepPause = 7 * 24 * time.Hour
 )
 
+// runBucketSweeps sweeps periodically, and at once after a new residency rule.
 func (s *server) runBucketSweeps(ctx context.Context) {
-	for pause := minBucketSweepPause; s.network.bucket != nil && core.Sleep(ctx, pause) == nil; {
-		start := time.Now()
-		reportPass(ctx, "bucket_sweep", s.network.callUnlessDown(ctx, route{location: core.LocationBucket}, s.sweepBucket))
-		pause = min(max(sweepPauseFactor*time.Since(start), minBucketSweepPause), maxBucketSweepPause)
+	if s.network.bucket == nil {
+		return
 	}
-}
-
-// sweepBucket deletes the orphaned objects under the key prefixes of which this volume is the site's primary.
-func (s *server) sweepBucket(ctx context.Context) error {
-	listings, ctx := errgroup.WithContext(ctx)
-	listings.SetLimit(maxConcurrentListings)
-	for shard := range math.MaxUint8 + 1 {
-		if slices.IndexFunc(s.network.RankByHealth(s.node.Site, []byte{byte(shard)}), s.network.isSelf) == 0 {
-			listings.Go(func() error { return s.sweepBucketShard(ctx, byte(shard)) })
+	nextTime, retryTime := time.Now().Add(minBucketSweepPause), time.Now()
+	core.RunPeriodically(ctx, heartbeatInterval/2, func() {
+		start, document := time.Now(), s.network.siteState.Load().GetPolicy()
+		hasNewRule := document.GetResidencyRevision() > s.bucketSweptPolicyRevision.Load()
+		if start.Before(retryTime) || start.Before(nextTime) && !hasNewRule {
+			return
 		}
-	}
-	return listings.Wait()
+		err := s.network.callUnlessDown(ctx, route{location: core.LocationBucket}, s.sweepBucket)
+		reportPass(ctx, "bucket_sweep", err)
+		nextTime = time.Now().Add(min(max(sweepPauseFactor*time.Since(start), minBucketSweepPause), maxBucketSweepPause))
+		if err == nil {
+			s.bucketSweptPolicyRevision.Store(document.GetRevision())
+		} else {
+			retryTime = time.Now().Add(max(time.Since(start), sweepRetryPause))
+		}
+	})
 }
 
-func (s *server) sweepBucketShard(ctx context.Context, shard byte) error {
+// getBucketShards returns this volume's share of the shards. They are adjacent, so one listing covers them.
+func (s *server) getBucketShards() (firstShard, endShard int) {
+	volumes := slices.DeleteFunc(s.network.List(s.node.Site), s.isLost)
+	index := slices.IndexFunc(volumes, s.network.isSelf)
+	if index < 0 {
+		return 0, 0
+	}
+	return index * s3.ShardCount / len(volumes), (index + 1) * s3.ShardCount / len(volumes)
+}
+
+// sweepBucket deletes the orphaned objects of this volume's shards.
+func (s *server) sweepBucket(ctx context.Context) error {
 	var keys []s3.ObjectKey
-	for key, err := range s.network.bucket.ListChunks(ctx, shard) {
+	firstShard, endShard := s.getBucketShards()
+	for key, err := range s.network.bucket.ListChunks(ctx, firstShard, endShard) {
 		if err == nil && len(keys) == sweepBatchSize {
 			keys, err = nil, s.collectObjects(ctx, keys)
 		}
@@ -80,7 +91,7 @@ func (s *server) collectObjects(ctx context.Context, keys []s3.ObjectKey) error 
 func (s *server) collectObject(ctx context.Context, key s3.ObjectKey) error {
 	info, err := s.network.bucket.GetChunkInfo(ctx, key)
 	if core.GetKind(err) == core.KindChunkMissing {
-		return nil
+		return s.collectHiddenVersions(ctx, key)
 	}
 	isRetiredWriter := func(site *pb.SiteInfo) bool { return site.GetRetired() && core.SiteID(site.GetId()) == info.Site }
 	if err != nil || info.Site != s.node.Site && !slices.ContainsFunc(s.network.siteState.Load().GetSites(), isRetiredWriter) {
@@ -92,4 +103,13 @@ func (s *server) collectObject(ctx context.Context, key s3.ObjectKey) error {
 	}
 	maintainedChunks.WithLabelValues("collected_from_bucket").Inc()
 	return s.network.bucket.DeleteChunks(ctx, []s3.ObjectKey{key})
+}
+
+// collectHiddenVersions completes a deletion that left only a delete marker.
+func (s *server) collectHiddenVersions(ctx context.Context, key s3.ObjectKey) error {
+	verdicts, err := s.checkChunksForDeletion(ctx, core.LocationBucket, []*pb.ChunkStamp{encodeObjectStamp(key, 0)})
+	if err != nil || !isGarbage(verdicts[0]) {
+		return err
+	}
+	return s.network.bucket.DeleteHiddenVersions(ctx, key.String())
 }

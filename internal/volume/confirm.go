@@ -133,10 +133,7 @@ func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksR
 }
 
 func (s *server) checkObject(ctx context.Context, chunk *pb.Chunk, verify bool) error {
-	info, err := s.network.bucket.GetChunkInfo(ctx, s3.GetObjectKey(chunk))
-	if err == nil {
-		err = info.Table.Verify(int(chunk.GetLength()), chunk.GetChecksum())
-	}
+	err := s.network.bucket.CheckChunk(ctx, chunk)
 	for r := newChunkRange(chunk, 0, classRepair); verify && err == nil && r.length > 0; r = r.skipBytes(volumeclient.PieceSize) {
 		_, err = s.network.readPiece(ctx, route{location: core.LocationBucket}, r.limitLength(volumeclient.PieceSize))
 	}

@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,7 +10,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/s3"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
@@ -131,9 +129,7 @@ func (n *network) sendCopy(ctx context.Context, r route, content chunkCopy, clas
 		return err
 	}
 	if r.peer == nil {
-		key := s3.ObjectKey{ID: content.ID, Generation: content.Stamp.Generation}
-		info := s3.ObjectInfo{Table: content.Table, Lease: content.Stamp.Lease, Site: n.node.Site}
-		return n.bucket.PutChunk(ctx, key, info, content.Data, &pacedReader{bytes.NewReader(content.Data), firstPieceSize, acquire})
+		return n.uploadToBucket(ctx, content, newPacedUpload(content.Data, firstPieceSize, acquire))
 	}
 	client, release := r.peer.Bulk.Acquire(len(content.Data))
 	defer release()
@@ -157,25 +153,6 @@ func (n *network) sendCopy(ctx context.Context, r route, content chunkCopy, clas
 	}
 	_, err = stream.CloseAndRecv()
 	return err
-}
-
-// pacedReader calls acquire before it returns the first byte of each further piece.
-type pacedReader struct {
-	source       *bytes.Reader
-	grantedBytes int
-	acquire      func(byteCount int) error
-}
-
-func (r *pacedReader) Read(buffer []byte) (int, error) {
-	if pieceSize := min(r.source.Len(), volumeclient.PieceSize); r.grantedBytes == 0 && pieceSize > 0 {
-		if err := r.acquire(pieceSize); err != nil {
-			return 0, err
-		}
-		r.grantedBytes = pieceSize
-	}
-	byteCount, err := r.source.Read(buffer[:min(len(buffer), r.grantedBytes)])
-	r.grantedBytes -= byteCount
-	return byteCount, err
 }
 
 // ReplicateChunk implements pb.VolumeServer.

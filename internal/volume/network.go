@@ -1,10 +1,12 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -27,14 +29,15 @@ const (
 // network is a volume's view of the other volumes, the bucket and the links to them.
 type network struct {
 	*peers.Directory
-	endpoint      *transport.Endpoint
-	node          config.Node
-	siteClient    *volumeclient.Client
-	bucket        *s3.Bucket // Nil if none was configured at the start, like the next two.
-	bucketProber  *s3.Bucket // Has its own connection, so probes never wait for a handshake.
-	bucketMonitor *peers.Monitor
-	links         [core.LocationBucket + 1]link
-	siteState     atomic.Pointer[pb.SiteState] // Nil until a meta node has answered.
+	endpoint        *transport.Endpoint
+	node            config.Node
+	siteClient      *volumeclient.Client
+	bucket          *s3.Bucket // Nil if none was configured at the start, like the next two.
+	urgentBucket    *s3.Bucket // Has its own connections, so probes and records never wait behind chunks.
+	bucketMonitor   *peers.Monitor
+	bucketReadCheck readCheck
+	links           [core.LocationBucket + 1]link
+	siteState       atomic.Pointer[pb.SiteState] // Nil until a meta node has answered.
 }
 
 func newNetwork(endpoint *transport.Endpoint, node config.Node) (*network, error) {
@@ -53,11 +56,11 @@ func newNetwork(endpoint *transport.Endpoint, node config.Node) (*network, error
 	if n.bucket, err = s3.OpenBucket(endpoint); err != nil {
 		return nil, err
 	}
-	if n.bucketProber, err = s3.OpenBucket(endpoint); err != nil {
+	if n.urgentBucket, err = s3.OpenBucket(endpoint); err != nil {
 		return nil, err
 	}
 	roundTrip := endpoint.Config().GetLink(node.Site.Location(), core.LocationBucket).RoundTrip
-	n.bucketMonitor = peers.NewMonitor("the bucket", time.Duration(roundTrip), n.bucketProber.Probe)
+	n.bucketMonitor = peers.NewMonitor("the bucket", time.Duration(roundTrip), n.urgentBucket.Probe)
 	return n, nil
 }
 
@@ -65,8 +68,19 @@ func (n *network) closeConnections() {
 	n.siteClient.Close()
 	if n.bucket != nil {
 		n.bucket.Close()
-		n.bucketProber.Close()
+		n.urgentBucket.Close()
 	}
+}
+
+// describeBucketProblem returns why the latest requests to the bucket failed, or "".
+func (n *network) describeBucketProblem() string {
+	if n.bucket == nil {
+		return ""
+	}
+	if err := cmp.Or(n.bucket.GetProblem(), n.urgentBucket.GetProblem()); err != nil {
+		return strings.ToValidUTF8(err.Error(), "?")
+	}
+	return ""
 }
 
 func (n *network) setSiteState(state *pb.SiteState) {

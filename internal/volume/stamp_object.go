@@ -68,6 +68,9 @@ func (o stampObject) uploadStamp(ctx context.Context, stamp *pb.StoreStamp, cond
 	if err == nil {
 		_, err = o.network.bucket.PutObject(ctx, o.getKey(), encoded, condition)
 	}
+	if err == nil {
+		_ = o.network.bucket.DeleteHiddenVersions(ctx, o.getKey()) // The next upload repeats it.
+	}
 	return err
 }
 

@@ -35,6 +35,7 @@ func (s *server) getStatus(withLinks bool) *pb.VolumeStatus {
 	if !withLinks {
 		return status
 	}
+	status.BucketError, status.BucketSweptPolicyRevision = s.network.describeBucketProblem(), new(s.bucketSweptPolicyRevision.Load())
 	for location := range s.network.getRemoteLocations().All() {
 		status.Links = append(status.Links, &pb.VolumeLinkStatus{
 			Location:             uint32(location),

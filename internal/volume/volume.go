@@ -59,9 +59,10 @@ type server struct {
 
 	senders senderGate
 
-	isInventoryChecked  atomic.Bool
-	sweptPolicyRevision atomic.Uint64
-	surplusCopies       sync.Map // The core.ChunkIDs that rebalancing may be about to delete.
+	isInventoryChecked        atomic.Bool
+	sweptPolicyRevision       atomic.Uint64
+	bucketSweptPolicyRevision atomic.Uint64
+	surplusCopies             sync.Map // The core.ChunkIDs that rebalancing may be about to delete.
 }
 
 // Run serves the volume node that endpoint identifies until ctx ends.
@@ -117,6 +118,7 @@ func (s *server) serveRequests(ctx context.Context, periodicTasks ...func(contex
 	}
 	grpcServer := s.endpoint.NewServer(newAccessRules())
 	pb.RegisterVolumeServer(grpcServer, s)
+	pb.RegisterArchiveStoreServer(grpcServer, archiveStore{network: s.network})
 	err := s.endpoint.Serve(ctx, grpcServer)
 	cancel()
 	tasks.Wait()
@@ -145,6 +147,7 @@ func newAccessRules() transport.Rules {
 		pb.Volume_StoreChunk_FullMethodName:       {AnySite: volumes},
 		pb.Volume_PrimeConnection_FullMethodName:  {AnySite: volumes},
 		pb.Volume_AcquireBandwidth_FullMethodName: {SameSite: volumes},
+		pb.ArchiveStore_ServiceDesc.ServiceName:   {SameSite: []config.Role{config.RoleMeta}},
 	}
 }
 

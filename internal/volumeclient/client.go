@@ -49,19 +49,21 @@ func callPrimary[Result any](ctx context.Context, c *Client, key []byte, call fu
 	return core.CallUnlessDown(ctx, c.outages, func(ctx context.Context) (Result, error) { return callWithFailover(ctx, c, key, call) })
 }
 
+// answer is the outcome of a call that no other volume should repeat.
+type answer[Result any] struct {
+	result Result
+	err    error
+}
+
 func callWithFailover[Result any](ctx context.Context, c *Client, key []byte, call func(context.Context, pb.VolumeClient) (Result, error)) (Result, error) {
-	type answer struct {
-		result Result
-		err    error
-	}
 	deadline := time.Now().Add(max(c.getSaveTimeout(), core.RemoteTimeout))
-	final, err := peers.Retry(ctx, func(error) bool { return time.Now().Before(deadline) }, func() (answer, error) {
-		return peers.Hedge(ctx, peers.NewAttempts(c.directory.RankByHealth(c.site, key), func(ctx context.Context, peer *peers.Peer) (answer, error) {
+	final, err := peers.Retry(ctx, func(error) bool { return time.Now().Before(deadline) }, func() (answer[Result], error) {
+		return peers.Hedge(ctx, peers.NewAttempts(c.directory.RankByHealth(c.site, key), func(ctx context.Context, peer *peers.Peer) (answer[Result], error) {
 			result, err := call(ctx, peer.Control)
 			if err != nil && (peers.IsTransient(err) || core.GetKind(err) == core.KindInternal) {
-				return answer{}, err
+				return answer[Result]{}, err
 			}
-			return answer{result, err}, nil
+			return answer[Result]{result, err}, nil
 		}))
 	})
 	if err != nil && ctx.Err() == nil {

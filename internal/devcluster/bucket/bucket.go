@@ -72,7 +72,11 @@ func openBackend(dataDirectory, bucketName string) (*posix.Posix, error) {
 	if err := os.MkdirAll(filepath.Join(rootDirectory, bucketName), 0o700); err != nil {
 		return nil, err
 	}
-	options := posix.PosixOpts{Fsync: true}
+	// The bucket keeps versions only after PutBucketVersioning.
+	options := posix.PosixOpts{Fsync: true, VersioningDir: filepath.Join(dataDirectory, "versions")}
+	if err := os.MkdirAll(options.VersioningDir, 0o700); err != nil {
+		return nil, err
+	}
 	if (meta.XattrMeta{}).Test(rootDirectory) == nil {
 		return posix.New(rootDirectory, meta.XattrMeta{}, options)
 	}

@@ -47,6 +47,7 @@ type Environment interface {
 // Options configures an Engine.
 type Options struct {
 	Environment Environment
+	Archive     Archive // Nil without one.
 	Site        core.SiteID
 	Node        string // The leader's name.
 	Term        uint64 // Its Raft term.

@@ -159,6 +159,9 @@ func (t *task) recoverSite() error {
 	if !t.hearsAllPeers() {
 		return core.Errorf(core.KindUnreachable, "recovery needs every site that is not retired")
 	}
+	if err := t.waitUntil(t.isArchiveConfirmed); err != nil {
+		return err
+	}
 	t.recovery.importsPaused = false
 	if err := t.recoverStreams(); err != nil {
 		return err

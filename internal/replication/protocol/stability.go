@@ -70,7 +70,7 @@ func (e *Engine) combineReports(own *pb.StabilityReport) *pb.StabilityCommand {
 	}
 	slices.SortFunc(pins, comparePins)
 	pins = slices.CompactFunc(pins, func(a, b *pb.Pin) bool { return comparePins(a, b) == 0 })
-	return &pb.StabilityCommand{StableVector: stable, PinVector: pinVector, Pins: pins}
+	return &pb.StabilityCommand{StableVector: e.limitToArchive(stable), PinVector: pinVector, Pins: pins}
 }
 
 func comparePins(a, b *pb.Pin) int {

@@ -1,0 +1,73 @@
+package volume
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/s3"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// archiveStore implements pb.ArchiveStoreServer. Meta nodes reach the bucket through it
+// because only volumes have the bucket's keys and pace its link.
+type archiveStore struct {
+	pb.UnimplementedArchiveStoreServer
+	network *network
+}
+
+// getPrefix includes the format version of the archive.
+func (a archiveStore) getPrefix() string { return fmt.Sprintf("archive-v1/%d/", a.network.node.Site) }
+
+func (a archiveStore) callBucket(ctx context.Context, call func(context.Context) error) error {
+	if a.network.bucket == nil {
+		return core.Errorf(core.KindUnavailable, "volume %s was started before the bucket was configured: restart it", a.network.node.Name)
+	}
+	return a.network.callUnlessDown(ctx, route{location: core.LocationBucket}, call)
+}
+
+func (a archiveStore) PutArchiveObject(ctx context.Context, object *pb.ArchiveObject) (*pb.VolumeAcknowledgement, error) {
+	return &pb.VolumeAcknowledgement{}, a.callBucket(ctx, func(ctx context.Context) error {
+		bucket, upload := a.network.urgentBucket, s3.Upload{Data: object.GetData()}
+		if object.GetPaced() {
+			bucket, upload = a.network.bucket, newPacedUpload(object.GetData(), 0, func(byteCount int) error {
+				return a.network.acquireBandwidth(ctx, core.LocationBucket, outbound, pb.TrafficClass_TRAFFIC_CLASS_PRESYNC_HIGH, core.ChunkID{}, byteCount)
+			})
+		}
+		_, err := bucket.UploadObject(ctx, a.getPrefix()+object.GetKey(), upload, s3.IfAbsent)
+		return err
+	})
+}
+
+func (a archiveStore) GetArchiveObject(ctx context.Context, request *pb.ArchiveObject) (*pb.ArchiveObject, error) {
+	object := &pb.ArchiveObject{}
+	return object, a.callBucket(ctx, func(ctx context.Context) (err error) {
+		object.Data, _, err = a.network.urgentBucket.GetObject(ctx, a.getPrefix()+request.GetKey())
+		return err
+	})
+}
+
+func (a archiveStore) ListArchiveObjects(ctx context.Context, request *pb.ListArchiveObjectsRequest) (*pb.ArchiveObjectList, error) {
+	list, prefix, limit := &pb.ArchiveObjectList{}, a.getPrefix(), min(int(request.GetLimit()), core.MaxListCount)
+	return list, a.callBucket(ctx, func(ctx context.Context) error {
+		for object, err := range a.network.urgentBucket.ListObjectsAfter(ctx, prefix+request.GetPrefix(), prefix+request.GetAfterKey(), limit) {
+			if err != nil {
+				return err
+			}
+			list.Objects = append(list.Objects, &pb.ArchiveObject{Key: strings.TrimPrefix(object.Key, prefix), Size: uint64(object.Size)})
+			if len(list.Objects) >= limit {
+				break
+			}
+		}
+		return nil
+	})
+}
+
+func (a archiveStore) DeleteArchiveObjects(ctx context.Context, list *pb.ArchiveObjectList) (*pb.VolumeAcknowledgement, error) {
+	var keys []string
+	for _, object := range list.GetObjects() {
+		keys = append(keys, a.getPrefix()+object.GetKey())
+	}
+	return &pb.VolumeAcknowledgement{}, a.callBucket(ctx, func(ctx context.Context) error { return a.network.bucket.DeleteObjects(ctx, keys) })
+}
