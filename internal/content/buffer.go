@@ -90,6 +90,7 @@ type Buffer struct {
 	size     int64
 	segments []*segment // Ordered by offset, without overlap.
 	local    localStorage
+	tail     *tail // Nil unless the file is expected to grow.
 
 	// suffixOffset is where the uncommitted appends start. While isRewritten is
 	// false there is no other change, and no segment crosses it.
@@ -169,6 +170,10 @@ func (b *Buffer) readSegment(ctx context.Context, source *segment, buffer []byte
 	if source.isLocal() {
 		return b.local.readSegment(source, buffer, offset)
 	}
+	if known := b.tail.getBytesFrom(source.offset + offset); len(known) >= len(buffer) {
+		copy(buffer, known)
+		return nil
+	}
 	return b.store.ReadChunk(ctx, source.getChunk(), buffer, int(offset))
 }
 
@@ -210,6 +215,8 @@ func (b *Buffer) WriteAt(ctx context.Context, data []byte, offset int64) error {
 		return err
 	}
 	b.isRewritten = true
+	data, offset = b.skipTail(data, offset)
+	b.invalidateTail(offset)
 	return b.writeRange(ctx, data, offset)
 }
 
@@ -249,7 +256,7 @@ func (b *Buffer) selectSegment(offset int64) (index int, limit int64) {
 	index = b.findSegment(offset)
 	if index == len(b.segments) || b.segments[index].offset > offset {
 		start := offset - offset%core.MaxChunkSize
-		if !b.isRewritten {
+		if !b.isRewritten || b.tail != nil && offset >= b.suffixOffset {
 			start = max(start, b.suffixOffset)
 		}
 		switch {
@@ -316,6 +323,7 @@ func (b *Buffer) Truncate(ctx context.Context, size int64) error {
 	if err := validateRange(size, 0); err != nil {
 		return err
 	}
+	b.invalidateTail(size)
 	index := b.findSegment(size)
 	if index < len(b.segments) && b.segments[index].offset < size {
 		last := b.segments[index]
@@ -336,6 +344,7 @@ func (b *Buffer) PunchHole(ctx context.Context, offset, length int64) error {
 	if err := validateRange(offset, length); err != nil {
 		return err
 	}
+	b.invalidateTail(offset)
 	end := offset + length
 	for index := b.findSegment(offset); index < len(b.segments) && b.segments[index].offset < end; {
 		current := b.segments[index]

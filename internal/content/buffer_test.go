@@ -125,6 +125,10 @@ func (m *modelTest) runOperation() {
 }
 
 func (m *modelTest) commitBuffer(expected []byte) {
+	if len(expected)%2 == 0 && m.buffer.IsRewritten() {
+		require.NoError(m, m.buffer.ExpectGrowth(m.Context()))
+		require.NoError(m, m.buffer.CompactSegments(m.Context()))
+	}
 	build := m.buffer.BuildInlineVersion
 	if len(expected) > core.MaxInlineSize {
 		build = func(ctx context.Context) (*pb.Version, error) { return m.buffer.BuildVersion(ctx, Target{}) }

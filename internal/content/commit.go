@@ -76,7 +76,7 @@ func (b *Buffer) BuildInlineVersion(ctx context.Context) (*pb.Version, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.isRewritten && len(b.segments) > 1 {
-		if err := b.mergeSegments(ctx); err != nil {
+		if err := b.mergeSegments(ctx, 0, b.size); err != nil {
 			return nil, err
 		}
 	}
@@ -86,20 +86,6 @@ func (b *Buffer) BuildInlineVersion(ctx context.Context) (*pb.Version, error) {
 		chunk.InlineData, chunk.Locations = slices.Clone(data), uint64(core.NewLocationSet(core.LocationInline))
 		return chunk, err
 	})
-}
-
-// mergeSegments replaces the segments of a small file with a single one.
-func (b *Buffer) mergeSegments(ctx context.Context) error {
-	data, merged := make([]byte, b.size), &segment{}
-	if _, err := b.readRange(ctx, data, 0); err != nil {
-		return err
-	}
-	if err := b.local.writeSegment(merged, data, 0); err != nil {
-		return err
-	}
-	b.removeSegments(0, len(b.segments))
-	b.segments = []*segment{merged}
-	return nil
 }
 
 // ListStoredChunks returns the chunks of the next commit that are already stored.
@@ -192,6 +178,9 @@ func (b *Buffer) Seal() (suffixOffset int64) {
 
 // Unseal reverts the last Seal, whose save will never be committed.
 func (b *Buffer) Unseal(suffixOffset int64) { b.suffixOffset = suffixOffset }
+
+// MarkRewritten makes the next commit cover the whole file.
+func (b *Buffer) MarkRewritten() { b.isRewritten = true }
 
 // MarkUnchanged records that a copy of the content was committed. The bytes stay local.
 func (b *Buffer) MarkUnchanged() { b.suffixOffset, b.isRewritten = b.size, false }

@@ -1,0 +1,101 @@
+package content
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+// A log is committed every few seconds while it grows. The methods in this file keep the
+// bytes that each commit uploads near those that were added, and the number of chunks low.
+
+// tail is a copy of the last page of a growing file. The kernel reads that page before
+// it extends it, and then writes all of it, which must cost neither a fetch nor an upload.
+type tail struct {
+	offset int64
+	data   []byte
+}
+
+// getBytesFrom returns the bytes from offset to the end of t, or nil if t does not have offset.
+func (t *tail) getBytesFrom(offset int64) []byte {
+	if t == nil || offset < t.offset || offset >= t.offset+int64(len(t.data)) {
+		return nil
+	}
+	return t.data[offset-t.offset:]
+}
+
+// ExpectGrowth precedes a commit. Until a change to the present bytes, what is written
+// after them goes into new chunks.
+func (b *Buffer) ExpectGrowth(ctx context.Context) error {
+	data := make([]byte, b.size%int64(os.Getpagesize()))
+	offset := b.size - int64(len(data))
+	if _, err := b.ReadAt(ctx, data, offset); err != nil {
+		return err
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.tail = &tail{offset, data}
+	return nil
+}
+
+// invalidateTail precedes a change to the bytes from offset on.
+func (b *Buffer) invalidateTail(offset int64) {
+	if b.tail != nil && offset < b.tail.offset+int64(len(b.tail.data)) {
+		b.tail = nil
+	}
+}
+
+// skipTail returns a write without the prefix that repeats the tail.
+func (b *Buffer) skipTail(data []byte, offset int64) (remainder []byte, remainderOffset int64) {
+	remainder = bytes.TrimPrefix(data, b.tail.getBytesFrom(offset))
+	return remainder, offset + int64(len(data)-len(remainder))
+}
+
+// CompactSegments precedes a commit of the whole file. It merges adjacent segments until each is at
+// least twice as long as the next, so a byte is uploaded a logarithmic number of times.
+func (b *Buffer) CompactSegments(ctx context.Context) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for end := len(b.segments); end > 0; {
+		first, endOffset := end-1, b.segments[end-1].getEnd()
+		for ; first > 0; first-- {
+			previous, offset := b.segments[first-1], b.segments[first].offset
+			if previous.getEnd() != offset || previous.offset/core.MaxChunkSize != (endOffset-1)/core.MaxChunkSize || previous.length >= 2*(endOffset-offset) {
+				break
+			}
+		}
+		if first < end-1 {
+			if err := b.mergeSegments(ctx, b.segments[first].offset, endOffset); err != nil {
+				return err
+			}
+		}
+		end = first
+	}
+	return nil
+}
+
+// mergeSegments replaces the segments of a range, which none of them crosses, with a single one.
+func (b *Buffer) mergeSegments(ctx context.Context, start, end int64) error {
+	data, merged := make([]byte, end-start), &segment{offset: start}
+	if _, err := b.readRange(ctx, data, start); err != nil {
+		return err
+	}
+	if err := b.local.writeSegment(merged, data, 0); err != nil {
+		return err
+	}
+	first := b.findSegment(start)
+	b.removeSegments(first, b.findSegment(end))
+	b.segments = slices.Insert(b.segments, first, merged)
+	return nil
+}
+
+// AdoptChunks takes the chunks of source, which has the same bytes. Both buffers must be committed.
+func (b *Buffer) AdoptChunks(source *Buffer) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.removeSegments(0, len(b.segments))
+	b.segments, source.segments = source.segments, nil
+}
