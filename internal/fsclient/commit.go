@@ -106,16 +106,24 @@ func (f *File) runSave(ctx context.Context, attempt *save) error {
 		return err
 	}
 	isRewritten := f.content.IsRewritten()
-	result := attempt.runMachine(ctx, pendingsave.WaitingCaller)
-	if result.Outcome == pendingsave.Committed {
-		f.adoptCommit(attempt.state.GetCommit(), result.Commit)
-	} else if !errors.Is(result.Err, errUnlinked) {
+	if result := f.commitContent(ctx, attempt); result.Outcome != pendingsave.Committed && !errors.Is(result.Err, errUnlinked) {
 		return result.Err
 	}
 	f.removeCoveredSaves(isRewritten)
 	f.client.failedSaves.markSuperseded(f.link, attempt.state.GetSequence())
 	f.wasLockHeld = false
 	return nil
+}
+
+func (f *File) commitContent(ctx context.Context, attempt *save) pendingsave.Result {
+	if f.canMerge() {
+		return f.runMerge(ctx, attempt)
+	}
+	result := attempt.runMachine(ctx, pendingsave.WaitingCaller)
+	if result.Outcome == pendingsave.Committed {
+		f.adoptCommit(attempt.state.GetCommit(), result.Commit)
+	}
+	return result
 }
 
 // errUnlinked ends a save without a failure. As in POSIX, writes to a file that this client deleted are lost with it.

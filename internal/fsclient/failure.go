@@ -53,8 +53,8 @@ func (f *File) describeFailure(ctx context.Context, state *pb.PendingSave, cause
 // recordFailure lists a failed save and sets commitError. The caller must pass the result to keepFailedSave.
 func (f *File) recordFailure(ctx context.Context, state *pb.PendingSave, cause error) *failedSave {
 	f.describeFailure(ctx, state, cause)
-	if f.checkLocks(f.client.lease.Load()) != nil {
-		state.Commit.BaseVersionId = f.contentVersionID // A retry must not undo the work of the lock's next holder.
+	if f.checkLocks(f.client.lease.Load()) != nil || f.canMerge() {
+		state.Commit.BaseVersionId = f.contentVersionID // A retry must not undo the work of another lock holder.
 	}
 	state.BlocksRename, state.OriginalBaseVersionId = true, state.GetCommit().GetBaseVersionId()
 	if pendingsave.IsTransient(cause) && !f.wasLockHeld {

@@ -25,6 +25,7 @@ type File struct {
 	store     *chunkStore
 	state     atomic.Pointer[draftState]
 	readAhead readAhead
+	ranges    lockedRanges
 
 	failedAppendCount atomic.Uint64
 
@@ -40,6 +41,8 @@ type File struct {
 	backlogAttributes *pb.AttributeChange
 
 	content *content.Buffer
+	stale   *staleContent // Nil except between a move and FinishMove.
+	live    liveState
 	link    Link
 	inode   *pb.Inode // The attributes as this client shows them; no version.
 	// base is the last version that was opened or committed; nil while the name is uncommitted.
@@ -238,11 +241,18 @@ func (f *File) applyChange(ctx context.Context, change content.Change) error {
 	case f.writeError != nil:
 		return f.writeError
 	}
-	err := f.content.ApplyChange(ctx, change)
+	change, err := f.refreshStaleBytes(ctx, change)
+	if err == nil {
+		err = f.trackChange(ctx, change)
+	}
+	if err == nil {
+		err = f.content.ApplyChange(ctx, change)
+	}
 	if kind := core.GetKind(err); kind == core.KindInvalid || kind == core.KindTooLarge {
 		return err
 	}
 	f.writeError, f.commitError, f.wasLockHeld = err, nil, f.wasLockHeld || f.client.holdsAnyLock()
+	f.live.isSaved = false
 	if f.pendingAttributes == nil {
 		f.pendingAttributes = &pb.AttributeChange{}
 	}
@@ -269,6 +279,7 @@ func (f *File) Close(ctx context.Context) error {
 func (f *File) releaseResources() {
 	f.isClosed = true
 	f.readAhead.stop()
+	f.dropStaleContent()
 	f.content.Close()
 	f.setPin(metaclient.Pin{})
 }

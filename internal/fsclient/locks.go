@@ -112,7 +112,8 @@ func (f *File) TestLock(ctx context.Context, lock *pb.Lock) (*pb.Lock, error) {
 // SetLock takes or releases a lock at the file's owner. A conflict gives core.KindWouldBlock.
 //
 // Taking a lock moves the file to the current version, unless it has uncommitted
-// writes that replace that version anyway; hasMoved reports a change of content.
+// writes that replace that version anyway; hasMoved reports a change of content, and
+// the caller must then call FinishMove.
 // Releasing a lock first commits what was written under it.
 func (f *File) SetLock(ctx context.Context, lock *pb.Lock) (hasMoved bool, err error) {
 	if lock.GetType() == pb.LockType_LOCK_TYPE_UNLOCK {
@@ -129,13 +130,21 @@ func (f *File) SetLock(ctx context.Context, lock *pb.Lock) (hasMoved bool, err e
 	if err := f.client.tryLock(ctx, f.GetEntry().ID(), lock); err != nil {
 		return false, err
 	}
-	return f.moveToCurrentVersion(context.WithoutCancel(ctx))
+	hasMoved, err = f.moveToCurrentVersion(context.WithoutCancel(ctx))
+	if err == nil {
+		f.ranges.recordLock(lock)
+	}
+	return hasMoved, err
 }
 
 // ReleaseLocks releases all of a holder's locks of one kind. It needs no round trip if there are none.
 func (f *File) ReleaseLocks(ctx context.Context, holder uint64, isFlock bool) error {
-	_, err := f.SetLock(ctx, &pb.Lock{Type: pb.LockType_LOCK_TYPE_UNLOCK, End: math.MaxUint64, Holder: holder, Flock: isFlock})
+	_, err := f.SetLock(ctx, newFullUnlock(holder, isFlock))
 	return err
+}
+
+func newFullUnlock(holder uint64, isFlock bool) *pb.Lock {
+	return &pb.Lock{Type: pb.LockType_LOCK_TYPE_UNLOCK, End: math.MaxUint64, Holder: holder, Flock: isFlock}
 }
 
 func getHolderKey(lock *pb.Lock) holderKey { return holderKey{lock.GetHolder(), lock.GetFlock()} }
@@ -172,7 +181,12 @@ func (f *File) commitLockedWrites(ctx context.Context, lock *pb.Lock) error {
 	if holder, _ := f.client.locks.getHolder(inode, getHolderKey(lock)); !holder.wasExclusive {
 		return nil
 	}
-	return syncFiles(ctx, append([]*File{f}, f.client.drafts.findByInode(inode)...))
+	files := append([]*File{f}, f.client.drafts.findByInode(inode)...)
+	err := syncFiles(ctx, files)
+	for _, file := range files {
+		file.ranges.recordLock(lock)
+	}
+	return err
 }
 
 // releaseLock unlocks even if the commit fails: the holder may never ask again.
@@ -246,7 +260,7 @@ func (f *File) moveToCurrentVersion(ctx context.Context) (hasMoved bool, err err
 		return false, err
 	}
 	defer f.publishAndUnlock()
-	if f.isClosed || (f.commitError == nil && f.content.IsRewritten()) {
+	if f.isClosed || (f.commitError == nil && f.content.IsRewritten() && (!f.canMerge() || f.isUnlinked || f.isAbandoned)) {
 		return false, nil
 	}
 	for {
@@ -254,7 +268,7 @@ func (f *File) moveToCurrentVersion(ctx context.Context) (hasMoved bool, err err
 		if err != nil || (f.commitError == nil && current.Inode.GetVersion().GetId() == f.contentVersionID) {
 			return false, err
 		}
-		if f.isDirty() && f.commitError == nil && !f.isUnlinked { // Appends and attributes carry over.
+		if f.isDirty() && f.commitError == nil && !f.isUnlinked { // Appends, locked ranges and attributes carry over.
 			if err := f.commitDraft(saveContext); err != nil {
 				return false, err
 			}
@@ -264,6 +278,7 @@ func (f *File) moveToCurrentVersion(ctx context.Context) (hasMoved bool, err err
 		if current, err = f.client.pinEntry(ctx, current); err != nil {
 			return false, err
 		}
+		f.keepStaleContent()
 		f.adoptVersion(current)
 		return true, nil
 	}

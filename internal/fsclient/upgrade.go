@@ -17,7 +17,7 @@ import (
 const upgradeConcurrency = 32
 
 // durabilityUpgrade gives files saved under `durability: site` an off-site copy
-// before a rename puts them at a path that promises one.
+// before a rename or link gives them a path that promises one.
 type durabilityUpgrade struct {
 	client          *Client
 	durabilityRules *policy.Policy
@@ -92,14 +92,17 @@ func (c *Client) upgradeFile(ctx context.Context, inode *pb.Inode, destinationPa
 	})
 	ctx, cancel := store.withSaveTimeout(ctx)
 	defer cancel()
-	attempt := c.sealSave(store, c.buffers.NewBuffer(store, version), &pb.CommitFile{
-		Inode: inode.GetId(), BaseVersionId: version.GetId(), Version: &pb.Version{Id: core.NewVersionID()},
+	attempt := c.sealRewrite(store, inode) // It confirms every chunk, and uploads the unprotected ones again.
+	defer attempt.content.Close()
+	return attempt.runMachine(ctx, pendingsave.FixedBase).Err
+}
+
+// sealRewrite returns a save that replaces the version of inode with the same bytes. The caller closes its content.
+func (c *Client) sealRewrite(store *chunkStore, inode *pb.Inode) *save {
+	buffer := c.buffers.NewBuffer(store, inode.GetVersion())
+	buffer.MarkRewritten()
+	return c.sealSave(store, buffer, &pb.CommitFile{
+		Inode: inode.GetId(), BaseVersionId: inode.GetVersion().GetId(), Version: &pb.Version{Id: core.NewVersionID()},
 		Attributes: &pb.AttributeChange{ModifyTime: new(inode.GetModifyTime())},
 	})
-	defer attempt.content.Close()
-	// The commit of a rewritten file confirms every chunk, and uploads the unprotected ones again.
-	if err := attempt.content.Truncate(ctx, int64(version.GetSize())); err != nil {
-		return err
-	}
-	return attempt.runMachine(ctx, pendingsave.FixedBase).Err
 }

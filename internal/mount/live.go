@@ -1,4 +1,73 @@
 package mount
 
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient"
+)
+
+// liveTickInterval is the resolution of the schedule of intermediate saves.
+const liveTickInterval = fsclient.MinLiveSaveInterval / 4
+
+// liveSchedule is the state of one draft in saveLiveFiles.
+type liveSchedule struct {
+	isLive              bool
+	checkTime, saveTime time.Time // Of the last evaluation of isLive, and the last save.
+	isSaving            atomic.Bool
+}
+
 // isLiveLocked reports whether the file of n is saved while it grows, and when its writer is killed.
 func (fs *fileSystem) isLiveLocked(n *node) bool { return fs.client.IsLivePath(n.getPath()) }
+
+// saveLiveFiles saves each live file once per interval of the site, until ctx ends.
+func (fs *fileSystem) saveLiveFiles(ctx context.Context) {
+	schedules := map[*openFile]*liveSchedule{}
+	for core.Sleep(ctx, liveTickInterval) == nil {
+		now := time.Now()
+		interval := fs.client.ReportLiveFiles(fs.updateLiveSchedules(schedules, now))
+		liveSaveInterval.Set(interval.Seconds())
+		for open, schedule := range schedules {
+			if schedule.isLive && now.Sub(schedule.saveTime) >= interval && !schedule.isSaving.Swap(true) {
+				schedule.saveTime = now
+				go func() {
+					defer schedule.isSaving.Store(false)
+					fs.saveLiveFile(ctx, open)
+				}()
+			}
+		}
+	}
+}
+
+// updateLiveSchedules gives schedules the current drafts, and returns how many are live.
+// It evaluates no rule for a file that is closed within the shortest interval, such as a frame.
+func (fs *fileSystem) updateLiveSchedules(schedules map[*openFile]*liveSchedule, now time.Time) (liveCount int) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	maps.DeleteFunc(schedules, func(open *openFile, _ *liveSchedule) bool { return open.node.open != open })
+	for open := range fs.drafts {
+		if schedules[open] == nil {
+			schedules[open] = &liveSchedule{checkTime: now, saveTime: now}
+		}
+		schedule := schedules[open]
+		if now.Sub(schedule.checkTime) >= fsclient.MinLiveSaveInterval { // A rename or a new policy may have changed it.
+			schedule.isLive, schedule.checkTime = fs.isLiveLocked(open.node), now
+		}
+		if schedule.isLive {
+			liveCount++
+		}
+	}
+	return liveCount
+}
+
+func (fs *fileSystem) saveLiveFile(ctx context.Context, open *openFile) {
+	fs.writeDirtyPages(open.node)
+	if err := open.file.SaveIntermediate(ctx); err != nil && ctx.Err() == nil {
+		failedLiveSaves.Inc()
+		slog.Warn("cannot save a live file; its next save covers these bytes", "name", open.file.GetEntry().Link.Name, "error", err)
+	}
+}

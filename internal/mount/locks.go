@@ -110,7 +110,8 @@ func (fs *fileSystem) setLock(handle *fileHandle, lock *pb.Lock) error {
 	if !moved {
 		return err
 	}
-	if err = errors.Join(err, fs.moveNode(open, int64(previous.GetSize()))); err != nil {
+	moveError := lockFile.FinishMove(int64(previous.GetSize()), func(kernelSize int64) error { return fs.moveNode(open, kernelSize) })
+	if err := errors.Join(err, moveError); err != nil {
 		return errors.Join(err, lockFile.ReleaseLocks(fs.ctx, holder.owner, holder.isFlock))
 	}
 	return nil

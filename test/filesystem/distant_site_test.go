@@ -18,7 +18,7 @@ func TestScratchFilesAtADistantSite(t *testing.T) {
 	options.Topology = devcluster.NewUniformTopology(distantRoundTrip, "lon", "van")
 	cluster := harness.StartCluster(t, options)
 	cluster.Run(t, "policy", "apply", harness.WritePolicy(t, "match: /*/scratch/**, durability: site"))
-	for _, test := range []workspaceTest{testAppendedChunksAreFetchedConcurrently, testLinkUpgradesDurability} {
+	for _, test := range []workspaceTest{testAppendedChunksAreFetchedConcurrently, testDistantMergeIsNotStarved, testLinkUpgradesDurability} {
 		t.Run(getTestName(test), func(t *testing.T) {
 			w := createWorkspace(t, cluster)
 			w.a.runScript(t, "shotfs sync ..; mkdir scratch")

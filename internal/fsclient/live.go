@@ -1,0 +1,121 @@
+package fsclient
+
+import (
+	"context"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/pendingsave"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// A live file is saved periodically while it is open. Such an intermediate version is not retained,
+// so the file stays dirty, and its close or fsync saves a version that is.
+
+const (
+	// siteLiveSaveRate is a site's budget of intermediate saves per second. It gives
+	// maxLiveSaveInterval at 3,000 open files: a site's share of 18,000 tasks.
+	siteLiveSaveRate = 50
+	// MinLiveSaveInterval is the interval while few live files are open.
+	MinLiveSaveInterval = 2 * time.Second
+	maxLiveSaveInterval = time.Minute
+
+	// compactionInterval is the number of intermediate appends, each of which adds a chunk, between two compactions.
+	compactionInterval = 64
+)
+
+// liveState is guarded like File.content.
+type liveState struct {
+	isSaved     bool // The content has not changed since an intermediate save.
+	appendCount int  // Since the last compaction.
+}
+
+func computeLiveSaveInterval(siteFileCount uint64) time.Duration {
+	return min(max(time.Duration(min(siteFileCount, 1<<32))*time.Second/siteLiveSaveRate, MinLiveSaveInterval), maxLiveSaveInterval)
+}
+
+// ReportLiveFiles tells the site how many live files the client has open, and returns the interval of their saves.
+func (c *Client) ReportLiveFiles(count int) time.Duration {
+	return computeLiveSaveInterval(c.lease.Load().ExchangeLiveFileCount(uint32(count)))
+}
+
+// markIntermediate also keeps the bytes out of the inline budget, which manifests need.
+func (s *save) markIntermediate() {
+	s.state.Commit.Version.Intermediate, s.isInlineRefused = true, true
+}
+
+// SaveIntermediate commits the changes since its last call as an intermediate version. It does nothing
+// below cluster version 3. A failure is no failed save: the changes remain for the next commit.
+func (f *File) SaveIntermediate(ctx context.Context) error {
+	if f.client.meta.GetClusterVersion() < core.ClusterVersion3 {
+		return nil
+	}
+	ctx, cancel := f.withOutageProbe(ctx)
+	defer cancel()
+	if err := f.lockWithContext(ctx); err != nil {
+		return err
+	}
+	f.adoptRetriedSaves()
+	if !f.needsCommit() || f.live.isSaved || len(f.failedSaves) > 0 || f.canMerge() {
+		f.publishAndUnlock()
+		return nil
+	}
+	f.backlog = f.content.NewBacklog()
+	f.mutex.Unlock()
+	defer f.applyBacklogAndUnlock(context.WithoutCancel(ctx))
+	if err := f.content.ExpectGrowth(ctx); err != nil {
+		return err
+	}
+	if f.content.IsRewritten() {
+		return f.saveIntermediateContent(ctx)
+	}
+	return f.saveIntermediateSuffix(ctx)
+}
+
+func (f *File) saveIntermediateContent(ctx context.Context) error {
+	if err := f.content.CompactSegments(ctx); err != nil {
+		return err
+	}
+	defer f.content.MarkRewritten() // The last close wins, whole, also if it adds nothing.
+	return f.commitIntermediate(ctx)
+}
+
+func (f *File) saveIntermediateSuffix(ctx context.Context) error {
+	if err := f.commitIntermediate(ctx); err != nil {
+		return err
+	}
+	f.live.appendCount++
+	// Without a contentVersionID the version has the appends of another client, whose open file names these chunks.
+	if f.live.appendCount < compactionInterval || f.contentVersionID == 0 || f.content.IsChanged() {
+		return nil
+	}
+	f.live.appendCount = 0
+	return f.compactChunks(ctx)
+}
+
+func (f *File) commitIntermediate(ctx context.Context) error {
+	attempt := f.sealDraft()
+	attempt.markIntermediate()
+	if err := f.runSave(ctx, attempt); err != nil {
+		f.rememberUnkeptSave(attempt.state)
+		return err
+	}
+	f.live.isSaved, f.pendingAttributes = true, &pb.AttributeChange{}
+	return nil
+}
+
+// compactChunks commits the content, which is the current version, again in fewer chunks.
+func (f *File) compactChunks(ctx context.Context) error {
+	attempt := f.client.sealRewrite(f.store, f.base.Inode)
+	defer attempt.content.Close()
+	attempt.markIntermediate()
+	if err := attempt.content.CompactSegments(ctx); err != nil {
+		return err
+	}
+	result := attempt.runMachine(ctx, pendingsave.FixedBase)
+	if result.Outcome == pendingsave.Committed {
+		f.content.AdoptChunks(attempt.content)
+		f.adoptCommit(attempt.state.GetCommit(), result.Commit)
+	}
+	return result.Err
+}

@@ -1,0 +1,34 @@
+package fsclient
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLiveSaveIntervalFollowsTheBudget(t *testing.T) {
+	for count, expectedSeconds := range map[uint64]time.Duration{0: 2, 100: 2, 1000: 20, 3000: 60, 18_000: 60, 1 << 63: 60} {
+		require.Equal(t, expectedSeconds*time.Second, computeLiveSaveInterval(count), "%d files", count)
+	}
+}
+
+func TestIntermediateAppendsAreCompacted(t *testing.T) {
+	f := newFixture(t)
+	file, expected := f.writer.startAppend("task.log", "first\n"), []byte("first\n")
+	for index := range 2*compactionInterval + 1 {
+		line := fmt.Appendln(nil, "line", index)
+		expected = append(expected, line...)
+		require.NoError(t, file.Append(t.Context(), line))
+		require.NoError(t, file.SaveIntermediate(t.Context()))
+	}
+	require.Equal(t, expected, readAll(t, file))
+	f.neighbor.requireContent("task.log", expected)
+	require.LessOrEqual(t, len(f.neighbor.getInode("task.log").GetVersion().GetChunks()), 4)
+	versions, err := f.neighbor.meta.ListVersions(t.Context(), file.GetEntry().ID())
+	require.NoError(t, err)
+	require.Len(t, versions, 1)
+	require.NoError(t, file.Close(t.Context()))
+	f.neighbor.requireContent("task.log", expected)
+}

@@ -1,0 +1,99 @@
+package fsclient
+
+import (
+	"context"
+	"math"
+
+	"github.com/tallowmere/shotfs/internal/content"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/pendingsave"
+)
+
+// A draft that changed only locked ranges commits the current version with those ranges written
+// over it, on condition that this version is still current. The draft keeps its own content.
+
+// rangeMerge gives a save the content that fits each observation. It needs what a commit needs of its File.
+type rangeMerge struct {
+	file    *File
+	attempt *save
+	observe func(context.Context) (*observation, error)
+
+	base *Entry // Pinned. Nil unless the content of attempt is merged.
+}
+
+// runMerge is commitContent for a file that canMerge.
+func (f *File) runMerge(ctx context.Context, attempt *save) pendingsave.Result {
+	merge := &rangeMerge{file: f, attempt: attempt, observe: attempt.observe}
+	defer merge.dropMergedContent()
+	attempt.observe = merge.observeAndMerge
+	result := attempt.runMachine(ctx, pendingsave.WaitingCaller)
+	switch {
+	case result.Outcome != pendingsave.Committed:
+	case merge.base == nil && result.Commit.GetVersionNumber() == f.pin.VersionNumber+1:
+		f.adoptCommit(attempt.state.GetCommit(), result.Commit)
+	default: // The pin stays with the version whose chunks the content has.
+		f.content.MarkUnchanged()
+		f.setBase(&Entry{Link: f.link, Inode: result.Commit.GetInode(), allowed: f.store.getAllowed()})
+		f.contentVersionID, f.pendingAttributes = 0, nil
+	}
+	return result
+}
+
+func (m *rangeMerge) dropMergedContent() {
+	if m.base == nil {
+		return
+	}
+	if pendingsave.GetOutcome(m.attempt.state) == pendingsave.Unknown {
+		m.attempt.content.RetainUploads()
+	}
+	m.attempt.content.Close()
+	m.file.client.pins.Remove(getPin(m.base.Inode))
+	m.base, m.attempt.content, m.attempt.version = nil, m.file.content, nil
+}
+
+func (m *rangeMerge) observeAndMerge(ctx context.Context) (*observation, error) {
+	observed, err := m.observe(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m.dropMergedContent()
+	f := m.file
+	if observed.current == nil || observed.getVersion().GetId() == f.contentVersionID {
+		return observed, nil
+	}
+	if pendingsave.GetOutcome(m.attempt.state) == pendingsave.Unknown {
+		f.content.RetainUploads()
+	}
+	m.base, err = f.client.pinEntry(ctx, &Entry{Link: f.link, Inode: observed.current.Inode}) // Without an index, it reads the chunks.
+	if err != nil {
+		return nil, err
+	}
+	observed.current = m.base
+	m.attempt.content, m.attempt.version = f.client.buffers.NewBuffer(f.store, m.base.Inode.GetVersion()), nil
+	return observed, f.copyLockedRanges(ctx, m.attempt.content)
+}
+
+// copyLockedRanges applies the draft's changes to merged.
+func (f *File) copyLockedRanges(ctx context.Context, merged *content.Buffer) error {
+	written, size := f.ranges.listWritten(), merged.Size()
+	if isTruncated := len(written) > 0 && written[len(written)-1].End == math.MaxInt64; isTruncated {
+		size = f.content.Size()
+	} else if f.content.Size() > f.ranges.initialSize {
+		size = max(size, f.content.Size())
+	}
+	if err := merged.Truncate(ctx, size); err != nil {
+		return err
+	}
+	for _, byteRange := range written.Intersect(content.Range{End: f.content.Size()}) {
+		for offset := byteRange.Start; offset < byteRange.End; offset += core.MaxChunkSize {
+			data, err := readWithPadding(ctx, f.content, content.Range{Start: offset, End: min(offset+core.MaxChunkSize, byteRange.End)})
+			if err == nil {
+				err = merged.WriteAt(ctx, data, offset)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
