@@ -83,10 +83,12 @@ func (c call) recordSize(info os.FileInfo, err error) error {
 }
 
 // recordSave reports whether the save succeeded.
-func (c *client) recordSave(save history.Operation) (isSaved bool) {
+func (c *client) recordSave(save history.Operation) bool { return c.recordSaveBy(save, writeFile) }
+
+func (c *client) recordSaveBy(save history.Operation, write func(call) error) (isSaved bool) {
 	c.pathLocks.tryRun(save.Path, func() {
 		save.Version, save.Size = c.newVersion(), chooseFrameSize()
-		isSaved = c.recordOperation(save, writeFile).Outcome == history.OutcomeOK
+		isSaved = c.recordOperation(save, write).Outcome == history.OutcomeOK
 	})
 	return isSaved
 }

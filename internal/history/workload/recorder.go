@@ -60,11 +60,7 @@ func (c call) editFile(path string, flags int, edit func(*os.File) error) error 
 }
 
 func (c call) saveContent(path string, flags int, saved content) error {
-	return c.editFile(path, flags|os.O_WRONLY, func(file *os.File) error {
-		c.beginSave()
-		_, err := file.Write(saved.encode())
-		return err
-	})
+	return c.editFile(path, flags|os.O_WRONLY, func(file *os.File) error { return chooseWriteMethod()(c, file, saved.encode()) })
 }
 
 func (r *recorder) newVersion() history.Version {
@@ -97,7 +93,7 @@ func (r *recorder) runInRoot(run func(root string) error) error {
 	if err != nil {
 		return errors.New("open the run's directory: " + err.Error())
 	}
-	return errors.Join(run(fmt.Sprintf("/proc/self/fd/%d", descriptor)), unix.Close(descriptor))
+	return errors.Join(run(fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), descriptor)), unix.Close(descriptor))
 }
 
 func classifyError(err error) history.Outcome {
@@ -108,6 +104,8 @@ func classifyError(err error) history.Outcome {
 		return history.OutcomeCorrupt
 	case errors.Is(err, errRefused):
 		return history.OutcomeRefused
+	case errors.Is(err, errKilled):
+		return history.OutcomeKilled
 	case errors.Is(err, unix.ENOENT):
 		return history.OutcomeAbsent
 	}

@@ -112,6 +112,8 @@ func (c *client) listActivities(ctx context.Context) []activity {
 		{300 * time.Millisecond, c.saveFrame},
 		{time.Second, c.saveSharedFrame},
 		{2 * time.Second, func() { c.saveNewFrame(oneChunkSize) }},
+		{3 * time.Second, c.killFrameWriter},
+		{3 * time.Second, c.retryFailedSaves},
 		{500 * time.Millisecond, c.publishManifest},
 		{50 * time.Millisecond, c.readFrame},
 		{200 * time.Millisecond, c.readHotFrame},
@@ -159,6 +161,7 @@ func Record(ctx context.Context, options Options) error {
 	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), history.OperationTimeout)
 	go func() {
 		running.Wait()
+		c.settleFailedSaves()
 		cancel()
 	}()
 	<-drainContext.Done()
