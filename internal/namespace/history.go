@@ -17,8 +17,8 @@ import (
 // permissions and, for a directory, its removed entries. Each entry of a directory has the time at
 // which it was added. With the retained versions, that determines the tree at any recent time.
 //
-// Only an inode's owner changes its permissions or entries, so only that site writes its log, and
-// concurrent records commute. A log has one key in the expiry queue and expires from its start. The
+// Only an inode's owner writes its log, so concurrent records commute: an entry that another site removes
+// is first stored as a departure. A log has one key in the expiry queue and expires from its start. The
 // inode keeps the time of the latest expired entry, so that a reader can tell absence from expiry.
 
 // historyVersion is the version number that stands for an inode's history in the expiry queue.

@@ -101,6 +101,18 @@ func TestHistoryStartsAfterTheLastRecordOfVersion2(t *testing.T) {
 	}
 }
 
+func TestHistoryIncludesAnUnsettledDeparture(t *testing.T) {
+	c := newTestCluster(t)
+	c.van.makeDirectories("/work")
+	c.van.saveFrame("/work/frame")
+	c.van.saveFrame("/work/frame")
+	c.replicateAll()
+	c.lon.requireSuccess(c.lon.newRename("/work/frame", "/frame"))
+	require.NotZero(t, c.lon.newView().findInode(c.lon.statPath("/work").Id).DepartureCount)
+	require.Len(t, c.lon.listNameHistory("/work", nil).Intervals, 1)
+	require.Equal(t, []string{"/work/frame"}, mustGet(c.lon.newView().GetVersionPaths(c.lon.getInodeID("/frame"), 1)))
+}
+
 func TestRevertEntryRefusesAConcurrentChange(t *testing.T) {
 	s := newTestCluster(t).lon
 	s.saveFrame("/frame")

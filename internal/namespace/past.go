@@ -31,25 +31,31 @@ func (v *View) ListNameHistory(query *pb.NameHistoryQuery) (*pb.NameHistory, err
 	return finishRead(v, page, nil)
 }
 
-// listNameHistoryRanges returns the keys of the present entries and then those of the history, so
-// that an entry which is removed between two pages is not missed.
+// listNameHistoryRanges returns the keys of the present entries, the unsettled departures and the history.
+// An entry passes through them in this order, which is also key order, so none is missed between two pages.
 func listNameHistoryRanges(directory *inode, query *pb.NameHistoryQuery) []*pb.KeyRange {
 	entries := &pb.KeyRange{Start: makeEntryKey(&pb.Link{Parent: directory.id, Name: query.Name})}
 	entries.End = getNextKey(entries.Start)
 	if len(query.Name) == 0 {
 		entries.End = getPrefixEnd(entries.Start)
 	}
-	if !directory.hasHistory() {
-		return []*pb.KeyRange{entries}
+	ranges := []*pb.KeyRange{entries}
+	addRange := func(keys table, sinceTime int64) {
+		ranges = append(ranges, &pb.KeyRange{Start: keys.makeKey(directory.id, uint64(max(sinceTime, 0))+1), End: getPrefixEnd(keys.makeKey(directory.id))})
 	}
-	start := getPrefixEnd(makeHistoryPrefix(directory.id, max(query.SinceTime, directory.History.FirstTime-1)))
-	return []*pb.KeyRange{entries, {Start: start, End: getPrefixEnd(tableHistory.makeKey(directory.id))}}
+	if directory.DepartureCount > 0 {
+		addRange(tableDeparture, query.SinceTime)
+	}
+	if directory.hasHistory() {
+		addRange(tableHistory, max(query.SinceTime, directory.History.FirstTime-1))
+	}
+	return ranges
 }
 
-// addToNameHistory adds a pair of tableEntry or tableHistory, unless name is set and the pair is of another name.
+// addToNameHistory adds a pair of listNameHistoryRanges, unless name is set and the pair is of another name.
 func (v *View) addToNameHistory(page *pb.NameHistory, name, key, value []byte) {
 	interval := &pb.NameInterval{Name: getKeySuffix(key, 1), EndTime: math.MaxInt64}
-	if table(key[0]) == tableHistory {
+	if table(key[0]) != tableEntry {
 		entry, endTime := decodeMessage[pb.StoredHistoryEntry](v, value), int64(getKeyNumber(key, 1))
 		if entry.GetRemoval() == nil {
 			page.Permissions = append(page.Permissions, &pb.PastPermissions{Inode: entry.GetPermissions(), EndTime: endTime})

@@ -77,16 +77,11 @@ func (t *pathTracer) traceEntry(node *inode, link *pb.Link, value []byte) []stri
 
 // findRemoval returns the first removal of a name of node from the directory parent at removalTime, or nil.
 func (v *View) findRemoval(parent uint64, removalTime int64, node *inode) *pb.StoredRemoval {
-	directory := v.findInode(parent)
-	if directory == nil {
-		return nil
-	}
-	for entryTime, entry := range v.scanHistory(directory, removalTime) {
-		if entryTime != removalTime {
-			break
-		}
-		if removal := entry.GetRemoval(); removal != nil && getTrailingNumber(removal.Entry) == node.id {
-			return removal
+	for _, keys := range []table{tableHistory, tableDeparture} {
+		for _, value := range v.scanPrefix(keys.makeKey(parent, uint64(removalTime))) {
+			if removal := decodeMessage[pb.StoredHistoryEntry](v, value).GetRemoval(); removal != nil && getTrailingNumber(removal.Entry) == node.id {
+				return removal
+			}
 		}
 	}
 	return nil
