@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -68,7 +69,7 @@ func (w *logWriter) uploadPages(ctx context.Context, view *namespace.View, seque
 	if err != nil {
 		return nil, err
 	}
-	manifest := &pb.ArchiveCheckpoint{ClusterVersion: state.ClusterVersion, Position: state.Position}
+	manifest := &pb.ArchiveCheckpoint{ClusterVersion: state.ClusterVersion, Position: state.Position, Time: time.Now().UnixNano()}
 	manifest.WithholdingPolicyRevision, err = view.GetWithholdingPolicyRevision()
 	uploads, uploadContext := errgroup.WithContext(ctx)
 	uploads.SetLimit(maxConcurrentPages)

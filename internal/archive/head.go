@@ -102,7 +102,7 @@ func (a *Archive) compareHead(view *namespace.View, head logHead) error {
 	case head.isForeign(state.StreamID):
 		divergence.cause = foreignCause
 	case head.getEpoch() > state.Epoch:
-		divergence.cause = "the site has been rebuilt from the bucket on other disks, which fenced these"
+		divergence.cause = "the site has been rebuilt from the bucket on other disks, or a rebuild on these is incomplete"
 	case core.IsNotFound(err) || err == nil && !bytes.Equal(hash, head.segment.GetHash()):
 		divergence.IsRollback = true
 		divergence.cause = fmt.Sprintf("the meta nodes lack record %d, which the bucket has, so their data directories are old", head.segment.GetPosition())

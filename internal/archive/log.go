@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"sync"
 	"time"
 
@@ -63,7 +62,6 @@ func (w *logWriter) recordOutcome(err error, startTime time.Time) {
 	w.updateProgress(func(p *progress) {
 		if err != nil && p.failure == nil {
 			p.outageTime = startTime
-			slog.Warn("cannot append records to the bucket", "error", err)
 		}
 		p.failure = err
 	})
@@ -141,7 +139,10 @@ func (w *logWriter) takeHead(ctx context.Context) (logHead, error) {
 	}
 	if head.segment == nil {
 		w.updateProgress(func(p *progress) { p.head, p.checkpointSequence = nil, 0 })
-		return head, w.options.CheckStamps()
+		// A checkpoint may have outlived its log, and the next one must sort before it.
+		newest, err := w.store.readNewestCheckpoint(ctx)
+		head.lastSequence = max(head.lastSequence, newest.sequence)
+		return head, cmp.Or(err, w.options.CheckStamps())
 	}
 	return head, nil
 }

@@ -21,6 +21,8 @@ const (
 	minLogSize = 32 << 20
 	// minSegmentWeight is the size that a small segment counts as, because each costs a rebuild one request.
 	minSegmentWeight = 64 << 10
+	// maxCheckpointAge bounds how long deleted inline bytes remain, and keeps every object younger than a lifecycle rule's day.
+	maxCheckpointAge = 20 * time.Hour
 
 	removalInterval = time.Second
 )
@@ -69,6 +71,9 @@ func (w *logWriter) waitForHead(ctx context.Context) {
 func (w *logWriter) renewCheckpoint(ctx context.Context, firstSequence uint64) (time.Time, error) {
 	startTime := time.Now()
 	newest, err := w.store.readNewestCheckpoint(ctx)
+	if core.GetKind(err) == core.KindCorrupt {
+		newest, err = checkpoint{}, nil
+	}
 	if err != nil {
 		return time.Time{}, err
 	}
@@ -102,7 +107,8 @@ func (w *logWriter) isCheckpointDue(ctx context.Context, newest checkpoint) (boo
 	if err == nil && found.hasObsoleteObjects {
 		err = w.store.deleteBelow(ctx, newest.sequence)
 	}
-	return found.hasAbandonedPages || found.logWeight > max(newest.GetByteCount(), minLogSize) || revision != newest.GetWithholdingPolicyRevision(), err
+	isOutdated := revision != newest.GetWithholdingPolicyRevision() || time.Since(time.Unix(0, newest.GetTime())) > maxCheckpointAge
+	return isOutdated || found.hasAbandonedPages || found.logWeight > max(newest.GetByteCount(), minLogSize), err
 }
 
 // inventory describes the objects in the bucket, relative to a checkpoint.

@@ -376,6 +376,7 @@ type ArchiveCheckpoint struct {
 	PageCount                 uint32                 `protobuf:"varint,3,opt,name=page_count,json=pageCount,proto3" json:"page_count,omitempty"`
 	ByteCount                 uint64                 `protobuf:"varint,4,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	WithholdingPolicyRevision uint64                 `protobuf:"varint,5,opt,name=withholding_policy_revision,json=withholdingPolicyRevision,proto3" json:"withholding_policy_revision,omitempty"` // Zero unless a rule excluded the bucket.
+	Time                      int64                  `protobuf:"varint,6,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -445,6 +446,13 @@ func (x *ArchiveCheckpoint) GetWithholdingPolicyRevision() uint64 {
 	return 0
 }
 
+func (x *ArchiveCheckpoint) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 var File_archive_proto protoreflect.FileDescriptor
 
 const file_archive_proto_rawDesc = "" +
@@ -471,7 +479,7 @@ const file_archive_proto_rawDesc = "" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x05 \x01(\fR\x04hash\x12+\n" +
-	"\arecords\x18\x06 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"\xd6\x01\n" +
+	"\arecords\x18\x06 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"\xea\x01\n" +
 	"\x11ArchiveCheckpoint\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1d\n" +
@@ -479,7 +487,8 @@ const file_archive_proto_rawDesc = "" +
 	"page_count\x18\x03 \x01(\rR\tpageCount\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x04 \x01(\x04R\tbyteCount\x12>\n" +
-	"\x1bwithholding_policy_revision\x18\x05 \x01(\x04R\x19withholdingPolicyRevision2\xd8\x02\n" +
+	"\x1bwithholding_policy_revision\x18\x05 \x01(\x04R\x19withholdingPolicyRevision\x12\x12\n" +
+	"\x04time\x18\x06 \x01(\x03R\x04time2\xd8\x02\n" +
 	"\fArchiveStore\x12N\n" +
 	"\x10PutArchiveObject\x12\x18.shotfs.v1.ArchiveObject\x1a .shotfs.v1.VolumeAcknowledgement\x12F\n" +
 	"\x10GetArchiveObject\x12\x18.shotfs.v1.ArchiveObject\x1a\x18.shotfs.v1.ArchiveObject\x12X\n" +

@@ -1,6 +1,7 @@
 package bucket_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -34,8 +35,13 @@ var (
 
 func shortenSaveTimeout(draft *config.Cluster) { draft.SaveTimeout = config.Duration(saveTimeout) }
 
-func isChunkRequest(request *http.Request, method string) bool {
-	return request.Method == method && strings.Contains(request.URL.Path, "/chunks-v2/")
+func failReads(pathPart string, injected s3Error) func(*http.Request) s3Error {
+	return func(request *http.Request) s3Error {
+		if request.Method == http.MethodGet && strings.Contains(request.URL.Path, pathPart) {
+			return injected
+		}
+		return s3Error{}
+	}
 }
 
 func TestBucketErrors(t *testing.T) {
@@ -64,7 +70,7 @@ func TestBucketErrors(t *testing.T) {
 		t.Run(injected.code+" is reported and backed off from", func(t *testing.T) {
 			var putCount atomic.Int64
 			faults.setFault(t, func(request *http.Request) s3Error {
-				if !isChunkRequest(request, http.MethodPut) {
+				if request.Method != http.MethodPut || !strings.Contains(request.URL.Path, "/chunks-v2/") {
 					return s3Error{}
 				}
 				putCount.Add(1)
@@ -87,6 +93,30 @@ func TestBucketErrors(t *testing.T) {
 			c.WriteFiles(t, "lon", "after-"+injected.code, slices.Repeat([]int{frameSize}, 10)...)
 		})
 	}
+
+	t.Run("saves stop counting objects that cannot be read", func(t *testing.T) {
+		faults.setFault(t, failReads("/chunks-v2/", accessDenied))
+		harness.WaitUntil(t, func() error {
+			if os.WriteFile(c.GetPath("lon", "unreadable.exr"), coretest.GenerateData(frameSize), 0o644) == nil {
+				return errors.New("the save succeeded")
+			}
+			return nil
+		})
+	})
+
+	t.Run("an interrupted rebuild serves nothing and can be repeated", func(t *testing.T) {
+		files := c.WriteFiles(t, "lon", "rebuilt", inlineSize, frameSize)
+		faults.setFault(t, failReads("/pages/", accessDenied))
+		require.NoError(t, errors.Join(c.Kill(t.Context(), "lon"), c.WipeDisk("lon")))
+		c.startNodes(t)
+		c.waitForOutput(t, accessDenied.code, "site", "rebuild", "lon")
+		require.NoError(t, c.Kill(t.Context(), "lon"))
+		faults.clearFault()
+		c.startNodes(t)
+		c.waitForOutput(t, "a rebuild from the bucket was interrupted", "status")
+		c.rebuildSite(t)
+		require.NoError(t, c.CheckContents("lon", files))
+	})
 
 	t.Run("a renewed session token is sent without a restart", func(t *testing.T) {
 		var latestToken atomic.Value
@@ -113,12 +143,7 @@ func TestUnreadableObjectsDoNotCount(t *testing.T) {
 	c.applyPolicy(t, "match: /listed/**, place_on: [van, bucket]", "match: /uploaded/**, durability: site")
 	maps.Copy(files, c.WriteFiles(t, "lon", "uploaded", frameSize))
 
-	faults.setFault(t, func(request *http.Request) s3Error {
-		if isChunkRequest(request, http.MethodGet) {
-			return s3Error{http.StatusForbidden, "InvalidObjectState"}
-		}
-		return s3Error{}
-	})
+	faults.setFault(t, failReads("/chunks-v2/", s3Error{http.StatusForbidden, "InvalidObjectState"}))
 	c.applyPolicy(t, "match: /**, place_on: [van, bucket], evict_origin: true")
 	c.waitForOutput(t, "InvalidObjectState", "wait", c.GetPath("lon", "uploaded"), "--timeout", "1s")
 	c.waitForOutput(t, "a surplus copy is kept", "wait", c.GetPath("lon", "listed"), "--timeout", "1s")
@@ -134,6 +159,21 @@ func TestUnreadableObjectsDoNotCount(t *testing.T) {
 		require.ElementsMatch(t, []string{"van", "bucket"}, c.listInstances(t, path))
 	}
 	require.NoError(t, c.CheckContents("lon", files))
+
+	t.Run("a sweep takes one listing per volume", func(t *testing.T) {
+		const volumeCount, maxSweepCount = 6, 3
+		var listingCount atomic.Int64
+		faults.setFault(t, func(request *http.Request) s3Error {
+			if strings.HasPrefix(request.URL.Query().Get("prefix"), "chunks-v2/") {
+				listingCount.Add(1)
+			}
+			return s3Error{}
+		})
+		c.applyPolicy(t, "match: /**, exclude_from: bucket") // Its enforcement needs a sweep by every volume.
+		c.waitForAlignment(t, "")
+		require.GreaterOrEqual(t, listingCount.Load(), int64(volumeCount))
+		require.LessOrEqual(t, listingCount.Load(), int64(maxSweepCount*volumeCount))
+	})
 }
 
 // The test is not parallel, because the nodes inherit this process's environment.

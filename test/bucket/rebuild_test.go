@@ -138,6 +138,16 @@ func TestOnlySiteIsRebuiltFromTheBucket(t *testing.T) {
 		require.Greater(t, len(c.listVersions(t, archivePrefix+"pages/")), 1)
 	})
 
+	t.Run("a lost log is replaced", func(t *testing.T) {
+		c.requireNewCheckpoint(t, func() {
+			require.NoError(t, c.Kill(t.Context(), "lon"))
+			for _, segment := range c.listVersions(t, archivePrefix+"log/") {
+				require.NoError(t, c.client.RemoveObject(t.Context(), c.Config().Bucket.Name, segment.Key, minio.RemoveObjectOptions{}))
+			}
+			require.NoError(t, c.Start(t.Context(), "lon"))
+		})
+	})
+
 	t.Run("from a checkpoint, under a mount that keeps running", func(t *testing.T) {
 		maps.Copy(files, c.WriteFiles(t, "lon", "later", inlineSize, frameSize))
 		for _, role := range []config.Role{config.RoleMeta, config.RoleVolume} {
