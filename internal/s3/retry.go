@@ -77,7 +77,7 @@ func (b *Bucket) sendRequest(ctx context.Context, kind operation, key string, at
 			b.breakers[kind].recordOutcome(key, err, status != 0)
 			return err
 		}
-		if core.Sleep(ctx, getBackoffDelay(minRetryDelay, failureCount)) != nil {
+		if core.Sleep(ctx, getBackoffDelay(minRetryDelay, failureCount)) != nil || b.breakers[kind].isOpen(key) {
 			return err
 		}
 	}
@@ -96,11 +96,21 @@ type breaker struct {
 	trialTime   time.Time // Of the next request that is admitted.
 }
 
+func (b *breaker) isOpen(key string) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.isOpenLocked(key)
+}
+
+func (b *breaker) isOpenLocked(key string) bool {
+	return (len(b.refusedKeys) == breakerKeyCount || slices.Contains(b.refusedKeys, key)) && time.Since(b.trialTime) <= maxBackoffDelay
+}
+
 // admitRequest returns the number of attempts that a request may make.
 func (b *breaker) admitRequest(key string) (attemptCount int, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(b.refusedKeys) < breakerKeyCount && !slices.Contains(b.refusedKeys, key) || time.Since(b.trialTime) > maxBackoffDelay {
+	if !b.isOpenLocked(key) {
 		return maxAttemptCount, nil
 	}
 	if time.Now().Before(b.trialTime) {
