@@ -118,6 +118,7 @@ func (fs *fileSystem) releaseHandle(handle *fileHandle) {
 		isLastReference = fs.dropReferenceLocked(open)
 	})
 	if isLastReference {
+		fs.collectWriters(open) // An unread event would keep the mount busy.
 		err = cmp.Or(open.closeFiles(fs.ctx), err)
 	}
 	fs.recordFailure(handle.tasks, "save", open.node, "", err)

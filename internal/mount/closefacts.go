@@ -47,6 +47,7 @@ type closeInspection struct {
 	participants map[uint32]participant
 	// awaitsFirstWrite means that a save would publish only the open's own creation or truncation.
 	awaitsFirstWrite bool
+	isNewName        bool
 }
 
 // inspectionResult is what the descriptor tables showed. The zero value proves nothing.
@@ -64,6 +65,7 @@ func (fs *fileSystem) startInspection(handle *fileHandle, closer proc.Status) *c
 	inspection := &closeInspection{
 		scanner: &fs.scanner, handle: handle, closer: closer, target: fs.getTarget(open.node), generation: writers.generation,
 		participants: maps.Clone(open.writers.participants), awaitsFirstWrite: !open.isWritten.Load() && open.file.IsDirty(),
+		isNewName: open.file.GetEntry().Committed == nil,
 	}
 	handleCount := 0
 	for other := range open.handles {
@@ -109,6 +111,7 @@ type descriptorSearch struct {
 	descriptorsByProcess map[uint32][]proc.Descriptor // Of the draft, with any access mode.
 	evidence             []proc.Descriptor
 	holders              []uint32
+	requiresOutput       bool // Only a standard output or error counts.
 }
 
 // searchProcesses reports whether the proof is complete.
@@ -121,7 +124,8 @@ func (s *descriptorSearch) searchProcesses(processes []uint32) bool {
 		isStartingProgram := process != s.closer.Process && owner.IsStartingProgram()
 		s.descriptorsByProcess[process] = s.scanner.FindWriteDescriptors(owner, s.target, s.handle.openTime)
 		for _, descriptor := range s.descriptorsByProcess[process] {
-			if descriptor.IsReadable == s.handle.isReadable && (!descriptor.IsCloseOnExec || !isStartingProgram) {
+			isLeaked := descriptor.IsCloseOnExec && isStartingProgram || s.requiresOutput && !descriptor.IsOutput()
+			if descriptor.IsReadable == s.handle.isReadable && !isLeaked {
 				s.evidence = append(s.evidence, descriptor)
 			}
 		}
@@ -142,7 +146,9 @@ func (i *closeInspection) inspectDescriptors() (result inspectionResult) {
 	isProvable := len(i.openers) <= maxComparedHandleCount
 	isProven := isProvable && search.searchProcesses(i.listFinishers())
 	if isProvable && i.awaitsFirstWrite && (!isProven || i.closer.IsExiting) {
-		// The opener may have passed the file to a child that has yet to write it.
+		// The opener may have passed the file to a child that has yet to write it. An empty new file
+		// replaces nothing and may be a placeholder, so it waits only for a child that has it as its output.
+		search.requiresOutput = i.isNewName
 		result.descendants = proc.ListDescendants(i.closer.Process, maxDescendantCount)
 		isProven = isProven || search.searchProcesses(slices.AppendSeq(slices.Clone(result.descendants), maps.Keys(i.participants)))
 	}
@@ -234,10 +240,9 @@ func (fs *fileSystem) hasInheritedDraft(thread uint32, n *node) bool {
 		}
 	})
 	return len(handles) > 0 && proc.RunProbe(func() bool {
-		const standardError = 2
 		caller := proc.ReadStatus(thread)
 		isOpener := slices.ContainsFunc(handles, func(handle *fileHandle) bool { return handle.opener == caller.Process })
 		return slices.ContainsFunc(fs.scanner.FindWriteDescriptors(caller, fs.getTarget(n), handles[0].openTime),
-			func(descriptor proc.Descriptor) bool { return !isOpener || descriptor.Number <= standardError })
+			func(descriptor proc.Descriptor) bool { return !isOpener || descriptor.IsOutput() })
 	})
 }

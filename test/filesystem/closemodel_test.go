@@ -42,6 +42,7 @@ type closeModel struct {
 
 	written, saved string
 	isWritten      bool // Since the last truncation.
+	writeCount     int  // Makes each content unique, so that equal ones mean that all is saved.
 	isFinished     bool
 }
 
@@ -51,7 +52,7 @@ func testRandomCloses(t *testing.T, w workspace) {
 	for round := range closeRoundsPerSeed * *seedCount {
 		first := root.forkChild()
 		m := &closeModel{
-			t: t, w: w, name: fmt.Sprint("round", round), random: rand.New(rand.NewPCG(uint64(round), 0)), written: "old", saved: "old",
+			t: t, w: w, name: fmt.Sprint("round", round), random: rand.New(rand.NewPCG(round, 0)), written: "old", saved: "old",
 			agents: []*agent{first}, descriptors: map[*agent]map[int]*description{first: {}},
 			isWriter: map[*agent]bool{}, isIdle: map[*agent]bool{}, mayAwaitRelease: map[int]bool{},
 		}
@@ -99,7 +100,8 @@ func (m *closeModel) runStep(a *agent, operation string, number int) {
 		m.openFile(a)
 	case "write":
 		if !table[number].isSuperseded {
-			text := fmt.Sprint("+", len(m.written))
+			m.writeCount++
+			text := fmt.Sprint("+", m.writeCount)
 			a.makeCall("write", number, len(m.written), text)
 			m.written += text
 			m.isWritten, m.isWriter[a], m.isIdle[a], table[number].hasChanges = true, true, false, true

@@ -24,7 +24,7 @@ var lastCloseTests = []workspaceTest{
 }
 
 func TestLastClose(t *testing.T) {
-	runInParallel(t, append(lastCloseTests, testSavesSurviveTheMount, testClosingManyFiles)...)
+	runInParallel(t, append(lastCloseTests, testSavesSurviveTheMount, testWatchedFileLeavesTheMountIdle, testClosingManyFiles)...)
 }
 
 func testTwoOpensAndASubprocess(t *testing.T, w workspace) {
@@ -51,6 +51,13 @@ func testSavesSurviveTheMount(t *testing.T, w workspace) {
 	content := saveThroughSecondOpen(t, m.directory, os.O_RDWR, os.O_WRONLY|os.O_TRUNC)
 	m.killProcess(t)
 	w.b.requireContent(t, "f", content)
+}
+
+func testWatchedFileLeavesTheMountIdle(t *testing.T, w workspace) {
+	m := startExtraMount(t, w, false)
+	m.runScript(t, "dd if=/dev/zero of=f bs=1 count=1000")
+	harness.WaitUntil(t, func() error { return unix.Unmount(string(m.directory), 0) })
+	w.b.requireContent(t, "f", string(make([]byte, 1000)))
 }
 
 // spawnWithOutput returns a child of parent that has the only descriptor of f, which is truncated.
@@ -110,6 +117,7 @@ func testOverlappingRedirects(t *testing.T, w workspace) {
 	killAgents(startWriters("new"))
 	w.b.requireContent(t, "existing", "old")
 	w.b.requireMissing(t, "new")
+	require.Contains(t, requireExitCode(t, w.a.newScript(t, "shotfs errors ."), 1).Stdout, "/existing")
 	for _, name := range []string{"existing", "new"} {
 		first, second := startWriters(name)
 		killAgents(first)
@@ -154,6 +162,11 @@ func testDescriptorLeakedToIdleChild(t *testing.T, w workspace) {
 	w.b.requireContent(t, "f", "new")
 	killAgents(forked, spawned)
 	w.a.requireContent(t, "f", "new")
+
+	descriptor = writer.makeCall("open", w.a.getPath("placeholder"), os.O_WRONLY|os.O_CREATE)
+	writer.forkChild()
+	writer.makeCall("close", descriptor)
+	w.b.requireContent(t, "placeholder", "")
 }
 
 func testKilledScriptBetweenCommands(t *testing.T, w workspace) {

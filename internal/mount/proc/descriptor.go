@@ -112,6 +112,9 @@ func (t *table) matchDescriptor(number int, target Target) (Descriptor, bool) {
 	return descriptor, flags&unix.O_ACCMODE != unix.O_RDONLY && (target.NodeID == 0 || t.getNodeID(number) == target.NodeID)
 }
 
+// IsOutput reports whether d is a standard output or a standard error.
+func (d Descriptor) IsOutput() bool { return d.Number == unix.Stdout || d.Number == unix.Stderr }
+
 func (d Descriptor) hasChanged() bool {
 	current, matches := d.table.matchDescriptor(d.Number, d.target)
 	return !matches || current != d
