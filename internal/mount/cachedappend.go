@@ -8,9 +8,14 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 )
+
+// holeTimeout is how long pages that the kernel has written back may take to arrive.
+const holeTimeout = 10 * time.Second
 
 var pageSize = int64(os.Getpagesize())
 
@@ -21,7 +26,8 @@ var pageSize = int64(os.Getpagesize())
 // the file, and with it the appends of other mounts.
 type cachedAppends struct {
 	isEnabled atomic.Bool
-	mutex     sync.Mutex
+	extended  core.Signal
+	mutex     sync.Mutex // Also excludes other writes.
 	// pagesByOffset has the pages that start past the end of the file, until those before them arrive.
 	pagesByOffset map[int64][]byte
 }
@@ -31,6 +37,7 @@ func (c *cachedAppends) writePages(ctx context.Context, file *fsclient.File, dat
 	if !c.isEnabled.Load() {
 		return file.WriteAt(ctx, data, offset)
 	}
+	defer c.extended.Broadcast()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.pagesByOffset == nil {
@@ -78,17 +85,24 @@ func appendOrWrite(ctx context.Context, file *fsclient.File, data []byte, offset
 	}
 }
 
-// applyCachedAppends precedes a commit, which must not leave out early pages.
-func (fs *fileSystem) applyCachedAppends(handle *fileHandle) {
-	open := handle.open
-	end := open.appends.getEarlyEnd()
-	if end == 0 {
-		return
+// applyCachedAppends returns once the client has the file's first end bytes. What does not arrive is a hole.
+func (fs *fileSystem) applyCachedAppends(open *openFile, end int64) error {
+	if end == 0 || getFileSize(open.file) >= end {
+		return nil
 	}
 	fs.writeDirtyPages(open.node)
-	if getFileSize(open.file) < end {
-		fs.abandonDraft(handle, open.appends.writeEarlyPages(fs.ctx, open.file))
+	timeout := holeTimeout
+	fs.runLocked(func() {
+		if open.countHandles((*fileHandle).canOverwrite) > 0 {
+			timeout = 0
+		}
+	})
+	ctx, cancel := context.WithTimeout(fs.ctx, timeout)
+	defer cancel()
+	if open.appends.extended.WaitUntil(ctx, func() bool { return getFileSize(open.file) >= end }) == nil {
+		return nil
 	}
+	return open.appends.writeEarlyPages(fs.ctx, open.file)
 }
 
 // getEarlyEnd returns the end of the last early page, or zero.

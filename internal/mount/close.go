@@ -64,7 +64,7 @@ func (fs *fileSystem) abandonDraft(handle *fileHandle, cause error) {
 // commitDraft commits the changes that the kernel has sent, by calling sync.
 func (fs *fileSystem) commitDraft(thread uint32, handle *fileHandle, sync func(*fsclient.File, context.Context) error) fuse.Status {
 	open := handle.open
-	fs.applyCachedAppends(handle)
+	fs.abandonDraft(handle, fs.applyCachedAppends(open, open.appends.getEarlyEnd()))
 	fs.mutex.Lock()
 	file, isDraft, err := open.file, open.isDraft, open.failure
 	fs.mutex.Unlock()

@@ -36,6 +36,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 	if input.WriteFlags&fuse.WRITE_CACHE == 0 {
 		err = fs.writeDirect(handle, input, data)
 	} else {
+		handle.open.writebackCount.Add(1)
 		handle.open.sizeMutex.RLock()
 		err = handle.open.appends.writePages(fs.ctx, file, data, int64(input.Offset))
 		handle.open.sizeMutex.RUnlock()
@@ -57,23 +58,30 @@ func (fs *fileSystem) writeDirect(handle *fileHandle, input *fuse.WriteIn, data 
 	offset := int64(input.Offset)
 	isDirectAppender := handle.isAppender && !handle.isReadable
 	if isDirectAppender && open.appends.isEnabled.Load() {
-		fs.writeDirtyPages(open.node) // The appends before this one.
-		if err := open.appends.writeEarlyPages(fs.ctx, open.file); err != nil {
+		if err := fs.applyCachedAppends(open, offset); err != nil {
 			return err
 		}
 	}
-	// The kernel's size is larger if it holds dirty pages of another handle.
-	if input.Flags&syscall.O_APPEND == 0 || offset != getFileSize(open.file) {
-		return open.file.WriteAt(fs.ctx, data, offset)
+	if isAppend, err := open.applyDirectWrite(fs.ctx, input, data); !isAppend || err != nil {
+		return err
 	}
-	err := open.file.Append(fs.ctx, data)
 	var mayHavePages bool
 	fs.runLocked(func() { mayHavePages = handle.isAppender && open.hadCachedHandle })
 	if mayHavePages {
 		// Before Linux 6.6 a direct write leaves the cached last page as it was.
 		fs.server.InodeNotify(open.node.id, offset, int64(len(data)))
 	}
-	return err
+	return nil
+}
+
+func (o *openFile) applyDirectWrite(ctx context.Context, input *fuse.WriteIn, data []byte) (isAppend bool, err error) {
+	o.appends.mutex.Lock()
+	defer o.appends.mutex.Unlock()
+	// The kernel's size is larger if it holds dirty pages of another handle.
+	if offset := int64(input.Offset); input.Flags&syscall.O_APPEND == 0 || offset != getFileSize(o.file) {
+		return false, o.file.WriteAt(ctx, data, offset)
+	}
+	return true, o.file.Append(ctx, data)
 }
 
 func (o *openFile) truncateFile(ctx context.Context, size int64) error {
@@ -157,9 +165,20 @@ func (fs *fileSystem) Lseek(_ <-chan struct{}, input *fuse.LseekIn, out *fuse.Ls
 
 // writeDirtyPages returns once the client has all that applications wrote to n.
 func (fs *fileSystem) writeDirtyPages(n *node) {
-	var isDraft bool
-	fs.runLocked(func() { isDraft = n.getDraft() != nil })
-	if isDraft {
-		fs.invalidatePages(n)
+	var draft *openFile
+	fs.runLocked(func() { draft = n.getDraft() })
+	if draft == nil {
+		return
+	}
+	fs.invalidatePages(n)
+	// Older kernels write back copies of pages, and do not wait for those that were already in flight.
+	for range maxBackgroundRequests {
+		previousCount := draft.writebackCount.Load()
+		draft.sizeMutex.Lock()
+		isIdle := draft.writebackCount.Load() == previousCount
+		draft.sizeMutex.Unlock()
+		if isIdle {
+			return
+		}
 	}
 }

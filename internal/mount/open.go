@@ -21,11 +21,12 @@ var errUnsuitableNode = errors.New("the node does not allow this access")
 // openFile is the client's file behind a node. All handles of the node share it,
 // as they share the page cache: the kernel writes dirty pages through any of them.
 type openFile struct {
-	node      *node
-	sizeMutex sync.RWMutex // Excludes writes while a request acts on the current size.
-	isWritten atomic.Bool  // A request other than the open has changed the content.
-	appends   cachedAppends
-	lockMutex sync.Mutex // Serializes lock requests with the moves that they cause.
+	node           *node
+	sizeMutex      sync.RWMutex  // Excludes writes while a request acts on the current size.
+	isWritten      atomic.Bool   // A request other than the open has changed the content.
+	writebackCount atomic.Uint64 // WRITE requests from the page cache that have arrived.
+	appends        cachedAppends
+	lockMutex      sync.Mutex // Serializes lock requests with the moves that they cause.
 
 	file            *fsclient.File   // Constant once isDraft is set.
 	lockFile        *fsclient.File   // Holds the locks. Nil until one is requested.
@@ -73,6 +74,8 @@ func (o *openFile) countHandles(predicate func(*fileHandle) bool) int {
 }
 
 func (h *fileHandle) isActiveWriter() bool { return h.isWriter && !h.isClosed }
+
+func (h *fileHandle) canOverwrite() bool { return h.isWriter && !h.isAppender }
 
 func (h *fileHandle) isReader() bool { return !h.isWriter }
 

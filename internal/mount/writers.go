@@ -103,7 +103,7 @@ func (fs *fileSystem) addWriter(nodeID uint64, process uint32) {
 	mayOverwrite := false
 	for handle := range draft.handles {
 		handle.isClosed = handle.isClosed && (!isReopened || handle.isReleased)
-		mayOverwrite = mayOverwrite || handle.isWriter && !handle.isAppender
+		mayOverwrite = mayOverwrite || handle.canOverwrite()
 	}
 	draft.writers.updateParticipant(process, func(state *participant) {
 		state.hasWritten, state.hasOverwritten, state.isFinished = true, state.hasOverwritten || mayOverwrite, false

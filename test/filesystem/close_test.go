@@ -185,9 +185,10 @@ func testCloseOnExec(t *testing.T, w workspace) {
 
 func testRenameAndLinkCommitOpenFile(t *testing.T, w workspace) {
 	for name, publish := range map[string]func(string, string) error{"renamed": os.Rename, "linked": os.Link} {
-		content := generateContent(100_000)
+		content := generateContent(6 << 20)
 		file := w.a.openFile(t, name+".tmp", os.O_WRONLY|os.O_CREATE)
 		writeString(t, file, content)
+		require.NoError(t, unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)) // The pages are now in flight.
 		require.NoError(t, publish(file.Name(), w.a.getPath(name)))
 		w.b.requireContent(t, name, content)
 		writeString(t, file, "more")

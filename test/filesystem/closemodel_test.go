@@ -1,6 +1,7 @@
 package filesystem_test
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -16,6 +17,8 @@ const (
 	closeRoundsPerSeed = 4
 	maxCloseStepCount  = 40
 )
+
+var execveBlocks = flag.Bool("execve-blocks", false, "the kernel cannot compare the descriptors of a process that is in execve")
 
 // description is the model of an open file description.
 type description struct {
@@ -42,8 +45,10 @@ type closeModel struct {
 
 	written, saved string
 	isWritten      bool // Since the last truncation.
-	writeCount     int  // Makes each content unique, so that equal ones mean that all is saved.
+	openCount      int
+	writeCount     int // Makes each content unique, so that equal ones mean that all is saved.
 	isFinished     bool
+	hidden         *agent // During this step the mount cannot tell its descriptors from others.
 }
 
 // testRandomCloses mixes opens, dup, fork, exec, redirects, kills and closes.
@@ -95,6 +100,7 @@ func (m *closeModel) runRound() {
 func (m *closeModel) runStep(a *agent, operation string, number int) {
 	table := m.descriptors[a]
 	var closed []*description
+	m.hidden = nil
 	switch operation {
 	case "open":
 		m.openFile(a)
@@ -121,6 +127,9 @@ func (m *closeModel) runStep(a *agent, operation string, number int) {
 		closed = append(closed, table[number])
 		delete(table, number)
 	case "exec":
+		if *execveBlocks && m.openCount > 1 {
+			m.hidden = a
+		}
 		a.execProgram()
 		for number, d := range table {
 			if number != standardOutput {
@@ -142,6 +151,7 @@ func (m *closeModel) runStep(a *agent, operation string, number int) {
 func (m *closeModel) openFile(a *agent) {
 	opened := &description{opener: a, accessMode: []int{os.O_WRONLY, os.O_RDWR}[m.random.IntN(2)]}
 	flags := opened.accessMode
+	m.openCount++
 	if m.written == m.saved && m.saved != "" && m.random.IntN(2) == 0 {
 		for _, d := range m.listDescriptions(m.agents...) {
 			d.isSuperseded = true
@@ -177,7 +187,7 @@ func (m *closeModel) hasHolder(d *description, predicate func(*agent) bool) bool
 // isBeingWritten reports whether a process that is expected to finish the file has d, after a close by closer.
 func (m *closeModel) isBeingWritten(d *description, closer *agent) bool {
 	return m.hasHolder(d, func(a *agent) bool {
-		return a == closer || a == d.opener || a == closer.parent || m.isWriter[a] || a.parent == closer && !m.isWritten
+		return a != m.hidden && (a == closer || a == d.opener || a == closer.parent || m.isWriter[a] || a.parent == closer && !m.isWritten)
 	})
 }
 

@@ -44,7 +44,7 @@ cat >"$image_directory/tests/run" <<END
 export PATH=/usr/sbin:/usr/bin:/sbin:/bin HOME=/tmp GOMAXPROCS=2 SHOTFS_TEST_BINARY=/run/tests/shotfs
 cd /run/tests/test/filesystem
 uname --kernel-release --kernel-version
-../../filesystem.test -test.parallel 2 -meta-nodes 1 ${*@Q}
+../../filesystem.test -test.parallel 2 -meta-nodes 1 -execve-blocks ${*@Q}
 echo "exit code of the tests: \$?"
 END
 

@@ -46,6 +46,7 @@ type table struct {
 	thread uint32
 	// devicesByMountID is set if the thread is in execve, where only fdinfo is certain not to block.
 	devicesByMountID map[string]uint64
+	hasBlocked       bool
 }
 
 func newTable(owner Status) *table {
@@ -90,14 +91,29 @@ func (t *table) identifyFile(number int) FileID {
 	return file
 }
 
-// getNodeID reads the file handle of descriptor number, which on FUSE starts with the node ID.
-func (t *table) getNodeID(number int) uint64 {
-	handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, t.getPath(number), unix.AT_SYMLINK_FOLLOW)
-	var halves [2]uint32
-	if err == nil {
-		_, _ = binary.Decode(handle.Bytes(), binary.NativeEndian, &halves)
+// runCheck returns the result of a check that needs the lock of execve, or false if the kernel makes it wait.
+func (t *table) runCheck(check func() bool) bool {
+	if t.devicesByMountID == nil {
+		return check()
 	}
-	return uint64(halves[0])<<32 | uint64(halves[1])
+	if t.hasBlocked {
+		return false
+	}
+	result := runWithTimeout(execveTimeout, func() *bool { return new(check()) })
+	t.hasBlocked = result == nil
+	return result != nil && *result
+}
+
+// hasNodeID reads the file handle of descriptor number, which on FUSE starts with the node ID.
+func (t *table) hasNodeID(number int, nodeID uint64) bool {
+	return t.runCheck(func() bool {
+		handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, t.getPath(number), unix.AT_SYMLINK_FOLLOW)
+		var halves [2]uint32
+		if err == nil {
+			_, _ = binary.Decode(handle.Bytes(), binary.NativeEndian, &halves)
+		}
+		return uint64(halves[0])<<32|uint64(halves[1]) == nodeID
+	})
 }
 
 // matchDescriptor returns true if descriptor number has target open for writing.
@@ -109,7 +125,7 @@ func (t *table) matchDescriptor(number int, target Target) (Descriptor, bool) {
 	descriptor := Descriptor{
 		Number: number, IsReadable: flags&unix.O_ACCMODE == unix.O_RDWR, IsCloseOnExec: flags&unix.O_CLOEXEC != 0, table: t, target: target,
 	}
-	return descriptor, flags&unix.O_ACCMODE != unix.O_RDONLY && (target.NodeID == 0 || t.getNodeID(number) == target.NodeID)
+	return descriptor, flags&unix.O_ACCMODE != unix.O_RDONLY && (target.NodeID == 0 || t.hasNodeID(number, target.NodeID))
 }
 
 // IsOutput reports whether d is a standard output or a standard error.
@@ -122,9 +138,15 @@ func (d Descriptor) hasChanged() bool {
 
 // mayShareDescription is false only if kcmp shows two different open file descriptions.
 func (d Descriptor) mayShareDescription(other Descriptor) bool {
-	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(d.table.thread), uintptr(other.table.thread),
-		compareFile, uintptr(d.Number), uintptr(other.Number), 0)
-	return errno != 0 || order == 0
+	blockingTable := d.table
+	if other.table.devicesByMountID != nil {
+		blockingTable = other.table
+	}
+	return !blockingTable.runCheck(func() bool {
+		order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(d.table.thread), uintptr(other.table.thread),
+			compareFile, uintptr(d.Number), uintptr(other.Number), 0)
+		return errno == 0 && order != 0
+	})
 }
 
 // HaveDescriptions reports whether descriptors provably refer to at least count open file descriptions. It may block.
@@ -148,8 +170,8 @@ func HaveDescriptions(descriptors []Descriptor, count int) bool {
 // IsStartingProgram reports whether the thread is in execve, or is a child of vfork and so
 // is about to call it. Such a thread never uses its close-on-exec descriptors. It may block.
 func (s Status) IsStartingProgram() bool {
-	if s.IsInExecve {
-		return true
+	if s.IsInExecve || ReadStatus(s.Parent).IsInExecve {
+		return s.IsInExecve
 	}
 	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(s.Thread), uintptr(s.Parent), compareMemory, 0, 0, 0)
 	return errno == 0 && order == 0 || ReadStatus(s.Thread).IsInExecve

@@ -22,7 +22,9 @@ import (
 )
 
 const (
-	probeTimeout   = 2 * time.Second
+	probeTimeout = 2 * time.Second
+	// execveTimeout bounds one call that is expected to block, so that the rest of its probe still counts.
+	execveTimeout  = 250 * time.Millisecond
 	readBufferSize = 2048
 )
 
@@ -31,12 +33,14 @@ var Self = uint32(os.Getpid())
 
 // RunProbe returns the result of probe, or the zero value after probeTimeout. A probe
 // that has timed out continues until the request that it waits for is answered.
-func RunProbe[Result any](probe func() Result) (result Result) {
+func RunProbe[Result any](probe func() Result) Result { return runWithTimeout(probeTimeout, probe) }
+
+func runWithTimeout[Result any](timeout time.Duration, probe func() Result) (result Result) {
 	results := make(chan Result, 1)
 	go func() { results <- probe() }()
 	select {
 	case result = <-results:
-	case <-time.After(probeTimeout):
+	case <-time.After(timeout):
 	}
 	return result
 }
