@@ -33,10 +33,11 @@ const (
 type failedSave struct {
 	id string
 	// exclusive is held while the save is being stored, retried or replaced.
-	exclusive *semaphore.Weighted
-	state     atomic.Pointer[pb.PendingSave]    // Each value is immutable. Commit is nil if the bytes were not kept.
-	result    atomic.Pointer[pb.MutationResult] // Set once the save is committed.
-	isRemoved atomic.Bool
+	exclusive      *semaphore.Weighted
+	state          atomic.Pointer[pb.PendingSave]    // Each value is immutable. Commit is nil if the bytes were not kept.
+	result         atomic.Pointer[pb.MutationResult] // Set once the save is committed.
+	isRemoved      atomic.Bool
+	isUnresolvable atomic.Bool // The owner has refused to tell the outcome.
 }
 
 func newFailedSave(id string, state *pb.PendingSave) *failedSave {
@@ -63,6 +64,11 @@ func (f *failedSave) getRetryPolicy() pb.RetryPolicy {
 
 func (f *failedSave) isAutomatic() bool {
 	return f.getRetryPolicy() == pb.RetryPolicy_RETRY_POLICY_AUTOMATIC
+}
+
+func (f *failedSave) needsBackgroundRun() bool {
+	state := f.state.Load()
+	return f.isAutomatic() || (state.GetIsInDoubt() && state.GetCommit() != nil && !f.isUnresolvable.Load())
 }
 
 // failedSaveStore keeps each failed save in a directory of its own. A store that was not loaded keeps nothing.

@@ -80,9 +80,12 @@ func (c *Client) runStoredSave(ctx context.Context, failed *failedSave, trigger 
 	if attempt.content != nil {
 		attempt.content.Close()
 	}
-	if result.Outcome == pendingsave.Committed {
+	switch {
+	case result.Outcome == pendingsave.Committed:
 		logUpdateError(c.failedSaves.removeSave(failed, result.Commit))
-	} else {
+	case trigger == pendingsave.ResolveOnly: // The error of the save itself stays listed.
+		logUpdateError(c.failedSaves.storeProgress(failed, state, nil))
+	default:
 		logUpdateError(c.failedSaves.storeProgress(failed, state, result.Err))
 	}
 	return result.Err
@@ -103,7 +106,7 @@ func (c *Client) retryAutomatically() {
 	var oldest *failedSave
 	isRetryDue := func() bool {
 		oldest = c.failedSaves.findOldestSave()
-		return oldest != nil && oldest.isAutomatic()
+		return oldest != nil && oldest.needsBackgroundRun()
 	}
 	for c.lifetime.Err() == nil && c.failedSaves.changed.WaitUntil(c.lifetime, isRetryDue) == nil {
 		c.retryWhileOldest(c.lifetime, oldest)
@@ -113,17 +116,31 @@ func (c *Client) retryAutomatically() {
 func (c *Client) retryWhileOldest(ctx context.Context, failed *failedSave) {
 	probes := pendingsave.Backoff{MaxDelay: maxProbeDelay, DrawJitter: rand.N[time.Duration]}
 	retries := pendingsave.Backoff{MaxDelay: maxRetryDelay, DrawJitter: rand.N[time.Duration]}
-	for delay := time.Duration(0); core.Sleep(ctx, delay) == nil && c.failedSaves.findOldestSave() == failed && failed.isAutomatic(); {
+	for delay := time.Duration(0); core.Sleep(ctx, delay) == nil && c.failedSaves.findOldestSave() == failed && failed.needsBackgroundRun(); {
 		state := failed.state.Load()
 		switch {
 		case !c.canRetry(ctx, state):
 			delay = probes.DrawDelay()
+		case !failed.isAutomatic():
+			c.resolveSave(ctx, failed)
+			delay = retries.DrawDelay()
 		case c.retrySave(ctx, failed, pendingsave.AutomaticRetry) != nil:
 			delay = retries.DrawDelay()
 		default:
 			slog.Info("a failed save is now committed", "path", string(state.GetPath()))
 			return
 		}
+	}
+}
+
+// resolveSave removes a save that is left to a person, if it turns out to be committed.
+func (c *Client) resolveSave(ctx context.Context, failed *failedSave) {
+	if failed.lock(ctx) != nil {
+		return
+	}
+	defer failed.unlock()
+	if failed.needsBackgroundRun() {
+		failed.isUnresolvable.Store(isRefusal(c.runStoredSave(ctx, failed, pendingsave.ResolveOnly)))
 	}
 }
 
