@@ -40,7 +40,7 @@ linters:
             - github.com/tallowmere/shotfs/proto
         deterministic:
           list-mode: lax
-          files: ["**/internal/config/*.go", "**/internal/policy/*.go", "**/internal/namespace/*.go", "!$test"]
+          files: ["**/internal/config/*.go", "**/internal/policy/*.go", "**/internal/{namespace,pendingsave}/*.go", "!$test"]
           deny: [{pkg: github.com/tallowmere/shotfs, desc: imports point toward core}]
           allow:
             - github.com/tallowmere/shotfs/proto

@@ -44,7 +44,7 @@ upload's target, or when the close uploads nothing.
 
 ## Commits with an unknown outcome
 
-Most of the wrong first guesses were here.
+Most of the wrong first guesses were here. [save-outcomes.md](save-outcomes.md) has since replaced the third.
 
 - Its new chunks can be neither discarded (the commit may have happened) nor named again (they may
   have been released since). The next commit uploads under new IDs.
