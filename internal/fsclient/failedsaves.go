@@ -68,7 +68,7 @@ func (f *failedSave) isAutomatic() bool {
 
 func (f *failedSave) needsBackgroundRun() bool {
 	state := f.state.Load()
-	return f.isAutomatic() || (state.GetIsInDoubt() && state.GetCommit() != nil && !f.isUnresolvable.Load())
+	return f.isAutomatic() || (state.GetUnresolvedRequest() != nil && state.GetCommit() != nil && !f.isUnresolvable.Load())
 }
 
 // failedSaveStore keeps each failed save in a directory of its own. A store that was not loaded keeps nothing.
@@ -272,7 +272,7 @@ func (s *failedSaveStore) updateSave(failed *failedSave, change func(*pb.Pending
 // storeProgress stores what a pendingsave.Machine has changed in current, and the error of its run, if it has ended.
 func (s *failedSaveStore) storeProgress(failed *failedSave, current *pb.PendingSave, runError error) error {
 	return s.updateSave(failed, func(state *pb.PendingSave) {
-		state.Commit.Attempt, state.RequestId, state.IsInDoubt = current.GetCommit().GetAttempt(), current.GetRequestId(), current.GetIsInDoubt()
+		state.RequestId, state.UnresolvedRequest = current.GetRequestId(), current.GetUnresolvedRequest()
 		if current.GetRequestId() != nil { // A resend needs an inode ID of that request's lease.
 			state.Commit.Inode = current.GetCommit().GetInode()
 		}

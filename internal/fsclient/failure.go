@@ -92,7 +92,7 @@ func (f *File) keepFailedSave(ctx context.Context, failed *failedSave) {
 func (f *File) keepUnkeptSave(ctx context.Context, next *pb.PendingSave) bool {
 	store, unkept, state := &f.client.failedSaves, f.unkeptSave, proto.CloneOf(next)
 	state.Commit, state.Sequence, state.BaseVersionNumber = unkept.state.GetCommit(), unkept.state.GetSequence(), unkept.state.GetBaseVersionNumber()
-	state.IsInDoubt, state.RequestId = unkept.state.GetIsInDoubt(), unkept.state.GetRequestId()
+	state.UnresolvedRequest, state.RequestId = unkept.state.GetUnresolvedRequest(), unkept.state.GetRequestId()
 	failed := store.addSave(proto.CloneOf(state))
 	f.failedSaves = append(f.failedSaves, failed)
 	isKept := store.keepBytes(ctx, failed, func(ctx context.Context, output io.WriterAt) (*pb.Version, error) {

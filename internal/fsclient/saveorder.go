@@ -62,7 +62,7 @@ func (f *File) suspendRetries(ctx context.Context, earlier []*failedSave) (resum
 			return resume, err
 		}
 		lockedCount++
-		if state := failed.state.Load(); state.GetIsInDoubt() && state.GetCommit() != nil && !failed.isRemoved.Load() {
+		if state := failed.state.Load(); state.GetUnresolvedRequest() != nil && state.GetCommit() != nil && !failed.isRemoved.Load() {
 			if err := f.client.runStoredSave(ctx, failed, pendingsave.ResolveOnly); err != nil && !isRefusal(err) {
 				return resume, err
 			}

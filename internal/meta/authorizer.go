@@ -90,8 +90,11 @@ func (a authorizer) checkMutation(mutation *pb.Mutation, operation operationInfo
 			return err
 		}
 	}
-	for _, lease := range mutation.GetEndLease().GetLeases() {
-		// Ending a lease is idempotent.
+	otherLeases := mutation.GetEndLease().GetLeases()
+	if resolved := mutation.GetCommitFile().GetResolvedRequest(); resolved != nil {
+		otherLeases = []uint64{resolved.GetLease()}
+	}
+	for _, lease := range otherLeases { // These may have ended.
 		if err := a.checkLease(core.LeaseID(lease)); err != nil && core.GetKind(err) != core.KindLeaseEnded {
 			return err
 		}

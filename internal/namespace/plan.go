@@ -19,8 +19,6 @@ type planner struct {
 	origin core.SiteID
 	// lease is the request's lease, or nil.
 	lease *pb.StoredLease
-	// saveOutcome is what earlier requests recorded for the request's save, or nil.
-	saveOutcome *pb.RequestOutcome
 
 	required  []Object
 	remainder *pb.Mutation

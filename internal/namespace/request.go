@@ -36,9 +36,8 @@ func (p *planner) planRequest(mutation *pb.Mutation) error {
 			return nil
 		}
 	}
-	p.saveOutcome = p.findSaveOutcome(mutation.GetCommitFile())
-	if p.saveOutcome.GetVersionNumber() != 0 {
-		p.outcome = p.saveOutcome
+	if committed := p.findSaveOutcome(mutation.GetCommitFile()); committed != nil {
+		p.outcome = committed
 		return nil
 	}
 	p.lease = stored

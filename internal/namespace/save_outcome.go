@@ -30,7 +30,7 @@ func (p *planner) recordsOutcome(request *pb.CommitFile) bool {
 	return request.GetSaveId() != nil && p.hasClusterVersion(core.ClusterVersion3)
 }
 
-// findSaveOutcome returns the outcome of a committed save, the fence of another, or nil.
+// findSaveOutcome returns the outcome of a committed save, or nil.
 func (p *planner) findSaveOutcome(request *pb.CommitFile) *pb.RequestOutcome {
 	if !p.recordsOutcome(request) {
 		return nil
@@ -40,39 +40,36 @@ func (p *planner) findSaveOutcome(request *pb.CommitFile) *pb.RequestOutcome {
 
 // planSave plans a save that is not committed.
 func (p *planner) planSave(request *pb.CommitFile) error {
-	if !p.recordsOutcome(request) {
-		return p.planCommitFile(request)
-	}
-	recorded := p.saveOutcome
-	switch {
-	case p.lease == nil:
-		return errLeaseRequired
-	case request.ResolveOnly:
-		return p.planFence(request, recorded)
-	case request.Attempt < recorded.GetMinimumAttempt():
-		return core.Errorf(core.KindConflict, "attempt %d of the save is below its minimum_attempt %d", request.Attempt, recorded.MinimumAttempt)
+	if p.recordsOutcome(request) && request.ResolvedRequest != nil {
+		return p.planFence(request)
 	}
 	return p.planCommitFile(request)
 }
 
 // planFence runs at the site that would execute a delayed send, so the absence of an outcome there is final.
-func (p *planner) planFence(request *pb.CommitFile, recorded *pb.RequestOutcome) error {
+// The fence is a refusal in the request table, which lasts for as long as that send could be executed.
+func (p *planner) planFence(request *pb.CommitFile) error {
 	if _, err := p.requireCommitTarget(request); errors.Is(err, errNotOwner) {
 		return err
 	}
 	if request.SaveId.Time < p.readSaveHorizon() {
 		return core.Errorf(core.KindConflict, "the outcome of the save is unknown: outcomes are kept for %v", core.SaveOutcomeRetention)
 	}
-	p.outcome = &pb.RequestOutcome{MinimumAttempt: max(request.Attempt, recorded.GetMinimumAttempt())}
+	p.outcome = &pb.RequestOutcome{}
+	id := &pb.RequestId{Lease: request.ResolvedRequest.Lease, Sequence: request.ResolvedRequest.Sequence}
+	if hasTarget := len(p.required) > 0; hasTarget && !p.hasKey(tableRequest.makeKey(id.Lease, id.Sequence)) {
+		refusal := &pb.RequestOutcome{Error: core.EncodeError(core.Errorf(core.KindConflict, "the client has given up this request"))}
+		p.addEffect(&pb.Effect{Change: &pb.Effect_CompleteRequest{CompleteRequest: &pb.RequestEffect{Id: id, Outcome: refusal}}})
+	}
 	return nil
 }
 
-// planSaveOutcome adds to the effect that completes a request. Only an owner writes an outcome.
+// planSaveOutcome adds to the effect that completes a request.
 func (p *planner) planSaveOutcome(request *pb.CommitFile, effect *pb.RequestEffect) {
 	if !p.recordsOutcome(request) {
 		return
 	}
-	if len(p.required) > 0 && p.outcome.Error == nil {
+	if p.outcome.VersionNumber != 0 {
 		effect.SaveId = request.SaveId
 	}
 	for _, id := range request.AcknowledgedSaves[:min(len(request.AcknowledgedSaves), core.MaxQueryCount)] {

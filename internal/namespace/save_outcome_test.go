@@ -16,7 +16,7 @@ func (s *testSite) newAppendWithID(path, content string) *pb.CommitFile {
 }
 
 func newResolution(commit *pb.CommitFile) *pb.CommitFile {
-	return &pb.CommitFile{Link: commit.Link, SaveId: commit.SaveId, Attempt: commit.Attempt + 1, ResolveOnly: true}
+	return &pb.CommitFile{Link: commit.Link, SaveId: commit.SaveId, ResolvedRequest: &pb.RequestId{}}
 }
 
 func TestSaveOutcomeLastsUntilItIsAcknowledgedOrExpires(t *testing.T) {

@@ -37,7 +37,7 @@ func (m *Machine) HandleObservation(observed Observation, err error) {
 	switch {
 	case m.followsCurrentVersion():
 		commit.BaseVersionId, m.save.BaseVersionNumber = current.GetId(), current.GetNumber()
-	case m.isCurrentVersion, m.save.GetIsInDoubt(), m.save.GetRequestId() != nil && !m.isUnverifiable && (m.recordsOutcome || m.hasSamePath(observed)):
+	case m.isCurrentVersion, m.save.GetUnresolvedRequest() != nil, m.save.GetRequestId() != nil && !m.isUnverifiable && (m.recordsOutcome || m.hasSamePath(observed)):
 		// The save itself may have changed the file. The owner deduplicates before it checks the condition.
 	default:
 		if conflict := m.findConflict(observed); conflict != "" {

@@ -7,8 +7,8 @@
 //
 // A send without a conclusive response leaves the save in doubt. Within its request ID it is simply
 // repeated. Once that ID is lost, with its lease or its process, the machine first resolves the doubt:
-// the owner either returns the recorded outcome, or fences the attempt so that no delayed send of it
-// can commit. Only then does a new attempt begin. An outcome that has expired is reported as Unknown.
+// the owner either returns the recorded outcome, or fences the request so that no delayed send of it
+// can commit. Only then does a new request begin. An outcome that has expired is reported as Unknown.
 //
 // Below cluster version 3 the owner knows only request IDs. If it has forgotten the one in doubt, the
 // save can still commit on condition that the file has its base version, and is Unknown otherwise.
@@ -95,10 +95,9 @@ type Machine struct {
 	version          *pb.Version // The stored content.
 	refusal          error       // What the next StepStore must correct.
 	recordsOutcome   bool        // The cluster version was at least 3 at the last observation.
-	hasResolved      bool
-	wasInDoubt       bool // Before the send in progress.
-	isUnverifiable   bool // The owner has forgotten save.RequestId.
-	isCurrentVersion bool // The last observation showed the version of this save.
+	wasInDoubt       bool        // Before the send in progress.
+	isUnverifiable   bool        // The owner has forgotten save.RequestId.
+	isCurrentVersion bool        // The last observation showed the version of this save.
 }
 
 // Seal gives commit, whose version has an ID but no content, the identity of a new save.
@@ -117,7 +116,7 @@ func NewMachine(save *pb.PendingSave, trigger Trigger, outageWaitLimit time.Dura
 
 // GetOutcome returns the outcome of a save that is not known to be committed.
 func GetOutcome(save *pb.PendingSave) Outcome {
-	if save.GetIsInDoubt() || save.GetRequestId() != nil {
+	if save.GetUnresolvedRequest() != nil || save.GetRequestId() != nil {
 		return Unknown
 	}
 	return Rejected
@@ -135,10 +134,9 @@ func (m *Machine) GetDelay() time.Duration { return m.delay }
 // GetRefusal returns the refusal that StepStore must correct by another representation of the content, or nil.
 func (m *Machine) GetRefusal() error { return m.refusal }
 
-// IsAcknowledgeable reports whether the owner may forget the save. That of a retry must outlast
-// the failed save on disk, and that of a lost request ID must outlast its delayed sends.
+// IsAcknowledgeable reports whether the owner may forget the save. A failed save may reappear on disk after a power loss.
 func (m *Machine) IsAcknowledgeable() bool {
-	return m.result.Outcome == Committed && m.recordsOutcome && !m.isRetry() && !m.hasResolved
+	return m.result.Outcome == Committed && m.recordsOutcome && !m.isRetry()
 }
 
 func (m *Machine) isRetry() bool { return m.trigger == ManualRetry || m.trigger == AutomaticRetry }
@@ -156,7 +154,7 @@ func (m *Machine) BeginStep(lease Lease) Step {
 func (m *Machine) restart() {
 	m.completeRequest()
 	m.step = StepObserve
-	if m.save.GetIsInDoubt() {
+	if m.save.GetUnresolvedRequest() != nil {
 		m.step = StepResolve
 	} else if m.trigger == ResolveOnly {
 		m.Stop(nil)
@@ -236,8 +234,7 @@ func (m *Machine) beginRequest() error {
 func (m *Machine) BuildMutation() *pb.Mutation {
 	commit := proto.CloneOf(m.save.GetCommit())
 	if m.step == StepResolve {
-		commit = &pb.CommitFile{Inode: commit.GetInode(), Link: commit.GetLink(), SaveId: commit.GetSaveId(), Attempt: commit.GetAttempt() + 1, ResolveOnly: true}
-		m.hasResolved = true
+		commit = &pb.CommitFile{Inode: commit.GetInode(), Link: commit.GetLink(), SaveId: commit.GetSaveId(), ResolvedRequest: m.save.GetUnresolvedRequest()}
 		if m.requestID == nil {
 			m.requestID = m.lease.BeginRequest()
 		}
@@ -257,18 +254,17 @@ func (m *Machine) BuildMutation() *pb.Mutation {
 
 // swapDoubt sets whether a send under the current request ID may take effect, and returns the previous value.
 func (m *Machine) swapDoubt(isInDoubt bool) (wasInDoubt bool) {
-	isUnrecordedRequest := m.requestID == m.save.GetRequestId()
-	switch {
-	case m.recordsOutcome && !isUnrecordedRequest:
-		wasInDoubt, m.save.IsInDoubt = m.save.GetIsInDoubt(), isInDoubt
-		return wasInDoubt
-	case m.isUnverifiable: // The doubt of the forgotten request remains.
-	case isInDoubt:
-		m.save.RequestId = m.requestID
-	default:
-		m.save.RequestId = nil
+	var doubtfulID *pb.RequestId
+	if isInDoubt {
+		doubtfulID = m.requestID
 	}
-	return isUnrecordedRequest
+	wasInDoubt = m.requestID == m.save.GetRequestId() || m.requestID == m.save.GetUnresolvedRequest()
+	if m.recordsOutcome && m.requestID != m.save.GetRequestId() {
+		m.save.UnresolvedRequest = doubtfulID
+	} else if !m.isUnverifiable { // Otherwise the doubt of the forgotten request remains.
+		m.save.RequestId = doubtfulID
+	}
+	return wasInDoubt
 }
 
 // HandleResponse completes StepSend or StepResolve. wasResent means that the driver
@@ -279,8 +275,7 @@ func (m *Machine) HandleResponse(response *pb.MutationResult, err error, wasRese
 		m.completeRequest()
 		m.result = &Result{Outcome: Committed, Commit: response}
 	case err == nil:
-		m.save.IsInDoubt = false
-		m.save.Commit.Attempt++
+		m.save.UnresolvedRequest = nil
 		m.restart()
 	case m.step == StepResolve:
 		m.handleError(err)

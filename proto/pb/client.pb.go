@@ -85,7 +85,7 @@ type PendingSave struct {
 	RequestId    *RequestId  `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`           // A request below cluster version 3 whose outcome is unknown.
 	BlocksRename bool        `protobuf:"varint,8,opt,name=blocks_rename,json=blocksRename,proto3" json:"blocks_rename,omitempty"` // The name has been neither saved nor removed since.
 	// Format version 1 lacks the following fields.
-	IsInDoubt             bool        `protobuf:"varint,9,opt,name=is_in_doubt,json=isInDoubt,proto3" json:"is_in_doubt,omitempty"`                                         // commit.attempt was sent at cluster version 3, and its outcome is unknown.
+	UnresolvedRequest     *RequestId  `protobuf:"bytes,9,opt,name=unresolved_request,json=unresolvedRequest,proto3" json:"unresolved_request,omitempty"`                    // As request_id, but the owner records the save's outcome.
 	Sequence              uint64      `protobuf:"varint,10,opt,name=sequence,proto3" json:"sequence,omitempty"`                                                             // The order in which the client's saves began.
 	Uid                   *uint32     `protobuf:"varint,11,opt,name=uid,proto3,oneof" json:"uid,omitempty"`                                                                 // The writer.
 	BaseVersionNumber     uint64      `protobuf:"varint,12,opt,name=base_version_number,json=baseVersionNumber,proto3" json:"base_version_number,omitempty"`                // Of commit.base_version_id.
@@ -184,11 +184,11 @@ func (x *PendingSave) GetBlocksRename() bool {
 	return false
 }
 
-func (x *PendingSave) GetIsInDoubt() bool {
+func (x *PendingSave) GetUnresolvedRequest() *RequestId {
 	if x != nil {
-		return x.IsInDoubt
+		return x.UnresolvedRequest
 	}
-	return false
+	return nil
 }
 
 func (x *PendingSave) GetSequence() uint64 {
@@ -251,7 +251,7 @@ var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\"\x8e\x05\n" +
+	"\fclient.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\"\xb3\x05\n" +
 	"\vPendingSave\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12#\n" +
@@ -261,8 +261,8 @@ const file_client_proto_rawDesc = "" +
 	"\x06commit\x18\x06 \x01(\v2\x15.shotfs.v1.CommitFileR\x06commit\x123\n" +
 	"\n" +
 	"request_id\x18\a \x01(\v2\x14.shotfs.v1.RequestIdR\trequestId\x12#\n" +
-	"\rblocks_rename\x18\b \x01(\bR\fblocksRename\x12\x1e\n" +
-	"\vis_in_doubt\x18\t \x01(\bR\tisInDoubt\x12\x1a\n" +
+	"\rblocks_rename\x18\b \x01(\bR\fblocksRename\x12C\n" +
+	"\x12unresolved_request\x18\t \x01(\v2\x14.shotfs.v1.RequestIdR\x11unresolvedRequest\x12\x1a\n" +
 	"\bsequence\x18\n" +
 	" \x01(\x04R\bsequence\x12\x15\n" +
 	"\x03uid\x18\v \x01(\rH\x00R\x03uid\x88\x01\x01\x12.\n" +
@@ -305,12 +305,13 @@ var file_client_proto_depIdxs = []int32{
 	3, // 1: shotfs.v1.PendingSave.error:type_name -> shotfs.v1.Error
 	4, // 2: shotfs.v1.PendingSave.commit:type_name -> shotfs.v1.CommitFile
 	5, // 3: shotfs.v1.PendingSave.request_id:type_name -> shotfs.v1.RequestId
-	0, // 4: shotfs.v1.PendingSave.retry_policy:type_name -> shotfs.v1.RetryPolicy
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 4: shotfs.v1.PendingSave.unresolved_request:type_name -> shotfs.v1.RequestId
+	0, // 5: shotfs.v1.PendingSave.retry_policy:type_name -> shotfs.v1.RetryPolicy
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }

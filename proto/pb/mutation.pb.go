@@ -781,11 +781,10 @@ type CommitFile struct {
 	InitialAttributes *AttributeChange `protobuf:"bytes,6,opt,name=initial_attributes,json=initialAttributes,proto3" json:"initial_attributes,omitempty"` // Applied only if the commit creates the inode.
 	Attributes        *AttributeChange `protobuf:"bytes,7,opt,name=attributes,proto3" json:"attributes,omitempty"`                                        // Always applied, after initial_attributes.
 	// The following fields are ignored below cluster version 3. internal/pendingsave explains them.
-	SaveId  *SaveId `protobuf:"bytes,16,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"` // If the save is already committed, that outcome is returned.
-	Attempt uint32  `protobuf:"varint,17,opt,name=attempt,proto3" json:"attempt,omitempty"`            // An attempt that has been fenced fails with KindConflict.
-	// Commit nothing. Unless the save is committed, fence its lower attempts and return version_number
-	// zero. Fail with KindConflict if its outcome may have expired.
-	ResolveOnly       bool            `protobuf:"varint,18,opt,name=resolve_only,json=resolveOnly,proto3" json:"resolve_only,omitempty"`
+	SaveId *SaveId `protobuf:"bytes,16,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"` // If the save is already committed, that outcome is returned.
+	// If present, commit nothing. Unless the save is committed, refuse this earlier request of it for
+	// ever and return version_number zero. Fail with KindConflict if its outcome may have expired.
+	ResolvedRequest   *RequestId      `protobuf:"bytes,17,opt,name=resolved_request,json=resolvedRequest,proto3" json:"resolved_request,omitempty"`
 	RetryCondition    *RetryCondition `protobuf:"bytes,19,opt,name=retry_condition,json=retryCondition,proto3" json:"retry_condition,omitempty"`          // Present if no caller waits for the save.
 	AcknowledgedSaves []*SaveId       `protobuf:"bytes,20,rep,name=acknowledged_saves,json=acknowledgedSaves,proto3" json:"acknowledged_saves,omitempty"` // Committed saves whose outcomes the client no longer needs.
 	unknownFields     protoimpl.UnknownFields
@@ -878,18 +877,11 @@ func (x *CommitFile) GetSaveId() *SaveId {
 	return nil
 }
 
-func (x *CommitFile) GetAttempt() uint32 {
+func (x *CommitFile) GetResolvedRequest() *RequestId {
 	if x != nil {
-		return x.Attempt
+		return x.ResolvedRequest
 	}
-	return 0
-}
-
-func (x *CommitFile) GetResolveOnly() bool {
-	if x != nil {
-		return x.ResolveOnly
-	}
-	return false
+	return nil
 }
 
 func (x *CommitFile) GetRetryCondition() *RetryCondition {
@@ -2707,7 +2699,7 @@ const file_mutation_proto_rawDesc = "" +
 	"\x05lease\x18\x03 \x01(\v2\x10.shotfs.v1.LeaseR\x05lease\x12:\n" +
 	"\x10conflicting_lock\x18\x04 \x01(\v2\x0f.shotfs.v1.LockR\x0fconflictingLock\x12'\n" +
 	"\x0fpolicy_revision\x18\x05 \x01(\x04R\x0epolicyRevision\x12\x14\n" +
-	"\x05index\x18\x06 \x01(\x04R\x05index\"\xbe\x04\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\"\xc2\x04\n" +
 	"\n" +
 	"CommitFile\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12#\n" +
@@ -2719,9 +2711,8 @@ const file_mutation_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\a \x01(\v2\x1a.shotfs.v1.AttributeChangeR\n" +
 	"attributes\x12*\n" +
-	"\asave_id\x18\x10 \x01(\v2\x11.shotfs.v1.SaveIdR\x06saveId\x12\x18\n" +
-	"\aattempt\x18\x11 \x01(\rR\aattempt\x12!\n" +
-	"\fresolve_only\x18\x12 \x01(\bR\vresolveOnly\x12B\n" +
+	"\asave_id\x18\x10 \x01(\v2\x11.shotfs.v1.SaveIdR\x06saveId\x12?\n" +
+	"\x10resolved_request\x18\x11 \x01(\v2\x14.shotfs.v1.RequestIdR\x0fresolvedRequest\x12B\n" +
 	"\x0fretry_condition\x18\x13 \x01(\v2\x19.shotfs.v1.RetryConditionR\x0eretryCondition\x12@\n" +
 	"\x12acknowledged_saves\x18\x14 \x03(\v2\x11.shotfs.v1.SaveIdR\x11acknowledgedSaves\"2\n" +
 	"\x06SaveId\x12\x12\n" +
@@ -2974,37 +2965,38 @@ var file_mutation_proto_depIdxs = []int32{
 	9,  // 33: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
 	9,  // 34: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
 	6,  // 35: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
-	7,  // 36: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
-	6,  // 37: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	40, // 38: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
-	42, // 39: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
-	1,  // 40: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
-	40, // 41: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
-	43, // 42: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
-	9,  // 43: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
-	40, // 44: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
-	40, // 45: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
-	40, // 46: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
-	40, // 47: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
-	40, // 48: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
-	9,  // 49: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
-	39, // 50: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
-	40, // 51: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
-	40, // 52: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
-	40, // 53: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
-	9,  // 54: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
-	44, // 55: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
-	45, // 56: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
-	30, // 57: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
-	30, // 58: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
-	46, // 59: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
-	36, // 60: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	37, // 61: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	2,  // 36: shotfs.v1.CommitFile.resolved_request:type_name -> shotfs.v1.RequestId
+	7,  // 37: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
+	6,  // 38: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	40, // 39: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
+	42, // 40: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
+	1,  // 41: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
+	40, // 42: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
+	43, // 43: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
+	9,  // 44: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
+	40, // 45: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
+	40, // 46: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
+	40, // 47: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
+	40, // 48: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
+	40, // 49: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
+	9,  // 50: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
+	39, // 51: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
+	40, // 52: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
+	40, // 53: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
+	40, // 54: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
+	9,  // 55: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
+	44, // 56: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
+	45, // 57: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
+	30, // 58: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
+	30, // 59: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
+	46, // 60: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
+	36, // 61: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	37, // 62: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_mutation_proto_init() }

@@ -2375,7 +2375,6 @@ type RequestOutcome struct {
 	PolicyRevision  uint64                 `protobuf:"varint,4,opt,name=policy_revision,json=policyRevision,proto3" json:"policy_revision,omitempty"`
 	Error           *Error                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	Lease           *Lease                 `protobuf:"bytes,6,opt,name=lease,proto3" json:"lease,omitempty"`
-	MinimumAttempt  uint32                 `protobuf:"varint,15,opt,name=minimum_attempt,json=minimumAttempt,proto3" json:"minimum_attempt,omitempty"` // Of a save that is not committed: lower attempts are fenced.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2450,13 +2449,6 @@ func (x *RequestOutcome) GetLease() *Lease {
 		return x.Lease
 	}
 	return nil
-}
-
-func (x *RequestOutcome) GetMinimumAttempt() uint32 {
-	if x != nil {
-		return x.MinimumAttempt
-	}
-	return 0
 }
 
 var File_record_proto protoreflect.FileDescriptor
@@ -2633,15 +2625,14 @@ const file_record_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\v2\x14.shotfs.v1.RequestIdR\x02id\x123\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x19.shotfs.v1.RequestOutcomeR\aoutcome\x12*\n" +
 	"\asave_id\x18\x03 \x01(\v2\x11.shotfs.v1.SaveIdR\x06saveId\x12@\n" +
-	"\x12acknowledged_saves\x18\x04 \x03(\v2\x11.shotfs.v1.SaveIdR\x11acknowledgedSaves\"\xab\x02\n" +
+	"\x12acknowledged_saves\x18\x04 \x03(\v2\x11.shotfs.v1.SaveIdR\x11acknowledgedSaves\"\x82\x02\n" +
 	"\x0eRequestOutcome\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12%\n" +
 	"\x0eversion_number\x18\x02 \x01(\x04R\rversionNumber\x12:\n" +
 	"\x10conflicting_lock\x18\x03 \x01(\v2\x0f.shotfs.v1.LockR\x0fconflictingLock\x12'\n" +
 	"\x0fpolicy_revision\x18\x04 \x01(\x04R\x0epolicyRevision\x12&\n" +
 	"\x05error\x18\x05 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12&\n" +
-	"\x05lease\x18\x06 \x01(\v2\x10.shotfs.v1.LeaseR\x05lease\x12'\n" +
-	"\x0fminimum_attempt\x18\x0f \x01(\rR\x0eminimumAttempt*>\n" +
+	"\x05lease\x18\x06 \x01(\v2\x10.shotfs.v1.LeaseR\x05lease*>\n" +
 	"\x05Right\x12\x15\n" +
 	"\x11RIGHT_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -46,7 +46,7 @@ func (t *task) executeMutation(mutation *pb.Mutation) (outcome, error) {
 	}
 	result, err := t.commitAsOwner(mutation)
 	commit := mutation.GetCommitFile()
-	willBeReissued := commit != nil && !commit.GetResolveOnly() && (core.GetKind(err) == core.KindConflict || core.IsNotFound(err))
+	willBeReissued := commit != nil && commit.GetResolvedRequest() == nil && (core.GetKind(err) == core.KindConflict || core.IsNotFound(err))
 	switch {
 	case own != nil && willBeReissued: // The turns before it have changed the file.
 		own.expiry = t.uptime + turnTimeout
