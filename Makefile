@@ -21,8 +21,12 @@ build:
 # -count=1: the test cache does not track the source of the binary that cluster tests run.
 test: test-unit test-cluster
 
+# These packages start no goroutine, and the race detector makes their tests ten times slower.
+SEQUENTIAL_PACKAGES := /internal/(namespace|simulation)$$
+
 test-unit:
-	go test -count=1 $$(go list ./... | grep -v /shotfs/test/)
+	go test -count=1 $$(go list ./... | grep -E '$(SEQUENTIAL_PACKAGES)')
+	go test -count=1 -race -parallel $(CLUSTER_TEST_COUNT) $$(go list ./... | grep -Ev '/shotfs/test/|$(SEQUENTIAL_PACKAGES)')
 
 test-cluster:
 	go test -count=1 -timeout=30m -p $(CLUSTER_PACKAGE_COUNT) -parallel $(CLUSTER_TEST_COUNT) ./test/...

@@ -47,7 +47,7 @@ func TestRetryAndDelayedSendAppendOnceToAFileThatTookTheName(t *testing.T) {
 	_, err := f.remote.CreateLink(t.Context(), core.InodeID(f.remote.getInode("van/log").GetId()), getRootLink("log"))
 	require.NoError(t, err)
 	require.NoError(t, f.writer.retryOnlyFailedSave())
-	require.NoError(t, deliver())
+	coretest.RequireKind(t, core.KindConflict, deliver())
 	f.neighbor.requireContent("log", []byte("other line"))
 }
 
