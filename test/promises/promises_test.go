@@ -39,6 +39,18 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldWhileFailedSavesAreRetried(t *testing.T) {
+	const longCutSeed = "0" // Its first fault outlasts save_timeout.
+	harness.RequireFUSE(t)
+	output := harness.RunProgram(t, harness.BuildBinary(t), "bench", "faults", "--json", "--output", harness.CreateClusterDirectory(t),
+		"--faults", "1", "--kinds", "cut-site", "--seed", longCutSeed, "--load", "0.3", "--mounts", "2")
+	var report history.Report
+	require.NoError(t, json.Unmarshal([]byte(output), &report))
+	require.Len(t, report.AuditedSites, 3)
+	require.Positive(t, report.OperationCounts[history.KindRetry][history.OutcomeOK])
+	require.Positive(t, report.OperationCounts[history.KindKilledSave][history.OutcomeKilled])
+}
+
 func TestSeparateRecordersDetectALostFile(t *testing.T) {
 	cluster := harness.StartCluster(t, devcluster.Options{Topology: devcluster.NewUniformTopology(harness.DefaultRoundTrip, "lon", "van")})
 	startSeconds, historyDirectory := strconv.FormatInt(time.Now().Unix(), 10), t.TempDir()

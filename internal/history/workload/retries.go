@@ -29,9 +29,13 @@ func (c *client) discardFailedSave(failure *pb.MountFailure) {
 }
 
 // retryFailedSaves retries what the mount has not retried by itself, the bytes of
-// killed writers included, and discards what the mount refuses. It stops at a failure.
-func (c *client) retryFailedSaves() {
+// killed writers included, and discards what the mount refuses. It stops at a failure and,
+// with leavesAutomaticRetries, at a save that the mount will retry.
+func (c *client) retryFailedSaves(leavesAutomaticRetries bool) {
 	for _, failure := range c.listFailedSaves() {
+		if leavesAutomaticRetries && failure.GetRetry() == "automatic" {
+			return
+		}
 		retry, err := c.newRetry(failure)
 		if err != nil {
 			continue
@@ -63,7 +67,8 @@ func (c *client) getRunPath(failure *pb.MountFailure) (path string, isInRun bool
 // newRetry identifies the write that failure repeats by the bytes that the mount has kept.
 func (c *client) newRetry(failure *pb.MountFailure) (history.Operation, error) {
 	retry := history.Operation{Kind: history.KindRetry}
-	retry.Path, _ = c.getRunPath(failure)
+	path, _ := c.getRunPath(failure)
+	retry.Path = strings.TrimSuffix(path, "/"+tokenFileName) // As in an audit, a token has the path of its directory.
 	if _, err := fmt.Sscanf(retry.Path, "%d/", &retry.Host); err != nil {
 		return retry, err
 	}
@@ -78,7 +83,7 @@ func (c *client) newRetry(failure *pb.MountFailure) (history.Operation, error) {
 
 // settleFailedSaves leaves no failed save of the run, so that no automatic retry changes a file between two audits.
 func (c *client) settleFailedSaves() {
-	c.retryFailedSaves()
+	c.retryFailedSaves(false)
 	for _, failure := range c.listFailedSaves() {
 		if _, isInRun := c.getRunPath(failure); isInRun {
 			c.discardFailedSave(failure)

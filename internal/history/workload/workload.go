@@ -113,7 +113,7 @@ func (c *client) listActivities(ctx context.Context) []activity {
 		{time.Second, c.saveSharedFrame},
 		{2 * time.Second, func() { c.saveNewFrame(oneChunkSize) }},
 		{3 * time.Second, c.killFrameWriter},
-		{3 * time.Second, c.retryFailedSaves},
+		{3 * time.Second, func() { c.retryFailedSaves(c.index%2 == 0) }},
 		{500 * time.Millisecond, c.publishManifest},
 		{50 * time.Millisecond, c.readFrame},
 		{200 * time.Millisecond, c.readHotFrame},
