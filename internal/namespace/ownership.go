@@ -205,7 +205,7 @@ func (p *planner) planOwnerChange(node *inode, command *pb.TransferCommand) {
 func (t *transaction) setOwner(node *inode, effect *pb.OwnerEffect) {
 	isLoan := node.Home != 0 || effect.GetHome() != 0
 	node.Owner, node.Home = effect.GetOwner(), effect.GetHome()
-	if isLoan {
+	if isLoan || node.DepartureCount != 0 { // The new owner must settle a departure that was concurrent with the transfer.
 		t.indexLoans(node)
 	}
 }

@@ -33,6 +33,11 @@ func (v *View) wasRemovedAfter(target entry, startTime int64) bool {
 			return true
 		}
 	}
+	for key, value := range v.scanPrefix(tableDeparture.makeKey(target.parent.id)) {
+		if int64(getKeyNumber(key, 1)) > startTime && bytes.Equal(decodeMessage[pb.StoredHistoryEntry](v, value).GetRemoval().GetName(), target.link.Name) {
+			return true
+		}
+	}
 	// A deletion below cluster version 3 is in no history.
 	prefix := tableDeletedEntry.makeLinkPrefix(target.link)
 	key := v.findFirstKey(prefix, prefix)
