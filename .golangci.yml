@@ -50,7 +50,7 @@ linters:
             - github.com/tallowmere/shotfs/internal/pebbleio
         transport:
           list-mode: lax
-          files: ["**/internal/pki/*.go", "**/internal/transport/*.go", "**/internal/{delegation,diskcache,mountpoint,pebbleio}/*.go", "!$test"]
+          files: ["**/internal/pki/*.go", "**/internal/transport/*.go", "**/internal/{delegation,diskcache,mountpoint,pebbleio,tracing}/*.go", "!$test"]
           deny: [{pkg: github.com/tallowmere/shotfs, desc: imports point toward core}]
           allow:
             - github.com/tallowmere/shotfs/proto
@@ -67,6 +67,7 @@ linters:
             - github.com/tallowmere/shotfs/internal/config
             - github.com/tallowmere/shotfs/internal/policy
             - github.com/tallowmere/shotfs/internal/transport
+            - github.com/tallowmere/shotfs/internal/tracing
             - github.com/tallowmere/shotfs/internal/transfer
             - github.com/tallowmere/shotfs/internal/pebbleio
             - github.com/tallowmere/shotfs/internal/volumeclient/peers

@@ -49,9 +49,9 @@ func (l *churnLatencies) buildSummary() ChurnLatencies {
 func (r *churnRun) runRound(ctx context.Context, latencies *churnLatencies, isMeasured func(time.Time) bool) error {
 	var middleTime time.Time
 	recordPublish := func(outcome publishOutcome) {
-		if isMeasured(outcome.scheduledTime) {
+		if isMeasured(outcome.ScheduledTime) {
 			latencies.publish.recordPublish(outcome)
-			if outcome.scheduledTime.After(middleTime) || !r.options.KillNodes {
+			if outcome.ScheduledTime.After(middleTime) || !r.options.KillNodes {
 				latencies.steadyPublish.recordPublish(outcome)
 			}
 		}

@@ -134,7 +134,9 @@ func RunDeliverWorker(ctx context.Context, target Target, options DeliverOptions
 	run.writers = startWriterPool(min(int(options.FramesPerMinute/60), maxConcurrentOperations))
 	defer close(run.writers)
 	var renderDuration time.Duration
+	finishCollectingSpans := run.startCollectingSpans(ctx)
 	run.load, err = run.stressCluster(ctx, func() { renderDuration = run.generateLoad(ctx) })
+	finishCollectingSpans()
 	if err != nil {
 		return nil, err
 	}

@@ -107,8 +107,10 @@ func (r *deliverRun) publishManifest(ctx context.Context, index int, scheduledTi
 	}
 	r.publishes.addOutcome(filepath.Base(path), publishOutcome{
 		Kind: kind, Floor: r.target.computePublishFloor(publisher.index, owner), Preparation: preparation,
-		Published: newSlowestResult(0, err), Script: newSlowestResult(time.Since(scheduledTime), err), scheduledTime: scheduledTime,
+		Published: newSlowestResult(0, err), Script: newSlowestResult(time.Since(scheduledTime), err), ScheduledTime: scheduledTime,
+		publishRoute: publishRoute{Publisher: publisher.Name, Owner: r.sites[owner].Name},
 	})
+	publisher.requestSpans(script, root)
 	if err != nil {
 		cancel()
 	} else if kind == manifestOfShot {
@@ -141,6 +143,8 @@ func (r *deliverRun) receiveManifest(ctx context.Context, site *siteState, clien
 	root := site.GetPath(clientIndex, "")
 	ranges, err := readManifest(ctx, root, script.manifestPath)
 	outcome.Published = newSlowestResult(time.Since(scheduledTime), r.wrongReads.recordResult(err))
+	outcome.Reader = site.Name
+	defer site.requestSpans(script, root)
 	for _, frames := range ranges {
 		if frames.Count > 1 {
 			clientIndex = 0 // One client of each site plays all shots, so a re-render meets its caches.

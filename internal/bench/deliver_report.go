@@ -31,6 +31,8 @@ type DeliverReport struct {
 	LongListing      LatencySummary `json:"long_listing"` // With the attributes of each entry.
 	Task             LatencySummary `json:"task"`         // A frame and then its log.
 	Audit            LatencySummary `json:"audit"`        // Each read of the final verification, which is closed-loop.
+
+	Stages *StageReport `json:"publish_stages,omitempty"` // Nil unless meta nodes serve metrics.
 }
 
 func (r *DeliverReport) listRows() []latencyRow {
@@ -56,4 +58,7 @@ func (r *DeliverReport) WriteText(writer io.Writer) {
 	r.Load.writeText(writer)
 	fmt.Fprintf(writer, "Wrong reads: %d stale, %d torn, %d dangling\n\n", r.WrongReads.Stale, r.WrongReads.Torn, r.WrongReads.Dangling)
 	writeLatencyTable(writer, r.listRows())
+	if r.Stages != nil {
+		r.Stages.writeText(writer)
+	}
 }

@@ -66,7 +66,9 @@ type publishOutcome struct {
 	Published   slowestResult `json:"published,omitzero"`
 	Delivered   slowestResult `json:"delivered,omitzero"`
 
-	scheduledTime time.Time // Set by the publisher.
+	publishRoute
+	ScheduledTime time.Time  `json:"scheduled_time,omitzero"` // Set by the publisher.
+	Spans         []siteSpan `json:"spans,omitempty"`
 }
 
 // publishRecorder combines the sites' outcomes of each publish. It is safe for concurrent use.
@@ -83,8 +85,13 @@ func (r *publishRecorder) addOutcome(manifestName string, other publishOutcome) 
 	}
 	outcome := r.outcomes[manifestName]
 	outcome.Kind, outcome.Floor = cmp.Or(outcome.Kind, other.Kind), cmp.Or(outcome.Floor, other.Floor)
-	outcome.scheduledTime = cmp.Or(outcome.scheduledTime, other.scheduledTime)
+	outcome.ScheduledTime = cmp.Or(outcome.ScheduledTime, other.ScheduledTime)
 	outcome.Preparation = cmp.Or(outcome.Preparation, other.Preparation)
+	outcome.Publisher, outcome.Owner = cmp.Or(outcome.Publisher, other.Publisher), cmp.Or(outcome.Owner, other.Owner)
+	if other.Published.Latency > outcome.Published.Latency {
+		outcome.Reader = other.Reader
+	}
+	outcome.Spans = append(outcome.Spans, other.Spans...)
 	outcome.Script.addResult(other.Script)
 	outcome.Published.addResult(other.Published)
 	outcome.Delivered.addResult(other.Delivered)
@@ -107,7 +114,7 @@ func (r *publishRecorder) fillReport(report *DeliverReport) {
 		}
 	}
 	report.Publish, report.PublishOverFloor = publish.buildSummary(), publishOverFloor.buildSummary()
-	report.PublishScript = script.buildSummary()
+	report.PublishScript, report.Stages = script.buildSummary(), buildStageReport(r.outcomes)
 	report.FrameDelivery = deliveries[manifestOfFrame].buildSummary()
 	report.ShotDelivery = deliveries[manifestOfShot].buildSummary()
 	report.RerenderDelivery = deliveries[manifestOfRerender].buildSummary()

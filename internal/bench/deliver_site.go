@@ -16,6 +16,7 @@ type siteState struct {
 	// workstation is the directory of a client that neither renders nor lists, or "". Directories lacks it.
 	workstation   string
 	claimedFrames sync.Map
+	spans         spanCollector
 
 	mutex            sync.Mutex
 	savedGenerations map[frameID]uint64

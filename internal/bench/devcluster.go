@@ -33,7 +33,9 @@ func ListSites(configuration *config.Cluster, mountPointsBySite map[string][]str
 				roundTrips[other.Name] = time.Duration(configuration.GetLink(core.Location(site.ID), core.Location(other.ID)).RoundTrip)
 			}
 		}
-		sites = append(sites, Site{Name: site.Name, Directories: mountPointsBySite[site.Name], RoundTrips: roundTrips})
+		sites = append(sites, Site{
+			Name: site.Name, Directories: mountPointsBySite[site.Name], RoundTrips: roundTrips, SpanAddresses: listSpanAddresses(configuration, site.ID),
+		})
 	}
 	return sites
 }

@@ -35,6 +35,8 @@ type Site struct {
 	Directories []string `json:"directories"`
 	// RoundTrips has the round trip to each other site, by name. It is nil if they are unknown.
 	RoundTrips map[string]time.Duration `json:"round_trip_nanoseconds,omitempty"`
+	// SpanAddresses are the metrics servers that know the stages of the site's publishes, if any.
+	SpanAddresses []string `json:"-"`
 }
 
 // GetPath returns the path of relativePath at one of the site's clients. clientIndex wraps around.

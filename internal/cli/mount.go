@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount"
+	"github.com/tallowmere/shotfs/internal/tracing"
 )
 
 const (
@@ -55,6 +56,9 @@ func newMountCommand() *cobra.Command {
 			}
 		}
 		if err := startDaemon(command.Context(), *metricsAddress); err != nil {
+			return err
+		}
+		if err := tracing.StartExporter(command.Context(), string(config.RoleMount), endpoint.Identity().Name); err != nil {
 			return err
 		}
 		// A repeated SIGTERM would end the process before it unmounts, and leave a stale mount point.

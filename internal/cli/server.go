@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/tracing"
 	"github.com/tallowmere/shotfs/internal/transport"
 )
 
@@ -31,6 +32,9 @@ func newServerCommand(role config.Role, description string, run func(context.Con
 			return core.Errorf(core.KindInvalid, "node %s has role %s, not %s", node.Name, node.Role, role)
 		}
 		if err := startDaemon(ctx, node.MetricsAddress); err != nil {
+			return err
+		}
+		if err := tracing.StartExporter(ctx, string(role), node.Name); err != nil {
 			return err
 		}
 		slog.Info("starting", "node", node.Name, "address", node.Address, "version", command.Root().Version)

@@ -7,6 +7,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/namespace"
 	"github.com/tallowmere/shotfs/internal/policy"
+	"github.com/tallowmere/shotfs/internal/tracing"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -26,6 +27,7 @@ func (s *server) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.Mutatio
 }
 
 func (s *server) executeMutation(ctx context.Context, identity transport.Identity, mutation *pb.Mutation, operation operationInfo) (*pb.MutationResult, error) {
+	startTime := time.Now()
 	err := s.checkState(ctx, func(view *namespace.View, _ uint64) error {
 		if err := (authorizer{view: view, identity: identity}).checkMutation(mutation, operation); err != nil {
 			return err
@@ -51,7 +53,11 @@ func (s *server) executeMutation(ctx context.Context, identity transport.Identit
 		return nil, markNotExecuted(err)
 	}
 	defer release()
-	return s.replicator.Submit(ctx, mutation)
+	admissionTime := time.Now()
+	result, err := s.replicator.Submit(ctx, mutation)
+	tracing.RecordMutation(mutation, result, tracing.StageAdmission, startTime, admissionTime)
+	tracing.RecordMutation(mutation, result, tracing.StageReplication, admissionTime, time.Now())
+	return result, err
 }
 
 // markNotExecuted lets a client whose lease then ends repeat the mutation under its next one.

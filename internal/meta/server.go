@@ -22,6 +22,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/placement"
 	"github.com/tallowmere/shotfs/internal/replication"
 	"github.com/tallowmere/shotfs/internal/stamp"
+	"github.com/tallowmere/shotfs/internal/tracing"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -70,6 +71,7 @@ func Run(ctx context.Context, endpoint *transport.Endpoint, options Options) err
 	if err != nil {
 		return err
 	}
+	tracing.KeepRecentSpans()
 	grpcServer := endpoint.NewServer(buildAccessRules(placement.AccessRules))
 	pb.RegisterMetaServer(grpcServer, s)
 	pb.RegisterDelegationServer(grpcServer, s.newDelegationService())

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/tracing"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -238,6 +239,7 @@ func (s *readStream) exchangeMessages(request *pb.ReadRequest, onWaiting func())
 	if err != nil {
 		return nil, convertStreamError(err)
 	}
+	tracing.RecordLookups(response.GetAnswers(), startTime)
 	return response, core.DecodeError(response.GetError())
 }
 

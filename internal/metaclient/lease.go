@@ -8,8 +8,10 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/tracing"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -118,8 +120,9 @@ func (l *Lease) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.Mutation
 		mutation = &pb.Mutation{RequestId: l.BeginRequest(), Durable: mutation.GetDurable(), Operation: mutation.GetOperation()}
 		defer l.CompleteRequest(mutation.GetRequestId())
 	}
-	sender := mutationSender{mutation: mutation}
+	sender, startTime := mutationSender{mutation: mutation}, time.Now()
 	result, err := CallLeader(ctx, l.client, sender.sendMutation)
+	tracing.RecordMutation(mutation, result, tracing.StageMount, startTime, time.Now())
 	if (core.GetKind(err) == core.KindLeaseEnded || core.EncodeError(err).GetNotExecuted()) && sender.mayHaveTakenEffect() {
 		err = fmt.Errorf("%w: %w", err, ErrResent)
 	}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tallowmere/shotfs/internal/tracing"
 )
 
 const (
@@ -36,10 +38,11 @@ func StartHTTPServer(ctx context.Context, address string, handler http.Handler) 
 	return nil
 }
 
-// NewMetricsHandler serves /metrics to anyone, and /debug/pprof/ to this machine only.
+// NewMetricsHandler serves /metrics and recent spans to anyone, and /debug/pprof/ to this machine only.
 func NewMetricsHandler() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.Handler())
+	mux.HandleFunc("POST "+tracing.RecentSpansPath, tracing.ServeRecentSpans)
 	mux.Handle("GET /debug/pprof/", requireLoopbackClient(pprof.Index))
 	mux.Handle("GET /debug/pprof/profile", requireLoopbackClient(pprof.Profile))
 	mux.Handle("GET /debug/pprof/trace", requireLoopbackClient(pprof.Trace))

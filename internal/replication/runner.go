@@ -32,6 +32,7 @@ type runner struct {
 
 	replicator *Replicator
 	engine     *protocol.Engine
+	preparer   *preparer
 	peerStatus atomic.Pointer[[]*pb.PeerStatus] // An immutable copy of the engine's view of the other sites.
 	deliveries chan delivery
 	stopping   <-chan struct{}
@@ -97,11 +98,13 @@ func (r *Replicator) runTerm(ctx context.Context) error {
 		stopping:   ctx.Done(),
 		wakeup:     make(chan struct{}, 1),
 	}
+	current.preparer = newPreparer()
 	current.peerStatus.Store(new([]*pb.PeerStatus))
 	var err error
 	current.engine, err = protocol.NewEngine(protocol.Options{
 		Environment:     current,
 		Archive:         r.archive,
+		Preparer:        current.preparer,
 		Site:            r.site,
 		Node:            r.options.Endpoint.Identity().Name,
 		Term:            r.options.Group.GetStatus().Term,
@@ -209,9 +212,14 @@ func (r *runner) close() {
 
 // Propose implements protocol.Environment.
 func (r *runner) Propose(command *pb.Command, done func(*namespace.Result, error)) {
+	proposalTime := time.Now()
 	finish := func(value any, err error) {
 		result, _ := value.(*namespace.Result) // value is nil with an error.
-		r.enqueueEvent(func() { done(result, err) })
+		commitTime := time.Now()
+		r.enqueueEvent(func() {
+			r.preparer.traceCommit(command, result, proposalTime, commitTime)
+			done(result, err)
+		})
 	}
 	encoded, err := proto.Marshal(command)
 	if err != nil {

@@ -44,10 +44,18 @@ type Environment interface {
 	GetPinReport() (core.Vector, []*pb.Pin)
 }
 
+// Preparer learns of each change before the Engine proposes it. Its methods do not block. If one returns a
+// function, the change waits until that returns true, and the caller of the Engine's methods then calls Advance.
+type Preparer interface {
+	// PrepareRecord is called when a record of another site arrives.
+	PrepareRecord(record *pb.Record) (isReady func() bool)
+}
+
 // Options configures an Engine.
 type Options struct {
 	Environment Environment
-	Archive     Archive // Nil without one.
+	Archive     Archive  // Nil without one.
+	Preparer    Preparer // Optional.
 	Site        core.SiteID
 	Node        string // The leader's name.
 	Term        uint64 // Its Raft term.

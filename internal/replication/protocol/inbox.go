@@ -20,6 +20,7 @@ const (
 //
 // Invariant: records has every position in (proposed, received], and none at or below proposed.
 type inbox struct {
+	preparer           Preparer // May be nil.
 	records            map[uint64]sizedRecord
 	size               int
 	proposed, received uint64
@@ -32,8 +33,9 @@ type inbox struct {
 }
 
 type sizedRecord struct {
-	record *pb.Record
-	size   int
+	record  *pb.Record
+	size    int
+	isReady func() bool // See Preparer.
 }
 
 // resetTo discards all records. The next import follows position.
@@ -50,7 +52,11 @@ func (b *inbox) addRecord(record *pb.Record) {
 	if b.size >= inboxLimit || position > b.received+1 && b.size+size > outOfOrderLimit {
 		return
 	}
-	b.records[position] = sizedRecord{record, size}
+	added := sizedRecord{record: record, size: size}
+	if b.preparer != nil {
+		added.isReady = b.preparer.PrepareRecord(record)
+	}
+	b.records[position] = added
 	b.size += size
 	if !isBulkRecord(record) {
 		b.urgent = max(b.urgent, position)
@@ -58,6 +64,11 @@ func (b *inbox) addRecord(record *pb.Record) {
 	for b.records[b.received+1].record != nil {
 		b.received++
 	}
+}
+
+func (b *inbox) hasReadyRecord() bool {
+	next, isReceived := b.records[b.proposed+1]
+	return isReceived && (next.isReady == nil || next.isReady())
 }
 
 // peekRecord and takeRecord require proposed < received.

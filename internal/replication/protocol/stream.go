@@ -67,7 +67,7 @@ func (e *Engine) canImport(stream core.SiteID) bool {
 
 func (e *Engine) getInbox(stream core.SiteID) *inbox {
 	if !e.streams.contains(stream) {
-		e.streams = e.streams.with(stream)
+		e.streams, e.inboxes[stream].preparer = e.streams.with(stream), e.Preparer
 		e.inboxes[stream].resetTo(e.state.applied.Get(stream))
 	}
 	return &e.inboxes[stream]
@@ -106,7 +106,7 @@ func (e *Engine) takeImportableRecords() []*pb.Record {
 		progressed = false
 		for stream := range e.streams.all() {
 			queue := &e.inboxes[stream]
-			for size < segmentSize && queue.proposed < queue.received && e.areDependenciesProposed(queue.peekRecord()) {
+			for size < segmentSize && queue.hasReadyRecord() && e.areDependenciesProposed(queue.peekRecord()) {
 				next := queue.takeRecord()
 				records, size, progressed = append(records, next.record), size+next.size, true
 			}

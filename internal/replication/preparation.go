@@ -1,0 +1,78 @@
+package replication
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/tallowmere/shotfs/internal/namespace"
+	"github.com/tallowmere/shotfs/internal/tracing"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// maxTimedChangeCount bounds the changes between their preparation and their commit. Older ones lose spans.
+const maxTimedChangeCount = 4096
+
+// preparer implements protocol.Preparer, and traces each publish from there to its commit.
+// Only the engine's goroutine uses it.
+type preparer struct {
+	// preparations has the key *pb.Mutation or recordKey.
+	preparations *simplelru.LRU[any, *preparation]
+}
+
+type recordKey struct {
+	site     uint32
+	position uint64
+}
+
+type preparation struct {
+	startTime time.Time
+	endTime   atomic.Pointer[time.Time] // Nil unless a recall has ended.
+}
+
+func newPreparer() *preparer {
+	preparations, _ := simplelru.NewLRU[any, *preparation](maxTimedChangeCount, nil) // It fails only for a size below 1.
+	return &preparer{preparations: preparations}
+}
+
+// PrepareRecord implements protocol.Preparer.
+func (p *preparer) PrepareRecord(record *pb.Record) (isReady func() bool) {
+	key := recordKey{record.GetSite(), record.GetPosition()}
+	if _, isPublish := tracing.FindTraceID(record); isPublish && !p.preparations.Contains(key) {
+		p.preparations.Add(key, &preparation{startTime: time.Now()})
+	}
+	return nil
+}
+
+// traceCommit records the spans of the publishes that command has just committed.
+func (p *preparer) traceCommit(command *pb.Command, result *namespace.Result, proposalTime, commitTime time.Time) {
+	if result == nil {
+		return
+	}
+	for _, record := range result.Records {
+		id, isPublish := tracing.FindTraceID(record)
+		if !isPublish {
+			continue
+		}
+		if mutation := command.GetMutation(); mutation != nil {
+			p.finishPreparation(mutation, id)
+			tracing.RecordSpan(id, tracing.StageRaft, proposalTime, commitTime)
+			continue
+		}
+		if prepared := p.finishPreparation(recordKey{record.GetSite(), record.GetPosition()}, id); prepared != nil {
+			tracing.RecordSpan(id, tracing.StageWAN, time.Unix(0, record.GetTime()), prepared.startTime)
+			tracing.RecordSpan(id, tracing.StageImportQueue, prepared.startTime, proposalTime)
+		}
+		tracing.RecordSpan(id, tracing.StageImport, proposalTime, commitTime)
+	}
+}
+
+// finishPreparation removes and returns the preparation with key, which may be nil, and records its recall.
+func (p *preparer) finishPreparation(key any, id tracing.TraceID) *preparation {
+	prepared, _ := p.preparations.Peek(key)
+	if p.preparations.Remove(key) && prepared.endTime.Load() != nil {
+		tracing.RecordSpan(id, tracing.StageRecall, prepared.startTime, *prepared.endTime.Load())
+	}
+	return prepared
+}
