@@ -203,12 +203,13 @@ func (fs *fileSystem) inspectClose(handle *fileHandle, thread uint32) closeActio
 		result.holders = nil // They may be those of a new handle.
 	}
 	facts := inspection.findKills()
+	hasKill := facts != closeFacts{}
 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	handle.isClosed = len(result.holders) == 0
 	handle.mayHaveChanges = handle.mayHaveChanges || closer.Process == 0 || open.writers.participants[closer.Process].hasWritten
-	facts.isDirty, facts.isLive = open.file.IsDirty(), fs.isLiveLocked(open.node)
+	facts.isDirty, facts.isLive = open.file.IsDirty(), hasKill && fs.isLiveLocked(open.node)
 	facts.isAppender, facts.isUnchanged, facts.isStillOpen = handle.isAppender, !handle.mayHaveChanges, !handle.isClosed
 	facts.hasOtherOpen = open.hasOtherWriter(handle)
 	facts.isSharedDatabase = facts.isWriterKilled && facts.hasOtherOpen && fs.hasOtherLockUserLocked(handle)

@@ -65,13 +65,15 @@ func newTable(owner Status) *table {
 
 func (t *table) getPath(number int) string { return GetPath(t.thread, "fd/"+strconv.Itoa(number)) }
 
-func (t *table) listNumbers() (numbers []int) {
+// listFiles returns the open descriptors, in ascending order, and the file of each.
+func (t *table) listFiles() (numbers []int, files []FileID) {
 	withEntry(t.thread, "fd", func(directory int) {
 		for _, name := range listDirectory(directory) {
-			numbers = append(numbers, int(parseNumber(name)))
+			number := int(parseNumber(name))
+			numbers, files = append(numbers, number), append(files, t.identifyFileAt(number, directory, name))
 		}
 	})
-	return numbers
+	return numbers, files
 }
 
 func (t *table) readInfo(number int) string {
@@ -80,6 +82,10 @@ func (t *table) readInfo(number int) string {
 
 // identifyFile returns the zero value if descriptor number is closed.
 func (t *table) identifyFile(number int) FileID {
+	return t.identifyFileAt(number, unix.AT_FDCWD, t.getPath(number))
+}
+
+func (t *table) identifyFileAt(number, directory int, path string) FileID {
 	if t.devicesByMountID != nil {
 		info := t.readInfo(number)
 		inode, err := strconv.ParseUint(findField(info, "ino"), 10, 64)
@@ -87,7 +93,7 @@ func (t *table) identifyFile(number int) FileID {
 			return FileID{Device: t.devicesByMountID[findField(info, "mnt_id")], Inode: inode}
 		}
 	}
-	file, _ := GetFileID(unix.AT_FDCWD, t.getPath(number))
+	file, _ := GetFileID(directory, path)
 	return file
 }
 

@@ -89,11 +89,12 @@ func CheckNamespace() error {
 	return nil
 }
 
-// CheckInspectable fails if the kernel hides the descriptors or the exit code of thread.
+// CheckInspectable fails if the kernel hides the descriptors or the exit code of thread, which is in a
+// write open. That cannot block: execve takes its lock only once the other threads have ended.
 func CheckInspectable(thread uint32) error {
 	err := unix.Faccessat2(unix.AT_FDCWD, GetPath(thread, "fd"), unix.R_OK, unix.AT_EACCESS)
 	if !errors.Is(err, unix.EACCES) {
-		err = RunProbe(func() error { return checkPtraceAccess(thread) })
+		err = checkPtraceAccess(thread)
 	}
 	if err != nil {
 		return fmt.Errorf("cannot inspect %s (%w)", GetPath(thread, "fd"), err)

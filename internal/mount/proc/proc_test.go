@@ -93,6 +93,7 @@ func TestScannerReadsALargeTableOnce(t *testing.T) {
 	var scanner Scanner
 	owner, openTime := ReadStatus(Self), time.Now()
 	require.Len(t, scanner.FindWriteDescriptors(owner, targets[0], openTime), 1)
+	duplicateFile(t, os.Stdin) // It takes the number that the scan itself had open.
 	cached := scanner.indexesByProcess[Self]
 	cached.expiryTime = openTime.Add(time.Hour)
 	for index, file := range files {

@@ -70,13 +70,15 @@ func (s *Scanner) FindWriteDescriptors(owner Status, target Target, openTime tim
 	}
 	t, startTime := newTable(owner), time.Now()
 	index, numbers := s.findIndex(owner.Process, target.FileID, openTime)
+	var files []FileID
+	for _, number := range numbers {
+		files = append(files, t.identifyFile(number))
+	}
 	if index == nil {
-		numbers = t.listNumbers()
+		numbers, files = t.listFiles()
 	}
 	var descriptors []Descriptor
-	files := make([]FileID, len(numbers))
 	for position, number := range numbers {
-		files[position] = t.identifyFile(number)
 		if files[position] != target.FileID {
 			continue
 		}
