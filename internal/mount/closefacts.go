@@ -102,9 +102,6 @@ func (i *closeInspection) listFinishers() []uint32 {
 			finishers = append(finishers, process)
 		}
 	}
-	if i.closer.IsInExecve { // It comes last, because some kernels cannot compare its descriptors.
-		finishers = append(slices.DeleteFunc(finishers, func(process uint32) bool { return process == i.closer.Process }), i.closer.Process)
-	}
 	return finishers
 }
 

@@ -63,6 +63,8 @@ func newTable(owner Status) *table {
 	return t
 }
 
+func (t *table) isInExecve() bool { return t.devicesByMountID != nil }
+
 func (t *table) getPath(number int) string { return GetPath(t.thread, "fd/"+strconv.Itoa(number)) }
 
 // listFiles returns the open descriptors, in ascending order, and the file of each.
@@ -86,7 +88,7 @@ func (t *table) identifyFile(number int) FileID {
 }
 
 func (t *table) identifyFileAt(number, directory int, path string) FileID {
-	if t.devicesByMountID != nil {
+	if t.isInExecve() {
 		info := t.readInfo(number)
 		inode, err := strconv.ParseUint(findField(info, "ino"), 10, 64)
 		if err == nil || info == "" { // The field exists since Linux 5.14.
@@ -99,7 +101,7 @@ func (t *table) identifyFileAt(number, directory int, path string) FileID {
 
 // runCheck returns the result of a check that needs the lock of execve, or false if the kernel makes it wait.
 func (t *table) runCheck(check func() bool) bool {
-	if t.devicesByMountID == nil {
+	if !t.isInExecve() {
 		return check()
 	}
 	if t.hasBlocked {
@@ -145,7 +147,7 @@ func (d Descriptor) hasChanged() bool {
 // mayShareDescription is false only if kcmp shows two different open file descriptions.
 func (d Descriptor) mayShareDescription(other Descriptor) bool {
 	blockingTable := d.table
-	if other.table.devicesByMountID != nil {
+	if other.table.isInExecve() {
 		blockingTable = other.table
 	}
 	return !blockingTable.runCheck(func() bool {
@@ -157,8 +159,15 @@ func (d Descriptor) mayShareDescription(other Descriptor) bool {
 
 // HaveDescriptions reports whether descriptors provably refer to at least count open file descriptions. It may block.
 func HaveDescriptions(descriptors []Descriptor, count int) bool {
-	var distinct []Descriptor
+	var distinct, first, last []Descriptor
 	for _, descriptor := range descriptors {
+		if descriptor.table.isInExecve() { // If it cannot be compared, no later one counts.
+			last = append(last, descriptor)
+		} else {
+			first = append(first, descriptor)
+		}
+	}
+	for _, descriptor := range append(first, last...) {
 		if !slices.ContainsFunc(distinct, descriptor.mayShareDescription) {
 			distinct = append(distinct, descriptor)
 		}
