@@ -5,13 +5,63 @@
 Close must commit, and must return the error. But the kernel sends FLUSH for every descriptor, and sends RELEASE
 after close has returned. It also flushes the half-written file of a process that was killed.
 
-## Last close
+## Last close, first design
 
-FLUSH commits unless the closer or the opener has another write descriptor of the file, found by statx with
+FLUSH committed unless the closer or the opener has another write descriptor of the file, found by statx with
 `AT_STATX_DONT_SYNC` on `/proc/PID/fd`. A wrong commit publishes early; a wrong deferral acknowledges a close that
 saved nothing. So every doubt commits. In particular, a descriptor is no proof while the file has a second write
 handle. Scanning the opener's children was rejected: a descriptor leaked to a long-lived child would keep a finished
 frame unsaved.
+
+## Last close by proof
+
+That design was wrong in both directions. A subprocess's FLUSH marked one of two handles as closed; the other then looked
+like the only one, took its rival's descriptor for its own, and a close returned with nothing saved. And with a second
+handle every FLUSH saved, so `( flock 9; slow > f ) 9>>f` published an empty file. Both have one cause: `st_ino` does not
+identify a handle.
+
+| Way to identify it | Verdict |
+| --- | --- |
+| `pidfd_getfd`, then an ioctl, which carries the handle | Exact, but a mount that is killed while it holds the copy hangs. Not built |
+| `O_APPEND` or the offset in `fdinfo` | Both can change, so they prove nothing |
+| Count the descriptions of the inode with `kcmp` | Sound, but any handle that cannot be found, or whose RELEASE is queued, voids the proof |
+| The same, among the descriptors of one node (`name_to_handle_at`) and access mode | Chosen. An open with `O_TRUNC` has a node of its own, so the usual count is one |
+
+`decideClose` is a pure function of proven facts, and its zero value saves. The hard part was whose descriptor counts. A
+copy in an idle child must not delay a finished frame, yet a parent that passes a truncated file to a child and closes it
+must not publish the empty file. The two differ only in whether anything has been written, so descendants count until then.
+
+Findings while building it:
+
+- A child that reopens its own standard output with `O_TRUNC` would get a second draft, and its exit would then save the first,
+  empty one over it. Letting every truncation join an empty draft would mix the bytes of concurrent writers, so only a
+  process that has inherited the draft joins it.
+- When a process group is killed, an idle member's FLUSH can come first, and the writer already shows no descriptor. So each
+  FLUSH checks all unfinished writers for a kill, not only its caller.
+- Discarding after every killed writer would fail the surviving users of a SQLite database, whose pages are in the same draft.
+  That is the one exception.
+- The seeded model passed 1,700 rounds on Linux 7.3. Its one failure there was its own: two versions had equal content.
+
+### Cost
+
+Each FLUSH read the caller's whole descriptor table, which made closing n files quadratic. A large table is now indexed for 20
+times as long as its scan took. A search checks the indexed numbers and the lowest free ones again, so an old index can
+only make a close save early. Three alternating runs on a machine with a load of about 100 on 32 cores:
+
+| | Before | After |
+| --- | --- | --- |
+| Closing 4,000 unchanged files | 49.6, 51.3, 52.3 s | 1.60, 1.63, 1.43 s |
+| The mount's CPU time per save of 100 bytes | 0.94, 0.85, 0.86 ms | 1.20, 1.13, 1.17 ms |
+| The same, with relative paths in the scan and no deadline where none is needed | | 1.12, 1.09, 1.12 ms |
+
+The rest is spread over one more request, a read of `status`, and the goroutines of the deadline and of killed callers.
+
+### execve
+
+`execve` sends FLUSH under a lock that `kcmp` and, on Debian's 6.1.187, the links in `/proc/PID/fd` also take. A deadline alone
+would stall every subprocess and then save early. `status` never blocks and shows `VmExe: 0 kB` at that moment, so such a
+process is read through `fdinfo`. The model then failed twice under QEMU, on 5.10 and 6.1, although it passed on 7.3: the
+test for a child of `vfork` compared it with a parent in `execve`, and a descriptor that could not be compared hid those after it.
 
 ## Killed writers
 
@@ -39,6 +89,18 @@ on FUSE. Sampling remains for older kernels and for other users, and now covers 
 Two gaps therefore stay. Watching from the open would see a child whose only write overlaps the file's first, but would
 add the watch's cost to every manifest. Without fanotify, only a request per write names every writer: about 20 MB/s.
 
+Both gaps are now closed, and sampling and counting are gone. Without `HANDLE_KILLPRIV_V2` the kernel asks for
+`security.capability` in every write, so a mount without fanotify declines that capability: 40 to 49 MB/s in 4 KiB calls. To
+spare RHEL 9 that cost, fanotify now reports descriptors, which every kernel can: the mount answers the OPEN of an event itself,
+and learns the node from it. Until a draft is watched its attributes are not cached, and a second process waits for the
+watch. Such writes ran at 677 to 853 MB/s, against 594 to 674 before.
+
+Before Linux 6.6 a direct handle cannot be mapped, so an `O_RDWR` appender uses the page cache, and the mount recovers the appends by
+comparing each page with the file. That passed with the feature turned off on 7.3 and added 424 KiB to a file on 6.1: an old
+kernel's invalidation does not wait for pages in flight, so a direct append overtook them. It now waits for its offset.
+Rename and unlock have no offset to wait for. They wait for the requests that have arrived, because every system call
+that waits for the others needs the file's lock, which rename holds.
+
 Appends are committed even after a kill: each is complete, and the log of a crash is the one that people need.
 
 ## Callers that cannot be inspected
@@ -54,6 +116,12 @@ It now refuses the write open, unless `--allow-uninspected-writers` accepts that
 | No `CAP_SYS_PTRACE`; caller of another user, or non-dumpable | Flags, but neither descriptors nor the exit code | Refused. If it became so after the open, `PF_SIGNALED` on the first thread shows a kill |
 | `/proc` of another PID namespace | The wrong processes | The mount does not start |
 | A user's mount under Yama 1 and `hidepid=2` (Linux 6.1 in QEMU) | All but `syscall` and `mem` | Closes and kills work. `mkdir` in a moved directory gave ESTALE, so such a mount now lets the kernel cache no entry |
+
+## Running out of inode IDs
+
+A lease has 2^26 IDs: 37 hours at 500 creates a second. Replacing the lease would lose its locks and uploads, and a busy mount
+may never be without them. Moving the lease to a new range would refuse the commits in flight. So the client acquires a further
+lease for its range alone, and the owner accepts the IDs of any active lease of the same certificate.
 
 ## Attributing failures to a farm task
 
