@@ -13,8 +13,11 @@ object cannot block the reads of the others.
 | 20 saves failing for 8 s, three volumes (`TestBucketErrors`) | PUTs |
 | --- | --- |
 | 503, breaker checked when a request starts | 167, 192 |
-| 503, breaker also checked before each retry | 64, 65, 70 |
-| 403 | 29, 23 |
+| 503, breaker also checked before each retry | 120 to 133 in seven runs; 64 to 70 in three runs of that subtest alone |
+| 403 | 15 to 29 in ten runs |
+
+One further run sent 184. The test then let stamps through, and any success closes the breaker, which is the likely
+cause. It now refuses those too.
 
 With 5% throttled, three runs of `fsck` over 31 files report no problem.
 

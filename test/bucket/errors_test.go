@@ -70,7 +70,8 @@ func TestBucketErrors(t *testing.T) {
 		t.Run(injected.code+" is reported and backed off from", func(t *testing.T) {
 			var putCount atomic.Int64
 			faults.setFault(t, func(request *http.Request) s3Error {
-				if request.Method != http.MethodPut || !strings.Contains(request.URL.Path, "/chunks-v2/") {
+				// A stamp shares the chunks' breaker, which its success would close.
+				if request.Method != http.MethodPut || strings.Contains(request.URL.Path, "/log/") {
 					return s3Error{}
 				}
 				putCount.Add(1)
