@@ -43,17 +43,17 @@ func (k *Keeper) RunAsLeader(ctx context.Context) {
 	t := &term{Keeper: k, volumes: volumeclient.New(k.options.Endpoint, k.site), stores: map[string]*store{}}
 	defer t.volumes.Close()
 	defer t.tasks.Wait()
-	for t.viewRecoveredState(ctx, func(*namespace.View) error { return nil }) != nil {
-		if core.Sleep(ctx, shortPollInterval) != nil {
-			return
-		}
-	}
 	t.confirmation.Store(&errConfirmationPending)
 	if k.GetStatus().GetDeletionRefusal() != "" {
 		t.tasks.Go(func() { t.confirmState(ctx) })
 	}
 	startTime, permissionTime := time.Now(), time.Now()
 	core.RunPeriodically(ctx, shortPollInterval, func() {
+		// No stamp is compared during a recovery, so the timeout runs from its end.
+		if k.CheckServing() != nil && t.viewRecoveredState(ctx, func(*namespace.View) error { return nil }) != nil {
+			startTime, permissionTime = time.Now(), time.Now()
+			return
+		}
 		current := evidence{stores: t.reconcileStores(ctx), confirmationErr: *t.confirmation.Load(), isFinal: time.Since(startTime) >= evidenceTimeout}
 		status := current.decideStatus(k.GetStatus())
 		if status == nil {

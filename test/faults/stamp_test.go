@@ -346,3 +346,19 @@ func TestOneForeignVolumeKeepsItsChunksAndDoesNotStopTheSite(t *testing.T) {
 	})
 	require.Equal(t, expected, c.SearchDisks(t, foreign, volume))
 }
+
+// The empty namespace has only the founding sites as members, so it knows none of its peers.
+func TestFoundingSiteOnEmptyMetaDirectoriesRecoversFromAnAddedSite(t *testing.T) {
+	c := startSingleSite(t, true)
+	files := c.WriteFiles(t, "lon", "before", smallSize, frameSize)
+	require.NoError(t, c.AddSite(t.Context(), "van", harness.DefaultRoundTrip))
+	c.Run(t, "site", "add", "van")
+	c.startAndWait("van")
+	maps.Copy(files, c.WriteFiles(t, "lon", "after", smallSize, frameSize))
+	c.waitForStamps("lon")
+	c.applyAction(c.Stop, "lon")
+	c.applyToDisks(c.WipeDisk, c.listMetaNodes("lon")...)
+	c.startAndWait("lon")
+	c.requireTree("lon", files)
+	c.requireDelivery(c.WriteFiles(t, "lon", "recovered", frameSize), "van")
+}

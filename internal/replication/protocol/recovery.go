@@ -62,6 +62,9 @@ func (t *task) confirmState() error {
 	if err := t.checkServing(); err != nil {
 		return err
 	}
+	if !t.isArchiveConfirmed() {
+		return core.Errorf(core.KindUnreachable, "the records in the bucket have not been compared with the namespace")
+	}
 	// A survey costs each peer a Raft commit, so none starts that cannot succeed.
 	for site := range t.state.members.without(t.Site).all() {
 		if !t.hasHeartbeatWithin(site, linkTimeout) || !t.isReachable(site) || t.peers[site].heartbeat.GetRecovering() {
@@ -159,7 +162,7 @@ func (t *task) recoverSite() error {
 	if !t.hearsAllPeers() {
 		return core.Errorf(core.KindUnreachable, "recovery needs every site that is not retired")
 	}
-	if err := t.waitUntil(t.isArchiveConfirmed); err != nil {
+	if err := t.waitUntil(func() bool { return t.isArchiveConfirmed() || t.needsStateTransfer() }); err != nil {
 		return err
 	}
 	t.recovery.importsPaused = false
@@ -181,8 +184,19 @@ func (e *Engine) hasDivergentRecords() bool {
 	return e.recovery.brokenChain || e.peers[e.chooseStateSource()].forked
 }
 
+// knowsNoneOfItsPeers reports whether this site's state predates the addition of every site that counts
+// it as a member. A recovery from the streams would then ask nobody, and end with nothing recovered.
+func (e *Engine) knowsNoneOfItsPeers() bool {
+	for site := range (e.knownSites &^ e.state.fenced).all() {
+		if parseSiteSet(e.peers[site].heartbeat.GetMemberSites()).contains(e.Site) {
+			return e.getActivePeers() == 0
+		}
+	}
+	return false
+}
+
 func (e *Engine) needsStateTransfer() bool {
-	return e.state.incomplete || e.recovery.needsState || e.hasDivergentRecords()
+	return e.state.incomplete || e.recovery.needsState || e.hasDivergentRecords() || e.knowsNoneOfItsPeers()
 }
 
 // recoverStreams applies everything that any peer has applied, the own stream included.
