@@ -49,14 +49,13 @@ func (k *Keeper) RunAsLeader(ctx context.Context) {
 	}
 	startTime, permissionTime := time.Now(), time.Now()
 	core.RunPeriodically(ctx, shortPollInterval, func() {
-		// No stamp is compared during a recovery, so the timeout runs from its end.
-		if k.CheckServing() != nil && t.viewRecoveredState(ctx, func(*namespace.View) error { return nil }) != nil {
+		isRecovering := k.CheckServing() != nil && k.options.View(ctx, k.options.Replicator.CheckServing) != nil
+		if isRecovering { // The evidence must be about the recovered state.
 			startTime, permissionTime = time.Now(), time.Now()
-			return
 		}
 		current := evidence{stores: t.reconcileStores(ctx), confirmationErr: *t.confirmation.Load(), isFinal: time.Since(startTime) >= evidenceTimeout}
 		status := current.decideStatus(k.GetStatus())
-		if status == nil {
+		if status == nil || isRecovering && status.ServingRefusal == "" {
 			return
 		}
 		if status.DeletionRefusal == "" && len(status.StoreRefusals) == 0 {
@@ -64,16 +63,6 @@ func (k *Keeper) RunAsLeader(ctx context.Context) {
 		}
 		status.Overdue = time.Since(permissionTime) >= overdueDelay
 		k.publishStatus(status)
-	})
-}
-
-// viewRecoveredState fails while the site has no namespace or is recovering it.
-func (t *term) viewRecoveredState(ctx context.Context, read func(*namespace.View) error) error {
-	return t.options.View(ctx, func(view *namespace.View) error {
-		if err := t.options.Replicator.CheckServing(view); err != nil {
-			return err
-		}
-		return read(view)
 	})
 }
 

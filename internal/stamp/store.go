@@ -110,9 +110,16 @@ func (t *term) evaluateStore(ctx context.Context, s *store) (next *pb.StoreStamp
 	t.evaluationMutex.Lock()
 	defer t.evaluationMutex.Unlock()
 	var result comparison
-	err = t.viewRecoveredState(ctx, func(view *namespace.View) (err error) {
+	var isRecovering bool
+	err = t.options.View(ctx, func(view *namespace.View) error {
+		recoveryErr := t.options.Replicator.CheckServing(view)
+		status, err := view.GetStatus()
+		if err != nil || !status.Bootstrapped {
+			return cmp.Or(err, recoveryErr)
+		}
+		isRecovering = recoveryErr != nil
 		result, err = t.compareStamp(view, s.describe(), s.stamp)
-		if err == nil && result.relation == namespace.StampCovered {
+		if err == nil && result.relation == namespace.StampCovered && !isRecovering {
 			next, err = view.BuildStamp(t.site, s.stamp)
 		}
 		return err
@@ -122,7 +129,7 @@ func (t *term) evaluateStore(ctx context.Context, s *store) (next *pb.StoreStamp
 	}
 	s.result.Store(&result)
 	// A foreign namespace needs no request: if the peers have the right one, their heartbeats start its recovery.
-	if result.relation == namespace.StampAhead && (t.options.Restored || t.options.Replicator.HasPeers()) {
+	if result.relation == namespace.StampAhead && !isRecovering && (t.options.Restored || t.options.Replicator.HasPeers()) {
 		return nil, t.options.Replicator.RequestRecovery(ctx, result.refusal)
 	}
 	return next, nil
