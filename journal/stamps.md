@@ -51,6 +51,14 @@ The adoption test found the converse: a wrong namespace stamped a site's empty v
 A namespace that any store refuses now claims no empty store. If it serves and fills them, they are its own, and the
 refusal is correct.
 
+## Findings of the fault tests
+
+- A founding site on empty disks knows only the founding sites. If all its real peers were added later, its recovery
+  asked nobody, ended at once and began again. It now copies the state of a site that counts it as a member.
+- A run of 210 faults, 9 of them empty or old meta disks of a whole site, had one violation: after a rollback, `fsync` of a
+  directory reported the possible loss of a `mkdir` that a later rename had made durable. The client now forgets its
+  unsynced changes whenever a durable mutation under the same lease succeeds.
+
 ## What remains
 
 A site whose meta disks are rolled back, and that reaches no peer and no newer stamp, has exactly the inputs of a site that

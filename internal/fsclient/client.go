@@ -287,8 +287,12 @@ func (c *Client) submitMutation(ctx context.Context, mutation *pb.Mutation) (*pb
 			mutation = proto.CloneOf(mutation)
 			mutation.GetCreateInode().Inode = uint64(id)
 		}
+		earlierChanges := c.unsynced.getChangesSince(lease.ID())
 		result, err := lease.Mutate(ctx, mutation)
 		if err == nil {
+			if result.GetDurable() {
+				c.unsynced.removeChanges(earlierChanges)
+			}
 			for _, directory := range listChangedDirectories(mutation, result) {
 				c.recordUnsyncedChange(core.InodeID(directory), lease.ID())
 			}

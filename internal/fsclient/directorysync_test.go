@@ -15,6 +15,25 @@ import (
 // unusedInode is the first of a range of IDs that no test allocates.
 const unusedInode = core.InodeID(1 << 63)
 
+func recoverRemoteSite(t *testing.T, f *fixture) {
+	f.StopNodes("van-meta-1")
+	endpoint := f.NewEndpoint("van-meta-1")
+	f.Start(func(ctx context.Context) error { return meta.Run(ctx, endpoint, meta.Options{Restored: true}) })
+	harness.WaitUntil(t, func() error { return f.remote.meta.Sync(t.Context(), core.RootInode) })
+	require.NoError(t, f.remote.lease.Load().End(t.Context()))
+}
+
+func TestRestoreIsNotReportedForAChangeThatALaterCallMadeDurable(t *testing.T) {
+	f := newFixture(t)
+	client := f.remote
+	client.hasUnsyncedTimer.Store(true)
+	client.createDirectory("shot")
+	client.createDirectory("shot/lighting")
+	require.NoError(t, client.SyncDirectory(t.Context(), core.InodeID(client.getInode("shot/lighting").GetId())))
+	recoverRemoteSite(t, f)
+	require.NoError(t, client.SyncDirectory(t.Context(), core.InodeID(client.getInode("shot").GetId())))
+}
+
 func TestRestoreIsReportedToEachDirectoryBeyondTheTable(t *testing.T) {
 	f := newFixture(t)
 	client := f.remote
@@ -29,12 +48,7 @@ func TestRestoreIsReportedToEachDirectoryBeyondTheTable(t *testing.T) {
 		client.createDirectory(path)
 	}
 
-	f.StopNodes("van-meta-1")
-	endpoint := f.NewEndpoint("van-meta-1")
-	f.Start(func(ctx context.Context) error { return meta.Run(ctx, endpoint, meta.Options{Restored: true}) })
-	harness.WaitUntil(t, func() error { return client.meta.Sync(t.Context(), core.RootInode) })
-	require.NoError(t, client.lease.Load().End(t.Context()))
-
+	recoverRemoteSite(t, f)
 	client.createDirectory("later/child")
 	require.NoError(t, syncDirectory("later"))
 	require.NoError(t, syncDirectory("unchanged"))

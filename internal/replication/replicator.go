@@ -120,7 +120,7 @@ func (r *Replicator) submitToEngine(ctx context.Context, mutation *pb.Mutation, 
 		return nil, err
 	}
 	return result, r.options.Group.View(func(_ pebble.Reader, appliedIndex uint64) error {
-		result.Index = appliedIndex
+		result.Index, result.Durable = appliedIndex, mutation.GetDurable()
 		return nil
 	})
 }

@@ -691,7 +691,8 @@ type MutationResult struct {
 	Lease           *Lease `protobuf:"bytes,3,opt,name=lease,proto3" json:"lease,omitempty"`
 	ConflictingLock *Lock  `protobuf:"bytes,4,opt,name=conflicting_lock,json=conflictingLock,proto3" json:"conflicting_lock,omitempty"` // SetLock: present if the lock was not granted.
 	PolicyRevision  uint64 `protobuf:"varint,5,opt,name=policy_revision,json=policyRevision,proto3" json:"policy_revision,omitempty"`
-	Index           uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"` // A Raft index of the caller's site that includes the change.
+	Index           uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`     // A Raft index of the caller's site that includes the change.
+	Durable         bool   `protobuf:"varint,7,opt,name=durable,proto3" json:"durable,omitempty"` // The change survives the loss of the caller's site, as does all that the site had applied before it.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -766,6 +767,13 @@ func (x *MutationResult) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *MutationResult) GetDurable() bool {
+	if x != nil {
+		return x.Durable
+	}
+	return false
 }
 
 // CommitFile makes a new version current.
@@ -2692,14 +2700,15 @@ const file_mutation_proto_rawDesc = "" +
 	"\x15acknowledge_deletions\x185 \x01(\v2\x1f.shotfs.v1.AcknowledgeDeletionsH\x00R\x14acknowledgeDeletions\x12B\n" +
 	"\x0fset_local_value\x186 \x01(\v2\x18.shotfs.v1.SetLocalValueH\x00R\rsetLocalValue\x12Q\n" +
 	"\x14expire_save_outcomes\x18< \x01(\v2\x1d.shotfs.v1.ExpireSaveOutcomesH\x00R\x12expireSaveOutcomesB\v\n" +
-	"\toperation\"\x82\x02\n" +
+	"\toperation\"\x9c\x02\n" +
 	"\x0eMutationResult\x12&\n" +
 	"\x05inode\x18\x01 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\x12%\n" +
 	"\x0eversion_number\x18\x02 \x01(\x04R\rversionNumber\x12&\n" +
 	"\x05lease\x18\x03 \x01(\v2\x10.shotfs.v1.LeaseR\x05lease\x12:\n" +
 	"\x10conflicting_lock\x18\x04 \x01(\v2\x0f.shotfs.v1.LockR\x0fconflictingLock\x12'\n" +
 	"\x0fpolicy_revision\x18\x05 \x01(\x04R\x0epolicyRevision\x12\x14\n" +
-	"\x05index\x18\x06 \x01(\x04R\x05index\"\xc2\x04\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x18\n" +
+	"\adurable\x18\a \x01(\bR\adurable\"\xc2\x04\n" +
 	"\n" +
 	"CommitFile\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12#\n" +
