@@ -70,7 +70,7 @@ func (t *task) callSite(site core.SiteID, request *pb.PeerRequest) (*pb.PeerResp
 	return nil, t.newUnreachableError(site)
 }
 
-// isBlocked reports whether request to site fails at once. A recovering site drops every request
+// isBlocked reports whether request, to site or from it, fails at once. A recovering site drops every request
 // for a change. Other requests are part of a recovery or a catch-up, or wait for one on purpose.
 func (e *Engine) isBlocked(site core.SiteID, request *pb.PeerRequest) bool {
 	isChange := request.GetMutation() != nil || request.GetBorrowInode() != 0
@@ -84,7 +84,7 @@ func (t *task) callAndCatchUp(site core.SiteID, request *pb.PeerRequest) (*pb.Pe
 	if err != nil {
 		return nil, err
 	}
-	if err := t.catchUp(site, response.GetVector()); err != nil {
+	if err := t.catchUp(site, request, response.GetVector()); err != nil {
 		return nil, err
 	}
 	// A site that is restored after answering gives the same positions to other records.
@@ -95,10 +95,10 @@ func (t *task) callAndCatchUp(site core.SiteID, request *pb.PeerRequest) (*pb.Pe
 	return response, core.DecodeError(response.GetError())
 }
 
-// catchUp waits until this site has applied vector, which site has applied.
-func (t *task) catchUp(site core.SiteID, vector core.Vector) error {
+// catchUp waits, on behalf of request, until this site has applied vector, which site has applied.
+func (t *task) catchUp(site core.SiteID, request *pb.PeerRequest, vector core.Vector) error {
 	t.markUrgent(vector)
-	if err := t.waitUntil(func() bool { return t.state.applied.Covers(vector) || !t.isReachable(site) }); err != nil {
+	if err := t.waitUntil(func() bool { return t.state.applied.Covers(vector) || t.isBlocked(site, request) }); err != nil {
 		return err
 	}
 	if !t.state.applied.Covers(vector) {
@@ -161,7 +161,7 @@ func (e *Engine) sendResponse(site core.SiteID, request *pb.PeerRequest, respons
 // serveRequest first applies what the source had applied, so that the records that the
 // request causes depend on everything that the source's clients could have seen.
 func (t *task) serveRequest(source core.SiteID, request *pb.PeerRequest, response *pb.PeerResponse) error {
-	err := t.catchUp(source, request.GetVector())
+	err := t.catchUp(source, request, request.GetVector())
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,8 @@ type peerOutage struct {
 	returnTime time.Duration
 	// target is what either site had applied when the peer returned. Later records do not
 	// count, so the usual lag under load cannot prolong the outage.
-	target core.Vector
+	target        core.Vector
+	isTargetFinal bool
 }
 
 func (e *Engine) isServing(site core.SiteID) bool {
@@ -42,10 +43,11 @@ func (e *Engine) updateOutages() {
 			if outage.hasEnded {
 				*outage = peerOutage{startTime: e.uptime - e.getSilence(site)}
 			}
-			outage.returnTime = e.uptime
+			outage.returnTime, outage.isTargetFinal = e.uptime, false
 		case outage.hasEnded:
-		case e.uptime < outage.returnTime+linkTimeout || outage.target == nil: // The first heartbeats are old.
+		case !outage.isTargetFinal:
 			outage.target = e.state.applied.Max(p.applied)
+			outage.isTargetFinal = p.contactTime-p.roundTrip > outage.returnTime // The first heartbeats predate the return.
 		default:
 			outage.hasEnded = !e.hasOutageBacklog(p, e.state.applied) && !e.hasOutageBacklog(p, p.applied)
 		}
