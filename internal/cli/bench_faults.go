@@ -153,9 +153,8 @@ The intervals file has one JSON object per fault. Its end is when the recovery e
 "clients" lists the indexes of mounts that were. Add "partition": true if the site was
 only cut off, "loses_state": true if it was destroyed or restored, and "retires": true if
 it was retired. A fault that lists nothing, such as the loss of one node, permits
-no error and no delay. For a meta node, "electing_site" extends that site's bounds of P5.
-After a long cut, "reconnect_time" is when the links returned: a call that succeeds may
-then wait for a catch-up of up to 60 s.`,
+no error and no delay. For a meta node, "electing_site" extends that site's bounds of P5
+by 4 s. With "retires", "heir" names the site that inherited. A cut ends once the site has caught up.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	intervalsPath := command.Flags().String("intervals", os.DevNull, "`FILE` with the intervals of the faults")

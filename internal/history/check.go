@@ -14,8 +14,8 @@ const (
 	CallTimeout = 10 * time.Second
 	// SaveTimeout is that bound for a call that saves: the default save_timeout.
 	SaveTimeout = 30 * time.Second
-	// CatchUpTimeout is the longest catch-up that a call may wait for.
-	CatchUpTimeout = time.Minute
+	// ElectionTimeout is how much one failed meta node of a caller's own site extends those bounds.
+	ElectionTimeout = 4 * time.Second
 	// OperationTimeout bounds any Operation. The longest have an open, a lock, a write and a close.
 	OperationTimeout = 2*CallTimeout + 2*SaveTimeout
 )
@@ -37,7 +37,8 @@ type checker struct {
 	manifestReads     map[string][]*Operation // By each path that the manifest names.
 	hasEveryHistory   bool
 	lossReports       map[*Operation]bool // The operations whose directory fsync may report a change that a restore lost.
-	renameDirectories map[string]bool     // The sources and destinations of renames between directories.
+	renamesBySource   map[string][]*Operation
+	hostByDirectory   map[string]int
 }
 
 // Check checks histories against every promise. uncertainty bounds the difference
@@ -48,7 +49,7 @@ func Check(histories []History, faults []Fault, uncertainty time.Duration) *Repo
 	c.indexVersions()
 	c.collectAudits()
 	c.indexManifestReads()
-	c.indexRenameDirectories()
+	c.indexOwners()
 	c.indexLossReports()
 	for _, operation := range c.operations {
 		c.report.countOperation(operation)
@@ -58,7 +59,7 @@ func Check(histories []History, faults []Fault, uncertainty time.Duration) *Repo
 	for _, path := range slices.Sorted(maps.Keys(byPath)) {
 		c.checkPath(path, byPath[path])
 	}
-	for source, renames := range groupOperations(c.operations, func(operation *Operation) string { return operation.Source }) {
+	for source, renames := range c.renamesBySource {
 		c.checkRenames(source, selectKind(byPath[source], KindStage), renames)
 	}
 	c.report.sortViolations()

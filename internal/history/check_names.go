@@ -1,18 +1,6 @@
 package history
 
-import (
-	"path"
-	"slices"
-)
-
-func (c *checker) indexRenameDirectories() {
-	c.renameDirectories = map[string]bool{}
-	for _, operation := range c.operations {
-		if from, to := path.Dir(operation.Source), path.Dir(operation.Path); operation.Source != "" && from != to {
-			c.renameDirectories[from], c.renameDirectories[to] = true, true
-		}
-	}
-}
+import "slices"
 
 // findWinner returns the competitor that succeeded, or nil. A second one is a violation.
 func (c *checker) findWinner(competitors []*Operation) *Operation {

@@ -68,17 +68,6 @@ func (c *checker) findPromiseOfSuccess(operation *Operation) Promise {
 	return PromiseAvailable
 }
 
-// mayAffectOwner reports whether a site in outages may own what operation changes.
-func (c *checker) mayAffectOwner(operation *Operation, outages outageList) bool {
-	creator, isKnown := c.siteByClient[operation.Host]
-	isInherited := c.outages.affectsLocation(creator, func(outage outage) bool { return outage.Retires && outage.start <= operation.End })
-	// Any site can borrow a directory for a rename between two owners.
-	if !isKnown || isInherited || c.renameDirectories[path.Dir(operation.Path)] {
-		return outages.affectsAnySite()
-	}
-	return outages.affectsLocation(creator)
-}
-
 // indexLossReports finds each client's first fsync of a directory after a restore of its
 // site, if the client had changed that directory before without making the change durable.
 func (c *checker) indexLossReports() {

@@ -92,13 +92,20 @@ func (b *builder) addFault(startSecond, endSecond int64, locations ...string) *F
 	return &b.faults[len(b.faults)-1]
 }
 
-// addWaitForCatchUp adds a call that starts 1 s before the end of a cut and ends with the catch-up.
-func (b *builder) addWaitForCatchUp(catchUpSeconds int64, outcome Outcome) {
-	const reconnectSecond = 2
-	cut := b.addFault(0, reconnectSecond+catchUpSeconds, "van")
-	cut.IsPartition, cut.ReconnectTime = true, time.Unix(reconnectSecond, 0)
-	save := b.addSave(van, reconnectSecond-1)
-	save.Outcome, save.End = outcome, convertSeconds(float64(reconnectSecond+catchUpSeconds))
+// addInterruptedMove adds a rename from lon's directory to mum's without effect, and a cut of mum at second 20.
+func (b *builder) addInterruptedMove(second float64) (stage *Operation) {
+	stage = b.addWrite(lon, 1, KindStage, "lon/source")
+	b.addFault(20, 90, "mum").IsPartition = true
+	b.addRename(mum, second, KindMove, stage, "mum/moved", OutcomeRefused).Host = mum
+	return stage
+}
+
+// addFailedSaveAfterRetirement retires lon, and fails a save to its directory while mum is down.
+func (b *builder) addFailedSaveAfterRetirement(heir string) {
+	retirement := b.addFault(1, 5, "lon")
+	retirement.Retires, retirement.Heir = true, heir
+	b.addFault(10, 20, "mum")
+	b.addOperation(van, 11, KindSave, "frame", OutcomeFailed)
 }
 
 // addFailedMkdirsAroundRestore adds one mkdir whose fsync fails during a restore, and laterCount after it.
@@ -189,7 +196,18 @@ func TestPermittedHistoriesPass(t *testing.T) {
 			save.LaterCalls, save.End = []Call{{Start: convertSeconds(12.9), Saves: true}}, convertSeconds(42.8)
 		},
 		"a directory fsync reports a change that a restore lost": func(b *builder) { b.addFailedMkdirsAroundRestore(1) },
-		"a call succeeds after a catch-up":                       func(b *builder) { b.addWaitForCatchUp(20, OutcomeOK) },
+		"a cut-off site keeps the name that it was moving": func(b *builder) {
+			b.addRename(lon, 40, KindMove, b.addInterruptedMove(20), "lon/moved", OutcomeFailed)
+		},
+		"a lookup waits for its own site for less than save_timeout": func(b *builder) {
+			b.addFault(0, 60, "van")
+			b.addOperation(van, 1, KindStat, "frame", OutcomeFailed).End = convertSeconds(30)
+		},
+		"a call waits for its paused mount": func(b *builder) {
+			b.addFault(1, 100).Clients = []int{van}
+			b.addOperation(van, 1, KindStat, "frame", OutcomeAbsent).End = convertSeconds(101)
+		},
+		"the heir of a directory is down": func(b *builder) { b.addFailedSaveAfterRetirement("mum") },
 		"a killed mount fails reads": func(b *builder) {
 			b.addFault(1, 2).Clients = []int{van}
 			b.addOperation(van, 1, KindRead, "frame", OutcomeFailed)

@@ -2,7 +2,6 @@ package history
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -20,9 +19,7 @@ type Fault struct {
 	Locations []string `json:"locations,omitempty"`
 	// IsPartition means that the sites in Locations kept running, and so had to serve what they hold.
 	IsPartition bool `json:"partition,omitempty"`
-	// ReconnectTime, if set, is when the links of a partition returned. The site caught up from then until End.
-	ReconnectTime time.Time `json:"reconnect_time,omitzero"`
-	// ElectingSite is the site of a failed meta node. The fault extends the bounds of P5 there.
+	// ElectingSite is the site of a failed meta node. See ElectionTimeout.
 	ElectingSite string `json:"electing_site,omitempty"`
 	// Clients are those whose mount was killed, paused or cut off.
 	Clients []int `json:"clients,omitempty"`
@@ -31,19 +28,14 @@ type Fault struct {
 	LosesState bool `json:"loses_state,omitempty"`
 	// Retires means that other sites inherited the directories of Locations.
 	Retires bool `json:"retires,omitempty"`
+	// Heir is the site that inherited them. Without it, any site may have.
+	Heir string `json:"heir,omitempty"`
 }
 
 // validateTimes refuses times that no real fault has, since they could excuse a slow call.
 func (f Fault) validateTimes() error {
-	switch {
-	case f.Start.IsZero() || f.End.Before(f.Start):
+	if f.Start.IsZero() || f.End.Before(f.Start) {
 		return errors.New("needs a start, and an end that does not precede it")
-	case f.ReconnectTime.IsZero():
-		return nil
-	case !f.IsPartition || !slices.ContainsFunc(f.Locations, isSite):
-		return errors.New(`reconnect_time needs "partition": true and a site in "locations"`)
-	case !f.ReconnectTime.After(f.Start) || f.ReconnectTime.After(f.End):
-		return fmt.Errorf("reconnect_time is %v, expected after start (%v) and not after end (%v)", f.ReconnectTime, f.Start, f.End)
 	}
 	return nil
 }
@@ -100,10 +92,6 @@ func (l outageList) stopsSite(site string) bool {
 	return l.affectsLocation(site, func(outage outage) bool { return !outage.IsPartition })
 }
 
-func (l outageList) affectsAnySite() bool {
-	return slices.ContainsFunc(l, func(outage outage) bool { return slices.ContainsFunc(outage.Locations, isSite) })
-}
-
 // affectsTwoLocationsAtOnce reports whether the outages exceed what the promises tolerate.
 func (l outageList) affectsTwoLocationsAtOnce() bool {
 	endByLocation := map[string]Time{}
@@ -130,7 +118,18 @@ func (l outageList) getVisibilityDeadline(seenTime Time, site, otherSite string)
 	return seenTime.add(VisibilityTimeout)
 }
 
-// losesStateAfter reports whether the site of operation lost its state after operation began.
+// losesStateAfter reports whether the site of operation lost its state before P4 required another
+// location to have what operation saw: that is, before VisibilityTimeout had passed without any outage.
 func (l outageList) losesStateAfter(operation *Operation) bool {
-	return l.affectsLocation(operation.Site, func(outage outage) bool { return outage.LosesState && operation.Start <= outage.end })
+	connectedTime := operation.End
+	for _, outage := range l {
+		if len(outage.Locations) == 0 || outage.end < operation.Start || outage.start > connectedTime.add(VisibilityTimeout) {
+			continue
+		}
+		if outage.LosesState && slices.Contains(outage.Locations, operation.Site) {
+			return true
+		}
+		connectedTime = max(connectedTime, outage.end)
+	}
+	return false
 }

@@ -49,34 +49,6 @@ func TestFaultWithoutAnEndIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "fault 2: needs")
 }
 
-func TestReconnectTimeMustLieWithinAPartition(t *testing.T) {
-	for name, test := range map[string]struct {
-		reconnectSecond int64
-		isPartition     bool
-		location        string
-		expectedError   string
-	}{
-		"inside":           {15, true, "van", ""},
-		"at the end":       {20, true, "van", ""},
-		"before the start": {9, true, "van", "fault 1: reconnect_time is"},
-		"at the start":     {10, true, "van", "fault 1: reconnect_time is"},
-		"after the end":    {21, true, "van", "fault 1: reconnect_time is"},
-		"stopped site":     {15, false, "van", "fault 1: reconnect_time needs"},
-		"no site":          {15, true, bucketLocation, "fault 1: reconnect_time needs"},
-	} {
-		path := filepath.Join(t.TempDir(), "faults")
-		require.NoError(t, AppendFault(path, Fault{
-			Start: time.Unix(10, 0), End: time.Unix(20, 0), ReconnectTime: time.Unix(test.reconnectSecond, 0),
-			IsPartition: test.isPartition, Locations: []string{test.location},
-		}))
-		if _, err := ReadFaults(path); test.expectedError == "" {
-			require.NoError(t, err, name)
-		} else {
-			require.ErrorContains(t, err, test.expectedError, name)
-		}
-	}
-}
-
 func FuzzCheck(f *testing.F) {
 	f.Add(fmt.Appendf(nil, `{"format":%d,"site":"lon"} {"kind":"audit","outcome":"ok","start":5}
 		{"kind":"update","path":"a","source":"b","outcome":"ok","end":2,"version":{"time":1}} {"complete":true}`, formatVersion))

@@ -118,7 +118,7 @@ func (r *Report) WriteText(writer io.Writer) {
 			counts[OutcomeFailed]+counts[OutcomePending], r.MaxDurations[kind].Round(time.Millisecond))
 	}
 	fmt.Fprintf(writer, "\nReads checked against a lower bound: %v\n", r.BoundReadCounts)
-	fmt.Fprintf(writer, "Longest wait during an outage: %v; in a write or close %v\n", r.MaxOutageWait.Round(time.Millisecond), r.MaxOutageSaveWait.Round(time.Millisecond))
+	fmt.Fprintf(writer, "Longest wait during an outage: %v; in a write or close, or for the own site, %v\n", r.MaxOutageWait.Round(time.Millisecond), r.MaxOutageSaveWait.Round(time.Millisecond))
 	if r.PeerBytes > 0 {
 		fmt.Fprintf(writer, "Bytes read from other mounts: at least %d\n", r.PeerBytes)
 	}

@@ -87,6 +87,13 @@ func TestPlantedTimelinessViolations(t *testing.T) {
 			b.addFault(0, 60, "mum")
 			b.addRead(van, 7.6, old)
 		},
+		"a site that is lost much later never passed on a failed save": func(b *builder) {
+			b.addSave(lon, 1)
+			b.addFault(2, 3, "mum")
+			b.addRead(mum, 4, b.addOperation(lon2, 2, KindSave, "frame", OutcomeFailed))
+			b.addFault(2, 3).Clients = []int{lon2}
+			b.addFault(20, 30, "mum").LosesState = true
+		},
 		"absent 5 s after a cut": func(b *builder) {
 			b.addSave(lon, 1)
 			b.addFault(0, 60, "van")
@@ -123,8 +130,31 @@ func TestPlantedCutOffViolations(t *testing.T) {
 			b.addFault(0, 200, "van")
 			b.addOperation(van, 1, KindSave, "frame", OutcomePending).End = convertSeconds(100)
 		},
-		"a call waits for a catch-up and then fails":   func(b *builder) { b.addWaitForCatchUp(20, OutcomeFailed) },
-		"a call waits for a catch-up that is too slow": func(b *builder) { b.addWaitForCatchUp(61, OutcomeOK) },
+		"a call waits for a catch-up and then succeeds": func(b *builder) {
+			b.addFault(0, 22, "van").IsPartition = true
+			b.addSave(van, 1).End = convertSeconds(22)
+		},
+		"a call that never returns waits for a cut": func(b *builder) {
+			b.addFault(0, 22, "van").IsPartition = true
+			b.addOperation(van, 1, KindRead, "frame", OutcomePending).End = convertSeconds(22)
+		},
+		"a close waits twice for its own site": func(b *builder) {
+			b.addFault(0, 70, "van")
+			save := b.addOperation(van, 1, KindSave, "frame", OutcomeFailed)
+			save.LaterCalls, save.End = []Call{{Start: convertSeconds(2), Saves: true}}, convertSeconds(60)
+		},
+		"a long node fault excuses only one election": func(b *builder) {
+			b.addFault(0, 60, "lon")
+			b.addFault(0, 20).ElectingSite = "van"
+			b.addOperation(van, 1, KindSave, "frame", OutcomeFailed).End = convertSeconds(16)
+		},
+		"a call outlasts the pause of its mount by save_timeout": func(b *builder) {
+			b.addFault(1, 2).Clients = []int{van}
+			b.addOperation(van, 1, KindStat, "frame", OutcomeAbsent).End = convertSeconds(33)
+		},
+		"a lookup takes save_timeout without any fault": func(b *builder) {
+			b.addOperation(van, 1, KindStat, "frame", OutcomeAbsent).End = convertSeconds(32)
+		},
 	}, PromiseCutOff)
 }
 
@@ -240,6 +270,14 @@ func TestPlantedAvailabilityViolations(t *testing.T) {
 	}
 	requireViolations(t, map[string]func(*builder){
 		"one node is down": addFailedSave(), "the bucket is down": addFailedSave("bucket"), "a third site is down": addFailedSave("mum"),
+		"a site that is not the heir is down": func(b *builder) { b.addFailedSaveAfterRetirement("van") },
+		"a cut-off site keeps the directory from which it was moving a name": func(b *builder) {
+			b.addInterruptedMove(20)
+			b.addOperation(lon, 40, KindSave, "lon/frame", OutcomeFailed)
+		},
+		"a cut-off site keeps a name that it should have returned": func(b *builder) {
+			b.addRename(lon, 40, KindMove, b.addInterruptedMove(10), "lon/moved", OutcomeFailed)
+		},
 		"a lost change is reported twice": func(b *builder) { b.addFailedMkdirsAroundRestore(2) },
 	}, PromiseAvailable)
 }

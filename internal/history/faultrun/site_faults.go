@@ -84,7 +84,7 @@ func startRestored(ctx context.Context, i *injection) error {
 }
 
 func retireSite(ctx context.Context, i *injection) error {
-	i.record.Retires = true
+	i.record.Retires, i.record.Heir = true, i.otherSite
 	i.sites = slices.DeleteFunc(i.sites, func(site string) bool { return site == i.site })
 	return errors.Join(i.clients.stopClients(i.site), i.retryCommand(ctx, "site", "retire", i.site, "--heir", i.otherSite, "--force"))
 }
