@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -16,12 +18,26 @@ func newSyncCommand() *cobra.Command {
 		Short: "Wait until this site shows everything saved under PATH at any site",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			defer startProgress(command, "Syncing "+arguments[0]).stop()
-			if err := mountcontrol.Sync(command.Context(), arguments[0]); err != nil {
+			if err := syncPath(command.Context(), command, arguments[0]); err != nil {
 				return err
 			}
 			_, err := os.Lstat(arguments[0])
 			return err
 		},
+	}
+}
+
+func syncPath(ctx context.Context, command *cobra.Command, path string) error {
+	progress := startProgress(command, "Syncing "+path)
+	unreachableSite, err := mountcontrol.SyncTree(ctx, path)
+	progress.stop()
+	reportUnreachableSite(command, unreachableSite)
+	return err
+}
+
+// reportUnreachableSite takes the result of mountcontrol.SyncTree.
+func reportUnreachableSite(command *cobra.Command, site string) {
+	if site != "" {
+		fmt.Fprintf(command.ErrOrStderr(), "shotfs: site %s is unreachable. It owns only ancestors of the path, and its durable renames are included.\n", site)
 	}
 }

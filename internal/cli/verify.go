@@ -32,6 +32,7 @@ check each frame sequence for missing and empty frames. The exit code is 1 if th
 		if err != nil {
 			return err
 		}
+		reportUnreachableSite(command, report.UnreachableSite)
 		return printCheckReport(command, report, report.ProblemCount > 0, func(writer io.Writer) {
 			for _, problem := range report.Problems {
 				fmt.Fprintf(writer, "%s\t%s\t%s\n", problem.Kind, escapeText(problem.Path), escapeText(problem.Detail))

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/mountcontrol"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -45,7 +44,7 @@ func runWait(command *cobra.Command, client siteClient, path string, timeout tim
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	if err := mountcontrol.Sync(ctx, command.Flags().Arg(0)); err != nil {
+	if err := syncPath(ctx, command, command.Flags().Arg(0)); err != nil {
 		return err
 	}
 	waiter := alignmentWaiter{client: client, path: path, progress: startProgress(command, "Aligning"), remaining: "the first scan has not finished"}

@@ -52,7 +52,7 @@ func (fs *fileSystem) executeControl(ctx context.Context, caller fuse.Caller, ha
 	case pb.MountOperation_MOUNT_OPERATION_DESCRIBE:
 		return fs.describeDirectory(ctx, handle.node, response)
 	case pb.MountOperation_MOUNT_OPERATION_SYNC:
-		return fs.syncEntry(ctx, handle.node, string(request.GetName()))
+		return fs.syncEntry(ctx, handle.node, string(request.GetName()), response)
 	case pb.MountOperation_MOUNT_OPERATION_VERIFY:
 		return fs.verifyFile(ctx, handle.node, string(request.GetName()))
 	case pb.MountOperation_MOUNT_OPERATION_LIST_FAILED_SAVES:
@@ -95,7 +95,7 @@ func (fs *fileSystem) describeDirectory(ctx context.Context, directory *node, re
 }
 
 // syncEntry catches up on the entry name, or on all of directory if this site does not have that entry.
-func (fs *fileSystem) syncEntry(ctx context.Context, directory *node, name string) error {
+func (fs *fileSystem) syncEntry(ctx context.Context, directory *node, name string, response *pb.MountResponse) error {
 	inode := directory.inode
 	if name != "" {
 		entry, err := fs.client.Lookup(ctx, directory.getChildLink(name))
@@ -106,9 +106,11 @@ func (fs *fileSystem) syncEntry(ctx context.Context, directory *node, name strin
 			inode = core.InodeID(entry.Inode.GetId())
 		}
 	}
-	if err := fs.client.Meta().Sync(ctx, inode); err != nil && !core.IsNotFound(err) {
+	unreachableSite, err := fs.client.Meta().SyncTree(ctx, inode)
+	if err != nil && !core.IsNotFound(err) {
 		return err
 	}
+	response.UnreachableSite = unreachableSite
 	return fs.refreshDirectories(ctx)
 }
 

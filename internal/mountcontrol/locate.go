@@ -53,24 +53,31 @@ func Locate(ctx context.Context, localPath string) (*Path, error) {
 	}, nil
 }
 
-// Sync returns once the mount shows everything that was saved at or below
-// localPath, at any site, before the call. The path need not be visible yet, and
-// one that still does not exist is not an error.
-func Sync(ctx context.Context, localPath string) error {
+// SyncTree returns once the mount shows everything that was saved at or below localPath, at any
+// site, before the call. The path need not be visible yet, and one that still does not exist is not
+// an error. unreachableSite, unless empty, owns an ancestor: see metaclient.Client.SyncTree.
+func SyncTree(ctx context.Context, localPath string) (unreachableSite string, err error) {
 	// Catching up can reveal more of the path, or redirect one of its symbolic links.
 	synced := map[[2]string]bool{}
 	for range core.MaxDirectoryDepth {
 		directory, remainder, err := splitAtDirectory(localPath)
 		if err != nil || synced[[2]string{directory, remainder}] {
-			return err
+			return unreachableSite, err
 		}
 		name, _, _ := strings.Cut(remainder, "/")
-		if _, err := Call(ctx, directory, &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_SYNC, Name: []byte(name)}); err != nil {
-			return err
+		response, err := Call(ctx, directory, &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_SYNC, Name: []byte(name)})
+		if err != nil {
+			return "", err
 		}
-		synced[[2]string{directory, remainder}] = true
+		synced[[2]string{directory, remainder}], unreachableSite = true, response.GetUnreachableSite()
 	}
-	return core.Errorf(core.KindLoop, "sync %s: the path was redirected %d times", localPath, core.MaxDirectoryDepth)
+	return "", core.Errorf(core.KindLoop, "sync %s: the path was redirected %d times", localPath, core.MaxDirectoryDepth)
+}
+
+// Sync is SyncTree without its result.
+func Sync(ctx context.Context, localPath string) error {
+	_, err := SyncTree(ctx, localPath)
+	return err
 }
 
 // splitAtDirectory returns the deepest existing directory of localPath, with

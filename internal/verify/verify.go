@@ -51,6 +51,8 @@ type Report struct {
 	SequenceCount int       `json:"sequence_count"`
 	ProblemCount  int       `json:"problem_count"`
 	Problems      []Problem `json:"problems"` // At most 100,000, ordered by path.
+	// UnreachableSite owns an ancestor of the path.
+	UnreachableSite string `json:"unreachable_site,omitempty"`
 }
 
 type checker struct {
@@ -66,10 +68,11 @@ type checker struct {
 // checks it. It follows no symbolic link below path. If frames is zero, a
 // sequence must have every frame from its first to its last.
 func CheckTree(ctx context.Context, path string, frames FrameRange, onProgress func(fileCount int, byteCount uint64)) (*Report, error) {
-	if err := mountcontrol.Sync(ctx, path); err != nil {
+	unreachableSite, err := mountcontrol.SyncTree(ctx, path)
+	if err != nil {
 		return nil, err
 	}
-	path, err := filepath.EvalSymlinks(path)
+	path, err = filepath.EvalSymlinks(path)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +80,7 @@ func CheckTree(ctx context.Context, path string, frames FrameRange, onProgress f
 	if err != nil {
 		return nil, err
 	}
-	c := &checker{frames: frames, onProgress: onProgress, report: Report{Problems: []Problem{}}}
+	c := &checker{frames: frames, onProgress: onProgress, report: Report{Problems: []Problem{}, UnreachableSite: unreachableSite}}
 	c.workers.SetLimit(concurrentFileCount)
 	sequences := sequenceSet{}
 	c.checkEntry(ctx, path, info, sequences)
