@@ -53,6 +53,16 @@ func (h *Holder) GetLease() (remaining time.Duration, index uint64) {
 	case h.isUsed <- struct{}{}:
 	default:
 	}
+	return h.readLease()
+}
+
+// GetRemainingDuration is GetLease for a caller that does not justify a renewal.
+func (h *Holder) GetRemainingDuration() time.Duration {
+	remaining, _ := h.readLease()
+	return remaining
+}
+
+func (h *Holder) readLease() (remaining time.Duration, index uint64) {
 	current := h.lease.Load()
 	if current == nil {
 		return 0, 0

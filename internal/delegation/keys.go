@@ -38,6 +38,9 @@ func MakeNameKey(parent core.InodeID, name string) Key {
 // It does not cover those made through another name of a hard-linked file.
 func MakeInodeKey(inode core.InodeID) Key { return MakeNameKey(inode, "") }
 
+// MakeEntriesKey returns the key that covers every name in directory, and so its modification time.
+func MakeEntriesKey(directory core.InodeID) Key { return MakeNameKey(directory, "/") }
+
 // changeSet is what a command may change. It follows from the command alone, so it
 // does not depend on the commands that are still in flight.
 type changeSet struct {
@@ -47,7 +50,8 @@ type changeSet struct {
 
 func (s *changeSet) addLink(link *pb.Link) {
 	if link != nil {
-		s.keys = append(s.keys, MakeNameKey(core.InodeID(link.GetParent()), string(link.GetName())))
+		parent := core.InodeID(link.GetParent())
+		s.keys = append(s.keys, MakeNameKey(parent, string(link.GetName())), MakeEntriesKey(parent))
 	}
 }
 

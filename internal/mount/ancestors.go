@@ -31,15 +31,17 @@ const (
 // that its path no longer names. So each request verifies those of its ancestors
 // that a barrier reported as changed.
 type directoryState struct {
-	children            map[string]*node // Subdirectories only.
-	handleCount         int
-	probeCount          int // See restartProbe.
-	changedEpoch        uint64
-	verifiedEpoch       uint64
-	cachedUntil         time.Time // Zero if the current link was never cached.
-	uncachedUntil       time.Time // Applies to children.
-	displacement        *displacement
-	lastCreatedHandleID uint64
+	children      map[string]*node // Subdirectories only.
+	handleCount   int
+	probeCount    int // See restartProbe.
+	changedEpoch  uint64
+	verifiedEpoch uint64
+	cachedUntil   time.Time // Zero if the current link was never cached.
+	uncachedUntil time.Time // Applies to children.
+	displacement  *displacement
+
+	attributeGrants       attributeGrants
+	attributesCachedUntil time.Time // Zero if the kernel has never cached them.
 
 	grant          *delegation.Grant // Of the current link, or nil.
 	grantKey       delegation.Key
@@ -91,7 +93,7 @@ func (fs *fileSystem) markDirectoriesChanged(inodes []uint64, all bool) {
 		if n.directory.mayBeCached() {
 			// stat and chdir of a cached directory send no request, so do not wait
 			// for one. After a failure the next request verifies again.
-			go func() { _ = fs.verifyDirectory(n) }()
+			go func() { _ = fs.verifyDirectory(0, n) }()
 		}
 	}
 }
@@ -177,15 +179,17 @@ func (fs *fileSystem) needsVerificationLocked(n *node) bool {
 
 // verifyDirectory compares the link and the permissions of n with the namespace,
 // and invalidates what the kernel has wrong.
-func (fs *fileSystem) verifyDirectory(n *node) (err error) {
+func (fs *fileSystem) verifyDirectory(thread uint32, n *node) (err error) {
+	ctx, cancel := fs.withCaller(thread)
+	defer cancel()
 	fs.mutex.Lock()
 	epoch, parent, name := fs.directoryEpoch.Load(), n.parent, n.name
 	fs.mutex.Unlock()
 	var entry *fsclient.Entry
 	if parent == nil {
-		entry, err = fs.client.GetEntry(fs.ctx, n.inode)
+		entry, err = fs.client.GetEntry(ctx, n.inode)
 	} else {
-		entry, err = fs.client.Lookup(fs.ctx, parent.getChildLink(name))
+		entry, err = fs.client.Lookup(ctx, parent.getChildLink(name))
 	}
 	if err != nil && !core.IsNotFound(err) {
 		return err
@@ -228,7 +232,7 @@ func (fs *fileSystem) validateWalk(thread uint32, directory *node, name string) 
 		return fuse.OK
 	}
 	for _, ancestor := range unverified {
-		if err := fs.verifyDirectory(ancestor); err != nil {
+		if err := fs.verifyDirectory(thread, ancestor); err != nil {
 			return fs.reportError(thread, "lookup", ancestor, err)
 		}
 	}
@@ -288,7 +292,9 @@ func (fs *fileSystem) listDisplacements(thread uint32, directories []*node) (dis
 
 // validateDirectory is validateAncestors for a request that no LOOKUP precedes.
 func (fs *fileSystem) validateDirectory(thread uint32, directory *node) fuse.Status {
-	if err := fs.client.Barrier(fs.ctx); err != nil {
+	ctx, cancel := fs.withCaller(thread)
+	defer cancel()
+	if err := fs.client.Barrier(ctx); err != nil {
 		return fs.reportError(thread, "lookup", directory, err)
 	}
 	return fs.validateAncestors(thread, directory)
@@ -305,10 +311,6 @@ func (fs *fileSystem) refreshDirectories(ctx context.Context) error {
 		for _, n := range fs.nodes {
 			if n.directory == nil {
 				continue
-			}
-			n.directory.lastCreatedHandleID = 0
-			if time.Since(n.attributesTime) < cacheTimeout {
-				fs.invalidateAttributes(n)
 			}
 			mayBeFalse := fs.needsVerificationLocked(n) && time.Now().Before(n.directory.cachedUntil)
 			if mayBeFalse || n.directory.getDisplacement() != nil {

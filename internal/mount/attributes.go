@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"math"
 	"syscall"
 	"time"
@@ -34,8 +35,8 @@ func (n *node) getAttributes() *pb.Inode {
 	return n.attributes
 }
 
-// fillAttributes sets out, and returns how long the kernel may cache it.
-func (n *node) fillAttributes(out *fuse.Attr) time.Duration {
+// fillAttributesLocked sets out, and returns how long the kernel may cache it.
+func (fs *fileSystem) fillAttributesLocked(n *node, out *fuse.Attr) time.Duration {
 	inode := n.getAttributes()
 	*out = fuse.Attr{
 		Ino:   uint64(n.inode),
@@ -46,7 +47,7 @@ func (n *node) fillAttributes(out *fuse.Attr) time.Duration {
 	}
 	out.SetTimes(new(time.Unix(0, inode.GetAccessTime())), new(time.Unix(0, inode.GetModifyTime())), new(time.Unix(0, inode.GetChangeTime())))
 	if n.directory != nil {
-		return n.getDirectoryAttributeTimeout()
+		return fs.startAttributeCachingLocked(n)
 	}
 	if inode.GetType() != pb.FileType_FILE_TYPE_REGULAR {
 		return cacheTimeout
@@ -70,13 +71,6 @@ func (n *node) fillAttributes(out *fuse.Attr) time.Duration {
 	return cacheTimeout
 }
 
-func (n *node) getDirectoryAttributeTimeout() time.Duration {
-	if n.directory.probeCount > 0 || time.Now().Before(n.directory.blockedUntil) {
-		return 0
-	}
-	return cacheTimeout - min(cacheTimeout, time.Since(n.attributesTime))
-}
-
 func countSectors(size uint64) uint64 { return (size + sectorSize - 1) / sectorSize }
 
 // getMaxAttributeAge returns how old the attributes that answer a request may be.
@@ -88,35 +82,19 @@ func (n *node) getMaxAttributeAge() time.Duration {
 	return cacheTimeout
 }
 
-// hasPendingCreateLocked reports whether the file that this mount created last in n is uncommitted.
-func (fs *fileSystem) hasPendingCreateLocked(n *node) bool {
-	if n.directory == nil {
-		return false
-	}
-	handle := fs.fileHandles[n.directory.lastCreatedHandleID]
-	return handle != nil && handle.open.file.GetEntry().Committed == nil
-}
-
-// getMaxStatAge spares a barrier to the request that the kernel sends after each CREATE, under the
-// directory lock of the next. It gets what the kernel would otherwise still have cached.
-func (fs *fileSystem) getMaxStatAge(n *node) time.Duration {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	if fs.hasPendingCreateLocked(n) && !fs.needsVerificationLocked(n) {
-		return cacheTimeout
-	}
-	return n.getMaxAttributeAge()
-}
-
 // refreshAttributes returns the attributes of n, read again if they are older than maxAge.
-func (fs *fileSystem) refreshAttributes(n *node, maxAge time.Duration) (*pb.Inode, error) {
+func (fs *fileSystem) refreshAttributes(thread uint32, n *node, maxAge time.Duration) (*pb.Inode, error) {
 	fs.mutex.Lock()
 	inode, isFresh := n.getAttributes(), n.getDraft() != nil || time.Since(n.attributesTime) < maxAge
 	fs.mutex.Unlock()
 	if isFresh {
 		return inode, nil
 	}
-	entry, err := fs.client.GetEntry(fs.ctx, core.InodeID(inode.GetId()))
+	var grants attributeGrants
+	fs.runLocked(func() { grants = fs.acquireAttributeGrantsLocked(n) })
+	ctx, cancel := fs.withCaller(thread)
+	defer cancel()
+	entry, err := fs.client.GetEntry(ctx, core.InodeID(inode.GetId()))
 	switch {
 	case err == nil:
 		inode = entry.Inode
@@ -126,7 +104,10 @@ func (fs *fileSystem) refreshAttributes(n *node, maxAge time.Duration) (*pb.Inod
 	default:
 		return nil, err
 	}
-	fs.runLocked(func() { fs.observeAttributesLocked(n, inode) })
+	fs.runLocked(func() {
+		fs.observeAttributesLocked(n, inode)
+		n.setAttributeGrants(grants)
+	})
 	return inode, nil
 }
 
@@ -136,13 +117,13 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 {
 		fs.watchWriters(input)
 	}
-	if _, err := fs.refreshAttributes(n, fs.getMaxStatAge(n)); err != nil {
+	if _, err := fs.refreshAttributes(input.Pid, n, fs.getMaxStatAge(input.Caller, n)); err != nil {
 		return fs.reportError(input.Pid, "stat", n, err)
 	}
 	fs.waitUntilUnblocked(n)
 	fs.runLocked(func() {
 		fs.countPermissionCheckLocked(input.Pid, n)
-		out.SetTimeout(n.fillAttributes(&out.Attr))
+		out.SetTimeout(fs.fillAttributesLocked(n, &out.Attr))
 	})
 	return fuse.OK
 }
@@ -163,7 +144,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 	} else {
 		status = change()
 	}
-	fs.runLocked(func() { out.SetTimeout(n.fillAttributes(&out.Attr)) })
+	fs.runLocked(func() { out.SetTimeout(fs.fillAttributesLocked(n, &out.Attr)) })
 	return status
 }
 
@@ -182,7 +163,7 @@ func (fs *fileSystem) answerKernelUpdate(n *node, input *fuse.SetAttrIn, out *fu
 		n.kernelModifyTime = convertToNanoseconds(input.Mtime, input.Mtimensec)
 	}
 	if n.open != nil && n.open.shrinkingThread != 0 && n.open.shrinkingThread == input.Pid {
-		n.fillAttributes(&out.Attr)
+		fs.fillAttributesLocked(n, &out.Attr)
 		out.Size = input.Size
 		return true
 	}
@@ -198,7 +179,7 @@ func (fs *fileSystem) answerKernelUpdate(n *node, input *fuse.SetAttrIn, out *fu
 		return false
 	}
 	n.expireAttributes() // The link count has probably changed.
-	n.fillAttributes(&out.Attr)
+	fs.fillAttributesLocked(n, &out.Attr)
 	return true
 }
 
@@ -215,10 +196,12 @@ func (fs *fileSystem) changeAttributes(thread uint32, n *node, makeChange func(*
 			return status
 		}
 	}
-	return fs.reportError(thread, "setattr", n, fs.applyAttributeChange(n, makeChange))
+	ctx, cancel := fs.withCaller(thread)
+	defer cancel()
+	return fs.reportError(thread, "setattr", n, fs.applyAttributeChange(ctx, n, makeChange))
 }
 
-func (fs *fileSystem) applyAttributeChange(n *node, makeChange func(*pb.Inode) (*pb.AttributeChange, error)) error {
+func (fs *fileSystem) applyAttributeChange(ctx context.Context, n *node, makeChange func(*pb.Inode) (*pb.AttributeChange, error)) error {
 	fs.mutex.Lock()
 	inode, draft := n.getAttributes(), n.getDraft()
 	fs.mutex.Unlock()
@@ -227,9 +210,9 @@ func (fs *fileSystem) applyAttributeChange(n *node, makeChange func(*pb.Inode) (
 		return err
 	}
 	if draft != nil {
-		return draft.file.SetAttributes(fs.ctx, change)
+		return draft.file.SetAttributes(ctx, change)
 	}
-	entry, err := fs.client.SetAttributes(fs.ctx, core.InodeID(inode.GetId()), change)
+	entry, err := fs.client.SetAttributes(ctx, core.InodeID(inode.GetId()), change)
 	if err == nil {
 		fs.runLocked(func() { n.setAttributes(entry.Inode) })
 	}

@@ -69,15 +69,7 @@ func (fs *fileSystem) commitDraft(thread uint32, handle *fileHandle, sync func(*
 	file, isDraft, err := open.file, open.isDraft, open.failure
 	fs.mutex.Unlock()
 	if isDraft && err == nil {
-		isNewName := file.GetEntry().Committed == nil
 		err = fs.runUnlessKilled(thread, func() error { return sync(file, fs.ctx) })
-		if isNewName {
-			fs.runLocked(func() {
-				if parent := open.node.parent; !fs.hasPendingCreateLocked(parent) { // Otherwise that commit does it.
-					parent.expireAttributes()
-				}
-			})
-		}
 	}
 	if count := file.GetFailedAppendCount(); handle.failedAppendCount.Swap(count) != count {
 		err = cmp.Or(err, errSharedAppendFailed)

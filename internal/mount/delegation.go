@@ -20,17 +20,22 @@ func (fs *fileSystem) holdDelegations(ctx context.Context) {
 	})
 }
 
-// findEntry returns the current entry for request, and sets request.grant if that may be a directory.
+// findEntry returns the current entry for request, and acquires its grants if that may be a directory.
 func (fs *fileSystem) findEntry(request *entryRequest) (*fsclient.Entry, error) {
+	ctx, cancel := fs.withCaller(request.thread)
+	defer cancel()
 	fs.mutex.Lock()
-	isDirectory, isQuiet := request.parent.directory.children[request.name] != nil, fsclient.IsQuiet(request.parent.attributes)
+	directory, isQuiet := request.parent.directory.children[request.name], fsclient.IsQuiet(request.parent.attributes)
+	if directory != nil {
+		request.expected, request.attributeGrants = directory, fs.acquireAttributeGrantsLocked(directory)
+	}
 	fs.mutex.Unlock()
-	if isDirectory {
+	if directory != nil {
 		request.grant = fs.delegations.AcquireGrant(delegation.MakeNameKey(request.parent.inode, request.name))
 	} else if isQuiet {
-		return fs.entries.Lookup(fs.ctx, request.getLink())
+		return fs.entries.Lookup(ctx, request.getLink())
 	}
-	return fs.client.Lookup(fs.ctx, request.getLink())
+	return fs.client.Lookup(ctx, request.getLink())
 }
 
 // findDelegatedDirectoryLocked returns the node of the requested name if that is a
@@ -53,17 +58,31 @@ func (fs *fileSystem) getDelegatedDuration(n *node) time.Duration {
 
 // setGrantLocked records that grant, which may be nil, covers the current link of n.
 func (fs *fileSystem) setGrantLocked(n *node, grant *delegation.Grant) {
-	if n.directory.grant = grant; grant == nil {
-		return
+	n.directory.grant = grant
+	if grant != nil {
+		fs.updateNameKeyLocked(n)
 	}
-	fs.removeGrantKeyLocked(n)
-	n.directory.grantKey = delegation.MakeNameKey(n.parent.inode, n.name)
-	fs.directoriesByGrantKey[n.directory.grantKey] = n
 }
 
-func (fs *fileSystem) removeGrantKeyLocked(n *node) {
-	if n.directory != nil && fs.directoriesByGrantKey[n.directory.grantKey] == n {
-		delete(fs.directoriesByGrantKey, n.directory.grantKey)
+// updateNameKeyLocked returns the key of the current link of n, and routes its recalls to n.
+func (fs *fileSystem) updateNameKeyLocked(n *node) delegation.Key {
+	fs.removeGrantKeyLocked(n, n.directory.grantKey)
+	n.directory.grantKey = delegation.MakeNameKey(n.parent.inode, n.name)
+	fs.directoriesByGrantKey[n.directory.grantKey] = n
+	return n.directory.grantKey
+}
+
+func (fs *fileSystem) removeGrantKeysLocked(n *node) {
+	if n.directory != nil {
+		fs.removeGrantKeyLocked(n, n.directory.grantKey)
+		fs.removeGrantKeyLocked(n, delegation.MakeInodeKey(n.inode))
+		fs.removeGrantKeyLocked(n, delegation.MakeEntriesKey(n.inode))
+	}
+}
+
+func (fs *fileSystem) removeGrantKeyLocked(n *node, key delegation.Key) {
+	if fs.directoriesByGrantKey[key] == n {
+		delete(fs.directoriesByGrantKey, key)
 	}
 }
 
@@ -71,8 +90,15 @@ func (fs *fileSystem) recallDirectories(keys []delegation.Key) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	for _, key := range keys {
+		n := fs.directoriesByGrantKey[key]
+		if n == nil {
+			continue
+		}
+		if !n.directory.attributesCachedUntil.IsZero() {
+			fs.invalidateAttributes(n)
+		}
 		// The reply to this mount's own rmdir drops the entry, so `rm -r` need not wait.
-		if n := fs.directoriesByGrantKey[key]; n != nil && !n.directory.isBeingRemoved && n.directory.mayBeCached() {
+		if key == n.directory.grantKey && !n.directory.isBeingRemoved && n.directory.mayBeCached() {
 			n.directory.cachedUntil = time.Now().Add(delegation.MaxRecallDuration) // A delayed reply may have arrived just now.
 			fs.blockEntryLocked(n)
 		}

@@ -54,7 +54,7 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.D
 	handle := fs.getDirectoryHandle(input.Fh)
 	handle.mutex.Lock()
 	defer handle.mutex.Unlock()
-	if err := fs.seekDirectory(handle, input.Offset); err != nil {
+	if err := fs.seekDirectory(input.Pid, handle, input.Offset); err != nil {
 		return fs.reportError(input.Pid, "list", handle.node, err)
 	}
 	for _, entry := range handle.page[min(input.Offset-handle.pageOffset, uint64(len(handle.page))):] {
@@ -67,14 +67,16 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.D
 }
 
 // seekDirectory loads the page that contains offset, or the last page.
-func (fs *fileSystem) seekDirectory(handle *directoryHandle, offset uint64) error {
+func (fs *fileSystem) seekDirectory(thread uint32, handle *directoryHandle, offset uint64) error {
+	ctx, cancel := fs.withCaller(thread)
+	defer cancel()
 	var prefix []*pb.DirectoryEntry
 	if handle.page == nil || offset == 0 || offset < handle.pageOffset {
 		handle.page, handle.pageOffset, handle.afterName, handle.hasMore = nil, 0, "", true
 		prefix = fs.listDotEntries(handle.node)
 	}
 	for handle.hasMore && offset >= handle.pageOffset+uint64(len(handle.page)) {
-		entries, hasMore, err := fs.client.List(fs.ctx, handle.node.inode, handle.afterName, listPageSize, false)
+		entries, hasMore, err := fs.client.List(ctx, handle.node.inode, handle.afterName, listPageSize, false)
 		if err != nil {
 			return err
 		}
@@ -115,5 +117,7 @@ func (fs *fileSystem) FsyncDir(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Stat
 		return fuse.OK
 	}
 	n := fs.getNode(input.NodeId)
-	return fs.reportError(input.Pid, "fsync", n, fs.client.SyncDirectory(fs.ctx, n.inode))
+	ctx, cancel := fs.withCaller(input.Pid)
+	defer cancel()
+	return fs.reportError(input.Pid, "fsync", n, fs.client.SyncDirectory(ctx, n.inode))
 }

@@ -31,8 +31,7 @@ const statusStale = fuse.Status(syscall.ESTALE)
 type fileSystem struct {
 	fuse.RawFileSystem // Answers ENOSYS.
 
-	// ctx is the context of every request. Handlers ignore interrupts, so that a
-	// signal never aborts a commit; the client bounds the duration of each call.
+	// ctx never ends, so that a signal never aborts a commit. See withCaller.
 	ctx         context.Context
 	endpoint    *transport.Endpoint
 	client      *fsclient.Client
@@ -63,6 +62,7 @@ type fileSystem struct {
 	nodesByKey            map[nodeKey]*node
 	nodesByHiddenName     map[string]*node
 	directoriesByGrantKey map[delegation.Key]*node
+	directoryLookups      directoryLookupTable
 	drafts                map[*openFile]struct{}
 	writersByInode        map[core.InodeID]inodeWriters
 	fileHandles           map[uint64]*fileHandle

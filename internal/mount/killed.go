@@ -28,6 +28,14 @@ func (fs *fileSystem) withCaller(thread uint32) (context.Context, context.Cancel
 	})
 }
 
+// withCallerUnlessSaving is withCaller for a rename or link, which must not fail the save that it may start.
+func (fs *fileSystem) withCallerUnlessSaving(thread uint32, maySave bool) (context.Context, context.CancelFunc) {
+	if maySave {
+		return fs.ctx, func() {}
+	}
+	return fs.withCaller(thread)
+}
+
 // runUnlessKilled is withCaller for work that must finish, such as a save. If thread
 // is killed it returns errCallerKilled, and work continues in the background.
 func (fs *fileSystem) runUnlessKilled(thread uint32, work func() error) error {

@@ -1,11 +1,14 @@
 package mount
 
 import (
+	"time"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/delegation"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -17,6 +20,9 @@ type entryRequest struct {
 	epoch  uint64            // The directory epoch before the client was called.
 	grant  *delegation.Grant // Of the name, from before the client was called. May be nil.
 	out    *fuse.EntryOut
+
+	expected        *node           // The directory that had the name before the client was called, or nil.
+	attributeGrants attributeGrants // Of expected.
 }
 
 func (fs *fileSystem) newEntryRequest(header *fuse.InHeader, name string, out *fuse.EntryOut) entryRequest {
@@ -79,6 +85,10 @@ func (fs *fileSystem) lookUpEntry(request entryRequest, isLastAttempt bool) (sta
 	if status := fs.validateWalk(request.thread, request.parent, request.name); !status.Ok() {
 		return status, false
 	}
+	var callKind proc.CallKind
+	if err == nil && core.IsDirectory(entry.Inode) {
+		callKind = proc.ReadCallKind(request.thread)
+	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	var n *node
@@ -95,6 +105,10 @@ func (fs *fileSystem) lookUpEntry(request entryRequest, isLastAttempt bool) (sta
 		fs.setChildLocked(request.parent, request.name, nil)
 		return fuse.ENOENT, false
 	}
+	if n == request.expected {
+		n.setAttributeGrants(request.attributeGrants)
+	}
+	fs.directoryLookups.addLookup(directoryLookup{thread: request.thread, nodeID: n.id, kind: callKind, time: time.Now()})
 	fs.fillEntryLocked(request, n)
 	return fuse.OK, false
 }
@@ -129,7 +143,7 @@ func (fs *fileSystem) fillEntryLocked(request entryRequest, n *node) {
 	fs.setChildLocked(request.parent, request.name, n)
 	n.lookupCount++
 	request.out.NodeId = n.id
-	request.out.SetAttrTimeout(n.fillAttributes(&request.out.Attr))
+	request.out.SetAttrTimeout(fs.fillAttributesLocked(n, &request.out.Attr))
 	if n.directory != nil {
 		request.out.SetEntryTimeout(fs.recordDirectoryLookupLocked(n, request))
 	}

@@ -32,9 +32,11 @@ func (fs *fileSystem) createInode(request entryRequest, creator fuse.Owner, mode
 	if err != nil {
 		return fs.reportEntryError(request, "create", err)
 	}
+	ctx, cancel := fs.withCaller(request.thread)
+	defer cancel()
 	for fileType, typeMode := range modeByFileType {
 		if typeMode == mode&syscall.S_IFMT {
-			entry, err := fs.client.CreateInode(fs.ctx, request.getLink(), fileType, attributes, symlinkTarget)
+			entry, err := fs.client.CreateInode(ctx, request.getLink(), fileType, attributes, symlinkTarget)
 			return fs.replyWithEntry(request, "create", entry, err)
 		}
 	}
@@ -84,8 +86,11 @@ func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, o
 	target := fs.getNode(input.Oldnodeid)
 	fs.writeDirtyPages(target)
 	var inode core.InodeID
-	fs.runLocked(func() { inode = core.InodeID(target.getAttributes().GetId()) })
-	entry, err := fs.client.CreateLink(fs.ctx, inode, request.getLink())
+	var isDraft bool
+	fs.runLocked(func() { inode, isDraft = core.InodeID(target.getAttributes().GetId()), target.getDraft() != nil })
+	ctx, cancel := fs.withCallerUnlessSaving(input.Pid, isDraft)
+	defer cancel()
+	entry, err := fs.client.CreateLink(ctx, inode, request.getLink())
 	fs.runLocked(target.expireAttributes)
 	fs.invalidateAttributes(target)
 	return fs.replyWithEntry(request, "link", entry, err)
@@ -109,7 +114,9 @@ func (fs *fileSystem) removeEntry(request entryRequest, isDirectory bool) fuse.S
 			child.directory.isBeingRemoved = true
 		}
 	})
-	err := fs.client.Remove(fs.ctx, request.getLink(), isDirectory)
+	ctx, cancel := fs.withCaller(request.thread)
+	defer cancel()
+	err := fs.client.Remove(ctx, request.getLink(), isDirectory)
 	fs.runLocked(func() {
 		if err == nil {
 			request.parent.removeChild(request.name)
@@ -150,7 +157,9 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 		fs.writeDirtyPages(n) // The client commits before it renames.
 	}
 	options := fsclient.RenameOptions{NoReplace: input.Flags&unix.RENAME_NOREPLACE != 0, Exchange: input.Flags&unix.RENAME_EXCHANGE != 0}
-	if err := fs.client.Rename(fs.ctx, source.getLink(), destinationParent.getChildLink(destinationName), options); err != nil {
+	ctx, cancel := fs.withCallerUnlessSaving(input.Pid, len(movedNodes) > 0 || options.Exchange)
+	defer cancel()
+	if err := fs.client.Rename(ctx, source.getLink(), destinationParent.getChildLink(destinationName), options); err != nil {
 		return fs.reportEntryError(source, "rename", err)
 	}
 	fs.mutex.Lock()

@@ -127,12 +127,22 @@ func (fs *fileSystem) Forget(id, lookupCount uint64) {
 		delete(n.parent.directory.children, n.name)
 	}
 	fs.removeKeysLocked(n)
-	fs.removeGrantKeyLocked(n)
+	fs.removeGrantKeysLocked(n)
 	delete(fs.nodes, id)
 	nodeCount.Dec()
 }
 
-func (n *node) setAttributes(inode *pb.Inode) { n.attributes, n.attributesTime = inode, time.Now() }
+func (n *node) setAttributes(inode *pb.Inode) {
+	n.attributes, n.attributesTime = inode, time.Now()
+	n.setAttributeGrants(attributeGrants{})
+}
+
+// setAttributeGrants follows setAttributes, with the grants from before those attributes were read.
+func (n *node) setAttributeGrants(grants attributeGrants) {
+	if n.directory != nil {
+		n.directory.attributeGrants = grants
+	}
+}
 
 func (n *node) expireAttributes() { n.attributesTime = time.Time{} }
 

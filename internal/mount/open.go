@@ -356,7 +356,6 @@ func (fs *fileSystem) createFile(input *fuse.CreateIn, name string, out *fuse.Cr
 		fs.attachFileLocked(n, file, true)
 		fs.attachHandleLocked(handle, n.open)
 		fs.fillEntryLocked(request, n)
-		request.parent.directory.lastCreatedHandleID = handle.id
 	})
 	fs.fillOpenReply(&out.OpenOut, handle, input.Flags)
 	return fuse.OK

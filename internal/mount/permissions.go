@@ -141,5 +141,5 @@ func newPrivilegeRemoval(inode *pb.Inode) *pb.AttributeChange {
 }
 
 func (fs *fileSystem) removePrivileges(n *node) error {
-	return fs.applyAttributeChange(n, func(inode *pb.Inode) (*pb.AttributeChange, error) { return newPrivilegeRemoval(inode), nil })
+	return fs.applyAttributeChange(fs.ctx, n, func(inode *pb.Inode) (*pb.AttributeChange, error) { return newPrivilegeRemoval(inode), nil })
 }

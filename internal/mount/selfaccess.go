@@ -66,6 +66,6 @@ func (fs *fileSystem) lookUpHiddenName(name string, out *fuse.EntryOut) bool {
 	}
 	n.lookupCount++
 	out.NodeId = n.id
-	n.fillAttributes(&out.Attr)
+	fs.fillAttributesLocked(n, &out.Attr)
 	return true
 }

@@ -21,7 +21,7 @@ func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 	if name == core.AccessACLName {
 		maxAge = cacheTimeout // Path walks ask for it, and validateAncestors checks it.
 	}
-	inode, err := fs.refreshAttributes(n, maxAge)
+	inode, err := fs.refreshAttributes(header.Pid, n, maxAge)
 	if err != nil {
 		return 0, fs.reportError(header.Pid, "getxattr", n, err)
 	}
@@ -34,7 +34,7 @@ func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 
 func (fs *fileSystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, destination []byte) (uint32, fuse.Status) {
 	n := fs.getNode(header.NodeId)
-	inode, err := fs.refreshAttributes(n, n.getMaxAttributeAge())
+	inode, err := fs.refreshAttributes(header.Pid, n, n.getMaxAttributeAge())
 	if err != nil {
 		return 0, fs.reportError(header.Pid, "listxattr", n, err)
 	}

@@ -62,6 +62,16 @@ func parseStatus(thread uint32, content string) Status {
 	}
 }
 
+// ReadGroups returns the supplementary groups of thread.
+func ReadGroups(thread uint32) (groups []uint32) {
+	_, rest, _ := strings.Cut(readFile(thread, "status"), "\nGroups:")
+	line, _, _ := strings.Cut(rest, "\n")
+	for group := range strings.FieldsSeq(line) {
+		groups = append(groups, parseNumber(group))
+	}
+	return groups
+}
+
 // IsKilled reports whether the thread is exiting because of a signal.
 func (s Status) IsKilled() bool {
 	return s.IsExiting && RunProbe(func() bool {
