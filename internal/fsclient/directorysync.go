@@ -42,6 +42,17 @@ func (c *Client) expireUnsyncedChanges(lease core.LeaseID) {
 	}
 }
 
+// submitRename forgets the changes that a durable rename has made durable too, so that no fsync reports them as lost.
+func (c *Client) submitRename(ctx context.Context, rename *pb.RenameEntry, isDurable bool) error {
+	lease := c.lease.Load()
+	changes := c.unsynced.getChangesSince(lease.ID())
+	_, err := c.submitMutation(ctx, &pb.Mutation{Durable: isDurable, Operation: &pb.Mutation_RenameEntry{RenameEntry: rename}})
+	if err == nil && isDurable && c.lease.Load() == lease { // A restore would have ended the lease.
+		c.unsynced.removeChanges(changes)
+	}
+	return err
+}
+
 // SyncDirectory returns once every change that this site has applied survives the loss of the site.
 // It fails once, with core.KindConflict, if a restore may have undone a change of this client to the directory.
 func (c *Client) SyncDirectory(ctx context.Context, id core.InodeID) error {

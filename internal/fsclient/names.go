@@ -233,7 +233,7 @@ func (c *Client) commitRename(ctx context.Context, from, to nameState, options R
 	}
 	defer unlock()
 	rename := &pb.RenameEntry{Source: from.link.encode(), Destination: to.link.encode(), NoReplace: options.NoReplace, Exchange: options.Exchange}
-	if _, err := c.submitMutation(ctx, &pb.Mutation{Durable: isDurable, Operation: &pb.Mutation_RenameEntry{RenameEntry: rename}}); err != nil {
+	if err := c.submitRename(ctx, rename, isDurable); err != nil {
 		return err
 	}
 	if from.link == to.link || (from.committed != nil && to.committed != nil && from.committed.ID() == to.committed.ID()) {

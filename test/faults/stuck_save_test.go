@@ -88,6 +88,8 @@ func TestDirectoryFsyncReportsAChangeThatARestoreLost(t *testing.T) {
 	}
 	require.NoError(t, os.MkdirAll(c.GetPath("mum", "own/unchanged"), 0o755))
 	require.NoError(t, syncDirectory("own"))
+	require.NoError(t, os.Mkdir(c.GetPath("mum", "own/unchanged/new"), 0o755))
+	require.NoError(t, os.Rename(c.GetPath("mum", "own/unchanged/new"), c.GetPath("mum", "own/unchanged/durable")))
 	c.applyAction(c.Stop, "mum-meta-1")
 	require.NoError(t, c.BackUpDisk("mum-meta-1"))
 	c.applyAction(c.Start, "mum-meta-1")
