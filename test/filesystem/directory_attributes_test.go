@@ -102,6 +102,9 @@ func BenchmarkDeepPath(b *testing.B) {
 			})
 		}
 	}
+	for startTime := time.Now(); time.Since(startTime) < time.Second; { // The mount obtains its delegations.
+		require.FileExists(b, path)
+	}
 	measureCalls("BusyMount", func() {})
 	measureCalls("IdleMount", func() { time.Sleep(2 * delegation.MaxRecallDuration) })
 	measureCalls("ChangingDirectory", func() { require.NoError(b, os.Mkdir(w.a.getPath(fmt.Sprint(parent, "/", time.Now().UnixNano())), 0o755)) })
