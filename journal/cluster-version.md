@@ -50,6 +50,22 @@ Replaying those logs takes under 2 s. A first recording, of 10,896 commands with
 package's statements; the fixture keeps two seeds, for its size. The text of an owner's refusal is part of a record, so
 even rewording an error needs the gate.
 
+The comparison was also run once at a larger size and in both directions, after history, save outcomes, stamps and
+partial loans had been added. This build stored the same bytes for 416,368 commands from 200 of the release's random
+seeds. The release stored the same bytes for about 98,000 commands from this build's tests, forced to version 2, except
+for one record that a test constructs with a `body` and no site would emit.
+
+## An upgrade under load
+
+The release's `bench deliver` ran for 90 s on three sites 80 to 250 ms apart, with nine kernel mounts of the release,
+6,000 frames a minute and 5 publishes a second, on one machine that was busy with other work. All 18 servers were
+restarted into this build, one at a time, within 30 s, and the version had risen 4 s after the last. In this single run
+no operation failed and no read was stale, torn or dangling; `fsck` found no problem in 8,286 files. Publishes took
+243 ms at the median and 1,180 ms at p99, the restarts included.
+
+The documented loop `until shotfs status --check` would never have ended in a cluster with a failed save, so the
+steps now wait for the restarted node itself.
+
 ## The policy that a client gets
 
 Released mounts parse the policy text and refuse unknown keys, and a subtree certificate must not learn of other shows.

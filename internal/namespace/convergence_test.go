@@ -114,15 +114,31 @@ func TestRandomOperationsConverge(t *testing.T) {
 			t.Parallel()
 			c := newTestCluster(t)
 			c.random = rand.New(rand.NewPCG(seed, 0))
-			for step := range stepCount {
-				if step == retirementStep {
-					c.retireSite(c.sites[seed%3], c.sites[(seed+1)%3])
-					c.replicateAll()
-				}
-				chooseRandom(c.random, c.sites...).runRandomStep()
-			}
+			c.runRandomSteps(retirementStep)
+			c.retireSite(c.sites[seed%3], c.sites[(seed+1)%3])
+			c.replicateAll()
+			c.runRandomSteps(stepCount - retirementStep)
 			c.requireConvergence()
 		})
+	}
+}
+
+func TestRandomOperationsConvergeAcrossTheRaise(t *testing.T) {
+	t.Parallel()
+	const stepCount = 150
+	for seed := range *seedCount {
+		c := newTestClusterAt(t, core.MinClusterVersion)
+		c.random = rand.New(rand.NewPCG(seed, 0))
+		c.runRandomSteps(stepCount)
+		c.lon.requireSuccess(&pb.RaiseClusterVersion{Version: core.MaxClusterVersion})
+		c.runRandomSteps(stepCount)
+		c.requireConvergence()
+	}
+}
+
+func (c *testCluster) runRandomSteps(count int) {
+	for range count {
+		chooseRandom(c.random, c.sites...).runRandomStep()
 	}
 }
 
