@@ -1,0 +1,56 @@
+// Command fleet runs the main job, thousands of clients, a schedule of faults and every audit on many machines:
+//
+//	fleet prepare DIR                        once, then copy DIR to every machine
+//	fleet run DIR HOST START_SECONDS OUTPUT  on every machine, with the same start
+//	fleet report DIR OUTPUTS                 once, over a directory with every machine's OUTPUT
+//
+// DIR has the program shotfs, plan.yaml (see studio.yaml), and a file called inventory with one line
+// "HOST SITE ROLE" per machine. Machines share only the clock and the file system under test, so
+// synchronize their clocks. The delay between sites and the loss of whole machines are up to the caller.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strconv"
+	"syscall"
+	"time"
+)
+
+var errUsage = errors.New("usage: fleet prepare DIR | run DIR HOST START_SECONDS OUTPUT | report DIR OUTPUTS")
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	err := runCommand(ctx, os.Args[1:])
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "fleet:", err)
+		os.Exit(1)
+	}
+}
+
+func runCommand(ctx context.Context, arguments []string) error {
+	if len(arguments) < 2 {
+		return errUsage
+	}
+	p, err := loadPlan(arguments[1])
+	if err != nil {
+		return err
+	}
+	switch verb := arguments[0]; {
+	case verb == "prepare" && len(arguments) == 2:
+		return p.writeConfig()
+	case verb == "report" && len(arguments) == 3:
+		return p.writeReport(os.Stdout, arguments[2])
+	case verb == "run" && len(arguments) == 5:
+		startSeconds, err := strconv.ParseInt(arguments[3], 10, 64)
+		if err != nil {
+			return fmt.Errorf("START_SECONDS: %w", err)
+		}
+		return p.runMachine(ctx, arguments[2], time.Unix(startSeconds, 0), arguments[4])
+	}
+	return errUsage
+}

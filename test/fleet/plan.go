@@ -1,0 +1,167 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/devcluster"
+	"github.com/tallowmere/shotfs/internal/pki"
+)
+
+// The roles of the inventory.
+const (
+	roleVoter   = "voter"
+	roleReplica = "replica"
+	roleVolume  = "volume"
+	roleClient  = "client" // Runs bench deliver and bench clients. Every site needs the same number.
+	roleFaulty  = "faulty" // Records a history on a mount that faults may hit.
+	roleViewer  = "viewer" // Has mounts that hold delegations, and produces no result.
+)
+
+var nodeRoles = map[string]config.Role{roleVoter: config.RoleMeta, roleReplica: config.RoleMeta, roleVolume: config.RoleVolume}
+
+const servicePort, metricsPort = "7410", "7411"
+
+// plan is plan.yaml with the inventory. studio.yaml explains its keys.
+type plan struct {
+	Topology         devcluster.Topology `yaml:"topology"`
+	DataDirectory    string              `yaml:"data_directory"`
+	ClockUncertainty config.Duration     `yaml:"clock_uncertainty"`
+	RecorderCount    int                 `yaml:"recorders"`
+	RecorderLoad     float64             `yaml:"recorder_load"`
+	ClientMountCount int                 `yaml:"client_mounts"`
+	ViewerMountCount int                 `yaml:"viewer_mounts"`
+	SceneInterval    config.Duration     `yaml:"scene_interval"`
+	Phases           []phase             `yaml:"phases"`
+
+	directory string
+	inventory []host
+}
+
+type phase struct {
+	Name           string            `yaml:"name"`
+	Setup          config.Duration   `yaml:"setup"`
+	Duration       config.Duration   `yaml:"duration"`
+	Audit          config.Duration   `yaml:"audit"`
+	DeliverFlags   string            `yaml:"deliver"`
+	ClientsFlags   string            `yaml:"clients"`
+	ClientsFlagsAt map[string]string `yaml:"clients_at"`
+	Faults         []fault           `yaml:"faults"`
+}
+
+type host struct {
+	address, site, role string
+	siteIndex           int
+	index               int // Among the site's hosts of that role.
+}
+
+func (h host) getName() string { return fmt.Sprintf("%s-%s-%d", h.site, h.role, h.index) }
+
+func formatCertificateName(site string) string { return site + "-farm" }
+
+func loadPlan(directory string) (*plan, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	p := &plan{directory: directory}
+	source, err := os.ReadFile(p.getPath("plan.yaml"))
+	if err != nil {
+		return nil, err
+	}
+	if _, err := config.DecodeYAML(source, p); err != nil {
+		return nil, fmt.Errorf("plan.yaml: %w", err)
+	}
+	if len(p.Topology.Sites) == 0 {
+		p.Topology = devcluster.NewSixSiteTopology()
+	}
+	if !filepath.IsAbs(p.DataDirectory) || min(p.RecorderCount, p.ClientMountCount, p.ViewerMountCount) < 1 || p.SceneInterval <= 0 {
+		return nil, fmt.Errorf("plan.yaml needs an absolute data_directory, and positive recorders, client_mounts, viewer_mounts and scene_interval")
+	}
+	for _, current := range p.Phases {
+		for _, planned := range current.Faults {
+			if actions[planned.Action] == nil {
+				return nil, fmt.Errorf("phase %s has the unknown action %q", current.Name, planned.Action)
+			}
+		}
+	}
+	return p, p.loadInventory()
+}
+
+func (p *plan) loadInventory() error {
+	source, err := os.ReadFile(p.getPath("inventory"))
+	for line := range strings.Lines(string(source)) {
+		fields := strings.Fields(line)
+		if len(fields) == 0 {
+			continue
+		}
+		roles := []string{roleVoter, roleReplica, roleVolume, roleClient, roleFaulty, roleViewer}
+		if len(fields) != 3 || !slices.Contains(p.Topology.Sites, fields[1]) || !slices.Contains(roles, fields[2]) {
+			return fmt.Errorf("inventory line %q: expected a host, one of %v and one of %v", line, p.Topology.Sites, roles)
+		}
+		added := host{address: fields[0], site: fields[1], role: fields[2]}
+		added.siteIndex, added.index = slices.Index(p.Topology.Sites, added.site), p.countHosts(added.site, added.role)
+		p.inventory = append(p.inventory, added)
+	}
+	return err
+}
+
+func (p *plan) getPath(name string) string { return filepath.Join(p.directory, name) }
+
+func (p *plan) getConfigPath() string { return p.getPath("shotfs.yaml") }
+
+func (p *plan) selectHosts(isSelected func(host) bool) []host {
+	return slices.DeleteFunc(slices.Clone(p.inventory), func(candidate host) bool { return !isSelected(candidate) })
+}
+
+func (p *plan) countHosts(site, role string) int {
+	return len(p.selectHosts(func(candidate host) bool { return candidate.site == site && candidate.role == role }))
+}
+
+// listRecorders returns the hosts that record a history, in the order of their client indexes.
+func (p *plan) listRecorders() []host {
+	return p.selectHosts(func(candidate host) bool {
+		return candidate.role == roleFaulty || candidate.role == roleClient && candidate.index < p.RecorderCount
+	})
+}
+
+// writeConfig writes the cluster's configuration and issues its certificates.
+func (p *plan) writeConfig() error {
+	draft := &config.Cluster{Version: config.FormatVersion, Bandwidth: p.Topology.Bandwidth}
+	draft.Links = slices.DeleteFunc(p.Topology.ListLinks(), func(link config.Link) bool { return slices.Contains(link.Between, config.BucketName) })
+	var mounts []pki.Identity
+	for index, name := range p.Topology.Sites {
+		id := core.SiteID(index + 1)
+		draft.Sites = append(draft.Sites, config.Site{ID: id, Name: name})
+		mounts = append(mounts, pki.Identity{Name: formatCertificateName(name), Role: config.RoleMount, Site: id})
+	}
+	for _, server := range p.selectHosts(func(candidate host) bool { return nodeRoles[candidate.role] != "" }) {
+		site := &draft.Sites[server.siteIndex]
+		site.Nodes = append(site.Nodes, config.Node{
+			Name: server.getName(), Role: nodeRoles[server.role], ReadReplica: server.role == roleReplica,
+			Address: net.JoinHostPort(server.address, servicePort), MetricsAddress: server.getMetricsAddress(),
+			DataDirectory: filepath.Join(p.DataDirectory, server.getName()),
+		})
+	}
+	if err := config.WriteYAML(p.getConfigPath(), draft, 0o644); err != nil {
+		return err
+	}
+	cluster, err := config.Load(p.getConfigPath())
+	if err == nil {
+		_, err = pki.IssueMissing(cluster, mounts...)
+	}
+	return err
+}
+
+func (h host) getMetricsAddress() string { return net.JoinHostPort(h.address, metricsPort) }
+
+func addDuration(start time.Time, duration config.Duration) time.Time {
+	return start.Add(time.Duration(duration))
+}
