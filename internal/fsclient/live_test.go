@@ -3,14 +3,13 @@ package fsclient
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
 func TestLiveSaveIntervalFollowsTheBudget(t *testing.T) {
-	for count, expectedSeconds := range map[uint64]time.Duration{0: 2, 100: 2, 1000: 20, 3000: 60, 18_000: 60, 1 << 63: 60} {
-		require.Equal(t, expectedSeconds*time.Second, computeLiveSaveInterval(count), "%d files", count)
+	for count, expectedSeconds := range map[uint64]float64{0: 2, 100: 2, 1000: 20, 3000: 60, 18_000: 60, 1 << 63: 60} {
+		require.InDelta(t, expectedSeconds, computeLiveSaveInterval(count).Seconds(), 0, "%d files", count)
 	}
 }
 
