@@ -70,6 +70,7 @@ linters:
             - github.com/tallowmere/shotfs/internal/tracing
             - github.com/tallowmere/shotfs/internal/transfer
             - github.com/tallowmere/shotfs/internal/pebbleio
+            - github.com/tallowmere/shotfs/internal/stripe
             - github.com/tallowmere/shotfs/internal/volumeclient/peers
         # The layers of docs/architecture.md. A package that no rule exempts is in the lowest.
         commands:

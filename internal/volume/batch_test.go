@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/coretest"
+	"github.com/tallowmere/shotfs/internal/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -32,7 +33,7 @@ func TestBatchReportsOnlyChunksThatBothHoldersStored(t *testing.T) {
 	for _, chunk := range chunks[1:] {
 		holders := c.listHolders(mtl, chunk)
 		require.Len(t, holders, core.SiteCopyCount)
-		info, err := c.servers[holders[0]].disk.findCopy(chunk.Chunk)
+		info, err := c.servers[holders[0]].disk.findCopy(chunk.Chunk, stripe.Fragment{})
 		require.NoError(t, err)
 		require.Equal(t, chunk.GetGeneration(), info.Stamp.Generation)
 		require.NoError(t, c.checkRead(mtl, chunk))

@@ -299,8 +299,7 @@ func (c *testCluster) listHolders(site core.Location, chunk testChunk) []string 
 		if !isRunning {
 			return true
 		}
-		_, err := s.disk.findCopy(chunk.Chunk)
-		return err != nil
+		return len(s.disk.listCopies(chunk.Chunk)) == 0
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/s3"
+	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -176,12 +177,15 @@ func (s *server) confirmOnDisk(ctx context.Context, request *pb.ConfirmChunksReq
 		ids[index] = core.ChunkID(chunk.GetId())
 		_, isSurplus[index] = s.surplusCopies.Load(ids[index]) // The mark is read before the copy: see deleteIfSurplus.
 	}
-	infos, err := s.disk.store.GetInfos(ids)
+	infos, err := s.disk.store.GetInfos(ids...)
 	if err != nil {
 		return nil, err
 	}
 	for index, chunk := range request.GetChunks() {
-		info := infos[index]
+		var info store.Info
+		if len(infos[index]) > 0 {
+			info = infos[index][0]
+		}
 		err := checkContent(info, chunk)
 		if err == nil && request.GetVerify() && ctx.Err() == nil {
 			_, err = s.readDurableCopy(newChunkRange(chunk, 0, classRepair))

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/diskcache"
+	"github.com/tallowmere/shotfs/internal/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -102,12 +103,12 @@ func (d *disk) trimCache() {
 func (d *disk) putCopies(copies ...chunkCopy) error {
 	var byteCount int64
 	for _, content := range copies {
-		byteCount += int64(content.Length)
+		byteCount += int64(len(content.Data))
 	}
 	d.pendingBytes.Add(byteCount)
 	defer d.pendingBytes.Add(-byteCount)
 	isNew := func(content chunkCopy) bool {
-		_, err := d.store.GetInfo(content.ID)
+		_, err := d.store.GetInfo(content.GetKey())
 		return err != nil
 	}
 	if d.getSpace().available < 0 && slices.ContainsFunc(copies, isNew) {
@@ -120,13 +121,28 @@ func (d *disk) putCopies(copies ...chunkCopy) error {
 	return d.store.Put(copies...)
 }
 
-// findCopy returns the durable copy that has chunk's content, or fails with KindChunkMissing.
-func (d *disk) findCopy(chunk *pb.Chunk) (store.Info, error) {
-	info, err := d.store.GetInfo(core.ChunkID(chunk.GetId()))
+// findCopy returns the durable copy that is the given fragment of chunk's content, or fails with KindChunkMissing.
+func (d *disk) findCopy(chunk *pb.Chunk, fragment stripe.Fragment) (store.Info, error) {
+	info, err := d.store.GetInfo(store.Key{ID: core.ChunkID(chunk.GetId()), Fragment: fragment})
 	if err != nil {
 		return info, err
 	}
 	return info, checkContent(info, chunk)
+}
+
+// listCopies returns the durable copies of chunk's content, a whole one first. It returns none after an error.
+func (d *disk) listCopies(chunk *pb.Chunk) []store.Info {
+	infos, err := d.store.GetInfos(core.ChunkID(chunk.GetId()))
+	if err != nil {
+		return nil
+	}
+	return slices.DeleteFunc(infos[0], func(info store.Info) bool { return checkContent(info, chunk) != nil })
+}
+
+// holdsChunk reports whether this volume has all of chunk, or a fragment of the instance that chunk lists at this site.
+func (d *disk) holdsChunk(chunk *pb.Chunk) bool {
+	infos := d.listCopies(chunk)
+	return len(infos) > 0 && (!infos[0].Fragment.IsCoded() || core.GetLocations(chunk).Contains(d.node.Site.Location()))
 }
 
 // checkContent fails with KindChunkMissing unless info describes a copy of chunk.

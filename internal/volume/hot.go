@@ -43,7 +43,7 @@ func (s *server) findReferral(ctx context.Context, request *pb.ReadChunkRequest,
 		return nil, nil
 	}
 	// All readers wait for the WAN together. In GetDigests they would wait for each other.
-	if _, err := s.disk.findCopy(r.chunk); err != nil && !state.HasDigests(r.getBlocks()) {
+	if !state.HasDigests(r.getBlocks()) && !s.disk.holdsChunk(r.chunk) {
 		if err := s.fetchMissingBlocks(ctx, r); err != nil {
 			return nil, err
 		}

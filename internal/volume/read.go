@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/diskcache"
+	"github.com/tallowmere/shotfs/internal/stripe"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -23,6 +24,7 @@ const maxReaderCount = 16
 type chunkRange struct {
 	chunk          *pb.Chunk
 	offset, length int
+	fragment       stripe.Fragment // If coded, offset and length are within it.
 	allowed        core.LocationSet
 	class          pb.TrafficClass
 	// viaPrimary means that another volume is the chunk's primary, and fetches for this one.
@@ -166,14 +168,15 @@ func (s *server) readPieceFromDisk(r chunkRange) (core.Blocks, error) {
 
 // readDurableCopy reads all of r, and schedules the repair of a corrupt copy.
 func (s *server) readDurableCopy(r chunkRange) (core.Blocks, error) {
-	if _, err := s.disk.findCopy(r.chunk); err != nil {
+	info, err := s.disk.findCopy(r.chunk, r.fragment)
+	if err != nil {
 		return core.Blocks{}, err
 	}
 	read := s.disk.store.Read
 	if r.class != classDemand {
 		read = s.disk.store.ReadUncached
 	}
-	blocks, err := read(r.getID(), r.offset, r.length)
+	blocks, err := read(info.GetKey(), r.offset, r.length)
 	if core.GetKind(err) == core.KindCorrupt {
 		s.repairs.addChunk(r.chunk, r.allowed, err)
 	}
@@ -208,18 +211,14 @@ func (s *server) readRange(ctx context.Context, r chunkRange, consume func(core.
 }
 
 func (s *server) prefetchRange(ctx context.Context, r chunkRange, pinDuration time.Duration) error {
-	isStored := func() bool {
-		_, err := s.disk.findCopy(r.chunk)
-		return err == nil
-	}
-	if isStored() {
+	if s.disk.holdsChunk(r.chunk) {
 		return nil
 	}
 	if transport.GetPeerIdentity(ctx).Role == config.RoleMount && r.class == classDemand && pinDuration <= 0 {
 		return s.fetchMissingBlocks(ctx, r)
 	}
 	r.mustCache = true
-	if err := s.readRange(ctx, r, func(core.Blocks) error { return nil }); err != nil || isStored() {
+	if err := s.readRange(ctx, r, func(core.Blocks) error { return nil }); err != nil || s.disk.holdsChunk(r.chunk) {
 		return err
 	}
 	if err := s.checkCached(r); err != nil || pinDuration <= 0 {
@@ -230,7 +229,7 @@ func (s *server) prefetchRange(ctx context.Context, r chunkRange, pinDuration ti
 
 // checkCached fails with KindNoSpace unless this volume holds r, which it has fetched.
 func (s *server) checkCached(r chunkRange) error {
-	if _, err := s.disk.findCopy(r.chunk); err == nil || r.getBlocks()&^s.disk.cache.GetBlocks(r.chunk) == 0 {
+	if s.disk.holdsChunk(r.chunk) || r.getBlocks()&^s.disk.cache.GetBlocks(r.chunk) == 0 {
 		return nil
 	}
 	return core.Errorf(core.KindNoSpace, "chunk %v does not fit in the %d bytes of cache of volume %s", r.getID(), max(s.disk.getSpace().cacheLimit, 0), s.node.Name)

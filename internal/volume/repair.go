@@ -114,7 +114,7 @@ func (s *server) repairChunk(ctx context.Context, task repairTask) error {
 	if !task.isCorrupt {
 		return s.replicateChunk(ctx, task.source, s.location)
 	}
-	info, err := s.disk.findCopy(task.source.chunk)
+	info, err := s.disk.findCopy(task.source.chunk, task.source.fragment)
 	if core.GetKind(err) == core.KindChunkMissing {
 		return nil
 	} else if err != nil {

@@ -12,13 +12,14 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/coretest"
+	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 func (c *testCluster) waitForIntactCopy(name string, chunk testChunk) {
 	c.t.Helper()
 	c.waitUntil(name+" has an intact copy", func() bool {
-		_, err := c.servers[name].disk.store.Read(core.ChunkID(chunk.GetId()), 0, len(chunk.data))
+		_, err := c.servers[name].disk.store.Read(store.Key{ID: core.ChunkID(chunk.GetId())}, 0, len(chunk.data))
 		return err == nil
 	})
 }
@@ -171,8 +172,7 @@ func TestRebalancingSkipsACopyThatArrivedAfterTheBatchQuery(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2})
 	chunk, sender := c.saveChunk(frameSize), c.servers["lon-volume-1"]
-	info, err := sender.disk.findCopy(chunk.Chunk)
-	require.NoError(t, err)
+	info := sender.disk.listCopies(chunk.Chunk)[0]
 	receiver := slices.DeleteFunc(sender.listCandidates(info.ID), sender.network.isSelf)[0]
 	flipBit(t, sender.node.DataDirectory, chunk, 0) // Any attempt to send this copy fails.
 	require.NoError(t, sender.ensureCopy(t.Context(), receiver, info, &moveBatch{slotCount: 1}))
@@ -194,8 +194,7 @@ func TestVolumesThatRelyOnEachOtherKeepACopy(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2})
 	chunk, first, second := c.saveChunk(1000), c.servers["lon-volume-1"], c.servers["lon-volume-2"]
-	info, err := first.disk.findCopy(chunk.Chunk)
-	require.NoError(t, err)
+	info := first.disk.listCopies(chunk.Chunk)[0]
 	second.surplusCopies.Store(info.ID, nil) // second has been confirmed by first, and is about to delete.
 	require.Error(t, first.deleteIfSurplus(t.Context(), info, slices.DeleteFunc(first.listCandidates(info.ID), first.network.isSelf)))
 	require.Contains(t, c.listHolders(lon, chunk), first.node.Name)

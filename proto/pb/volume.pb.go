@@ -746,6 +746,7 @@ type ConfirmChunksResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Locations     []uint64               `protobuf:"varint,1,rep,packed,name=locations,proto3" json:"locations,omitempty"` // One core.LocationSet for each chunk.
 	Stamps        []*ChunkStamp          `protobuf:"bytes,2,rep,name=stamps,proto3" json:"stamps,omitempty"`               // With VOLUME_SCOPE_NODE: one for each chunk.
+	Fragments     []*HeldFragment        `protobuf:"bytes,20,rep,name=fragments,proto3" json:"fragments,omitempty"`        // With VOLUME_SCOPE_NODE, where the other fields describe whole copies.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -794,6 +795,210 @@ func (x *ConfirmChunksResponse) GetStamps() []*ChunkStamp {
 	return nil
 }
 
+func (x *ConfirmChunksResponse) GetFragments() []*HeldFragment {
+	if x != nil {
+		return x.Fragments
+	}
+	return nil
+}
+
+// HeldFragment is a coded fragment on the responding volume.
+type HeldFragment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ChunkIndex    uint32                 `protobuf:"varint,1,opt,name=chunk_index,json=chunkIndex,proto3" json:"chunk_index,omitempty"` // In the request.
+	Fragment      uint32                 `protobuf:"varint,2,opt,name=fragment,proto3" json:"fragment,omitempty"`                       // See stripe.Fragment.Pack.
+	Stamp         *ChunkStamp            `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldFragment) Reset() {
+	*x = HeldFragment{}
+	mi := &file_volume_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldFragment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldFragment) ProtoMessage() {}
+
+func (x *HeldFragment) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldFragment.ProtoReflect.Descriptor instead.
+func (*HeldFragment) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HeldFragment) GetChunkIndex() uint32 {
+	if x != nil {
+		return x.ChunkIndex
+	}
+	return 0
+}
+
+func (x *HeldFragment) GetFragment() uint32 {
+	if x != nil {
+		return x.Fragment
+	}
+	return 0
+}
+
+func (x *HeldFragment) GetStamp() *ChunkStamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+type ReadFragmentRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chunk         *Chunk                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Fragment      uint32                 `protobuf:"varint,2,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	Offset        uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"` // With length, a run of the fragment's own blocks.
+	Length        uint32                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	TrafficClass  TrafficClass           `protobuf:"varint,5,opt,name=traffic_class,json=trafficClass,proto3,enum=shotfs.v1.TrafficClass" json:"traffic_class,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadFragmentRequest) Reset() {
+	*x = ReadFragmentRequest{}
+	mi := &file_volume_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadFragmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadFragmentRequest) ProtoMessage() {}
+
+func (x *ReadFragmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadFragmentRequest.ProtoReflect.Descriptor instead.
+func (*ReadFragmentRequest) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReadFragmentRequest) GetChunk() *Chunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *ReadFragmentRequest) GetFragment() uint32 {
+	if x != nil {
+		return x.Fragment
+	}
+	return 0
+}
+
+func (x *ReadFragmentRequest) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ReadFragmentRequest) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *ReadFragmentRequest) GetTrafficClass() TrafficClass {
+	if x != nil {
+		return x.TrafficClass
+	}
+	return TrafficClass_TRAFFIC_CLASS_DEMAND
+}
+
+type RebuildFragmentsRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Chunk          *Chunk                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"` // Its generation and lease form the stamp of the fragments.
+	Lease          uint64                 `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	FragmentByNode map[string]uint32      `protobuf:"bytes,3,rep,name=fragment_by_node,json=fragmentByNode,proto3" json:"fragment_by_node,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // The targets, all of one layout.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RebuildFragmentsRequest) Reset() {
+	*x = RebuildFragmentsRequest{}
+	mi := &file_volume_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebuildFragmentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebuildFragmentsRequest) ProtoMessage() {}
+
+func (x *RebuildFragmentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebuildFragmentsRequest.ProtoReflect.Descriptor instead.
+func (*RebuildFragmentsRequest) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RebuildFragmentsRequest) GetChunk() *Chunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *RebuildFragmentsRequest) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *RebuildFragmentsRequest) GetFragmentByNode() map[string]uint32 {
+	if x != nil {
+		return x.FragmentByNode
+	}
+	return nil
+}
+
 type DiscardChunksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
@@ -805,7 +1010,7 @@ type DiscardChunksRequest struct {
 
 func (x *DiscardChunksRequest) Reset() {
 	*x = DiscardChunksRequest{}
-	mi := &file_volume_proto_msgTypes[9]
+	mi := &file_volume_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +1022,7 @@ func (x *DiscardChunksRequest) String() string {
 func (*DiscardChunksRequest) ProtoMessage() {}
 
 func (x *DiscardChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[9]
+	mi := &file_volume_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +1035,7 @@ func (x *DiscardChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardChunksRequest.ProtoReflect.Descriptor instead.
 func (*DiscardChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{9}
+	return file_volume_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DiscardChunksRequest) GetLease() uint64 {
@@ -866,7 +1071,7 @@ type ReplicateChunkRequest struct {
 
 func (x *ReplicateChunkRequest) Reset() {
 	*x = ReplicateChunkRequest{}
-	mi := &file_volume_proto_msgTypes[10]
+	mi := &file_volume_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1083,7 @@ func (x *ReplicateChunkRequest) String() string {
 func (*ReplicateChunkRequest) ProtoMessage() {}
 
 func (x *ReplicateChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[10]
+	mi := &file_volume_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1096,7 @@ func (x *ReplicateChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateChunkRequest.ProtoReflect.Descriptor instead.
 func (*ReplicateChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{10}
+	return file_volume_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicateChunkRequest) GetChunk() *Chunk {
@@ -932,7 +1137,7 @@ type ChunkBatch struct {
 
 func (x *ChunkBatch) Reset() {
 	*x = ChunkBatch{}
-	mi := &file_volume_proto_msgTypes[11]
+	mi := &file_volume_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1149,7 @@ func (x *ChunkBatch) String() string {
 func (*ChunkBatch) ProtoMessage() {}
 
 func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[11]
+	mi := &file_volume_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1162,7 @@ func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkBatch.ProtoReflect.Descriptor instead.
 func (*ChunkBatch) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{11}
+	return file_volume_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChunkBatch) GetChunks() []*Chunk {
@@ -983,7 +1188,7 @@ type ReplicateBatchResponse struct {
 
 func (x *ReplicateBatchResponse) Reset() {
 	*x = ReplicateBatchResponse{}
-	mi := &file_volume_proto_msgTypes[12]
+	mi := &file_volume_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1200,7 @@ func (x *ReplicateBatchResponse) String() string {
 func (*ReplicateBatchResponse) ProtoMessage() {}
 
 func (x *ReplicateBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[12]
+	mi := &file_volume_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1213,7 @@ func (x *ReplicateBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateBatchResponse.ProtoReflect.Descriptor instead.
 func (*ReplicateBatchResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{12}
+	return file_volume_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicateBatchResponse) GetDurable() []bool {
@@ -1027,7 +1232,7 @@ type ReadBatchResponse struct {
 
 func (x *ReadBatchResponse) Reset() {
 	*x = ReadBatchResponse{}
-	mi := &file_volume_proto_msgTypes[13]
+	mi := &file_volume_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1244,7 @@ func (x *ReadBatchResponse) String() string {
 func (*ReadBatchResponse) ProtoMessage() {}
 
 func (x *ReadBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[13]
+	mi := &file_volume_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1257,7 @@ func (x *ReadBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBatchResponse.ProtoReflect.Descriptor instead.
 func (*ReadBatchResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{13}
+	return file_volume_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadBatchResponse) GetContents() [][]byte {
@@ -1072,7 +1277,7 @@ type DeleteChunksRequest struct {
 
 func (x *DeleteChunksRequest) Reset() {
 	*x = DeleteChunksRequest{}
-	mi := &file_volume_proto_msgTypes[14]
+	mi := &file_volume_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1289,7 @@ func (x *DeleteChunksRequest) String() string {
 func (*DeleteChunksRequest) ProtoMessage() {}
 
 func (x *DeleteChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[14]
+	mi := &file_volume_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1302,7 @@ func (x *DeleteChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteChunksRequest.ProtoReflect.Descriptor instead.
 func (*DeleteChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{14}
+	return file_volume_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeleteChunksRequest) GetTarget() DeletionTarget {
@@ -1118,15 +1323,17 @@ type StoreChunkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Chunk         *Chunk                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"` // Its generation and lease form the stamp of the copy.
 	Lease         uint64                 `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
-	Scope         VolumeScope            `protobuf:"varint,3,opt,name=scope,proto3,enum=shotfs.v1.VolumeScope" json:"scope,omitempty"` // VOLUME_SCOPE_SITE or VOLUME_SCOPE_NODE.
-	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`                               // The only field of the messages after the first.
+	Scope         VolumeScope            `protobuf:"varint,3,opt,name=scope,proto3,enum=shotfs.v1.VolumeScope" json:"scope,omitempty"`           // VOLUME_SCOPE_SITE or VOLUME_SCOPE_NODE.
+	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`                                         // The only field of the messages after the first.
+	Fragment      uint32                 `protobuf:"varint,20,opt,name=fragment,proto3" json:"fragment,omitempty"`                               // With VOLUME_SCOPE_NODE: the data is this fragment of the chunk.
+	FragmentTable []byte                 `protobuf:"bytes,21,opt,name=fragment_table,json=fragmentTable,proto3" json:"fragment_table,omitempty"` // The checksums of a coded fragment.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreChunkRequest) Reset() {
 	*x = StoreChunkRequest{}
-	mi := &file_volume_proto_msgTypes[15]
+	mi := &file_volume_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1345,7 @@ func (x *StoreChunkRequest) String() string {
 func (*StoreChunkRequest) ProtoMessage() {}
 
 func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[15]
+	mi := &file_volume_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1358,7 @@ func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreChunkRequest.ProtoReflect.Descriptor instead.
 func (*StoreChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{15}
+	return file_volume_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoreChunkRequest) GetChunk() *Chunk {
@@ -1182,6 +1389,20 @@ func (x *StoreChunkRequest) GetData() []byte {
 	return nil
 }
 
+func (x *StoreChunkRequest) GetFragment() uint32 {
+	if x != nil {
+		return x.Fragment
+	}
+	return 0
+}
+
+func (x *StoreChunkRequest) GetFragmentTable() []byte {
+	if x != nil {
+		return x.FragmentTable
+	}
+	return nil
+}
+
 type AcquireBandwidthRequest struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Location           uint32                 `protobuf:"varint,1,opt,name=location,proto3" json:"location,omitempty"` // The far end of the link.
@@ -1196,7 +1417,7 @@ type AcquireBandwidthRequest struct {
 
 func (x *AcquireBandwidthRequest) Reset() {
 	*x = AcquireBandwidthRequest{}
-	mi := &file_volume_proto_msgTypes[16]
+	mi := &file_volume_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1429,7 @@ func (x *AcquireBandwidthRequest) String() string {
 func (*AcquireBandwidthRequest) ProtoMessage() {}
 
 func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[16]
+	mi := &file_volume_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1442,7 @@ func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireBandwidthRequest.ProtoReflect.Descriptor instead.
 func (*AcquireBandwidthRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{16}
+	return file_volume_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AcquireBandwidthRequest) GetLocation() uint32 {
@@ -1275,7 +1496,7 @@ type VolumeStatusRequest struct {
 
 func (x *VolumeStatusRequest) Reset() {
 	*x = VolumeStatusRequest{}
-	mi := &file_volume_proto_msgTypes[17]
+	mi := &file_volume_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1508,7 @@ func (x *VolumeStatusRequest) String() string {
 func (*VolumeStatusRequest) ProtoMessage() {}
 
 func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[17]
+	mi := &file_volume_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1521,7 @@ func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatusRequest.ProtoReflect.Descriptor instead.
 func (*VolumeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{17}
+	return file_volume_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VolumeStatusRequest) GetWithLinks() bool {
@@ -1325,6 +1546,7 @@ type VolumeStatus struct {
 	Links                     []*VolumeLinkStatus    `protobuf:"bytes,12,rep,name=links,proto3" json:"links,omitempty"`
 	DiskStalled               bool                   `protobuf:"varint,13,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`                                                     // A write is overdue: prefer another volume.
 	SweptPolicyRevision       uint64                 `protobuf:"varint,14,opt,name=swept_policy_revision,json=sweptPolicyRevision,proto3" json:"swept_policy_revision,omitempty"`                           // The revision under which the last complete sweep started.
+	StripeLayout              uint32                 `protobuf:"varint,50,opt,name=stripe_layout,json=stripeLayout,proto3" json:"stripe_layout,omitempty"`                                                  // The first fragment of the layout that this volume chooses for its site.
 	BucketError               string                 `protobuf:"bytes,40,opt,name=bucket_error,json=bucketError,proto3" json:"bucket_error,omitempty"`                                                      // Why the latest requests to the bucket failed, if they did.
 	BucketSweptPolicyRevision *uint64                `protobuf:"varint,41,opt,name=bucket_swept_policy_revision,json=bucketSweptPolicyRevision,proto3,oneof" json:"bucket_swept_policy_revision,omitempty"` // Like swept_policy_revision, for this volume's share of the bucket.
 	unknownFields             protoimpl.UnknownFields
@@ -1333,7 +1555,7 @@ type VolumeStatus struct {
 
 func (x *VolumeStatus) Reset() {
 	*x = VolumeStatus{}
-	mi := &file_volume_proto_msgTypes[18]
+	mi := &file_volume_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1567,7 @@ func (x *VolumeStatus) String() string {
 func (*VolumeStatus) ProtoMessage() {}
 
 func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[18]
+	mi := &file_volume_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1580,7 @@ func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatus.ProtoReflect.Descriptor instead.
 func (*VolumeStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{18}
+	return file_volume_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VolumeStatus) GetNode() string {
@@ -1452,6 +1674,13 @@ func (x *VolumeStatus) GetSweptPolicyRevision() uint64 {
 	return 0
 }
 
+func (x *VolumeStatus) GetStripeLayout() uint32 {
+	if x != nil {
+		return x.StripeLayout
+	}
+	return 0
+}
+
 func (x *VolumeStatus) GetBucketError() string {
 	if x != nil {
 		return x.BucketError
@@ -1480,7 +1709,7 @@ type VolumeLinkStatus struct {
 
 func (x *VolumeLinkStatus) Reset() {
 	*x = VolumeLinkStatus{}
-	mi := &file_volume_proto_msgTypes[19]
+	mi := &file_volume_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1721,7 @@ func (x *VolumeLinkStatus) String() string {
 func (*VolumeLinkStatus) ProtoMessage() {}
 
 func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[19]
+	mi := &file_volume_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1734,7 @@ func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeLinkStatus.ProtoReflect.Descriptor instead.
 func (*VolumeLinkStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{19}
+	return file_volume_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VolumeLinkStatus) GetLocation() uint32 {
@@ -1592,10 +1821,29 @@ const file_volume_proto_rawDesc = "" +
 	"\x06chunks\x18\x01 \x03(\v2\x10.shotfs.v1.ChunkR\x06chunks\x12\x16\n" +
 	"\x06verify\x18\x02 \x01(\bR\x06verify\x12,\n" +
 	"\x05scope\x18\x03 \x01(\x0e2\x16.shotfs.v1.VolumeScopeR\x05scope\x12'\n" +
-	"\x0finclude_garbage\x18\t \x01(\bR\x0eincludeGarbage\"d\n" +
+	"\x0finclude_garbage\x18\t \x01(\bR\x0eincludeGarbage\"\x9b\x01\n" +
 	"\x15ConfirmChunksResponse\x12\x1c\n" +
 	"\tlocations\x18\x01 \x03(\x04R\tlocations\x12-\n" +
-	"\x06stamps\x18\x02 \x03(\v2\x15.shotfs.v1.ChunkStampR\x06stamps\"\x84\x01\n" +
+	"\x06stamps\x18\x02 \x03(\v2\x15.shotfs.v1.ChunkStampR\x06stamps\x125\n" +
+	"\tfragments\x18\x14 \x03(\v2\x17.shotfs.v1.HeldFragmentR\tfragments\"x\n" +
+	"\fHeldFragment\x12\x1f\n" +
+	"\vchunk_index\x18\x01 \x01(\rR\n" +
+	"chunkIndex\x12\x1a\n" +
+	"\bfragment\x18\x02 \x01(\rR\bfragment\x12+\n" +
+	"\x05stamp\x18\x03 \x01(\v2\x15.shotfs.v1.ChunkStampR\x05stamp\"\xc7\x01\n" +
+	"\x13ReadFragmentRequest\x12&\n" +
+	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x1a\n" +
+	"\bfragment\x18\x02 \x01(\rR\bfragment\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
+	"\x06length\x18\x04 \x01(\rR\x06length\x12<\n" +
+	"\rtraffic_class\x18\x05 \x01(\x0e2\x17.shotfs.v1.TrafficClassR\ftrafficClass\"\xfc\x01\n" +
+	"\x17RebuildFragmentsRequest\x12&\n" +
+	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x14\n" +
+	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12`\n" +
+	"\x10fragment_by_node\x18\x03 \x03(\v26.shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntryR\x0efragmentByNode\x1aA\n" +
+	"\x13FragmentByNodeEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x84\x01\n" +
 	"\x14DiscardChunksRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12(\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x10.shotfs.v1.ChunkR\x06chunks\x12,\n" +
@@ -1615,12 +1863,14 @@ const file_volume_proto_rawDesc = "" +
 	"\bcontents\x18\x01 \x03(\fR\bcontents\"\x80\x01\n" +
 	"\x13DeleteChunksRequest\x121\n" +
 	"\x06target\x18\x01 \x01(\x0e2\x19.shotfs.v1.DeletionTargetR\x06target\x126\n" +
-	"\tdeletions\x18\x02 \x03(\v2\x18.shotfs.v1.ChunkDeletionR\tdeletions\"\x93\x01\n" +
+	"\tdeletions\x18\x02 \x03(\v2\x18.shotfs.v1.ChunkDeletionR\tdeletions\"\xd6\x01\n" +
 	"\x11StoreChunkRequest\x12&\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12,\n" +
 	"\x05scope\x18\x03 \x01(\x0e2\x16.shotfs.v1.VolumeScopeR\x05scope\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xf8\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1a\n" +
+	"\bfragment\x18\x14 \x01(\rR\bfragment\x12%\n" +
+	"\x0efragment_table\x18\x15 \x01(\fR\rfragmentTable\"\xf8\x01\n" +
 	"\x17AcquireBandwidthRequest\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\rR\blocation\x12\x18\n" +
 	"\ainbound\x18\x02 \x01(\bR\ainbound\x12\x1d\n" +
@@ -1631,7 +1881,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x13retransmitted_bytes\x18\x06 \x01(\x04R\x12retransmittedBytes\"4\n" +
 	"\x13VolumeStatusRequest\x12\x1d\n" +
 	"\n" +
-	"with_links\x18\x01 \x01(\bR\twithLinks\"\xa0\x05\n" +
+	"with_links\x18\x01 \x01(\bR\twithLinks\"\xc5\x05\n" +
 	"\fVolumeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05state\x12 \n" +
@@ -1647,7 +1897,8 @@ const file_volume_proto_rawDesc = "" +
 	"\x13damaged_chunk_count\x18\v \x01(\x04R\x11damagedChunkCount\x121\n" +
 	"\x05links\x18\f \x03(\v2\x1b.shotfs.v1.VolumeLinkStatusR\x05links\x12!\n" +
 	"\fdisk_stalled\x18\r \x01(\bR\vdiskStalled\x122\n" +
-	"\x15swept_policy_revision\x18\x0e \x01(\x04R\x13sweptPolicyRevision\x12!\n" +
+	"\x15swept_policy_revision\x18\x0e \x01(\x04R\x13sweptPolicyRevision\x12#\n" +
+	"\rstripe_layout\x182 \x01(\rR\fstripeLayout\x12!\n" +
 	"\fbucket_error\x18( \x01(\tR\vbucketError\x12D\n" +
 	"\x1cbucket_swept_policy_revision\x18) \x01(\x04H\x00R\x19bucketSweptPolicyRevision\x88\x01\x01B\x1f\n" +
 	"\x1d_bucket_swept_policy_revisionJ\x04\b\n" +
@@ -1674,7 +1925,8 @@ const file_volume_proto_rawDesc = "" +
 	"\x0eDeletionTarget\x12\x19\n" +
 	"\x15DELETION_TARGET_CACHE\x10\x00\x12\x1a\n" +
 	"\x16DELETION_TARGET_VOLUME\x10\x01\x12\x1a\n" +
-	"\x16DELETION_TARGET_BUCKET\x10\x022\x83\t\n" +
+	"\x16DELETION_TARGET_BUCKET\x10\x022\xad\n" +
+	"\n" +
 	"\x06Volume\x12J\n" +
 	"\tSaveChunk\x12\x1b.shotfs.v1.SaveChunkRequest\x1a\x1c.shotfs.v1.SaveChunkResponse(\x010\x01\x12H\n" +
 	"\tReadChunk\x12\x1b.shotfs.v1.ReadChunkRequest\x1a\x1c.shotfs.v1.ReadChunkResponse0\x01\x12R\n" +
@@ -1688,7 +1940,9 @@ const file_volume_proto_rawDesc = "" +
 	"\n" +
 	"WriteStamp\x12\x1c.shotfs.v1.WriteStampRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12N\n" +
 	"\n" +
-	"StoreChunk\x12\x1c.shotfs.v1.StoreChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement(\x01\x12@\n" +
+	"StoreChunk\x12\x1c.shotfs.v1.StoreChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement(\x01\x12N\n" +
+	"\fReadFragment\x12\x1e.shotfs.v1.ReadFragmentRequest\x1a\x1c.shotfs.v1.ReadChunkResponse0\x01\x12X\n" +
+	"\x10RebuildFragments\x12\".shotfs.v1.RebuildFragmentsRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12@\n" +
 	"\tReadBatch\x12\x15.shotfs.v1.ChunkBatch\x1a\x1c.shotfs.v1.ReadBatchResponse\x12E\n" +
 	"\n" +
 	"StoreBatch\x12\x15.shotfs.v1.ChunkBatch\x1a .shotfs.v1.VolumeAcknowledgement\x12X\n" +
@@ -1708,7 +1962,7 @@ func file_volume_proto_rawDescGZIP() []byte {
 }
 
 var file_volume_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_volume_proto_goTypes = []any{
 	(TrafficClass)(0),               // 0: shotfs.v1.TrafficClass
 	(VolumeScope)(0),                // 1: shotfs.v1.VolumeScope
@@ -1722,82 +1976,96 @@ var file_volume_proto_goTypes = []any{
 	(*Referral)(nil),                // 9: shotfs.v1.Referral
 	(*ConfirmChunksRequest)(nil),    // 10: shotfs.v1.ConfirmChunksRequest
 	(*ConfirmChunksResponse)(nil),   // 11: shotfs.v1.ConfirmChunksResponse
-	(*DiscardChunksRequest)(nil),    // 12: shotfs.v1.DiscardChunksRequest
-	(*ReplicateChunkRequest)(nil),   // 13: shotfs.v1.ReplicateChunkRequest
-	(*ChunkBatch)(nil),              // 14: shotfs.v1.ChunkBatch
-	(*ReplicateBatchResponse)(nil),  // 15: shotfs.v1.ReplicateBatchResponse
-	(*ReadBatchResponse)(nil),       // 16: shotfs.v1.ReadBatchResponse
-	(*DeleteChunksRequest)(nil),     // 17: shotfs.v1.DeleteChunksRequest
-	(*StoreChunkRequest)(nil),       // 18: shotfs.v1.StoreChunkRequest
-	(*AcquireBandwidthRequest)(nil), // 19: shotfs.v1.AcquireBandwidthRequest
-	(*VolumeStatusRequest)(nil),     // 20: shotfs.v1.VolumeStatusRequest
-	(*VolumeStatus)(nil),            // 21: shotfs.v1.VolumeStatus
-	(*VolumeLinkStatus)(nil),        // 22: shotfs.v1.VolumeLinkStatus
-	(*Chunk)(nil),                   // 23: shotfs.v1.Chunk
-	(*ChunkStamp)(nil),              // 24: shotfs.v1.ChunkStamp
-	(*ChunkDeletion)(nil),           // 25: shotfs.v1.ChunkDeletion
-	(NodeState)(0),                  // 26: shotfs.v1.NodeState
-	(*ReadStampRequest)(nil),        // 27: shotfs.v1.ReadStampRequest
-	(*WriteStampRequest)(nil),       // 28: shotfs.v1.WriteStampRequest
-	(*StoreStamp)(nil),              // 29: shotfs.v1.StoreStamp
+	(*HeldFragment)(nil),            // 12: shotfs.v1.HeldFragment
+	(*ReadFragmentRequest)(nil),     // 13: shotfs.v1.ReadFragmentRequest
+	(*RebuildFragmentsRequest)(nil), // 14: shotfs.v1.RebuildFragmentsRequest
+	(*DiscardChunksRequest)(nil),    // 15: shotfs.v1.DiscardChunksRequest
+	(*ReplicateChunkRequest)(nil),   // 16: shotfs.v1.ReplicateChunkRequest
+	(*ChunkBatch)(nil),              // 17: shotfs.v1.ChunkBatch
+	(*ReplicateBatchResponse)(nil),  // 18: shotfs.v1.ReplicateBatchResponse
+	(*ReadBatchResponse)(nil),       // 19: shotfs.v1.ReadBatchResponse
+	(*DeleteChunksRequest)(nil),     // 20: shotfs.v1.DeleteChunksRequest
+	(*StoreChunkRequest)(nil),       // 21: shotfs.v1.StoreChunkRequest
+	(*AcquireBandwidthRequest)(nil), // 22: shotfs.v1.AcquireBandwidthRequest
+	(*VolumeStatusRequest)(nil),     // 23: shotfs.v1.VolumeStatusRequest
+	(*VolumeStatus)(nil),            // 24: shotfs.v1.VolumeStatus
+	(*VolumeLinkStatus)(nil),        // 25: shotfs.v1.VolumeLinkStatus
+	nil,                             // 26: shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
+	(*Chunk)(nil),                   // 27: shotfs.v1.Chunk
+	(*ChunkStamp)(nil),              // 28: shotfs.v1.ChunkStamp
+	(*ChunkDeletion)(nil),           // 29: shotfs.v1.ChunkDeletion
+	(NodeState)(0),                  // 30: shotfs.v1.NodeState
+	(*ReadStampRequest)(nil),        // 31: shotfs.v1.ReadStampRequest
+	(*WriteStampRequest)(nil),       // 32: shotfs.v1.WriteStampRequest
+	(*StoreStamp)(nil),              // 33: shotfs.v1.StoreStamp
 }
 var file_volume_proto_depIdxs = []int32{
-	23, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	23, // 1: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	27, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	27, // 1: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	0,  // 2: shotfs.v1.ReadChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
 	1,  // 3: shotfs.v1.ReadChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
 	9,  // 4: shotfs.v1.ReadChunkResponse.referral:type_name -> shotfs.v1.Referral
-	23, // 5: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	27, // 5: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
 	1,  // 6: shotfs.v1.ConfirmChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	24, // 7: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
-	23, // 8: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
-	1,  // 9: shotfs.v1.DiscardChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	23, // 10: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	0,  // 11: shotfs.v1.ReplicateChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	23, // 12: shotfs.v1.ChunkBatch.chunks:type_name -> shotfs.v1.Chunk
-	0,  // 13: shotfs.v1.ChunkBatch.traffic_class:type_name -> shotfs.v1.TrafficClass
-	2,  // 14: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
-	25, // 15: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
-	23, // 16: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	1,  // 17: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	0,  // 18: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	26, // 19: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
-	22, // 20: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
-	5,  // 21: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
-	7,  // 22: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
-	10, // 23: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
-	12, // 24: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
-	20, // 25: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
-	13, // 26: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
-	14, // 27: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
-	17, // 28: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
-	27, // 29: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
-	28, // 30: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
-	18, // 31: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
-	14, // 32: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
-	14, // 33: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
-	19, // 34: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
-	3,  // 35: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
-	6,  // 36: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
-	8,  // 37: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
-	11, // 38: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
-	4,  // 39: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	21, // 40: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
-	4,  // 41: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	15, // 42: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
-	4,  // 43: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	29, // 44: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
-	4,  // 45: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 46: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	16, // 47: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
-	4,  // 48: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 49: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 50: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
-	36, // [36:51] is the sub-list for method output_type
-	21, // [21:36] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	28, // 7: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
+	12, // 8: shotfs.v1.ConfirmChunksResponse.fragments:type_name -> shotfs.v1.HeldFragment
+	28, // 9: shotfs.v1.HeldFragment.stamp:type_name -> shotfs.v1.ChunkStamp
+	27, // 10: shotfs.v1.ReadFragmentRequest.chunk:type_name -> shotfs.v1.Chunk
+	0,  // 11: shotfs.v1.ReadFragmentRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	27, // 12: shotfs.v1.RebuildFragmentsRequest.chunk:type_name -> shotfs.v1.Chunk
+	26, // 13: shotfs.v1.RebuildFragmentsRequest.fragment_by_node:type_name -> shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
+	27, // 14: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	1,  // 15: shotfs.v1.DiscardChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
+	27, // 16: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	0,  // 17: shotfs.v1.ReplicateChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	27, // 18: shotfs.v1.ChunkBatch.chunks:type_name -> shotfs.v1.Chunk
+	0,  // 19: shotfs.v1.ChunkBatch.traffic_class:type_name -> shotfs.v1.TrafficClass
+	2,  // 20: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
+	29, // 21: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
+	27, // 22: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	1,  // 23: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
+	0,  // 24: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	30, // 25: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
+	25, // 26: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
+	5,  // 27: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
+	7,  // 28: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
+	10, // 29: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
+	15, // 30: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
+	23, // 31: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
+	16, // 32: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
+	17, // 33: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
+	20, // 34: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
+	31, // 35: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
+	32, // 36: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
+	21, // 37: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
+	13, // 38: shotfs.v1.Volume.ReadFragment:input_type -> shotfs.v1.ReadFragmentRequest
+	14, // 39: shotfs.v1.Volume.RebuildFragments:input_type -> shotfs.v1.RebuildFragmentsRequest
+	17, // 40: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
+	17, // 41: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
+	22, // 42: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
+	3,  // 43: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
+	6,  // 44: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
+	8,  // 45: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
+	11, // 46: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
+	4,  // 47: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	24, // 48: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
+	4,  // 49: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	18, // 50: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
+	4,  // 51: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	33, // 52: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
+	4,  // 53: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 54: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	8,  // 55: shotfs.v1.Volume.ReadFragment:output_type -> shotfs.v1.ReadChunkResponse
+	4,  // 56: shotfs.v1.Volume.RebuildFragments:output_type -> shotfs.v1.VolumeAcknowledgement
+	19, // 57: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
+	4,  // 58: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 59: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
+	3,  // 60: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
+	44, // [44:61] is the sub-list for method output_type
+	27, // [27:44] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_volume_proto_init() }
@@ -1807,14 +2075,14 @@ func file_volume_proto_init() {
 	}
 	file_common_proto_init()
 	file_stamp_proto_init()
-	file_volume_proto_msgTypes[18].OneofWrappers = []any{}
+	file_volume_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_volume_proto_rawDesc), len(file_volume_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

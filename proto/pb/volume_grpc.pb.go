@@ -32,6 +32,8 @@ const (
 	Volume_ReadStamp_FullMethodName        = "/shotfs.v1.Volume/ReadStamp"
 	Volume_WriteStamp_FullMethodName       = "/shotfs.v1.Volume/WriteStamp"
 	Volume_StoreChunk_FullMethodName       = "/shotfs.v1.Volume/StoreChunk"
+	Volume_ReadFragment_FullMethodName     = "/shotfs.v1.Volume/ReadFragment"
+	Volume_RebuildFragments_FullMethodName = "/shotfs.v1.Volume/RebuildFragments"
 	Volume_ReadBatch_FullMethodName        = "/shotfs.v1.Volume/ReadBatch"
 	Volume_StoreBatch_FullMethodName       = "/shotfs.v1.Volume/StoreBatch"
 	Volume_AcquireBandwidth_FullMethodName = "/shotfs.v1.Volume/AcquireBandwidth"
@@ -62,6 +64,10 @@ type VolumeClient interface {
 	WriteStamp(ctx context.Context, in *WriteStampRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
 	// For volumes.
 	StoreChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreChunkRequest, VolumeAcknowledgement], error)
+	// ReadFragment reads a durable fragment of the receiver, in one response.
+	ReadFragment(ctx context.Context, in *ReadFragmentRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadChunkResponse], error)
+	// RebuildFragments loads a chunk, and sends each target its fragment unless it has that.
+	RebuildFragments(ctx context.Context, in *RebuildFragmentsRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
 	// ReadBatch reads the receiver's own durable copies.
 	ReadBatch(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*ReadBatchResponse, error)
 	// StoreBatch stores the inline_data of each chunk on the receiver, stamped with its generation.
@@ -205,6 +211,35 @@ func (c *volumeClient) StoreChunk(ctx context.Context, opts ...grpc.CallOption) 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Volume_StoreChunkClient = grpc.ClientStreamingClient[StoreChunkRequest, VolumeAcknowledgement]
 
+func (c *volumeClient) ReadFragment(ctx context.Context, in *ReadFragmentRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadChunkResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Volume_ServiceDesc.Streams[3], Volume_ReadFragment_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReadFragmentRequest, ReadChunkResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Volume_ReadFragmentClient = grpc.ServerStreamingClient[ReadChunkResponse]
+
+func (c *volumeClient) RebuildFragments(ctx context.Context, in *RebuildFragmentsRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VolumeAcknowledgement)
+	err := c.cc.Invoke(ctx, Volume_RebuildFragments_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *volumeClient) ReadBatch(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*ReadBatchResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReadBatchResponse)
@@ -269,6 +304,10 @@ type VolumeServer interface {
 	WriteStamp(context.Context, *WriteStampRequest) (*VolumeAcknowledgement, error)
 	// For volumes.
 	StoreChunk(grpc.ClientStreamingServer[StoreChunkRequest, VolumeAcknowledgement]) error
+	// ReadFragment reads a durable fragment of the receiver, in one response.
+	ReadFragment(*ReadFragmentRequest, grpc.ServerStreamingServer[ReadChunkResponse]) error
+	// RebuildFragments loads a chunk, and sends each target its fragment unless it has that.
+	RebuildFragments(context.Context, *RebuildFragmentsRequest) (*VolumeAcknowledgement, error)
 	// ReadBatch reads the receiver's own durable copies.
 	ReadBatch(context.Context, *ChunkBatch) (*ReadBatchResponse, error)
 	// StoreBatch stores the inline_data of each chunk on the receiver, stamped with its generation.
@@ -319,6 +358,12 @@ func (UnimplementedVolumeServer) WriteStamp(context.Context, *WriteStampRequest)
 }
 func (UnimplementedVolumeServer) StoreChunk(grpc.ClientStreamingServer[StoreChunkRequest, VolumeAcknowledgement]) error {
 	return status.Error(codes.Unimplemented, "method StoreChunk not implemented")
+}
+func (UnimplementedVolumeServer) ReadFragment(*ReadFragmentRequest, grpc.ServerStreamingServer[ReadChunkResponse]) error {
+	return status.Error(codes.Unimplemented, "method ReadFragment not implemented")
+}
+func (UnimplementedVolumeServer) RebuildFragments(context.Context, *RebuildFragmentsRequest) (*VolumeAcknowledgement, error) {
+	return nil, status.Error(codes.Unimplemented, "method RebuildFragments not implemented")
 }
 func (UnimplementedVolumeServer) ReadBatch(context.Context, *ChunkBatch) (*ReadBatchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadBatch not implemented")
@@ -522,6 +567,35 @@ func _Volume_StoreChunk_Handler(srv interface{}, stream grpc.ServerStream) error
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Volume_StoreChunkServer = grpc.ClientStreamingServer[StoreChunkRequest, VolumeAcknowledgement]
 
+func _Volume_ReadFragment_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReadFragmentRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(VolumeServer).ReadFragment(m, &grpc.GenericServerStream[ReadFragmentRequest, ReadChunkResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Volume_ReadFragmentServer = grpc.ServerStreamingServer[ReadChunkResponse]
+
+func _Volume_RebuildFragments_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RebuildFragmentsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServer).RebuildFragments(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Volume_RebuildFragments_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServer).RebuildFragments(ctx, req.(*RebuildFragmentsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Volume_ReadBatch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChunkBatch)
 	if err := dec(in); err != nil {
@@ -634,6 +708,10 @@ var Volume_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Volume_WriteStamp_Handler,
 		},
 		{
+			MethodName: "RebuildFragments",
+			Handler:    _Volume_RebuildFragments_Handler,
+		},
+		{
 			MethodName: "ReadBatch",
 			Handler:    _Volume_ReadBatch_Handler,
 		},
@@ -666,6 +744,11 @@ var Volume_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "StoreChunk",
 			Handler:       _Volume_StoreChunk_Handler,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "ReadFragment",
+			Handler:       _Volume_ReadFragment_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "volume.proto",

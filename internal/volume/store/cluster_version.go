@@ -8,9 +8,15 @@ import (
 
 // RaiseClusterVersion makes builds that do not support version refuse the store. Calls must not be concurrent.
 func (s *Store) RaiseClusterVersion(version core.ClusterVersion) error {
-	var storedVersion uint32
-	if _, err := getValue(s.index, []byte{prefixVersion}, &storedVersion); err != nil || storedVersion >= version {
-		return err
+	if max(s.version.Load(), formatVersion) >= version {
+		return nil
 	}
-	return s.index.Set([]byte{prefixVersion}, encodeFixed(nil, version), pebble.Sync)
+	err := s.index.Set([]byte{prefixVersion}, encodeFixed(nil, version), pebble.Sync)
+	if err == nil {
+		s.version.Store(version)
+	}
+	return err
 }
+
+// AcceptsFragments reports whether the builds that know only whole copies refuse the store.
+func (s *Store) AcceptsFragments() bool { return s.version.Load() >= core.ClusterVersion3 }

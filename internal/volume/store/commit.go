@@ -103,20 +103,31 @@ func (g *group) addRequest(r *request) error {
 			return err
 		}
 	}
-	for _, deletion := range r.deletions {
-		entry, err := getEntry(g.batch, deletion.ID)
-		if err == nil && deletion.Condition(entry.Info.Stamp) {
-			err = g.removeEntry(r, entry)
-		}
-		if err != nil && core.GetKind(err) != core.KindChunkMissing {
-			return err
-		}
+	return g.addDeletions(r)
+}
+
+func (g *group) addDeletions(r *request) error {
+	if len(r.deletions) == 0 {
+		return nil
 	}
-	return nil
+	ids := make([]core.ChunkID, len(r.deletions))
+	for index, deletion := range r.deletions {
+		ids[index] = deletion.ID
+	}
+	selected := map[indexEntry]bool{} // Two deletions may name one copy.
+	err := visitEntries(g.batch, ids, func(index int, entry indexEntry) {
+		if d := r.deletions[index]; (d.Fragment == nil || *d.Fragment == entry.Info.Fragment) && d.Condition(entry.Info.Stamp) {
+			selected[entry] = true
+		}
+	})
+	for entry := range selected {
+		err = errors.Join(err, g.removeEntry(r, entry))
+	}
+	return err
 }
 
 func (g *group) addCopy(r *request, content Copy) error {
-	existing, err := getEntry(g.batch, content.ID)
+	existing, err := getEntry(g.batch, content.GetKey())
 	if err == nil {
 		if content.Info, err = content.mergeWith(existing.Info); err != nil {
 			r.err = err
@@ -145,7 +156,7 @@ func (g *group) addEntry(info Info, position int64) error {
 	g.state.ActiveSize = activeSize
 	g.size += entry.Extent.Size
 	g.countRecord(entry.Extent, 1)
-	return g.batch.Set(encodeKey(prefixChunk, info.ID[:]), encodeFixed(nil, entry), nil)
+	return g.batch.Set(encodeCopyKey(info.GetKey()), encodeFixed(nil, storedEntry{info.omitFragment(), entry.Extent}), nil)
 }
 
 // openSegment opens the active segment, after replacing it if it is full.
@@ -174,7 +185,7 @@ func (g *group) openSegment(r *request) error {
 
 func (g *group) removeEntry(r *request, entry indexEntry) error {
 	g.countRecord(entry.Extent, -1)
-	return errors.Join(g.batch.Delete(encodeKey(prefixChunk, entry.Info.ID[:]), nil), g.freeExtent(r, entry.Extent))
+	return errors.Join(g.batch.Delete(encodeCopyKey(entry.Info.GetKey()), nil), g.freeExtent(r, entry.Extent))
 }
 
 func (g *group) freeExtent(r *request, freed extent) error {

@@ -1,12 +1,14 @@
-// Package store keeps the durable chunk copies of one volume.
+// Package store keeps the durable chunk copies of one volume. A copy is a whole chunk or a fragment of its stripe.
 package store
 
 import (
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"io"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/stripe"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -24,13 +26,42 @@ func (s Stamp) Covers(other Stamp) bool {
 	return s.Lease == 0 || other.Lease != 0
 }
 
-// Info describes a stored copy.
+// Key identifies a copy. A volume has several of one chunk while they move or change their layout.
+type Key struct {
+	ID       core.ChunkID
+	Fragment stripe.Fragment
+}
+
+func (k Key) String() string { return fmt.Sprintf("%v of chunk %v", k.Fragment, k.ID) }
+
+// Info describes a stored copy. Length and Checksum are those of the whole chunk.
 type Info struct {
 	ID       core.ChunkID
 	Length   uint32
 	Checksum uint64
 	Stamp    Stamp
+	Fragment stripe.Fragment
 }
+
+// storedInfo is Info without Fragment, which is in the index key and in the record's magic number.
+type storedInfo struct {
+	ID       core.ChunkID
+	Length   uint32
+	Checksum uint64
+	Stamp    Stamp
+}
+
+func (i Info) omitFragment() storedInfo { return storedInfo{i.ID, i.Length, i.Checksum, i.Stamp} }
+
+func (i storedInfo) addFragment(fragment stripe.Fragment) Info {
+	return Info{i.ID, i.Length, i.Checksum, i.Stamp, fragment}
+}
+
+// GetKey returns the copy's identity.
+func (i Info) GetKey() Key { return Key{i.ID, i.Fragment} }
+
+// GetDataLength returns the number of bytes in the copy.
+func (i Info) GetDataLength() int { return i.Fragment.GetFragmentLength(int(i.Length)) }
 
 // DescribeChunk returns the chunk with the generation of the copy's stamp, and without locations.
 func (i Info) DescribeChunk() *pb.Chunk {
@@ -42,17 +73,18 @@ func (i Info) EncodeStamp() *pb.ChunkStamp {
 	return &pb.ChunkStamp{Id: i.ID[:], Lease: uint64(i.Stamp.Lease), Generation: i.Stamp.Generation}
 }
 
-// Copy is a whole, verified chunk in memory, with the stamp to store it under.
+// Copy is a verified chunk or fragment in memory, with the stamp to store it under.
 type Copy struct {
 	Info
 	core.Blocks
 }
 
-// Deletion removes the copy of ID if Condition holds for its stamp. Evaluating
+// Deletion removes each copy of ID for whose stamp Condition holds. Evaluating
 // the condition and removing the copy are atomic with respect to Put.
 type Deletion struct {
 	ID        core.ChunkID
 	Condition func(Stamp) bool
+	Fragment  *stripe.Fragment // If set, the other copies stay.
 }
 
 // Usage is the disk space that the copies occupy, and their number.
@@ -64,13 +96,27 @@ type Usage struct {
 // A record is a recordHeader, the checksum table and the data.
 type recordHeader struct {
 	Magic [8]byte
-	Info  Info
+	Info  storedInfo
 	// InfoChecksum keeps replayRecords from indexing a copy under a corrupt ID or stamp.
 	InfoChecksum uint32
 }
 
 func newRecordHeader(info Info) recordHeader {
-	return recordHeader{recordMagic, info, crc32.ChecksumIEEE(encodeFixed(nil, info))}
+	header := recordHeader{recordMagic, info.omitFragment(), crc32.ChecksumIEEE(encodeFixed(nil, info.omitFragment()))}
+	if f := info.Fragment; f.IsCoded() {
+		header.Magic = [8]byte{'f', 'r', 'a', 'g', f.DataCount, f.ParityCount, f.Index, byte(core.ClusterVersion3)}
+	}
+	return header
+}
+
+// decodeInfo is the inverse of newRecordHeader. The record's checksum table verifies the fragment.
+func (h recordHeader) decodeInfo() (info Info, isValid bool) {
+	var fragment stripe.Fragment
+	if h.Magic != recordMagic {
+		fragment.DataCount, fragment.ParityCount, fragment.Index = h.Magic[4], h.Magic[5], h.Magic[6]
+	}
+	info = h.Info.addFragment(fragment)
+	return info, fragment.IsValid() && h == newRecordHeader(info) && info.Length <= core.MaxChunkSize
 }
 
 // recordAlignment is the block size of the underlying file system. A record either starts
@@ -84,7 +130,7 @@ var (
 
 // getRecordSize returns the disk space of the copy's record.
 func (i Info) getRecordSize() int64 {
-	size := int64(recordHeaderSize+core.GetChecksumTableSize(int(i.Length))) + int64(i.Length)
+	size := int64(recordHeaderSize + i.Fragment.GetTableSize(int(i.Length)) + i.GetDataLength())
 	if size < recordAlignment {
 		return size
 	}
@@ -125,20 +171,20 @@ func decodeFixed(encoded []byte, value any) error {
 // readRecord returns a verified range of the record at position. An I/O error has
 // KindCorrupt too: an unreadable sector needs the same repair as a flipped bit.
 func readRecord(file io.ReaderAt, position int64, info Info, offset, length int) (core.Blocks, error) {
-	if offset < 0 || length < 0 || length > int(info.Length)-offset {
-		return core.Blocks{}, core.Errorf(core.KindInvalid, "offset %d and length %d exceed chunk %v of %d bytes", offset, length, info.ID, info.Length)
+	if offset < 0 || length < 0 || length > info.GetDataLength()-offset {
+		return core.Blocks{}, core.Errorf(core.KindInvalid, "offset %d and length %d exceed the %d bytes of %v", offset, length, info.GetDataLength(), info.GetKey())
 	}
-	blocks := core.Blocks{Table: make([]byte, core.GetChecksumTableSize(int(info.Length))), Data: make([]byte, length)}
+	blocks := core.Blocks{Table: make([]byte, info.Fragment.GetTableSize(int(info.Length))), Data: make([]byte, length)}
 	position += int64(recordHeaderSize)
 	_, err := file.ReadAt(blocks.Table, position)
 	if err == nil {
 		_, err = file.ReadAt(blocks.Data, position+int64(len(blocks.Table)+offset))
 	}
 	if err == nil {
-		err = blocks.Verify(info.DescribeChunk(), offset, length)
+		err = info.Fragment.Verify(info.DescribeChunk(), blocks, offset, length)
 	}
 	if err != nil {
-		return core.Blocks{}, core.Errorf(core.KindCorrupt, "copy of chunk %v: %w", info.ID, err)
+		return core.Blocks{}, core.Errorf(core.KindCorrupt, "%v: %w", info.GetKey(), err)
 	}
 	return blocks, nil
 }

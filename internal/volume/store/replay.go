@@ -2,8 +2,6 @@ package store
 
 import (
 	"io"
-
-	"github.com/tallowmere/shotfs/internal/core"
 )
 
 // maxReplaySize bounds the records whose index entries are not yet durable, and so the time to open a store.
@@ -23,7 +21,7 @@ func (s *Store) replayRecords() error {
 	for {
 		info, position, isIntact := findNextRecord(file, end)
 		// A group that replaces a copy is acknowledged only after a sync of the index.
-		isReplacement, err := getValue(g.batch, encodeKey(prefixChunk, info.ID[:]), &indexEntry{})
+		isReplacement, err := getValue(g.batch, encodeCopyKey(info.GetKey()), &storedEntry{})
 		if err != nil {
 			return err
 		}
@@ -51,9 +49,13 @@ func findNextRecord(file io.ReaderAt, position int64) (info Info, recordPosition
 		return findNextRecord(file, roundUpToBlock(position))
 	}
 	var header recordHeader
-	if err != nil || decodeFixed(encoded, &header) != nil || header != newRecordHeader(header.Info) || header.Info.Length > core.MaxChunkSize {
+	if err != nil || decodeFixed(encoded, &header) != nil {
 		return Info{}, position, false
 	}
-	_, err = readRecord(file, position, header.Info, 0, int(header.Info.Length))
-	return header.Info, position, err == nil
+	info, isValid := header.decodeInfo()
+	if !isValid {
+		return Info{}, position, false
+	}
+	_, err = readRecord(file, position, info, 0, info.GetDataLength())
+	return info, position, err == nil
 }

@@ -28,7 +28,7 @@ const (
 
 // The first byte of an index key.
 const (
-	prefixChunk   = 'c' // + core.ChunkID -> indexEntry
+	prefixChunk   = 'c' // + core.ChunkID + stripe.Fragment, if coded -> storedEntry
 	prefixFree    = 'f' // + extent -> nothing: deleted, but possibly not yet erased
 	prefixSegment = 's' // + segment number -> int64, the number of live records
 	prefixState   = 't' // -> storeState
@@ -40,11 +40,6 @@ type extent struct {
 	Segment  uint64
 	Position int64
 	Size     int64
-}
-
-type indexEntry struct {
-	Info   Info
-	Extent extent
 }
 
 // storeState is updated by every commit. After replayRecords, bytes of ActiveSegment
@@ -67,6 +62,7 @@ type Store struct {
 	segmentSize int64
 	writeBuffer []byte // Owned by the committer.
 	index       *pebble.DB
+	version     atomic.Uint32 // The value of prefixVersion, once it is durable.
 	state       atomic.Pointer[storeState]
 	groupStart  atomic.Pointer[time.Time] // Nil between groups.
 	requests    chan *request
@@ -110,6 +106,7 @@ func Open(fileSystem vfs.FS, directory string) (*Store, error) {
 func (s *Store) checkFormat() error {
 	var version uint32
 	found, err := getValue(s.index, []byte{prefixVersion}, &version)
+	s.version.Store(version)
 	if err = errors.Join(err, core.CheckClusterVersion("its index", version)); found || err != nil {
 		return err
 	}
@@ -152,7 +149,10 @@ func (s *Store) Close() error {
 func (s *Store) Put(copies ...Copy) error {
 	intactExtents := map[extent]bool{}
 	for _, content := range copies {
-		if _, stored, err := s.readCopy(content.ID, 0, int(content.Length), true); err == nil {
+		if content.Fragment.IsCoded() && !s.AcceptsFragments() {
+			return core.Errorf(core.KindUnavailable, "%v needs cluster version %d", content.GetKey(), core.ClusterVersion3)
+		}
+		if _, stored, err := s.readCopy(content.GetKey(), 0, content.GetDataLength(), true); err == nil {
 			intactExtents[stored] = true
 		}
 	}
@@ -178,55 +178,20 @@ func (s *Store) GetCommitDelay() time.Duration {
 	return 0
 }
 
-// GetInfos is GetInfo for many IDs, with a zero Info for a missing copy. It moves one
-// iterator, which costs a fraction of a point read when the IDs ascend and are close.
-func (s *Store) GetInfos(ids []core.ChunkID) ([]Info, error) {
-	if !s.closeMutex.TryRLock() {
-		return nil, errClosed
-	}
-	defer s.closeMutex.RUnlock()
-	iterator, err := s.index.NewIter(&pebble.IterOptions{LowerBound: []byte{prefixChunk}, UpperBound: []byte{prefixChunk + 1}})
-	if err != nil {
-		return nil, err
-	}
-	infos := make([]Info, len(ids))
-	for index, id := range ids {
-		// The limit keeps the search for a missing copy from stepping over a run of deleted ones.
-		limit := slices.Concat([]byte{prefixChunk}, id[:], []byte{0})
-		if key := limit[:len(limit)-1]; iterator.SeekGEWithLimit(key, limit) == pebble.IterValid && slices.Equal(iterator.Key(), key) {
-			err = decodeFixed(iterator.Value(), &infos[index])
-		}
-		if err = errors.Join(err, iterator.Error()); err != nil {
-			break
-		}
-	}
-	return infos, errors.Join(err, iterator.Close())
-}
-
-// GetInfo describes the copy of id, or fails with KindChunkMissing.
-func (s *Store) GetInfo(id core.ChunkID) (Info, error) {
-	if !s.closeMutex.TryRLock() {
-		return Info{}, errClosed
-	}
-	defer s.closeMutex.RUnlock()
-	entry, err := getEntry(s.index, id)
-	return entry.Info, err
-}
-
 // Read returns a verified run of whole blocks. It fails with KindChunkMissing or KindCorrupt.
-func (s *Store) Read(id core.ChunkID, offset, length int) (core.Blocks, error) {
-	blocks, _, err := s.readCopy(id, offset, length, false)
+func (s *Store) Read(key Key, offset, length int) (core.Blocks, error) {
+	blocks, _, err := s.readCopy(key, offset, length, false)
 	return blocks, err
 }
 
 // ReadUncached is Read for bytes that no client waits for. It evicts them from the page cache.
-func (s *Store) ReadUncached(id core.ChunkID, offset, length int) (core.Blocks, error) {
-	blocks, _, err := s.readCopy(id, offset, length, true)
+func (s *Store) ReadUncached(key Key, offset, length int) (core.Blocks, error) {
+	blocks, _, err := s.readCopy(key, offset, length, true)
 	return blocks, err
 }
 
 // readCopy also returns the extent that it has read from.
-func (s *Store) readCopy(id core.ChunkID, offset, length int, evictsPages bool) (core.Blocks, extent, error) {
+func (s *Store) readCopy(key Key, offset, length int, evictsPages bool) (core.Blocks, extent, error) {
 	if !s.closeMutex.TryRLock() {
 		return core.Blocks{}, extent{}, errClosed
 	}
@@ -234,7 +199,7 @@ func (s *Store) readCopy(id core.ChunkID, offset, length int, evictsPages bool) 
 	var failedExtent extent
 	var readErr error
 	for {
-		entry, err := getEntry(s.index, id)
+		entry, err := getEntry(s.index, key)
 		if err != nil {
 			return core.Blocks{}, extent{}, err
 		}
@@ -265,28 +230,6 @@ func (s *Store) readEntry(entry indexEntry, offset, length int, evictsPages bool
 	return blocks, err
 }
 
-// List returns the first limit copies whose IDs sort after the given bytes, in order.
-func (s *Store) List(after []byte, limit int) ([]Info, error) {
-	if !s.closeMutex.TryRLock() {
-		return nil, errClosed
-	}
-	defer s.closeMutex.RUnlock()
-	iterator, err := s.index.NewIter(&pebble.IterOptions{
-		LowerBound: slices.Concat([]byte{prefixChunk}, after, []byte{0}),
-		UpperBound: []byte{prefixChunk + 1},
-	})
-	if err != nil {
-		return nil, err
-	}
-	var infos []Info
-	for valid := iterator.First(); valid && err == nil && len(infos) < limit; valid = iterator.Next() {
-		var entry indexEntry
-		err = decodeFixed(iterator.Value(), &entry)
-		infos = append(infos, entry.Info)
-	}
-	return infos, errors.Join(err, iterator.Close())
-}
-
 func (s *Store) getSegmentPath(segment uint64) string {
 	return s.fileSystem.PathJoin(s.directory, fmt.Sprintf("%012d%s", segment, segmentSuffix))
 }
@@ -302,13 +245,4 @@ func getValue(reader pebble.Reader, key []byte, value any) (found bool, err erro
 		return false, err
 	}
 	return true, errors.Join(decodeFixed(encoded, value), closer.Close())
-}
-
-func getEntry(reader pebble.Reader, id core.ChunkID) (indexEntry, error) {
-	var entry indexEntry
-	found, err := getValue(reader, encodeKey(prefixChunk, id[:]), &entry)
-	if err == nil && !found {
-		err = core.Errorf(core.KindChunkMissing, "no copy of chunk %v", id)
-	}
-	return entry, err
 }

@@ -22,6 +22,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/coretest"
+	"github.com/tallowmere/shotfs/internal/stripe"
 )
 
 const memoryDirectory = "/chunks"
@@ -50,7 +51,7 @@ func deleteCopies(s *Store, infos ...Info) error {
 
 func requireContent(t *testing.T, s *Store, expected Copy) {
 	t.Helper()
-	blocks, err := s.Read(expected.ID, 0, len(expected.Data))
+	blocks, err := s.Read(expected.GetKey(), 0, len(expected.Data))
 	require.NoError(t, err)
 	require.Equal(t, expected.Blocks, blocks)
 }
@@ -112,7 +113,7 @@ func TestPowerLoss(t *testing.T) {
 	for _, crashed := range crashes {
 		recovered, storedCount := openStore(t, crashed.fileSystem, memoryDirectory), 0
 		for _, c := range copies {
-			_, err := recovered.GetInfo(c.ID)
+			_, err := recovered.GetInfo(c.GetKey())
 			if expected, isAcknowledged := crashed.isStored[c.ID]; isAcknowledged {
 				require.Equal(t, expected, err == nil)
 			}
@@ -221,7 +222,7 @@ func TestPutNeverWeakensAStamp(t *testing.T) {
 	} {
 		c.Stamp = step.stamp
 		require.NoError(t, s.Put(c))
-		info, err := s.GetInfo(c.ID)
+		info, err := s.GetInfo(c.GetKey())
 		require.NoError(t, err)
 		require.Equal(t, step.expected, info.Stamp)
 	}
@@ -243,7 +244,7 @@ func TestReadDuringReplacementSeesNoCorruption(t *testing.T) {
 	var reader errgroup.Group
 	reader.Go(func() (err error) {
 		for err == nil && !isDone.Load() {
-			if _, err = s.Read(c.ID, 0, len(c.Data)); core.GetKind(err) == core.KindChunkMissing {
+			if _, err = s.Read(c.GetKey(), 0, len(c.Data)); core.GetKind(err) == core.KindChunkMissing {
 				err = nil
 			}
 		}
@@ -336,4 +337,30 @@ func FuzzFindNextRecord(f *testing.F) {
 			require.LessOrEqual(t, position+int64(recordHeaderSize)+int64(info.Length), int64(len(segment)))
 		}
 	})
+}
+
+func TestFragmentsOfOneChunkAreSeparateCopies(t *testing.T) {
+	memory, whole, layout := vfs.NewCrashableMem(), newTestCopy(stripe.MinChunkLength+1), stripe.ChooseLayout(10)
+	s, copies := openStore(t, memory, memoryDirectory), []Copy{whole}
+	fragments, err := layout.Encode(whole.DescribeChunk(), whole.Blocks)
+	require.NoError(t, err)
+	for index, blocks := range fragments {
+		copies = append(copies, Copy{whole.omitFragment().addFragment(layout.GetFragment(index)), blocks})
+	}
+	coretest.RequireKind(t, core.KindUnavailable, s.Put(copies...))
+	require.NoError(t, s.RaiseClusterVersion(core.ClusterVersion3))
+	require.NoError(t, s.Put(copies...))
+
+	recovered := openStore(t, memory.CrashClone(vfs.CrashCloneCfg{}), memoryDirectory)
+	require.True(t, recovered.AcceptsFragments())
+	infos, err := recovered.List(nil, 2)
+	require.NoError(t, err)
+	for index, c := range copies {
+		require.Equal(t, c.Info, infos[index])
+		requireContent(t, recovered, c)
+	}
+	require.NoError(t, recovered.Delete([]Deletion{{ID: whole.ID, Fragment: &whole.Fragment, Condition: whole.Stamp.Covers}}))
+	require.EqualValues(t, layout.GetWidth(), recovered.GetUsage().ChunkCount)
+	require.NoError(t, deleteCopies(recovered, whole.Info, whole.Info))
+	require.Zero(t, recovered.GetUsage())
 }
