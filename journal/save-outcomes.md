@@ -46,6 +46,9 @@ Two failed saves of one file have the same base, so the second conflicted with t
 own versions as a base is wrong: its append may have landed on another client's save, which the following overwrite would
 then destroy. Each save passes its version on only if it directly followed its own base.
 
+That was still too generous. The history checker found a lost update in 4 of 4 runs: two locked increments had both read one
+version and failed, and the retry put the second over the first. A save that may derive from its base no longer follows content that its writer never saw.
+
 "The writer held a lock" cannot be decided per file, since a journal is guarded by a lock on its database, or per
 process, since `flock 9` exits at once. Any lock of the mount counts. A workstation with an open database therefore retries nothing by itself.
 
@@ -63,3 +66,14 @@ unused, within the retention of deleted files. A creating append has no such pro
 Seed 1294 of 1,500 appended a line twice. The first fence was a minimum attempt number, stored with the outcome. Outcomes last 15 s in the
 simulation, so both expired while the first send was still queued. That needs a 30-day delay in production, or a clock that is 30 days behind.
 The fence is now an entry of the request table, which lasts exactly as long as the send can execute. That also removed the attempt numbers.
+
+Seed 9610 replaced a later append, again at version 2. A close whose lease changed observed the file anew and moved its base while its
+first send was in doubt, so the "unchanged base" of its retry was the wrong one. A save in doubt now keeps its base.
+
+| Rule removed | Seeds that fail, of 30 |
+| --- | --- |
+| Outcomes are recorded | 22 |
+| Resolution fences the request | 1 |
+| Resolution runs at the owner | 0, probably because the next request carries the fence there, and finds the outcome itself |
+
+Without turns, `TestDistantSaveSucceedsWhileAnotherSiteKeepsReplacingTheFile` fails.

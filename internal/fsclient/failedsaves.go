@@ -37,6 +37,7 @@ type failedSave struct {
 	state          atomic.Pointer[pb.PendingSave]    // Each value is immutable. Commit is nil if the bytes were not kept.
 	result         atomic.Pointer[pb.MutationResult] // Set once the save is committed.
 	isRemoved      atomic.Bool
+	isCovered      atomic.Bool // A later save of the same File has its bytes.
 	isUnresolvable atomic.Bool // The owner has refused to tell the outcome.
 }
 

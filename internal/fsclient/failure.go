@@ -60,15 +60,20 @@ func (f *File) recordFailure(ctx context.Context, state *pb.PendingSave, cause e
 	if pendingsave.IsTransient(cause) && !f.wasLockHeld {
 		state.RetryPolicy = pb.RetryPolicy_RETRY_POLICY_AUTOMATIC
 	}
+	state.DependsOnBase = f.content.IsRewritten() && (f.wasLockHeld || (f.base != nil && !f.options.Truncate))
+	if count := len(f.failedSaves); count > 0 {
+		state.PreviousVersionId = f.failedSaves[count-1].state.Load().GetCommit().GetVersion().GetId()
+	}
 	if f.writeError != nil {
 		state.Commit = nil // The content is incomplete.
 	}
-	if !f.content.IsRewritten() && f.content.IsChanged() {
-		f.failedAppendCount.Add(1)
-	}
 	failedSaveCount.Inc()
 	f.commitError = fmt.Errorf("save %q: %w", state.GetPath(), cause)
-	return f.client.failedSaves.addSave(state)
+	failed := f.client.failedSaves.addSave(state)
+	if !f.content.IsRewritten() && f.content.IsChanged() {
+		f.failedAppends.addSave(failed)
+	}
+	return failed
 }
 
 // keepFailedSave stores the bytes of the commit that failed.
@@ -117,6 +122,7 @@ func (f *File) removeReplacedSave(latest *failedSave) {
 	if next == latest && previous.exclusive.TryAcquire(1) {
 		defer previous.unlock()
 		if pendingsave.GetOutcome(previous.state.Load()) == pendingsave.Rejected {
+			previous.isCovered.Store(true)
 			logUpdateError(store.removeSave(previous, nil))
 		}
 	}

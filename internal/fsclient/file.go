@@ -27,7 +27,7 @@ type File struct {
 	readAhead readAhead
 	ranges    lockedRanges
 
-	failedAppendCount atomic.Uint64
+	failedAppends failedAppendList
 
 	// operations serializes everything but reads and writes, in the order of arrival.
 	// It is taken before mutex, and a commit holds it throughout.
@@ -146,10 +146,6 @@ func (f *File) GetEntry() *Entry { return f.state.Load().entry }
 
 // IsDirty reports whether Sync has anything to commit.
 func (f *File) IsDirty() bool { return f.state.Load().isDirty }
-
-// GetFailedAppendCount returns the number of failed commits whose appends no later commit
-// repeats. Only a retry of the failed save can commit those.
-func (f *File) GetFailedAppendCount() uint64 { return f.failedAppendCount.Load() }
 
 // ReadAt returns fewer bytes than len(buffer) only at the end of the file, with a nil error.
 func (f *File) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {

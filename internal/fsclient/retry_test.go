@@ -118,6 +118,38 @@ func TestRetryDoesNotChangeAFileThatAnotherClientHasLocked(t *testing.T) {
 	require.ErrorContains(t, f.writer.retryOnlyFailedSave(), "locked by another client")
 }
 
+func TestRetryDoesNotUndoAnEarlierFailedSaveThatItsWriterHadNotSeen(t *testing.T) {
+	f := newFixture(t)
+	f.writer.writeFile("table", []byte("--"))
+	for offset := range int64(2) {
+		file := f.writer.openFile("table", OpenOptions{Write: true})
+		require.NoError(t, file.WriteAt(t.Context(), []byte("x"), offset))
+		f.writer.loseNextCommit(false)
+		require.Error(t, file.Close(t.Context()))
+	}
+	require.NoError(t, f.writer.RetryFailedSave(t.Context(), f.writer.ListFailedSaves()[0].ID))
+	coretest.RequireKind(t, core.KindConflict, f.writer.retryOnlyFailedSave())
+	f.remote.requireContent("table", []byte("x-"))
+}
+
+func TestAppendWithAConflictIsReportedUntilItIsDiscarded(t *testing.T) {
+	f := newFixture(t)
+	f.writer.writeFile("log", nil)
+	file := f.writer.startAppend("log", "A")
+	f.writer.loseNextCommit(false)
+	require.Error(t, file.Sync(t.Context()))
+	require.NoError(t, f.neighbor.renameFile("log", "log.1"))
+	require.NoError(t, file.Append(t.Context(), []byte("B")))
+	require.NoError(t, file.Sync(t.Context()))
+	index, hasUnsavedAppend := file.CheckFailedAppends(0)
+	require.True(t, hasUnsavedAppend)
+	require.NoError(t, f.writer.DiscardFailedSave(f.writer.ListFailedSaves()[0].ID))
+	for _, expected := range []bool{true, false} {
+		index, hasUnsavedAppend = file.CheckFailedAppends(index)
+		require.Equal(t, expected, hasUnsavedAppend)
+	}
+}
+
 // writeFormat1Save stores a failed append of "line" to inode, whose outcome is unknown.
 func writeFormat1Save(t *testing.T, cacheDirectory, name string, inode *pb.Inode, requestID *pb.RequestId) {
 	chunk := core.NewChunk(0, []byte("line"))

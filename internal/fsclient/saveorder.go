@@ -163,6 +163,7 @@ func (f *File) adoptEarlierCommit(result *pb.MutationResult) {
 func (f *File) removeCoveredSaves(wasRewritten bool) {
 	for _, failed := range f.failedSaves {
 		if wasRewritten || failed.state.Load().GetCommit() == nil {
+			failed.isCovered.Store(true)
 			logUpdateError(f.client.failedSaves.removeSave(failed, nil))
 		}
 	}

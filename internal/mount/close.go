@@ -71,7 +71,9 @@ func (fs *fileSystem) commitDraft(thread uint32, handle *fileHandle, sync func(*
 	if isDraft && err == nil {
 		err = fs.runUnlessKilled(thread, func() error { return sync(file, fs.ctx) })
 	}
-	if count := file.GetFailedAppendCount(); handle.failedAppendCount.Swap(count) != count {
+	count, hasUnsavedAppend := file.CheckFailedAppends(handle.failedAppendCount.Load())
+	handle.failedAppendCount.Store(count)
+	if hasUnsavedAppend {
 		err = cmp.Or(err, errSharedAppendFailed)
 	}
 	return fs.reportError(thread, "save", open.node, err)

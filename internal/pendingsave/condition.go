@@ -35,6 +35,7 @@ func (m *Machine) HandleObservation(observed Observation, err error) {
 	commit, current := m.save.GetCommit(), observed.Version
 	m.isCurrentVersion = current.GetId() == commit.GetVersion().GetId()
 	switch {
+	case m.followsCurrentVersion() && GetOutcome(m.save) == Unknown: // The base of a send in doubt is evidence of its outcome.
 	case m.followsCurrentVersion():
 		commit.BaseVersionId, m.save.BaseVersionNumber = current.GetId(), current.GetNumber()
 	case m.isCurrentVersion, m.save.GetUnresolvedRequest() != nil, m.save.GetRequestId() != nil && !m.isUnverifiable && (m.recordsOutcome || m.hasSamePath(observed)):

@@ -23,6 +23,11 @@ func Rebase(next, previous *pb.PendingSave, result *pb.MutationResult) {
 	if next.GetCommit() == nil || (nextBaseID != previous.GetOriginalBaseVersionId() && nextBaseID != commit.GetBaseVersionId()) {
 		return
 	}
+	// A writer that read the base version has not seen previous, and would undo it.
+	hasUnseenContent := next.GetPreviousVersionId() != commit.GetVersion().GetId() && commit.GetVersion().GetSize() > 0
+	if next.GetDependsOnBase() && hasUnseenContent {
+		return
+	}
 	next.Commit.BaseVersionId, next.BaseVersionNumber = commit.GetBaseVersionId(), previous.GetBaseVersionNumber()
 	// An append or a join may have followed a version of another client.
 	if result != nil && (commit.GetMode() == pb.CommitMode_COMMIT_MODE_REPLACE || result.GetVersionNumber() == previous.GetBaseVersionNumber()+1) {

@@ -92,8 +92,10 @@ type PendingSave struct {
 	OriginalBaseVersionId uint64      `protobuf:"fixed64,13,opt,name=original_base_version_id,json=originalBaseVersionId,proto3" json:"original_base_version_id,omitempty"` // commit.base_version_id before any rebase onto an earlier failed save.
 	NameTime              int64       `protobuf:"varint,14,opt,name=name_time,json=nameTime,proto3" json:"name_time,omitempty"`                                             // RetryCondition.name_time
 	RetryPolicy           RetryPolicy `protobuf:"varint,15,opt,name=retry_policy,json=retryPolicy,proto3,enum=shotfs.v1.RetryPolicy" json:"retry_policy,omitempty"`
-	IsAbandoned           bool        `protobuf:"varint,16,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"` // The writer did not finish the content.
-	DataSize              uint64      `protobuf:"varint,17,opt,name=data_size,json=dataSize,proto3" json:"data_size,omitempty"`          // The bytes in the data file.
+	IsAbandoned           bool        `protobuf:"varint,16,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`                      // The writer did not finish the content.
+	DataSize              uint64      `protobuf:"varint,17,opt,name=data_size,json=dataSize,proto3" json:"data_size,omitempty"`                               // The bytes in the data file.
+	DependsOnBase         bool        `protobuf:"varint,18,opt,name=depends_on_base,json=dependsOnBase,proto3" json:"depends_on_base,omitempty"`              // The content may derive from the base version: it changes a part, or a lock was held.
+	PreviousVersionId     uint64      `protobuf:"fixed64,19,opt,name=previous_version_id,json=previousVersionId,proto3" json:"previous_version_id,omitempty"` // Of the preceding failed save of the same open file, which this content includes.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -247,11 +249,25 @@ func (x *PendingSave) GetDataSize() uint64 {
 	return 0
 }
 
+func (x *PendingSave) GetDependsOnBase() bool {
+	if x != nil {
+		return x.DependsOnBase
+	}
+	return false
+}
+
+func (x *PendingSave) GetPreviousVersionId() uint64 {
+	if x != nil {
+		return x.PreviousVersionId
+	}
+	return 0
+}
+
 var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\"\xb3\x05\n" +
+	"\fclient.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\"\x8b\x06\n" +
 	"\vPendingSave\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12#\n" +
@@ -271,7 +287,9 @@ const file_client_proto_rawDesc = "" +
 	"\tname_time\x18\x0e \x01(\x03R\bnameTime\x129\n" +
 	"\fretry_policy\x18\x0f \x01(\x0e2\x16.shotfs.v1.RetryPolicyR\vretryPolicy\x12!\n" +
 	"\fis_abandoned\x18\x10 \x01(\bR\visAbandoned\x12\x1b\n" +
-	"\tdata_size\x18\x11 \x01(\x04R\bdataSizeB\x06\n" +
+	"\tdata_size\x18\x11 \x01(\x04R\bdataSize\x12&\n" +
+	"\x0fdepends_on_base\x18\x12 \x01(\bR\rdependsOnBase\x12.\n" +
+	"\x13previous_version_id\x18\x13 \x01(\x06R\x11previousVersionIdB\x06\n" +
 	"\x04_uid*Z\n" +
 	"\vRetryPolicy\x12\x17\n" +
 	"\x13RETRY_POLICY_MANUAL\x10\x00\x12\x1a\n" +

@@ -112,15 +112,17 @@ func TestDirectoryFsyncReportsAChangeThatARestoreLost(t *testing.T) {
 
 func TestEveryAppenderLearnsThatASharedSaveFailed(t *testing.T) {
 	c := startCluster(t, newTwoSiteOptions(8*time.Second))
-	c.WriteFiles(t, "mum", "own", smallSize)
+	files := c.WriteFiles(t, "mum", "own", smallSize)
 	logPath := c.GetPath("mum", "own/0.exr")
 	c.cutLink("mum", devcluster.Others)
 	survivor := c.appendWithoutClosing(logPath, []byte("in the failed save"))
 	require.Error(t, c.appendWithoutClosing(logPath, []byte("also there")).Close())
+	require.ErrorIs(t, survivor.Sync(), syscall.EIO)
 	require.NoError(t, c.Heal(t.Context()))
 	require.NoError(t, c.WaitUntilReady(t.Context()))
 	_, err := survivor.WriteString("after the outage")
 	require.NoError(t, err)
-	require.ErrorIs(t, survivor.Sync(), syscall.EIO)
 	require.NoError(t, survivor.Close())
+	c.syncSites()
+	c.requireContents("lon", harness.Contents{"own/0.exr": append(files["own/0.exr"], "in the failed save"+"also there"+"after the outage"...)})
 }
