@@ -34,7 +34,7 @@ type fault struct {
 }
 
 // An action injects a fault, and returns once it has undone it after duration.
-type action func(d *daemon, ctx context.Context, duration time.Duration) error //nolint:revive // The type of a method expression.
+type action func(d *daemon, ctx context.Context, duration time.Duration) error
 
 var actions = map[string]action{"pause": (*daemon).pauseFor, "slow": (*daemon).slowFor, "kill": (*daemon).killFor, "erase": (*daemon).eraseFor}
 
