@@ -17,7 +17,7 @@ import (
 
 func TestLockedRanges(t *testing.T) {
 	runInParallel(t, testDisjointRangesMerge, testRangesBeyondTheEndMerge, testLockedTruncationMerges,
-		testUnlockedChangeReplacesTheFile, testSecondLockShowsAnotherWritersRange, testRecordLocksLoseNoUpdate)
+		testUnlockedChangeReplacesTheFile, testSecondLockShowsAnotherWritersRange, testRecordLocksLoseNoUpdate, testRecordLocksExtendTheFile)
 }
 
 func writeLockedRange(t *testing.T, file *os.File, offset int, content string) {
@@ -102,6 +102,28 @@ for offset in offsets:
     fcntl.lockf(descriptor, fcntl.LOCK_UN, 8, offset)
 os.close(descriptor)'`, recordCount, roundCount), writers...)
 	require.Equal(t, strings.Repeat(fmt.Sprintf("%08d", roundCount*len(writers)), recordCount), w.a.runScript(t, "cat f"))
+}
+
+// testRecordLocksExtendTheFile has several processes of each mount write interleaved records beyond the end.
+func testRecordLocksExtendTheFile(t *testing.T, w workspace) {
+	harness.RequirePrograms(t, "python3")
+	const processCount, roundCount, recordSize = 6, 30, 700
+	runForEach(t, processCount, func(index int) error {
+		output, err := []directory{w.a, w.remote}[index%2].newScript(t, fmt.Sprintf(`python3 -c '
+import fcntl, os, sys
+index, process_count, round_count, size = map(int, sys.argv[1:])
+descriptor = os.open("f", os.O_RDWR | os.O_CREAT)
+for record in range(index, process_count * round_count, process_count):
+    fcntl.lockf(descriptor, fcntl.LOCK_EX, size, record * size)
+    os.pwrite(descriptor, b"x" * size, record * size)
+    fcntl.lockf(descriptor, fcntl.LOCK_UN, size, record * size)
+os.close(descriptor)' %d %d %d %d`, index, processCount, roundCount, recordSize)).CombinedOutput()
+		if err != nil {
+			return fmt.Errorf("process %d: %w: %s", index, err, output)
+		}
+		return nil
+	})
+	w.b.requireContent(t, "f", strings.Repeat("x", processCount*roundCount*recordSize))
 }
 
 // testDistantMergeIsNotStarved needs a cluster whose round trip exceeds a save at the owner.
