@@ -70,6 +70,9 @@ The fence is now an entry of the request table, which lasts exactly as long as t
 Seed 9610 replaced a later append, again at version 2. A close whose lease changed observed the file anew and moved its base while its
 first send was in doubt, so the "unchanged base" of its retry was the wrong one. A save in doubt now keeps its base.
 
+Seed 2975 was a fault of the check. It required a retry's record to follow what the site had seen at the first send, but a restore had lost
+an unreplicated record in between. Each request ID is now checked against its own vector, as for other mutations.
+
 | Rule removed | Seeds that fail, of 30 |
 | --- | --- |
 | Outcomes are recorded | 22 |

@@ -41,7 +41,11 @@ func (s *simulation) observeRecord(record *pb.Record) {
 		}
 		tracked := s.requests[effect.GetCompleteRequest().GetId().GetSequence()]
 		if committed := s.saves[effect.GetAddVersion().GetVersion().GetId()]; committed != nil {
-			tracked = &committed.request
+			completion := record.GetEffects()[len(record.GetEffects())-1].GetCompleteRequest()
+			tracked, committed.seenVector = &committed.request, committed.seenVectors[completion.GetId().GetSequence()]
+			if committed.seenVector == nil {
+				s.failf("the save %v was committed by request %v, which its client never sent", committed.state, completion.GetId())
+			}
 		}
 		if tracked != nil {
 			tracked.executions = append(tracked.executions, record)

@@ -20,6 +20,8 @@ type save struct {
 	state       *pb.PendingSave
 	line        []byte    // The content, if it is inline.
 	reusedChunk *pb.Chunk // Of a partial overwrite.
+	// seenVectors has the request.seenVector of each request ID's sequence. A restore can lower it between two.
+	seenVectors map[uint64]core.Vector
 	// isRejected lasts from a run with that outcome until the next send.
 	isRejected bool
 	// contradictions are the executions that a later rejection denied.
@@ -60,7 +62,7 @@ func (c *client) sealSave(link *pb.Link, mode pb.CommitMode) *save {
 		commit.Link, commit.Inode = nil, existing.GetId()
 	}
 	now := startTime.Add(c.now + c.clockSkew).UnixNano()
-	sealed := &save{state: pendingsave.Seal(commit, &pb.SaveId{Time: now, Nonce: c.allocateID()})}
+	sealed := &save{seenVectors: map[uint64]core.Vector{}, state: pendingsave.Seal(commit, &pb.SaveId{Time: now, Nonce: c.allocateID()})}
 	sealed.mutation = &pb.Mutation{Origin: uint32(c.id), Durable: true, Operation: &pb.Mutation_CommitFile{CommitFile: commit}}
 	sealed.state.Link, sealed.state.NameTime = link, now
 	c.saves[commit.GetVersion().GetId()] = sealed
@@ -179,8 +181,8 @@ func (r *saveRun) storeContent() *pb.Version {
 func (r *saveRun) sendMutation() {
 	mutation := r.machine.BuildMutation()
 	mutation.GetCommitFile().AcknowledgedSaves, r.acknowledgedSaves = r.acknowledgedSaves, nil
-	if r.seenVector == nil {
-		r.seenVector = r.getStatus().Vector
+	if sequence := mutation.GetRequestId().GetSequence(); r.seenVectors[sequence] == nil {
+		r.seenVectors[sequence] = r.getStatus().Vector
 	}
 	r.submitMutation(mutation, func(result *pb.MutationResult, err error) {
 		r.logEvent("response", "mutation", mutation, "error", err)
