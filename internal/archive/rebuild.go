@@ -59,6 +59,9 @@ func (a *Archive) findUsableCheckpoint(ctx context.Context, head logHead) (check
 // Rebuild fences the archive's writer and replaces the shared state with the archive. The site
 // is left recovering. Call it on the leader, after CheckRebuild, while nothing else proposes commands.
 func (a *Archive) Rebuild(ctx context.Context) (*pb.RebuildSiteResponse, error) {
+	if err := a.store.checkConditionalWrites(ctx); err != nil {
+		return nil, err
+	}
 	head, err := a.store.fenceLog(ctx)
 	if err != nil {
 		return nil, err
@@ -79,6 +82,19 @@ func (a *Archive) Rebuild(ctx context.Context) (*pb.RebuildSiteResponse, error) 
 	}
 	response := &pb.RebuildSiteResponse{CheckpointBytes: installed.GetByteCount(), RecordCount: head.segment.GetPosition() - installed.GetPosition()}
 	return response, a.options.Commit(ctx, &pb.Command{Step: &pb.Command_Recovery{Recovery: &pb.RecoveryCommand{Recovering: true, ArchiveEpoch: head.getEpoch()}}})
+}
+
+// checkConditionalWrites refuses a service on which a fence would not hold, and could replace records.
+func (s store) checkConditionalWrites(ctx context.Context) error {
+	const probeKey = "probe"
+	if err := s.ensureObject(ctx, probeKey, nil); err != nil {
+		return err
+	}
+	err := s.createObject(ctx, probeKey, nil)
+	if core.GetKind(err) == core.KindConflict {
+		return nil
+	}
+	return cmp.Or(err, core.Errorf(core.KindUnsupported, "the bucket's service ignores If-None-Match on PUT, so the previous writer cannot be fenced"))
 }
 
 // fenceLog returns a head after which no earlier writer can append. A busy writer may take the next

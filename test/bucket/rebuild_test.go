@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -208,6 +209,26 @@ func TestRebuildFencesASiteThatIsStillWriting(t *testing.T) {
 	previous.waitForOutput(t, "rebuilt from the bucket on other disks", "status")
 	replacement.WriteFiles(t, "lon", "later", inlineSize, frameSize)
 	replacement.waitForOutput(t, " 0 with problems", "fsck")
+}
+
+func TestRebuildRefusesAServiceWithoutConditionalWrites(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, nil, "lon")
+	server := c.startFaultServer(t)
+	files := c.WriteFiles(t, "lon", "shot", inlineSize)
+	require.NoError(t, c.Kill(t.Context(), "lon"))
+	require.NoError(t, c.WipeDisk("lon"))
+	server.setFault(t, func(request *http.Request) s3Error {
+		if bucketName, key, _ := strings.Cut(request.URL.Path[1:], "/"); request.Header.Get("If-None-Match") != "" {
+			_ = c.client.RemoveObject(t.Context(), bucketName, key, minio.RemoveObjectOptions{})
+		}
+		return s3Error{}
+	})
+	c.startNodes(t)
+	c.waitForOutput(t, "ignores If-None-Match", "site", "rebuild", "lon")
+	server.clearFault()
+	c.rebuildSite(t)
+	require.NoError(t, c.CheckContents("lon", files))
 }
 
 func TestOnlySiteAcknowledgesNoSaveWithoutTheBucket(t *testing.T) {
