@@ -204,10 +204,13 @@ func (fs *fileSystem) inspectClose(handle *fileHandle, thread uint32) closeActio
 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	handle.isClosed = len(result.holders) == 0
-	handle.mayHaveChanges = handle.mayHaveChanges || closer.Process == 0 || open.writers.participants[closer.Process].hasWritten
+	state := open.writers.participants[closer.Process]
+	handle.mayHaveChanges = handle.mayHaveChanges || closer.Process == 0 || state.hasWritten
+	facts.isUnusedCopy = closer.IsInExecve && closer.Process != handle.opener && !state.hasWritten && !state.isDeferralTarget
+	facts.isStillOpen = len(result.holders) > 0
+	handle.isClosed = !facts.isStillOpen && (handle.isClosed || !facts.isUnusedCopy)
 	facts.isDirty, facts.isLive = open.file.IsDirty(), hasKill && fs.isLiveLocked(open.node)
-	facts.isAppender, facts.isUnchanged, facts.isStillOpen = handle.isAppender, !handle.mayHaveChanges, !handle.isClosed
+	facts.isAppender, facts.isUnchanged = handle.isAppender, !handle.mayHaveChanges
 	facts.hasOtherOpen = open.hasOtherWriter(handle)
 	facts.isSharedDatabase = facts.isWriterKilled && facts.hasOtherOpen && fs.hasOtherLockUserLocked(handle)
 	action := decideClose(facts)

@@ -22,6 +22,9 @@ type closeFacts struct {
 	isUnchanged bool // Nothing was created, truncated or written through the handle.
 	// isStillOpen means that a process which will finish the file has a descriptor of the same handle.
 	isStillOpen bool
+	// isUnusedCopy means that execve closes an inherited descriptor on which no save depends.
+	// Saving would make a new program wait for its parent's files.
+	isUnusedCopy bool
 
 	hasOtherOpen bool // Another write handle of the draft awaits its last close.
 	// isSharedDatabase means that the opener of such a handle uses fcntl locks. It recovers from the
@@ -42,7 +45,7 @@ func decideClose(facts closeFacts) closeAction {
 	case mayBePartial && facts.isWriterKilled && !facts.isSharedDatabase,
 		mayBePartial && isInterrupted && !facts.isAppender && !facts.hasOtherOpen:
 		return actionDiscard
-	case facts.isStillOpen,
+	case facts.isStillOpen, facts.isUnusedCopy,
 		facts.isUnchanged && facts.hasOtherOpen,
 		mayBePartial && facts.isCloserKilled && !facts.isAppender:
 		return actionDefer

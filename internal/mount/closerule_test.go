@@ -16,6 +16,7 @@ func TestDecideClose(t *testing.T) {
 	}{
 		{"last close, or nothing is known", closeFacts{}, actionSave},
 		{"close of a copy", closeFacts{isStillOpen: true}, actionDefer},
+		{"execve of a subprocess", closeFacts{isUnusedCopy: true}, actionDefer},
 		{"last close beside another open", closeFacts{hasOtherOpen: true}, actionSave},
 		{"touch of a file that is being written", closeFacts{hasOtherOpen: true, isUnchanged: true}, actionDefer},
 		{"touch", closeFacts{isUnchanged: true}, actionSave},
@@ -49,7 +50,7 @@ func TestNoCloseIsDeferredWithoutProof(t *testing.T) {
 			*(*bool)(fields.Field(index).Addr().UnsafePointer()) = bits>>index&1 == 1
 		}
 		if decideClose(facts) == actionDefer {
-			require.True(t, facts.isStillOpen || facts.isUnchanged || facts.isCloserKilled, "%+v", facts)
+			require.True(t, facts.isStillOpen || facts.isUnusedCopy || facts.isUnchanged || facts.isCloserKilled, "%+v", facts)
 		}
 	}
 }
