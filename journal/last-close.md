@@ -40,6 +40,8 @@ Findings while building it:
   FLUSH checks all unfinished writers for a kill, not only its caller.
 - Discarding after every killed writer would fail the surviving users of a SQLite database, whose pages are in the same draft.
   That is the one exception.
+- The model takes one step at a time, and so missed a race that a loaded cluster found. A copy's FLUSH saw no descriptor, because
+  the last close had removed it but not yet written its pages, and saved half the file. A saving FLUSH now fetches the dirty pages again.
 - The seeded model passed 1,700 rounds on Linux 7.3. Its one failure there was its own: two versions had equal content.
 
 ### Cost

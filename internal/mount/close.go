@@ -27,6 +27,10 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 		if action == actionDiscard {
 			fs.abandonDraft(handle, errWriterKilled)
 		}
+		if action == actionSave {
+			// A concurrent close may have removed the last descriptor, and not yet have written its pages.
+			fs.writeDirtyPages(handle.open.node)
+		}
 		if action != actionDefer {
 			status = fs.commitDraft(input.Pid, handle, (*fsclient.File).Sync)
 		}

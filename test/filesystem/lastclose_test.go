@@ -24,7 +24,7 @@ var lastCloseTests = []workspaceTest{
 }
 
 func TestLastClose(t *testing.T) {
-	runInParallel(t, append(lastCloseTests, testSavesSurviveTheMount, testWatchedFileLeavesTheMountIdle, testClosingManyFiles)...)
+	runInParallel(t, append(lastCloseTests, testSavesSurviveTheMount, testCloseOfCopyRacesWithLastClose, testWatchedFileLeavesTheMountIdle, testClosingManyFiles)...)
 }
 
 func testTwoOpensAndASubprocess(t *testing.T, w workspace) {
@@ -58,6 +58,28 @@ func testWatchedFileLeavesTheMountIdle(t *testing.T, w workspace) {
 	m.runScript(t, "dd if=/dev/zero of=f bs=1 count=1000")
 	harness.WaitUntil(t, func() error { return unix.Unmount(string(m.directory), 0) })
 	w.b.requireContent(t, "f", string(make([]byte, 1000)))
+}
+
+// The copy's FLUSH can find no descriptor while the last close is still writing the pages back.
+func testCloseOfCopyRacesWithLastClose(t *testing.T, w workspace) {
+	runForEach(t, repetitionCount, func(index int) error {
+		name := strconv.Itoa(index)
+		file, err := os.Create(w.a.getPath(name))
+		if err != nil {
+			return err
+		}
+		duplicate, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+		result := make(chan error)
+		go func() {
+			closeError, readError := unix.Close(duplicate), w.b.checkContent(name, name)
+			if errors.Is(readError, os.ErrNotExist) {
+				readError = nil
+			}
+			result <- errors.Join(closeError, readError)
+		}()
+		_, writeError := file.WriteString(name)
+		return errors.Join(err, writeError, file.Close(), <-result)
+	})
 }
 
 // spawnWithOutput returns a child of parent that has the only descriptor of f, which is truncated.
