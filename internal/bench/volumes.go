@@ -97,8 +97,7 @@ func RunVolumesWorker(ctx context.Context, target Target, endpoint *transport.En
 	if err := measureThroughput(); err != nil {
 		return nil, err
 	}
-	chunksPerFrame := uint64((options.FrameSize + core.MaxChunkSize - 1) / core.MaxChunkSize)
-	report.Membership = spare.measureMembership(ctx, uint64(worker.Count*options.FrameCount)*chunksPerFrame, killSpare)
+	report.Membership = spare.measureMembership(ctx, uint64(worker.Count*options.FrameCount*spare.countCopies(int(options.FrameSize))), killSpare)
 	return report, nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/metaclient"
 	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -50,7 +51,7 @@ type spareVolume struct {
 // drainSpareVolume keeps new chunks off the volume called name.
 func drainSpareVolume(ctx context.Context, endpoint *transport.Endpoint, site core.SiteID, name string) (spareVolume, error) {
 	spare := spareVolume{nodes: endpoint.Config().ListNodes(site, config.RoleVolume), endpoint: endpoint}
-	usage, err := spare.readUsage(ctx, spare.nodes)
+	usage, err := readSiteUsage(ctx, endpoint, spare.nodes)
 	if err != nil {
 		return spare, err
 	}
@@ -62,11 +63,22 @@ func drainSpareVolume(ctx context.Context, endpoint *transport.Endpoint, site co
 	return spare, spare.setState(ctx, pb.NodeState_NODE_STATE_DRAINING)
 }
 
-// measureMembership adds the volume to a site that has saved chunkCount chunks since
+// countCopies returns the whole copies and fragments of a frame once the site has all its volumes.
+func (v spareVolume) countCopies(frameSize int) (copyCount int) {
+	volumes := volumeclient.New(v.endpoint, v.nodes[0].Site)
+	defer volumes.Close()
+	volumes.SetClusterVersion(v.endpoint.GetInitialClusterVersion())
+	for ; frameSize > 0; frameSize -= core.MaxChunkSize {
+		copyCount += volumes.GetSiteLayout().ForChunk(frameSize).GetWidth()
+	}
+	return copyCount
+}
+
+// measureMembership adds the volume to a site that has stored copyCount copies since
 // drainSpareVolume, calls killSpare, and removes the volume as `node remove --force` does.
-func (v spareVolume) measureMembership(ctx context.Context, chunkCount uint64, killSpare func() error) *MembershipReport {
+func (v spareVolume) measureMembership(ctx context.Context, copyCount uint64, killSpare func() error) *MembershipReport {
 	report := &MembershipReport{}
-	err := v.measureAddition(ctx, report, v.initialCopyCount+core.SiteCopyCount*chunkCount)
+	err := v.measureAddition(ctx, report, v.initialCopyCount+copyCount)
 	if err == nil {
 		err = killSpare()
 	}
@@ -90,7 +102,7 @@ func (v spareVolume) setState(ctx context.Context, state pb.NodeState) error {
 // measureAddition ends once at most expectedCopyCount copies are stored. Until then there are
 // surplus copies, of hedged saves or of moves, which no repair would restore.
 func (v spareVolume) measureAddition(ctx context.Context, report *MembershipReport, expectedCopyCount uint64) error {
-	readUsage := func() (siteUsage, error) { return v.readUsage(ctx, v.nodes) }
+	readUsage := func() (siteUsage, error) { return readSiteUsage(ctx, v.endpoint, v.nodes) }
 	var previous []uint64
 	if _, err := waitForUsage(ctx, readUsage, func(usage siteUsage) bool {
 		previous = usage.bytesByVolume
@@ -127,7 +139,7 @@ func (v spareVolume) measureRepair(ctx context.Context, report *MembershipReport
 		return err
 	}
 	others := slices.Delete(slices.Clone(v.nodes), v.index, v.index+1)
-	readUsage := func() (siteUsage, error) { return v.readUsage(ctx, others) }
+	readUsage := func() (siteUsage, error) { return readSiteUsage(ctx, v.endpoint, others) }
 	duration, err := waitForUsage(ctx, readUsage, func(usage siteUsage) bool { return usage.totalBytes >= report.StoredBytes })
 	report.RepairSeconds = duration.Seconds()
 	return err
@@ -139,8 +151,8 @@ type siteUsage struct {
 	totalBytes, copyCount uint64
 }
 
-func (v spareVolume) readUsage(ctx context.Context, nodes []config.Node) (usage siteUsage, err error) {
-	statuses, err := readVolumeStatuses(ctx, v.endpoint, nodes)
+func readSiteUsage(ctx context.Context, endpoint *transport.Endpoint, nodes []config.Node) (usage siteUsage, err error) {
+	statuses, err := readVolumeStatuses(ctx, endpoint, nodes)
 	for _, status := range statuses {
 		usage = siteUsage{append(usage.bytesByVolume, status.GetStoredBytes()), usage.totalBytes + status.GetStoredBytes(), usage.copyCount + status.GetChunkCount()}
 	}

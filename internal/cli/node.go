@@ -32,14 +32,14 @@ func newNodeCommand() *cobra.Command {
 		if isCanceled {
 			return pb.NodeState_NODE_STATE_ACTIVE, nil
 		}
-		return pb.NodeState_NODE_STATE_DRAINING, n.drainNode()
+		return pb.NodeState_NODE_STATE_DRAINING, n.drainNode(pb.NodeState_NODE_STATE_DRAINING)
 	})
 	drain.Flags().BoolVar(&isCanceled, "cancel", false, "return a drained or removed node to service")
 	remove := newNodeStateCommand("remove NODE", "Drain a node and remove it from its site", func(n managedNode) (pb.NodeState, error) {
 		if isForced {
-			return pb.NodeState_NODE_STATE_REMOVED, n.checkRemainingMachines()
+			return pb.NodeState_NODE_STATE_REMOVED, n.checkRemainingMachines(pb.NodeState_NODE_STATE_REMOVED)
 		}
-		return pb.NodeState_NODE_STATE_REMOVED, n.drainNode()
+		return pb.NodeState_NODE_STATE_REMOVED, n.drainNode(pb.NodeState_NODE_STATE_REMOVED)
 	})
 	remove.Flags().BoolVar(&isForced, "force", false, "skip draining, for a node that is lost; its chunks are restored from their other copies")
 	return newGroupCommand("node", "Take meta and volume nodes out of service", drain, remove)
@@ -90,7 +90,8 @@ func (n managedNode) setState(state pb.NodeState) error {
 	return err
 }
 
-func (n managedNode) checkRemainingMachines() error {
+// checkRemainingMachines fails unless the site can do without the node in each of newStates.
+func (n managedNode) checkRemainingMachines(newStates ...pb.NodeState) error {
 	state, err := n.meta.GetSiteState(n.command.Context())
 	if err != nil || n.ReadReplica {
 		return err
@@ -104,13 +105,16 @@ func (n managedNode) checkRemainingMachines() error {
 	if len(machines) < minMachineCount {
 		return fmt.Errorf("without %s its site would have active %s nodes on %d machine(s), and needs %d: add a node first", n.Name, n.Role, len(machines), minMachineCount)
 	}
-	return nil
+	if n.Role != config.RoleVolume {
+		return nil
+	}
+	return n.checkStripes(state.GetNodeStates(), len(machines), newStates)
 }
 
 // drainNode starts draining and waits for its end. Draining continues if the command is interrupted.
-func (n managedNode) drainNode() error {
+func (n managedNode) drainNode(finalState pb.NodeState) error {
 	ctx := n.command.Context()
-	if err := n.checkRemainingMachines(); err != nil {
+	if err := n.checkRemainingMachines(pb.NodeState_NODE_STATE_DRAINING, finalState); err != nil {
 		return err
 	}
 	initial := monitor.ProbeNode(ctx, n.endpoint, n.Node)

@@ -4,9 +4,11 @@ package config
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
 )
@@ -43,6 +45,8 @@ type Cluster struct {
 	RepairDelay          Duration `yaml:"repair_delay,omitempty"`   // The silence after which a volume's or location's copies are replaced.
 	AuditInterval        Duration `yaml:"audit_interval,omitempty"` // Between checks that every listed instance exists.
 	Bandwidth            Rate     `yaml:"bandwidth,omitempty"`      // Of every link without its own, per direction.
+	ErasureCoding        *bool    `yaml:"erasure_coding,omitempty"` // See UsesErasureCoding.
+	CodeAfter            Duration `yaml:"code_after,omitempty"`     // If set, saves store whole copies, which are coded at this age.
 	Sites                []Site   `yaml:"sites"`
 	Bucket               *Bucket  `yaml:"bucket,omitempty"`
 	Links                []Link   `yaml:"links,omitempty"`
@@ -83,6 +87,14 @@ type Link struct {
 type Proxy struct {
 	Address   string `yaml:"address"`
 	IntraSite bool   `yaml:"intra_site,omitempty"` // Connections inside a site use it too.
+}
+
+// UsesErasureCoding reports whether sites with enough machines turn whole chunks into stripes.
+func (c *Cluster) UsesErasureCoding() bool { return c.ErasureCoding != nil && *c.ErasureCoding }
+
+// IsCold reports whether the chunk with id is old enough to be coded.
+func (c *Cluster) IsCold(id core.ChunkID) bool {
+	return c.CodeAfter == 0 || time.Duration(int32(uint32(time.Now().UnixMilli()/64)-binary.BigEndian.Uint32(id[:])))*64*time.Millisecond >= time.Duration(c.CodeAfter)
 }
 
 // GetSite returns the site with the given ID.

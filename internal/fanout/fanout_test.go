@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/coretest"
+	"github.com/tallowmere/shotfs/internal/stripe"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/internal/transport/transporttest"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
@@ -230,3 +231,5 @@ func TestServerRefusesOtherSitesAndInvalidRanges(t *testing.T) {
 		require.Equal(t, core.KindInvalid, core.GetKind(f.callPeer("lon-mount", request)), "%v", request)
 	}
 }
+
+func (f *fixture) GetExpectedLayout(*pb.Chunk) stripe.Layout { return stripe.Layout{} }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/chunkcache"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/stripe"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -21,6 +22,7 @@ import (
 
 // Volumes is the part of volumeclient.Client that a Reader uses.
 type Volumes interface {
+	GetExpectedLayout(*pb.Chunk) stripe.Layout
 	StreamOrRefer(context.Context, *pb.ReadChunkRequest, func(core.Blocks)) (volumeclient.ReadResult, error)
 }
 
@@ -39,8 +41,8 @@ func NewReader(endpoint *transport.Endpoint, volumes Volumes, port int) *Reader 
 // Close closes the connections to peers. No read may be in progress.
 func (r *Reader) Close() { r.connections.closeAll() }
 
-// ReadRange implements chunkcache.Source.
-func (r *Reader) ReadRange(ctx context.Context, byteRange chunkcache.Range, consume func(core.Blocks)) error {
+// readRun reads byteRange with one request, and follows its referral.
+func (r *Reader) readRun(ctx context.Context, byteRange chunkcache.Range, consume func(core.Blocks)) error {
 	request := newVolumeRequest(byteRange)
 	request.FanoutPort = uint32(r.port)
 	consumeAndSkip := func(piece core.Blocks) {

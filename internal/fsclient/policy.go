@@ -20,6 +20,7 @@ type activePolicy struct {
 
 func (c *Client) applySiteState(state *pb.SiteState) {
 	c.volumes.SetNodeStates(state.GetNodeStates())
+	c.volumes.SetClusterVersion(state.GetClusterVersion())
 	c.policy.Store(&activePolicy{parse: sync.OnceValues(func() (*policy.Policy, error) {
 		return policy.Parse(state.GetPolicy().GetSource(), state.GetSites())
 	})})

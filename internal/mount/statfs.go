@@ -32,9 +32,10 @@ func (fs *fileSystem) StatFs(_ <-chan struct{}, header *fuse.InHeader, out *fuse
 	defer capacity.mutex.Unlock()
 	if time.Since(capacity.updateTime) > capacityMaxAge {
 		capacity.totalBytes, capacity.availableBytes = 0, 0
+		overhead := fs.client.Volumes().GetSiteLayout().GetOverhead()
 		for _, volume := range fs.client.Volumes().GetStatus(fs.ctx) {
-			capacity.totalBytes += volume.Status.GetCapacityBytes() / core.SiteCopyCount
-			capacity.availableBytes += volume.Status.GetAvailableBytes() / core.SiteCopyCount
+			capacity.totalBytes += uint64(float64(volume.Status.GetCapacityBytes()) / overhead)
+			capacity.availableBytes += uint64(float64(volume.Status.GetAvailableBytes()) / overhead)
 		}
 		capacity.updateTime = time.Now()
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devcluster/emulator"
-	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
+	"github.com/tallowmere/shotfs/internal/stripe"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -112,12 +112,12 @@ func BenchmarkRebalancingScan(b *testing.B) {
 	const copyCount = 20 * sweepBatchSize
 	c := startCluster(b, clusterOptions{siteCount: 1, volumeCount: 12})
 	s := c.servers["lon-volume-1"]
-	volumes := s.network.List(s.node.Site)
+	placer := s.network.NewPlacer(s.isUnavailable)
 	var writers errgroup.Group
 	writers.SetLimit(256)
 	for storedCount := 0; storedCount < copyCount; {
 		chunk := newTestChunk(1)
-		if holders := peers.SelectHolders(volumes, volumes, chunk.GetId()); slices.ContainsFunc(holders, s.network.isSelf) {
+		if holders := placer.SelectHolders(chunk.GetId(), stripe.Layout{}); slices.ContainsFunc(holders, s.network.isSelf) {
 			storedCount++
 			writers.Go(func() error { return c.trySave(b.Context(), chunk) })
 		}

@@ -99,10 +99,11 @@ func (m *fakeMetadata) setVerdict(verdict pb.ChunkVerdict) {
 }
 
 type clusterOptions struct {
-	siteCount   int
-	volumeCount int
-	withBucket  bool
-	edit        func(*config.Cluster)
+	siteCount      int
+	volumeCount    int
+	withBucket     bool
+	clusterVersion core.ClusterVersion
+	edit           func(*config.Cluster)
 }
 
 // testCluster runs volumes in this process, behind the link emulator. Tests start their sweeps and scrubs.
@@ -122,7 +123,7 @@ func startCluster(t testing.TB, options clusterOptions) *testCluster {
 	c := &testCluster{
 		Cluster:    transporttest.NewCluster(t, transporttest.Options{Sites: siteNames[:options.siteCount], VolumeCount: options.volumeCount}),
 		t:          t,
-		meta:       fakeMetadata{state: &pb.SiteState{}},
+		meta:       fakeMetadata{state: &pb.SiteState{ClusterVersion: options.clusterVersion}},
 		servers:    map[string]*server{},
 		stopByName: map[string]func(){},
 		clients:    map[core.Location]*volumeclient.Client{},
@@ -230,7 +231,10 @@ func (c *testCluster) healLinks() {
 }
 
 func (c *testCluster) setNodeStates(stateByNode map[string]pb.NodeState) {
-	state := &pb.SiteState{NodeStates: stateByNode}
+	c.setSiteState(&pb.SiteState{NodeStates: stateByNode, ClusterVersion: c.meta.state.GetClusterVersion()})
+}
+
+func (c *testCluster) setSiteState(state *pb.SiteState) {
 	c.meta.mutex.Lock()
 	c.meta.state = state
 	c.meta.mutex.Unlock()

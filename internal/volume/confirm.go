@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/s3"
+	"github.com/tallowmere/shotfs/internal/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
@@ -22,7 +23,9 @@ type confirmation struct {
 
 	mutex            sync.Mutex
 	locations        []uint64
-	remainingVolumes map[int][]*peers.Peer // By chunk index: the volumes of this site still to ask.
+	remainingVolumes map[int][]*peers.Peer     // By chunk index: the volumes of this site still to ask.
+	fragments        map[int][]stripe.Fragment // By chunk index: what those have reported.
+	roundSizes       map[int]int               // By chunk index: the number of volumes to ask at once.
 }
 
 // newRequest returns the request for the chunks at indexes, listing only location.
@@ -35,15 +38,22 @@ func (c *confirmation) newRequest(indexes []int, location core.Location, scope p
 }
 
 // addResponse merges the response to newRequest(indexes). A failed call has a nil one, and confirms nothing.
-func (c *confirmation) addResponse(indexes []int, response *pb.ConfirmChunksResponse) {
+func (c *confirmation) addResponse(indexes []int, location core.Location, response *pb.ConfirmChunksResponse) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for position, locations := range response.GetLocations() {
 		c.locations[indexes[position]] |= locations
 	}
+	for encoded, fragment := range decodeFragments(response) {
+		index := indexes[encoded.GetChunkIndex()]
+		c.fragments[index] = append(c.fragments[index], fragment)
+		if stripe.CanRestore(c.fragments[index]) {
+			c.locations[index] |= uint64(core.NewLocationSet(location))
+		}
+	}
 }
 
-// planRound takes the next remaining volume of each chunk that site has not confirmed.
+// planRound takes the next remaining volumes of each chunk that site has not confirmed.
 // Verification asks every volume, so that each corrupt copy is found and repaired.
 func (c *confirmation) planRound(site core.Location) map[*peers.Peer][]int {
 	c.mutex.Lock()
@@ -52,10 +62,17 @@ func (c *confirmation) planRound(site core.Location) map[*peers.Peer][]int {
 	for index, volumes := range c.remainingVolumes {
 		if len(volumes) == 0 || !c.verify && core.LocationSet(c.locations[index]).Contains(site) {
 			delete(c.remainingVolumes, index)
-		} else {
-			indexesByPeer[volumes[0]] = append(indexesByPeer[volumes[0]], index)
-			c.remainingVolumes[index] = volumes[1:]
+			continue
 		}
+		roundSize := min(c.roundSizes[index], len(volumes))
+		// A suspected volume would delay the whole round, so it is asked only once all others have been.
+		if firstSuspected := slices.IndexFunc(volumes[:roundSize], (*peers.Peer).IsSuspected); firstSuspected > 0 {
+			roundSize = firstSuspected
+		}
+		for _, peer := range volumes[:roundSize] {
+			indexesByPeer[peer] = append(indexesByPeer[peer], index)
+		}
+		c.remainingVolumes[index] = volumes[roundSize:]
 	}
 	return indexesByPeer
 }
@@ -77,6 +94,7 @@ func (s *server) ConfirmChunks(ctx context.Context, request *pb.ConfirmChunksReq
 		return s.confirmOnDisk(ctx, request)
 	}
 	c := &confirmation{chunks: request.GetChunks(), verify: request.GetVerify(), locations: make([]uint64, len(request.GetChunks()))}
+	c.fragments = map[int][]stripe.Fragment{}
 	inScope := core.NewLocationSet(s.location)
 	if request.GetScope() < scopeSite {
 		inScope |= s.network.getRemoteLocations()
@@ -115,7 +133,7 @@ func (s *server) confirmRemotely(ctx context.Context, c *confirmation, indexes [
 		}
 		return volumeclient.ConfirmChunks(ctx, r.peer.Control, c.newRequest(indexes, location, r.scope))
 	})
-	c.addResponse(indexes, response)
+	c.addResponse(indexes, location, response)
 }
 
 func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksRequest) (*pb.ConfirmChunksResponse, error) {
@@ -141,19 +159,27 @@ func (s *server) checkObject(ctx context.Context, chunk *pb.Chunk, verify bool) 
 	return err
 }
 
-// confirmInSite asks, in round n, the nth volume in the rendezvous order of each
-// chunk that is still unconfirmed. The first round normally confirms them all.
+// confirmInSite asks, in each round, as many further volumes as an unconfirmed chunk needs fragments,
+// its expected holders first. The first round normally confirms all chunks.
 func (s *server) confirmInSite(ctx context.Context, c *confirmation, indexes []int) {
-	c.remainingVolumes = map[int][]*peers.Peer{}
+	c.remainingVolumes, c.roundSizes = map[int][]*peers.Peer{}, map[int]int{}
+	siteLayout, placer := s.getSaveLayout(core.MaxChunkSize), s.network.NewPlacer(s.isUnavailable)
 	for _, index := range indexes {
-		c.remainingVolumes[index] = s.network.RankByHealth(s.node.Site, c.chunks[index].GetId())
+		chunk := c.chunks[index]
+		volumes, layout := s.network.RankByHealth(s.node.Site, chunk.GetId()), siteLayout.ForChunk(int(chunk.GetLength()))
+		if layout.IsCoded() {
+			holders := placer.SelectHolders(chunk.GetId(), layout)
+			peers.MoveToEnd(volumes, func(peer *peers.Peer) bool { return !slices.Contains(holders, peer) })
+			peers.MoveToEnd(volumes, (*peers.Peer).IsSuspected)
+		}
+		c.remainingVolumes[index], c.roundSizes[index] = volumes, layout.GetRequiredCount()
 	}
 	for len(c.remainingVolumes) > 0 && ctx.Err() == nil {
 		var calls sync.WaitGroup
 		for peer, peerIndexes := range c.planRound(s.location) {
 			calls.Go(func() {
 				response, err := confirmOnSibling(ctx, peer, c.newRequest(peerIndexes, s.location, scopeNode))
-				c.addResponse(peerIndexes, response)
+				c.addResponse(peerIndexes, s.location, response)
 				if core.GetKind(err) == core.KindCanceled && !peer.IsDown() {
 					c.requeueVolume(peer, peerIndexes) // It may only be late.
 				}
@@ -170,43 +196,75 @@ func confirmOnSibling(ctx context.Context, peer *peers.Peer, request *pb.Confirm
 	return volumeclient.ConfirmChunks(ctx, peer.Control, request)
 }
 
+// confirmedCopy is a copy of the chunk at chunkIndex in a request.
+type confirmedCopy struct {
+	store.Info
+	chunkIndex int
+}
+
 func (s *server) confirmOnDisk(ctx context.Context, request *pb.ConfirmChunksRequest) (*pb.ConfirmChunksResponse, error) {
-	response := &pb.ConfirmChunksResponse{}
-	ids, isSurplus := make([]core.ChunkID, len(request.GetChunks())), make([]bool, len(request.GetChunks()))
-	for index, chunk := range request.GetChunks() {
-		ids[index] = core.ChunkID(chunk.GetId())
-		_, isSurplus[index] = s.surplusCopies.Load(ids[index]) // The mark is read before the copy: see deleteIfSurplus.
+	copies, err := s.listReliableCopies(ctx, request.GetChunks(), request.GetVerify())
+	// A returning volume may have missed deletions. Until its first sweep has
+	// completed, a copy counts only if the namespace does not declare it garbage.
+	if err == nil && !s.isInventoryChecked.Load() && !request.GetIncludeGarbage() {
+		copies, err = s.omitGarbage(ctx, copies)
 	}
-	infos, err := s.disk.store.GetInfos(ids...)
 	if err != nil {
 		return nil, err
 	}
-	for index, chunk := range request.GetChunks() {
-		var info store.Info
-		if len(infos[index]) > 0 {
-			info = infos[index][0]
+	chunkCount := len(request.GetChunks())
+	response := &pb.ConfirmChunksResponse{Locations: make([]uint64, chunkCount), Stamps: slices.Repeat([]*pb.ChunkStamp{{}}, chunkCount)}
+	for _, c := range copies {
+		if c.Fragment.IsCoded() {
+			response.Fragments = append(response.Fragments, &pb.HeldFragment{ChunkIndex: uint32(c.chunkIndex), Fragment: c.Fragment.Pack(), Stamp: c.EncodeStamp()})
+		} else {
+			response.Locations[c.chunkIndex], response.Stamps[c.chunkIndex] = uint64(core.NewLocationSet(s.location)), c.EncodeStamp()
 		}
-		err := checkContent(info, chunk)
-		if err == nil && request.GetVerify() && ctx.Err() == nil {
-			_, err = s.readDurableCopy(newChunkRange(chunk, 0, classRepair))
-		}
-		var locations core.LocationSet
-		if err == nil && !isSurplus[index] && !s.repairs.isCorrupt(info.ID) {
-			locations = locations.With(s.location)
-		}
-		response.Locations = append(response.Locations, uint64(locations))
-		response.Stamps = append(response.Stamps, info.EncodeStamp())
 	}
-	if s.isInventoryChecked.Load() || request.GetIncludeGarbage() || !slices.ContainsFunc(response.Locations, func(locations uint64) bool { return locations != 0 }) {
-		return response, ctx.Err()
+	return response, nil
+}
+
+// listReliableCopies returns this volume's copies of chunks that are neither corrupt nor about to be deleted.
+func (s *server) listReliableCopies(ctx context.Context, chunks []*pb.Chunk, verify bool) (copies []confirmedCopy, err error) {
+	isSurplus := map[any]bool{} // The marks are read before the copies: see deleteIfSurplus.
+	for key := range s.surplusCopies.Range {
+		isSurplus[key] = true
 	}
-	// A returning volume may have missed deletions. Until its first sweep has
-	// completed, a copy counts only if the namespace does not declare it garbage.
-	verdicts, err := s.checkChunks(ctx, s.location, response.Stamps)
+	ids := make([]core.ChunkID, len(chunks))
+	for index, chunk := range chunks {
+		ids[index] = core.ChunkID(chunk.GetId())
+	}
+	infosByIndex, err := s.disk.store.GetInfos(ids...)
+	if err != nil {
+		return nil, err
+	}
+	for index, infos := range infosByIndex {
+		for _, info := range infos {
+			if isSurplus[info.GetKey()] {
+				continue
+			}
+			err := checkContent(info, chunks[index])
+			if err == nil && verify && ctx.Err() == nil {
+				_, err = s.readDurableCopy(newCopyRange(chunks[index], info.Fragment))
+			}
+			if err == nil && !s.repairs.isCorrupt(info.GetKey()) {
+				copies = append(copies, confirmedCopy{info, index})
+			}
+		}
+	}
+	return copies, ctx.Err()
+}
+
+func (s *server) omitGarbage(ctx context.Context, copies []confirmedCopy) (kept []confirmedCopy, err error) {
+	stamps := make([]*pb.ChunkStamp, len(copies))
+	for index, c := range copies {
+		stamps[index] = c.EncodeStamp()
+	}
+	verdicts, err := s.checkChunks(ctx, s.location, stamps)
 	for index, verdict := range verdicts {
-		if isGarbage(verdict) {
-			response.Locations[index] = 0
+		if !isGarbage(verdict) {
+			kept = append(kept, copies[index])
 		}
 	}
-	return response, err
+	return kept, err
 }

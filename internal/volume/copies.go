@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/stripe"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volumeclient"
@@ -19,9 +20,13 @@ import (
 
 type chunkCopy = store.Copy
 
+func newInfo(chunk *pb.Chunk, stamp store.Stamp, fragment stripe.Fragment) store.Info {
+	return store.Info{ID: core.ChunkID(chunk.GetId()), Length: chunk.GetLength(), Checksum: chunk.GetChecksum(), Stamp: stamp, Fragment: fragment}
+}
+
 func newChunkCopy(chunk *pb.Chunk, stamp store.Stamp, data []byte) (chunkCopy, error) {
 	content := chunkCopy{
-		Info:   store.Info{ID: core.ChunkID(chunk.GetId()), Length: chunk.GetLength(), Checksum: chunk.GetChecksum(), Stamp: stamp},
+		Info:   newInfo(chunk, stamp, stripe.Fragment{}),
 		Blocks: core.Blocks{Table: core.ComputeChecksumTable(data), Data: data},
 	}
 	if len(data) != int(content.Length) {
@@ -30,18 +35,28 @@ func newChunkCopy(chunk *pb.Chunk, stamp store.Stamp, data []byte) (chunkCopy, e
 	return content, content.Table.Verify(len(data), content.Checksum)
 }
 
-// receiveCopy reads the data of chunk from a stream of the type of message.
+// receiveCopy reads the data of the chunk or fragment of header from a stream of the type of message.
 // It calls onPiece after each message.
-func receiveCopy(chunk *pb.Chunk, stamp store.Stamp, stream grpc.ServerStream, message transport.DataMessage, onPiece func()) (chunkCopy, error) {
-	payload := &transport.Payload{Message: message, Data: make([]byte, 0, chunk.GetLength())}
-	for ; len(payload.Data) < int(chunk.GetLength()); onPiece() {
+func receiveCopy(header *pb.StoreChunkRequest, stamp store.Stamp, stream grpc.ServerStream, message transport.DataMessage, onPiece func()) (chunkCopy, error) {
+	fragment, err := stripe.ParseFragment(header.GetFragment())
+	if err != nil {
+		return chunkCopy{}, err
+	}
+	chunk := header.GetChunk()
+	length := fragment.GetFragmentLength(int(chunk.GetLength()))
+	payload := &transport.Payload{Message: message, Data: make([]byte, 0, length)}
+	for ; len(payload.Data) < length; onPiece() {
 		if err := stream.RecvMsg(payload); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			return chunkCopy{}, err
 		}
 	}
-	return newChunkCopy(chunk, stamp, payload.Data)
+	if !fragment.IsCoded() {
+		return newChunkCopy(chunk, stamp, payload.Data)
+	}
+	content := chunkCopy{Info: newInfo(chunk, stamp, fragment), Blocks: core.Blocks{Table: header.GetFragmentTable(), Data: payload.Data}}
+	return content, fragment.Verify(chunk, content.Blocks, 0, length)
 }
 
 // StoreChunk implements pb.VolumeServer.
@@ -58,6 +73,8 @@ func (s *server) StoreChunk(stream pb.Volume_StoreChunkServer) error {
 	storeCopy := s.storeInSite
 	if header.GetScope() == scopeNode {
 		memory, storeCopy = s.nodeStoreMemory, func(_ context.Context, content chunkCopy) error { return s.disk.putCopies(content) }
+	} else if header.GetFragment() != 0 {
+		return core.Errorf(core.KindInvalid, "got a fragment with %v, expected %v", header.GetScope(), scopeNode)
 	}
 	if err := memory.Acquire(ctx, int64(chunk.GetLength())); err != nil {
 		return err
@@ -69,7 +86,7 @@ func (s *server) StoreChunk(stream pb.Volume_StoreChunkServer) error {
 		defer releaseSlot()
 		_ = stream.SendHeader(nil) // It requests the data. A failure ends the stream.
 	}
-	content, err := receiveCopy(chunk, store.Stamp{Lease: core.LeaseID(header.GetLease()), Generation: chunk.GetGeneration()}, stream, &pb.StoreChunkRequest{}, releaseSlot)
+	content, err := receiveCopy(header, store.Stamp{Lease: core.LeaseID(header.GetLease()), Generation: chunk.GetGeneration()}, stream, &pb.StoreChunkRequest{}, releaseSlot)
 	if err != nil {
 		return err
 	}
@@ -79,39 +96,40 @@ func (s *server) StoreChunk(stream pb.Volume_StoreChunkServer) error {
 	return stream.SendAndClose(&pb.VolumeAcknowledgement{})
 }
 
-// selectMachines returns the first of volumes on each machine.
-func selectMachines(volumes []*peers.Peer) []*peers.Peer {
-	isSelected := map[string]bool{}
-	return slices.DeleteFunc(slices.Clone(volumes), func(peer *peers.Peer) bool {
-		isDuplicate := isSelected[peer.Node.Machine]
-		isSelected[peer.Node.Machine] = true
-		return isDuplicate
-	})
-}
-
 // getCopyCount returns core.SiteCopyCount, or fewer if volumes span fewer machines.
 func getCopyCount(volumes []*peers.Peer) int {
-	return min(len(selectMachines(volumes)), core.SiteCopyCount)
+	return min(len(peers.SelectMachines(volumes)), core.SiteCopyCount)
 }
 
 // rankForStoring returns one active volume per machine, in the order in which they are offered a copy of id.
 func (s *server) rankForStoring(id core.ChunkID) []*peers.Peer {
-	return selectMachines(peers.MoveToEnd(slices.DeleteFunc(s.network.Rank(s.node.Site, id[:]), s.network.isInactive), isUnableToStore))
+	return peers.SelectMachines(peers.MoveToEnd(slices.DeleteFunc(s.network.Rank(s.node.Site, id[:]), s.network.IsInactive), isUnableToStore))
 }
 
-// storeInSite stores content on the first machines in its rendezvous order that can take it.
+// storeInSite stores content as a stripe if it should and can. Otherwise it stores whole
+// copies, on the first machines in the chunk's rendezvous order that can take them.
 func (s *server) storeInSite(ctx context.Context, content chunkCopy) error {
+	if layout := s.getSaveLayout(int(content.Length)); layout.IsCoded() && s.endpoint.Config().IsCold(content.ID) {
+		if err := s.storeStripe(ctx, content, layout); err == nil || ctx.Err() != nil {
+			return err
+		}
+		uncodedSaves.Inc()
+	}
 	volumes := s.rankForStoring(content.ID)
 	if len(volumes) == 0 {
 		return core.Errorf(core.KindNoSpace, "every volume of site %d is draining or removed", s.node.Site)
 	}
 	_, err := peers.HedgeQuorum(ctx, getCopyCount(volumes), peers.NewAttempts(volumes, func(ctx context.Context, peer *peers.Peer) (struct{}, error) {
-		if s.network.isSelf(peer) {
-			return struct{}{}, s.disk.putCopies(content)
-		}
-		return struct{}{}, s.network.sendCopy(ctx, route{s.location, peer, scopeNode}, content, classDemand)
+		return struct{}{}, s.storeOnVolume(ctx, peer, content, classDemand)
 	}))
 	return err
+}
+
+func (s *server) storeOnVolume(ctx context.Context, peer *peers.Peer, content chunkCopy, class pb.TrafficClass) error {
+	if s.network.isSelf(peer) {
+		return s.disk.putCopies(content)
+	}
+	return s.network.sendCopy(ctx, route{s.location, peer, scopeNode}, content, class)
 }
 
 // sendCopy uploads content over r, paced piece by piece, and returns once it is durable there.
@@ -137,8 +155,12 @@ func (n *network) sendCopy(ctx context.Context, r route, content chunkCopy, clas
 	if err != nil {
 		return err
 	}
+	header := &pb.StoreChunkRequest{Chunk: content.DescribeChunk(), Lease: uint64(content.Stamp.Lease), Scope: r.scope}
+	if content.Fragment.IsCoded() {
+		header.Fragment, header.FragmentTable = content.Fragment.Pack(), content.Table
+	}
 	// A failed Send aborts the stream, and CloseAndRecv returns the cause.
-	sendErr := stream.Send(&pb.StoreChunkRequest{Chunk: content.DescribeChunk(), Lease: uint64(content.Stamp.Lease), Scope: r.scope})
+	sendErr := stream.Send(header)
 	if isGatedCopy(r.scope, len(content.Data)) {
 		_, _ = stream.Header() // It waits for a slot of the receiver's senderGate.
 	}

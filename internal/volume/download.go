@@ -54,7 +54,7 @@ func (s *server) readFromLocations(ctx context.Context, f *fetch) (core.Blocks, 
 func (s *server) readFromLocationSet(ctx context.Context, f *fetch, locations core.LocationSet) (blocks core.Blocks, err error) {
 	siteErr := core.Errorf(core.KindChunkMissing, "no location has an intact copy")
 	if locations.Contains(s.location) {
-		if blocks, siteErr = s.readFromSiblings(ctx, f.chunkRange, siteErr); siteErr == nil {
+		if blocks, siteErr = s.readFromSite(ctx, f.chunkRange, siteErr); siteErr == nil {
 			return blocks, nil
 		}
 	}
@@ -70,7 +70,7 @@ func (s *server) readFromLocationSet(ctx context.Context, f *fetch, locations co
 		return core.Blocks{}, peers.SelectError(siteErr, err)
 	}
 	if (locations & f.getLocations()).Contains(s.location) && core.GetKind(siteErr) == core.KindChunkMissing && f.retainUntil == nil {
-		s.repairs.addChunk(f.chunk, f.allowed, siteErr)
+		s.repairs.addCopy(f.chunkRange, siteErr)
 	}
 	return blocks, nil
 }
@@ -84,7 +84,7 @@ func (n *network) forwardPromotions(ctx context.Context, r route, f *fetch, clas
 	}
 }
 
-// readFromSiblings reads piece from the site's other volumes. localErr is why this volume could not.
+// readFromSiblings reads piece from a whole copy on the site's other volumes. localErr is why this volume could not.
 func (s *server) readFromSiblings(ctx context.Context, piece chunkRange, localErr error) (core.Blocks, error) {
 	siblings := slices.DeleteFunc(s.network.Rank(s.node.Site, piece.chunk.GetId()), s.network.isSelf)
 	blocks, err := peers.Hedge(ctx, peers.NewAttempts(siblings, func(ctx context.Context, peer *peers.Peer) (core.Blocks, error) {

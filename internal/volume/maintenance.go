@@ -56,13 +56,13 @@ func reportPass(ctx context.Context, task string, err error) {
 	}
 }
 
-// getSiteFingerprint changes with a residency rule, a node's state, the set of sites or volumes,
+// getSiteFingerprint changes with a residency rule, a node's state or layout, the set of sites or volumes,
 // and when a volume restarts, which may be with another disk, or is considered lost.
 func (s *server) getSiteFingerprint() uint64 {
 	hash, state := xxhash.New(), s.network.siteState.Load()
-	fmt.Fprintln(hash, state.GetPolicy().GetResidencyRevision(), state.GetNodeStates(), s.network.getRemoteLocations())
+	fmt.Fprintln(hash, state.GetPolicy().GetResidencyRevision(), state.GetNodeStates(), s.network.getRemoteLocations(), s.getSaveLayout(core.MaxChunkSize))
 	for _, peer := range s.network.List(s.node.Site) {
-		fmt.Fprintln(hash, peer.Node, peer.GetStatus().GetIncarnation(), peer.IsDown(), s.isLost(peer))
+		fmt.Fprintln(hash, peer.Node, peer.GetStatus().GetIncarnation(), peer.GetStatus().GetStripeLayout(), peer.IsDown(), s.isLost(peer))
 	}
 	return hash.Sum64()
 }

@@ -36,6 +36,12 @@ var (
 	readBytes = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "shotfs_volume_read_bytes_total", Help: "Bytes served from the store, the cache or a fetch.",
 	}, []string{"source"})
+	fragmentReads = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "shotfs_volume_fragment_reads_total", Help: "Ranges of fragments that this volume read from a sibling, or by a reconstruction.",
+	}, []string{"source"})
+	uncodedSaves = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shotfs_volume_uncoded_saves_total", Help: "Chunks stored as whole copies because too few machines took their fragments.",
+	})
 	failedFetches = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shotfs_volume_failed_fetches_total", Help: "Pieces that no location delivered.",
 	})
@@ -52,7 +58,7 @@ var (
 		Name: "shotfs_volume_cache_write_errors_total", Help: "Fetched pieces that could not be cached.",
 	})
 	maintainedChunks = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "shotfs_volume_maintained_chunks_total", Help: "Copies collected, copied, moved or repaired by background tasks.",
+		Name: "shotfs_volume_maintained_chunks_total", Help: "Copies collected, copied, moved, rebuilt or repaired by background tasks.",
 	}, []string{"action"})
 	failedPasses = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "shotfs_volume_failed_passes_total", Help: "Passes of a background task that did not complete.",

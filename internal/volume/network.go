@@ -31,6 +31,7 @@ type network struct {
 	*peers.Directory
 	endpoint        *transport.Endpoint
 	node            config.Node
+	self            *peers.Peer // Stands for this volume in local work. It is always healthy, and has no connections.
 	siteClient      *volumeclient.Client
 	bucket          *s3.Bucket // Nil if none was configured at the start, like the next two.
 	urgentBucket    *s3.Bucket // Has its own connections, so probes and records never wait behind chunks.
@@ -42,6 +43,7 @@ type network struct {
 
 func newNetwork(endpoint *transport.Endpoint, node config.Node) (*network, error) {
 	n := &network{endpoint: endpoint, node: node, siteClient: volumeclient.New(endpoint, node.Site)}
+	n.self = &peers.Peer{Node: node, Monitor: peers.NewMonitor("volume "+node.Name, 0, func(context.Context) error { return nil })}
 	n.Directory = n.siteClient.GetDirectory()
 	for location := range n.links {
 		getBandwidth := func() float64 { return n.getBandwidth(core.Location(location)) }
@@ -89,10 +91,6 @@ func (n *network) setSiteState(state *pb.SiteState) {
 }
 
 func (n *network) isSelf(peer *peers.Peer) bool { return peer.Node.Name == n.node.Name }
-
-func (n *network) isInactive(peer *peers.Peer) bool {
-	return n.GetState(peer) != pb.NodeState_NODE_STATE_ACTIVE
-}
 
 // getRemoteLocations returns the bucket and the other configured sites that are not retired.
 func (n *network) getRemoteLocations() core.LocationSet {

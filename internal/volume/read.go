@@ -135,7 +135,7 @@ func (s *server) servePiece(ctx context.Context, r chunkRange, scope pb.VolumeSc
 	if scope == scopeRelay {
 		blocks, err = s.relayPiece(ctx, r)
 	} else if blocks, err = s.readPieceFromDisk(r); err != nil && scope == scopeSite {
-		blocks, err = s.readFromSiblings(ctx, r, err)
+		blocks, err = s.readFromSite(ctx, r, err)
 	}
 	if err != nil {
 		return err
@@ -178,7 +178,7 @@ func (s *server) readDurableCopy(r chunkRange) (core.Blocks, error) {
 	}
 	blocks, err := read(info.GetKey(), r.offset, r.length)
 	if core.GetKind(err) == core.KindCorrupt {
-		s.repairs.addChunk(r.chunk, r.allowed, err)
+		s.repairs.addCopy(r, err)
 	}
 	return blocks, err
 }
@@ -196,7 +196,7 @@ func (s *server) readRange(ctx context.Context, r chunkRange, consume func(core.
 				s.fetcher.cacheResult(fetches[index])
 			}
 			fetches = slices.Delete(fetches, index, index+1)
-		} else if blocks, err = s.readFromDisk(r.limitLength(volumeclient.PieceSize)); err != nil {
+		} else if blocks, err = s.readLocally(ctx, r.limitLength(volumeclient.PieceSize)); err != nil {
 			fetches, err = s.fetcher.startFetches(ctx, r)
 		}
 		if err == nil && len(blocks.Data) > 0 {

@@ -1,18 +1,24 @@
+// Each volume compares each of its copies with a plan: the holders of the chunk under a layout. It
+// fills the holders that lack their copy, and deletes its own only once all of them have theirs.
+// Under the copy's own layout that is repair, rebalancing and drain. Under the site's layout it is
+// conversion. Neither keeps any state, so both resume after any interruption, and neither lowers a
+// chunk's redundancy on the way. Conversion has its own pass, so that it never delays a repair.
+
 package volume
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -21,34 +27,49 @@ import (
 const (
 	// maxConcurrentMoves bounds the share of the disk and the LAN that rebalancing takes.
 	maxConcurrentMoves = 8
-	// maxMovesPerReceiver is shared by the site's volumes, but each may send one. All of them send to an added volume.
-	maxMovesPerReceiver = 32
-	queryRetryPause     = 100 * time.Millisecond
 	// balancedScanRate, in copies per second, limits a pass while it finds nothing to move. Every restart
 	// of a volume starts such a pass on all volumes of its site (journal/placement-churn.md).
 	balancedScanRate = 16_384
+	// conversionRate is in bytes of whole chunks per second. It converts 10 TB of whole copies in four days.
+	conversionRate = 32 << 20
 )
 
-// holding is the fact that a volume has a copy of a chunk.
-type holding struct {
-	peer *peers.Peer
-	id   core.ChunkID
+// plan is where the chunk of one of this volume's copies belongs under layout.
+type plan struct {
+	store.Info
+	layout  stripe.Layout
+	targets []holding // In the order of their indexes, without those for which no machine is left.
 }
 
-// moveBatch is what the moves of one batch of copies share.
-type moveBatch struct {
-	isHeld      map[holding]bool
-	slotCount   int64
-	slotsByPeer sync.Map // From a receiver's *peers.Peer to a *semaphore.Weighted of slotCount.
+func newPlan(placer peers.Placer, info store.Info, layout stripe.Layout) plan {
+	p := plan{Info: info, layout: layout}
+	for index, peer := range placer.SelectHolders(info.ID[:], layout) {
+		if peer != nil {
+			p.targets = append(p.targets, holding{peer, store.Key{ID: info.ID, Fragment: layout.GetFragment(index)}})
+		}
+	}
+	return p
 }
 
-func (b *moveBatch) getSlots(peer *peers.Peer) *semaphore.Weighted {
-	slots, _ := b.slotsByPeer.LoadOrStore(peer, semaphore.NewWeighted(b.slotCount))
-	return slots.(*semaphore.Weighted)
+func (p plan) isConversion() bool  { return p.layout != p.Fragment.Layout }
+func (p plan) hasAllTargets() bool { return len(p.targets) == p.layout.GetWidth() }
+
+// listHeld returns the targets that are among held.
+func (p plan) listHeld(held holdings) []holding {
+	return slices.DeleteFunc(slices.Clone(p.targets), func(target holding) bool { return !held.hasCovering(target, p.Stamp) })
+}
+
+// isOwnCopy reports whether target is the copy for which p was made.
+func (s *server) isOwnCopy(p plan, target holding) bool {
+	return s.network.isSelf(target.peer) && target.Fragment == p.Fragment
+}
+
+func (s *server) isSurplus(p plan) bool {
+	return !slices.ContainsFunc(p.targets, func(target holding) bool { return s.isOwnCopy(p, target) })
 }
 
 func (s *server) isUnavailable(peer *peers.Peer) bool {
-	return s.network.isInactive(peer) || s.isLost(peer)
+	return s.network.IsInactive(peer) || s.isLost(peer)
 }
 
 // isLost reports whether peer has been silent for longer than a reboot, so that its copies are replaced.
@@ -56,79 +77,128 @@ func (s *server) isLost(peer *peers.Peer) bool {
 	return peer.IsSilentFor(time.Duration(s.endpoint.Config().RepairDelay))
 }
 
-// listCandidates returns, in rendezvous order, the volumes that may hold id.
-func (s *server) listCandidates(id core.ChunkID) []*peers.Peer {
-	return slices.DeleteFunc(s.network.Rank(s.node.Site, id[:]), s.isUnavailable)
+// planConversions returns a plan for each of infos that should change its layout and can do so now. All
+// targets must have chosen the same layout: while their configurations differ, they would undo each other's work.
+func (s *server) planConversions(placer peers.Placer, infos []store.Info) (plans []plan) {
+	layout, cluster := s.getSiteLayout(), s.endpoint.Config()
+	isUnready := func(target holding) bool {
+		return target.peer.IsDown() || target.peer.GetStatus().GetStripeLayout() != layout.GetFragment(0).Pack()
+	}
+	for _, info := range infos {
+		if info.Fragment.Layout == layout.ForChunk(int(info.Length)) || !info.Fragment.IsCoded() && (!cluster.UsesErasureCoding() || !cluster.IsCold(info.ID)) {
+			continue
+		}
+		if p := newPlan(placer, info, layout); p.hasAllTargets() && !slices.ContainsFunc(p.targets, isUnready) {
+			plans = append(plans, p)
+		}
+	}
+	return plans
 }
 
-func (s *server) runRebalances(ctx context.Context) { s.repeatPass(ctx, "rebalance", s.rebalanceDisk) }
+func (s *server) runRebalances(ctx context.Context)  { s.repeatPass(ctx, "rebalance", s.rebalanceDisk) }
+func (s *server) runConversions(ctx context.Context) { s.repeatPass(ctx, "convert", s.convertDisk) }
 
-// rebalanceDisk sends each copy to the volumes that should hold it and do not,
-// and deletes it if this volume should not. Every volume does so for its own
-// copies, which is repair, rebalancing and drain in one, at the speed of all disks.
-// Only a copy that moves costs the meta nodes a read. A batch that has one is not rate-limited.
-func (s *server) rebalanceDisk(ctx context.Context) error {
+// visitAllBatches is scanInventory that continues after an error of visit, and returns the first.
+func (s *server) visitAllBatches(ctx context.Context, visit func([]store.Info) (isBalanced bool, err error)) error {
 	var batchErr error
 	balancedLimiter := rate.NewLimiter(balancedScanRate, sweepBurst)
 	err := s.scanInventory(ctx, nil, func(infos []store.Info) error {
-		batchErr = cmp.Or(batchErr, s.rebalanceCopies(ctx, infos, balancedLimiter))
+		isBalanced, err := visit(infos)
+		batchErr = cmp.Or(batchErr, err)
+		if isBalanced {
+			return balancedLimiter.WaitN(ctx, len(infos))
+		}
 		return nil
 	})
 	return cmp.Or(err, batchErr)
 }
 
-func (s *server) rebalanceCopies(ctx context.Context, infos []store.Info, balancedLimiter *rate.Limiter) error {
-	volumes := s.network.List(s.node.Site)
-	candidates := slices.DeleteFunc(slices.Clone(volumes), s.isUnavailable)
-	infosByPeer, holdersByID := map[*peers.Peer][]store.Info{}, map[core.ChunkID][]*peers.Peer{}
-	for _, info := range infos {
-		holdersByID[info.ID] = peers.SelectHolders(volumes, candidates, info.ID[:])
-		for _, peer := range holdersByID[info.ID] {
-			infosByPeer[peer] = append(infosByPeer[peer], info)
-		}
-	}
-	isHeld := s.queryAllHoldings(ctx, infosByPeer)
-	var surplus, underReplicated []store.Info
-	for _, info := range infos {
-		lacksCopy := func(peer *peers.Peer) bool { return !s.network.isSelf(peer) && !isHeld[holding{peer, info.ID}] }
-		if holders := holdersByID[info.ID]; !slices.ContainsFunc(holders, s.network.isSelf) {
-			surplus = append(surplus, info)
-		} else if slices.ContainsFunc(holders, lacksCopy) && !slices.ContainsFunc(holders, (*peers.Peer).IsDown) {
-			underReplicated = append(underReplicated, info)
-		}
-	}
-	if len(surplus)+len(underReplicated) == 0 {
-		return balancedLimiter.WaitN(ctx, len(infos))
-	}
-	batch := &moveBatch{isHeld: isHeld, slotCount: int64(max(maxMovesPerReceiver/max(len(volumes), 1), 1))}
-	// Both holders of a chunk see that an added volume lacks it. The displaced one
-	// sends it in the first call, so the other usually finds it there in the second.
-	return cmp.Or(s.rebalanceConcurrently(ctx, surplus, batch), s.rebalanceConcurrently(ctx, underReplicated, batch))
+// convertDisk gives the chunks of this volume the site's layout.
+func (s *server) convertDisk(ctx context.Context) error {
+	limiter := rate.NewLimiter(conversionRate, core.MaxChunkSize)
+	return s.visitAllBatches(ctx, func(infos []store.Info) (bool, error) {
+		plans := s.planConversions(s.network.NewPlacer(s.isUnavailable), infos)
+		batch := s.newMoveBatch(s.queryTargets(ctx, plans))
+		batch.limiter = limiter
+		return len(plans) == 0, s.executePlans(ctx, plans, batch)
+	})
 }
 
-func (s *server) queryAllHoldings(ctx context.Context, infosByPeer map[*peers.Peer][]store.Info) map[holding]bool {
-	var queries sync.WaitGroup
-	var mutex sync.Mutex
-	isHeld := map[holding]bool{}
-	for peer, infos := range infosByPeer {
-		if s.network.isSelf(peer) || peer.IsDown() {
+// rebalanceDisk runs on every volume for its own copies, so at the speed of all disks.
+// Only a copy that moves costs the meta nodes a read. A batch that has one is not rate-limited.
+func (s *server) rebalanceDisk(ctx context.Context) error {
+	return s.visitAllBatches(ctx, func(infos []store.Info) (bool, error) { return s.rebalanceCopies(ctx, infos) })
+}
+
+// planRebalancing keeps each copy's layout, unless its conversion lacks only the deletion. Repairing it would undo that.
+func (s *server) planRebalancing(ctx context.Context, infos []store.Info) ([]plan, holdings) {
+	placer := s.network.NewPlacer(s.isUnavailable)
+	plans, conversions := make([]plan, len(infos)), s.planConversions(placer, infos)
+	for index, info := range infos {
+		plans[index] = newPlan(placer, info, info.Fragment.Layout)
+	}
+	held := s.queryTargets(ctx, plans)
+	maps.Copy(held, s.queryTargets(ctx, conversions))
+	for _, conversion := range conversions {
+		if len(conversion.listHeld(held)) == len(conversion.targets) {
+			plans[slices.Index(infos, conversion.Info)] = conversion
+		}
+	}
+	return plans, held
+}
+
+func (s *server) rebalanceCopies(ctx context.Context, infos []store.Info) (isBalanced bool, err error) {
+	plans, held := s.planRebalancing(ctx, infos)
+	var surplus, incomplete []plan
+	var unsettledStripes []*pb.Chunk
+	for _, p := range plans {
+		lacksCopy := slices.ContainsFunc(p.targets, func(target holding) bool { return !held.hasCovering(target, p.Stamp) && !target.peer.IsDown() })
+		switch {
+		case s.isSurplus(p):
+			surplus = append(surplus, p)
+		case lacksCopy && s.isOwnCopy(p, p.listHeld(held)[0]): // All holders see what is missing, and the first one acts.
+			incomplete = append(incomplete, p)
+		default:
 			continue
 		}
-		queries.Go(func() {
-			hasCopies := queryHoldings(ctx, peer, infos, false)
-			mutex.Lock()
-			defer mutex.Unlock()
-			for index, hasCopy := range hasCopies {
-				isHeld[holding{peer, infos[index].ID}] = hasCopy
-			}
-		})
+		if lacksCopy && p.layout.IsCoded() {
+			unsettledStripes = append(unsettledStripes, p.DescribeChunk())
+		}
 	}
-	queries.Wait()
-	return isHeld
+	if len(surplus)+len(incomplete) == 0 {
+		return true, nil
+	}
+	maps.Copy(held, s.searchSite(ctx, false, unsettledStripes...))
+	batch := s.newMoveBatch(held)
+	// Both holders of a whole chunk see that an added volume lacks it. The displaced one
+	// sends it in the first call, so the other usually finds it there in the second.
+	return false, cmp.Or(s.executePlans(ctx, surplus, batch), s.executePlans(ctx, incomplete, batch))
 }
 
-// rebalanceConcurrently deletes the garbage among infos instead of spreading it.
-func (s *server) rebalanceConcurrently(ctx context.Context, infos []store.Info, batch *moveBatch) error {
+// queryTargets returns what the targets of plans have of their chunks. It includes each planned copy that is itself a target.
+func (s *server) queryTargets(ctx context.Context, plans []plan) holdings {
+	chunksByPeer, own := map[*peers.Peer][]*pb.Chunk{}, holdings{}
+	for _, p := range plans {
+		chunk := p.DescribeChunk()
+		for _, target := range p.targets {
+			if s.isOwnCopy(p, target) {
+				own[target] = p.Stamp
+			} else {
+				chunksByPeer[target.peer] = append(chunksByPeer[target.peer], chunk)
+			}
+		}
+	}
+	held := queryAllHoldings(ctx, chunksByPeer, false)
+	maps.Copy(held, own)
+	return held
+}
+
+// executePlans deletes the garbage among the copies of plans instead of spreading it.
+func (s *server) executePlans(ctx context.Context, plans []plan, batch *moveBatch) error {
+	infos, layoutByInfo := make([]store.Info, len(plans)), map[store.Info]stripe.Layout{}
+	for index, p := range plans {
+		infos[index], layoutByInfo[p.Info] = p.Info, p.layout
+	}
 	infos, err := s.collectGarbage(ctx, infos)
 	if err != nil && !errors.Is(err, errDeletionRefused) {
 		return err
@@ -136,102 +206,12 @@ func (s *server) rebalanceConcurrently(ctx context.Context, infos []store.Info, 
 	var moves errgroup.Group
 	moves.SetLimit(maxConcurrentMoves)
 	for _, info := range infos {
-		moves.Go(func() error { return s.rebalanceCopy(ctx, info, batch) })
+		moves.Go(func() error {
+			if err := batch.limiter.WaitN(ctx, int(info.Length)); err != nil {
+				return err
+			}
+			return s.rebalanceCopy(ctx, info, layoutByInfo[info], batch)
+		})
 	}
 	return moves.Wait()
-}
-
-// queryHoldings reports for each of infos whether peer has a copy whose stamp
-// covers this volume's. It returns nil if peer does not answer.
-func queryHoldings(ctx context.Context, peer *peers.Peer, infos []store.Info, verify bool) []bool {
-	request := &pb.ConfirmChunksRequest{Scope: scopeNode, Verify: verify, IncludeGarbage: !verify}
-	for _, info := range infos {
-		request.Chunks = append(request.Chunks, info.DescribeChunk())
-	}
-	response, err := confirmOnSibling(ctx, peer, request)
-	for core.GetKind(err) == core.KindCanceled && !peer.IsDown() && core.Sleep(ctx, queryRetryPause) == nil {
-		response, err = confirmOnSibling(ctx, peer, request) // Moves that saturate its link make a peer late.
-	}
-	var hasCopy []bool
-	for index, encoded := range response.GetStamps() {
-		stamp := store.Stamp{Lease: core.LeaseID(encoded.GetLease()), Generation: encoded.GetGeneration()}
-		hasCopy = append(hasCopy, response.GetLocations()[index] != 0 && stamp.Covers(infos[index].Stamp))
-	}
-	return hasCopy
-}
-
-// rebalanceCopy walks the candidates until enough machines have the chunk, skipping full volumes.
-func (s *server) rebalanceCopy(ctx context.Context, info store.Info, batch *moveBatch) error {
-	candidates := s.listCandidates(info.ID)
-	requiredCount := getCopyCount(candidates)
-	var holders []*peers.Peer
-	for _, peer := range candidates {
-		if len(holders) == requiredCount || slices.ContainsFunc(holders, func(holder *peers.Peer) bool { return holder.Node.Machine == peer.Node.Machine }) {
-			continue
-		}
-		if peer.IsDown() {
-			return nil // Its return, or the end of repair_delay, starts another pass.
-		}
-		switch err := s.ensureCopy(ctx, peer, info, batch); {
-		case err == nil:
-			holders = append(holders, peer)
-		case core.GetKind(err) == core.KindChunkMissing:
-			return nil // It was deleted after the batch was listed.
-		case core.GetKind(err) != core.KindNoSpace:
-			return err
-		}
-	}
-	if len(holders) < requiredCount {
-		return core.Errorf(core.KindNoSpace, "only %d of %d machines have space for chunk %v", len(holders), requiredCount, info.ID)
-	}
-	// Lost volumes are not candidates, but they must not lower the number of copies to keep.
-	activeVolumes := slices.DeleteFunc(s.network.List(s.node.Site), s.network.isInactive)
-	if slices.ContainsFunc(holders, s.network.isSelf) || len(holders) < max(getCopyCount(activeVolumes), 1) {
-		return nil
-	}
-	return s.deleteIfSurplus(ctx, info, holders)
-}
-
-// ensureCopy sends this volume's copy to peer unless peer has one. It queries
-// peer again, because another volume may have sent a copy since batch was built.
-func (s *server) ensureCopy(ctx context.Context, peer *peers.Peer, info store.Info, batch *moveBatch) error {
-	if batch.isHeld[holding{peer, info.ID}] || s.network.isSelf(peer) {
-		return nil
-	}
-	slots := batch.getSlots(peer)
-	if err := slots.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer slots.Release(1)
-	if slices.Contains(queryHoldings(ctx, peer, []store.Info{info}, false), true) {
-		return nil
-	}
-	if status := peer.GetStatus(); status != nil && status.GetAvailableBytes() < uint64(info.Length) {
-		return core.Errorf(core.KindNoSpace, "volume %s is full", peer.Node.Name)
-	}
-	blocks, err := s.readDurableCopy(newChunkRange(info.DescribeChunk(), 0, classRepair))
-	if err == nil {
-		err = s.network.sendCopyUnlessDown(ctx, route{s.location, peer, scopeNode}, chunkCopy{Info: info, Blocks: blocks}, classRepair)
-	}
-	if err == nil {
-		maintainedChunks.WithLabelValues("copied").Inc()
-	}
-	return err
-}
-
-// deleteIfSurplus deletes this volume's copy once every holder has verified its own.
-//
-// The copy is marked before the holders are asked, and a marked copy confirms
-// nothing. So of several volumes that rely on each other, under different views of
-// the site, the last to mark its copy sees that it must keep it.
-func (s *server) deleteIfSurplus(ctx context.Context, info store.Info, holders []*peers.Peer) error {
-	s.surplusCopies.Store(info.ID, nil)
-	defer s.surplusCopies.Delete(info.ID)
-	for _, holder := range holders {
-		if !slices.Contains(queryHoldings(ctx, holder, []store.Info{info}, true), true) {
-			return core.Errorf(core.KindUnavailable, "volume %s did not confirm chunk %v", holder.Node.Name, info.ID)
-		}
-	}
-	maintainedChunks.WithLabelValues("moved").Inc()
-	return s.disk.store.Delete([]store.Deletion{newExactDeletion(info.ID, info.Stamp)})
 }

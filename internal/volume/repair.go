@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -32,56 +33,57 @@ const (
 
 // repairTask is a corrupt copy on this volume, or a chunk that the site should hold and does not.
 type repairTask struct {
+	key       store.Key
 	source    chunkRange
 	isCorrupt bool
 }
 
 // repairQueue is the set of chunks that wait for repair. The zero value is ready to use.
 type repairQueue struct {
-	mutex    sync.Mutex
-	taskByID map[core.ChunkID]repairTask
-	added    core.Signal
+	mutex     sync.Mutex
+	taskByKey map[store.Key]repairTask
+	added     core.Signal
 }
 
-// addChunk schedules a repair. cause has KindCorrupt or KindChunkMissing; relays may be used at allowed.
-func (q *repairQueue) addChunk(chunk *pb.Chunk, allowed core.LocationSet, cause error) {
-	task := repairTask{newChunkRange(chunk, allowed, classRepair), core.GetKind(cause) == core.KindCorrupt}
+// addCopy schedules the repair of what r could not read. cause has KindCorrupt or KindChunkMissing.
+func (q *repairQueue) addCopy(r chunkRange, cause error) {
+	task := repairTask{store.Key{ID: r.getID(), Fragment: r.fragment}, newChunkRange(r.chunk, r.allowed, classRepair), core.GetKind(cause) == core.KindCorrupt}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if _, exists := q.taskByID[task.source.getID()]; exists || len(q.taskByID) == maxRepairCount {
+	if _, exists := q.taskByKey[task.key]; exists || len(q.taskByKey) == maxRepairCount {
 		return
 	}
-	if q.taskByID == nil {
-		q.taskByID = map[core.ChunkID]repairTask{}
+	if q.taskByKey == nil {
+		q.taskByKey = map[store.Key]repairTask{}
 	}
-	slog.Warn("a chunk needs repair", "chunk", task.source.getID().String(), "cause", cause)
-	q.taskByID[task.source.getID()] = task
+	slog.Warn("a chunk needs repair", "chunk", task.key.ID.String(), "cause", cause)
+	q.taskByKey[task.key] = task
 	q.added.Broadcast()
 }
 
-// isCorrupt reports whether this volume's copy of id is known to be corrupt.
-func (q *repairQueue) isCorrupt(id core.ChunkID) bool {
+// isCorrupt reports whether this volume's copy with key is known to be corrupt.
+func (q *repairQueue) isCorrupt(key store.Key) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.taskByID[id].isCorrupt
+	return q.taskByKey[key].isCorrupt
 }
 
-func (q *repairQueue) removeChunk(id core.ChunkID) {
+func (q *repairQueue) removeTask(key store.Key) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	delete(q.taskByID, id)
+	delete(q.taskByKey, key)
 }
 
 func (q *repairQueue) getLength() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.taskByID)
+	return len(q.taskByKey)
 }
 
 func (q *repairQueue) listTasks() []repairTask {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return slices.Collect(maps.Values(q.taskByID))
+	return slices.Collect(maps.Values(q.taskByKey))
 }
 
 func (s *server) runRepairs(ctx context.Context) {
@@ -94,7 +96,7 @@ func (s *server) runRepairs(ctx context.Context) {
 				err := s.repairChunk(ctx, task)
 				// A lost chunk may have been released meanwhile, so only its next read retries it.
 				if err == nil || !task.isCorrupt {
-					s.repairs.removeChunk(task.source.getID())
+					s.repairs.removeTask(task.key)
 				}
 				return err
 			})
@@ -114,29 +116,57 @@ func (s *server) repairChunk(ctx context.Context, task repairTask) error {
 	if !task.isCorrupt {
 		return s.replicateChunk(ctx, task.source, s.location)
 	}
-	info, err := s.disk.findCopy(task.source.chunk, task.source.fragment)
+	info, err := s.disk.findCopy(task.source.chunk, task.key.Fragment)
 	if core.GetKind(err) == core.KindChunkMissing {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	// One block at a time, since other copies may be corrupt in other blocks.
-	var data []byte
-	for r := task.source; r.length > 0 && err == nil; r = r.skipBytes(core.BlockSize) {
+	fragments, err := s.recreateFragments(ctx, task.source, info.Stamp, info.Fragment.Layout)
+	if err != nil {
+		return err
+	}
+	maintainedChunks.WithLabelValues("repaired").Inc()
+	return s.disk.putCopies(fragments[info.Fragment.Index])
+}
+
+// recreateFragments returns the fragments of layout by index. It derives them from the verified
+// whole chunk and never from other fragments alone, so that no error can spread within a stripe.
+func (s *server) recreateFragments(ctx context.Context, source chunkRange, stamp store.Stamp, layout stripe.Layout) ([]chunkCopy, error) {
+	data, err := s.salvageChunk(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	content, err := newChunkCopy(source.chunk, stamp, data)
+	if err != nil {
+		return nil, err
+	}
+	return encodeCopy(content, layout)
+}
+
+// salvageChunk reads all of a chunk inside the site. If that fails it reads one block at a
+// time from any location, since different copies may be corrupt in different blocks.
+func (s *server) salvageChunk(ctx context.Context, source chunkRange) (data []byte, err error) {
+	if blocks, err := s.readDurableCopy(source); err == nil {
+		return blocks.Data, nil
+	}
+	if s.mayBeCoded(source.chunk) {
+		if blocks, err := s.readFromResponsive(ctx, source, s.guessLayout(source.chunk)); err == nil {
+			return blocks.Data, nil
+		}
+	}
+	for r := source; r.length > 0 && err == nil; r = r.skipBytes(core.BlockSize) {
 		err = s.readRange(ctx, r.limitLength(core.BlockSize), func(blocks core.Blocks) error {
 			data = append(data, blocks.Data...)
 			return nil
 		})
 	}
-	if err != nil {
-		return err
-	}
-	content, err := newChunkCopy(task.source.chunk, info.Stamp, data)
-	if err != nil {
-		return err
-	}
-	maintainedChunks.WithLabelValues("repaired").Inc()
-	return s.disk.putCopies(content)
+	return data, err
+}
+
+// newCopyRange returns the background request for all of one fragment of chunk.
+func newCopyRange(chunk *pb.Chunk, fragment stripe.Fragment) chunkRange {
+	return chunkRange{chunk: chunk, fragment: fragment, length: fragment.GetFragmentLength(int(chunk.GetLength())), class: classRepair}
 }
 
 func (s *server) runScrubs(ctx context.Context) {
@@ -157,10 +187,10 @@ func (s *server) scrubDisk(ctx context.Context) error {
 	limiter := rate.NewLimiter(scrubRate, core.MaxChunkSize)
 	err = s.scanInventory(ctx, cursor, func(infos []store.Info) error {
 		for _, info := range infos {
-			if err := limiter.WaitN(ctx, max(int(info.Length), core.BlockSize)); err != nil {
+			if err := limiter.WaitN(ctx, max(info.GetDataLength(), core.BlockSize)); err != nil {
 				return err
 			}
-			_, _ = s.readDurableCopy(newChunkRange(info.DescribeChunk(), 0, classRepair))
+			_, _ = s.readDurableCopy(newCopyRange(info.DescribeChunk(), info.Fragment))
 		}
 		return os.WriteFile(cursorPath, infos[len(infos)-1].ID[:], 0o600)
 	})

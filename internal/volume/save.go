@@ -51,7 +51,7 @@ func (s *server) SaveChunk(stream pb.Volume_SaveChunkServer) error {
 	if err := stream.Send(&pb.SaveChunkResponse{}); err != nil {
 		return err
 	}
-	content, err := receiveCopy(chunk, store.Stamp{Lease: lease}, stream, &pb.SaveChunkRequest{}, releaseSlot)
+	content, err := receiveCopy(&pb.StoreChunkRequest{Chunk: chunk}, store.Stamp{Lease: lease}, stream, &pb.SaveChunkRequest{}, releaseSlot)
 	if err != nil {
 		return err
 	}
@@ -129,7 +129,7 @@ func (s *server) saveCopy(ctx context.Context, content chunkCopy, candidates, pr
 func (s *server) sortSaveLocations(candidates, preferred core.LocationSet) []core.Location {
 	var unable core.LocationSet
 	for location := range candidates.Without(core.LocationBucket).All() {
-		volumes := slices.DeleteFunc(s.network.List(core.SiteID(location)), s.network.isInactive)
+		volumes := slices.DeleteFunc(s.network.List(core.SiteID(location)), s.network.IsInactive)
 		if requiredCount := getCopyCount(volumes); getCopyCount(slices.DeleteFunc(volumes, isUnableToStore)) < requiredCount {
 			unable = unable.With(location)
 		}

@@ -25,11 +25,14 @@ func (s *server) getStatus(withLinks bool) *pb.VolumeStatus {
 		CapacityBytes:       uint64(space.capacity),
 		AvailableBytes:      uint64(max(space.available, 0)),
 		StoredBytes:         uint64(usage.Bytes),
+		FragmentBytes:       uint64(usage.Fragments.Bytes),
+		CodedLogicalBytes:   uint64(usage.Fragments.LogicalBytes),
 		ChunkCount:          uint64(usage.ChunkCount),
 		CacheBytes:          uint64(s.disk.cache.GetSize()),
 		ReachableLocations:  uint64(reachable),
 		SweptPolicyRevision: s.sweptPolicyRevision.Load(),
 		DamagedChunkCount:   uint64(s.repairs.getLength()),
+		StripeLayout:        s.getSiteLayout().GetFragment(0).Pack(),
 		DiskStalled:         s.disk.store.GetCommitDelay() > diskStallDelay,
 	}
 	if !withLinks {

@@ -30,6 +30,8 @@ const (
 	siteStoreMemoryLimit = 256 << 20
 	nodeStoreMemoryLimit = 128 << 20
 	replicateMemoryLimit = 96 << 20  // Below fetchMemoryLimit: replication retains its fetches.
+	stragglerMemoryLimit = 128 << 20 // Of acknowledged stripes whose last fragment is still being stored.
+	rebuildMemoryLimit   = maxConcurrentMoves * core.MaxChunkSize
 	fetchMemoryLimit     = 128 << 20 // For each fetchKind.
 )
 
@@ -55,14 +57,15 @@ type server struct {
 	tracker     *tracker.Tracker
 	mirrors     *semaphore.Weighted
 
-	saveMemory, siteStoreMemory, nodeStoreMemory, replicateMemory *semaphore.Weighted
+	saveMemory, siteStoreMemory, nodeStoreMemory, replicateMemory, stragglerMemory, rebuildMemory *semaphore.Weighted
 
-	senders senderGate
+	senders        senderGate
+	rebuildMutexes [256]sync.Mutex // By core.ChunkID.GetShard.
 
 	isInventoryChecked        atomic.Bool
 	sweptPolicyRevision       atomic.Uint64
 	bucketSweptPolicyRevision atomic.Uint64
-	surplusCopies             sync.Map // The core.ChunkIDs that rebalancing may be about to delete.
+	surplusCopies             sync.Map // The store.Keys that rebalancing may be about to delete.
 }
 
 // Run serves the volume node that endpoint identifies until ctx ends.
@@ -73,7 +76,7 @@ func Run(ctx context.Context, endpoint *transport.Endpoint) error {
 	if err != nil {
 		return err
 	}
-	return s.serveRequests(ctx, s.runSweeps, s.runRebalances, s.runScrubs, s.runBucketSweeps)
+	return s.serveRequests(ctx, s.runSweeps, s.runRebalances, s.runConversions, s.runScrubs, s.runBucketSweeps)
 }
 
 func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
@@ -93,6 +96,8 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 		siteStoreMemory: semaphore.NewWeighted(siteStoreMemoryLimit),
 		nodeStoreMemory: semaphore.NewWeighted(nodeStoreMemoryLimit),
 		replicateMemory: semaphore.NewWeighted(replicateMemoryLimit),
+		stragglerMemory: semaphore.NewWeighted(stragglerMemoryLimit),
+		rebuildMemory:   semaphore.NewWeighted(rebuildMemoryLimit),
 	}
 	if s.network, err = newNetwork(endpoint, node); err != nil {
 		return nil, err
@@ -140,6 +145,8 @@ func newAccessRules() transport.Rules {
 		pb.Volume_ReplicateChunk_FullMethodName:   {SameSite: managers},
 		pb.Volume_ReplicateBatch_FullMethodName:   {SameSite: managers},
 		pb.Volume_ReadBatch_FullMethodName:        {AnySite: volumes},
+		pb.Volume_ReadFragment_FullMethodName:     {SameSite: volumes},
+		pb.Volume_RebuildFragments_FullMethodName: {SameSite: volumes},
 		pb.Volume_StoreBatch_FullMethodName:       {SameSite: volumes},
 		pb.Volume_DeleteChunks_FullMethodName:     {SameSite: managers},
 		pb.Volume_ReadStamp_FullMethodName:        {SameSite: managers},

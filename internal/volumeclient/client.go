@@ -5,6 +5,7 @@ package volumeclient
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -23,6 +24,8 @@ type Client struct {
 	directory  *peers.Directory
 	earlyBytes *semaphore.Weighted
 	outages    *core.OutageDetector // Nil without DetectOutages.
+
+	clusterVersion atomic.Uint32
 }
 
 // New returns a client of the volumes of site. It does no I/O.
@@ -46,7 +49,19 @@ func (c *Client) SetNodeStates(stateByNode map[string]pb.NodeState) {
 // reason to call the next. The own site may only be overloaded, so such failures are
 // retried for save_timeout, and for at least core.RemoteTimeout.
 func callPrimary[Result any](ctx context.Context, c *Client, key []byte, call func(context.Context, pb.VolumeClient) (Result, error)) (Result, error) {
-	return core.CallUnlessDown(ctx, c.outages, func(ctx context.Context) (Result, error) { return callWithFailover(ctx, c, key, call) })
+	return callInOrder(ctx, c, c.newPrimaryOrder(key), call)
+}
+
+// volumeOrder returns the volumes to call, best first. Each retry evaluates it again.
+type volumeOrder func() []*peers.Peer
+
+func (c *Client) newPrimaryOrder(key []byte) volumeOrder {
+	return func() []*peers.Peer { return c.directory.RankByHealth(c.site, key) }
+}
+
+// callInOrder is callPrimary for any order.
+func callInOrder[Result any](ctx context.Context, c *Client, rankVolumes volumeOrder, call func(context.Context, pb.VolumeClient) (Result, error)) (Result, error) {
+	return core.CallUnlessDown(ctx, c.outages, func(ctx context.Context) (Result, error) { return callWithFailover(ctx, c, rankVolumes, call) })
 }
 
 // answer is the outcome of a call that no other volume should repeat.
@@ -55,10 +70,10 @@ type answer[Result any] struct {
 	err    error
 }
 
-func callWithFailover[Result any](ctx context.Context, c *Client, key []byte, call func(context.Context, pb.VolumeClient) (Result, error)) (Result, error) {
+func callWithFailover[Result any](ctx context.Context, c *Client, rankVolumes volumeOrder, call func(context.Context, pb.VolumeClient) (Result, error)) (Result, error) {
 	deadline := time.Now().Add(max(c.getSaveTimeout(), core.RemoteTimeout))
 	final, err := peers.Retry(ctx, func(error) bool { return time.Now().Before(deadline) }, func() (answer[Result], error) {
-		return peers.Hedge(ctx, peers.NewAttempts(c.directory.RankByHealth(c.site, key), func(ctx context.Context, peer *peers.Peer) (answer[Result], error) {
+		return peers.Hedge(ctx, peers.NewAttempts(rankVolumes(), func(ctx context.Context, peer *peers.Peer) (answer[Result], error) {
 			result, err := call(ctx, peer.Control)
 			if err != nil && (peers.IsTransient(err) || core.GetKind(err) == core.KindInternal) {
 				return answer[Result]{}, err

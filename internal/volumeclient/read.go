@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -66,12 +67,12 @@ func (c *Client) ReadOrRefer(ctx context.Context, request *pb.ReadChunkRequest) 
 func (c *Client) StreamOrRefer(ctx context.Context, request *pb.ReadChunkRequest, consume func(core.Blocks)) (ReadResult, error) {
 	progress := &readProgress{consume: consume}
 	defer progress.stop()
-	result, err := c.readFromPrimary(ctx, request.GetChunk().GetId(), request, progress)
+	result, err := c.readInOrder(ctx, func() []*peers.Peer { return c.rankForReading(request) }, request, progress)
 	if errors.Is(err, errRedirected) {
 		request = proto.CloneOf(request)
 		request.AcceptRedirect, request.FanoutPort = false, 0
 		randomKey := core.NewChunkID()
-		return c.readFromPrimary(ctx, randomKey[:], request, progress)
+		return c.readInOrder(ctx, c.newPrimaryOrder(randomKey[:]), request, progress)
 	}
 	return result, err
 }
@@ -100,9 +101,9 @@ func (p *readProgress) stop() {
 	p.consume = nil
 }
 
-// readFromPrimary sends request to the first responsive volume in the rendezvous order of key.
-func (c *Client) readFromPrimary(ctx context.Context, key []byte, request *pb.ReadChunkRequest, progress *readProgress) (ReadResult, error) {
-	return callPrimary(ctx, c, key, func(ctx context.Context, volume pb.VolumeClient) (ReadResult, error) {
+// readInOrder sends request to the first responsive volume.
+func (c *Client) readInOrder(ctx context.Context, rankVolumes volumeOrder, request *pb.ReadChunkRequest, progress *readProgress) (ReadResult, error) {
+	return callInOrder(ctx, c, rankVolumes, func(ctx context.Context, volume pb.VolumeClient) (ReadResult, error) {
 		return readFromVolume(ctx, volume, request, progress)
 	})
 }
@@ -160,13 +161,13 @@ func (c *Client) Prefetch(ctx context.Context, chunk *pb.Chunk, allowed core.Loc
 	request := &pb.ReadChunkRequest{
 		Chunk: chunk, AllowedLocations: uint64(allowed), Length: chunk.GetLength(), TrafficClass: class, Prefetch: true, PinNanoseconds: int64(pinDuration),
 	}
-	_, err := c.readFromPrimary(ctx, chunk.GetId(), request, &readProgress{})
+	_, err := c.readInOrder(ctx, c.newPrimaryOrder(chunk.GetId()), request, &readProgress{})
 	return err
 }
 
 // CheckPrefetched fails with KindNoSpace if a prefetched chunk has been evicted since.
 func (c *Client) CheckPrefetched(ctx context.Context, chunk *pb.Chunk, allowed core.LocationSet) error {
 	request := &pb.ReadChunkRequest{Chunk: chunk, AllowedLocations: uint64(allowed), Length: chunk.GetLength(), Prefetch: true, CheckOnly: true}
-	_, err := c.readFromPrimary(ctx, chunk.GetId(), request, &readProgress{})
+	_, err := c.readInOrder(ctx, c.newPrimaryOrder(chunk.GetId()), request, &readProgress{})
 	return err
 }

@@ -1547,6 +1547,8 @@ type VolumeStatus struct {
 	DiskStalled               bool                   `protobuf:"varint,13,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`                                                     // A write is overdue: prefer another volume.
 	SweptPolicyRevision       uint64                 `protobuf:"varint,14,opt,name=swept_policy_revision,json=sweptPolicyRevision,proto3" json:"swept_policy_revision,omitempty"`                           // The revision under which the last complete sweep started.
 	StripeLayout              uint32                 `protobuf:"varint,50,opt,name=stripe_layout,json=stripeLayout,proto3" json:"stripe_layout,omitempty"`                                                  // The first fragment of the layout that this volume chooses for its site.
+	FragmentBytes             uint64                 `protobuf:"varint,51,opt,name=fragment_bytes,json=fragmentBytes,proto3" json:"fragment_bytes,omitempty"`                                               // The part of stored_bytes that is not whole copies.
+	CodedLogicalBytes         uint64                 `protobuf:"varint,52,opt,name=coded_logical_bytes,json=codedLogicalBytes,proto3" json:"coded_logical_bytes,omitempty"`                                 // The sum over those of the chunk's length divided by the stripe's width.
 	BucketError               string                 `protobuf:"bytes,40,opt,name=bucket_error,json=bucketError,proto3" json:"bucket_error,omitempty"`                                                      // Why the latest requests to the bucket failed, if they did.
 	BucketSweptPolicyRevision *uint64                `protobuf:"varint,41,opt,name=bucket_swept_policy_revision,json=bucketSweptPolicyRevision,proto3,oneof" json:"bucket_swept_policy_revision,omitempty"` // Like swept_policy_revision, for this volume's share of the bucket.
 	unknownFields             protoimpl.UnknownFields
@@ -1677,6 +1679,20 @@ func (x *VolumeStatus) GetSweptPolicyRevision() uint64 {
 func (x *VolumeStatus) GetStripeLayout() uint32 {
 	if x != nil {
 		return x.StripeLayout
+	}
+	return 0
+}
+
+func (x *VolumeStatus) GetFragmentBytes() uint64 {
+	if x != nil {
+		return x.FragmentBytes
+	}
+	return 0
+}
+
+func (x *VolumeStatus) GetCodedLogicalBytes() uint64 {
+	if x != nil {
+		return x.CodedLogicalBytes
 	}
 	return 0
 }
@@ -1881,7 +1897,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x13retransmitted_bytes\x18\x06 \x01(\x04R\x12retransmittedBytes\"4\n" +
 	"\x13VolumeStatusRequest\x12\x1d\n" +
 	"\n" +
-	"with_links\x18\x01 \x01(\bR\twithLinks\"\xc5\x05\n" +
+	"with_links\x18\x01 \x01(\bR\twithLinks\"\x9c\x06\n" +
 	"\fVolumeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05state\x12 \n" +
@@ -1898,7 +1914,9 @@ const file_volume_proto_rawDesc = "" +
 	"\x05links\x18\f \x03(\v2\x1b.shotfs.v1.VolumeLinkStatusR\x05links\x12!\n" +
 	"\fdisk_stalled\x18\r \x01(\bR\vdiskStalled\x122\n" +
 	"\x15swept_policy_revision\x18\x0e \x01(\x04R\x13sweptPolicyRevision\x12#\n" +
-	"\rstripe_layout\x182 \x01(\rR\fstripeLayout\x12!\n" +
+	"\rstripe_layout\x182 \x01(\rR\fstripeLayout\x12%\n" +
+	"\x0efragment_bytes\x183 \x01(\x04R\rfragmentBytes\x12.\n" +
+	"\x13coded_logical_bytes\x184 \x01(\x04R\x11codedLogicalBytes\x12!\n" +
 	"\fbucket_error\x18( \x01(\tR\vbucketError\x12D\n" +
 	"\x1cbucket_swept_policy_revision\x18) \x01(\x04H\x00R\x19bucketSweptPolicyRevision\x88\x01\x01B\x1f\n" +
 	"\x1d_bucket_swept_policy_revisionJ\x04\b\n" +

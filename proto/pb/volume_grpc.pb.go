@@ -64,7 +64,7 @@ type VolumeClient interface {
 	WriteStamp(ctx context.Context, in *WriteStampRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
 	// For volumes.
 	StoreChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreChunkRequest, VolumeAcknowledgement], error)
-	// ReadFragment reads a durable fragment of the receiver, in one response.
+	// ReadFragment reads a durable fragment of the receiver.
 	ReadFragment(ctx context.Context, in *ReadFragmentRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadChunkResponse], error)
 	// RebuildFragments loads a chunk, and sends each target its fragment unless it has that.
 	RebuildFragments(ctx context.Context, in *RebuildFragmentsRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
@@ -304,7 +304,7 @@ type VolumeServer interface {
 	WriteStamp(context.Context, *WriteStampRequest) (*VolumeAcknowledgement, error)
 	// For volumes.
 	StoreChunk(grpc.ClientStreamingServer[StoreChunkRequest, VolumeAcknowledgement]) error
-	// ReadFragment reads a durable fragment of the receiver, in one response.
+	// ReadFragment reads a durable fragment of the receiver.
 	ReadFragment(*ReadFragmentRequest, grpc.ServerStreamingServer[ReadChunkResponse]) error
 	// RebuildFragments loads a chunk, and sends each target its fragment unless it has that.
 	RebuildFragments(context.Context, *RebuildFragmentsRequest) (*VolumeAcknowledgement, error)

@@ -155,7 +155,7 @@ func (g *group) addEntry(info Info, position int64) error {
 	g.needsIndexSync = g.needsIndexSync || activeSize/maxReplaySize != g.state.ActiveSize/maxReplaySize
 	g.state.ActiveSize = activeSize
 	g.size += entry.Extent.Size
-	g.countRecord(entry.Extent, 1)
+	g.countRecord(entry, 1)
 	return g.batch.Set(encodeCopyKey(info.GetKey()), encodeFixed(nil, storedEntry{info.omitFragment(), entry.Extent}), nil)
 }
 
@@ -184,7 +184,7 @@ func (g *group) openSegment(r *request) error {
 }
 
 func (g *group) removeEntry(r *request, entry indexEntry) error {
-	g.countRecord(entry.Extent, -1)
+	g.countRecord(entry, -1)
 	return errors.Join(g.batch.Delete(encodeCopyKey(entry.Info.GetKey()), nil), g.freeExtent(r, entry.Extent))
 }
 
@@ -194,7 +194,12 @@ func (g *group) freeExtent(r *request, freed extent) error {
 }
 
 // countRecord adds (delta 1) or subtracts (delta -1) a record in the usage and in its segment's count.
-func (g *group) countRecord(record extent, delta int64) {
+func (g *group) countRecord(entry indexEntry, delta int64) {
+	record := entry.Extent
+	if fragment := entry.Info.Fragment; fragment.IsCoded() {
+		g.state.Usage.Fragments.Bytes += delta * record.Size
+		g.state.Usage.Fragments.LogicalBytes += delta * (int64(entry.Info.Length) / int64(fragment.GetWidth()))
+	}
 	g.state.Usage.Bytes += delta * record.Size
 	g.state.Usage.ChunkCount += delta
 	g.recordCountChanges[record.Segment] += delta
@@ -231,7 +236,7 @@ func (g *group) finishCommit(stagingErr error) error {
 	if g.batch.Empty() {
 		return nil
 	}
-	if err := g.batch.Set([]byte{prefixState}, encodeFixed(nil, g.state), nil); err != nil {
+	if err := g.batch.Set([]byte{prefixState}, g.state.encode(), nil); err != nil {
 		return err
 	}
 	if err := g.batch.Commit(&pebble.WriteOptions{Sync: g.needsIndexSync}); err != nil {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -128,4 +129,22 @@ func (s *Store) List(after []byte, limit int) ([]Info, error) {
 		infos = append(infos, entry.Info)
 	}
 	return infos, errors.Join(err, iterator.Close())
+}
+
+var fragmentUsageSize = binary.Size(FragmentUsage{})
+
+// encode omits the final field while it is zero, which gives the value of format version 2.
+func (s storeState) encode() []byte {
+	return bytes.TrimSuffix(encodeFixed(nil, s), make([]byte, fragmentUsageSize))
+}
+
+func loadState(reader pebble.Reader) (state storeState, err error) {
+	encoded, closer, err := reader.Get([]byte{prefixState})
+	if errors.Is(err, pebble.ErrNotFound) {
+		return state, nil
+	} else if err != nil {
+		return state, err
+	}
+	err = decodeFixed(slices.Concat(encoded, make([]byte, fragmentUsageSize)), &state)
+	return state, errors.Join(err, closer.Close())
 }

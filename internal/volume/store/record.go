@@ -91,6 +91,13 @@ type Deletion struct {
 type Usage struct {
 	Bytes      int64
 	ChunkCount int64
+	Fragments  FragmentUsage
+}
+
+// FragmentUsage describes the copies that are coded.
+type FragmentUsage struct {
+	Bytes        int64
+	LogicalBytes int64 // Each fragment counts an equal share of its chunk's length.
 }
 
 // A record is a recordHeader, the checksum table and the data.

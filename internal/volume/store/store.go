@@ -125,8 +125,8 @@ func (s *Store) recoverState() error {
 	if err := s.checkFormat(); err != nil {
 		return err
 	}
-	var state storeState
-	if _, err := getValue(s.index, []byte{prefixState}, &state); err != nil {
+	state, err := loadState(s.index)
+	if err != nil {
 		return err
 	}
 	s.state.Store(&state)

@@ -77,6 +77,11 @@ func (d *Directory) GetState(peer *Peer) pb.NodeState {
 	return d.stateByNode[peer.Node.Name]
 }
 
+// IsInactive reports whether peer is draining or removed.
+func (d *Directory) IsInactive(peer *Peer) bool {
+	return d.GetState(peer) != pb.NodeState_NODE_STATE_ACTIVE
+}
+
 // List returns a new slice of the volumes of site that are not removed.
 func (d *Directory) List(site core.SiteID) []*Peer {
 	return slices.DeleteFunc(slices.Clone(d.loadPeers(site)), func(peer *Peer) bool {

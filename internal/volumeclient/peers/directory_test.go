@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/stripe"
 	"github.com/tallowmere/shotfs/internal/transport/transporttest"
 )
 
@@ -53,6 +54,6 @@ func TestHoldersAreTheFirstRankedVolumesOfDifferentMachines(t *testing.T) {
 		key := []byte(strconv.Itoa(index))
 		ranked := directory.Rank(1, key)
 		second := slices.IndexFunc(ranked, func(peer *Peer) bool { return peer.Node.Machine != ranked[0].Node.Machine })
-		require.Equal(t, []*Peer{ranked[0], ranked[second]}, SelectHolders(directory.List(1), directory.List(1), key))
+		require.Equal(t, []*Peer{ranked[0], ranked[second]}, directory.NewPlacer(directory.IsInactive).SelectHolders(key, stripe.Layout{}))
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/tallowmere/shotfs/internal/core"
 )
 
 // SortByCost sorts elements stably by ascending cost. It calls getCost once for
@@ -40,34 +38,20 @@ func MoveToEnd(peers []*Peer, condition func(*Peer) bool) []*Peer {
 
 // newRendezvousCost returns the function by which volumes are ranked for key. It is not safe for concurrent use.
 func newRendezvousCost(volumes []*Peer, key []byte) func(*Peer) float64 {
-	isWeighted := !slices.ContainsFunc(volumes, func(peer *Peer) bool { return peer.Node.Capacity == 0 })
-	buffer := slices.Clone(key)
+	isWeighted, buffer := hasCapacities(volumes), slices.Clone(key)
 	return func(peer *Peer) float64 {
 		buffer = append(buffer[:len(key)], peer.Node.Name...)
-		cost := -math.Log(float64(xxhash.Sum64(buffer)) / math.MaxUint64)
-		if isWeighted {
-			cost /= float64(peer.Node.Capacity)
-		}
-		return cost
+		return -math.Log(float64(xxhash.Sum64(buffer))/math.MaxUint64) / getWeight(peer, isWeighted)
 	}
 }
 
-// SelectHolders returns the first core.SiteCopyCount of candidates, on different machines, in the
-// rendezvous order of key. volumes is the whole Directory.List. Unlike Rank, it takes linear time.
-func SelectHolders(volumes, candidates []*Peer, key []byte) (holders []*Peer) {
-	getCost := newRendezvousCost(volumes, key)
-	for range core.SiteCopyCount {
-		var best *Peer
-		var bestCost float64
-		for _, peer := range candidates {
-			sharesMachine := func(holder *Peer) bool { return holder.Node.Machine == peer.Node.Machine }
-			if cost := getCost(peer); (best == nil || cost < bestCost) && !slices.ContainsFunc(holders, sharesMachine) {
-				best, bestCost = peer, cost
-			}
-		}
-		if best != nil {
-			holders = append(holders, best)
-		}
+func hasCapacities(volumes []*Peer) bool {
+	return !slices.ContainsFunc(volumes, func(peer *Peer) bool { return peer.Node.Capacity == 0 })
+}
+
+func getWeight(peer *Peer, isWeighted bool) float64 {
+	if isWeighted {
+		return float64(peer.Node.Capacity)
 	}
-	return holders
+	return 1
 }

@@ -1,0 +1,188 @@
+package volume
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// maxMovesPerReceiver is shared by the site's volumes, but each may send one. All of them send to an added volume.
+const maxMovesPerReceiver = 32
+
+// moveBatch is what the moves of one batch of copies share.
+type moveBatch struct {
+	held        holdings
+	limiter     *rate.Limiter
+	slotCount   int64
+	slotsByPeer sync.Map // From a receiver's *peers.Peer to a *semaphore.Weighted of slotCount.
+}
+
+func (s *server) newMoveBatch(held holdings) *moveBatch {
+	return &moveBatch{held: held, limiter: rate.NewLimiter(rate.Inf, 0), slotCount: int64(max(maxMovesPerReceiver/s.network.countVolumes(s.node.Site), 1))}
+}
+
+func (b *moveBatch) getSlots(peer *peers.Peer) *semaphore.Weighted {
+	slots, _ := b.slotsByPeer.LoadOrStore(peer, semaphore.NewWeighted(b.slotCount))
+	return slots.(*semaphore.Weighted)
+}
+
+// rebalanceCopy executes the plan of one copy under layout. It plans again without each volume that turns out to be full.
+func (s *server) rebalanceCopy(ctx context.Context, info store.Info, layout stripe.Layout, batch *moveBatch) error {
+	var spaceErr error
+	for placer := s.network.NewPlacer(s.isUnavailable); ; {
+		p := newPlan(placer, info, layout)
+		if p.isConversion() && !p.hasAllTargets() || !s.hasCopy(info) {
+			return spaceErr
+		}
+		fullPeer, err := s.fillTargets(ctx, p, batch)
+		switch {
+		case fullPeer != nil:
+			placer, spaceErr = placer.Without(fullPeer), err
+			continue
+		case err != nil && !s.hasCopy(info):
+			return nil
+		case core.GetKind(err) == core.KindChunkMissing:
+			return s.handOverOrphan(ctx, newPlan(placer, info, stripe.Layout{}), batch)
+		case err != nil:
+			return err
+		case len(p.targets) < s.getKeptCount(p):
+			return spaceErr
+		case !s.isSurplus(p) || slices.ContainsFunc(p.targets, func(target holding) bool { return target.peer.IsDown() }):
+			return nil // The return of a volume, or the end of repair_delay, starts another pass.
+		}
+		return s.deleteIfSurplus(ctx, p)
+	}
+}
+
+// hasCopy is false for a copy that was deleted after its batch was listed.
+func (s *server) hasCopy(info store.Info) bool {
+	_, err := s.disk.store.GetInfo(info.GetKey())
+	return core.GetKind(err) != core.KindChunkMissing
+}
+
+// getKeptCount returns the number of targets that p needs before a deletion. Lost volumes must not lower it.
+func (s *server) getKeptCount(p plan) int {
+	if p.layout.IsCoded() || p.isConversion() {
+		return p.layout.GetWidth()
+	}
+	return max(getCopyCount(slices.DeleteFunc(s.network.List(s.node.Site), s.network.IsInactive)), 1)
+}
+
+// fillTargets sends this volume's copy to the targets that need the same, and has the other fragments
+// rebuilt, except those that another volume has and will send. It skips the volumes that are down.
+func (s *server) fillTargets(ctx context.Context, p plan, batch *moveBatch) (fullPeer *peers.Peer, err error) {
+	request := &pb.RebuildFragmentsRequest{Chunk: p.DescribeChunk(), Lease: uint64(p.Stamp.Lease), FragmentByNode: map[string]uint32{}}
+	targets := slices.DeleteFunc(slices.Clone(p.targets), func(target holding) bool { return target.peer.IsDown() })
+	for _, target := range targets {
+		isMissing := false
+		switch {
+		case batch.held.hasCovering(target, p.Stamp) || s.isOwnCopy(p, target):
+		case target.Fragment == p.Fragment:
+			err = s.ensureCopy(ctx, target.peer, p.Info, batch)
+		default:
+			isMissing, err = checkTarget(ctx, target, p.Info)
+		}
+		if core.GetKind(err) == core.KindNoSpace {
+			return target.peer, err
+		} else if err != nil {
+			return nil, err
+		}
+		willSend := func(peer *peers.Peer) bool {
+			return batch.held.hasCovering(holding{peer, target.Key}, p.Stamp) && !peer.IsDown()
+		}
+		if isMissing && !slices.ContainsFunc(s.network.List(s.node.Site), willSend) {
+			request.FragmentByNode[target.peer.Node.Name] = target.Fragment.Pack()
+		}
+	}
+	if len(request.FragmentByNode) == 0 {
+		return nil, nil
+	}
+	return nil, s.network.callUnlessDown(ctx, route{s.location, targets[0].peer, scopeNode}, func(ctx context.Context) error {
+		_, err := targets[0].peer.Control.RebuildFragments(ctx, request)
+		return err
+	})
+}
+
+// checkTarget queries target again, because another volume may have filled it since the batch
+// was built. It fails with KindNoSpace if the copy is missing and its volume is full.
+func checkTarget(ctx context.Context, target holding, info store.Info) (isMissing bool, err error) {
+	if queryHoldings(ctx, target.peer, false, info.DescribeChunk()).hasCovering(target, info.Stamp) {
+		return false, nil
+	}
+	if status := target.peer.GetStatus(); status != nil && status.GetAvailableBytes() < uint64(target.Fragment.GetFragmentLength(int(info.Length))) {
+		return true, core.Errorf(core.KindNoSpace, "volume %s has no space for %v", target.peer.Node.Name, target.Key)
+	}
+	return true, nil
+}
+
+// ensureCopy sends this volume's copy to peer unless peer has the same.
+func (s *server) ensureCopy(ctx context.Context, peer *peers.Peer, info store.Info, batch *moveBatch) error {
+	slots := batch.getSlots(peer)
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer slots.Release(1)
+	if isMissing, err := checkTarget(ctx, holding{peer, info.GetKey()}, info); !isMissing || err != nil {
+		return err
+	}
+	blocks, err := s.readDurableCopy(newCopyRange(info.DescribeChunk(), info.Fragment))
+	if err == nil {
+		err = s.network.sendCopyUnlessDown(ctx, route{s.location, peer, scopeNode}, chunkCopy{Info: info, Blocks: blocks}, classRepair)
+	}
+	if err == nil {
+		maintainedChunks.WithLabelValues("copied").Inc()
+	}
+	return err
+}
+
+// handOverOrphan handles a fragment of a chunk that nothing can restore: the rest of a failed save, or of a stripe
+// whose other fragments may still return. A draining volume moves it, unchanged, to the first target of p.
+func (s *server) handOverOrphan(ctx context.Context, p plan, batch *moveBatch) error {
+	if len(p.targets) == 0 || !s.network.IsInactive(s.network.self) {
+		return nil
+	}
+	p.layout, p.targets = p.Fragment.Layout, []holding{{p.targets[0].peer, p.GetKey()}}
+	if err := s.ensureCopy(ctx, p.targets[0].peer, p.Info, batch); err != nil {
+		return err
+	}
+	return s.deleteIfSurplus(ctx, p)
+}
+
+// deleteIfSurplus deletes the copy of p once every target has confirmed its own. Those that replace it read theirs.
+//
+// The copy is marked before the targets are asked, and a marked copy confirms
+// nothing. So of several volumes that rely on each other, under different views of
+// the site, the last to mark its copy sees that it must keep it.
+func (s *server) deleteIfSurplus(ctx context.Context, p plan) error {
+	if _, isMarked := s.surplusCopies.LoadOrStore(p.GetKey(), nil); isMarked {
+		return nil // The other pass is deleting it.
+	}
+	defer s.surplusCopies.Delete(p.GetKey())
+	var queries errgroup.Group
+	for _, target := range p.targets {
+		queries.Go(func() error {
+			isReplacement := p.isConversion() || target.Fragment == p.Fragment
+			if !queryHoldings(ctx, target.peer, isReplacement, p.DescribeChunk()).hasCovering(target, p.Stamp) {
+				return core.Errorf(core.KindUnavailable, "volume %s did not confirm its %v", target.peer.Node.Name, target.Key)
+			}
+			return nil
+		})
+	}
+	if err := queries.Wait(); err != nil {
+		return err
+	}
+	maintainedChunks.WithLabelValues("moved").Inc()
+	deletion := newExactDeletion(p.ID, p.Stamp)
+	deletion.Fragment = &p.Fragment
+	return s.disk.store.Delete([]store.Deletion{deletion})
+}

@@ -1,0 +1,155 @@
+package volume
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/stripe"
+	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// getSiteLayout returns the layout of the site's stripes.
+func (s *server) getSiteLayout() stripe.Layout {
+	if !s.disk.store.AcceptsFragments() {
+		return stripe.Layout{}
+	}
+	return s.network.GetLayout()
+}
+
+// getSaveLayout returns the layout of a new chunk of chunkLength bytes.
+func (s *server) getSaveLayout(chunkLength int) stripe.Layout {
+	if chunkLength < stripe.MinChunkLength || !s.endpoint.Config().UsesErasureCoding() {
+		return stripe.Layout{}
+	}
+	return s.getSiteLayout()
+}
+
+// encodeCopy returns the fragments of content by index, with its stamp.
+func encodeCopy(content chunkCopy, layout stripe.Layout) ([]chunkCopy, error) {
+	encoded, err := layout.Encode(content.DescribeChunk(), content.Blocks)
+	fragments := make([]chunkCopy, len(encoded))
+	for index, blocks := range encoded {
+		fragments[index] = chunkCopy{Info: content.Info, Blocks: blocks}
+		fragments[index].Fragment = layout.GetFragment(index)
+	}
+	return fragments, err
+}
+
+// storeStripe returns once the fragments of content survive the loss of any one machine, as whole copies do.
+// So the slowest holder delays no save: its fragment follows in the background, or else rebalancing rebuilds it.
+func (s *server) storeStripe(ctx context.Context, content chunkCopy, layout stripe.Layout) error {
+	isExcluded := func(peer *peers.Peer) bool { return s.network.IsInactive(peer) || isUnableToStore(peer) }
+	holders := s.network.NewPlacer(isExcluded).SelectHolders(content.ID[:], layout)
+	if slices.Contains(holders, nil) {
+		return core.Errorf(core.KindUnavailable, "fewer than %d machines can take a fragment", len(holders))
+	}
+	fragments, err := encodeCopy(content, layout)
+	if err != nil {
+		return err
+	}
+	sendContext, cancel := context.WithCancel(s.fetcher.lifetime)
+	detach := context.AfterFunc(ctx, cancel)
+	results := make(chan error, len(holders))
+	var sends sync.WaitGroup
+	for index, holder := range holders {
+		sends.Go(func() {
+			ctx, cancel := holder.CancelOnSuspicion(sendContext)
+			defer cancel()
+			results <- s.storeOnVolume(ctx, holder, fragments[index], classDemand)
+		})
+	}
+	err = waitForSuccesses(results, len(holders), layout.GetRequiredCount()+1)
+	switch {
+	case err != nil:
+	case s.stragglerMemory.TryAcquire(int64(content.Length)):
+		detach()
+		go func() {
+			defer s.stragglerMemory.Release(int64(content.Length))
+			defer cancel()
+			sends.Wait()
+		}()
+		return nil
+	default:
+		sends.Wait()
+	}
+	cancel()
+	return err
+}
+
+// waitForSuccesses returns nil once requiredCount of totalCount results are nil, or the error that makes this impossible.
+func waitForSuccesses(results <-chan error, totalCount, requiredCount int) error {
+	for ; requiredCount > 0; totalCount-- {
+		if err := <-results; err == nil {
+			requiredCount--
+		} else if totalCount == requiredCount {
+			return err
+		}
+	}
+	return nil
+}
+
+// RebuildFragments implements pb.VolumeServer. All volumes send the requests for a
+// chunk to the first holder of its stripe, where a later one finds its work done.
+func (s *server) RebuildFragments(ctx context.Context, request *pb.RebuildFragmentsRequest) (*pb.VolumeAcknowledgement, error) {
+	chunk := request.GetChunk()
+	targets, err := s.decodeTargets(request)
+	if err != nil {
+		return nil, err
+	}
+	mutex := &s.rebuildMutexes[core.ChunkID(chunk.GetId()).GetShard()]
+	mutex.Lock()
+	defer mutex.Unlock()
+	stamp, chunksByPeer := store.Stamp{Lease: core.LeaseID(request.GetLease()), Generation: chunk.GetGeneration()}, map[*peers.Peer][]*pb.Chunk{}
+	for _, target := range targets {
+		chunksByPeer[target.peer] = []*pb.Chunk{chunk}
+	}
+	held := queryAllHoldings(ctx, chunksByPeer, false)
+	targets = slices.DeleteFunc(targets, func(target holding) bool { return held.hasCovering(target, stamp) })
+	if len(targets) > 0 {
+		err = s.rebuildFragments(ctx, chunk, stamp, targets)
+	}
+	return &pb.VolumeAcknowledgement{}, err
+}
+
+func (s *server) decodeTargets(request *pb.RebuildFragmentsRequest) (targets []holding, err error) {
+	if err := core.ValidateChunk(request.GetChunk()); err != nil {
+		return nil, err
+	}
+	volumes := s.network.List(s.node.Site)
+	for name, packed := range request.GetFragmentByNode() {
+		fragment, err := stripe.ParseFragment(packed)
+		index := slices.IndexFunc(volumes, func(peer *peers.Peer) bool { return peer.Node.Name == name })
+		if err != nil || index < 0 || len(targets) > 0 && fragment.Layout != targets[0].Fragment.Layout {
+			return nil, core.Errorf(core.KindInvalid, "got fragment %#x for %q, expected fragments of one layout for volumes of this site", packed, name)
+		}
+		targets = append(targets, holding{volumes[index], store.Key{ID: core.ChunkID(request.GetChunk().GetId()), Fragment: fragment}})
+	}
+	return targets, nil
+}
+
+func (s *server) rebuildFragments(ctx context.Context, chunk *pb.Chunk, stamp store.Stamp, targets []holding) error {
+	if err := s.rebuildMemory.Acquire(ctx, int64(chunk.GetLength())); err != nil {
+		return err
+	}
+	defer s.rebuildMemory.Release(int64(chunk.GetLength()))
+	fragments, err := s.recreateFragments(ctx, newChunkRange(chunk, 0, classRepair), stamp, targets[0].Fragment.Layout)
+	if err != nil {
+		return err
+	}
+	var sends errgroup.Group
+	for _, target := range targets {
+		sends.Go(func() error {
+			maintainedChunks.WithLabelValues("rebuilt").Inc()
+			return s.network.callUnlessDown(ctx, route{s.location, target.peer, scopeNode}, func(ctx context.Context) error {
+				return s.storeOnVolume(ctx, target.peer, fragments[target.Fragment.Index], classRepair)
+			})
+		})
+	}
+	return sends.Wait()
+}
