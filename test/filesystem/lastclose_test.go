@@ -62,6 +62,10 @@ func testWatchedFileLeavesTheMountIdle(t *testing.T, w workspace) {
 
 // The copy's FLUSH can find no descriptor while the last close is still writing the pages back.
 func testCloseOfCopyRacesWithLastClose(t *testing.T, w workspace) {
+	for range 100 { // They make the mount's scan slower.
+		directory("/dev").openFile(t, "null", os.O_RDONLY)
+	}
+	content := generateContent(60_000)
 	runForEach(t, repetitionCount, func(index int) error {
 		name := strconv.Itoa(index)
 		file, err := os.Create(w.a.getPath(name))
@@ -71,13 +75,13 @@ func testCloseOfCopyRacesWithLastClose(t *testing.T, w workspace) {
 		duplicate, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
 		result := make(chan error)
 		go func() {
-			closeError, readError := unix.Close(duplicate), w.b.checkContent(name, name)
+			closeError, readError := unix.Close(duplicate), w.b.checkContent(name, content)
 			if errors.Is(readError, os.ErrNotExist) {
 				readError = nil
 			}
 			result <- errors.Join(closeError, readError)
 		}()
-		_, writeError := file.WriteString(name)
+		_, writeError := file.WriteString(content)
 		return errors.Join(err, writeError, file.Close(), <-result)
 	})
 }
