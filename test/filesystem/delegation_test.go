@@ -32,9 +32,13 @@ func waitUntilKernelCaches(t *testing.T, path string) {
 }
 
 func readDelegatedLookupCount(t *testing.T, w workspace) float64 {
+	return readHolderMetric(t, w, "shotfs_client_delegated_lookups_total")
+}
+
+func readHolderMetric(t testing.TB, w workspace, name string) float64 {
 	processes, err := w.cluster.FindProcesses(holderName)
 	require.NoError(t, err)
-	count, err := processes[0].ReadMetric(t.Context(), "shotfs_client_delegated_lookups_total")
+	count, err := processes[0].ReadMetric(t.Context(), name)
 	require.NoError(t, err)
 	return count
 }

@@ -79,7 +79,7 @@ func TestDirectoryAttributesAreCurrent(t *testing.T) {
 
 // BenchmarkDeepPath reports the median time of a call on a file below eight directories.
 func BenchmarkDeepPath(b *testing.B) {
-	const parent = "2/3/4/5/6/7/8"
+	const parent, barrierMetric = "2/3/4/5/6/7/8", "shotfs_client_barriers_total"
 	w := createWorkspace(b, harness.StartCluster(b, newClusterOptions()))
 	w.a.runScript(b, "mkdir -p "+parent+"; echo > "+parent+"/f")
 	path := w.b.getPath(parent + "/f")
@@ -91,6 +91,7 @@ func BenchmarkDeepPath(b *testing.B) {
 		} {
 			b.Run(name+"/"+callName, func(b *testing.B) {
 				var durations []time.Duration
+				barrierCount := readHolderMetric(b, w, barrierMetric)
 				for b.Loop() {
 					prepare()
 					startTime := time.Now()
@@ -99,6 +100,7 @@ func BenchmarkDeepPath(b *testing.B) {
 				}
 				slices.Sort(durations)
 				b.ReportMetric(float64(durations[len(durations)/2]), "ns/op")
+				b.ReportMetric((readHolderMetric(b, w, barrierMetric)-barrierCount)/float64(b.N), "barriers/op")
 			})
 		}
 	}

@@ -41,8 +41,9 @@ func listCalls() (statCalls, walkCalls []int) {
 // ReadCallKind classifies the system call in which thread waits.
 func ReadCallKind(thread uint32) CallKind {
 	return runWithTimeout(callKindTimeout, func() CallKind {
-		content := "running"
+		content := readFile(thread, "syscall")
 		for count := 0; count < callKindReadCount && strings.HasPrefix(content, "running"); count++ {
+			_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // Its request may have made this thread preempt it.
 			content = readFile(thread, "syscall")
 		}
 		switch number := getSyscallNumber(strings.Fields(content)); {
