@@ -33,13 +33,16 @@ func checkLinked(node *inode) error {
 	return nil
 }
 
-// requireEntry requires ownership of the parent of link and of others, and that the parent is linked.
+// requireEntry requires ownership of the parent of link, the name rights of others, and that the parent is linked.
 func (p *planner) requireEntry(link *pb.Link, others ...*inode) (entry, error) {
 	target, err := p.findEntry(link)
 	if err != nil {
 		return entry{}, err
 	}
-	return target, cmp.Or(p.requireOwnership(append(others, target.parent)...), checkLinked(target.parent))
+	for _, node := range others {
+		p.required = append(p.required, p.getRight(node, pb.Right_RIGHT_NAME))
+	}
+	return target, cmp.Or(p.requireOwnership(target.parent), checkLinked(target.parent))
 }
 
 // requireFreeEntry is requireEntry for a name that is to be created exclusively.

@@ -30,6 +30,7 @@ func TestRequiredObjects(t *testing.T) {
 		"unlink of a hard-linked file":      {s.newRemove("/b/linked"), []string{"/b", "/a/linked"}},
 		"rmdir":                             {s.newRemove("/a/c"), []string{"/a", "/a/c"}},
 		"rmdir of a directory with entries": {s.newRemove("/b/d"), []string{"/b/d", "name of /b/d"}},
+		"link":                              {s.newHardLink("/a/file", "/b/new"), []string{"/b", "name of /a/file"}},
 		"move of a file":                    {s.newRename("/a/file", "/b/d/e/new"), []string{"/b/d/e", "name of /a/file"}},
 		"move of a directory":               {s.newRename("/a/c", "/b/d/e/new"), []string{"name of /a/c", "move of /a/c", "move of /b", "move of /b/d", "/b/d/e", "move of /b/d/e"}},
 		"move of a directory to ancestors":  {s.newRename("/b/d/e", "/new"), []string{"/", "name of /b/d/e", "move of /b/d/e"}},

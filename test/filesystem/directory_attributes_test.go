@@ -109,5 +109,7 @@ func BenchmarkDeepPath(b *testing.B) {
 	}
 	measureCalls("BusyMount", func() {})
 	measureCalls("IdleMount", func() { time.Sleep(2 * delegation.MaxRecallDuration) })
-	measureCalls("ChangingDirectory", func() { require.NoError(b, os.Mkdir(w.a.getPath(fmt.Sprint(parent, "/", time.Now().UnixNano())), 0o755)) })
+	measureCalls("ChangingDirectory", func() {
+		require.NoError(b, os.Mkdir(w.a.getPath(fmt.Sprint(parent, "/", time.Now().UnixNano())), 0o755))
+	})
 }
