@@ -48,7 +48,7 @@ func (t *directoryLookupTable) takeLookup(thread uint32, n *node) proc.CallKind 
 
 // acquireAttributeGrantsLocked precedes a read of the attributes of n. Every new frame would recall the entries of a busy directory.
 func (fs *fileSystem) acquireAttributeGrantsLocked(n *node) (grants attributeGrants) {
-	if n.directory == nil || fs.delegations.GetRemainingDuration() <= 0 {
+	if n.directory == nil {
 		return grants
 	}
 	acquireGrant := func(key delegation.Key) *delegation.Grant {
