@@ -54,6 +54,7 @@ that site were in progress after the link returned, and ended with the catch-up,
 the owner was reachable by then. The checker had no way to tell a catch-up from an outage, so an interval now has a
 `reconnect_time`. Only a call that succeeds is excused, and only by a catch-up of at most 60 s; a call that fails keeps its bound.
 The same history then has no violation, with longest waits of 7.5 s, and 29.1 s for a close.
+That exemption was later removed, and [such calls now fail in time](outages.md).
 
 The disk of the site with the off-site copies would have filled, so two of its volumes were killed in turn during the cut and
 moved to another disk, which took 13 s each. No operation failed for that. One worker of `bench deliver` was stopped during
