@@ -1,0 +1,105 @@
+package roofline
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/pki"
+	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/internal/transport/transporttest"
+	"github.com/tallowmere/shotfs/internal/volumeclient"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const senderName, receiverName = "lon-volume-1", "lon-volume-2"
+
+// BenchmarkHop sends chunks over loopback. The CPU time is that of both ends.
+func BenchmarkHop(b *testing.B) {
+	cluster := transporttest.NewCluster(b, transporttest.Options{MetaCount: 1, VolumeCount: 2})
+	newTLSConfig := func(name, serverName string) *tls.Config {
+		credentials, err := pki.LoadCredentials(cluster.Config().CertificateDirectory, name)
+		require.NoError(b, err)
+		return credentials.NewTLSConfig(serverName)
+	}
+	b.Run("tcp", func(b *testing.B) {
+		sender, receiver := connectSockets(b)
+		measureByteStream(b, sender, receiver)
+	})
+	b.Run("tls", func(b *testing.B) {
+		sender, receiver := connectSockets(b)
+		measureByteStream(b, tls.Client(sender, newTLSConfig(senderName, receiverName)), tls.Server(receiver, newTLSConfig(receiverName, "")))
+	})
+	b.Run("grpc", func(b *testing.B) { measureCalls(b, cluster) })
+}
+
+func connectSockets(b *testing.B) (client, server net.Conn) {
+	listener, err := new(net.ListenConfig).Listen(b.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(b, err)
+	defer listener.Close()
+	client, err = new(net.Dialer).DialContext(b.Context(), "tcp", listener.Addr().String())
+	require.NoError(b, err)
+	server, err = listener.Accept()
+	require.NoError(b, err)
+	return client, server
+}
+
+// measureByteStream is the floor of any framed protocol: pieces without headers, read straight into their buffers.
+func measureByteStream(b *testing.B, sender, receiver net.Conn) {
+	defer receiver.Close()
+	getSource, getTarget := newWorkingSet(), newWorkingSet()
+	go func() {
+		defer sender.Close()
+		for index := 0; ; index++ {
+			if _, err := sender.Write(getSource(index)); err != nil {
+				return
+			}
+		}
+	}()
+	measureChunks(b, func(index int) {
+		_, err := io.ReadFull(receiver, getTarget(index))
+		require.NoError(b, err)
+	})
+}
+
+// discardingVolume receives each chunk into the next buffer of a working set.
+type discardingVolume struct {
+	pb.UnimplementedVolumeServer
+	getTarget func(index int) []byte
+}
+
+func (v discardingVolume) StoreChunk(stream pb.Volume_StoreChunkServer) error {
+	for index := 0; ; index++ {
+		payload := &transport.Payload{Message: &pb.StoreChunkRequest{}, Data: v.getTarget(index)[:0]}
+		for len(payload.Data) < core.MaxChunkSize {
+			if stream.RecvMsg(payload) != nil {
+				return stream.SendAndClose(&pb.VolumeAcknowledgement{})
+			}
+		}
+	}
+}
+
+func measureCalls(b *testing.B, cluster *transporttest.Cluster) {
+	receiver := cluster.NewEndpoint(receiverName)
+	server := receiver.NewServer(transport.Rules{pb.Volume_StoreChunk_FullMethodName: {SameSite: []config.Role{config.RoleVolume}}})
+	pb.RegisterVolumeServer(server, discardingVolume{getTarget: newWorkingSet()})
+	defer cluster.Serve(receiver, server)()
+	connection, err := cluster.NewEndpoint(senderName).GetBulkConnection(cluster.GetNode(receiverName))
+	require.NoError(b, err)
+	getSource := newWorkingSet()
+	stream, err := pb.NewVolumeClient(connection).StoreChunk(b.Context())
+	require.NoError(b, err)
+	measureChunks(b, func(index int) {
+		for piece := range slices.Chunk(getSource(index), volumeclient.PieceSize) {
+			require.NoError(b, stream.SendMsg(&transport.Payload{Message: &pb.StoreChunkRequest{}, Data: piece}))
+		}
+	})
+	_, err = stream.CloseAndRecv()
+	require.NoError(b, err)
+}
