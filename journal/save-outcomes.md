@@ -72,6 +72,7 @@ first send was in doubt, so the "unchanged base" of its retry was the wrong one.
 
 Seed 2975 was a fault of the check. It required a retry's record to follow what the site had seen at the first send, but a restore had lost
 an unreplicated record in between. Each request ID is now checked against its own vector, as for other mutations.
+Seed 280 resent one request ID after an unannounced restore, so the check uses the lowest vector of that request's sends.
 
 | Rule removed | Seeds that fail, of 30 |
 | --- | --- |

@@ -181,9 +181,11 @@ func (r *saveRun) storeContent() *pb.Version {
 func (r *saveRun) sendMutation() {
 	mutation := r.machine.BuildMutation()
 	mutation.GetCommitFile().AcknowledgedSaves, r.acknowledgedSaves = r.acknowledgedSaves, nil
-	if sequence := mutation.GetRequestId().GetSequence(); r.seenVectors[sequence] == nil {
-		r.seenVectors[sequence] = r.getStatus().Vector
+	sequence, vector := mutation.GetRequestId().GetSequence(), r.getStatus().Vector
+	if previous := r.seenVectors[sequence]; previous != nil {
+		vector = vector.Min(previous) // Any send may be the one that executes. Only a restore makes a later one lower.
 	}
+	r.seenVectors[sequence] = vector
 	r.submitMutation(mutation, func(result *pb.MutationResult, err error) {
 		r.logEvent("response", "mutation", mutation, "error", err)
 		r.applyInput(func() {
