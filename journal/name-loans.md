@@ -35,4 +35,4 @@ and three for a directory, by count of messages. Renames within one owner are un
 - A departure that raced with a change of the directory's owner was never settled.
 - An older fault, which a changed schedule exposed: when only retired sites knew of a new site, the coordinator did not survey it,
   adopted shorter prefixes and later deleted chunks that the new site named. It now surveys every site that acts as a member.
-  That still fails if it has never heard from the new site, which takes a second fault.
+  The coordinator may never have heard from the new site, so a new site also serves only once every peer lists it as a member.

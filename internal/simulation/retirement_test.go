@@ -19,7 +19,7 @@ func TestRetirementWaitsForANewSiteThatTheCoordinatorDoesNotKnow(t *testing.T) {
 	added.startCollector()
 	s.van.requireAdministration(&pb.Mutation{Operation: &pb.Mutation_AddSite{AddSite: &pb.AddSite{Site: uint32(added.id), Name: added.getName()}}})
 	s.runFor(5 * time.Second)
-	require.True(t, added.isServing())
+	require.False(t, added.isServing(), "lon has not applied the addition")
 
 	lostSites := []actor{s.van, s.mum, s.syd}
 	retire := func(lost actor) error {

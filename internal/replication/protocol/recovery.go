@@ -169,6 +169,12 @@ func (t *task) recoverSite() error {
 	if err := t.recoverStreams(); err != nil {
 		return err
 	}
+	if err := t.waitAtMost(core.OutageTimeout, t.isMemberAtAllPeers); err != nil {
+		return err
+	}
+	if !t.isMemberAtAllPeers() {
+		return core.Errorf(core.KindUnreachable, "a new site serves only once every other site has applied its addition")
+	}
 	t.resetInboxes()
 	if err := t.setRecovering(false); err != nil {
 		return err
@@ -178,6 +184,17 @@ func (t *task) recoverSite() error {
 }
 
 func (e *Engine) hearsAllPeers() bool { return e.getActivePeers()&^e.knownSites == 0 }
+
+// isMemberAtAllPeers reports whether every serving peer lists this site as a member. One that does not could
+// coordinate a retirement without asking this site, and later delete chunks that only this site's namespace names.
+func (e *Engine) isMemberAtAllPeers() bool {
+	for site := range e.getActivePeers().all() {
+		if heartbeat := e.peers[site].heartbeat; !heartbeat.GetRecovering() && !parseSiteSet(heartbeat.GetMemberSites()).contains(e.Site) {
+			return false
+		}
+	}
+	return true
+}
 
 // hasDivergentRecords reports whether this site must give up records that it emitted after an unannounced restore.
 func (e *Engine) hasDivergentRecords() bool {
