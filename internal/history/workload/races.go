@@ -103,17 +103,6 @@ func createDirectory(c call) error {
 	return syncParent(c.getPath())
 }
 
-// stageAndRename saves a new version of staged in one of this client's directories, as the source of rename.
-func (c *client) stageAndRename(directory string, staged content, rename history.Operation, flags uint) {
-	staged.Version = c.newVersion()
-	stage := newOperation(history.KindStage, c.index, directory, fmt.Sprintf("staged-%d", staged.Version.Time))
-	stage.Version, rename.Version, rename.Source = staged.Version, staged.Version, stage.Path
-	result := c.recordOperation(stage, func(c call) error { return c.saveContent(c.getPath(), os.O_TRUNC, staged) })
-	if result.Outcome == history.OutcomeOK {
-		c.recordRename(rename, flags)
-	}
-}
-
 func (c *client) recordRename(rename history.Operation, flags uint) {
 	c.recordOperation(rename, func(c call) error {
 		err := os.NewSyscallError("rename", unix.Renameat2(unix.AT_FDCWD, c.getSourcePath(), unix.AT_FDCWD, c.getPath(), flags))

@@ -115,6 +115,7 @@ func (c *client) listActivities(ctx context.Context) []activity {
 		{3 * time.Second, c.killFrameWriter},
 		{3 * time.Second, func() { c.retryFailedSaves(c.index%2 == 0) }},
 		{500 * time.Millisecond, c.publishManifest},
+		{4 * time.Second, c.renameConcurrently},
 		{50 * time.Millisecond, c.readFrame},
 		{200 * time.Millisecond, c.readHotFrame},
 		{100 * time.Millisecond, c.readSharedFile},
@@ -169,12 +170,12 @@ func Record(ctx context.Context, options Options) error {
 }
 
 func createDirectories(options Options) error {
-	for _, name := range []string{framesDirectory, manifestsDirectory, logsDirectory, sharedDirectory, racesDirectory} {
+	for _, name := range []string{framesDirectory, manifestsDirectory, logsDirectory, sharedDirectory, filepath.Join(racesDirectory, targetsDirectory)} {
 		if err := os.MkdirAll(filepath.Join(options.getRunDirectory(), formatPath(options.Index, name, "")), 0o755); err != nil {
 			return err
 		}
 	}
-	return syncParent(filepath.Join(options.getRunDirectory(), formatPath(options.Index, racesDirectory, "")))
+	return syncParent(filepath.Join(options.getRunDirectory(), formatPath(options.Index, racesDirectory, targetsDirectory)))
 }
 
 // syncParent makes a change to the name path durable.
