@@ -56,7 +56,7 @@ type Group struct {
 
 	peers            *peerSet
 	proposals        proposalQueue
-	leaderName       atomic.Pointer[string]
+	leader           atomic.Pointer[knownLeader] // Nil while it is unknown.
 	leaderChanged    core.Signal
 	membershipWakeup wakeupChannel
 	forceRecovery    atomic.Bool // Options.ForceRecovery, until this node first has a leader.

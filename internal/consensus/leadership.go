@@ -24,12 +24,43 @@ type leadership struct {
 	promotionIndex uint64            // A learner has caught up once its log reaches this index.
 }
 
+// knownLeader is the node that this one takes for the leader, until tenure ends.
+type knownLeader struct {
+	name      string
+	tenure    context.Context
+	endTenure context.CancelFunc
+}
+
 // GetLeader returns the leader's name, or "" if it is unknown.
 func (g *Group) GetLeader() string {
-	if name := g.leaderName.Load(); name != nil {
-		return *name
+	if leader := g.leader.Load(); leader != nil {
+		return leader.name
 	}
 	return ""
+}
+
+// WaitForLeader returns the leader's name once it is known. tenure ends when this node loses that leader.
+func (g *Group) WaitForLeader(ctx context.Context) (name string, tenure context.Context, err error) {
+	var leader *knownLeader
+	if err := g.leaderChanged.WaitUntil(ctx, func() bool {
+		leader = g.leader.Load()
+		return leader != nil
+	}); err != nil {
+		return "", nil, err
+	}
+	return leader.name, leader.tenure, nil
+}
+
+// publishLeader runs with the mutex held. name is "" if there is no leader.
+func (g *Group) publishLeader(name string) {
+	var next *knownLeader
+	if name != "" {
+		next = &knownLeader{name: name}
+		next.tenure, next.endTenure = context.WithCancel(g.lifetime)
+	}
+	if previous := g.leader.Swap(next); previous != nil {
+		previous.endTenure()
+	}
 }
 
 // RunWhileLeader calls task once per term in which this node leads, after all entries
@@ -83,7 +114,7 @@ func (r *replica) setLeader(id uint64) {
 	if r.isLeader() {
 		time.AfterFunc(r.group.options.LeaderDelay, r.group.proposals.wakeup.wakeWorker)
 	}
-	r.group.leaderName.Store(new(r.findNodeName(id)))
+	r.group.publishLeader(r.findNodeName(id))
 	r.group.leaderChanged.Broadcast()
 	r.group.proposals.wakeup.wakeWorker()
 	if id != raft.None {

@@ -2,7 +2,6 @@ package delegation
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -49,45 +48,65 @@ type serverEnd struct {
 
 func (s serverEnd) Context() context.Context { return s.ctx }
 
-// fixture connects a Holder to a Service.
+// fixture connects a Holder to a Service that is both its relay and the leader.
 type fixture struct {
-	t      *testing.T
-	table  Table
-	holder *Holder
-	term   atomic.Uint64
+	t       *testing.T
+	service *Service
+	holder  *Holder
+	term    atomic.Uint64
+	// confirmationCount counts the calls of Service.ConfirmLeadership.
+	confirmationCount atomic.Int64
 	// The delays are in nanoseconds.
 	recallDelay, confirmationDelay atomic.Int64
-	// closeServerEnd ends the session without telling the holder.
-	closeServerEnd context.CancelFunc
+	// These end the session of the holder or of the relay, without telling it.
+	closeServerEnd, closeLeaderEnd context.CancelFunc
 }
 
 var frameKey = MakeNameKey(core.RootInode, "frame")
 
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{t: t, holder: NewHolder()}
-		var running sync.WaitGroup
-		t.Cleanup(running.Wait)
-		running.Go(func() {
-			f.holder.Run(t.Context(), HolderOptions{
-				OpenSession: f.openSession,
-				PassBarrier: func(context.Context) error { return nil },
-				OnRecall:    func([]Key) { time.Sleep(time.Duration(f.recallDelay.Load())) },
-			})
-		})
+		t.Cleanup(func() { time.Sleep(time.Hour) }) // The fake clock stops with the test.
+		f := &fixture{t: t, service: &Service{Table: &Table{}}}
+		f.service.ConfirmLeadership = func(ctx context.Context) (uint64, uint64, error) {
+			f.confirmationCount.Add(1)
+			return 1, 1 + f.term.Load(), core.Sleep(ctx, time.Duration(f.confirmationDelay.Load()))
+		}
+		f.service.OpenLeaderStream = func(ctx context.Context) (pb.Delegation_HoldClient, error) {
+			ctx, cancel := context.WithCancel(ctx)
+			context.AfterFunc(t.Context(), cancel)
+			return openPipe(ctx, f.service.HoldForMounts, &f.closeLeaderEnd)
+		}
+		f.startHolder()
 		test(t, f)
 	})
 }
 
-func (f *fixture) openSession(ctx context.Context) (pb.Delegation_HoldClient, error) {
-	service := &Service{Table: &f.table, ConfirmLeadership: func(ctx context.Context) (uint64, uint64, error) {
-		return 1, f.term.Load(), core.Sleep(ctx, time.Duration(f.confirmationDelay.Load()))
-	}}
+func (f *fixture) startHolder() {
+	f.holder = NewHolder()
+	go f.holder.Run(f.t.Context(), HolderOptions{
+		OpenSession: func(ctx context.Context) (pb.Delegation_HoldClient, error) {
+			return openPipe(ctx, f.service.Hold, &f.closeServerEnd)
+		},
+		PassBarrier: func(context.Context) error { return nil },
+		OnRecall:    func([]Key) { time.Sleep(time.Duration(f.recallDelay.Load())) },
+	})
+}
+
+// addBusyHolder returns the fixture of another holder of the same relay, which keeps renewing its lease.
+func (f *fixture) addBusyHolder() *fixture {
+	added := &fixture{t: f.t, service: f.service}
+	added.startHolder()
+	go core.RunPeriodically(f.t.Context(), 5*time.Millisecond, func() { added.holder.GetLease() })
+	return added
+}
+
+func openPipe(ctx context.Context, serve func(pb.Delegation_HoldServer) error, closeServerEnd *context.CancelFunc) (pb.Delegation_HoldClient, error) {
 	requests, responses := make(chan *pb.DelegationRequest, 100), make(chan *pb.DelegationResponse, 100)
 	client, server := clientEnd{}, serverEnd{}
 	client.ctx, client.sent, client.received, server.sent, server.received = ctx, requests, responses, responses, requests
-	server.ctx, f.closeServerEnd = context.WithCancel(ctx)
-	go func() { _ = service.Hold(server) }()
+	server.ctx, *closeServerEnd = context.WithCancel(ctx)
+	go func() { _ = serve(server) }()
 	_, err := client.Recv()
 	return client, err
 }
@@ -111,7 +130,7 @@ func (f *fixture) prepareMutation(mutation *pb.Mutation) time.Duration {
 	encoded, err := proto.Marshal(&pb.Command{Step: &pb.Command_Mutation{Mutation: mutation}})
 	require.NoError(f.t, err)
 	startTime := time.Now()
-	if waitForHolders := f.table.RecallKeys(encoded); waitForHolders != nil {
+	if waitForHolders := f.service.Table.RecallForCommand(encoded); waitForHolders != nil {
 		waitForHolders()
 	}
 	return time.Since(startTime)
@@ -135,8 +154,9 @@ func TestCommandRecallsOnlyItsKeys(t *testing.T) {
 
 func TestSilentHolderDelaysCommandUntilItsLeaseEnds(t *testing.T) {
 	for name, silenceHolder := range map[string]func(*fixture){
-		"paused":       func(f *fixture) { f.recallDelay.Store(int64(time.Minute)) },
-		"disconnected": func(f *fixture) { f.closeServerEnd() },
+		"paused":             func(f *fixture) { f.recallDelay.Store(int64(time.Minute)) },
+		"relay disconnected": func(f *fixture) { f.closeLeaderEnd() },
+		"disconnected":       func(f *fixture) { f.closeServerEnd() },
 	} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			grant := f.waitForGrant(frameKey)
@@ -189,7 +209,7 @@ func TestFullSessionIsReplaced(t *testing.T) {
 		}
 		f.waitForGrant(frameKey)
 		require.False(t, first.IsValid())
-		err := f.table.applyRequest(newSession(), &pb.DelegationRequest{Keys: make([]Key, maxSessionKeyCount+1)})
+		err := f.service.relay.table.applyRequest(newSession(), &pb.DelegationRequest{Keys: make([]Key, maxSessionKeyCount+1)})
 		require.Equal(t, core.KindTooLarge, core.GetKind(err))
 	})
 }

@@ -2,6 +2,14 @@
 // read promises. The site's leader recalls what a command may change before it
 // proposes that command, and waits for each holder's acknowledgment or for the
 // end of its lease. So a cached entry is current, not merely recent.
+//
+// Mounts do not talk to the leader. Each meta node is a relay: it holds the keys of all its mounts in one
+// session with the leader, and grants them on by the same protocol. It confirms a mount's renewal only
+// with a renewal of its own that it sent later, so a mount's lease ends before the relay's does.
+//
+// A command that waits in the Raft queue delays all behind it. So a change is first recalled for
+// when it arrives, and enters the queue once that has ended. The key is refused to everyone meanwhile.
+// Only the second recall, in the queue, is needed for correctness, and it rarely finds a holder.
 package delegation
 
 import (
@@ -69,13 +77,17 @@ func (s *changeSet) addCommand(command *pb.Command) {
 	case *pb.Command_Import:
 		for _, packed := range step.Import.GetRecords() {
 			record, _ := core.UnpackRecord(packed) // A record that cannot be decoded is not applied.
-			for _, effect := range record.GetEffects() {
-				s.addEffect(effect)
-			}
+			s.addRecord(record)
 		}
 	case *pb.Command_Transfer, *pb.Command_Fence, *pb.Command_Stability:
 	default:
 		s.coversAll = true
+	}
+}
+
+func (s *changeSet) addRecord(record *pb.Record) {
+	for _, effect := range record.GetEffects() {
+		s.addEffect(effect)
 	}
 }
 

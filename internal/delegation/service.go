@@ -1,11 +1,11 @@
 package delegation
 
 import (
+	"cmp"
 	"context"
-	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -14,51 +14,90 @@ import (
 // confirmationTimeout ends the sessions of a leader that has lost its quorum.
 const confirmationTimeout = 3 * time.Second
 
-// maxRenewalsPerSecond admits about 640 busy holders per site, for under one core. It bounds the load on the
-// leader, and the number of mounts whose failure can delay a command.
-const maxRenewalsPerSecond = 6400
-
 // Service implements pb.DelegationServer.
 type Service struct {
 	pb.UnimplementedDelegationServer
 
+	// Table has what this node has granted as the leader.
 	Table *Table
 	// ConfirmLeadership returns once every command that was passed to
-	// Table.RecallKeys before the call is applied or refused, and a quorum has
+	// Table.RecallForCommand before the call is applied or refused, and a quorum has
 	// confirmed that this node leads.
 	ConfirmLeadership func(ctx context.Context) (index, term uint64, err error)
+	// OpenLeaderStream calls HoldForMounts at the leader, which may be this node, and receives
+	// the first response. The stream must end with ctx, and once another node leads.
+	OpenLeaderStream func(ctx context.Context) (pb.Delegation_HoldForMountsClient, error)
 
-	initializeLimiter sync.Once
-	renewalLimiter    *rate.Limiter
+	opening singleflight.Group
+	relay   *relay // Used only by the calls of opening.
 }
 
-func (s *Service) admitRenewal() bool {
-	s.initializeLimiter.Do(func() { s.renewalLimiter = rate.NewLimiter(maxRenewalsPerSecond, maxRenewalsPerSecond/4) })
-	return s.renewalLimiter.Allow()
-}
-
-// Hold serves one session.
+// Hold serves the session of one mount.
 func (s *Service) Hold(stream pb.Delegation_HoldServer) error {
-	ctx, cancel := context.WithCancelCause(stream.Context())
-	defer cancel(nil)
-	_, term, err := s.confirmWithTimeout(ctx)
+	opened, err, _ := s.opening.Do("", func() (_ any, err error) {
+		if s.relay == nil || s.relay.lifetime.Err() != nil {
+			s.relay, err = openRelay(s.OpenLeaderStream)
+		}
+		return s.relay, err
+	})
 	if err != nil {
 		return err
 	}
+	current := opened.(*relay)
+	return serveSession(current.lifetime, stream, &current.table, current.confirmRenewal)
+}
+
+// HoldForMounts serves the session of one relay.
+func (s *Service) HoldForMounts(stream pb.Delegation_HoldForMountsServer) error {
+	var sessionTerm uint64
+	confirmRenewal := func(ctx context.Context) (uint64, error) {
+		ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+		defer cancel()
+		leaderRenewalCount.Inc()
+		index, term, err := s.ConfirmLeadership(ctx)
+		sessionTerm = cmp.Or(sessionTerm, term)
+		if err == nil && term != sessionTerm {
+			err = core.Errorf(core.KindUnavailable, "the session began in term %d, and the term is now %d", sessionTerm, term)
+		}
+		return index, err
+	}
+	if _, err := confirmRenewal(stream.Context()); err != nil {
+		return err
+	}
+	return serveSession(stream.Context(), stream, s.Table, confirmRenewal)
+}
+
+// confirmFunc returns a Raft index after which every change recalls the keys that were in the table before the call.
+type confirmFunc func(ctx context.Context) (index uint64, err error)
+
+// serveSession confirms each renewal after its keys were registered. So a command
+// either finds a key in the table, or is applied before the holder may use that key.
+func serveSession(ctx context.Context, stream pb.Delegation_HoldServer, table *Table, confirmRenewal confirmFunc) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	holder, renewals, response := newSession(), make(chan struct{}, 1), &pb.DelegationResponse{}
-	go func() { cancel(s.confirmRenewals(ctx, holder, renewals, term)) }()
+	go func() {
+		for range renewals {
+			index, err := confirmRenewal(ctx)
+			if err != nil {
+				cancel(err)
+				return
+			}
+			table.confirmRenewal(holder, index)
+		}
+	}()
 	go func() {
 		defer close(renewals)
-		cancel(s.receiveRequests(stream, holder, renewals))
+		cancel(receiveRequests(stream, table, holder, renewals))
 		// The holder may not know that the stream has ended.
-		time.AfterFunc(MaxRecallDuration, func() { s.Table.removeSession(holder) })
+		time.AfterFunc(MaxRecallDuration, func() { table.removeSession(holder) })
 	}()
 	for {
 		if err := stream.Send(response); err != nil {
 			return err
 		}
 		if holder.changed.WaitUntil(ctx, func() bool {
-			response = s.Table.takeResponse(holder)
+			response = table.takeResponse(holder)
 			return response != nil
 		}) != nil {
 			return context.Cause(ctx)
@@ -66,23 +105,14 @@ func (s *Service) Hold(stream pb.Delegation_HoldServer) error {
 	}
 }
 
-func (s *Service) confirmWithTimeout(ctx context.Context) (index, term uint64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
-	defer cancel()
-	return s.ConfirmLeadership(ctx)
-}
-
 // receiveRequests never waits for a command, which may be waiting for an acknowledgment on stream.
-func (s *Service) receiveRequests(stream pb.Delegation_HoldServer, holder *session, renewals chan<- struct{}) error {
+func receiveRequests(stream pb.Delegation_HoldServer, table *Table, holder *session, renewals chan<- struct{}) error {
 	for {
 		request, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		if request.GetRenew() && !s.admitRenewal() {
-			return core.Errorf(core.KindWouldBlock, "the site exceeds its limit of %d renewals a second", maxRenewalsPerSecond)
-		}
-		if err := s.Table.applyRequest(holder, request); err != nil {
+		if err := table.applyRequest(holder, request); err != nil {
 			return err
 		}
 		if !request.GetRenew() {
@@ -94,20 +124,4 @@ func (s *Service) receiveRequests(stream pb.Delegation_HoldServer, holder *sessi
 			return core.Errorf(core.KindInvalid, "more than one renewal is outstanding")
 		}
 	}
-}
-
-// confirmRenewals confirms each renewal after its keys were registered. So a command
-// either finds a key in the table, or is applied before the holder may use that key.
-func (s *Service) confirmRenewals(ctx context.Context, holder *session, renewals <-chan struct{}, sessionTerm uint64) error {
-	for range renewals {
-		index, term, err := s.confirmWithTimeout(ctx)
-		if err != nil {
-			return err
-		}
-		if term != sessionTerm {
-			return core.Errorf(core.KindUnavailable, "the session began in term %d, and the term is now %d", sessionTerm, term)
-		}
-		s.Table.confirmRenewal(holder, index)
-	}
-	return nil
 }

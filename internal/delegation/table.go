@@ -1,149 +1,101 @@
 package delegation
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// Once all sessions together have maxTableKeyCount keys, a session can grow only
-// to reservedKeyCount, which leaves every mount enough for its directories.
 const (
-	maxTableKeyCount = 4 << 20
+	// Once the mounts of one relay together have maxTableKeyCount keys, each can grow only
+	// to reservedKeyCount, which leaves every mount enough for its directories.
+	maxTableKeyCount = 2 << 20
 	reservedKeyCount = 512
+	// maxMessageKeyCount keeps a message far below core.MaxMessageSize.
+	maxMessageKeyCount = 1 << 16
 )
 
-// Table is a meta node's record of the delegations that it granted. It is not
-// replicated: a new leader proposes nothing for MaxRecallDuration instead.
-// The zero value is empty.
+// Table is a record of granted delegations: those of a leader to relays, or of a relay to mounts.
+// It is not replicated: a new leader proposes nothing for MaxRecallDuration instead.
+// The zero value is an empty table of a leader.
 type Table struct {
-	mutex         sync.Mutex // Also guards the fields of each session.
+	mutex         sync.Mutex // Also guards the fields of each session and recall.
 	sessionsByKey map[Key][]*session
 	keyCount      int
+	// recallsByKey has the keys that cannot be granted now. recallQueue has its values, oldest first.
+	recallsByKey map[Key]*recall
+	recallQueue  []*recall
+	// unreportedKeys is nil except at a relay. It has the keys that gained their first session (true) or lost their last.
+	unreportedKeys map[Key]bool
 }
 
-// session is the leader's state of one Holder.
+// session is the grantor's state of one holder.
 type session struct {
-	keys              map[Key]struct{}
-	expiryTime        time.Time
-	unsent            *pb.DelegationResponse // Never nil.
-	recalledCount     uint64
-	acknowledgedCount uint64
-	changed           core.Signal // Broadcast when unsent or acknowledgedCount changes.
+	keys       map[Key]struct{}
+	expiryTime time.Time
+	unsent     *pb.DelegationResponse // Never nil.
+	changed    core.Signal            // Broadcast when unsent changes.
+
+	recalledCount  uint64
+	unacknowledged []sessionRecall // In the order of their positions, which is also that of their expiry times.
+	hasExpiryTimer bool
 }
 
 func newSession() *session {
 	return &session{keys: map[Key]struct{}{}, unsent: &pb.DelegationResponse{}}
 }
 
-// recall is complete once a session has acknowledged keyCount keys, or at expiryTime.
-// A later renewal does not extend it, because the holder receives the recall first.
-type recall struct {
-	keyCount   uint64
-	expiryTime time.Time
+func (s *session) sendRecall(key Key) {
+	delete(s.keys, key)
+	s.unsent.RecalledKeys = append(s.unsent.RecalledKeys, key)
+	s.recalledCount++
+	s.changed.Broadcast()
 }
 
-// RecallKeys recalls all that a marshaled pb.Command may change. It returns nil if
-// the command can be proposed now, and otherwise a function that blocks until it can.
-func (t *Table) RecallKeys(encodedCommand []byte) (waitForHolders func()) {
-	if t.isEmpty() {
-		return nil
-	}
-	command := &pb.Command{}
-	changes := changeSet{coversAll: proto.Unmarshal(encodedCommand, command) != nil}
-	changes.addCommand(command)
-	recalls := t.startRecalls(changes)
-	if len(recalls) == 0 {
-		return nil
-	}
-	return func() {
-		startTime := time.Now()
-		for holder, pending := range recalls {
-			t.waitForRecall(holder, pending)
-		}
-		recallDuration.Observe(time.Since(startTime).Seconds())
-	}
-}
-
-func (t *Table) isEmpty() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.keyCount == 0
-}
-
-// startRecalls returns the recalls of the sessions whose leases have not expired.
-func (t *Table) startRecalls(changes changeSet) map[*session]recall {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if changes.coversAll {
-		for key := range t.sessionsByKey {
-			changes.keys = append(changes.keys, key)
-		}
-	}
-	recalls, now := map[*session]recall{}, time.Now()
-	for _, key := range changes.keys {
-		for _, holder := range t.sessionsByKey[key] {
-			delete(holder.keys, key)
-			holder.unsent.RecalledKeys = append(holder.unsent.RecalledKeys, key)
-			holder.recalledCount++
-			holder.changed.Broadcast()
-			if now.Before(holder.expiryTime) {
-				recalls[holder] = recall{keyCount: holder.recalledCount, expiryTime: holder.expiryTime}
-			}
-		}
-		t.setSessionsLocked(key, nil)
-	}
-	return recalls
-}
+func (t *Table) isRelay() bool { return t.unreportedKeys != nil }
 
 func (t *Table) setSessionsLocked(key Key, sessions []*session) {
-	t.keyCount += len(sessions) - len(t.sessionsByKey[key])
-	grantedKeyCount.Set(float64(t.keyCount))
+	previousCount := len(t.sessionsByKey[key])
+	t.keyCount += len(sessions) - previousCount
+	if t.isRelay() {
+		grantedKeyCount.Add(float64(len(sessions) - previousCount))
+		if (previousCount == 0) != (len(sessions) == 0) {
+			t.unreportedKeys[key] = len(sessions) > 0
+		}
+	}
 	if len(sessions) == 0 {
 		delete(t.sessionsByKey, key)
 		return
 	}
 	if t.sessionsByKey == nil {
-		t.sessionsByKey = map[Key][]*session{}
+		t.sessionsByKey, t.recallsByKey = map[Key][]*session{}, map[Key]*recall{}
 	}
 	t.sessionsByKey[key] = sessions
 }
 
-func (t *Table) waitForRecall(holder *session, pending recall) {
-	ctx, cancel := context.WithDeadline(context.Background(), pending.expiryTime)
-	defer cancel()
-	if holder.changed.WaitUntil(ctx, func() bool {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		return holder.acknowledgedCount >= pending.keyCount
-	}) != nil {
-		expiredRecallCount.Inc()
-	}
-}
-
-// applyRequest records the acknowledgment, the keys and the renewal of request.
+// applyRequest records the acknowledgments, the keys and the renewal of request.
 func (t *Table) applyRequest(holder *session, request *pb.DelegationRequest) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if count := request.GetAcknowledgedCount(); count > holder.acknowledgedCount {
-		holder.acknowledgedCount = count
-		holder.changed.Broadcast()
+	holder.applyAcknowledgments(request)
+	for _, key := range request.GetReleasedKeys() {
+		t.releaseKeyLocked(holder, key)
 	}
 	addedCount, limit := len(request.GetKeys()), maxSessionKeyCount
 	if t.keyCount >= maxTableKeyCount {
 		limit = reservedKeyCount
 	}
-	if addedCount > 0 && len(holder.keys)+len(holder.unsent.GetRecalledKeys())+addedCount > limit {
+	if t.isRelay() && addedCount > 0 && len(holder.keys)+len(holder.unsent.GetRecalledKeys())+addedCount > limit {
 		return core.Errorf(core.KindTooLarge, "%d more keys exceed the session's limit of %d", addedCount, limit)
 	}
+	t.forgetOldRecallsLocked()
 	for _, key := range request.GetKeys() {
-		if _, isHeld := holder.keys[key]; !isHeld {
+		if t.recallsByKey[key] != nil {
+			holder.sendRecall(key)
+		} else if _, isHeld := holder.keys[key]; !isHeld {
 			holder.keys[key] = struct{}{}
 			t.setSessionsLocked(key, append(t.sessionsByKey[key], holder))
 		}
@@ -152,6 +104,11 @@ func (t *Table) applyRequest(holder *session, request *pb.DelegationRequest) err
 		holder.expiryTime = time.Now().Add(MaxRecallDuration)
 	}
 	return nil
+}
+
+func (t *Table) releaseKeyLocked(holder *session, key Key) {
+	delete(holder.keys, key)
+	t.setSessionsLocked(key, slices.DeleteFunc(t.sessionsByKey[key], func(other *session) bool { return other == holder }))
 }
 
 func (t *Table) confirmRenewal(holder *session, index uint64) {
@@ -166,17 +123,41 @@ func (t *Table) takeResponse(holder *session) *pb.DelegationResponse {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	response := holder.unsent
-	if len(response.GetRecalledKeys()) == 0 && response.GetRenewedIndex() == 0 {
+	switch keys := response.GetRecalledKeys(); {
+	case len(keys) > maxMessageKeyCount:
+		response.RecalledKeys = keys[maxMessageKeyCount:]
+		return &pb.DelegationResponse{RecalledKeys: keys[:maxMessageKeyCount]}
+	case len(keys) == 0 && response.GetRenewedIndex() == 0:
 		return nil
 	}
 	holder.unsent = &pb.DelegationResponse{}
 	return response
 }
 
+// takeUnreportedKeys returns a request with unreported keys. It is a renewal if none remains.
+func (t *Table) takeUnreportedKeys() *pb.DelegationRequest {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	request := &pb.DelegationRequest{}
+	for key, isHeld := range t.unreportedKeys {
+		switch {
+		case len(request.Keys)+len(request.ReleasedKeys) == maxMessageKeyCount:
+			return request
+		case isHeld:
+			request.Keys = append(request.Keys, key)
+		default:
+			request.ReleasedKeys = append(request.ReleasedKeys, key)
+		}
+		delete(t.unreportedKeys, key)
+	}
+	request.Renew = true
+	return request
+}
+
 func (t *Table) removeSession(holder *session) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for key := range holder.keys {
-		t.setSessionsLocked(key, slices.DeleteFunc(t.sessionsByKey[key], func(other *session) bool { return other == holder }))
+		t.releaseKeyLocked(holder, key)
 	}
 }

@@ -4,22 +4,21 @@ import (
 	"context"
 
 	"github.com/tallowmere/shotfs/internal/delegation"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// newDelegationService returns a service whose sessions share their confirmations of leadership.
 func (s *server) newDelegationService() *delegation.Service {
-	type confirmation struct {
-		index, term uint64
-		err         error
+	return &delegation.Service{Table: &s.delegations, ConfirmLeadership: s.group.ConfirmLeadership, OpenLeaderStream: s.openDelegationStream}
+}
+
+func (s *server) openDelegationStream(ctx context.Context) (pb.Delegation_HoldForMountsClient, error) {
+	leader, err := s.connectToLeader(ctx)
+	if err != nil {
+		return nil, err
 	}
-	limiter := newBarrierLimiter(func() confirmation {
-		ctx, cancel := context.WithTimeout(context.Background(), barrierTimeout)
-		defer cancel()
-		index, term, err := s.group.ConfirmLeadership(ctx)
-		return confirmation{index, term, err}
-	})
-	return &delegation.Service{Table: &s.delegations, ConfirmLeadership: func(context.Context) (index, term uint64, err error) {
-		confirmed := limiter.passSharedBarrier()
-		return confirmed.index, confirmed.term, confirmed.err
-	}}
+	stream, err := pb.NewDelegationClient(leader.connection).HoldForMounts(leader.ctx)
+	if err == nil {
+		_, err = stream.Recv()
+	}
+	return stream, leader.convertError(err)
 }

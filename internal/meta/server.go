@@ -123,14 +123,14 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 		GetMembers:       s.listMembers,
 		Connect:          s.connectToMember,
 		ForceRecovery:    options.ForceRecovery,
-		PrepareCommand:   s.delegations.RecallKeys,
+		PrepareCommand:   s.delegations.RecallForCommand,
 		LeaderDelay:      delegation.MaxRecallDuration,
 	})
 	if err != nil {
 		return nil, err
 	}
 	s.replicator = replication.New(replication.Options{
-		Endpoint: endpoint, Group: s.group, GetPinReport: s.getPinReport, Restored: options.Restored,
+		Endpoint: endpoint, Group: s.group, Delegations: &s.delegations, GetPinReport: s.getPinReport, Restored: options.Restored,
 		CheckStamps: func() error { return s.stamps.CheckServing() },
 	})
 	s.stamps = s.newStampKeeper(options)
@@ -152,8 +152,9 @@ func buildAccessRules(others ...transport.Rules) transport.Rules {
 		pb.Meta_CheckChunks_FullMethodName: readers,
 		pb.Meta_GetStatus_FullMethodName:   readers,
 
-		pb.SiteArchive_ServiceDesc.ServiceName: {SameSite: []config.Role{config.RoleAdmin}},
-		pb.Meta_RelayLeases_FullMethodName:     {SameSite: []config.Role{config.RoleMeta}},
+		pb.SiteArchive_ServiceDesc.ServiceName:     {SameSite: []config.Role{config.RoleAdmin}},
+		pb.Delegation_HoldForMounts_FullMethodName: {SameSite: []config.Role{config.RoleMeta}},
+		pb.Meta_RelayLeases_FullMethodName:         {SameSite: []config.Role{config.RoleMeta}},
 	}
 	for _, other := range others {
 		maps.Copy(rules, other)

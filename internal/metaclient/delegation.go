@@ -5,12 +5,17 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// OpenDelegationSession returns a stream that the site's leader has accepted. It ends with lifetime.
+// OpenDelegationSession returns a stream that the client's replica has accepted, or failing that
+// another meta node. It ends with lifetime, and when the client's reads move to another replica.
 func (c *Client) OpenDelegationSession(lifetime context.Context) (pb.Delegation_HoldClient, error) {
-	return CallLeader(lifetime, c, func(attemptContext context.Context, connection *grpc.ClientConn) (pb.Delegation_HoldClient, error) {
+	replica := c.replica.getName()
+	var preferred preferredNode // A node that supports only cluster version 2 redirects to the leader, where reads must not follow.
+	preferred.name.Store(replica)
+	return callWithFailover(lifetime, c, &preferred, c.rankNodes(), func(attemptContext context.Context, connection *grpc.ClientConn) (pb.Delegation_HoldClient, error) {
 		streamContext, cancel := context.WithCancel(lifetime)
 		stopCancellation := context.AfterFunc(attemptContext, cancel)
 		stream, err := pb.NewDelegationClient(connection).Hold(streamContext)
@@ -21,6 +26,20 @@ func (c *Client) OpenDelegationSession(lifetime context.Context) (pb.Delegation_
 			return nil, convertStreamError(err)
 		}
 		stopCancellation()
-		return stream, nil
+		return delegationStream{Delegation_HoldClient: stream, client: c, replica: replica}, nil
 	})
+}
+
+type delegationStream struct {
+	pb.Delegation_HoldClient
+
+	client  *Client
+	replica string // The client's, when the stream was opened.
+}
+
+func (s delegationStream) Send(request *pb.DelegationRequest) error {
+	if replica := s.client.replica.getName(); request.GetRenew() && replica != s.replica {
+		return core.Errorf(core.KindUnavailable, "the client has moved from %s to %s", s.replica, replica)
+	}
+	return s.Delegation_HoldClient.Send(request)
 }

@@ -1,11 +1,13 @@
 package replication
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/tallowmere/shotfs/internal/delegation"
 	"github.com/tallowmere/shotfs/internal/namespace"
 	"github.com/tallowmere/shotfs/internal/tracing"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -14,9 +16,11 @@ import (
 // maxTimedChangeCount bounds the changes between their preparation and their commit. Older ones lose spans.
 const maxTimedChangeCount = 4096
 
-// preparer implements protocol.Preparer, and traces each publish from there to its commit.
+// preparer implements protocol.Preparer. It recalls delegations, and traces each publish from there to its commit.
 // Only the engine's goroutine uses it.
 type preparer struct {
+	delegations *delegation.Table
+	wakeEngine  func()
 	// preparations has the key *pb.Mutation or recordKey.
 	preparations *simplelru.LRU[any, *preparation]
 }
@@ -31,18 +35,38 @@ type preparation struct {
 	endTime   atomic.Pointer[time.Time] // Nil unless a recall has ended.
 }
 
-func newPreparer() *preparer {
+func newPreparer(delegations *delegation.Table, wakeEngine func()) *preparer {
 	preparations, _ := simplelru.NewLRU[any, *preparation](maxTimedChangeCount, nil) // It fails only for a size below 1.
-	return &preparer{preparations: preparations}
+	return &preparer{delegations: cmp.Or(delegations, &delegation.Table{}), wakeEngine: wakeEngine, preparations: preparations}
 }
 
 // PrepareRecord implements protocol.Preparer.
 func (p *preparer) PrepareRecord(record *pb.Record) (isReady func() bool) {
-	key := recordKey{record.GetSite(), record.GetPosition()}
-	if _, isPublish := tracing.FindTraceID(record); isPublish && !p.preparations.Contains(key) {
-		p.preparations.Add(key, &preparation{startTime: time.Now()})
+	started, isReady := p.startRecall(func(onDone func()) bool { return p.delegations.RecallForRecord(record, onDone) })
+	if _, isPublish := tracing.FindTraceID(record); isPublish {
+		p.preparations.Add(recordKey{record.GetSite(), record.GetPosition()}, started)
 	}
-	return nil
+	return isReady
+}
+
+// PrepareMutation implements protocol.Preparer.
+func (p *preparer) PrepareMutation(mutation *pb.Mutation) (isReady func() bool) {
+	started, isReady := p.startRecall(func(onDone func()) bool { return p.delegations.RecallForMutation(mutation, onDone) })
+	if isReady != nil {
+		p.preparations.Add(mutation, started)
+	}
+	return isReady
+}
+
+func (p *preparer) startRecall(recall func(onDone func()) (isPending bool)) (_ *preparation, isReady func() bool) {
+	started := &preparation{startTime: time.Now()}
+	if recall(func() {
+		started.endTime.Store(new(time.Now()))
+		p.wakeEngine()
+	}) {
+		isReady = func() bool { return started.endTime.Load() != nil }
+	}
+	return started, isReady
 }
 
 // traceCommit records the spans of the publishes that command has just committed.

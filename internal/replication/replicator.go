@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/consensus"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/delegation"
 	"github.com/tallowmere/shotfs/internal/namespace"
 	"github.com/tallowmere/shotfs/internal/replication/protocol"
 	"github.com/tallowmere/shotfs/internal/transport"
@@ -34,6 +35,8 @@ type Options struct {
 	Endpoint *transport.Endpoint
 	// Group orders marshaled pb.Command values. Its results must be *namespace.Result.
 	Group *consensus.Group
+	// Delegations are recalled before a change is proposed. Nil means that there are none.
+	Delegations *delegation.Table
 	// GetPinReport returns a vector, and all superseded versions that this site's clients
 	// hold as of it. A nil vector holds back every deletion. It must not block.
 	GetPinReport func() (core.Vector, []*pb.Pin)

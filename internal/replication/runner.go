@@ -98,7 +98,7 @@ func (r *Replicator) runTerm(ctx context.Context) error {
 		stopping:   ctx.Done(),
 		wakeup:     make(chan struct{}, 1),
 	}
-	current.preparer = newPreparer()
+	current.preparer = newPreparer(r.options.Delegations, current.wakeEventLoop)
 	current.peerStatus.Store(new([]*pb.PeerStatus))
 	var err error
 	current.engine, err = protocol.NewEngine(protocol.Options{

@@ -26,10 +26,13 @@ const (
 type DelegationRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Renew             bool                   `protobuf:"varint,1,opt,name=renew,proto3" json:"renew,omitempty"`                                                  // At most one renewal is outstanding.
-	Keys              []uint64               `protobuf:"fixed64,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`                                            // With renew: the keys to add.
+	Keys              []uint64               `protobuf:"fixed64,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`                                            // The keys to add. They are usable once a renewal has followed.
 	AcknowledgedCount uint64                 `protobuf:"varint,3,opt,name=acknowledged_count,json=acknowledgedCount,proto3" json:"acknowledged_count,omitempty"` // How many recalled keys the client has given up in this session.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Further keys given up, by their position among the session's recalled keys, from 1.
+	AcknowledgedPositions []uint64 `protobuf:"varint,4,rep,packed,name=acknowledged_positions,json=acknowledgedPositions,proto3" json:"acknowledged_positions,omitempty"`
+	ReleasedKeys          []uint64 `protobuf:"fixed64,5,rep,packed,name=released_keys,json=releasedKeys,proto3" json:"released_keys,omitempty"` // Keys given up without a recall.
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *DelegationRequest) Reset() {
@@ -81,6 +84,20 @@ func (x *DelegationRequest) GetAcknowledgedCount() uint64 {
 		return x.AcknowledgedCount
 	}
 	return 0
+}
+
+func (x *DelegationRequest) GetAcknowledgedPositions() []uint64 {
+	if x != nil {
+		return x.AcknowledgedPositions
+	}
+	return nil
+}
+
+func (x *DelegationRequest) GetReleasedKeys() []uint64 {
+	if x != nil {
+		return x.ReleasedKeys
+	}
+	return nil
 }
 
 type DelegationResponse struct {
@@ -140,17 +157,20 @@ var File_delegation_proto protoreflect.FileDescriptor
 
 const file_delegation_proto_rawDesc = "" +
 	"\n" +
-	"\x10delegation.proto\x12\tshotfs.v1\"l\n" +
+	"\x10delegation.proto\x12\tshotfs.v1\"\xc8\x01\n" +
 	"\x11DelegationRequest\x12\x14\n" +
 	"\x05renew\x18\x01 \x01(\bR\x05renew\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12-\n" +
-	"\x12acknowledged_count\x18\x03 \x01(\x04R\x11acknowledgedCount\"^\n" +
+	"\x12acknowledged_count\x18\x03 \x01(\x04R\x11acknowledgedCount\x125\n" +
+	"\x16acknowledged_positions\x18\x04 \x03(\x04R\x15acknowledgedPositions\x12#\n" +
+	"\rreleased_keys\x18\x05 \x03(\x06R\freleasedKeys\"^\n" +
 	"\x12DelegationResponse\x12#\n" +
 	"\rrecalled_keys\x18\x01 \x03(\x06R\frecalledKeys\x12#\n" +
-	"\rrenewed_index\x18\x02 \x01(\x04R\frenewedIndex2U\n" +
+	"\rrenewed_index\x18\x02 \x01(\x04R\frenewedIndex2\xa7\x01\n" +
 	"\n" +
 	"Delegation\x12G\n" +
-	"\x04Hold\x12\x1c.shotfs.v1.DelegationRequest\x1a\x1d.shotfs.v1.DelegationResponse(\x010\x01B'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
+	"\x04Hold\x12\x1c.shotfs.v1.DelegationRequest\x1a\x1d.shotfs.v1.DelegationResponse(\x010\x01\x12P\n" +
+	"\rHoldForMounts\x12\x1c.shotfs.v1.DelegationRequest\x1a\x1d.shotfs.v1.DelegationResponse(\x010\x01B'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
 	file_delegation_proto_rawDescOnce sync.Once
@@ -171,9 +191,11 @@ var file_delegation_proto_goTypes = []any{
 }
 var file_delegation_proto_depIdxs = []int32{
 	0, // 0: shotfs.v1.Delegation.Hold:input_type -> shotfs.v1.DelegationRequest
-	1, // 1: shotfs.v1.Delegation.Hold:output_type -> shotfs.v1.DelegationResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
+	0, // 1: shotfs.v1.Delegation.HoldForMounts:input_type -> shotfs.v1.DelegationRequest
+	1, // 2: shotfs.v1.Delegation.Hold:output_type -> shotfs.v1.DelegationResponse
+	1, // 3: shotfs.v1.Delegation.HoldForMounts:output_type -> shotfs.v1.DelegationResponse
+	2, // [2:4] is the sub-list for method output_type
+	0, // [0:2] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name

@@ -21,16 +21,21 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Delegation_Hold_FullMethodName = "/shotfs.v1.Delegation/Hold"
+	Delegation_Hold_FullMethodName          = "/shotfs.v1.Delegation/Hold"
+	Delegation_HoldForMounts_FullMethodName = "/shotfs.v1.Delegation/HoldForMounts"
 )
 
 // DelegationClient is the client API for Delegation service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Each call is one session, and ends with the leader's term. The first response is empty and accepts it.
 type DelegationClient interface {
-	// Hold is one session with the site's leader, and ends with its term. The first
-	// response is empty and accepts the session. Other nodes fail with KindNotLeader.
+	// Hold is a mount's session with any meta node. Where that node or the leader supports
+	// only cluster version 2, all but the leader fail with KindNotLeader.
 	Hold(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[DelegationRequest, DelegationResponse], error)
+	// HoldForMounts is a meta node's session with the leader, on behalf of all its mounts.
+	HoldForMounts(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[DelegationRequest, DelegationResponse], error)
 }
 
 type delegationClient struct {
@@ -54,13 +59,30 @@ func (c *delegationClient) Hold(ctx context.Context, opts ...grpc.CallOption) (g
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Delegation_HoldClient = grpc.BidiStreamingClient[DelegationRequest, DelegationResponse]
 
+func (c *delegationClient) HoldForMounts(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[DelegationRequest, DelegationResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Delegation_ServiceDesc.Streams[1], Delegation_HoldForMounts_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[DelegationRequest, DelegationResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Delegation_HoldForMountsClient = grpc.BidiStreamingClient[DelegationRequest, DelegationResponse]
+
 // DelegationServer is the server API for Delegation service.
 // All implementations must embed UnimplementedDelegationServer
 // for forward compatibility.
+//
+// Each call is one session, and ends with the leader's term. The first response is empty and accepts it.
 type DelegationServer interface {
-	// Hold is one session with the site's leader, and ends with its term. The first
-	// response is empty and accepts the session. Other nodes fail with KindNotLeader.
+	// Hold is a mount's session with any meta node. Where that node or the leader supports
+	// only cluster version 2, all but the leader fail with KindNotLeader.
 	Hold(grpc.BidiStreamingServer[DelegationRequest, DelegationResponse]) error
+	// HoldForMounts is a meta node's session with the leader, on behalf of all its mounts.
+	HoldForMounts(grpc.BidiStreamingServer[DelegationRequest, DelegationResponse]) error
 	mustEmbedUnimplementedDelegationServer()
 }
 
@@ -73,6 +95,9 @@ type UnimplementedDelegationServer struct{}
 
 func (UnimplementedDelegationServer) Hold(grpc.BidiStreamingServer[DelegationRequest, DelegationResponse]) error {
 	return status.Error(codes.Unimplemented, "method Hold not implemented")
+}
+func (UnimplementedDelegationServer) HoldForMounts(grpc.BidiStreamingServer[DelegationRequest, DelegationResponse]) error {
+	return status.Error(codes.Unimplemented, "method HoldForMounts not implemented")
 }
 func (UnimplementedDelegationServer) mustEmbedUnimplementedDelegationServer() {}
 func (UnimplementedDelegationServer) testEmbeddedByValue()                    {}
@@ -102,6 +127,13 @@ func _Delegation_Hold_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Delegation_HoldServer = grpc.BidiStreamingServer[DelegationRequest, DelegationResponse]
 
+func _Delegation_HoldForMounts_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(DelegationServer).HoldForMounts(&grpc.GenericServerStream[DelegationRequest, DelegationResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Delegation_HoldForMountsServer = grpc.BidiStreamingServer[DelegationRequest, DelegationResponse]
+
 // Delegation_ServiceDesc is the grpc.ServiceDesc for Delegation service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -113,6 +145,12 @@ var Delegation_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Hold",
 			Handler:       _Delegation_Hold_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "HoldForMounts",
+			Handler:       _Delegation_HoldForMounts_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
 		},

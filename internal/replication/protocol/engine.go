@@ -49,6 +49,8 @@ type Environment interface {
 type Preparer interface {
 	// PrepareRecord is called when a record of another site arrives.
 	PrepareRecord(record *pb.Record) (isReady func() bool)
+	// PrepareMutation is called when this site begins to execute a mutation.
+	PrepareMutation(mutation *pb.Mutation) (isReady func() bool)
 }
 
 // Options configures an Engine.

@@ -89,8 +89,21 @@ func (t *task) requireSecondSite(condition func() bool) error {
 	return err
 }
 
+func (t *task) prepareMutation(mutation *pb.Mutation) error {
+	if t.Preparer == nil {
+		return nil
+	}
+	if isReady := t.Preparer.PrepareMutation(mutation); isReady != nil {
+		return cmp.Or(t.waitUntil(isReady), t.checkActive())
+	}
+	return nil
+}
+
 // commitAsOwner commits mutation here, borrowing objects as needed, unless another site owns more of them.
 func (t *task) commitAsOwner(mutation *pb.Mutation) (outcome, error) {
+	if err := t.prepareMutation(mutation); err != nil {
+		return outcome{}, err
+	}
 	if err := t.waitForBatch(mutation); err != nil {
 		return outcome{}, err
 	}
