@@ -22,6 +22,9 @@ var (
 		Name: "shotfs_meta_mutation_seconds", Help: "Time to execute a mutation. The outcome is ok, refused (a POSIX error) or failed.",
 		Buckets: prometheus.ExponentialBuckets(0.001, 2, 16),
 	}, []string{"operation", "outcome"})
+	relayedMutationCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shotfs_meta_relayed_mutations_total", Help: "Mutations that other meta nodes passed to this one for their clients.",
+	})
 	waitingMutationCount = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "shotfs_meta_waiting_mutations", Help: "Mutations of bulk writers that wait for admission.",
 	})

@@ -13,14 +13,21 @@ import (
 )
 
 func (s *server) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.MutationResult, error) {
+	return s.mutateAs(ctx, transport.GetPeerIdentity(ctx), mutation)
+}
+
+func (s *server) mutateAs(ctx context.Context, identity transport.Identity, mutation *pb.Mutation) (*pb.MutationResult, error) {
 	execute := s.executeMutation
 	if mutation.GetGrantLease() != nil || mutation.GetEndLease() != nil {
 		execute = s.changeLease
 	} else if _, err := s.getLeaseTable(); err != nil {
+		if isRelayRequested(ctx) {
+			return s.relayMutation(ctx, identity, mutation)
+		}
 		return nil, markNotExecuted(err)
 	}
 	startTime := time.Now()
-	identity, operation := transport.GetPeerIdentity(ctx), describeOperation(mutation)
+	operation := describeOperation(mutation)
 	result, err := execute(ctx, identity, mutation, operation)
 	observeMutation(operation.name, time.Since(startTime), err)
 	return result, err

@@ -154,6 +154,7 @@ func buildAccessRules(others ...transport.Rules) transport.Rules {
 
 		pb.SiteArchive_ServiceDesc.ServiceName:     {SameSite: []config.Role{config.RoleAdmin}},
 		pb.Delegation_HoldForMounts_FullMethodName: {SameSite: []config.Role{config.RoleMeta}},
+		pb.Meta_RelayMutation_FullMethodName:       {SameSite: []config.Role{config.RoleMeta}},
 		pb.Meta_RelayLeases_FullMethodName:         {SameSite: []config.Role{config.RoleMeta}},
 	}
 	for _, other := range others {

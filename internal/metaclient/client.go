@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/shotfs/internal/config"
@@ -55,6 +56,7 @@ type Client struct {
 	wasLastReadSlow   atomic.Bool // Each lease renewal clears it.
 	hasReplicaChanged atomic.Bool // idleStream may lead to a node other than replica.
 	siteState         atomic.Pointer[pb.SiteState]
+	pings             singleflight.Group // By node name.
 
 	leaderOutages, replicaOutages *core.OutageDetector // Nil without DetectOutages.
 

@@ -155,7 +155,7 @@ func (f *failover[Response]) waitForAnswer(ctx context.Context, delay time.Durat
 			f.startAttempt(ctx, nextName)
 			timer.Reset(hedgeDelay)
 		case result := <-f.attempts:
-			if !isNodeFailure(result.err) {
+			if !core.IsNodeFailure(result.err) {
 				f.preferred.name.Store(result.node.Name)
 				return result.response, result.err
 			}
@@ -178,12 +178,6 @@ func runAttempt[Response any](ctx context.Context, endpoint Endpoint, node confi
 	}
 	response, err := call(ctx, connection)
 	return attempt[Response]{node: node, response: response, err: err}
-}
-
-// isNodeFailure reports whether another node, or the same one later, may succeed.
-func isNodeFailure(err error) bool {
-	kind := core.GetKind(err)
-	return kind == core.KindUnavailable || kind == core.KindNotLeader || kind == core.KindTimeout || kind == core.KindCanceled
 }
 
 func (c *Client) withDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {

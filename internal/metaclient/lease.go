@@ -121,7 +121,7 @@ func (l *Lease) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.Mutation
 		defer l.CompleteRequest(mutation.GetRequestId())
 	}
 	sender, startTime := mutationSender{mutation: mutation}, time.Now()
-	result, err := CallLeader(ctx, l.client, sender.sendMutation)
+	result, err := l.client.callThroughReplica(ctx, sender.sendMutation)
 	tracing.RecordMutation(mutation, result, tracing.StageMount, startTime, time.Now())
 	if (core.GetKind(err) == core.KindLeaseEnded || core.EncodeError(err).GetNotExecuted()) && sender.mayHaveTakenEffect() {
 		err = fmt.Errorf("%w: %w", err, ErrResent)
@@ -172,7 +172,7 @@ func (c *Client) renewLease(ctx context.Context, request *pb.RenewLeaseRequest) 
 	if replica, err := c.Config().FindNode(c.replica.getName()); err == nil {
 		attemptContext, cancel := context.WithTimeout(ctx, core.LeaseRenewInterval)
 		defer cancel()
-		if result := runAttempt(attemptContext, c.endpoint, replica, call); !isNodeFailure(result.err) {
+		if result := runAttempt(attemptContext, c.endpoint, replica, call); !core.IsNodeFailure(result.err) {
 			return result.response, result.err
 		}
 		if err := core.Sleep(ctx, addJitter(2*electionDuration)); err != nil {

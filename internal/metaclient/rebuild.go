@@ -21,7 +21,7 @@ func (c *Client) RebuildSite(ctx context.Context) (*pb.RebuildSiteResponse, erro
 			return nil, err
 		}
 		response, err := pb.NewSiteArchiveClient(leader).RebuildSite(ctx, &pb.RebuildSiteRequest{})
-		if err == nil || !isNodeFailure(err) || time.Now().After(deadline) || core.Sleep(ctx, time.Second) != nil {
+		if err == nil || !core.IsNodeFailure(err) || time.Now().After(deadline) || core.Sleep(ctx, time.Second) != nil {
 			return response, err
 		}
 	}

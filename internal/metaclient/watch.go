@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -37,7 +38,7 @@ func (c *Client) Watch(ctx context.Context, request *pb.WatchRequest, handle fun
 			cursor = response.GetCursor()
 		}
 		watch.cancel()
-		if !isNodeFailure(err) {
+		if !core.IsNodeFailure(err) {
 			return err
 		}
 	}

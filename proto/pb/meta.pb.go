@@ -130,6 +130,127 @@ func (ChunkVerdict) EnumDescriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{1}
 }
 
+type PingMessage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PingMessage) Reset() {
+	*x = PingMessage{}
+	mi := &file_meta_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PingMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PingMessage) ProtoMessage() {}
+
+func (x *PingMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PingMessage.ProtoReflect.Descriptor instead.
+func (*PingMessage) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{0}
+}
+
+// RelayedMutation has the identity in the certificate of the client that sent the mutation.
+type RelayedMutation struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Mutation       *Mutation              `protobuf:"bytes,1,opt,name=mutation,proto3" json:"mutation,omitempty"`
+	ClientName     string                 `protobuf:"bytes,2,opt,name=client_name,json=clientName,proto3" json:"client_name,omitempty"`
+	ClientRole     string                 `protobuf:"bytes,3,opt,name=client_role,json=clientRole,proto3" json:"client_role,omitempty"`
+	ClientSite     uint32                 `protobuf:"varint,4,opt,name=client_site,json=clientSite,proto3" json:"client_site,omitempty"`
+	ClientSubtree  []byte                 `protobuf:"bytes,5,opt,name=client_subtree,json=clientSubtree,proto3" json:"client_subtree,omitempty"`
+	ClientReadOnly bool                   `protobuf:"varint,6,opt,name=client_read_only,json=clientReadOnly,proto3" json:"client_read_only,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RelayedMutation) Reset() {
+	*x = RelayedMutation{}
+	mi := &file_meta_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedMutation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedMutation) ProtoMessage() {}
+
+func (x *RelayedMutation) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedMutation.ProtoReflect.Descriptor instead.
+func (*RelayedMutation) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RelayedMutation) GetMutation() *Mutation {
+	if x != nil {
+		return x.Mutation
+	}
+	return nil
+}
+
+func (x *RelayedMutation) GetClientName() string {
+	if x != nil {
+		return x.ClientName
+	}
+	return ""
+}
+
+func (x *RelayedMutation) GetClientRole() string {
+	if x != nil {
+		return x.ClientRole
+	}
+	return ""
+}
+
+func (x *RelayedMutation) GetClientSite() uint32 {
+	if x != nil {
+		return x.ClientSite
+	}
+	return 0
+}
+
+func (x *RelayedMutation) GetClientSubtree() []byte {
+	if x != nil {
+		return x.ClientSubtree
+	}
+	return nil
+}
+
+func (x *RelayedMutation) GetClientReadOnly() bool {
+	if x != nil {
+		return x.ClientReadOnly
+	}
+	return false
+}
+
 type ReadRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	SinceIndex        uint64                 `protobuf:"varint,1,opt,name=since_index,json=sinceIndex,proto3" json:"since_index,omitempty"`                        // The index of the client's previous response.
@@ -141,7 +262,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_meta_proto_msgTypes[0]
+	mi := &file_meta_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -153,7 +274,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[0]
+	mi := &file_meta_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -166,7 +287,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{0}
+	return file_meta_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReadRequest) GetSinceIndex() uint64 {
@@ -208,7 +329,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_meta_proto_msgTypes[1]
+	mi := &file_meta_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +341,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[1]
+	mi := &file_meta_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +354,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{1}
+	return file_meta_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadResponse) GetIndex() uint64 {
@@ -299,7 +420,7 @@ type SiteState struct {
 
 func (x *SiteState) Reset() {
 	*x = SiteState{}
-	mi := &file_meta_proto_msgTypes[2]
+	mi := &file_meta_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +432,7 @@ func (x *SiteState) String() string {
 func (*SiteState) ProtoMessage() {}
 
 func (x *SiteState) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[2]
+	mi := &file_meta_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +445,7 @@ func (x *SiteState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteState.ProtoReflect.Descriptor instead.
 func (*SiteState) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{2}
+	return file_meta_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SiteState) GetRevision() uint64 {
@@ -383,7 +504,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_meta_proto_msgTypes[3]
+	mi := &file_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +516,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[3]
+	mi := &file_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +529,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{3}
+	return file_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Query) GetQuery() isQuery_Query {
@@ -576,7 +697,7 @@ type ListQuery struct {
 
 func (x *ListQuery) Reset() {
 	*x = ListQuery{}
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +709,7 @@ func (x *ListQuery) String() string {
 func (*ListQuery) ProtoMessage() {}
 
 func (x *ListQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +722,7 @@ func (x *ListQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuery.ProtoReflect.Descriptor instead.
 func (*ListQuery) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{4}
+	return file_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListQuery) GetDirectory() uint64 {
@@ -644,7 +765,7 @@ type ResolveQuery struct {
 
 func (x *ResolveQuery) Reset() {
 	*x = ResolveQuery{}
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +777,7 @@ func (x *ResolveQuery) String() string {
 func (*ResolveQuery) ProtoMessage() {}
 
 func (x *ResolveQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +790,7 @@ func (x *ResolveQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveQuery.ProtoReflect.Descriptor instead.
 func (*ResolveQuery) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{5}
+	return file_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ResolveQuery) GetStart() uint64 {
@@ -696,7 +817,7 @@ type DirectoryEntry struct {
 
 func (x *DirectoryEntry) Reset() {
 	*x = DirectoryEntry{}
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +829,7 @@ func (x *DirectoryEntry) String() string {
 func (*DirectoryEntry) ProtoMessage() {}
 
 func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +842,7 @@ func (x *DirectoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryEntry.ProtoReflect.Descriptor instead.
 func (*DirectoryEntry) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{6}
+	return file_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DirectoryEntry) GetName() []byte {
@@ -757,7 +878,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +890,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +903,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{7}
+	return file_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Answer) GetError() *Error {
@@ -865,7 +986,7 @@ type RenewLeaseRequest struct {
 
 func (x *RenewLeaseRequest) Reset() {
 	*x = RenewLeaseRequest{}
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +998,7 @@ func (x *RenewLeaseRequest) String() string {
 func (*RenewLeaseRequest) ProtoMessage() {}
 
 func (x *RenewLeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +1011,7 @@ func (x *RenewLeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLeaseRequest.ProtoReflect.Descriptor instead.
 func (*RenewLeaseRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RenewLeaseRequest) GetLease() uint64 {
@@ -950,7 +1071,7 @@ type FailedSaveSummary struct {
 
 func (x *FailedSaveSummary) Reset() {
 	*x = FailedSaveSummary{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1083,7 @@ func (x *FailedSaveSummary) String() string {
 func (*FailedSaveSummary) ProtoMessage() {}
 
 func (x *FailedSaveSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1096,7 @@ func (x *FailedSaveSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedSaveSummary.ProtoReflect.Descriptor instead.
 func (*FailedSaveSummary) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FailedSaveSummary) GetHost() []byte {
@@ -1032,7 +1153,7 @@ type RenewLeaseResponse struct {
 
 func (x *RenewLeaseResponse) Reset() {
 	*x = RenewLeaseResponse{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1165,7 @@ func (x *RenewLeaseResponse) String() string {
 func (*RenewLeaseResponse) ProtoMessage() {}
 
 func (x *RenewLeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1178,7 @@ func (x *RenewLeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLeaseResponse.ProtoReflect.Descriptor instead.
 func (*RenewLeaseResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RenewLeaseResponse) GetIndex() uint64 {
@@ -1099,7 +1220,7 @@ type RelayLeasesRequest struct {
 
 func (x *RelayLeasesRequest) Reset() {
 	*x = RelayLeasesRequest{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1232,7 @@ func (x *RelayLeasesRequest) String() string {
 func (*RelayLeasesRequest) ProtoMessage() {}
 
 func (x *RelayLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1245,7 @@ func (x *RelayLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayLeasesRequest.ProtoReflect.Descriptor instead.
 func (*RelayLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RelayLeasesRequest) GetRenewals() []*RenewLeaseRequest {
@@ -1159,7 +1280,7 @@ type RelayLeasesResponse struct {
 
 func (x *RelayLeasesResponse) Reset() {
 	*x = RelayLeasesResponse{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1292,7 @@ func (x *RelayLeasesResponse) String() string {
 func (*RelayLeasesResponse) ProtoMessage() {}
 
 func (x *RelayLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1305,7 @@ func (x *RelayLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayLeasesResponse.ProtoReflect.Descriptor instead.
 func (*RelayLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RelayLeasesResponse) GetCommon() *RenewLeaseResponse {
@@ -1217,7 +1338,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1350,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1363,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SyncRequest) GetInode() uint64 {
@@ -1261,7 +1382,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1394,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1407,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SyncResponse) GetUnreachableSite() string {
@@ -1307,7 +1428,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1440,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1453,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchRequest) GetPath() []byte {
@@ -1374,7 +1495,7 @@ type WatchEvent struct {
 
 func (x *WatchEvent) Reset() {
 	*x = WatchEvent{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1507,7 @@ func (x *WatchEvent) String() string {
 func (*WatchEvent) ProtoMessage() {}
 
 func (x *WatchEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1520,7 @@ func (x *WatchEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEvent.ProtoReflect.Descriptor instead.
 func (*WatchEvent) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchEvent) GetType() WatchEventType {
@@ -1483,7 +1604,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1616,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1629,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchResponse) GetEvents() []*WatchEvent {
@@ -1536,7 +1657,7 @@ type CheckChunksRequest struct {
 
 func (x *CheckChunksRequest) Reset() {
 	*x = CheckChunksRequest{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1669,7 @@ func (x *CheckChunksRequest) String() string {
 func (*CheckChunksRequest) ProtoMessage() {}
 
 func (x *CheckChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1682,7 @@ func (x *CheckChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckChunksRequest.ProtoReflect.Descriptor instead.
 func (*CheckChunksRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckChunksRequest) GetLocation() uint32 {
@@ -1596,7 +1717,7 @@ type CheckChunksResponse struct {
 
 func (x *CheckChunksResponse) Reset() {
 	*x = CheckChunksResponse{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1729,7 @@ func (x *CheckChunksResponse) String() string {
 func (*CheckChunksResponse) ProtoMessage() {}
 
 func (x *CheckChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1742,7 @@ func (x *CheckChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckChunksResponse.ProtoReflect.Descriptor instead.
 func (*CheckChunksResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckChunksResponse) GetVerdicts() []ChunkVerdict {
@@ -1653,7 +1774,7 @@ type MetaStatusRequest struct {
 
 func (x *MetaStatusRequest) Reset() {
 	*x = MetaStatusRequest{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1786,7 @@ func (x *MetaStatusRequest) String() string {
 func (*MetaStatusRequest) ProtoMessage() {}
 
 func (x *MetaStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1799,7 @@ func (x *MetaStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaStatusRequest.ProtoReflect.Descriptor instead.
 func (*MetaStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 type MetaStatus struct {
@@ -1705,7 +1826,7 @@ type MetaStatus struct {
 
 func (x *MetaStatus) Reset() {
 	*x = MetaStatus{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1838,7 @@ func (x *MetaStatus) String() string {
 func (*MetaStatus) ProtoMessage() {}
 
 func (x *MetaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1851,7 @@ func (x *MetaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaStatus.ProtoReflect.Descriptor instead.
 func (*MetaStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MetaStatus) GetNode() string {
@@ -1862,7 +1983,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1995,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +2008,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PeerStatus) GetSite() uint32 {
@@ -1958,7 +2079,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2091,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2104,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ArchiveStatus) GetPosition() uint64 {
@@ -2012,7 +2133,18 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\rhistory.proto\x1a\x0emutation.proto\x1a\vstamp.proto\"\x8a\x01\n" +
+	"meta.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\rhistory.proto\x1a\x0emutation.proto\x1a\vstamp.proto\"\r\n" +
+	"\vPingMessage\"\xf6\x01\n" +
+	"\x0fRelayedMutation\x12/\n" +
+	"\bmutation\x18\x01 \x01(\v2\x13.shotfs.v1.MutationR\bmutation\x12\x1f\n" +
+	"\vclient_name\x18\x02 \x01(\tR\n" +
+	"clientName\x12\x1f\n" +
+	"\vclient_role\x18\x03 \x01(\tR\n" +
+	"clientRole\x12\x1f\n" +
+	"\vclient_site\x18\x04 \x01(\rR\n" +
+	"clientSite\x12%\n" +
+	"\x0eclient_subtree\x18\x05 \x01(\fR\rclientSubtree\x12(\n" +
+	"\x10client_read_only\x18\x06 \x01(\bR\x0eclientReadOnly\"\x8a\x01\n" +
 	"\vReadRequest\x12\x1f\n" +
 	"\vsince_index\x18\x01 \x01(\x04R\n" +
 	"sinceIndex\x12.\n" +
@@ -2191,10 +2323,12 @@ const file_meta_proto_rawDesc = "" +
 	"\x14CHUNK_VERDICT_NEEDED\x10\x01\x12\x19\n" +
 	"\x15CHUNK_VERDICT_GARBAGE\x10\x02\x12\x1b\n" +
 	"\x17CHUNK_VERDICT_FORBIDDEN\x10\x03\x12\x1d\n" +
-	"\x19CHUNK_VERDICT_UNCOMMITTED\x10\x042\x9d\x04\n" +
+	"\x19CHUNK_VERDICT_UNCOMMITTED\x10\x042\x9d\x05\n" +
 	"\x04Meta\x12;\n" +
 	"\x04Read\x12\x16.shotfs.v1.ReadRequest\x1a\x17.shotfs.v1.ReadResponse(\x010\x01\x128\n" +
-	"\x06Mutate\x12\x13.shotfs.v1.Mutation\x1a\x19.shotfs.v1.MutationResult\x12I\n" +
+	"\x06Mutate\x12\x13.shotfs.v1.Mutation\x1a\x19.shotfs.v1.MutationResult\x12F\n" +
+	"\rRelayMutation\x12\x1a.shotfs.v1.RelayedMutation\x1a\x19.shotfs.v1.MutationResult\x126\n" +
+	"\x04Ping\x12\x16.shotfs.v1.PingMessage\x1a\x16.shotfs.v1.PingMessage\x12I\n" +
 	"\n" +
 	"RenewLease\x12\x1c.shotfs.v1.RenewLeaseRequest\x1a\x1d.shotfs.v1.RenewLeaseResponse\x12L\n" +
 	"\vRelayLeases\x12\x1d.shotfs.v1.RelayLeasesRequest\x1a\x1e.shotfs.v1.RelayLeasesResponse\x127\n" +
@@ -2216,115 +2350,122 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_meta_proto_goTypes = []any{
 	(WatchEventType)(0),         // 0: shotfs.v1.WatchEventType
 	(ChunkVerdict)(0),           // 1: shotfs.v1.ChunkVerdict
-	(*ReadRequest)(nil),         // 2: shotfs.v1.ReadRequest
-	(*ReadResponse)(nil),        // 3: shotfs.v1.ReadResponse
-	(*SiteState)(nil),           // 4: shotfs.v1.SiteState
-	(*Query)(nil),               // 5: shotfs.v1.Query
-	(*ListQuery)(nil),           // 6: shotfs.v1.ListQuery
-	(*ResolveQuery)(nil),        // 7: shotfs.v1.ResolveQuery
-	(*DirectoryEntry)(nil),      // 8: shotfs.v1.DirectoryEntry
-	(*Answer)(nil),              // 9: shotfs.v1.Answer
-	(*RenewLeaseRequest)(nil),   // 10: shotfs.v1.RenewLeaseRequest
-	(*FailedSaveSummary)(nil),   // 11: shotfs.v1.FailedSaveSummary
-	(*RenewLeaseResponse)(nil),  // 12: shotfs.v1.RenewLeaseResponse
-	(*RelayLeasesRequest)(nil),  // 13: shotfs.v1.RelayLeasesRequest
-	(*RelayLeasesResponse)(nil), // 14: shotfs.v1.RelayLeasesResponse
-	(*SyncRequest)(nil),         // 15: shotfs.v1.SyncRequest
-	(*SyncResponse)(nil),        // 16: shotfs.v1.SyncResponse
-	(*WatchRequest)(nil),        // 17: shotfs.v1.WatchRequest
-	(*WatchEvent)(nil),          // 18: shotfs.v1.WatchEvent
-	(*WatchResponse)(nil),       // 19: shotfs.v1.WatchResponse
-	(*CheckChunksRequest)(nil),  // 20: shotfs.v1.CheckChunksRequest
-	(*CheckChunksResponse)(nil), // 21: shotfs.v1.CheckChunksResponse
-	(*MetaStatusRequest)(nil),   // 22: shotfs.v1.MetaStatusRequest
-	(*MetaStatus)(nil),          // 23: shotfs.v1.MetaStatus
-	(*PeerStatus)(nil),          // 24: shotfs.v1.PeerStatus
-	(*ArchiveStatus)(nil),       // 25: shotfs.v1.ArchiveStatus
-	nil,                         // 26: shotfs.v1.SiteState.NodeStatesEntry
-	(*Error)(nil),               // 27: shotfs.v1.Error
-	(*PolicyDocument)(nil),      // 28: shotfs.v1.PolicyDocument
-	(*SiteInfo)(nil),            // 29: shotfs.v1.SiteInfo
-	(*Link)(nil),                // 30: shotfs.v1.Link
-	(*NameHistoryQuery)(nil),    // 31: shotfs.v1.NameHistoryQuery
-	(*PastInodeQuery)(nil),      // 32: shotfs.v1.PastInodeQuery
-	(*Inode)(nil),               // 33: shotfs.v1.Inode
-	(*Version)(nil),             // 34: shotfs.v1.Version
-	(*NameHistory)(nil),         // 35: shotfs.v1.NameHistory
-	(*PastInodeStatus)(nil),     // 36: shotfs.v1.PastInodeStatus
-	(*Pin)(nil),                 // 37: shotfs.v1.Pin
-	(*GrantLease)(nil),          // 38: shotfs.v1.GrantLease
-	(*MutationResult)(nil),      // 39: shotfs.v1.MutationResult
-	(FileType)(0),               // 40: shotfs.v1.FileType
-	(*ChunkStamp)(nil),          // 41: shotfs.v1.ChunkStamp
-	(*StoreStamp)(nil),          // 42: shotfs.v1.StoreStamp
-	(*StampStatus)(nil),         // 43: shotfs.v1.StampStatus
-	(NodeState)(0),              // 44: shotfs.v1.NodeState
-	(*Mutation)(nil),            // 45: shotfs.v1.Mutation
+	(*PingMessage)(nil),         // 2: shotfs.v1.PingMessage
+	(*RelayedMutation)(nil),     // 3: shotfs.v1.RelayedMutation
+	(*ReadRequest)(nil),         // 4: shotfs.v1.ReadRequest
+	(*ReadResponse)(nil),        // 5: shotfs.v1.ReadResponse
+	(*SiteState)(nil),           // 6: shotfs.v1.SiteState
+	(*Query)(nil),               // 7: shotfs.v1.Query
+	(*ListQuery)(nil),           // 8: shotfs.v1.ListQuery
+	(*ResolveQuery)(nil),        // 9: shotfs.v1.ResolveQuery
+	(*DirectoryEntry)(nil),      // 10: shotfs.v1.DirectoryEntry
+	(*Answer)(nil),              // 11: shotfs.v1.Answer
+	(*RenewLeaseRequest)(nil),   // 12: shotfs.v1.RenewLeaseRequest
+	(*FailedSaveSummary)(nil),   // 13: shotfs.v1.FailedSaveSummary
+	(*RenewLeaseResponse)(nil),  // 14: shotfs.v1.RenewLeaseResponse
+	(*RelayLeasesRequest)(nil),  // 15: shotfs.v1.RelayLeasesRequest
+	(*RelayLeasesResponse)(nil), // 16: shotfs.v1.RelayLeasesResponse
+	(*SyncRequest)(nil),         // 17: shotfs.v1.SyncRequest
+	(*SyncResponse)(nil),        // 18: shotfs.v1.SyncResponse
+	(*WatchRequest)(nil),        // 19: shotfs.v1.WatchRequest
+	(*WatchEvent)(nil),          // 20: shotfs.v1.WatchEvent
+	(*WatchResponse)(nil),       // 21: shotfs.v1.WatchResponse
+	(*CheckChunksRequest)(nil),  // 22: shotfs.v1.CheckChunksRequest
+	(*CheckChunksResponse)(nil), // 23: shotfs.v1.CheckChunksResponse
+	(*MetaStatusRequest)(nil),   // 24: shotfs.v1.MetaStatusRequest
+	(*MetaStatus)(nil),          // 25: shotfs.v1.MetaStatus
+	(*PeerStatus)(nil),          // 26: shotfs.v1.PeerStatus
+	(*ArchiveStatus)(nil),       // 27: shotfs.v1.ArchiveStatus
+	nil,                         // 28: shotfs.v1.SiteState.NodeStatesEntry
+	(*Mutation)(nil),            // 29: shotfs.v1.Mutation
+	(*Error)(nil),               // 30: shotfs.v1.Error
+	(*PolicyDocument)(nil),      // 31: shotfs.v1.PolicyDocument
+	(*SiteInfo)(nil),            // 32: shotfs.v1.SiteInfo
+	(*Link)(nil),                // 33: shotfs.v1.Link
+	(*NameHistoryQuery)(nil),    // 34: shotfs.v1.NameHistoryQuery
+	(*PastInodeQuery)(nil),      // 35: shotfs.v1.PastInodeQuery
+	(*Inode)(nil),               // 36: shotfs.v1.Inode
+	(*Version)(nil),             // 37: shotfs.v1.Version
+	(*NameHistory)(nil),         // 38: shotfs.v1.NameHistory
+	(*PastInodeStatus)(nil),     // 39: shotfs.v1.PastInodeStatus
+	(*Pin)(nil),                 // 40: shotfs.v1.Pin
+	(*GrantLease)(nil),          // 41: shotfs.v1.GrantLease
+	(*MutationResult)(nil),      // 42: shotfs.v1.MutationResult
+	(FileType)(0),               // 43: shotfs.v1.FileType
+	(*ChunkStamp)(nil),          // 44: shotfs.v1.ChunkStamp
+	(*StoreStamp)(nil),          // 45: shotfs.v1.StoreStamp
+	(*StampStatus)(nil),         // 46: shotfs.v1.StampStatus
+	(NodeState)(0),              // 47: shotfs.v1.NodeState
 }
 var file_meta_proto_depIdxs = []int32{
-	5,  // 0: shotfs.v1.ReadRequest.queries:type_name -> shotfs.v1.Query
-	9,  // 1: shotfs.v1.ReadResponse.answers:type_name -> shotfs.v1.Answer
-	4,  // 2: shotfs.v1.ReadResponse.site_state:type_name -> shotfs.v1.SiteState
-	27, // 3: shotfs.v1.ReadResponse.error:type_name -> shotfs.v1.Error
-	28, // 4: shotfs.v1.SiteState.policy:type_name -> shotfs.v1.PolicyDocument
-	29, // 5: shotfs.v1.SiteState.sites:type_name -> shotfs.v1.SiteInfo
-	26, // 6: shotfs.v1.SiteState.node_states:type_name -> shotfs.v1.SiteState.NodeStatesEntry
-	30, // 7: shotfs.v1.Query.lookup:type_name -> shotfs.v1.Link
-	6,  // 8: shotfs.v1.Query.list:type_name -> shotfs.v1.ListQuery
-	6,  // 9: shotfs.v1.Query.list_deleted:type_name -> shotfs.v1.ListQuery
-	7,  // 10: shotfs.v1.Query.resolve:type_name -> shotfs.v1.ResolveQuery
-	31, // 11: shotfs.v1.Query.name_history:type_name -> shotfs.v1.NameHistoryQuery
-	32, // 12: shotfs.v1.Query.past_inode:type_name -> shotfs.v1.PastInodeQuery
-	33, // 13: shotfs.v1.DirectoryEntry.inode:type_name -> shotfs.v1.Inode
-	27, // 14: shotfs.v1.Answer.error:type_name -> shotfs.v1.Error
-	33, // 15: shotfs.v1.Answer.inode:type_name -> shotfs.v1.Inode
-	8,  // 16: shotfs.v1.Answer.entries:type_name -> shotfs.v1.DirectoryEntry
-	34, // 17: shotfs.v1.Answer.versions:type_name -> shotfs.v1.Version
-	35, // 18: shotfs.v1.Answer.name_history:type_name -> shotfs.v1.NameHistory
-	36, // 19: shotfs.v1.Answer.past_status:type_name -> shotfs.v1.PastInodeStatus
-	37, // 20: shotfs.v1.RenewLeaseRequest.pins:type_name -> shotfs.v1.Pin
-	11, // 21: shotfs.v1.RenewLeaseRequest.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
-	10, // 22: shotfs.v1.RelayLeasesRequest.renewals:type_name -> shotfs.v1.RenewLeaseRequest
-	38, // 23: shotfs.v1.RelayLeasesRequest.grants:type_name -> shotfs.v1.GrantLease
-	12, // 24: shotfs.v1.RelayLeasesResponse.common:type_name -> shotfs.v1.RenewLeaseResponse
-	39, // 25: shotfs.v1.RelayLeasesResponse.grants:type_name -> shotfs.v1.MutationResult
-	0,  // 26: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
-	40, // 27: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
-	18, // 28: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
-	41, // 29: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
-	42, // 30: shotfs.v1.CheckChunksRequest.store_stamp:type_name -> shotfs.v1.StoreStamp
-	1,  // 31: shotfs.v1.CheckChunksResponse.verdicts:type_name -> shotfs.v1.ChunkVerdict
-	24, // 32: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
-	4,  // 33: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
-	11, // 34: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
-	43, // 35: shotfs.v1.MetaStatus.stamps:type_name -> shotfs.v1.StampStatus
-	25, // 36: shotfs.v1.MetaStatus.archive:type_name -> shotfs.v1.ArchiveStatus
-	44, // 37: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	2,  // 38: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
-	45, // 39: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
-	10, // 40: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
-	13, // 41: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
-	15, // 42: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
-	17, // 43: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
-	20, // 44: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
-	22, // 45: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
-	3,  // 46: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
-	39, // 47: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
-	12, // 48: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
-	14, // 49: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
-	16, // 50: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
-	19, // 51: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
-	21, // 52: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
-	23, // 53: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
-	46, // [46:54] is the sub-list for method output_type
-	38, // [38:46] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	29, // 0: shotfs.v1.RelayedMutation.mutation:type_name -> shotfs.v1.Mutation
+	7,  // 1: shotfs.v1.ReadRequest.queries:type_name -> shotfs.v1.Query
+	11, // 2: shotfs.v1.ReadResponse.answers:type_name -> shotfs.v1.Answer
+	6,  // 3: shotfs.v1.ReadResponse.site_state:type_name -> shotfs.v1.SiteState
+	30, // 4: shotfs.v1.ReadResponse.error:type_name -> shotfs.v1.Error
+	31, // 5: shotfs.v1.SiteState.policy:type_name -> shotfs.v1.PolicyDocument
+	32, // 6: shotfs.v1.SiteState.sites:type_name -> shotfs.v1.SiteInfo
+	28, // 7: shotfs.v1.SiteState.node_states:type_name -> shotfs.v1.SiteState.NodeStatesEntry
+	33, // 8: shotfs.v1.Query.lookup:type_name -> shotfs.v1.Link
+	8,  // 9: shotfs.v1.Query.list:type_name -> shotfs.v1.ListQuery
+	8,  // 10: shotfs.v1.Query.list_deleted:type_name -> shotfs.v1.ListQuery
+	9,  // 11: shotfs.v1.Query.resolve:type_name -> shotfs.v1.ResolveQuery
+	34, // 12: shotfs.v1.Query.name_history:type_name -> shotfs.v1.NameHistoryQuery
+	35, // 13: shotfs.v1.Query.past_inode:type_name -> shotfs.v1.PastInodeQuery
+	36, // 14: shotfs.v1.DirectoryEntry.inode:type_name -> shotfs.v1.Inode
+	30, // 15: shotfs.v1.Answer.error:type_name -> shotfs.v1.Error
+	36, // 16: shotfs.v1.Answer.inode:type_name -> shotfs.v1.Inode
+	10, // 17: shotfs.v1.Answer.entries:type_name -> shotfs.v1.DirectoryEntry
+	37, // 18: shotfs.v1.Answer.versions:type_name -> shotfs.v1.Version
+	38, // 19: shotfs.v1.Answer.name_history:type_name -> shotfs.v1.NameHistory
+	39, // 20: shotfs.v1.Answer.past_status:type_name -> shotfs.v1.PastInodeStatus
+	40, // 21: shotfs.v1.RenewLeaseRequest.pins:type_name -> shotfs.v1.Pin
+	13, // 22: shotfs.v1.RenewLeaseRequest.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
+	12, // 23: shotfs.v1.RelayLeasesRequest.renewals:type_name -> shotfs.v1.RenewLeaseRequest
+	41, // 24: shotfs.v1.RelayLeasesRequest.grants:type_name -> shotfs.v1.GrantLease
+	14, // 25: shotfs.v1.RelayLeasesResponse.common:type_name -> shotfs.v1.RenewLeaseResponse
+	42, // 26: shotfs.v1.RelayLeasesResponse.grants:type_name -> shotfs.v1.MutationResult
+	0,  // 27: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
+	43, // 28: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
+	20, // 29: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
+	44, // 30: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
+	45, // 31: shotfs.v1.CheckChunksRequest.store_stamp:type_name -> shotfs.v1.StoreStamp
+	1,  // 32: shotfs.v1.CheckChunksResponse.verdicts:type_name -> shotfs.v1.ChunkVerdict
+	26, // 33: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
+	6,  // 34: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
+	13, // 35: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
+	46, // 36: shotfs.v1.MetaStatus.stamps:type_name -> shotfs.v1.StampStatus
+	27, // 37: shotfs.v1.MetaStatus.archive:type_name -> shotfs.v1.ArchiveStatus
+	47, // 38: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	4,  // 39: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
+	29, // 40: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
+	3,  // 41: shotfs.v1.Meta.RelayMutation:input_type -> shotfs.v1.RelayedMutation
+	2,  // 42: shotfs.v1.Meta.Ping:input_type -> shotfs.v1.PingMessage
+	12, // 43: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
+	15, // 44: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
+	17, // 45: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
+	19, // 46: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
+	22, // 47: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
+	24, // 48: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
+	5,  // 49: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
+	42, // 50: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
+	42, // 51: shotfs.v1.Meta.RelayMutation:output_type -> shotfs.v1.MutationResult
+	2,  // 52: shotfs.v1.Meta.Ping:output_type -> shotfs.v1.PingMessage
+	14, // 53: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
+	16, // 54: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
+	18, // 55: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
+	21, // 56: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
+	23, // 57: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
+	25, // 58: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
+	49, // [49:59] is the sub-list for method output_type
+	39, // [39:49] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -2336,7 +2477,7 @@ func file_meta_proto_init() {
 	file_history_proto_init()
 	file_mutation_proto_init()
 	file_stamp_proto_init()
-	file_meta_proto_msgTypes[3].OneofWrappers = []any{
+	file_meta_proto_msgTypes[5].OneofWrappers = []any{
 		(*Query_Lookup)(nil),
 		(*Query_GetInode)(nil),
 		(*Query_List)(nil),
@@ -2353,7 +2494,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,14 +21,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Meta_Read_FullMethodName        = "/shotfs.v1.Meta/Read"
-	Meta_Mutate_FullMethodName      = "/shotfs.v1.Meta/Mutate"
-	Meta_RenewLease_FullMethodName  = "/shotfs.v1.Meta/RenewLease"
-	Meta_RelayLeases_FullMethodName = "/shotfs.v1.Meta/RelayLeases"
-	Meta_Sync_FullMethodName        = "/shotfs.v1.Meta/Sync"
-	Meta_Watch_FullMethodName       = "/shotfs.v1.Meta/Watch"
-	Meta_CheckChunks_FullMethodName = "/shotfs.v1.Meta/CheckChunks"
-	Meta_GetStatus_FullMethodName   = "/shotfs.v1.Meta/GetStatus"
+	Meta_Read_FullMethodName          = "/shotfs.v1.Meta/Read"
+	Meta_Mutate_FullMethodName        = "/shotfs.v1.Meta/Mutate"
+	Meta_RelayMutation_FullMethodName = "/shotfs.v1.Meta/RelayMutation"
+	Meta_Ping_FullMethodName          = "/shotfs.v1.Meta/Ping"
+	Meta_RenewLease_FullMethodName    = "/shotfs.v1.Meta/RenewLease"
+	Meta_RelayLeases_FullMethodName   = "/shotfs.v1.Meta/RelayLeases"
+	Meta_Sync_FullMethodName          = "/shotfs.v1.Meta/Sync"
+	Meta_Watch_FullMethodName         = "/shotfs.v1.Meta/Watch"
+	Meta_CheckChunks_FullMethodName   = "/shotfs.v1.Meta/CheckChunks"
+	Meta_GetStatus_FullMethodName     = "/shotfs.v1.Meta/GetStatus"
 )
 
 // MetaClient is the client API for Meta service.
@@ -40,7 +42,12 @@ const (
 type MetaClient interface {
 	// Read answers each request, in order, after a read barrier.
 	Read(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ReadRequest, ReadResponse], error)
+	// With the metadata key "shotfs-relay", a replica passes the mutation to the leader. If the leader fails, the
+	// error has KindNotLeader. It names the leader only if the client must call that node itself.
 	Mutate(ctx context.Context, in *Mutation, opts ...grpc.CallOption) (*MutationResult, error)
+	RelayMutation(ctx context.Context, in *RelayedMutation, opts ...grpc.CallOption) (*MutationResult, error)
+	// Ping works on any replica, and reads nothing.
+	Ping(ctx context.Context, in *PingMessage, opts ...grpc.CallOption) (*PingMessage, error)
 	RenewLease(ctx context.Context, in *RenewLeaseRequest, opts ...grpc.CallOption) (*RenewLeaseResponse, error)
 	// RelayLeases is called by the replicas that received the requests.
 	RelayLeases(ctx context.Context, in *RelayLeasesRequest, opts ...grpc.CallOption) (*RelayLeasesResponse, error)
@@ -77,6 +84,26 @@ func (c *metaClient) Mutate(ctx context.Context, in *Mutation, opts ...grpc.Call
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MutationResult)
 	err := c.cc.Invoke(ctx, Meta_Mutate_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *metaClient) RelayMutation(ctx context.Context, in *RelayedMutation, opts ...grpc.CallOption) (*MutationResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MutationResult)
+	err := c.cc.Invoke(ctx, Meta_RelayMutation_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *metaClient) Ping(ctx context.Context, in *PingMessage, opts ...grpc.CallOption) (*PingMessage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PingMessage)
+	err := c.cc.Invoke(ctx, Meta_Ping_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +188,12 @@ func (c *metaClient) GetStatus(ctx context.Context, in *MetaStatusRequest, opts 
 type MetaServer interface {
 	// Read answers each request, in order, after a read barrier.
 	Read(grpc.BidiStreamingServer[ReadRequest, ReadResponse]) error
+	// With the metadata key "shotfs-relay", a replica passes the mutation to the leader. If the leader fails, the
+	// error has KindNotLeader. It names the leader only if the client must call that node itself.
 	Mutate(context.Context, *Mutation) (*MutationResult, error)
+	RelayMutation(context.Context, *RelayedMutation) (*MutationResult, error)
+	// Ping works on any replica, and reads nothing.
+	Ping(context.Context, *PingMessage) (*PingMessage, error)
 	RenewLease(context.Context, *RenewLeaseRequest) (*RenewLeaseResponse, error)
 	// RelayLeases is called by the replicas that received the requests.
 	RelayLeases(context.Context, *RelayLeasesRequest) (*RelayLeasesResponse, error)
@@ -186,6 +218,12 @@ func (UnimplementedMetaServer) Read(grpc.BidiStreamingServer[ReadRequest, ReadRe
 }
 func (UnimplementedMetaServer) Mutate(context.Context, *Mutation) (*MutationResult, error) {
 	return nil, status.Error(codes.Unimplemented, "method Mutate not implemented")
+}
+func (UnimplementedMetaServer) RelayMutation(context.Context, *RelayedMutation) (*MutationResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method RelayMutation not implemented")
+}
+func (UnimplementedMetaServer) Ping(context.Context, *PingMessage) (*PingMessage, error) {
+	return nil, status.Error(codes.Unimplemented, "method Ping not implemented")
 }
 func (UnimplementedMetaServer) RenewLease(context.Context, *RenewLeaseRequest) (*RenewLeaseResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RenewLease not implemented")
@@ -247,6 +285,42 @@ func _Meta_Mutate_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(MetaServer).Mutate(ctx, req.(*Mutation))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Meta_RelayMutation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RelayedMutation)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetaServer).RelayMutation(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Meta_RelayMutation_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetaServer).RelayMutation(ctx, req.(*RelayedMutation))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Meta_Ping_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PingMessage)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MetaServer).Ping(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Meta_Ping_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MetaServer).Ping(ctx, req.(*PingMessage))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -362,6 +436,14 @@ var Meta_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Mutate",
 			Handler:    _Meta_Mutate_Handler,
+		},
+		{
+			MethodName: "RelayMutation",
+			Handler:    _Meta_RelayMutation_Handler,
+		},
+		{
+			MethodName: "Ping",
+			Handler:    _Meta_Ping_Handler,
 		},
 		{
 			MethodName: "RenewLease",
