@@ -256,15 +256,20 @@ func (s *server) listReliableCopies(ctx context.Context, chunks []*pb.Chunk, ver
 }
 
 func (s *server) omitGarbage(ctx context.Context, copies []confirmedCopy) (kept []confirmedCopy, err error) {
-	stamps := make([]*pb.ChunkStamp, len(copies))
-	for index, c := range copies {
-		stamps[index] = c.EncodeStamp()
-	}
-	verdicts, err := s.checkChunks(ctx, s.location, stamps)
-	for index, verdict := range verdicts {
-		if !isGarbage(verdict) {
-			kept = append(kept, copies[index])
+	for batch := range slices.Chunk(copies, core.MaxListCount) {
+		stamps := make([]*pb.ChunkStamp, len(batch))
+		for index, c := range batch {
+			stamps[index] = c.EncodeStamp()
+		}
+		verdicts, err := s.checkChunks(ctx, s.location, stamps)
+		if err != nil {
+			return nil, err
+		}
+		for index, verdict := range verdicts {
+			if !isGarbage(verdict) {
+				kept = append(kept, batch[index])
+			}
 		}
 	}
-	return kept, err
+	return kept, nil
 }

@@ -13,7 +13,7 @@ var (
 
 var (
 	diskBytes = promauto.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "shotfs_volume_disk_bytes", Help: "Disk space: capacity, available, stored or cached.",
+		Name: "shotfs_volume_disk_bytes", Help: "Disk space: capacity, available, stored, fragments (a part of stored) or cached.",
 	}, []string{"kind"})
 	storedChunks = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "shotfs_volume_chunks", Help: "Durable copies on this volume.",

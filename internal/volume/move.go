@@ -119,6 +119,9 @@ func checkTarget(ctx context.Context, target holding, info store.Info) (isMissin
 	if queryHoldings(ctx, target.peer, false, info.DescribeChunk()).hasCovering(target, info.Stamp) {
 		return false, nil
 	}
+	if target.peer.IsSilent() {
+		return false, core.Errorf(core.KindUnavailable, "volume %s does not answer", target.peer.Node.Name)
+	}
 	if status := target.peer.GetStatus(); status != nil && status.GetAvailableBytes() < uint64(target.Fragment.GetFragmentLength(int(info.Length))) {
 		return true, core.Errorf(core.KindNoSpace, "volume %s has no space for %v", target.peer.Node.Name, target.Key)
 	}

@@ -122,7 +122,11 @@ func (s *server) repairChunk(ctx context.Context, task repairTask) error {
 	} else if err != nil {
 		return err
 	}
-	fragments, err := s.recreateFragments(ctx, task.source, info.Stamp, info.Fragment.Layout)
+	data, err := s.salvageChunk(ctx, task.source)
+	if err != nil {
+		return err
+	}
+	fragments, err := recreateFragments(task.source.chunk, info.Stamp, data, info.Fragment.Layout)
 	if err != nil {
 		return err
 	}
@@ -130,28 +134,11 @@ func (s *server) repairChunk(ctx context.Context, task repairTask) error {
 	return s.disk.putCopies(fragments[info.Fragment.Index])
 }
 
-// recreateFragments returns the fragments of layout by index. It derives them from the verified
-// whole chunk and never from other fragments alone, so that no error can spread within a stripe.
-func (s *server) recreateFragments(ctx context.Context, source chunkRange, stamp store.Stamp, layout stripe.Layout) ([]chunkCopy, error) {
-	data, err := s.salvageChunk(ctx, source)
-	if err != nil {
-		return nil, err
-	}
-	content, err := newChunkCopy(source.chunk, stamp, data)
-	if err != nil {
-		return nil, err
-	}
-	return encodeCopy(content, layout)
-}
-
 // salvageChunk reads all of a chunk inside the site. If that fails it reads one block at a
 // time from any location, since different copies may be corrupt in different blocks.
 func (s *server) salvageChunk(ctx context.Context, source chunkRange) (data []byte, err error) {
-	if blocks, err := s.readDurableCopy(source); err == nil {
-		return blocks.Data, nil
-	}
 	if s.mayBeCoded(source.chunk) {
-		if blocks, err := s.readFromResponsive(ctx, source, s.guessLayout(source.chunk)); err == nil {
+		if blocks, err := s.readWholeInSite(ctx, source); err == nil {
 			return blocks.Data, nil
 		}
 	}

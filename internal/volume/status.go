@@ -56,6 +56,7 @@ func (s *server) updateGauges() {
 	diskBytes.WithLabelValues("capacity").Set(float64(status.GetCapacityBytes()))
 	diskBytes.WithLabelValues("available").Set(float64(status.GetAvailableBytes()))
 	diskBytes.WithLabelValues("stored").Set(float64(status.GetStoredBytes()))
+	diskBytes.WithLabelValues("fragments").Set(float64(status.GetFragmentBytes()))
 	diskBytes.WithLabelValues("cached").Set(float64(status.GetCacheBytes()))
 	storedChunks.Set(float64(status.GetChunkCount()))
 	damagedChunks.Set(float64(status.GetDamagedChunkCount()))

@@ -106,6 +106,18 @@ func (s *server) readFromSite(ctx context.Context, piece chunkRange, localErr er
 	return blocks, nil
 }
 
+// readWholeInSite is readFromSite for all of a chunk, which this volume may have too.
+func (s *server) readWholeInSite(ctx context.Context, source chunkRange) (core.Blocks, error) {
+	blocks, err := s.readDurableCopy(source)
+	if err != nil {
+		blocks, err = s.newExpectedReader(source, s.guessLayout(source.chunk)).readBlocks(ctx)
+	}
+	if err != nil {
+		blocks, err = s.readFromHoldings(ctx, source, s.searchSite(ctx, false, source.chunk))
+	}
+	return blocks, err
+}
+
 // guessLayout returns the layout of a fragment of chunk on this volume, or else that of new chunks.
 func (s *server) guessLayout(chunk *pb.Chunk) stripe.Layout {
 	if infos := s.disk.listCopies(chunk); len(infos) > 0 {

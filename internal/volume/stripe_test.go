@@ -114,9 +114,8 @@ func (c *testCluster) deleteCopies(chunk testChunk, names ...string) {
 }
 
 func (c *testCluster) putFragment(name string, chunk testChunk, fragment stripe.Fragment, stamp store.Stamp) {
-	content, err := newChunkCopy(chunk.Chunk, stamp, chunk.data)
-	fragments, encodeErr := encodeCopy(content, fragment.Layout)
-	require.NoError(c.t, errors.Join(err, encodeErr))
+	fragments, err := recreateFragments(chunk.Chunk, stamp, chunk.data, fragment.Layout)
+	require.NoError(c.t, err)
 	require.NoError(c.t, c.servers[name].disk.putCopies(fragments[fragment.Index]))
 }
 
@@ -237,7 +236,7 @@ func TestFragmentsOfADroppedGenerationDoNotReplaceNewerCopies(t *testing.T) {
 	require.True(t, c.hasLayout(layout, chunk))
 }
 
-func TestSiteRestoresAStripeFromAnotherSite(t *testing.T) {
+func TestStripeIsRestoredFromAnotherSiteOnlyIfItIsListed(t *testing.T) {
 	c, layout := startCodedCluster(t, 2, 6), stripe.ChooseLayout(6)
 	chunk := c.saveWithLayout(layout, 1, mtl)[0]
 	c.waitUntil("mtl has the stripe", func() bool {
@@ -245,6 +244,9 @@ func TestSiteRestoresAStripeFromAnotherSite(t *testing.T) {
 		return len(c.listHolders(mtl, chunk)) >= layout.GetWidth()
 	})
 	c.deleteCopies(chunk, slices.Concat(c.listHolders(lon, chunk)[:4], c.listHolders(mtl, chunk)[:2])...)
+	c.runPasses(t.Context())
+	require.Zero(t, c.getReceivedBytes(lon, mtl))
+	require.NoError(t, c.checkRead(lon, chunk))
 	c.waitForLayout(layout, chunk)
 }
 

@@ -41,6 +41,16 @@ func encodeCopy(content chunkCopy, layout stripe.Layout) ([]chunkCopy, error) {
 	return fragments, err
 }
 
+// recreateFragments is encodeCopy after verifying data. A fragment is derived only from
+// the whole chunk and never from other fragments alone, so no error can spread within a stripe.
+func recreateFragments(chunk *pb.Chunk, stamp store.Stamp, data []byte, layout stripe.Layout) ([]chunkCopy, error) {
+	content, err := newChunkCopy(chunk, stamp, data)
+	if err != nil {
+		return nil, err
+	}
+	return encodeCopy(content, layout)
+}
+
 // storeStripe returns once the fragments of content survive the loss of any one machine, as whole copies do.
 // So the slowest holder delays no save: its fragment follows in the background, or else rebalancing rebuilds it.
 func (s *server) storeStripe(ctx context.Context, content chunkCopy, layout stripe.Layout) error {
@@ -133,12 +143,18 @@ func (s *server) decodeTargets(request *pb.RebuildFragmentsRequest) (targets []h
 	return targets, nil
 }
 
+// rebuildFragments never reads from another location. Too few fragments may be the rest of a
+// deletion that a residency rule ordered, and only placement knows whether the site should have the chunk.
 func (s *server) rebuildFragments(ctx context.Context, chunk *pb.Chunk, stamp store.Stamp, targets []holding) error {
 	if err := s.rebuildMemory.Acquire(ctx, int64(chunk.GetLength())); err != nil {
 		return err
 	}
 	defer s.rebuildMemory.Release(int64(chunk.GetLength()))
-	fragments, err := s.recreateFragments(ctx, newChunkRange(chunk, 0, classRepair), stamp, targets[0].Fragment.Layout)
+	blocks, err := s.readWholeInSite(ctx, newChunkRange(chunk, 0, classRepair))
+	if err != nil {
+		return err
+	}
+	fragments, err := recreateFragments(chunk, stamp, blocks.Data, targets[0].Fragment.Layout)
 	if err != nil {
 		return err
 	}
