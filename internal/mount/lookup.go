@@ -118,6 +118,10 @@ func (fs *fileSystem) lookUpEntry(request entryRequest, isLastAttempt bool) (sta
 func (fs *fileSystem) selectFileNodeLocked(entry *fsclient.Entry, access accessMode) *node {
 	if entry.DraftID != 0 {
 		draft := fs.nodesByKey[nodeKey{draftID: entry.DraftID}]
+		// As for an existing file, a truncation starts its own draft. But only the first draft can use a reservation.
+		if entry.Committed == nil && access == accessTruncate && draft != nil && !draft.open.isExclusive {
+			return fs.addNodeLocked(entry)
+		}
 		if entry.Committed == nil || draft != nil && draft.open.allowsAccess(access) {
 			return draft
 		}

@@ -32,6 +32,7 @@ type openFile struct {
 	lockFile        *fsclient.File   // Holds the locks. Nil until one is requested.
 	ownedFiles      []*fsclient.File // Every value of file and lockFile, to close.
 	isDraft         bool
+	isExclusive     bool // It was created with O_EXCL.
 	hadCachedHandle bool // A handle without O_APPEND may have left pages in the kernel.
 	handles         map[*fileHandle]struct{}
 	referenceCount  int // Handles and retries.
@@ -354,6 +355,7 @@ func (fs *fileSystem) createFile(input *fuse.CreateIn, name string, out *fuse.Cr
 	fs.runLocked(func() {
 		n := fs.addNodeLocked(file.GetEntry())
 		fs.attachFileLocked(n, file, true)
+		n.open.isExclusive = input.Flags&syscall.O_EXCL != 0
 		fs.attachHandleLocked(handle, n.open)
 		fs.fillEntryLocked(request, n)
 	})

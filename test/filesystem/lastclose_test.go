@@ -20,7 +20,7 @@ var lastCloseTests = []workspaceTest{
 	testTwoOpensAndASubprocess, testChildOpensItsOutputByPath, testRedirectUnderFlock, testOverlappingRedirects, testOutputOfKilledChild,
 	testOutputOfDetachedChild, testDescriptorLeakedToIdleChild, testKilledScriptBetweenCommands, testKilledWriterBesideAnotherOpen,
 	testKilledProcessGroup, testOpenerExecsWithRedirect, testSharedMappingOfAppender, testReadableAppendersKeepEveryLine,
-	testDatabaseSurvivesKilledPeer, testRandomCloses,
+	testDatabaseSurvivesKilledPeer, testConcurrentCreators, testOverwriteOfOpenNewFile, testRandomCloses,
 }
 
 func TestLastClose(t *testing.T) {
@@ -150,6 +150,35 @@ func testOverlappingRedirects(t *testing.T, w workspace) {
 		second.exitProcess()
 		w.b.requireContent(t, name, "2nd")
 	}
+}
+
+func testConcurrentCreators(t *testing.T, w workspace) {
+	const flags = os.O_WRONLY | os.O_CREATE | os.O_TRUNC
+	for firstClosed := range 2 {
+		name, contents := strconv.Itoa(firstClosed), []string{"the first", "2nd"}
+		files := []*os.File{w.a.openFile(t, name, flags), w.a.openFile(t, name, flags)}
+		for index, file := range files {
+			writeString(t, file, contents[index])
+		}
+		for _, index := range []int{firstClosed, 1 - firstClosed} {
+			require.NoError(t, files[index].Close())
+			w.a.requireContent(t, name, contents[1-firstClosed]) // A mount sees its unsaved writes.
+			w.b.requireContent(t, name, contents[index])
+		}
+	}
+}
+
+// A program creates a file, as mkstemp does, and has another one fill it by path.
+func testOverwriteOfOpenNewFile(t *testing.T, w workspace) {
+	for name, flags := range map[string]int{"exclusive": os.O_EXCL, "plain": 0, "appended": os.O_APPEND} {
+		file := w.a.openFile(t, name, os.O_RDWR|os.O_CREATE|flags)
+		w.a.writeFile(t, name, "content")
+		w.a.requireContent(t, name, "content")
+		require.NoError(t, file.Close())
+		w.b.requireContent(t, name, "content")
+	}
+	w.a.runScript(t, "sh -c 'echo content > output' > output")
+	w.b.requireContent(t, "output", "content\n")
 }
 
 func testOutputOfKilledChild(t *testing.T, w workspace) {
