@@ -37,20 +37,29 @@ const (
 	MountOperation_MOUNT_OPERATION_START_TASK MountOperation = 7
 	// Wait for the task's last saves, and return MountResponse.failures.
 	MountOperation_MOUNT_OPERATION_FINISH_TASK MountOperation = 8
+	MountOperation_MOUNT_OPERATION_GET_TOKEN   MountOperation = 20 // MountResponse.directory_token
+	// The next two start a tree job, which runs with the caller's permissions until the directory is closed.
+	MountOperation_MOUNT_OPERATION_START_COPY    MountOperation = 21 // Make name a copy of MountRequest.source.
+	MountOperation_MOUNT_OPERATION_START_REMOVAL MountOperation = 22 // Remove everything below the directory.
+	MountOperation_MOUNT_OPERATION_POLL_JOB      MountOperation = 23 // MountResponse.job_progress, and the error of a finished job.
 )
 
 // Enum value maps for MountOperation.
 var (
 	MountOperation_name = map[int32]string{
-		0: "MOUNT_OPERATION_UNSPECIFIED",
-		1: "MOUNT_OPERATION_DESCRIBE",
-		2: "MOUNT_OPERATION_SYNC",
-		3: "MOUNT_OPERATION_VERIFY",
-		4: "MOUNT_OPERATION_LIST_FAILED_SAVES",
-		5: "MOUNT_OPERATION_RETRY_SAVE",
-		6: "MOUNT_OPERATION_DISCARD_SAVE",
-		7: "MOUNT_OPERATION_START_TASK",
-		8: "MOUNT_OPERATION_FINISH_TASK",
+		0:  "MOUNT_OPERATION_UNSPECIFIED",
+		1:  "MOUNT_OPERATION_DESCRIBE",
+		2:  "MOUNT_OPERATION_SYNC",
+		3:  "MOUNT_OPERATION_VERIFY",
+		4:  "MOUNT_OPERATION_LIST_FAILED_SAVES",
+		5:  "MOUNT_OPERATION_RETRY_SAVE",
+		6:  "MOUNT_OPERATION_DISCARD_SAVE",
+		7:  "MOUNT_OPERATION_START_TASK",
+		8:  "MOUNT_OPERATION_FINISH_TASK",
+		20: "MOUNT_OPERATION_GET_TOKEN",
+		21: "MOUNT_OPERATION_START_COPY",
+		22: "MOUNT_OPERATION_START_REMOVAL",
+		23: "MOUNT_OPERATION_POLL_JOB",
 	}
 	MountOperation_value = map[string]int32{
 		"MOUNT_OPERATION_UNSPECIFIED":       0,
@@ -62,6 +71,10 @@ var (
 		"MOUNT_OPERATION_DISCARD_SAVE":      6,
 		"MOUNT_OPERATION_START_TASK":        7,
 		"MOUNT_OPERATION_FINISH_TASK":       8,
+		"MOUNT_OPERATION_GET_TOKEN":         20,
+		"MOUNT_OPERATION_START_COPY":        21,
+		"MOUNT_OPERATION_START_REMOVAL":     22,
+		"MOUNT_OPERATION_POLL_JOB":          23,
 	}
 )
 
@@ -97,6 +110,8 @@ type MountRequest struct {
 	Operation     MountOperation         `protobuf:"varint,1,opt,name=operation,proto3,enum=shotfs.v1.MountOperation" json:"operation,omitempty"`
 	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // An entry of the directory; empty for the directory itself.
 	SaveId        string                 `protobuf:"bytes,3,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"`
+	Source        *CopySource            `protobuf:"bytes,20,opt,name=source,proto3" json:"source,omitempty"`
+	Umask         uint32                 `protobuf:"varint,21,opt,name=umask,proto3" json:"umask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +167,20 @@ func (x *MountRequest) GetSaveId() string {
 	return ""
 }
 
+func (x *MountRequest) GetSource() *CopySource {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *MountRequest) GetUmask() uint32 {
+	if x != nil {
+		return x.Umask
+	}
+	return 0
+}
+
 type MountResponse struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Error               *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -159,6 +188,8 @@ type MountResponse struct {
 	Failures            []*MountFailure        `protobuf:"bytes,3,rep,name=failures,proto3" json:"failures,omitempty"`
 	OmittedFailureCount uint64                 `protobuf:"varint,4,opt,name=omitted_failure_count,json=omittedFailureCount,proto3" json:"omitted_failure_count,omitempty"`
 	UnreachableSite     string                 `protobuf:"bytes,5,opt,name=unreachable_site,json=unreachableSite,proto3" json:"unreachable_site,omitempty"` // SyncResponse.unreachable_site
+	DirectoryToken      []byte                 `protobuf:"bytes,20,opt,name=directory_token,json=directoryToken,proto3" json:"directory_token,omitempty"`   // Names the directory in other requests to this mount, and proves that it was open.
+	JobProgress         *JobProgress           `protobuf:"bytes,21,opt,name=job_progress,json=jobProgress,proto3" json:"job_progress,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -228,6 +259,140 @@ func (x *MountResponse) GetUnreachableSite() string {
 	return ""
 }
 
+func (x *MountResponse) GetDirectoryToken() []byte {
+	if x != nil {
+		return x.DirectoryToken
+	}
+	return nil
+}
+
+func (x *MountResponse) GetJobProgress() *JobProgress {
+	if x != nil {
+		return x.JobProgress
+	}
+	return nil
+}
+
+type CopySource struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	DirectoryToken []byte                 `protobuf:"bytes,1,opt,name=directory_token,json=directoryToken,proto3" json:"directory_token,omitempty"`
+	Name           []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // Empty for the directory itself.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CopySource) Reset() {
+	*x = CopySource{}
+	mi := &file_mount_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopySource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopySource) ProtoMessage() {}
+
+func (x *CopySource) ProtoReflect() protoreflect.Message {
+	mi := &file_mount_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopySource.ProtoReflect.Descriptor instead.
+func (*CopySource) Descriptor() ([]byte, []int) {
+	return file_mount_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CopySource) GetDirectoryToken() []byte {
+	if x != nil {
+		return x.DirectoryToken
+	}
+	return nil
+}
+
+func (x *CopySource) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+type JobProgress struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Finished       bool                   `protobuf:"varint,1,opt,name=finished,proto3" json:"finished,omitempty"`
+	FileCount      int64                  `protobuf:"varint,2,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	DirectoryCount int64                  `protobuf:"varint,3,opt,name=directory_count,json=directoryCount,proto3" json:"directory_count,omitempty"`
+	ByteCount      int64                  `protobuf:"varint,4,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *JobProgress) Reset() {
+	*x = JobProgress{}
+	mi := &file_mount_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobProgress) ProtoMessage() {}
+
+func (x *JobProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_mount_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobProgress.ProtoReflect.Descriptor instead.
+func (*JobProgress) Descriptor() ([]byte, []int) {
+	return file_mount_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *JobProgress) GetFinished() bool {
+	if x != nil {
+		return x.Finished
+	}
+	return false
+}
+
+func (x *JobProgress) GetFileCount() int64 {
+	if x != nil {
+		return x.FileCount
+	}
+	return 0
+}
+
+func (x *JobProgress) GetDirectoryCount() int64 {
+	if x != nil {
+		return x.DirectoryCount
+	}
+	return 0
+}
+
+func (x *JobProgress) GetByteCount() int64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 type MountDescription struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ConfigPath      []byte                 `protobuf:"bytes,1,opt,name=config_path,json=configPath,proto3" json:"config_path,omitempty"`
@@ -240,7 +405,7 @@ type MountDescription struct {
 
 func (x *MountDescription) Reset() {
 	*x = MountDescription{}
-	mi := &file_mount_proto_msgTypes[2]
+	mi := &file_mount_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +417,7 @@ func (x *MountDescription) String() string {
 func (*MountDescription) ProtoMessage() {}
 
 func (x *MountDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[2]
+	mi := &file_mount_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +430,7 @@ func (x *MountDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountDescription.ProtoReflect.Descriptor instead.
 func (*MountDescription) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{2}
+	return file_mount_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MountDescription) GetConfigPath() []byte {
@@ -314,7 +479,7 @@ type MountFailure struct {
 
 func (x *MountFailure) Reset() {
 	*x = MountFailure{}
-	mi := &file_mount_proto_msgTypes[3]
+	mi := &file_mount_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +491,7 @@ func (x *MountFailure) String() string {
 func (*MountFailure) ProtoMessage() {}
 
 func (x *MountFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[3]
+	mi := &file_mount_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +504,7 @@ func (x *MountFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountFailure.ProtoReflect.Descriptor instead.
 func (*MountFailure) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{3}
+	return file_mount_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MountFailure) GetOperation() string {
@@ -409,17 +574,32 @@ var File_mount_proto protoreflect.FileDescriptor
 
 const file_mount_proto_rawDesc = "" +
 	"\n" +
-	"\vmount.proto\x12\tshotfs.v1\x1a\fcommon.proto\"t\n" +
+	"\vmount.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\xb9\x01\n" +
 	"\fMountRequest\x127\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x19.shotfs.v1.MountOperationR\toperation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x17\n" +
-	"\asave_id\x18\x03 \x01(\tR\x06saveId\"\x8a\x02\n" +
+	"\asave_id\x18\x03 \x01(\tR\x06saveId\x12-\n" +
+	"\x06source\x18\x14 \x01(\v2\x15.shotfs.v1.CopySourceR\x06source\x12\x14\n" +
+	"\x05umask\x18\x15 \x01(\rR\x05umask\"\xee\x02\n" +
 	"\rMountResponse\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12=\n" +
 	"\vdescription\x18\x02 \x01(\v2\x1b.shotfs.v1.MountDescriptionR\vdescription\x123\n" +
 	"\bfailures\x18\x03 \x03(\v2\x17.shotfs.v1.MountFailureR\bfailures\x122\n" +
 	"\x15omitted_failure_count\x18\x04 \x01(\x04R\x13omittedFailureCount\x12)\n" +
-	"\x10unreachable_site\x18\x05 \x01(\tR\x0funreachableSite\"\x99\x01\n" +
+	"\x10unreachable_site\x18\x05 \x01(\tR\x0funreachableSite\x12'\n" +
+	"\x0fdirectory_token\x18\x14 \x01(\fR\x0edirectoryToken\x129\n" +
+	"\fjob_progress\x18\x15 \x01(\v2\x16.shotfs.v1.JobProgressR\vjobProgress\"I\n" +
+	"\n" +
+	"CopySource\x12'\n" +
+	"\x0fdirectory_token\x18\x01 \x01(\fR\x0edirectoryToken\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\x90\x01\n" +
+	"\vJobProgress\x12\x1a\n" +
+	"\bfinished\x18\x01 \x01(\bR\bfinished\x12\x1d\n" +
+	"\n" +
+	"file_count\x18\x02 \x01(\x03R\tfileCount\x12'\n" +
+	"\x0fdirectory_count\x18\x03 \x01(\x03R\x0edirectoryCount\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x04 \x01(\x03R\tbyteCount\"\x99\x01\n" +
 	"\x10MountDescription\x12\x1f\n" +
 	"\vconfig_path\x18\x01 \x01(\fR\n" +
 	"configPath\x12)\n" +
@@ -435,7 +615,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x04size\x18\x06 \x01(\x04R\x04size\x12\x1b\n" +
 	"\tdata_path\x18\a \x01(\fR\bdataPath\x12\x14\n" +
 	"\x05retry\x18\b \x01(\tR\x05retry\x12\x18\n" +
-	"\aoutcome\x18\t \x01(\tR\aoutcome*\xaf\x02\n" +
+	"\aoutcome\x18\t \x01(\tR\aoutcome*\xaf\x03\n" +
 	"\x0eMountOperation\x12\x1f\n" +
 	"\x1bMOUNT_OPERATION_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18MOUNT_OPERATION_DESCRIBE\x10\x01\x12\x18\n" +
@@ -445,7 +625,11 @@ const file_mount_proto_rawDesc = "" +
 	"\x1aMOUNT_OPERATION_RETRY_SAVE\x10\x05\x12 \n" +
 	"\x1cMOUNT_OPERATION_DISCARD_SAVE\x10\x06\x12\x1e\n" +
 	"\x1aMOUNT_OPERATION_START_TASK\x10\a\x12\x1f\n" +
-	"\x1bMOUNT_OPERATION_FINISH_TASK\x10\bB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
+	"\x1bMOUNT_OPERATION_FINISH_TASK\x10\b\x12\x1d\n" +
+	"\x19MOUNT_OPERATION_GET_TOKEN\x10\x14\x12\x1e\n" +
+	"\x1aMOUNT_OPERATION_START_COPY\x10\x15\x12!\n" +
+	"\x1dMOUNT_OPERATION_START_REMOVAL\x10\x16\x12\x1c\n" +
+	"\x18MOUNT_OPERATION_POLL_JOB\x10\x17B'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
 	file_mount_proto_rawDescOnce sync.Once
@@ -460,25 +644,29 @@ func file_mount_proto_rawDescGZIP() []byte {
 }
 
 var file_mount_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_mount_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_mount_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_mount_proto_goTypes = []any{
 	(MountOperation)(0),      // 0: shotfs.v1.MountOperation
 	(*MountRequest)(nil),     // 1: shotfs.v1.MountRequest
 	(*MountResponse)(nil),    // 2: shotfs.v1.MountResponse
-	(*MountDescription)(nil), // 3: shotfs.v1.MountDescription
-	(*MountFailure)(nil),     // 4: shotfs.v1.MountFailure
-	(*Error)(nil),            // 5: shotfs.v1.Error
+	(*CopySource)(nil),       // 3: shotfs.v1.CopySource
+	(*JobProgress)(nil),      // 4: shotfs.v1.JobProgress
+	(*MountDescription)(nil), // 5: shotfs.v1.MountDescription
+	(*MountFailure)(nil),     // 6: shotfs.v1.MountFailure
+	(*Error)(nil),            // 7: shotfs.v1.Error
 }
 var file_mount_proto_depIdxs = []int32{
 	0, // 0: shotfs.v1.MountRequest.operation:type_name -> shotfs.v1.MountOperation
-	5, // 1: shotfs.v1.MountResponse.error:type_name -> shotfs.v1.Error
-	3, // 2: shotfs.v1.MountResponse.description:type_name -> shotfs.v1.MountDescription
-	4, // 3: shotfs.v1.MountResponse.failures:type_name -> shotfs.v1.MountFailure
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 1: shotfs.v1.MountRequest.source:type_name -> shotfs.v1.CopySource
+	7, // 2: shotfs.v1.MountResponse.error:type_name -> shotfs.v1.Error
+	5, // 3: shotfs.v1.MountResponse.description:type_name -> shotfs.v1.MountDescription
+	6, // 4: shotfs.v1.MountResponse.failures:type_name -> shotfs.v1.MountFailure
+	4, // 5: shotfs.v1.MountResponse.job_progress:type_name -> shotfs.v1.JobProgress
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_mount_proto_init() }
@@ -493,7 +681,7 @@ func file_mount_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mount_proto_rawDesc), len(file_mount_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -401,6 +401,66 @@ func (x *SaveChunkResponse) GetQueued() bool {
 	return false
 }
 
+type CloneChunkRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        *Chunk                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"` // Only its listed locations are used.
+	Clone         *SaveChunkRequest      `protobuf:"bytes,2,opt,name=clone,proto3" json:"clone,omitempty"`   // Without data.
+	Scope         VolumeScope            `protobuf:"varint,3,opt,name=scope,proto3,enum=shotfs.v1.VolumeScope" json:"scope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloneChunkRequest) Reset() {
+	*x = CloneChunkRequest{}
+	mi := &file_volume_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloneChunkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloneChunkRequest) ProtoMessage() {}
+
+func (x *CloneChunkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloneChunkRequest.ProtoReflect.Descriptor instead.
+func (*CloneChunkRequest) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CloneChunkRequest) GetSource() *Chunk {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *CloneChunkRequest) GetClone() *SaveChunkRequest {
+	if x != nil {
+		return x.Clone
+	}
+	return nil
+}
+
+func (x *CloneChunkRequest) GetScope() VolumeScope {
+	if x != nil {
+		return x.Scope
+	}
+	return VolumeScope_VOLUME_SCOPE_GLOBAL
+}
+
 type ReadChunkRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Chunk            *Chunk                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
@@ -424,7 +484,7 @@ type ReadChunkRequest struct {
 
 func (x *ReadChunkRequest) Reset() {
 	*x = ReadChunkRequest{}
-	mi := &file_volume_proto_msgTypes[4]
+	mi := &file_volume_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +496,7 @@ func (x *ReadChunkRequest) String() string {
 func (*ReadChunkRequest) ProtoMessage() {}
 
 func (x *ReadChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[4]
+	mi := &file_volume_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +509,7 @@ func (x *ReadChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChunkRequest.ProtoReflect.Descriptor instead.
 func (*ReadChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{4}
+	return file_volume_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadChunkRequest) GetChunk() *Chunk {
@@ -549,7 +609,7 @@ type ReadChunkResponse struct {
 
 func (x *ReadChunkResponse) Reset() {
 	*x = ReadChunkResponse{}
-	mi := &file_volume_proto_msgTypes[5]
+	mi := &file_volume_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +621,7 @@ func (x *ReadChunkResponse) String() string {
 func (*ReadChunkResponse) ProtoMessage() {}
 
 func (x *ReadChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[5]
+	mi := &file_volume_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +634,7 @@ func (x *ReadChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChunkResponse.ProtoReflect.Descriptor instead.
 func (*ReadChunkResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{5}
+	return file_volume_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadChunkResponse) GetChecksumTable() []byte {
@@ -618,7 +678,7 @@ type Referral struct {
 
 func (x *Referral) Reset() {
 	*x = Referral{}
-	mi := &file_volume_proto_msgTypes[6]
+	mi := &file_volume_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +690,7 @@ func (x *Referral) String() string {
 func (*Referral) ProtoMessage() {}
 
 func (x *Referral) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[6]
+	mi := &file_volume_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +703,7 @@ func (x *Referral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Referral.ProtoReflect.Descriptor instead.
 func (*Referral) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{6}
+	return file_volume_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Referral) GetAddress() string {
@@ -686,7 +746,7 @@ type ConfirmChunksRequest struct {
 
 func (x *ConfirmChunksRequest) Reset() {
 	*x = ConfirmChunksRequest{}
-	mi := &file_volume_proto_msgTypes[7]
+	mi := &file_volume_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +758,7 @@ func (x *ConfirmChunksRequest) String() string {
 func (*ConfirmChunksRequest) ProtoMessage() {}
 
 func (x *ConfirmChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[7]
+	mi := &file_volume_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +771,7 @@ func (x *ConfirmChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmChunksRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{7}
+	return file_volume_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ConfirmChunksRequest) GetChunks() []*Chunk {
@@ -753,7 +813,7 @@ type ConfirmChunksResponse struct {
 
 func (x *ConfirmChunksResponse) Reset() {
 	*x = ConfirmChunksResponse{}
-	mi := &file_volume_proto_msgTypes[8]
+	mi := &file_volume_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +825,7 @@ func (x *ConfirmChunksResponse) String() string {
 func (*ConfirmChunksResponse) ProtoMessage() {}
 
 func (x *ConfirmChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[8]
+	mi := &file_volume_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +838,7 @@ func (x *ConfirmChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmChunksResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmChunksResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{8}
+	return file_volume_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ConfirmChunksResponse) GetLocations() []uint64 {
@@ -814,7 +874,7 @@ type HeldFragment struct {
 
 func (x *HeldFragment) Reset() {
 	*x = HeldFragment{}
-	mi := &file_volume_proto_msgTypes[9]
+	mi := &file_volume_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +886,7 @@ func (x *HeldFragment) String() string {
 func (*HeldFragment) ProtoMessage() {}
 
 func (x *HeldFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[9]
+	mi := &file_volume_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +899,7 @@ func (x *HeldFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldFragment.ProtoReflect.Descriptor instead.
 func (*HeldFragment) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{9}
+	return file_volume_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HeldFragment) GetChunkIndex() uint32 {
@@ -876,7 +936,7 @@ type ReadFragmentRequest struct {
 
 func (x *ReadFragmentRequest) Reset() {
 	*x = ReadFragmentRequest{}
-	mi := &file_volume_proto_msgTypes[10]
+	mi := &file_volume_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +948,7 @@ func (x *ReadFragmentRequest) String() string {
 func (*ReadFragmentRequest) ProtoMessage() {}
 
 func (x *ReadFragmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[10]
+	mi := &file_volume_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +961,7 @@ func (x *ReadFragmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFragmentRequest.ProtoReflect.Descriptor instead.
 func (*ReadFragmentRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{10}
+	return file_volume_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadFragmentRequest) GetChunk() *Chunk {
@@ -950,7 +1010,7 @@ type RebuildFragmentsRequest struct {
 
 func (x *RebuildFragmentsRequest) Reset() {
 	*x = RebuildFragmentsRequest{}
-	mi := &file_volume_proto_msgTypes[11]
+	mi := &file_volume_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1022,7 @@ func (x *RebuildFragmentsRequest) String() string {
 func (*RebuildFragmentsRequest) ProtoMessage() {}
 
 func (x *RebuildFragmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[11]
+	mi := &file_volume_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1035,7 @@ func (x *RebuildFragmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildFragmentsRequest.ProtoReflect.Descriptor instead.
 func (*RebuildFragmentsRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{11}
+	return file_volume_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RebuildFragmentsRequest) GetChunk() *Chunk {
@@ -1010,7 +1070,7 @@ type DiscardChunksRequest struct {
 
 func (x *DiscardChunksRequest) Reset() {
 	*x = DiscardChunksRequest{}
-	mi := &file_volume_proto_msgTypes[12]
+	mi := &file_volume_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1082,7 @@ func (x *DiscardChunksRequest) String() string {
 func (*DiscardChunksRequest) ProtoMessage() {}
 
 func (x *DiscardChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[12]
+	mi := &file_volume_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1095,7 @@ func (x *DiscardChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardChunksRequest.ProtoReflect.Descriptor instead.
 func (*DiscardChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{12}
+	return file_volume_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DiscardChunksRequest) GetLease() uint64 {
@@ -1071,7 +1131,7 @@ type ReplicateChunkRequest struct {
 
 func (x *ReplicateChunkRequest) Reset() {
 	*x = ReplicateChunkRequest{}
-	mi := &file_volume_proto_msgTypes[13]
+	mi := &file_volume_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1143,7 @@ func (x *ReplicateChunkRequest) String() string {
 func (*ReplicateChunkRequest) ProtoMessage() {}
 
 func (x *ReplicateChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[13]
+	mi := &file_volume_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1156,7 @@ func (x *ReplicateChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateChunkRequest.ProtoReflect.Descriptor instead.
 func (*ReplicateChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{13}
+	return file_volume_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicateChunkRequest) GetChunk() *Chunk {
@@ -1137,7 +1197,7 @@ type ChunkBatch struct {
 
 func (x *ChunkBatch) Reset() {
 	*x = ChunkBatch{}
-	mi := &file_volume_proto_msgTypes[14]
+	mi := &file_volume_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1209,7 @@ func (x *ChunkBatch) String() string {
 func (*ChunkBatch) ProtoMessage() {}
 
 func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[14]
+	mi := &file_volume_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1222,7 @@ func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkBatch.ProtoReflect.Descriptor instead.
 func (*ChunkBatch) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{14}
+	return file_volume_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChunkBatch) GetChunks() []*Chunk {
@@ -1188,7 +1248,7 @@ type ReplicateBatchResponse struct {
 
 func (x *ReplicateBatchResponse) Reset() {
 	*x = ReplicateBatchResponse{}
-	mi := &file_volume_proto_msgTypes[15]
+	mi := &file_volume_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1260,7 @@ func (x *ReplicateBatchResponse) String() string {
 func (*ReplicateBatchResponse) ProtoMessage() {}
 
 func (x *ReplicateBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[15]
+	mi := &file_volume_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1273,7 @@ func (x *ReplicateBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateBatchResponse.ProtoReflect.Descriptor instead.
 func (*ReplicateBatchResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{15}
+	return file_volume_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicateBatchResponse) GetDurable() []bool {
@@ -1232,7 +1292,7 @@ type ReadBatchResponse struct {
 
 func (x *ReadBatchResponse) Reset() {
 	*x = ReadBatchResponse{}
-	mi := &file_volume_proto_msgTypes[16]
+	mi := &file_volume_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1304,7 @@ func (x *ReadBatchResponse) String() string {
 func (*ReadBatchResponse) ProtoMessage() {}
 
 func (x *ReadBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[16]
+	mi := &file_volume_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1317,7 @@ func (x *ReadBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBatchResponse.ProtoReflect.Descriptor instead.
 func (*ReadBatchResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{16}
+	return file_volume_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadBatchResponse) GetContents() [][]byte {
@@ -1277,7 +1337,7 @@ type DeleteChunksRequest struct {
 
 func (x *DeleteChunksRequest) Reset() {
 	*x = DeleteChunksRequest{}
-	mi := &file_volume_proto_msgTypes[17]
+	mi := &file_volume_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1349,7 @@ func (x *DeleteChunksRequest) String() string {
 func (*DeleteChunksRequest) ProtoMessage() {}
 
 func (x *DeleteChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[17]
+	mi := &file_volume_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1362,7 @@ func (x *DeleteChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteChunksRequest.ProtoReflect.Descriptor instead.
 func (*DeleteChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{17}
+	return file_volume_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteChunksRequest) GetTarget() DeletionTarget {
@@ -1333,7 +1393,7 @@ type StoreChunkRequest struct {
 
 func (x *StoreChunkRequest) Reset() {
 	*x = StoreChunkRequest{}
-	mi := &file_volume_proto_msgTypes[18]
+	mi := &file_volume_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1405,7 @@ func (x *StoreChunkRequest) String() string {
 func (*StoreChunkRequest) ProtoMessage() {}
 
 func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[18]
+	mi := &file_volume_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1418,7 @@ func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreChunkRequest.ProtoReflect.Descriptor instead.
 func (*StoreChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{18}
+	return file_volume_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoreChunkRequest) GetChunk() *Chunk {
@@ -1417,7 +1477,7 @@ type AcquireBandwidthRequest struct {
 
 func (x *AcquireBandwidthRequest) Reset() {
 	*x = AcquireBandwidthRequest{}
-	mi := &file_volume_proto_msgTypes[19]
+	mi := &file_volume_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1489,7 @@ func (x *AcquireBandwidthRequest) String() string {
 func (*AcquireBandwidthRequest) ProtoMessage() {}
 
 func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[19]
+	mi := &file_volume_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1502,7 @@ func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireBandwidthRequest.ProtoReflect.Descriptor instead.
 func (*AcquireBandwidthRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{19}
+	return file_volume_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AcquireBandwidthRequest) GetLocation() uint32 {
@@ -1496,7 +1556,7 @@ type VolumeStatusRequest struct {
 
 func (x *VolumeStatusRequest) Reset() {
 	*x = VolumeStatusRequest{}
-	mi := &file_volume_proto_msgTypes[20]
+	mi := &file_volume_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1568,7 @@ func (x *VolumeStatusRequest) String() string {
 func (*VolumeStatusRequest) ProtoMessage() {}
 
 func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[20]
+	mi := &file_volume_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1581,7 @@ func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatusRequest.ProtoReflect.Descriptor instead.
 func (*VolumeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{20}
+	return file_volume_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VolumeStatusRequest) GetWithLinks() bool {
@@ -1557,7 +1617,7 @@ type VolumeStatus struct {
 
 func (x *VolumeStatus) Reset() {
 	*x = VolumeStatus{}
-	mi := &file_volume_proto_msgTypes[21]
+	mi := &file_volume_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1629,7 @@ func (x *VolumeStatus) String() string {
 func (*VolumeStatus) ProtoMessage() {}
 
 func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[21]
+	mi := &file_volume_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1642,7 @@ func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatus.ProtoReflect.Descriptor instead.
 func (*VolumeStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{21}
+	return file_volume_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VolumeStatus) GetNode() string {
@@ -1725,7 +1785,7 @@ type VolumeLinkStatus struct {
 
 func (x *VolumeLinkStatus) Reset() {
 	*x = VolumeLinkStatus{}
-	mi := &file_volume_proto_msgTypes[22]
+	mi := &file_volume_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1797,7 @@ func (x *VolumeLinkStatus) String() string {
 func (*VolumeLinkStatus) ProtoMessage() {}
 
 func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[22]
+	mi := &file_volume_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1810,7 @@ func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeLinkStatus.ProtoReflect.Descriptor instead.
 func (*VolumeLinkStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{22}
+	return file_volume_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VolumeLinkStatus) GetLocation() uint32 {
@@ -1805,7 +1865,11 @@ const file_volume_proto_rawDesc = "" +
 	"\x04data\x18\x06 \x01(\fR\x04data\"I\n" +
 	"\x11SaveChunkResponse\x12\x1c\n" +
 	"\tlocations\x18\x01 \x01(\x04R\tlocations\x12\x16\n" +
-	"\x06queued\x18\x02 \x01(\bR\x06queued\"\xe1\x03\n" +
+	"\x06queued\x18\x02 \x01(\bR\x06queued\"\x9e\x01\n" +
+	"\x11CloneChunkRequest\x12(\n" +
+	"\x06source\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x06source\x121\n" +
+	"\x05clone\x18\x02 \x01(\v2\x1b.shotfs.v1.SaveChunkRequestR\x05clone\x12,\n" +
+	"\x05scope\x18\x03 \x01(\x0e2\x16.shotfs.v1.VolumeScopeR\x05scope\"\xe1\x03\n" +
 	"\x10ReadChunkRequest\x12&\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12+\n" +
 	"\x11allowed_locations\x18\x02 \x01(\x04R\x10allowedLocations\x12\x16\n" +
@@ -1943,10 +2007,12 @@ const file_volume_proto_rawDesc = "" +
 	"\x0eDeletionTarget\x12\x19\n" +
 	"\x15DELETION_TARGET_CACHE\x10\x00\x12\x1a\n" +
 	"\x16DELETION_TARGET_VOLUME\x10\x01\x12\x1a\n" +
-	"\x16DELETION_TARGET_BUCKET\x10\x022\xad\n" +
+	"\x16DELETION_TARGET_BUCKET\x10\x022\xf7\n" +
 	"\n" +
 	"\x06Volume\x12J\n" +
 	"\tSaveChunk\x12\x1b.shotfs.v1.SaveChunkRequest\x1a\x1c.shotfs.v1.SaveChunkResponse(\x010\x01\x12H\n" +
+	"\n" +
+	"CloneChunk\x12\x1c.shotfs.v1.CloneChunkRequest\x1a\x1c.shotfs.v1.SaveChunkResponse\x12H\n" +
 	"\tReadChunk\x12\x1b.shotfs.v1.ReadChunkRequest\x1a\x1c.shotfs.v1.ReadChunkResponse0\x01\x12R\n" +
 	"\rConfirmChunks\x12\x1f.shotfs.v1.ConfirmChunksRequest\x1a .shotfs.v1.ConfirmChunksResponse\x12R\n" +
 	"\rDiscardChunks\x12\x1f.shotfs.v1.DiscardChunksRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12J\n" +
@@ -1980,7 +2046,7 @@ func file_volume_proto_rawDescGZIP() []byte {
 }
 
 var file_volume_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_volume_proto_goTypes = []any{
 	(TrafficClass)(0),               // 0: shotfs.v1.TrafficClass
 	(VolumeScope)(0),                // 1: shotfs.v1.VolumeScope
@@ -1989,101 +2055,107 @@ var file_volume_proto_goTypes = []any{
 	(*VolumeAcknowledgement)(nil),   // 4: shotfs.v1.VolumeAcknowledgement
 	(*SaveChunkRequest)(nil),        // 5: shotfs.v1.SaveChunkRequest
 	(*SaveChunkResponse)(nil),       // 6: shotfs.v1.SaveChunkResponse
-	(*ReadChunkRequest)(nil),        // 7: shotfs.v1.ReadChunkRequest
-	(*ReadChunkResponse)(nil),       // 8: shotfs.v1.ReadChunkResponse
-	(*Referral)(nil),                // 9: shotfs.v1.Referral
-	(*ConfirmChunksRequest)(nil),    // 10: shotfs.v1.ConfirmChunksRequest
-	(*ConfirmChunksResponse)(nil),   // 11: shotfs.v1.ConfirmChunksResponse
-	(*HeldFragment)(nil),            // 12: shotfs.v1.HeldFragment
-	(*ReadFragmentRequest)(nil),     // 13: shotfs.v1.ReadFragmentRequest
-	(*RebuildFragmentsRequest)(nil), // 14: shotfs.v1.RebuildFragmentsRequest
-	(*DiscardChunksRequest)(nil),    // 15: shotfs.v1.DiscardChunksRequest
-	(*ReplicateChunkRequest)(nil),   // 16: shotfs.v1.ReplicateChunkRequest
-	(*ChunkBatch)(nil),              // 17: shotfs.v1.ChunkBatch
-	(*ReplicateBatchResponse)(nil),  // 18: shotfs.v1.ReplicateBatchResponse
-	(*ReadBatchResponse)(nil),       // 19: shotfs.v1.ReadBatchResponse
-	(*DeleteChunksRequest)(nil),     // 20: shotfs.v1.DeleteChunksRequest
-	(*StoreChunkRequest)(nil),       // 21: shotfs.v1.StoreChunkRequest
-	(*AcquireBandwidthRequest)(nil), // 22: shotfs.v1.AcquireBandwidthRequest
-	(*VolumeStatusRequest)(nil),     // 23: shotfs.v1.VolumeStatusRequest
-	(*VolumeStatus)(nil),            // 24: shotfs.v1.VolumeStatus
-	(*VolumeLinkStatus)(nil),        // 25: shotfs.v1.VolumeLinkStatus
-	nil,                             // 26: shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
-	(*Chunk)(nil),                   // 27: shotfs.v1.Chunk
-	(*ChunkStamp)(nil),              // 28: shotfs.v1.ChunkStamp
-	(*ChunkDeletion)(nil),           // 29: shotfs.v1.ChunkDeletion
-	(NodeState)(0),                  // 30: shotfs.v1.NodeState
-	(*ReadStampRequest)(nil),        // 31: shotfs.v1.ReadStampRequest
-	(*WriteStampRequest)(nil),       // 32: shotfs.v1.WriteStampRequest
-	(*StoreStamp)(nil),              // 33: shotfs.v1.StoreStamp
+	(*CloneChunkRequest)(nil),       // 7: shotfs.v1.CloneChunkRequest
+	(*ReadChunkRequest)(nil),        // 8: shotfs.v1.ReadChunkRequest
+	(*ReadChunkResponse)(nil),       // 9: shotfs.v1.ReadChunkResponse
+	(*Referral)(nil),                // 10: shotfs.v1.Referral
+	(*ConfirmChunksRequest)(nil),    // 11: shotfs.v1.ConfirmChunksRequest
+	(*ConfirmChunksResponse)(nil),   // 12: shotfs.v1.ConfirmChunksResponse
+	(*HeldFragment)(nil),            // 13: shotfs.v1.HeldFragment
+	(*ReadFragmentRequest)(nil),     // 14: shotfs.v1.ReadFragmentRequest
+	(*RebuildFragmentsRequest)(nil), // 15: shotfs.v1.RebuildFragmentsRequest
+	(*DiscardChunksRequest)(nil),    // 16: shotfs.v1.DiscardChunksRequest
+	(*ReplicateChunkRequest)(nil),   // 17: shotfs.v1.ReplicateChunkRequest
+	(*ChunkBatch)(nil),              // 18: shotfs.v1.ChunkBatch
+	(*ReplicateBatchResponse)(nil),  // 19: shotfs.v1.ReplicateBatchResponse
+	(*ReadBatchResponse)(nil),       // 20: shotfs.v1.ReadBatchResponse
+	(*DeleteChunksRequest)(nil),     // 21: shotfs.v1.DeleteChunksRequest
+	(*StoreChunkRequest)(nil),       // 22: shotfs.v1.StoreChunkRequest
+	(*AcquireBandwidthRequest)(nil), // 23: shotfs.v1.AcquireBandwidthRequest
+	(*VolumeStatusRequest)(nil),     // 24: shotfs.v1.VolumeStatusRequest
+	(*VolumeStatus)(nil),            // 25: shotfs.v1.VolumeStatus
+	(*VolumeLinkStatus)(nil),        // 26: shotfs.v1.VolumeLinkStatus
+	nil,                             // 27: shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
+	(*Chunk)(nil),                   // 28: shotfs.v1.Chunk
+	(*ChunkStamp)(nil),              // 29: shotfs.v1.ChunkStamp
+	(*ChunkDeletion)(nil),           // 30: shotfs.v1.ChunkDeletion
+	(NodeState)(0),                  // 31: shotfs.v1.NodeState
+	(*ReadStampRequest)(nil),        // 32: shotfs.v1.ReadStampRequest
+	(*WriteStampRequest)(nil),       // 33: shotfs.v1.WriteStampRequest
+	(*StoreStamp)(nil),              // 34: shotfs.v1.StoreStamp
 }
 var file_volume_proto_depIdxs = []int32{
-	27, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	27, // 1: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	0,  // 2: shotfs.v1.ReadChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	1,  // 3: shotfs.v1.ReadChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	9,  // 4: shotfs.v1.ReadChunkResponse.referral:type_name -> shotfs.v1.Referral
-	27, // 5: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
-	1,  // 6: shotfs.v1.ConfirmChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	28, // 7: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
-	12, // 8: shotfs.v1.ConfirmChunksResponse.fragments:type_name -> shotfs.v1.HeldFragment
-	28, // 9: shotfs.v1.HeldFragment.stamp:type_name -> shotfs.v1.ChunkStamp
-	27, // 10: shotfs.v1.ReadFragmentRequest.chunk:type_name -> shotfs.v1.Chunk
-	0,  // 11: shotfs.v1.ReadFragmentRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	27, // 12: shotfs.v1.RebuildFragmentsRequest.chunk:type_name -> shotfs.v1.Chunk
-	26, // 13: shotfs.v1.RebuildFragmentsRequest.fragment_by_node:type_name -> shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
-	27, // 14: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
-	1,  // 15: shotfs.v1.DiscardChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	27, // 16: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	0,  // 17: shotfs.v1.ReplicateChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	27, // 18: shotfs.v1.ChunkBatch.chunks:type_name -> shotfs.v1.Chunk
-	0,  // 19: shotfs.v1.ChunkBatch.traffic_class:type_name -> shotfs.v1.TrafficClass
-	2,  // 20: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
-	29, // 21: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
-	27, // 22: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	1,  // 23: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	0,  // 24: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	30, // 25: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
-	25, // 26: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
-	5,  // 27: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
-	7,  // 28: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
-	10, // 29: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
-	15, // 30: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
-	23, // 31: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
-	16, // 32: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
-	17, // 33: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
-	20, // 34: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
-	31, // 35: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
-	32, // 36: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
-	21, // 37: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
-	13, // 38: shotfs.v1.Volume.ReadFragment:input_type -> shotfs.v1.ReadFragmentRequest
-	14, // 39: shotfs.v1.Volume.RebuildFragments:input_type -> shotfs.v1.RebuildFragmentsRequest
-	17, // 40: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
-	17, // 41: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
-	22, // 42: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
-	3,  // 43: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
-	6,  // 44: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
-	8,  // 45: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
-	11, // 46: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
-	4,  // 47: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	24, // 48: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
-	4,  // 49: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	18, // 50: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
-	4,  // 51: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	33, // 52: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
-	4,  // 53: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 54: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	8,  // 55: shotfs.v1.Volume.ReadFragment:output_type -> shotfs.v1.ReadChunkResponse
-	4,  // 56: shotfs.v1.Volume.RebuildFragments:output_type -> shotfs.v1.VolumeAcknowledgement
-	19, // 57: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
-	4,  // 58: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 59: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 60: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
-	44, // [44:61] is the sub-list for method output_type
-	27, // [27:44] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	28, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	28, // 1: shotfs.v1.CloneChunkRequest.source:type_name -> shotfs.v1.Chunk
+	5,  // 2: shotfs.v1.CloneChunkRequest.clone:type_name -> shotfs.v1.SaveChunkRequest
+	1,  // 3: shotfs.v1.CloneChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
+	28, // 4: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	0,  // 5: shotfs.v1.ReadChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	1,  // 6: shotfs.v1.ReadChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
+	10, // 7: shotfs.v1.ReadChunkResponse.referral:type_name -> shotfs.v1.Referral
+	28, // 8: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	1,  // 9: shotfs.v1.ConfirmChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
+	29, // 10: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
+	13, // 11: shotfs.v1.ConfirmChunksResponse.fragments:type_name -> shotfs.v1.HeldFragment
+	29, // 12: shotfs.v1.HeldFragment.stamp:type_name -> shotfs.v1.ChunkStamp
+	28, // 13: shotfs.v1.ReadFragmentRequest.chunk:type_name -> shotfs.v1.Chunk
+	0,  // 14: shotfs.v1.ReadFragmentRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	28, // 15: shotfs.v1.RebuildFragmentsRequest.chunk:type_name -> shotfs.v1.Chunk
+	27, // 16: shotfs.v1.RebuildFragmentsRequest.fragment_by_node:type_name -> shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
+	28, // 17: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	1,  // 18: shotfs.v1.DiscardChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
+	28, // 19: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	0,  // 20: shotfs.v1.ReplicateChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	28, // 21: shotfs.v1.ChunkBatch.chunks:type_name -> shotfs.v1.Chunk
+	0,  // 22: shotfs.v1.ChunkBatch.traffic_class:type_name -> shotfs.v1.TrafficClass
+	2,  // 23: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
+	30, // 24: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
+	28, // 25: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	1,  // 26: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
+	0,  // 27: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	31, // 28: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
+	26, // 29: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
+	5,  // 30: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
+	7,  // 31: shotfs.v1.Volume.CloneChunk:input_type -> shotfs.v1.CloneChunkRequest
+	8,  // 32: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
+	11, // 33: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
+	16, // 34: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
+	24, // 35: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
+	17, // 36: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
+	18, // 37: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
+	21, // 38: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
+	32, // 39: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
+	33, // 40: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
+	22, // 41: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
+	14, // 42: shotfs.v1.Volume.ReadFragment:input_type -> shotfs.v1.ReadFragmentRequest
+	15, // 43: shotfs.v1.Volume.RebuildFragments:input_type -> shotfs.v1.RebuildFragmentsRequest
+	18, // 44: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
+	18, // 45: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
+	23, // 46: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
+	3,  // 47: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
+	6,  // 48: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
+	6,  // 49: shotfs.v1.Volume.CloneChunk:output_type -> shotfs.v1.SaveChunkResponse
+	9,  // 50: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
+	12, // 51: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
+	4,  // 52: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	25, // 53: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
+	4,  // 54: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	19, // 55: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
+	4,  // 56: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	34, // 57: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
+	4,  // 58: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 59: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	9,  // 60: shotfs.v1.Volume.ReadFragment:output_type -> shotfs.v1.ReadChunkResponse
+	4,  // 61: shotfs.v1.Volume.RebuildFragments:output_type -> shotfs.v1.VolumeAcknowledgement
+	20, // 62: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
+	4,  // 63: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 64: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
+	3,  // 65: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
+	48, // [48:66] is the sub-list for method output_type
+	30, // [30:48] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_volume_proto_init() }
@@ -2093,14 +2165,14 @@ func file_volume_proto_init() {
 	}
 	file_common_proto_init()
 	file_stamp_proto_init()
-	file_volume_proto_msgTypes[21].OneofWrappers = []any{}
+	file_volume_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_volume_proto_rawDesc), len(file_volume_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Volume_SaveChunk_FullMethodName        = "/shotfs.v1.Volume/SaveChunk"
+	Volume_CloneChunk_FullMethodName       = "/shotfs.v1.Volume/CloneChunk"
 	Volume_ReadChunk_FullMethodName        = "/shotfs.v1.Volume/ReadChunk"
 	Volume_ConfirmChunks_FullMethodName    = "/shotfs.v1.Volume/ConfirmChunks"
 	Volume_DiscardChunks_FullMethodName    = "/shotfs.v1.Volume/DiscardChunks"
@@ -48,6 +49,8 @@ type VolumeClient interface {
 	// an empty response, which is the admission, and then sends the data in pieces.
 	// The second response has the locations.
 	SaveChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SaveChunkRequest, SaveChunkResponse], error)
+	// CloneChunk is SaveChunk for bytes that an existing chunk has. They stay at their locations.
+	CloneChunk(ctx context.Context, in *CloneChunkRequest, opts ...grpc.CallOption) (*SaveChunkResponse, error)
 	ReadChunk(ctx context.Context, in *ReadChunkRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadChunkResponse], error)
 	ConfirmChunks(ctx context.Context, in *ConfirmChunksRequest, opts ...grpc.CallOption) (*ConfirmChunksResponse, error)
 	DiscardChunks(ctx context.Context, in *DiscardChunksRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
@@ -98,6 +101,16 @@ func (c *volumeClient) SaveChunk(ctx context.Context, opts ...grpc.CallOption) (
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Volume_SaveChunkClient = grpc.BidiStreamingClient[SaveChunkRequest, SaveChunkResponse]
+
+func (c *volumeClient) CloneChunk(ctx context.Context, in *CloneChunkRequest, opts ...grpc.CallOption) (*SaveChunkResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SaveChunkResponse)
+	err := c.cc.Invoke(ctx, Volume_CloneChunk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *volumeClient) ReadChunk(ctx context.Context, in *ReadChunkRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadChunkResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -288,6 +301,8 @@ type VolumeServer interface {
 	// an empty response, which is the admission, and then sends the data in pieces.
 	// The second response has the locations.
 	SaveChunk(grpc.BidiStreamingServer[SaveChunkRequest, SaveChunkResponse]) error
+	// CloneChunk is SaveChunk for bytes that an existing chunk has. They stay at their locations.
+	CloneChunk(context.Context, *CloneChunkRequest) (*SaveChunkResponse, error)
 	ReadChunk(*ReadChunkRequest, grpc.ServerStreamingServer[ReadChunkResponse]) error
 	ConfirmChunks(context.Context, *ConfirmChunksRequest) (*ConfirmChunksResponse, error)
 	DiscardChunks(context.Context, *DiscardChunksRequest) (*VolumeAcknowledgement, error)
@@ -328,6 +343,9 @@ type UnimplementedVolumeServer struct{}
 
 func (UnimplementedVolumeServer) SaveChunk(grpc.BidiStreamingServer[SaveChunkRequest, SaveChunkResponse]) error {
 	return status.Error(codes.Unimplemented, "method SaveChunk not implemented")
+}
+func (UnimplementedVolumeServer) CloneChunk(context.Context, *CloneChunkRequest) (*SaveChunkResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CloneChunk not implemented")
 }
 func (UnimplementedVolumeServer) ReadChunk(*ReadChunkRequest, grpc.ServerStreamingServer[ReadChunkResponse]) error {
 	return status.Error(codes.Unimplemented, "method ReadChunk not implemented")
@@ -404,6 +422,24 @@ func _Volume_SaveChunk_Handler(srv interface{}, stream grpc.ServerStream) error 
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Volume_SaveChunkServer = grpc.BidiStreamingServer[SaveChunkRequest, SaveChunkResponse]
+
+func _Volume_CloneChunk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CloneChunkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServer).CloneChunk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Volume_CloneChunk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServer).CloneChunk(ctx, req.(*CloneChunkRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Volume_ReadChunk_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ReadChunkRequest)
@@ -675,6 +711,10 @@ var Volume_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "shotfs.v1.Volume",
 	HandlerType: (*VolumeServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "CloneChunk",
+			Handler:    _Volume_CloneChunk_Handler,
+		},
 		{
 			MethodName: "ConfirmChunks",
 			Handler:    _Volume_ConfirmChunks_Handler,
