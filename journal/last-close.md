@@ -146,3 +146,14 @@ every 10 ms across 20 restarts left 12 of 56 successful saves there, hidden by t
 
 A symbolic link to a stale mount could not be resolved, because `filepath.EvalSymlinks` stats its target. An open with
 `O_PATH` sends no request, and `/proc` then names the real path (68d8555).
+
+## Opens that overlap an overwrite
+
+The independent check found two more cases, both also in the release.
+
+- `exec 3>f; echo new > f; exec 3>&-` left an empty file: the earlier draft committed last. Letting every `O_TRUNC` open join the
+  earlier draft would fix it, but then a killed writer destroys the other's bytes. Instead a truncating draft, once committed, cancels
+  what older drafts had written before its open. One that writes again is still saved whole.
+- `flock f true` or `: <>f` published half of another process's overwrite. A read-write handle may have been mapped, and an unlock commits
+  every draft, so neither could be skipped in general. They are now skipped only if the handle is younger than another process's
+  truncating open and no process has started writing since.

@@ -110,6 +110,7 @@ func (f *File) runSave(ctx context.Context, attempt *save) error {
 		return result.Err
 	}
 	f.removeCoveredSaves(isRewritten)
+	f.truncateOlderDrafts()
 	f.client.failedSaves.markSuperseded(f.link, attempt.state.GetSequence())
 	f.wasLockHeld = false
 	return nil

@@ -118,7 +118,7 @@ func overlayDrafts(drafts []*File, committed *Entry) *Entry {
 	result := committed
 	for _, file := range slices.Backward(drafts) {
 		state := file.state.Load()
-		if committed == nil || (state.isDirty && (state.isNamed || state.replacesContent)) {
+		if committed == nil || (state.isDirty && !file.truncation.isTruncated() && (state.isNamed || state.replacesContent)) {
 			overlay := *state.entry
 			if overlay.Committed = committed; committed != nil && committed.Link.Parent != 0 {
 				overlay.Link = committed.Link

@@ -332,7 +332,7 @@ func (s *failedSaveStore) markSuperseded(link Link, sequence uint64) {
 // markUnlinked records that this client removed link, which the namespace may never have had.
 func (s *failedSaveStore) markUnlinked(link Link) {
 	conflict := core.Errorf(core.KindConflict, "conflict: %q was deleted or replaced after the save failed", link.Name)
-	for _, failed := range s.listSavesOfLink(link, func(state *pb.PendingSave) bool { return state.GetRetryPolicy() != pb.RetryPolicy_RETRY_POLICY_NEVER }) {
+	for _, failed := range s.listSavesOfLink(link, mayBeRetried) {
 		logUpdateError(s.updateSave(failed, func(state *pb.PendingSave) {
 			state.BlocksRename, state.RetryPolicy, state.Error = false, pb.RetryPolicy_RETRY_POLICY_NEVER, core.EncodeError(conflict)
 		}))
@@ -348,4 +348,19 @@ func (s *failedSaveStore) checkRename(link Link) error {
 	}
 	state := saves[len(saves)-1].state.Load()
 	return core.Errorf(core.KindConflict, "the last save of %q failed: %s", state.GetPath(), state.GetError().GetMessage())
+}
+
+// HasFailedSave reports whether a retry may still create link.
+func (c *Client) HasFailedSave(link Link) bool {
+	return len(c.failedSaves.listSavesOfLink(link, mayBeRetried)) > 0
+}
+
+// RecordUnlink ends the retries of link, which an application has tried to remove before it existed.
+func (c *Client) RecordUnlink(link Link) { c.failedSaves.markUnlinked(link) }
+
+// CheckRename fails if the last save of link failed.
+func (c *Client) CheckRename(link Link) error { return c.failedSaves.checkRename(link) }
+
+func mayBeRetried(state *pb.PendingSave) bool {
+	return state.GetRetryPolicy() != pb.RetryPolicy_RETRY_POLICY_NEVER
 }

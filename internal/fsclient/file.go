@@ -28,6 +28,7 @@ type File struct {
 	ranges    lockedRanges
 
 	failedAppends failedAppendList
+	truncation    truncationState
 
 	// operations serializes everything but reads and writes, in the order of arrival.
 	// It is taken before mutex, and a commit holds it throughout.
@@ -106,7 +107,7 @@ func (f *File) setPin(pin metaclient.Pin) {
 }
 
 func (f *File) isDirty() bool {
-	return !f.isAbandoned && !f.isClosed && (f.base == nil || f.pendingAttributes != nil || f.content.IsChanged())
+	return !f.isAbandoned && !f.isClosed && !f.truncation.isTruncated() && (f.base == nil || f.pendingAttributes != nil || f.content.IsChanged())
 }
 
 // resizeVersion describes uncommitted content of the given size that is based on version.
@@ -145,7 +146,7 @@ func (f *File) publishState() {
 func (f *File) GetEntry() *Entry { return f.state.Load().entry }
 
 // IsDirty reports whether Sync has anything to commit.
-func (f *File) IsDirty() bool { return f.state.Load().isDirty }
+func (f *File) IsDirty() bool { return f.state.Load().isDirty && !f.truncation.isTruncated() }
 
 // ReadAt returns fewer bytes than len(buffer) only at the end of the file, with a nil error.
 func (f *File) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
@@ -218,6 +219,7 @@ func (f *File) PunchHole(ctx context.Context, offset, length int64) error {
 func (f *File) changeContent(ctx context.Context, change content.Change) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.truncation.changeCount.Add(1)
 	if isDeferred, err := f.tryDeferChange(change); isDeferred || err != nil {
 		return err
 	}

@@ -24,6 +24,7 @@ type holderKey struct {
 type lockHolder struct {
 	lease        *metaclient.Lease
 	wasExclusive bool
+	hasNoWrites  bool // See SetHolderHasNoWrites.
 	// isReleasing means that the final unlock failed, and is repeated in the background.
 	isReleasing bool
 }
@@ -174,15 +175,31 @@ func (c *Client) tryLock(ctx context.Context, inode core.InodeID, lock *pb.Lock)
 	}
 }
 
+// SetHolderHasNoWrites tells whether every uncommitted write is known to be somebody else's.
+// The holder's unlock then commits nothing.
+func (f *File) SetHolderHasNoWrites(holder uint64, isFlock, hasNoWrites bool) {
+	table, key := &f.client.locks, holderKey{holder, isFlock}
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if state, isKnown := table.holders[f.GetEntry().ID()][key]; isKnown {
+		state.hasNoWrites = hasNoWrites
+		table.holders[f.GetEntry().ID()][key] = state
+	}
+}
+
 // commitLockedWrites commits what the holder of lock may have written under an
 // exclusive lock, through this File or through another one.
 func (f *File) commitLockedWrites(ctx context.Context, lock *pb.Lock) error {
 	inode := f.GetEntry().ID()
-	if holder, _ := f.client.locks.getHolder(inode, getHolderKey(lock)); !holder.wasExclusive {
+	holder, _ := f.client.locks.getHolder(inode, getHolderKey(lock))
+	if !holder.wasExclusive {
 		return nil
 	}
 	files := append([]*File{f}, f.client.drafts.findByInode(inode)...)
-	err := syncFiles(ctx, files)
+	var err error
+	if !holder.hasNoWrites {
+		err = syncFiles(ctx, files)
+	}
 	for _, file := range files {
 		file.ranges.recordLock(lock)
 	}

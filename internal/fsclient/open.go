@@ -173,6 +173,7 @@ func (c *Client) cancelReservationLater(link Link) {
 
 func (f *File) finishOpen(ctx context.Context) error {
 	if f.options.Write && f.options.Truncate {
+		f.recordOlderDrafts()
 		return f.Truncate(ctx, 0)
 	}
 	f.lock()

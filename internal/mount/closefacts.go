@@ -210,7 +210,7 @@ func (fs *fileSystem) inspectClose(handle *fileHandle, thread uint32) closeActio
 	facts.isStillOpen = len(result.holders) > 0
 	handle.isClosed = !facts.isStillOpen && (handle.isClosed || !facts.isUnusedCopy)
 	facts.isDirty, facts.isLive = open.file.IsDirty(), hasKill && fs.isLiveLocked(open.node)
-	facts.isAppender, facts.isUnchanged = handle.isAppender, !handle.mayHaveChanges
+	facts.isAppender, facts.isUnchanged = handle.isAppender, !handle.mayHaveChanges || handle.isUnrelatedToOverwrite(closer.Process)
 	facts.hasOtherOpen = open.hasOtherWriter(handle)
 	facts.isSharedDatabase = facts.isWriterKilled && facts.hasOtherOpen && fs.hasOtherLockUserLocked(handle)
 	action := decideClose(facts)

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -90,9 +92,9 @@ func (fs *fileSystem) setLock(handle *fileHandle, lock *pb.Lock) error {
 	holder := lockHolder{owner: lock.GetHolder(), isFlock: lock.GetFlock()}
 	fs.runLocked(func() {
 		if handle.lockHolders == nil {
-			handle.lockHolders = map[lockHolder]struct{}{}
+			handle.lockHolders = map[lockHolder]uint32{}
 		}
-		handle.lockHolders[holder] = struct{}{}
+		handle.lockHolders[holder] = cmp.Or(lock.GetPid(), handle.lockHolders[holder])
 	})
 	fs.handleChanged.Broadcast()
 	open.lockMutex.Lock()
@@ -102,6 +104,7 @@ func (fs *fileSystem) setLock(handle *fileHandle, lock *pb.Lock) error {
 		return err
 	}
 	fs.writeDirtyPages(open.node)
+	fs.reportHolderWrites(open, lockFile, holder, false)
 	previous := contentFile.GetEntry().Inode.GetVersion()
 	moved, err := lockFile.SetLock(fs.ctx, lock)
 	if lockFile != contentFile && err == nil && lock.GetType() != pb.LockType_LOCK_TYPE_UNLOCK {
@@ -117,20 +120,38 @@ func (fs *fileSystem) setLock(handle *fileHandle, lock *pb.Lock) error {
 	return nil
 }
 
+// reportHolderWrites precedes each request that may unlock. With isFinal, the handles also forget the holder.
+func (fs *fileSystem) reportHolderWrites(open *openFile, lockFile *fsclient.File, holder lockHolder, isFinal bool) {
+	fs.collectWriters(open)
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	var isKnown, mayHaveWritten bool
+	for handle := range open.handles {
+		if process, hasRequested := handle.lockHolders[holder]; hasRequested {
+			isKnown, mayHaveWritten = true, mayHaveWritten || !handle.isUnrelatedToOverwrite(process)
+		}
+		if isFinal {
+			delete(handle.lockHolders, holder)
+		}
+	}
+	if isKnown {
+		lockFile.SetHolderHasNoWrites(holder.owner, holder.isFlock, !mayHaveWritten)
+	}
+}
+
 // releaseLocks releases all locks that holder took through handles of open.
 func (fs *fileSystem) releaseLocks(open *openFile, holder lockHolder) error {
 	fs.mutex.Lock()
-	lockFile, mayHoldLocks := open.lockFile, false
-	for handle := range open.handles {
-		_, requested := handle.lockHolders[holder]
-		mayHoldLocks = mayHoldLocks || requested
-		delete(handle.lockHolders, holder)
-	}
+	lockFile, requestCount := open.lockFile, open.countHandles(func(handle *fileHandle) bool {
+		_, hasRequested := handle.lockHolders[holder]
+		return hasRequested
+	})
 	fs.mutex.Unlock()
-	if lockFile == nil || !mayHoldLocks {
+	if lockFile == nil || requestCount == 0 {
 		return nil
 	}
 	fs.writeDirtyPages(open.node)
+	fs.reportHolderWrites(open, lockFile, holder, true)
 	return lockFile.ReleaseLocks(fs.ctx, holder.owner, holder.isFlock)
 }
 

@@ -44,23 +44,24 @@ type openFile struct {
 
 // fileHandle is one open file description.
 type fileHandle struct {
-	id         uint64
-	open       *openFile
-	isWriter   bool
-	isAppender bool
-	isReadable bool   // It has O_RDWR, and so can be mapped for writing.
-	opener     uint32 // The process that opened it. Set only for writers, like the next three.
-	uid        uint32
-	openTime   time.Time
-	tasks      []*task // Those of opener.
+	id           uint64
+	open         *openFile
+	isWriter     bool
+	isAppender   bool
+	isTruncating bool
+	isReadable   bool   // It has O_RDWR, and so can be mapped for writing.
+	opener       uint32 // The process that opened it. Set only for writers, like the next three.
+	uid          uint32
+	openTime     time.Time
+	tasks        []*task // Those of opener.
 
 	// failedAppendCount is that of the file at the open, or at the last commit through this handle.
 	failedAppendCount atomic.Uint64
 	// isClosed means that a FLUSH found no other descriptor. RELEASE normally follows.
 	isClosed       bool
 	isReleased     bool
-	mayHaveChanges bool                    // The file may have been changed through this handle.
-	lockHolders    map[lockHolder]struct{} // Nil until the handle requests a lock.
+	mayHaveChanges bool                  // The file may have been changed through this handle.
+	lockHolders    map[lockHolder]uint32 // The process of each. Nil until the handle requests a lock.
 }
 
 // countHandles returns the number of handles that satisfy predicate.
@@ -125,7 +126,7 @@ func (fs *fileSystem) newWriteHandle(caller fuse.Caller, flags uint32) *fileHand
 	isReadable := flags&syscall.O_ACCMODE == syscall.O_RDWR
 	return &fileHandle{
 		isWriter: true, isAppender: flags&syscall.O_APPEND != 0, isReadable: isReadable, mayHaveChanges: isReadable || flags&syscall.O_TRUNC != 0,
-		opener: proc.GetProcessID(caller.Pid), uid: caller.Uid, openTime: time.Now(), tasks: fs.findTasks(caller.Pid),
+		isTruncating: flags&syscall.O_TRUNC != 0, opener: proc.GetProcessID(caller.Pid), uid: caller.Uid, openTime: time.Now(), tasks: fs.findTasks(caller.Pid),
 	}
 }
 
@@ -267,6 +268,9 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 			handle.open.isWritten.Store(false)
 		}
 		return nil
+	}
+	if access == accessTruncate {
+		fs.writeOtherDraftsPages(n)
 	}
 	options := fsclient.OpenOptions{Write: handle.isWriter, Truncate: access == accessTruncate, UID: handle.uid}
 	fs.runLocked(func() {

@@ -86,3 +86,14 @@ func (t *truncation) pollKernelSize(n *node, path string) error {
 	}
 	return errTruncationFailed
 }
+
+// writeOtherDraftsPages precedes an open of n with O_TRUNC, which also truncates what other drafts have written so far.
+func (fs *fileSystem) writeOtherDraftsPages(n *node) {
+	for _, draftID := range fs.client.ListDraftIDs(n.inode) {
+		var other *node
+		fs.runLocked(func() { other = fs.nodesByKey[nodeKey{draftID: draftID}] })
+		if other != nil && other != n {
+			fs.writeDirtyPages(other)
+		}
+	}
+}

@@ -32,6 +32,8 @@ type writerSet struct {
 	participants map[uint32]participant
 	pruneCount   int // The number of participants at which those that have exited are removed.
 	watch        watchState
+	// lastNewWriterID is the ID of the latest handle when a process last wrote for the first time, other than the opener of a truncation.
+	lastNewWriterID uint64
 }
 
 func (w *writerSet) updateParticipant(process uint32, update func(*participant)) {
@@ -84,6 +86,16 @@ func (w *writerSet) getAttributeTimeout() time.Duration {
 	return cacheTimeout
 }
 
+// isUnrelatedToOverwrite reports whether h was opened during another process's overwrite, and neither process nor any
+// that started writing since can have a share in it. Its close or unlock must not publish half of that file.
+func (h *fileHandle) isUnrelatedToOverwrite(process uint32) bool {
+	isOverwriting := func(other *fileHandle) bool {
+		return other.id < h.id && other.isTruncating && other.isActiveWriter() && other.opener != process
+	}
+	writers := &h.open.writers
+	return process != 0 && !h.isTruncating && writers.lastNewWriterID < h.id && !writers.participants[process].hasWritten && h.open.countHandles(isOverwriting) > 0
+}
+
 // recordWriter notes that thread changes n, if n is a draft.
 func (fs *fileSystem) recordWriter(n *node, thread uint32) {
 	n.truncation.Load().markApplied()
@@ -100,10 +112,14 @@ func (fs *fileSystem) addWriter(nodeID uint64, process uint32) {
 	draft := n.open
 	// A child may write to a descriptor that no FLUSH has found.
 	isReopened := !draft.hasOtherWriter(nil)
-	mayOverwrite := false
+	mayOverwrite, isNewWriter, latestID := false, !draft.writers.participants[process].hasWritten || process == 0, uint64(0)
 	for handle := range draft.handles {
 		handle.isClosed = handle.isClosed && (!isReopened || handle.isReleased)
 		mayOverwrite = mayOverwrite || handle.canOverwrite()
+		isNewWriter, latestID = isNewWriter && (!handle.isTruncating || handle.opener != process), max(latestID, handle.id)
+	}
+	if isNewWriter {
+		draft.writers.lastNewWriterID = max(draft.writers.lastNewWriterID, latestID)
 	}
 	draft.writers.updateParticipant(process, func(state *participant) {
 		state.hasWritten, state.hasOverwritten, state.isFinished = true, state.hasOverwritten || mayOverwrite, false

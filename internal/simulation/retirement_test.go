@@ -38,4 +38,6 @@ func TestRetirementWaitsForANewSiteThatTheCoordinatorDoesNotKnow(t *testing.T) {
 		require.NoError(t, retire(lost))
 	}
 	require.Len(t, s.lon.getStatus().Sites, 5)
+	s.runFor(30 * time.Second)
+	require.True(t, added.isServing())
 }

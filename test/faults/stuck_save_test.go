@@ -126,3 +126,17 @@ func TestEveryAppenderLearnsThatASharedSaveFailed(t *testing.T) {
 	c.syncSites()
 	c.requireContents("lon", harness.Contents{"own/0.exr": append(files["own/0.exr"], "in the failed save"+"also there"+"after the outage"...)})
 }
+
+func TestWaitingCloseSucceedsWhenAKnownOutageEnds(t *testing.T) {
+	c := startCluster(t, newTwoSiteOptions(time.Minute))
+	c.WriteFiles(t, "mum", "own", smallSize)
+	c.cutLink("mum", devcluster.Others)
+	result := make(chan error, 1)
+	go func() { result <- c.writeFile("mum", "own/waiting", []byte("saved")) }()
+	require.ErrorIs(t, os.Rename(c.GetPath("mum", "own/0.exr"), c.GetPath("mum", "own/1.exr")), syscall.EIO, "it fails once the outage is known")
+	require.Empty(t, result)
+	c.healLinks()
+	require.NoError(t, <-result)
+	c.syncSites()
+	c.requireContents("lon", harness.Contents{"own/waiting": []byte("saved")})
+}

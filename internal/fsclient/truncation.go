@@ -1,0 +1,51 @@
+package fsclient
+
+import (
+	"sync/atomic"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+// An open with Truncate gets a draft of its own, so that a killed overwrite destroys nothing. Once that
+// draft is committed, the truncation also applies to what this client's older drafts had written before it:
+// their close then saves nothing, as on a local disk. One that is written again is saved whole.
+
+// truncationState is a File's part in that.
+type truncationState struct {
+	changeCount atomic.Uint64
+	// truncatedCount is the changeCount up to which another draft has truncated the changes.
+	truncatedCount atomic.Uint64
+	// olderDrafts has the changeCount of each at this File's open, until its first commit.
+	olderDrafts map[*File]uint64
+}
+
+func (t *truncationState) isTruncated() bool {
+	count := t.truncatedCount.Load()
+	return count != 0 && count == t.changeCount.Load()
+}
+
+func (f *File) recordOlderDrafts() {
+	for _, older := range f.client.drafts.findByInode(core.InodeID(f.inode.GetId())) {
+		if f.truncation.olderDrafts == nil {
+			f.truncation.olderDrafts = map[*File]uint64{}
+		}
+		f.truncation.olderDrafts[older] = older.truncation.changeCount.Load()
+	}
+}
+
+func (f *File) truncateOlderDrafts() {
+	for older, changeCount := range f.truncation.olderDrafts {
+		if changeCount == older.truncation.changeCount.Load() {
+			older.truncation.truncatedCount.Store(changeCount)
+		}
+	}
+	f.truncation.olderDrafts = nil
+}
+
+// ListDraftIDs returns the Entry.DraftID of each draft of an inode.
+func (c *Client) ListDraftIDs(inode core.InodeID) (ids []uint64) {
+	for _, draft := range c.drafts.findByInode(inode) {
+		ids = append(ids, draft.draftID)
+	}
+	return ids
+}

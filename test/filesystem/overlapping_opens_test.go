@@ -1,0 +1,58 @@
+package filesystem_test
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOverlappingOpens(t *testing.T) {
+	runInParallel(t, testEarlierOpenDoesNotUndoALaterSave, testEarlierOpenThatWritesAgainWins, testUnrelatedOpenPublishesNoOverwrite, testUnlockSavesItsHoldersOverwrite)
+}
+
+func testEarlierOpenDoesNotUndoALaterSave(t *testing.T, w workspace) {
+	for _, flags := range []int{os.O_WRONLY | os.O_TRUNC, os.O_RDWR, os.O_WRONLY | os.O_APPEND} {
+		for _, earlierWrite := range []string{"", "x"} {
+			w.a.writeFile(t, "f", "old")
+			earlier := w.a.openFile(t, "f", flags)
+			writeString(t, earlier, earlierWrite)
+			w.a.runScript(t, "printf new > f")
+			w.a.requireContent(t, "f", "new")
+			require.NoError(t, earlier.Close())
+			w.b.requireContent(t, "f", "new")
+		}
+	}
+}
+
+func testEarlierOpenThatWritesAgainWins(t *testing.T, w workspace) {
+	w.a.writeFile(t, "f", "old")
+	earlier := w.a.openFile(t, "f", os.O_WRONLY|os.O_TRUNC)
+	writeString(t, earlier, "first ")
+	w.a.runScript(t, "printf new > f")
+	writeString(t, earlier, "second")
+	require.NoError(t, earlier.Close())
+	w.b.requireContent(t, "f", "first second")
+}
+
+func testUnrelatedOpenPublishesNoOverwrite(t *testing.T, w workspace) {
+	w.a.writeFile(t, "f", "old")
+	writer := startAgent(t)
+	descriptor := writer.makeCall("open", w.a.getPath("f"), os.O_WRONLY|os.O_TRUNC)
+	writer.makeCall("write", descriptor, 0, "half")
+	w.a.runScript(t, "flock f true; : <>f; (flock 9; flock -u 9) 9<>f")
+	w.b.runScript(t, "flock f true") // It waits for the unlocks.
+	w.b.requireContent(t, "f", "old")
+	writer.makeCall("close", descriptor)
+	w.b.requireContent(t, "f", "half")
+}
+
+func testUnlockSavesItsHoldersOverwrite(t *testing.T, w workspace) {
+	w.a.writeFile(t, "f", "old")
+	writer, locker := w.a.openFile(t, "f", os.O_WRONLY|os.O_TRUNC), w.a.openFile(t, "f", os.O_RDONLY)
+	require.NoError(t, syscall.Flock(int(locker.Fd()), syscall.LOCK_EX))
+	writeString(t, writer, "new")
+	require.NoError(t, syscall.Flock(int(locker.Fd()), syscall.LOCK_UN))
+	w.b.requireContent(t, "f", "new")
+}
