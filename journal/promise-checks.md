@@ -416,3 +416,67 @@ file into it as the cut began, so it had probably borrowed the directory, which 
     reproduced in 3 of 3 in-process runs. Another client creates `log` between the save's observation and its commit. The append
     is applied to that file and its response is lost. `log` is renamed and the lease ends. The retry finds neither the name nor its
     own inode, so it creates `log` again with the same line.
+
+## Commits 8a1cc40 and c494643
+
+A new independent recorder ran 39 processes on six kernel mounts of three sites: saves by close, fsync, rename, redirect and
+subprocess, killed writers, manifests, appends, locks and races for names. Then came `errors --retry`, a read of everything
+at each site, and `fsck`. Its checker covers P1 to P8, appends, locks and availability, and reported 7 of 7 planted
+violations. The load average at the end of the runs was 276 to 389 on 32 cores.
+
+| Commit, scenario and seed | Faults | Operations | Violations |
+| --- | --- | --- | --- |
+| 8a1cc40: nodes, a link, the bucket and mounts, 71 | 14 | 23,456 | 0 |
+| 8a1cc40: a cut of 38 s, a killed site and a one-way cut of 34 s, 72 | 3 | 30,035 | 0 |
+| 8a1cc40: a site paused for 36 s, a site's meta disks erased, and a cut of 27 s, 73 | 3 | 27,708 | 0 |
+| c494643, with read replicas: as 71 and 72, seeds 81 and 82 | 17 | 47,504 | 0 |
+
+After the first run the checker got one exemption: ENOENT while `dev start` restarts the caller's mount. Unlike `shotfs mount`,
+that command first detaches the stale mount.
+
+Directed scenarios passed for the defects of 8c0a23f in closes, killed writers, retries, locked ranges, logs, a full cache,
+empty meta disks, a rebuild from the bucket, `restore --at`, outages, `link`, `verify` and directory times. No read was stale
+after 219 changes under a delegation holder while replicas and voters failed. Variations gave the findings.
+
+### Findings
+
+None was fixed at c494643. The first three need no fault.
+
+29. **An earlier open's close undoes a later, saved truncating write on the same mount.** `exec 3>f; echo new > f; exec 3>&-`
+    leaves `f` empty, without an error. Of 44 such scripts, 10 differ from a local disk at 8c0a23f, 9 at 8a1cc40 and 18 at
+    c494643, where new files are affected too. The model of closes misses it, because it truncates only when all is saved.
+30. **A process that writes nothing publishes another's half file**, by `flock f true` or by closing an `O_RDWR` open.
+31. `{ echo header; slow & } > f` publishes the header alone. `exec 3>f; sleep 2 & exec 3>&-; kill -9 $!` loses the truncation.
+32. **An automatic retry creates a file that its writer tried to remove.** After the failed close, `unlink` gave ENOENT.
+33. After `errors --retry`, two conflicts were still listed with `retry: automatic`.
+
+### Exemptions of the product's checker
+
+| Exemption | Verdict |
+| --- | --- |
+| A fault of the caller's mount or site, two locations at once, the owner or its heir, state lost in a restore, a mount's own unsaved writes, 4 s per election | Justified. The allowance for a catch-up is gone |
+| A name whose rename ended up to 5 s before an outage, or began up to 10 s into it | The loan is unavoidable, but only a one-way cut needs the 10 s |
+| Any failed change at a cut-off site | Too wide: it accepts a close that fails before `save_timeout` in a short cut. Such closes succeeded in a directed run |
+
+### Changed tests
+
+| Test | Verdict |
+| --- | --- |
+| The simulation's vector per request (6625a01), and its minimum over sends (a8246f4) | Right. The minimum would also hide a vector that fell without a restore |
+| Ownership tests | As strict, for narrower loans |
+| `TestEveryAppenderLearnsThatASharedSaveFailed` | Right for automatic retries, and now checks the content. It omits an appender after `--discard`, which got EIO in a directed run |
+| `TestIsolatedSiteCommitsNoDurableChange` | Right to expect an immediate failure, but it lost the error's kind and the save that outlasts a cut |
+| `TestRetirementWaitsForANewSiteThatTheCoordinatorDoesNotKnow` | Right, but no longer requires that the new site ever serves |
+| `-execve-blocks` | Off by default, and limited to `execve` with several opens. `test/kernels/run.sh` sets it for every kernel |
+
+### Limits that the journal does not show to be forced
+
+- Between opens of one mount, the last close wins (finding 29).
+- A killed child's stores to an inherited mapping become current (reproduced).
+- A close saves early with over 16 write opens, over 128 descriptors or a slow `/proc`: these are bounds on cost.
+- On Linux 5.10 and 6.1, an unlock can miss queued pages. The reason given, the file's lock, applies to rename.
+- SQLite's WAL mode on two mounts is unsupported, but is not stated to be refused.
+- A new file whose save failed gives ENOENT, although a retry creates it (finding 32).
+
+Not covered: S3 errors and versioning, restricted certificates, the status page, upgrades, retirement, rolled-back disks,
+stripes, old kernels, the race detector, power failure, clock drift and peak load.
