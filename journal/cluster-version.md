@@ -63,6 +63,13 @@ restarted into this build, one at a time, within 30 s, and the version had risen
 no operation failed and no read was stale, torn or dangling; `fsck` found no problem in 8,286 files. Publishes took
 243 ms at the median and 1,180 ms at p99, the restarts included.
 
+One run of the rolling upgrade test stopped a volume 0.8 s after the raise, before its poll had marked its store. The
+release opened that store, which is safe, and the other volumes refused its calls. But it passed their `KindUnsupported` on
+to a mount, whose close failed. The refusal is now `KindUnavailable`, so clients try another volume, and the test runs a
+volume of the release at each site of the upgraded cluster, under load. One run in three then gave EIO for reads: refused
+by every peer but reachable by mounts, the volume reported each chunk as unreachable. Volumes therefore answer an outdated
+one, and only meta nodes refuse it.
+
 The documented loop `until shotfs status --check` would never have ended in a cluster with a failed save, so the
 steps now wait for the restarted node itself.
 

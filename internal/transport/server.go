@@ -114,7 +114,7 @@ func (a authorizer) authorizeCall(ctx context.Context, method string) error {
 	}
 	sameSite := caller.Site == a.site || caller.Role == config.RoleAdmin
 	if slices.Contains(rule.AnySite, caller.Role) || sameSite && slices.Contains(rule.SameSite, caller.Role) {
-		return findConnection(ctx).checkClusterVersion()
+		return findConnection(ctx).checkCallerVersion()
 	}
 	deniedCalls.Inc()
 	return core.Errorf(core.KindPermission, "certificate %q (role %s, site id %d) may not call %s at site id %d",

@@ -54,7 +54,7 @@ func (e *Endpoint) GetInitialClusterVersion() core.ClusterVersion {
 	return e.credentials.GetInitialClusterVersion()
 }
 
-// SetClusterVersion makes the endpoint refuse calls from, and new connections to, nodes that do not support version.
+// SetClusterVersion makes the endpoint open no connection to a node that does not support version. A meta node also refuses its calls.
 func (e *Endpoint) SetClusterVersion(version core.ClusterVersion) {
 	e.handshaker.clusterVersion.Store(version)
 }
@@ -75,12 +75,22 @@ func (e *Endpoint) RequireNodeVersion(ctx context.Context, node config.Node, ver
 	return connection.checkNodeVersion(version)
 }
 
-// checkNodeVersion accepts every client, because servers translate for those.
+// checkNodeVersion accepts every client, because servers translate for those. A refused node passes
+// the error on to its own callers, so the kind is one for which they try another node.
 func (c *trackedConnection) checkNodeVersion(version core.ClusterVersion) error {
 	if role := c.identity.Role; c.version >= version || role != config.RoleMeta && role != config.RoleVolume {
 		return nil
 	}
-	return core.Errorf(core.KindUnsupported, "node %s supports cluster version %d, but version %d is required: upgrade shotfs on it", c.identity.Name, c.version, version)
+	return core.Errorf(core.KindUnavailable, "node %s supports cluster version %d, but version %d is required: upgrade shotfs on it", c.identity.Name, c.version, version)
+}
+
+// checkCallerVersion keeps an outdated node from the namespace, so that it deletes nothing. Volumes
+// answer it, because mounts still reach it and it would otherwise fail their reads.
+func (c *trackedConnection) checkCallerVersion() error {
+	if c.handshaker.credentials.Identity().Role != config.RoleMeta {
+		return nil
+	}
+	return c.checkClusterVersion()
 }
 
 // checkClusterVersion accepts the meta nodes of other sites, from which an emptied site learns the cluster's

@@ -121,8 +121,18 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	c.Run(t, "policy", "apply", policyPath)
 	require.Contains(t, c.Run(t, "policy", "show"), liveRule)
 
+	waitForLog(t, c.Cluster, "lon-volume-2", "raised the format version of the store")
 	for _, role := range []config.Role{config.RoleMeta, config.RoleVolume} {
 		c.requireReleaseRefusesStore(t, role)
+	}
+	// The release runs on an empty store. Its calls are refused, and the clients of both builds use other volumes.
+	for _, site := range []string{"lon", "van"} {
+		name := site + "-volume-3"
+		require.NoError(t, c.Stop(t.Context(), name))
+		require.NoError(t, c.WipeDisk(name))
+		require.NoError(t, c.release.Start(t.Context(), name))
+		requireContents(t, c.Cluster, c.WriteFiles(t, site, name, slices.Repeat([]int{1 << 20}, 12)...))
+		restartProcess(t, c.Cluster, name)
 	}
 	finishLoad()
 

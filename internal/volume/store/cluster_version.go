@@ -1,6 +1,8 @@
 package store
 
 import (
+	"log/slog"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -14,6 +16,7 @@ func (s *Store) RaiseClusterVersion(version core.ClusterVersion) error {
 	err := s.index.Set([]byte{prefixVersion}, encodeFixed(nil, version), pebble.Sync)
 	if err == nil {
 		s.version.Store(version)
+		slog.Info("raised the format version of the store", "version", version)
 	}
 	return err
 }
