@@ -55,6 +55,14 @@ func (c *EntryCache) Lookup(ctx context.Context, link Link) (*Entry, error) {
 	return c.client.lookUpWithDrafts(link, func() (*Entry, error) { return c.lookUpCommitted(ctx, link) })
 }
 
+// HasEntry reports whether an earlier Lookup found that link is not a directory.
+func (c *EntryCache) HasEntry(link Link) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	_, exists := c.entries[link]
+	return exists
+}
+
 func (c *EntryCache) lookUpCommitted(ctx context.Context, link Link) (*Entry, error) {
 	c.mutex.RLock()
 	previous, isRepeated := c.entries[link]

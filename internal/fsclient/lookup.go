@@ -41,6 +41,9 @@ type Entry struct {
 // ID returns the ID of the entry's inode.
 func (e *Entry) ID() core.InodeID { return core.InodeID(e.Inode.GetId()) }
 
+// Index returns a Raft index at or after which the entry was current, or zero if that is unknown.
+func (e *Entry) Index() uint64 { return e.index }
+
 // decodeEntry converts the answer to a lookup of link or to an inode query.
 func decodeEntry(link Link, answer *pb.Answer, index uint64) (*Entry, error) {
 	if err := core.DecodeError(answer.GetError()); err != nil {

@@ -55,6 +55,12 @@ func (c *Client) Query(ctx context.Context, queries ...*pb.Query) ([]*pb.Answer,
 	}
 }
 
+// GetMutationCount returns how many calls of Lease.Mutate have ended. An answer may lack those that ended after its Query began.
+func (c *Client) GetMutationCount() uint64 { return c.mutationCount.Load() }
+
+// GetDirectoryChangeIndex returns the Raft index of the barrier that last called Options.OnDirectoriesChanged.
+func (c *Client) GetDirectoryChangeIndex() uint64 { return c.directoryChangeIndex.Load() }
+
 // dispatchFirstBatch sends a batch from the caller's goroutine, which saves an
 // uncontended lookup four handoffs. Failover and further batches get a goroutine.
 func (c *Client) dispatchFirstBatch() {
@@ -131,6 +137,7 @@ func (c *Client) applyResponse(reads []*pendingRead, response *pb.ReadResponse) 
 	}
 	directories, all := response.GetChangedDirectories(), response.GetAllDirectoriesChanged()
 	if c.options.OnDirectoriesChanged != nil && (all || len(directories) > 0) {
+		c.directoryChangeIndex.Store(response.GetIndex())
 		c.options.OnDirectoriesChanged(directories, all)
 	}
 	return deliverAnswers(reads, response)

@@ -69,6 +69,8 @@ type Client struct {
 	isDispatching bool
 	idleStream    *readStream
 
+	mutationCount, directoryChangeIndex atomic.Uint64
+
 	barrierIndex uint64 // Owned by the goroutine that set isDispatching.
 }
 

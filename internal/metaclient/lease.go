@@ -120,6 +120,7 @@ func (l *Lease) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.Mutation
 		mutation = &pb.Mutation{RequestId: l.BeginRequest(), Durable: mutation.GetDurable(), Operation: mutation.GetOperation()}
 		defer l.CompleteRequest(mutation.GetRequestId())
 	}
+	defer l.client.mutationCount.Add(1)
 	sender, startTime := mutationSender{mutation: mutation}, time.Now()
 	result, err := l.client.callThroughReplica(ctx, sender.sendMutation)
 	tracing.RecordMutation(mutation, result, tracing.StageMount, startTime, time.Now())

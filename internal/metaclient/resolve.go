@@ -64,7 +64,7 @@ func (c *Client) ResolveName(ctx context.Context, absolutePath string, followLas
 // missing or not a directory, and returns the rest of the path.
 func (c *Client) resolvePrefix(ctx context.Context, cleanPath string) (resolved *Resolved, remainder string, err error) {
 	names := core.SplitPath(cleanPath)
-	query, err := newResolveQuery(names)
+	query, err := NewResolveQuery(core.RootInode, names)
 	if err != nil {
 		return nil, "", err
 	}
@@ -91,11 +91,12 @@ func (c *Client) resolvePrefix(ctx context.Context, cleanPath string) (resolved 
 	return resolved, "", nil
 }
 
-func newResolveQuery(names []string) (*pb.Query, error) {
+// NewResolveQuery returns the query that follows names from the directory start.
+func NewResolveQuery(start core.InodeID, names []string) (*pb.Query, error) {
 	if len(names) == 0 {
-		return NewInodeQuery(core.RootInode), nil
+		return NewInodeQuery(start), nil
 	}
-	resolve := &pb.ResolveQuery{Start: uint64(core.RootInode)}
+	resolve := &pb.ResolveQuery{Start: uint64(start)}
 	for _, name := range names {
 		if err := core.ValidateName([]byte(name)); err != nil {
 			return nil, err

@@ -11,7 +11,6 @@ import (
 	"github.com/tallowmere/shotfs/internal/delegation"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
-	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 const (
@@ -41,6 +40,8 @@ type directoryState struct {
 	displacement  *displacement
 
 	attributeGrants       attributeGrants
+	attributesIndex       uint64    // The Raft index of the newest attributes that a barrier gave.
+	childrenCachedUntil   time.Time // The latest cachedUntil of any child.
 	attributesCachedUntil time.Time // Zero if the kernel has never cached them.
 
 	grant          *delegation.Grant // Of the current link, or nil.
@@ -112,6 +113,7 @@ func (fs *fileSystem) recordDirectoryLookupLocked(n *node, request entryRequest)
 		return 0
 	}
 	n.directory.cachedUntil = time.Now().Add(duration)
+	request.parent.directory.childrenCachedUntil = n.directory.cachedUntil
 	return duration - kernelTimeoutMargin
 }
 
@@ -201,15 +203,22 @@ func (fs *fileSystem) verifyDirectory(thread uint32, n *node) (err error) {
 	}
 	n.directory.verifiedEpoch = epoch
 	if err == nil && core.InodeID(entry.Inode.GetId()) == n.inode {
-		fs.observeAttributesLocked(n, entry.Inode)
+		fs.observeEntryLocked(n, entry)
 	} else if parent != nil && parent.directory.children[name] == n {
 		fs.dropEntryLocked(n)
 	}
 	return nil
 }
 
-// observeAttributesLocked stores attributes that another mount may have changed.
-func (fs *fileSystem) observeAttributesLocked(n *node, inode *pb.Inode) {
+// observeEntryLocked stores attributes that another mount may have changed, unless a directory has newer ones.
+func (fs *fileSystem) observeEntryLocked(n *node, entry *fsclient.Entry) {
+	inode := entry.Inode
+	if n.directory != nil && entry.Index() != 0 {
+		if entry.Index() < n.directory.attributesIndex && time.Since(n.attributesTime) < cacheTimeout { // A restored site starts at a lower index.
+			return
+		}
+		n.directory.attributesIndex = entry.Index()
+	}
 	if n.directory != nil && !core.HaveEqualPermissions(n.attributes, inode) {
 		fs.invalidateAttributes(n)
 		if n.directory.getDisplacement() == nil {

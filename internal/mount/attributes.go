@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -95,20 +96,17 @@ func (fs *fileSystem) refreshAttributes(thread uint32, n *node, maxAge time.Dura
 	ctx, cancel := fs.withCaller(thread)
 	defer cancel()
 	entry, err := fs.client.GetEntry(ctx, core.InodeID(inode.GetId()))
-	switch {
-	case err == nil:
-		inode = entry.Inode
-	case core.IsNotFound(err):
-		inode = proto.CloneOf(inode)
-		inode.LinkCount = 0
-	default:
+	if core.IsNotFound(err) {
+		entry = &fsclient.Entry{Inode: proto.CloneOf(inode)}
+		entry.Inode.LinkCount = 0
+	} else if err != nil {
 		return nil, err
 	}
 	fs.runLocked(func() {
-		fs.observeAttributesLocked(n, inode)
+		fs.observeEntryLocked(n, entry)
 		n.setAttributeGrants(grants)
 	})
-	return inode, nil
+	return entry.Inode, nil
 }
 
 // GetAttr never returns ESTALE, which fstat would pass to the application.
@@ -117,7 +115,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 {
 		fs.watchWriters(input)
 	}
-	if _, err := fs.refreshAttributes(input.Pid, n, fs.getMaxStatAge(input.Caller, n)); err != nil {
+	if err := fs.refreshForGetAttr(input.Caller, n); err != nil {
 		return fs.reportError(input.Pid, "stat", n, err)
 	}
 	fs.waitUntilUnblocked(n)

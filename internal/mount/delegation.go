@@ -25,15 +25,23 @@ func (fs *fileSystem) findEntry(request *entryRequest) (*fsclient.Entry, error) 
 	ctx, cancel := fs.withCaller(request.thread)
 	defer cancel()
 	fs.mutex.Lock()
-	directory, isQuiet := request.parent.directory.children[request.name], fsclient.IsQuiet(request.parent.attributes)
-	if directory != nil {
-		request.expected, request.attributeGrants = directory, fs.acquireAttributeGrantsLocked(directory)
-	}
+	directory := request.parent.directory.children[request.name]
+	mayBeDelegated := directory == nil && fsclient.IsQuiet(request.parent.attributes)
 	fs.mutex.Unlock()
-	if directory != nil {
-		request.grant = fs.delegations.AcquireGrant(delegation.MakeNameKey(request.parent.inode, request.name))
-	} else if isQuiet {
+	if request.walk != nil || !mayBeDelegated || !fs.entries.HasEntry(request.getLink()) {
+		w, step, err := fs.resolveLookup(request)
+		if err != nil {
+			return nil, err
+		} else if step != nil {
+			return fs.client.LookUpStep(ctx, w.resolution, step.Step)
+		}
+	}
+	if mayBeDelegated {
 		return fs.entries.Lookup(ctx, request.getLink())
+	}
+	if directory != nil {
+		fs.runLocked(func() { request.knownDirectory = knownDirectory{directory, fs.acquireAttributeGrantsLocked(directory)} })
+		request.grant = fs.delegations.AcquireGrant(delegation.MakeNameKey(request.parent.inode, request.name))
 	}
 	return fs.client.Lookup(ctx, request.getLink())
 }

@@ -85,20 +85,33 @@ func (fs *fileSystem) startAttributeCachingLocked(n *node) time.Duration {
 	return duration - kernelTimeoutMargin
 }
 
-// getMaxStatAge returns how old the attributes that answer a GETATTR of caller may be.
-func (fs *fileSystem) getMaxStatAge(caller fuse.Caller, n *node) time.Duration {
-	if n.directory != nil && fs.needsBarrier(caller, n) {
-		return 0
+// refreshForGetAttr makes the attributes of n fit to answer a GETATTR of caller.
+func (fs *fileSystem) refreshForGetAttr(caller fuse.Caller, n *node) error {
+	if n.directory == nil {
+		_, err := fs.refreshAttributes(caller.Pid, n, cacheTimeout)
+		return err
 	}
-	return cacheTimeout
+	request := walkRequest{directory: n}
+	current := fs.findWalk(caller.Pid, request)
+	if !fs.needsBarrier(caller, n) || fs.takeStep(current, request) != nil {
+		return nil
+	}
+	started, err := fs.startWalk(caller.Pid, request)
+	if started == nil && err == nil {
+		_, err = fs.refreshAttributes(caller.Pid, n, 0)
+	}
+	return err
 }
 
 func (fs *fileSystem) needsBarrier(caller fuse.Caller, directory *node) bool {
 	fs.mutex.Lock()
 	lookupKind, isCurrent := fs.directoryLookups.takeLookup(caller.Pid, directory), fs.getCurrentDurationLocked(directory) > 0
 	inode, grant, mayHaveChanged := directory.attributes, directory.directory.attributeGrants.inode, fs.needsVerificationLocked(directory)
+	isExpired := time.Since(directory.attributesTime) >= cacheTimeout
 	fs.mutex.Unlock()
 	switch {
+	case isExpired:
+		return true
 	case isCurrent || lookupKind == proc.CallStat: // A stat that has looked a directory up always asks for its attributes next.
 		return false
 	case mayHaveChanged || proc.ReadCallKind(caller.Pid) != proc.CallWalk:

@@ -63,6 +63,7 @@ type fileSystem struct {
 	nodesByHiddenName     map[string]*node
 	directoriesByGrantKey map[delegation.Key]*node
 	directoryLookups      directoryLookupTable
+	walks                 walkTable
 	drafts                map[*openFile]struct{}
 	writersByInode        map[core.InodeID]inodeWriters
 	fileHandles           map[uint64]*fileHandle

@@ -21,8 +21,9 @@ type entryRequest struct {
 	grant  *delegation.Grant // Of the name, from before the client was called. May be nil.
 	out    *fuse.EntryOut
 
-	expected        *node           // The directory that had the name before the client was called, or nil.
-	attributeGrants attributeGrants // Of expected.
+	knownDirectory
+	walk     *walk         // The result of findWalk.
+	callKind proc.CallKind // Set if a walk gave the answer. CallStat stands for any call that goes on below the directory.
 }
 
 func (fs *fileSystem) newEntryRequest(header *fuse.InHeader, name string, out *fuse.EntryOut) entryRequest {
@@ -48,11 +49,13 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 }
 
 func (fs *fileSystem) answerLookup(request entryRequest) fuse.Status {
+	request.walk = fs.findWalk(request.thread, walkRequest{request.parent, request.name})
 	if status, isAnswered := fs.lookUpDelegatedDirectory(request); isAnswered {
 		return status
 	}
 	status, draftClosed := fs.lookUpEntry(request, false)
 	if draftClosed {
+		request.walk = nil
 		status, _ = fs.lookUpEntry(request, true)
 	}
 	return status
@@ -85,8 +88,8 @@ func (fs *fileSystem) lookUpEntry(request entryRequest, isLastAttempt bool) (sta
 	if status := fs.validateWalk(request.thread, request.parent, request.name); !status.Ok() {
 		return status, false
 	}
-	var callKind proc.CallKind
-	if err == nil && core.IsDirectory(entry.Inode) {
+	callKind := request.callKind
+	if err == nil && core.IsDirectory(entry.Inode) && callKind == proc.CallUnknown {
 		callKind = proc.ReadCallKind(request.thread)
 	}
 	fs.mutex.Lock()

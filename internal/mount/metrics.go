@@ -22,6 +22,10 @@ var (
 		Name: "shotfs_mount_repeated_walks_total",
 		Help: "Path walks that the kernel had to repeat, for a write open or a changed directory.",
 	})
+	resolvedRequests = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shotfs_mount_resolved_requests_total",
+		Help: "Requests that shared the barrier of an earlier request of their system call.",
+	})
 	failedOperations = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "shotfs_mount_failed_operations_total",
 		Help: "Operations that failed for a reason other than their arguments.",

@@ -94,7 +94,7 @@ func (fs *fileSystem) getOrAddNodeLocked(key nodeKey, entry *fsclient.Entry) *no
 		fs.addKeyLocked(n, key)
 	}
 	n.entry = entry
-	fs.observeAttributesLocked(n, entry.Inode)
+	fs.observeEntryLocked(n, entry)
 	return n
 }
 

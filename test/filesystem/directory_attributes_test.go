@@ -79,7 +79,7 @@ func TestDirectoryAttributesAreCurrent(t *testing.T) {
 
 // BenchmarkDeepPath reports the median time of a call on a file below eight directories.
 func BenchmarkDeepPath(b *testing.B) {
-	const parent, barrierMetric = "2/3/4/5/6/7/8", "shotfs_client_barriers_total"
+	const parent = "2/3/4/5/6/7/8"
 	w := createWorkspace(b, harness.StartCluster(b, newClusterOptions()))
 	w.a.runScript(b, "mkdir -p "+parent+"; echo > "+parent+"/f")
 	path := w.b.getPath(parent + "/f")

@@ -115,11 +115,14 @@ func IsCreatingName(thread uint32, name string) bool {
 
 // readPathArgument takes the result of readSyscall. It returns "" if the mount may not read the thread's memory.
 func readPathArgument(thread uint32, fields []string, index int) string {
+	return RunProbe(func() string { return readPathUnguarded(thread, fields, index) })
+}
+
+// readPathUnguarded is readPathArgument without a timeout. It may block.
+func readPathUnguarded(thread uint32, fields []string, index int) string {
 	address, _ := strconv.ParseInt(fields[1+index], 0, 64)
-	return RunProbe(func() string {
-		buffer := make([]byte, unix.PathMax)
-		// The read is short if the path ends just before an unmapped page.
-		withEntry(thread, "mem", func(descriptor int) { _, _ = unix.Pread(descriptor, buffer, address) })
-		return unix.ByteSliceToString(buffer)
-	})
+	var buffer [unix.PathMax]byte
+	// The read is short if the path ends just before an unmapped page.
+	withEntry(thread, "mem", func(descriptor int) { _, _ = unix.Pread(descriptor, buffer[:], address) })
+	return unix.ByteSliceToString(buffer[:])
 }
