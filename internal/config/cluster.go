@@ -87,6 +87,8 @@ type Link struct {
 type Proxy struct {
 	Address   string `yaml:"address"`
 	IntraSite bool   `yaml:"intra_site,omitempty"` // Connections inside a site use it too.
+	// LANRoundTrip is the delay that the emulator gives those.
+	LANRoundTrip Duration `yaml:"lan_round_trip,omitempty"`
 }
 
 // UsesErasureCoding reports whether sites with enough machines turn whole chunks into stripes.

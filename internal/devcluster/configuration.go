@@ -77,7 +77,7 @@ func (c *Cluster) newConfig() *config.Cluster {
 		Version:   config.FormatVersion,
 		Bandwidth: topology.Bandwidth,
 		Links:     topology.ListLinks(),
-		Proxy:     &config.Proxy{Address: c.formatAddress(proxyPort), IntraSite: topology.IntraSite},
+		Proxy:     &config.Proxy{Address: c.formatAddress(proxyPort), IntraSite: topology.IntraSite || topology.LANRoundTrip > 0, LANRoundTrip: topology.LANRoundTrip},
 		Bucket: &config.Bucket{
 			Endpoint:        "https://" + c.formatAddress(bucketPort),
 			Name:            "shotfs",

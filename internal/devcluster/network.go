@@ -54,7 +54,7 @@ func (c *Cluster) newPartition(from, to string) (emulator.Partition, error) {
 		if _, err := c.FindProcesses(side); err != nil {
 			return emulator.Partition{}, err
 		}
-		if !c.manifest.Topology.IntraSite {
+		if !c.Config().Proxy.IntraSite {
 			return emulator.Partition{}, core.Errorf(core.KindInvalid, "partitioning the node %s needs a topology with intra_site: true", side)
 		}
 	}

@@ -41,6 +41,8 @@ type Topology struct {
 	// nodes can be partitioned. It is off by default because it adds a proxy hop to
 	// every local call: turn it on for fault tests (journal/dev-cluster.md).
 	IntraSite bool `yaml:"intra_site,omitempty"`
+	// LANRoundTrip is the round trip inside a site. It implies IntraSite.
+	LANRoundTrip config.Duration `yaml:"lan_round_trip,omitempty"`
 }
 
 // NewThreeSiteTopology returns the default topology: lon, van and mum, 80 to 250 ms apart.

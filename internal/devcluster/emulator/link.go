@@ -1,6 +1,7 @@
 package emulator
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,7 +19,7 @@ const (
 
 // link is one direction between two locations. Its queue is virtual: segments
 // stay in their flows, and the link only assigns their transmission times, in
-// order of arrival. Inside a site there is no delay and no rate limit.
+// order of arrival. Inside a site there is no rate limit.
 type link struct {
 	source         *config.Source
 	from, to       core.Location
@@ -53,7 +54,8 @@ func (l *link) getDelay() time.Duration {
 // reserveCapacity appends a segment of size bytes to the queue at time now.
 func (l *link) reserveCapacity(now time.Time, size int) reservation {
 	if l.from == l.to {
-		return reservation{admitTime: now, deliveryTime: now, windowSize: receiveWindowSize}
+		delay := time.Duration(cmp.Or(l.source.Get().Proxy, &config.Proxy{}).LANRoundTrip) / 2
+		return reservation{admitTime: now, deliveryTime: now.Add(delay), windowSize: receiveWindowSize}
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
