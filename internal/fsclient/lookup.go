@@ -114,14 +114,18 @@ func convertResolved(resolved *metaclient.Resolved, err error) (*Entry, error) {
 	return &Entry{Link: Link{resolved.Parent, resolved.Name}, Inode: resolved.Inode, allowed: resolved.Allowed, index: resolved.Index}, nil
 }
 
+func newListQuery(directory core.InodeID, afterName string, limit int, withAttributes bool) *pb.Query {
+	list := &pb.ListQuery{Directory: uint64(directory), AfterName: []byte(afterName), Limit: uint32(limit), WithAttributes: withAttributes}
+	return &pb.Query{Query: &pb.Query_List{List: list}, OmitChunks: true}
+}
+
 // List returns, in bytewise order, up to limit entries of directory that follow
 // afterName, this client's uncommitted names included. Versions have no chunks.
 func (c *Client) List(
 	ctx context.Context, directory core.InodeID, afterName string, limit int, withAttributes bool,
 ) (entries []*pb.DirectoryEntry, hasMore bool, err error) {
 	unnamed := c.drafts.listUnnamed(directory)
-	list := &pb.ListQuery{Directory: uint64(directory), AfterName: []byte(afterName), Limit: uint32(limit), WithAttributes: withAttributes}
-	answer, err := c.meta.QueryOne(ctx, &pb.Query{Query: &pb.Query_List{List: list}, OmitChunks: true})
+	answer, err := c.meta.QueryOne(ctx, newListQuery(directory, afterName, limit, withAttributes))
 	if err != nil {
 		return nil, false, err
 	}

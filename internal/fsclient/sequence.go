@@ -30,6 +30,7 @@ type sequenceKey struct {
 type sequenceTable struct {
 	mutex      sync.Mutex
 	predictors *simplelru.LRU[sequenceKey, *sequence.Predictor]
+	explorer   *sequence.Explorer
 }
 
 // getPredictors returns the predictors of the sequences that link is part of, most specific first.
@@ -72,6 +73,7 @@ func (c *Client) beginSequenceFile(entry *Entry) bool {
 
 // finishSequenceFile reports that most of a file has been read.
 func (c *Client) finishSequenceFile(entry *Entry) {
+	c.exploreAroundFile(entry)
 	for _, predictor := range c.getPredictors(entry.Link) {
 		predictor.FinishFile(entry.Link.Name)
 	}
