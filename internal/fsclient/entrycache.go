@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -29,6 +30,7 @@ func IsQuiet(inode *pb.Inode) bool {
 type EntryCache struct {
 	client *Client
 	holder *delegation.Holder
+	scans  *lru.Cache[core.InodeID, *directoryScan]
 
 	mutex     sync.RWMutex
 	entries   map[Link]cachedEntry
@@ -47,6 +49,7 @@ type cachedEntry struct {
 // Call it at most once, before any file is read.
 func (c *Client) StartEntryCache(holder *delegation.Holder) *EntryCache {
 	c.entries = &EntryCache{client: c, holder: holder, entries: map[Link]cachedEntry{}}
+	c.entries.scans, _ = lru.New[core.InodeID, *directoryScan](maxScanCount) // It fails only for a size below 1.
 	return c.entries
 }
 
@@ -77,6 +80,9 @@ func (c *EntryCache) lookUpCommitted(ctx context.Context, link Link) (*Entry, er
 	}
 	entry, err := c.client.queryEntry(ctx, link, link.newLookupQuery())
 	c.storeAnswer(link, next, entry, err)
+	if err == nil && isCacheable(entry.Inode) {
+		c.continueScan(link)
+	}
 	return entry, err
 }
 

@@ -10,8 +10,6 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-const listPageSize = 1024
-
 // directoryHandle is an open directory. It holds one page of the listing, and
 // the offset of an entry is its index in the whole listing.
 type directoryHandle struct {
@@ -20,7 +18,7 @@ type directoryHandle struct {
 	mutex      sync.Mutex
 	page       []*pb.DirectoryEntry // Nil before the first READDIR.
 	pageOffset uint64
-	afterName  string // The last name of page.
+	loader     pageLoader
 	hasMore    bool
 
 	controlResponse []byte // The part that the caller has yet to read.
@@ -72,22 +70,21 @@ func (fs *fileSystem) seekDirectory(thread uint32, handle *directoryHandle, offs
 	defer cancel()
 	var prefix []*pb.DirectoryEntry
 	if handle.page == nil || offset == 0 || offset < handle.pageOffset {
-		handle.page, handle.pageOffset, handle.afterName, handle.hasMore = nil, 0, "", true
+		handle.loader.stopLoading()
+		handle.page, handle.pageOffset, handle.loader, handle.hasMore = nil, 0, pageLoader{}, true
 		prefix = fs.listDotEntries(handle.node)
 	}
 	for handle.hasMore && offset >= handle.pageOffset+uint64(len(handle.page)) {
-		entries, hasMore, err := fs.client.List(ctx, handle.node.inode, handle.afterName, listPageSize, false)
-		if err != nil {
-			return err
+		next := fs.takeNextPage(ctx, handle.node.inode, &handle.loader)
+		if next.err != nil {
+			return next.err
 		}
-		if len(entries) > 0 {
-			handle.afterName = string(entries[len(entries)-1].GetName())
-		}
-		if page := slices.Concat(prefix, entries); len(page) > 0 {
+		fs.entries.StartScan(handle.node.inode)
+		if page := slices.Concat(prefix, next.entries); len(page) > 0 {
 			handle.pageOffset += uint64(len(handle.page))
 			handle.page = page
 		}
-		handle.hasMore, prefix = hasMore, nil
+		handle.hasMore, prefix = next.hasMore, nil
 	}
 	return nil
 }
@@ -103,6 +100,7 @@ func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {
 	handle := fs.getDirectoryHandle(input.Fh)
 	handle.mutex.Lock()
 	defer handle.mutex.Unlock()
+	handle.loader.stopLoading()
 	fs.runLocked(func() {
 		if handle.task != nil && fs.tasksByProcess[handle.task.process] == handle.task {
 			delete(fs.tasksByProcess, handle.task.process)

@@ -1,0 +1,70 @@
+package fsclient
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+// A scan is a listing followed by a lookup of each name, as by du or ls -l. Each lookup must see
+// every change that preceded it, so the listing's barrier cannot answer it. Delegations can.
+
+const (
+	maxScanCount = 256
+	// scanMissCount lookups that pass a barrier justify the delegation of the next scanBatchSize entries.
+	scanMissCount = 4
+	scanBatchSize = 256
+	// scanTimeout ends a scan after its latest listing or batch.
+	scanTimeout = 2 * time.Second
+)
+
+// directoryScan is the progress through one directory.
+type directoryScan struct {
+	mutex      sync.Mutex // Held while a batch loads.
+	expiryTime time.Time
+	missCount  int
+}
+
+// StartScan reports that a program has listed part of directory.
+func (c *EntryCache) StartScan(directory core.InodeID) {
+	c.scans.Add(directory, &directoryScan{expiryTime: time.Now().Add(scanTimeout)})
+}
+
+// continueScan reports a lookup of link that found a file, at the cost of a barrier.
+func (c *EntryCache) continueScan(link Link) {
+	scan, exists := c.scans.Get(link.Parent)
+	if !exists || !scan.mutex.TryLock() {
+		return
+	}
+	scan.missCount++
+	if scan.missCount < scanMissCount || time.Now().After(scan.expiryTime) {
+		scan.mutex.Unlock()
+		return
+	}
+	go func() {
+		defer scan.mutex.Unlock()
+		scan.missCount = 0
+		c.preloadBatch(c.client.lifetime, link)
+		scan.expiryTime = time.Now().Add(scanTimeout)
+	}()
+}
+
+// preloadBatch obtains delegations for the entries that follow link.
+func (c *EntryCache) preloadBatch(ctx context.Context, link Link) {
+	listed, _, err := c.client.List(ctx, link.Parent, link.Name, scanBatchSize, true)
+	logFetchError(err)
+	var entries []*Entry
+	c.mutex.RLock()
+	for _, entry := range listed {
+		next := Link{link.Parent, string(entry.GetName())}
+		if isCacheable(entry.GetInode()) && !c.entries[next].isValid() {
+			entries = append(entries, &Entry{Link: next, Inode: entry.GetInode()})
+		}
+	}
+	c.mutex.RUnlock()
+	if len(entries) > 2*scanMissCount { // Otherwise the program is done before they arrive.
+		c.preloadEntries(ctx, entries)
+	}
+}
