@@ -28,8 +28,9 @@ type lease struct {
 // Holder is a client's set of delegations. Lookups never wait for them:
 // Run obtains keys and renews the lease, and only while they are being used.
 type Holder struct {
-	lease  atomic.Pointer[lease]
-	isUsed chan struct{} // Has an element if GetLease was called since waitForUse last counted a call.
+	lease     atomic.Pointer[lease]
+	isUsed    chan struct{} // Has an element if GetLease was called since waitForUse last counted a call.
+	isAwaited chan struct{} // Has an element if WaitForGrants needs a renewal.
 
 	mutex                sync.Mutex
 	grants               map[Key]*Grant
@@ -41,6 +42,7 @@ type Holder struct {
 func NewHolder() *Holder {
 	return &Holder{
 		unrequestedActivated: make(chan struct{}),
+		isAwaited:            make(chan struct{}, 1),
 		isUsed:               make(chan struct{}, 1),
 		grants:               map[Key]*Grant{}, unrequested: map[Key]*Grant{},
 	}
@@ -87,12 +89,16 @@ func (h *Holder) AcquireGrant(key Key) *Grant {
 	return nil
 }
 
-// WaitForGrants waits for the keys of earlier calls of AcquireGrant, for at most confirmationTimeout.
+// WaitForGrants requests the keys of earlier calls of AcquireGrant at once, and waits for at most confirmationTimeout.
 func (h *Holder) WaitForGrants(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	h.mutex.Lock()
 	activated := h.unrequestedActivated
+	select {
+	case h.isAwaited <- struct{}{}:
+	default:
+	}
 	h.mutex.Unlock()
 	select {
 	case <-activated:

@@ -2,7 +2,6 @@ package delegation
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -54,6 +53,8 @@ func (h *Holder) waitForUse(ctx context.Context) error {
 	for useCount := 0; useCount < minUseCount; useCount++ {
 		select {
 		case <-h.isUsed:
+		case <-h.isAwaited:
+			return nil
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -100,11 +101,22 @@ func (s *holderSession) renewWhileUsed(ctx context.Context) error {
 		if err := s.renewLease(ctx); err != nil {
 			return err
 		}
-		idleContext, cancel := context.WithTimeout(ctx, idleTimeout)
-		err := errors.Join(core.Sleep(ctx, renewalInterval), s.holder.waitForUse(idleContext))
-		if cancel(); err != nil {
+		if err := s.holder.waitUntilRenewalIsDue(ctx); err != nil {
 			return err
 		}
+	}
+}
+
+func (h *Holder) waitUntilRenewalIsDue(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, idleTimeout)
+	defer cancel()
+	select {
+	case <-h.isAwaited:
+		return nil
+	case <-time.After(renewalInterval):
+		return h.waitForUse(ctx)
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
