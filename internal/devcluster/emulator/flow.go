@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -77,6 +78,10 @@ func (f *flow) deliverSegments(ctx context.Context, destination *net.TCPConn) {
 	}
 	for f.enqueued.WaitUntil(ctx, takeBatch) == nil {
 		for _, next := range batch {
+			if remaining := time.Until(next.deliveryTime); remaining > 0 && f.link.from == f.link.to {
+				// Go's timers round up to a millisecond, which would add half to a LAN's delay.
+				_ = syscall.Nanosleep(new(syscall.NsecToTimespec(min(remaining, queueDuration).Nanoseconds())), nil)
+			}
 			if sleepUntil(ctx, next.deliveryTime) != nil || f.waitUntilConnected(ctx) != nil {
 				return
 			}
