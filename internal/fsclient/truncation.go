@@ -1,6 +1,7 @@
 package fsclient
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -25,7 +26,7 @@ func (t *truncationState) isTruncated() bool {
 }
 
 func (f *File) recordOlderDrafts() {
-	for _, older := range f.client.drafts.findByInode(core.InodeID(f.inode.GetId())) {
+	for _, older := range slices.Concat(f.client.drafts.findByInode(core.InodeID(f.inode.GetId())), f.client.drafts.findUnnamed(f.link)) {
 		if f.truncation.olderDrafts == nil {
 			f.truncation.olderDrafts = map[*File]uint64{}
 		}

@@ -1,6 +1,7 @@
 package filesystem_test
 
 import (
+	"fmt"
 	"os"
 	"syscall"
 	"testing"
@@ -14,16 +15,24 @@ func TestOverlappingOpens(t *testing.T) {
 
 func testEarlierOpenDoesNotUndoALaterSave(t *testing.T, w workspace) {
 	for _, flags := range []int{os.O_WRONLY | os.O_TRUNC, os.O_RDWR, os.O_WRONLY | os.O_APPEND} {
-		for _, earlierWrite := range []string{"", "x"} {
-			w.a.writeFile(t, "f", "old")
-			earlier := w.a.openFile(t, "f", flags)
+		for index, earlierWrite := range []string{"", "x", "", "x"} {
+			name := fmt.Sprint(flags, "-", index)
+			if isExisting := index < 2; isExisting {
+				w.a.writeFile(t, name, "old")
+			}
+			earlier := w.a.openFile(t, name, flags|os.O_CREATE)
 			writeString(t, earlier, earlierWrite)
-			w.a.runScript(t, "printf new > f")
-			w.a.requireContent(t, "f", "new")
+			w.a.runScript(t, "printf new > "+name)
+			w.a.requireContent(t, name, "new")
 			require.NoError(t, earlier.Close())
-			w.b.requireContent(t, "f", "new")
+			w.b.requireContent(t, name, "new")
 		}
 	}
+	earlier := w.a.openFile(t, "temporary", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+	w.a.runScript(t, "printf new > temporary && mv temporary final && ! test -e temporary")
+	require.NoError(t, earlier.Close())
+	w.b.requireContent(t, "final", "new")
+	require.NoFileExists(t, w.b.getPath("temporary"))
 }
 
 func testEarlierOpenThatWritesAgainWins(t *testing.T, w workspace) {
