@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mountcontrol"
+	"github.com/tallowmere/shotfs/internal/pendingsave"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -110,6 +111,9 @@ func collectFailedSaves(ctx context.Context, located *mountcontrol.Path, shouldR
 				continue
 			}
 			save.Error = err.Error()
+			if !pendingsave.IsTransient(err) {
+				save.Retry = fsclient.RetryManual
+			}
 		}
 		report.FailedSaves = append(report.FailedSaves, save)
 	}

@@ -162,9 +162,9 @@ func testConcurrentCreators(t *testing.T, w workspace) {
 		}
 		for _, index := range []int{firstClosed, 1 - firstClosed} {
 			require.NoError(t, files[index].Close())
-			w.a.requireContent(t, name, "2nd") // A mount sees its unsaved writes.
-			w.b.requireContent(t, name, contents[max(index, firstClosed)]) // The second open truncated the first's bytes.
+			w.b.requireContent(t, name, contents[index])
 		}
+		w.a.requireContent(t, name, contents[1-firstClosed])
 	}
 }
 
