@@ -1,6 +1,7 @@
 package sequence
 
 import (
+	"cmp"
 	"path"
 	"slices"
 	"sync"
@@ -13,7 +14,7 @@ const (
 	// MaxSmallFileSize is the size of the largest file that an Explorer follows or fetches.
 	MaxSmallFileSize = 1 << 20
 	// initialCredit is added to the bytes read, so that fetching starts with the first file.
-	initialCredit = 512 << 10
+	initialCredit = 1 << 20
 	// listingCost is what a listing counts as, in bytes. It ends the search of a tree that has no similar files.
 	listingCost = 4 << 10
 	// maxAncestorCount is how far above the directory of the latest read the search goes.
@@ -49,7 +50,7 @@ type Tree interface {
 // their contents give, such as USD layers and Python modules. After a slow read it fetches the
 // files with the extensions read so far: those in the directories read, then those nearest to them.
 // It limits the bytes that were fetched and not read to twice those that were read. The nearby
-// directories get only half of that, so that a wrong guess leaves credit for the next directory read.
+// directories get only 3/4 of that, so that a wrong guess leaves credit for the next directory read.
 // It is safe for concurrent use, and its methods never block.
 type Explorer struct {
 	tree Tree
@@ -142,12 +143,13 @@ func (e *Explorer) exploreTree(current *exploration) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for e.current == current {
-		credit := current.readBytes + initialCredit
+		credit := 2 * (current.readBytes + initialCredit)
+		searchCredit := credit * 3 / 4
 		if len(current.readDirectories) > 0 {
 			directory := current.readDirectories[0]
 			current.readDirectories = current.readDirectories[1:]
-			e.fetchDirectory(current, directory, 2*credit)
-		} else if current.unreadBytes >= credit || !e.searchNextDirectory(current, credit) {
+			e.fetchDirectory(current, directory, credit)
+		} else if current.unreadBytes >= searchCredit || !e.searchNextDirectory(current, searchCredit) {
 			break
 		}
 	}
@@ -184,6 +186,7 @@ func (e *Explorer) getListing(current *exploration, directory core.InodeID) *Lis
 		e.mutex.Unlock()
 		listing := e.tree.ListDirectory(directory)
 		listing.Files = slices.Clone(slices.DeleteFunc(listing.Files, func(file File) bool { return !IsExplorable(file) }))
+		slices.SortFunc(listing.Files, func(a, b File) int { return cmp.Compare(a.Size, b.Size) }) // Each file saves one round trip.
 		e.mutex.Lock()
 		current.listings[directory] = &listing
 		current.unreadBytes += listingCost
