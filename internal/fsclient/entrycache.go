@@ -3,6 +3,7 @@ package fsclient
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -31,6 +32,8 @@ type EntryCache struct {
 	client *Client
 	holder *delegation.Holder
 	scans  *lru.Cache[core.InodeID, *directoryScan]
+	// isScanning means that a scan has loaded a batch since the latest listing.
+	isScanning atomic.Bool
 
 	mutex     sync.RWMutex
 	entries   map[Link]cachedEntry
@@ -80,9 +83,7 @@ func (c *EntryCache) lookUpCommitted(ctx context.Context, link Link) (*Entry, er
 	}
 	entry, err := c.client.queryEntry(ctx, link, link.newLookupQuery())
 	c.storeAnswer(link, next, entry, err)
-	if err == nil && isCacheable(entry.Inode) {
-		c.continueScan(link)
-	}
+	c.continueScan(entry)
 	return entry, err
 }
 

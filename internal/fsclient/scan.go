@@ -22,21 +22,39 @@ const (
 
 // directoryScan is the progress through one directory.
 type directoryScan struct {
-	mutex      sync.Mutex // Held while a batch loads.
-	expiryTime time.Time
-	missCount  int
+	mutex         sync.Mutex // Held while a batch loads.
+	expiryTime    time.Time
+	missCount     int
+	mutationCount uint64 // Of the client, at the latest miss.
 }
 
 // StartScan reports that a program has listed part of directory.
 func (c *EntryCache) StartScan(directory core.InodeID) {
-	c.scans.Add(directory, &directoryScan{expiryTime: time.Now().Add(scanTimeout)})
+	scan := &directoryScan{expiryTime: time.Now().Add(scanTimeout), mutationCount: c.client.meta.GetMutationCount()}
+	if c.isScanning.Swap(false) { // The program has probably moved on to its next directory.
+		scan.missCount = scanMissCount - 1
+	}
+	c.scans.Add(directory, scan)
 }
 
-// continueScan reports a lookup of link that found a file, at the cost of a barrier.
-func (c *EntryCache) continueScan(link Link) {
+// RecordMiss reports a lookup that a delegation might have answered, and that bypassed Lookup. entry may be nil.
+func (c *EntryCache) RecordMiss(entry *Entry) {
+	c.holder.GetLease()
+	c.continueScan(entry)
+}
+
+// continueScan takes the answer, which may be nil, to a lookup that passed a barrier.
+func (c *EntryCache) continueScan(entry *Entry) {
+	if entry == nil || !isCacheable(entry.Inode) {
+		return
+	}
+	link := entry.Link
 	scan, exists := c.scans.Get(link.Parent)
 	if !exists || !scan.mutex.TryLock() {
 		return
+	}
+	if count := c.client.meta.GetMutationCount(); count != scan.mutationCount { // chmod -R would recall every delegation.
+		scan.mutationCount, scan.missCount = count, 0
 	}
 	scan.missCount++
 	if scan.missCount < scanMissCount || time.Now().After(scan.expiryTime) {
@@ -46,6 +64,7 @@ func (c *EntryCache) continueScan(link Link) {
 	go func() {
 		defer scan.mutex.Unlock()
 		scan.missCount = 0
+		c.isScanning.Store(true)
 		c.preloadBatch(c.client.lifetime, link)
 		scan.expiryTime = time.Now().Add(scanTimeout)
 	}()

@@ -33,6 +33,9 @@ func (fs *fileSystem) findEntry(request *entryRequest) (*fsclient.Entry, error) 
 		if err != nil {
 			return nil, err
 		} else if step != nil {
+			if mayBeDelegated && step.IsLast {
+				fs.entries.RecordMiss(step.Committed)
+			}
 			return fs.client.LookUpStep(ctx, w.resolution, step.Step)
 		}
 	}

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/devcluster"
 	"github.com/tallowmere/shotfs/internal/fsclient"
@@ -34,13 +36,14 @@ func TestReadAheadInQuietTrees(t *testing.T) {
 		return nil
 	})
 	t.Run("ScanSeesChangesAfterItsListing", func(t *testing.T) {
+		descriptor := int(w.b.openFile(t, "shot", os.O_RDONLY).Fd())
 		initialCount, index := readDelegatedLookupCount(t, w), 0
 		harness.WaitUntil(t, func() error { // Each name is looked up once, so only the scan can have delegated it.
 			require.Less(t, index, frameCount-2)
 			_, err := os.ReadDir(w.b.getPath("shot"))
 			require.NoError(t, err)
 			for end := index + 4; index < end; index++ {
-				require.FileExists(t, w.b.getPath(formatFrameName(index)))
+				require.NoError(t, unix.Fstatat(descriptor, path.Base(formatFrameName(index)), &unix.Stat_t{}, 0))
 			}
 			if readDelegatedLookupCount(t, w) == initialCount {
 				return fmt.Errorf("none of %d lookups was delegated", index)
