@@ -282,3 +282,14 @@ func TestDeletedTreeDoesNotReturn(t *testing.T) {
 		require.Nil(t, checked.findInode(links[0]))
 	}
 }
+
+func TestNewLeaderGetsTheRecordsOfItsElectionWithoutAFetch(t *testing.T) {
+	s := newScenario(t)
+	s.dropsMessage = func(_ link, envelope *pb.Envelope) bool { return envelope.GetRequest().GetFetchAfter() != nil }
+	s.mum.stopLeaders()
+	s.lon.saveFile("manifest")
+	s.runFor(roundTrip)
+	s.mum.electLeader()
+	s.runFor(time.Second)
+	require.NotNil(t, s.mum.findInode(newLink(s.lon.directory, "manifest")))
+}

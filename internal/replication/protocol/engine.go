@@ -87,6 +87,7 @@ type Engine struct {
 	streams          siteSet // Streams whose inbox has been used.
 	importsInFlight  int
 	unsentRecords    []*pb.Record
+	newLeaderSites   siteSet // See resendToNewLeaders.
 	unsentHeads      map[core.SiteID]*pb.StreamHead
 	replicatedPrefix uint64 // A second site has applied the own stream up to here.
 
@@ -141,6 +142,7 @@ func (e *Engine) Advance(uptime time.Duration) error {
 		if err := e.sendHeartbeats(); err != nil {
 			return err
 		}
+		e.resendToNewLeaders()
 		e.startFetches()
 		e.expireServedRequests()
 	}

@@ -161,6 +161,7 @@ func (e *Engine) receiveHeartbeat(sender core.SiteID, envelope *pb.Envelope) {
 	p := &e.peers[source]
 	if p.incarnation != envelope.GetIncarnation() {
 		e.nextHeartbeat = 0 // A new leader can send no request before it has a heartbeat.
+		e.newLeaderSites = e.newLeaderSites.with(source)
 	}
 	e.knownSites = e.knownSites.with(source)
 	p.actsAsMember = parseSiteSet(heartbeat.GetMemberSites()).contains(source)

@@ -13,6 +13,8 @@ import (
 const (
 	// segmentSize bounds a segment and an import command, unless one record is larger.
 	segmentSize = 256 << 10
+	// resendSize covers the records of an election at the peak rate.
+	resendSize = 4 * segmentSize
 	// maxImportsInFlight bounds how long a local commit queues behind a catch-up.
 	maxImportsInFlight = 4
 	// acknowledgingSiteCount is how many of a site's nearest peers acknowledge each import of its
@@ -36,6 +38,24 @@ func (e *Engine) pushRecords() {
 		records = records[count:]
 	}
 	e.unsentRecords = nil
+}
+
+// resendToNewLeaders pushes again what was sent to a peer during its election. A fetch would take another round
+// trip. It follows the heartbeat, without which that leader accepts no segment.
+func (e *Engine) resendToNewLeaders() {
+	for site := range (e.newLeaderSites & e.getActivePeers()).all() {
+		p := &e.peers[site]
+		if e.state.recovering || p.heartbeat.GetRecovering() || p.forked || p.applied.Get(e.Site) >= e.state.applied.Get(e.Site) {
+			continue
+		}
+		records, err := namespace.ReadView(e.Environment.View, func(view *namespace.View) ([]*pb.Record, error) {
+			return view.GetRecords(e.Site, p.applied.Get(e.Site), resendSize, site)
+		})
+		if err == nil { // Otherwise the peer's fetch reports the error.
+			e.sendEnvelope(site, newSegmentEnvelope(core.PackRecords(records)))
+		}
+	}
+	e.newLeaderSites = 0
 }
 
 func newSegmentEnvelope(records []*pb.Record) *pb.Envelope {
