@@ -199,6 +199,7 @@ func (r *deliverRun) generateLoad(ctx context.Context) (renderDuration time.Dura
 	generators.Go(func() { load.runShare(ctx, r.worker, r.options.LookupsPerSecond, r.lookUpFrame) })
 	generators.Go(func() { load.runShare(ctx, r.worker, r.options.ListingsPerSecond, r.listFrames) })
 	load.runShare(ctx, r.worker, r.options.FramesPerMinute/60, r.saveFrame)
+	defer r.publishSavedGenerations() // Other sites must not wait for a slow listing here.
 	return max(time.Since(load.startTime), load.duration)
 }
 

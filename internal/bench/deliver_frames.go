@@ -231,8 +231,31 @@ func (r *deliverRun) auditFrame(site *siteState, clientIndex int, frame frameID,
 	return r.readFrame(site, clientIndex, frame, generation)
 }
 
-// collectSavedGenerations returns the last saved generation of every frame. Workers exchange
-// theirs through one more manifest each. A failure to do so counts as a miss of the audit.
+func (r *deliverRun) getSavedListPath(site *siteState) string {
+	return filepath.Join(r.getManifestDirectory(site.index, site.index), fmt.Sprintf("saved-%d.json", r.worker.Index))
+}
+
+func (r *deliverRun) getWorkerSite() *siteState {
+	return r.sites[slices.IndexFunc(r.target.Sites, Site.isLocal)]
+}
+
+// publishSavedGenerations tells the workers of other sites what to verify. A failure counts as a miss of the audit.
+func (r *deliverRun) publishSavedGenerations() {
+	if r.worker.Site == "" {
+		return
+	}
+	local := r.getWorkerSite()
+	var saved []frameRange
+	for frame, generation := range local.savedGenerations {
+		saved = append(saved, frameRange{First: frame, Count: 1, Generation: generation})
+	}
+	path := r.getSavedListPath(local)
+	if err := writeManifest(local.GetPath(0, path), encodeManifest(path, saved...)); err != nil {
+		r.audit.recordSample(0, err)
+	}
+}
+
+// collectSavedGenerations returns the last saved generation of every frame. A missing list counts as a miss of the audit.
 func (r *deliverRun) collectSavedGenerations(ctx context.Context) map[frameID]uint64 {
 	generations := map[frameID]uint64{}
 	for _, site := range r.sites {
@@ -241,17 +264,9 @@ func (r *deliverRun) collectSavedGenerations(ctx context.Context) map[frameID]ui
 	if r.worker.Site == "" {
 		return generations
 	}
-	getPath := func(site *siteState) string {
-		return filepath.Join(r.getManifestDirectory(site.index, site.index), fmt.Sprintf("saved-%d.json", r.worker.Index))
-	}
-	var saved []frameRange
-	for frame, generation := range generations {
-		saved = append(saved, frameRange{First: frame, Count: 1, Generation: generation})
-	}
-	local := r.sites[slices.IndexFunc(r.target.Sites, Site.isLocal)]
-	err := writeManifest(local.GetPath(0, getPath(local)), encodeManifest(getPath(local), saved...))
+	var err error
 	for _, site := range r.sites {
-		ranges, readError := readManifest(ctx, local.GetPath(0, ""), getPath(site))
+		ranges, readError := readManifest(ctx, r.getWorkerSite().GetPath(0, ""), r.getSavedListPath(site))
 		err = cmp.Or(err, r.wrongReads.recordResult(readError))
 		for _, frames := range ranges {
 			generations[frames.First] = frames.Generation

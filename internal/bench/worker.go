@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -37,6 +38,9 @@ func (s schedule) runShare(ctx context.Context, worker Worker, perSecond float64
 	if perSecond == 0 {
 		return
 	}
+	// Rounding each share by itself would change the total, and start operations after the end.
+	operationCount := (int(math.Round(perSecond*s.duration.Seconds())) + worker.Count - 1 - worker.Index) / worker.Count
+	s.duration = time.Duration(float64(operationCount*worker.Count) / perSecond * float64(time.Second))
 	s.startTime = s.startTime.Add(time.Duration(float64(worker.Index) / perSecond * float64(time.Second)))
 	s.runOperations(ctx, perSecond/float64(worker.Count), func(ctx context.Context, index int, scheduledTime time.Time) {
 		operation(ctx, index+worker.Index, scheduledTime)
