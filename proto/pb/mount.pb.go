@@ -37,7 +37,10 @@ const (
 	MountOperation_MOUNT_OPERATION_START_TASK MountOperation = 7
 	// Wait for the task's last saves, and return MountResponse.failures.
 	MountOperation_MOUNT_OPERATION_FINISH_TASK MountOperation = 8
-	MountOperation_MOUNT_OPERATION_GET_TOKEN   MountOperation = 20 // MountResponse.directory_token
+	// Run MountRequest.arguments on the relative path name, under the caller's permissions, until the directory is closed.
+	MountOperation_MOUNT_OPERATION_START_COMMAND MountOperation = 9
+	MountOperation_MOUNT_OPERATION_POLL_COMMAND  MountOperation = 10 // MountResponse.command_output
+	MountOperation_MOUNT_OPERATION_GET_TOKEN     MountOperation = 20 // MountResponse.directory_token
 	// The next two start a tree job, which runs with the caller's permissions until the directory is closed.
 	MountOperation_MOUNT_OPERATION_START_COPY    MountOperation = 21 // Make name a copy of MountRequest.source.
 	MountOperation_MOUNT_OPERATION_START_REMOVAL MountOperation = 22 // Remove everything below the directory.
@@ -56,6 +59,8 @@ var (
 		6:  "MOUNT_OPERATION_DISCARD_SAVE",
 		7:  "MOUNT_OPERATION_START_TASK",
 		8:  "MOUNT_OPERATION_FINISH_TASK",
+		9:  "MOUNT_OPERATION_START_COMMAND",
+		10: "MOUNT_OPERATION_POLL_COMMAND",
 		20: "MOUNT_OPERATION_GET_TOKEN",
 		21: "MOUNT_OPERATION_START_COPY",
 		22: "MOUNT_OPERATION_START_REMOVAL",
@@ -71,6 +76,8 @@ var (
 		"MOUNT_OPERATION_DISCARD_SAVE":      6,
 		"MOUNT_OPERATION_START_TASK":        7,
 		"MOUNT_OPERATION_FINISH_TASK":       8,
+		"MOUNT_OPERATION_START_COMMAND":     9,
+		"MOUNT_OPERATION_POLL_COMMAND":      10,
 		"MOUNT_OPERATION_GET_TOKEN":         20,
 		"MOUNT_OPERATION_START_COPY":        21,
 		"MOUNT_OPERATION_START_REMOVAL":     22,
@@ -110,6 +117,7 @@ type MountRequest struct {
 	Operation     MountOperation         `protobuf:"varint,1,opt,name=operation,proto3,enum=shotfs.v1.MountOperation" json:"operation,omitempty"`
 	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // An entry of the directory; empty for the directory itself.
 	SaveId        string                 `protobuf:"bytes,3,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"`
+	Arguments     [][]byte               `protobuf:"bytes,4,rep,name=arguments,proto3" json:"arguments,omitempty"` // The name of a command, and its flags.
 	Source        *CopySource            `protobuf:"bytes,20,opt,name=source,proto3" json:"source,omitempty"`
 	Umask         uint32                 `protobuf:"varint,21,opt,name=umask,proto3" json:"umask,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -167,6 +175,13 @@ func (x *MountRequest) GetSaveId() string {
 	return ""
 }
 
+func (x *MountRequest) GetArguments() [][]byte {
+	if x != nil {
+		return x.Arguments
+	}
+	return nil
+}
+
 func (x *MountRequest) GetSource() *CopySource {
 	if x != nil {
 		return x.Source
@@ -188,7 +203,8 @@ type MountResponse struct {
 	Failures            []*MountFailure        `protobuf:"bytes,3,rep,name=failures,proto3" json:"failures,omitempty"`
 	OmittedFailureCount uint64                 `protobuf:"varint,4,opt,name=omitted_failure_count,json=omittedFailureCount,proto3" json:"omitted_failure_count,omitempty"`
 	UnreachableSite     string                 `protobuf:"bytes,5,opt,name=unreachable_site,json=unreachableSite,proto3" json:"unreachable_site,omitempty"` // SyncResponse.unreachable_site
-	DirectoryToken      []byte                 `protobuf:"bytes,20,opt,name=directory_token,json=directoryToken,proto3" json:"directory_token,omitempty"`   // Names the directory in other requests to this mount, and proves that it was open.
+	CommandOutput       *CommandOutput         `protobuf:"bytes,6,opt,name=command_output,json=commandOutput,proto3" json:"command_output,omitempty"`
+	DirectoryToken      []byte                 `protobuf:"bytes,20,opt,name=directory_token,json=directoryToken,proto3" json:"directory_token,omitempty"` // Names the directory in other requests to this mount, and proves that it was open.
 	JobProgress         *JobProgress           `protobuf:"bytes,21,opt,name=job_progress,json=jobProgress,proto3" json:"job_progress,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -257,6 +273,13 @@ func (x *MountResponse) GetUnreachableSite() string {
 		return x.UnreachableSite
 	}
 	return ""
+}
+
+func (x *MountResponse) GetCommandOutput() *CommandOutput {
+	if x != nil {
+		return x.CommandOutput
+	}
+	return nil
 }
 
 func (x *MountResponse) GetDirectoryToken() []byte {
@@ -393,6 +416,66 @@ func (x *JobProgress) GetByteCount() int64 {
 	return 0
 }
 
+type CommandOutput struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stdout        []byte                 `protobuf:"bytes,1,opt,name=stdout,proto3" json:"stdout,omitempty"`
+	Stderr        []byte                 `protobuf:"bytes,2,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	ExitCode      *int32                 `protobuf:"varint,3,opt,name=exit_code,json=exitCode,proto3,oneof" json:"exit_code,omitempty"` // Set in the last output.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommandOutput) Reset() {
+	*x = CommandOutput{}
+	mi := &file_mount_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommandOutput) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommandOutput) ProtoMessage() {}
+
+func (x *CommandOutput) ProtoReflect() protoreflect.Message {
+	mi := &file_mount_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommandOutput.ProtoReflect.Descriptor instead.
+func (*CommandOutput) Descriptor() ([]byte, []int) {
+	return file_mount_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CommandOutput) GetStdout() []byte {
+	if x != nil {
+		return x.Stdout
+	}
+	return nil
+}
+
+func (x *CommandOutput) GetStderr() []byte {
+	if x != nil {
+		return x.Stderr
+	}
+	return nil
+}
+
+func (x *CommandOutput) GetExitCode() int32 {
+	if x != nil && x.ExitCode != nil {
+		return *x.ExitCode
+	}
+	return 0
+}
+
 type MountDescription struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ConfigPath      []byte                 `protobuf:"bytes,1,opt,name=config_path,json=configPath,proto3" json:"config_path,omitempty"`
@@ -405,7 +488,7 @@ type MountDescription struct {
 
 func (x *MountDescription) Reset() {
 	*x = MountDescription{}
-	mi := &file_mount_proto_msgTypes[4]
+	mi := &file_mount_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +500,7 @@ func (x *MountDescription) String() string {
 func (*MountDescription) ProtoMessage() {}
 
 func (x *MountDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[4]
+	mi := &file_mount_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +513,7 @@ func (x *MountDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountDescription.ProtoReflect.Descriptor instead.
 func (*MountDescription) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{4}
+	return file_mount_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MountDescription) GetConfigPath() []byte {
@@ -479,7 +562,7 @@ type MountFailure struct {
 
 func (x *MountFailure) Reset() {
 	*x = MountFailure{}
-	mi := &file_mount_proto_msgTypes[5]
+	mi := &file_mount_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +574,7 @@ func (x *MountFailure) String() string {
 func (*MountFailure) ProtoMessage() {}
 
 func (x *MountFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[5]
+	mi := &file_mount_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +587,7 @@ func (x *MountFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountFailure.ProtoReflect.Descriptor instead.
 func (*MountFailure) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{5}
+	return file_mount_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MountFailure) GetOperation() string {
@@ -574,19 +657,21 @@ var File_mount_proto protoreflect.FileDescriptor
 
 const file_mount_proto_rawDesc = "" +
 	"\n" +
-	"\vmount.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\xb9\x01\n" +
+	"\vmount.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\xd7\x01\n" +
 	"\fMountRequest\x127\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x19.shotfs.v1.MountOperationR\toperation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x17\n" +
-	"\asave_id\x18\x03 \x01(\tR\x06saveId\x12-\n" +
+	"\asave_id\x18\x03 \x01(\tR\x06saveId\x12\x1c\n" +
+	"\targuments\x18\x04 \x03(\fR\targuments\x12-\n" +
 	"\x06source\x18\x14 \x01(\v2\x15.shotfs.v1.CopySourceR\x06source\x12\x14\n" +
-	"\x05umask\x18\x15 \x01(\rR\x05umask\"\xee\x02\n" +
+	"\x05umask\x18\x15 \x01(\rR\x05umask\"\xaf\x03\n" +
 	"\rMountResponse\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12=\n" +
 	"\vdescription\x18\x02 \x01(\v2\x1b.shotfs.v1.MountDescriptionR\vdescription\x123\n" +
 	"\bfailures\x18\x03 \x03(\v2\x17.shotfs.v1.MountFailureR\bfailures\x122\n" +
 	"\x15omitted_failure_count\x18\x04 \x01(\x04R\x13omittedFailureCount\x12)\n" +
-	"\x10unreachable_site\x18\x05 \x01(\tR\x0funreachableSite\x12'\n" +
+	"\x10unreachable_site\x18\x05 \x01(\tR\x0funreachableSite\x12?\n" +
+	"\x0ecommand_output\x18\x06 \x01(\v2\x18.shotfs.v1.CommandOutputR\rcommandOutput\x12'\n" +
 	"\x0fdirectory_token\x18\x14 \x01(\fR\x0edirectoryToken\x129\n" +
 	"\fjob_progress\x18\x15 \x01(\v2\x16.shotfs.v1.JobProgressR\vjobProgress\"I\n" +
 	"\n" +
@@ -599,7 +684,13 @@ const file_mount_proto_rawDesc = "" +
 	"file_count\x18\x02 \x01(\x03R\tfileCount\x12'\n" +
 	"\x0fdirectory_count\x18\x03 \x01(\x03R\x0edirectoryCount\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x04 \x01(\x03R\tbyteCount\"\x99\x01\n" +
+	"byte_count\x18\x04 \x01(\x03R\tbyteCount\"o\n" +
+	"\rCommandOutput\x12\x16\n" +
+	"\x06stdout\x18\x01 \x01(\fR\x06stdout\x12\x16\n" +
+	"\x06stderr\x18\x02 \x01(\fR\x06stderr\x12 \n" +
+	"\texit_code\x18\x03 \x01(\x05H\x00R\bexitCode\x88\x01\x01B\f\n" +
+	"\n" +
+	"_exit_code\"\x99\x01\n" +
 	"\x10MountDescription\x12\x1f\n" +
 	"\vconfig_path\x18\x01 \x01(\fR\n" +
 	"configPath\x12)\n" +
@@ -615,7 +706,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x04size\x18\x06 \x01(\x04R\x04size\x12\x1b\n" +
 	"\tdata_path\x18\a \x01(\fR\bdataPath\x12\x14\n" +
 	"\x05retry\x18\b \x01(\tR\x05retry\x12\x18\n" +
-	"\aoutcome\x18\t \x01(\tR\aoutcome*\xaf\x03\n" +
+	"\aoutcome\x18\t \x01(\tR\aoutcome*\xf4\x03\n" +
 	"\x0eMountOperation\x12\x1f\n" +
 	"\x1bMOUNT_OPERATION_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18MOUNT_OPERATION_DESCRIBE\x10\x01\x12\x18\n" +
@@ -625,7 +716,10 @@ const file_mount_proto_rawDesc = "" +
 	"\x1aMOUNT_OPERATION_RETRY_SAVE\x10\x05\x12 \n" +
 	"\x1cMOUNT_OPERATION_DISCARD_SAVE\x10\x06\x12\x1e\n" +
 	"\x1aMOUNT_OPERATION_START_TASK\x10\a\x12\x1f\n" +
-	"\x1bMOUNT_OPERATION_FINISH_TASK\x10\b\x12\x1d\n" +
+	"\x1bMOUNT_OPERATION_FINISH_TASK\x10\b\x12!\n" +
+	"\x1dMOUNT_OPERATION_START_COMMAND\x10\t\x12 \n" +
+	"\x1cMOUNT_OPERATION_POLL_COMMAND\x10\n" +
+	"\x12\x1d\n" +
 	"\x19MOUNT_OPERATION_GET_TOKEN\x10\x14\x12\x1e\n" +
 	"\x1aMOUNT_OPERATION_START_COPY\x10\x15\x12!\n" +
 	"\x1dMOUNT_OPERATION_START_REMOVAL\x10\x16\x12\x1c\n" +
@@ -644,29 +738,31 @@ func file_mount_proto_rawDescGZIP() []byte {
 }
 
 var file_mount_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_mount_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_mount_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_mount_proto_goTypes = []any{
 	(MountOperation)(0),      // 0: shotfs.v1.MountOperation
 	(*MountRequest)(nil),     // 1: shotfs.v1.MountRequest
 	(*MountResponse)(nil),    // 2: shotfs.v1.MountResponse
 	(*CopySource)(nil),       // 3: shotfs.v1.CopySource
 	(*JobProgress)(nil),      // 4: shotfs.v1.JobProgress
-	(*MountDescription)(nil), // 5: shotfs.v1.MountDescription
-	(*MountFailure)(nil),     // 6: shotfs.v1.MountFailure
-	(*Error)(nil),            // 7: shotfs.v1.Error
+	(*CommandOutput)(nil),    // 5: shotfs.v1.CommandOutput
+	(*MountDescription)(nil), // 6: shotfs.v1.MountDescription
+	(*MountFailure)(nil),     // 7: shotfs.v1.MountFailure
+	(*Error)(nil),            // 8: shotfs.v1.Error
 }
 var file_mount_proto_depIdxs = []int32{
 	0, // 0: shotfs.v1.MountRequest.operation:type_name -> shotfs.v1.MountOperation
 	3, // 1: shotfs.v1.MountRequest.source:type_name -> shotfs.v1.CopySource
-	7, // 2: shotfs.v1.MountResponse.error:type_name -> shotfs.v1.Error
-	5, // 3: shotfs.v1.MountResponse.description:type_name -> shotfs.v1.MountDescription
-	6, // 4: shotfs.v1.MountResponse.failures:type_name -> shotfs.v1.MountFailure
-	4, // 5: shotfs.v1.MountResponse.job_progress:type_name -> shotfs.v1.JobProgress
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 2: shotfs.v1.MountResponse.error:type_name -> shotfs.v1.Error
+	6, // 3: shotfs.v1.MountResponse.description:type_name -> shotfs.v1.MountDescription
+	7, // 4: shotfs.v1.MountResponse.failures:type_name -> shotfs.v1.MountFailure
+	5, // 5: shotfs.v1.MountResponse.command_output:type_name -> shotfs.v1.CommandOutput
+	4, // 6: shotfs.v1.MountResponse.job_progress:type_name -> shotfs.v1.JobProgress
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_mount_proto_init() }
@@ -675,13 +771,14 @@ func file_mount_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_mount_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mount_proto_rawDesc), len(file_mount_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
