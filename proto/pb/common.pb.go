@@ -1115,6 +1115,75 @@ func (x *ChunkDeletion) GetBucketGeneration() uint32 {
 	return 0
 }
 
+// OfflineState describes the offline mode of a site, and its backlog of chunks without a second copy.
+type OfflineState struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	StartTime        int64                  `protobuf:"varint,1,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	ChunkCount       uint64                 `protobuf:"varint,2,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
+	ByteCount        uint64                 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	WithheldPosition uint64                 `protobuf:"varint,4,opt,name=withheld_position,json=withheldPosition,proto3" json:"withheld_position,omitempty"` // The first record of the site that may not leave it, or zero.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *OfflineState) Reset() {
+	*x = OfflineState{}
+	mi := &file_common_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfflineState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfflineState) ProtoMessage() {}
+
+func (x *OfflineState) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfflineState.ProtoReflect.Descriptor instead.
+func (*OfflineState) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *OfflineState) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
+func (x *OfflineState) GetChunkCount() uint64 {
+	if x != nil {
+		return x.ChunkCount
+	}
+	return 0
+}
+
+func (x *OfflineState) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *OfflineState) GetWithheldPosition() uint64 {
+	if x != nil {
+		return x.WithheldPosition
+	}
+	return 0
+}
+
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
@@ -1205,7 +1274,15 @@ const file_common_proto_rawDesc = "" +
 	"\rChunkDeletion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12)\n" +
 	"\x10below_generation\x18\x02 \x01(\rR\x0fbelowGeneration\x12+\n" +
-	"\x11bucket_generation\x18\x03 \x01(\rR\x10bucketGeneration*\x96\x01\n" +
+	"\x11bucket_generation\x18\x03 \x01(\rR\x10bucketGeneration\"\x9a\x01\n" +
+	"\fOfflineState\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x01 \x01(\x03R\tstartTime\x12\x1f\n" +
+	"\vchunk_count\x18\x02 \x01(\x04R\n" +
+	"chunkCount\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\x12+\n" +
+	"\x11withheld_position\x18\x04 \x01(\x04R\x10withheldPosition*\x96\x01\n" +
 	"\bFileType\x12\x19\n" +
 	"\x15FILE_TYPE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11FILE_TYPE_REGULAR\x10\x01\x12\x17\n" +
@@ -1235,7 +1312,7 @@ func file_common_proto_rawDescGZIP() []byte {
 }
 
 var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_common_proto_goTypes = []any{
 	(FileType)(0),          // 0: shotfs.v1.FileType
 	(LockType)(0),          // 1: shotfs.v1.LockType
@@ -1252,6 +1329,7 @@ var file_common_proto_goTypes = []any{
 	(*SiteInfo)(nil),       // 12: shotfs.v1.SiteInfo
 	(*ChunkStamp)(nil),     // 13: shotfs.v1.ChunkStamp
 	(*ChunkDeletion)(nil),  // 14: shotfs.v1.ChunkDeletion
+	(*OfflineState)(nil),   // 15: shotfs.v1.OfflineState
 }
 var file_common_proto_depIdxs = []int32{
 	4, // 0: shotfs.v1.Version.chunks:type_name -> shotfs.v1.Chunk
@@ -1277,7 +1355,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -414,6 +414,7 @@ type SiteState struct {
 	Sites          []*SiteInfo            `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
 	NodeStates     map[string]NodeState   `protobuf:"bytes,4,rep,name=node_states,json=nodeStates,proto3" json:"node_states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=shotfs.v1.NodeState"` // Nodes that are absent are active.
 	ClusterVersion uint32                 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`                                                                                        // Servers that support only version 2 send zero.
+	Offline        bool                   `protobuf:"varint,16,opt,name=offline,proto3" json:"offline,omitempty"`                                                                                                                           // This site is in offline mode.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -481,6 +482,13 @@ func (x *SiteState) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *SiteState) GetOffline() bool {
+	if x != nil {
+		return x.Offline
+	}
+	return false
 }
 
 type Query struct {
@@ -1820,6 +1828,8 @@ type MetaStatus struct {
 	ServingRefusal string                 `protobuf:"bytes,30,opt,name=serving_refusal,json=servingRefusal,proto3" json:"serving_refusal,omitempty"` // Why this node's namespace does not serve. Empty if it does.
 	Stamps         *StampStatus           `protobuf:"bytes,31,opt,name=stamps,proto3" json:"stamps,omitempty"`
 	Archive        *ArchiveStatus         `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
+	Offline        *OfflineState          `protobuf:"bytes,50,opt,name=offline,proto3" json:"offline,omitempty"`                                     // Present in offline mode.
+	BacklogProblem []byte                 `protobuf:"bytes,51,opt,name=backlog_problem,json=backlogProblem,proto3" json:"backlog_problem,omitempty"` // On the leader only: why a chunk of the backlog cannot be copied.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1962,6 +1972,20 @@ func (x *MetaStatus) GetStamps() *StampStatus {
 func (x *MetaStatus) GetArchive() *ArchiveStatus {
 	if x != nil {
 		return x.Archive
+	}
+	return nil
+}
+
+func (x *MetaStatus) GetOffline() *OfflineState {
+	if x != nil {
+		return x.Offline
+	}
+	return nil
+}
+
+func (x *MetaStatus) GetBacklogProblem() []byte {
+	if x != nil {
+		return x.BacklogProblem
 	}
 	return nil
 }
@@ -2158,14 +2182,15 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"site_state\x18\x05 \x01(\v2\x14.shotfs.v1.SiteStateR\tsiteState\x12&\n" +
 	"\x05error\x18\x06 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12\x18\n" +
-	"\awaiting\x18\a \x01(\bR\awaiting\"\xca\x02\n" +
+	"\awaiting\x18\a \x01(\bR\awaiting\"\xe4\x02\n" +
 	"\tSiteState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x121\n" +
 	"\x06policy\x18\x02 \x01(\v2\x19.shotfs.v1.PolicyDocumentR\x06policy\x12)\n" +
 	"\x05sites\x18\x03 \x03(\v2\x13.shotfs.v1.SiteInfoR\x05sites\x12E\n" +
 	"\vnode_states\x18\x04 \x03(\v2$.shotfs.v1.SiteState.NodeStatesEntryR\n" +
 	"nodeStates\x12'\n" +
-	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x1aS\n" +
+	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x12\x18\n" +
+	"\aoffline\x18\x10 \x01(\bR\aoffline\x1aS\n" +
 	"\x0fNodeStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xdb\x03\n" +
@@ -2271,7 +2296,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"may_delete\x18\x02 \x01(\bR\tmayDelete\x12)\n" +
 	"\x10deletion_refusal\x18\x03 \x01(\tR\x0fdeletionRefusal\"\x13\n" +
-	"\x11MetaStatusRequest\"\xe5\x04\n" +
+	"\x11MetaStatusRequest\"\xc1\x05\n" +
 	"\n" +
 	"MetaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2295,7 +2320,9 @@ const file_meta_proto_rawDesc = "" +
 	"\ffailed_saves\x18\r \x03(\v2\x1c.shotfs.v1.FailedSaveSummaryR\vfailedSaves\x12'\n" +
 	"\x0fserving_refusal\x18\x1e \x01(\tR\x0eservingRefusal\x12.\n" +
 	"\x06stamps\x18\x1f \x01(\v2\x16.shotfs.v1.StampStatusR\x06stamps\x122\n" +
-	"\aarchive\x18( \x01(\v2\x18.shotfs.v1.ArchiveStatusR\aarchive\"\xc3\x02\n" +
+	"\aarchive\x18( \x01(\v2\x18.shotfs.v1.ArchiveStatusR\aarchive\x121\n" +
+	"\aoffline\x182 \x01(\v2\x17.shotfs.v1.OfflineStateR\aoffline\x12'\n" +
+	"\x0fbacklog_problem\x183 \x01(\fR\x0ebacklogProblem\"\xc3\x02\n" +
 	"\n" +
 	"PeerStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1c\n" +
@@ -2399,7 +2426,8 @@ var file_meta_proto_goTypes = []any{
 	(*ChunkStamp)(nil),          // 44: shotfs.v1.ChunkStamp
 	(*StoreStamp)(nil),          // 45: shotfs.v1.StoreStamp
 	(*StampStatus)(nil),         // 46: shotfs.v1.StampStatus
-	(NodeState)(0),              // 47: shotfs.v1.NodeState
+	(*OfflineState)(nil),        // 47: shotfs.v1.OfflineState
+	(NodeState)(0),              // 48: shotfs.v1.NodeState
 }
 var file_meta_proto_depIdxs = []int32{
 	29, // 0: shotfs.v1.RelayedMutation.mutation:type_name -> shotfs.v1.Mutation
@@ -2440,32 +2468,33 @@ var file_meta_proto_depIdxs = []int32{
 	13, // 35: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
 	46, // 36: shotfs.v1.MetaStatus.stamps:type_name -> shotfs.v1.StampStatus
 	27, // 37: shotfs.v1.MetaStatus.archive:type_name -> shotfs.v1.ArchiveStatus
-	47, // 38: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	4,  // 39: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
-	29, // 40: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
-	3,  // 41: shotfs.v1.Meta.RelayMutation:input_type -> shotfs.v1.RelayedMutation
-	2,  // 42: shotfs.v1.Meta.Ping:input_type -> shotfs.v1.PingMessage
-	12, // 43: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
-	15, // 44: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
-	17, // 45: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
-	19, // 46: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
-	22, // 47: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
-	24, // 48: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
-	5,  // 49: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
-	42, // 50: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
-	42, // 51: shotfs.v1.Meta.RelayMutation:output_type -> shotfs.v1.MutationResult
-	2,  // 52: shotfs.v1.Meta.Ping:output_type -> shotfs.v1.PingMessage
-	14, // 53: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
-	16, // 54: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
-	18, // 55: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
-	21, // 56: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
-	23, // 57: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
-	25, // 58: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
-	49, // [49:59] is the sub-list for method output_type
-	39, // [39:49] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	47, // 38: shotfs.v1.MetaStatus.offline:type_name -> shotfs.v1.OfflineState
+	48, // 39: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	4,  // 40: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
+	29, // 41: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
+	3,  // 42: shotfs.v1.Meta.RelayMutation:input_type -> shotfs.v1.RelayedMutation
+	2,  // 43: shotfs.v1.Meta.Ping:input_type -> shotfs.v1.PingMessage
+	12, // 44: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
+	15, // 45: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
+	17, // 46: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
+	19, // 47: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
+	22, // 48: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
+	24, // 49: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
+	5,  // 50: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
+	42, // 51: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
+	42, // 52: shotfs.v1.Meta.RelayMutation:output_type -> shotfs.v1.MutationResult
+	2,  // 53: shotfs.v1.Meta.Ping:output_type -> shotfs.v1.PingMessage
+	14, // 54: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
+	16, // 55: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
+	18, // 56: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
+	21, // 57: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
+	23, // 58: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
+	25, // 59: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
+	50, // [50:60] is the sub-list for method output_type
+	40, // [40:50] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

@@ -225,6 +225,9 @@ type Mutation struct {
 	//	*Mutation_AcknowledgeDeletions
 	//	*Mutation_SetLocalValue
 	//	*Mutation_ExpireSaveOutcomes
+	//	*Mutation_BeginOfflineMode
+	//	*Mutation_AddDeferredCopies
+	//	*Mutation_EndOfflineMode
 	Operation     isMutation_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -522,6 +525,33 @@ func (x *Mutation) GetExpireSaveOutcomes() *ExpireSaveOutcomes {
 	return nil
 }
 
+func (x *Mutation) GetBeginOfflineMode() *BeginOfflineMode {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_BeginOfflineMode); ok {
+			return x.BeginOfflineMode
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetAddDeferredCopies() *AddDeferredCopies {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_AddDeferredCopies); ok {
+			return x.AddDeferredCopies
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetEndOfflineMode() *EndOfflineMode {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_EndOfflineMode); ok {
+			return x.EndOfflineMode
+		}
+	}
+	return nil
+}
+
 type isMutation_Operation interface {
 	isMutation_Operation()
 }
@@ -630,6 +660,18 @@ type Mutation_ExpireSaveOutcomes struct {
 	ExpireSaveOutcomes *ExpireSaveOutcomes `protobuf:"bytes,60,opt,name=expire_save_outcomes,json=expireSaveOutcomes,proto3,oneof"`
 }
 
+type Mutation_BeginOfflineMode struct {
+	BeginOfflineMode *BeginOfflineMode `protobuf:"bytes,70,opt,name=begin_offline_mode,json=beginOfflineMode,proto3,oneof"`
+}
+
+type Mutation_AddDeferredCopies struct {
+	AddDeferredCopies *AddDeferredCopies `protobuf:"bytes,71,opt,name=add_deferred_copies,json=addDeferredCopies,proto3,oneof"`
+}
+
+type Mutation_EndOfflineMode struct {
+	EndOfflineMode *EndOfflineMode `protobuf:"bytes,72,opt,name=end_offline_mode,json=endOfflineMode,proto3,oneof"`
+}
+
 func (*Mutation_CommitFile) isMutation_Operation() {}
 
 func (*Mutation_CreateInode) isMutation_Operation() {}
@@ -681,6 +723,12 @@ func (*Mutation_AcknowledgeDeletions) isMutation_Operation() {}
 func (*Mutation_SetLocalValue) isMutation_Operation() {}
 
 func (*Mutation_ExpireSaveOutcomes) isMutation_Operation() {}
+
+func (*Mutation_BeginOfflineMode) isMutation_Operation() {}
+
+func (*Mutation_AddDeferredCopies) isMutation_Operation() {}
+
+func (*Mutation_EndOfflineMode) isMutation_Operation() {}
 
 type MutationResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2655,6 +2703,186 @@ func (x *SetLocalValue) GetValues() map[string][]byte {
 	return nil
 }
 
+// BeginOfflineMode lets the receiving site, which must be cut off, acknowledge changes that only it has.
+type BeginOfflineMode struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginOfflineMode) Reset() {
+	*x = BeginOfflineMode{}
+	mi := &file_mutation_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginOfflineMode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginOfflineMode) ProtoMessage() {}
+
+func (x *BeginOfflineMode) ProtoReflect() protoreflect.Message {
+	mi := &file_mutation_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginOfflineMode.ProtoReflect.Descriptor instead.
+func (*BeginOfflineMode) Descriptor() ([]byte, []int) {
+	return file_mutation_proto_rawDescGZIP(), []int{34}
+}
+
+// EndOfflineMode is refused while the backlog has a chunk.
+type EndOfflineMode struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndOfflineMode) Reset() {
+	*x = EndOfflineMode{}
+	mi := &file_mutation_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndOfflineMode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndOfflineMode) ProtoMessage() {}
+
+func (x *EndOfflineMode) ProtoReflect() protoreflect.Message {
+	mi := &file_mutation_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndOfflineMode.ProtoReflect.Descriptor instead.
+func (*EndOfflineMode) Descriptor() ([]byte, []int) {
+	return file_mutation_proto_rawDescGZIP(), []int{35}
+}
+
+// AddDeferredCopies removes chunks from the backlog.
+type AddDeferredCopies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Copies        []*DeferredCopy        `protobuf:"bytes,1,rep,name=copies,proto3" json:"copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddDeferredCopies) Reset() {
+	*x = AddDeferredCopies{}
+	mi := &file_mutation_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddDeferredCopies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddDeferredCopies) ProtoMessage() {}
+
+func (x *AddDeferredCopies) ProtoReflect() protoreflect.Message {
+	mi := &file_mutation_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddDeferredCopies.ProtoReflect.Descriptor instead.
+func (*AddDeferredCopies) Descriptor() ([]byte, []int) {
+	return file_mutation_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *AddDeferredCopies) GetCopies() []*DeferredCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+// DeferredCopy is the second copy of a chunk that a site in offline mode committed without one.
+type DeferredCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	ChunkId       []byte                 `protobuf:"bytes,2,opt,name=chunk_id,json=chunkId,proto3" json:"chunk_id,omitempty"`
+	Location      uint32                 `protobuf:"varint,3,opt,name=location,proto3" json:"location,omitempty"` // Zero if the chunk was lost before it could be copied.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeferredCopy) Reset() {
+	*x = DeferredCopy{}
+	mi := &file_mutation_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeferredCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeferredCopy) ProtoMessage() {}
+
+func (x *DeferredCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_mutation_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeferredCopy.ProtoReflect.Descriptor instead.
+func (*DeferredCopy) Descriptor() ([]byte, []int) {
+	return file_mutation_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *DeferredCopy) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *DeferredCopy) GetChunkId() []byte {
+	if x != nil {
+		return x.ChunkId
+	}
+	return nil
+}
+
+func (x *DeferredCopy) GetLocation() uint32 {
+	if x != nil {
+		return x.Location
+	}
+	return 0
+}
+
 var File_mutation_proto protoreflect.FileDescriptor
 
 const file_mutation_proto_rawDesc = "" +
@@ -2663,7 +2891,7 @@ const file_mutation_proto_rawDesc = "" +
 	"\tRequestId\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\xdd\r\n" +
+	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\xc1\x0f\n" +
 	"\bMutation\x123\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\v2\x14.shotfs.v1.RequestIdR\trequestId\x12\x18\n" +
@@ -2699,7 +2927,10 @@ const file_mutation_proto_rawDesc = "" +
 	"\x0fexpire_versions\x184 \x01(\v2\x19.shotfs.v1.ExpireVersionsH\x00R\x0eexpireVersions\x12V\n" +
 	"\x15acknowledge_deletions\x185 \x01(\v2\x1f.shotfs.v1.AcknowledgeDeletionsH\x00R\x14acknowledgeDeletions\x12B\n" +
 	"\x0fset_local_value\x186 \x01(\v2\x18.shotfs.v1.SetLocalValueH\x00R\rsetLocalValue\x12Q\n" +
-	"\x14expire_save_outcomes\x18< \x01(\v2\x1d.shotfs.v1.ExpireSaveOutcomesH\x00R\x12expireSaveOutcomesB\v\n" +
+	"\x14expire_save_outcomes\x18< \x01(\v2\x1d.shotfs.v1.ExpireSaveOutcomesH\x00R\x12expireSaveOutcomes\x12K\n" +
+	"\x12begin_offline_mode\x18F \x01(\v2\x1b.shotfs.v1.BeginOfflineModeH\x00R\x10beginOfflineMode\x12N\n" +
+	"\x13add_deferred_copies\x18G \x01(\v2\x1c.shotfs.v1.AddDeferredCopiesH\x00R\x11addDeferredCopies\x12E\n" +
+	"\x10end_offline_mode\x18H \x01(\v2\x19.shotfs.v1.EndOfflineModeH\x00R\x0eendOfflineModeB\v\n" +
 	"\toperation\"\x9c\x02\n" +
 	"\x0eMutationResult\x12&\n" +
 	"\x05inode\x18\x01 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\x12%\n" +
@@ -2862,7 +3093,15 @@ const file_mutation_proto_rawDesc = "" +
 	"\x06values\x18\x01 \x03(\v2$.shotfs.v1.SetLocalValue.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01*x\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x12\n" +
+	"\x10BeginOfflineMode\"\x10\n" +
+	"\x0eEndOfflineMode\"D\n" +
+	"\x11AddDeferredCopies\x12/\n" +
+	"\x06copies\x18\x01 \x03(\v2\x17.shotfs.v1.DeferredCopyR\x06copies\"[\n" +
+	"\fDeferredCopy\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x19\n" +
+	"\bchunk_id\x18\x02 \x01(\fR\achunkId\x12\x1a\n" +
+	"\blocation\x18\x03 \x01(\rR\blocation*x\n" +
 	"\n" +
 	"CommitMode\x12\x17\n" +
 	"\x13COMMIT_MODE_REPLACE\x10\x00\x12\x16\n" +
@@ -2887,7 +3126,7 @@ func file_mutation_proto_rawDescGZIP() []byte {
 }
 
 var file_mutation_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_mutation_proto_goTypes = []any{
 	(CommitMode)(0),              // 0: shotfs.v1.CommitMode
 	(XattrCondition)(0),          // 1: shotfs.v1.XattrCondition
@@ -2925,17 +3164,21 @@ var file_mutation_proto_goTypes = []any{
 	(*ExpireVersions)(nil),       // 33: shotfs.v1.ExpireVersions
 	(*AcknowledgeDeletions)(nil), // 34: shotfs.v1.AcknowledgeDeletions
 	(*SetLocalValue)(nil),        // 35: shotfs.v1.SetLocalValue
-	nil,                          // 36: shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	nil,                          // 37: shotfs.v1.SetLocalValue.ValuesEntry
-	(*Inode)(nil),                // 38: shotfs.v1.Inode
-	(*Lock)(nil),                 // 39: shotfs.v1.Lock
-	(*Link)(nil),                 // 40: shotfs.v1.Link
-	(*Version)(nil),              // 41: shotfs.v1.Version
-	(*Xattr)(nil),                // 42: shotfs.v1.Xattr
-	(FileType)(0),                // 43: shotfs.v1.FileType
-	(NodeState)(0),               // 44: shotfs.v1.NodeState
-	(*ChunkStamp)(nil),           // 45: shotfs.v1.ChunkStamp
-	(*Pin)(nil),                  // 46: shotfs.v1.Pin
+	(*BeginOfflineMode)(nil),     // 36: shotfs.v1.BeginOfflineMode
+	(*EndOfflineMode)(nil),       // 37: shotfs.v1.EndOfflineMode
+	(*AddDeferredCopies)(nil),    // 38: shotfs.v1.AddDeferredCopies
+	(*DeferredCopy)(nil),         // 39: shotfs.v1.DeferredCopy
+	nil,                          // 40: shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	nil,                          // 41: shotfs.v1.SetLocalValue.ValuesEntry
+	(*Inode)(nil),                // 42: shotfs.v1.Inode
+	(*Lock)(nil),                 // 43: shotfs.v1.Lock
+	(*Link)(nil),                 // 44: shotfs.v1.Link
+	(*Version)(nil),              // 45: shotfs.v1.Version
+	(*Xattr)(nil),                // 46: shotfs.v1.Xattr
+	(FileType)(0),                // 47: shotfs.v1.FileType
+	(NodeState)(0),               // 48: shotfs.v1.NodeState
+	(*ChunkStamp)(nil),           // 49: shotfs.v1.ChunkStamp
+	(*Pin)(nil),                  // 50: shotfs.v1.Pin
 }
 var file_mutation_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Mutation.request_id:type_name -> shotfs.v1.RequestId
@@ -2965,47 +3208,51 @@ var file_mutation_proto_depIdxs = []int32{
 	34, // 24: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
 	35, // 25: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
 	8,  // 26: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
-	38, // 27: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
-	22, // 28: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
-	39, // 29: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
-	40, // 30: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
-	0,  // 31: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
-	41, // 32: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
-	9,  // 33: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
-	9,  // 34: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
-	6,  // 35: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
-	2,  // 36: shotfs.v1.CommitFile.resolved_request:type_name -> shotfs.v1.RequestId
-	7,  // 37: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
-	6,  // 38: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	40, // 39: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
-	42, // 40: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
-	1,  // 41: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
-	40, // 42: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
-	43, // 43: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
-	9,  // 44: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
-	40, // 45: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
-	40, // 46: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
-	40, // 47: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
-	40, // 48: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
-	40, // 49: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
-	9,  // 50: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
-	39, // 51: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
-	40, // 52: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
-	40, // 53: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
-	40, // 54: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
-	9,  // 55: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
-	44, // 56: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
-	45, // 57: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
-	30, // 58: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
-	30, // 59: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
-	46, // 60: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
-	36, // 61: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	37, // 62: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	36, // 27: shotfs.v1.Mutation.begin_offline_mode:type_name -> shotfs.v1.BeginOfflineMode
+	38, // 28: shotfs.v1.Mutation.add_deferred_copies:type_name -> shotfs.v1.AddDeferredCopies
+	37, // 29: shotfs.v1.Mutation.end_offline_mode:type_name -> shotfs.v1.EndOfflineMode
+	42, // 30: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
+	22, // 31: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
+	43, // 32: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
+	44, // 33: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
+	0,  // 34: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
+	45, // 35: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
+	9,  // 36: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
+	9,  // 37: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
+	6,  // 38: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
+	2,  // 39: shotfs.v1.CommitFile.resolved_request:type_name -> shotfs.v1.RequestId
+	7,  // 40: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
+	6,  // 41: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	44, // 42: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
+	46, // 43: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
+	1,  // 44: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
+	44, // 45: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
+	47, // 46: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
+	9,  // 47: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
+	44, // 48: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
+	44, // 49: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
+	44, // 50: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
+	44, // 51: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
+	44, // 52: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
+	9,  // 53: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
+	43, // 54: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
+	44, // 55: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
+	44, // 56: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
+	44, // 57: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
+	9,  // 58: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
+	48, // 59: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
+	49, // 60: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
+	30, // 61: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
+	30, // 62: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
+	50, // 63: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
+	40, // 64: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	41, // 65: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
+	39, // 66: shotfs.v1.AddDeferredCopies.copies:type_name -> shotfs.v1.DeferredCopy
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_mutation_proto_init() }
@@ -3041,6 +3288,9 @@ func file_mutation_proto_init() {
 		(*Mutation_AcknowledgeDeletions)(nil),
 		(*Mutation_SetLocalValue)(nil),
 		(*Mutation_ExpireSaveOutcomes)(nil),
+		(*Mutation_BeginOfflineMode)(nil),
+		(*Mutation_AddDeferredCopies)(nil),
+		(*Mutation_EndOfflineMode)(nil),
 	}
 	file_mutation_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
@@ -3049,7 +3299,7 @@ func file_mutation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mutation_proto_rawDesc), len(file_mutation_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

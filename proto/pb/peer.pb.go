@@ -540,6 +540,8 @@ type SiteHeartbeat struct {
 	MemberSites   uint64                 `protobuf:"varint,6,opt,name=member_sites,json=memberSites,proto3" json:"member_sites,omitempty"`
 	FencedSites   uint64                 `protobuf:"varint,7,opt,name=fenced_sites,json=fencedSites,proto3" json:"fenced_sites,omitempty"`
 	Recovering    bool                   `protobuf:"varint,8,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	Offline       bool                   `protobuf:"varint,16,opt,name=offline,proto3" json:"offline,omitempty"`         // The site is in offline mode.
+	Withholding   bool                   `protobuf:"varint,17,opt,name=withholding,proto3" json:"withholding,omitempty"` // Its own stream continues after the position in heads.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +628,20 @@ func (x *SiteHeartbeat) GetFencedSites() uint64 {
 func (x *SiteHeartbeat) GetRecovering() bool {
 	if x != nil {
 		return x.Recovering
+	}
+	return false
+}
+
+func (x *SiteHeartbeat) GetOffline() bool {
+	if x != nil {
+		return x.Offline
+	}
+	return false
+}
+
+func (x *SiteHeartbeat) GetWithholding() bool {
+	if x != nil {
+		return x.Withholding
 	}
 	return false
 }
@@ -1137,7 +1153,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\"<\n" +
 	"\rStreamSegment\x12+\n" +
-	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"\x9d\x02\n" +
+	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"\xd9\x02\n" +
 	"\rSiteHeartbeat\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -1149,7 +1165,9 @@ const file_peer_proto_rawDesc = "" +
 	"\ffenced_sites\x18\a \x01(\x04R\vfencedSites\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\b \x01(\bR\n" +
-	"recovering\"\x9d\x01\n" +
+	"recovering\x12\x18\n" +
+	"\aoffline\x18\x10 \x01(\bR\aoffline\x12 \n" +
+	"\vwithholding\x18\x11 \x01(\bR\vwithholding\"\x9d\x01\n" +
 	"\tHeardSite\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x16\n" +
 	"\x06direct\x18\x02 \x01(\bR\x06direct\x12 \n" +

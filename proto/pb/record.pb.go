@@ -1000,9 +1000,12 @@ type Record struct {
 	Hash         []byte                 `protobuf:"bytes,14,opt,name=hash,proto3" json:"hash,omitempty"`     // SHA-256 of that encoding.
 	// The bytes of each new inline chunk in effects, in order. An element is empty
 	// if it is withheld or already deleted. The hash covers only the chunks' checksums.
-	InlineData    [][]byte `protobuf:"bytes,15,rep,name=inline_data,json=inlineData,proto3" json:"inline_data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InlineData        [][]byte `protobuf:"bytes,15,rep,name=inline_data,json=inlineData,proto3" json:"inline_data,omitempty"`
+	DeferredCopyCount uint32   `protobuf:"varint,16,opt,name=deferred_copy_count,json=deferredCopyCount,proto3" json:"deferred_copy_count,omitempty"` // The new chunks that lacked their second copy. It is part of body.
+	// Those copies, by chunk ID. The hash does not cover them. No site imports the record without them all.
+	DeferredCopies []*DeferredCopy `protobuf:"bytes,17,rep,name=deferred_copies,json=deferredCopies,proto3" json:"deferred_copies,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -1115,6 +1118,20 @@ func (x *Record) GetHash() []byte {
 func (x *Record) GetInlineData() [][]byte {
 	if x != nil {
 		return x.InlineData
+	}
+	return nil
+}
+
+func (x *Record) GetDeferredCopyCount() uint32 {
+	if x != nil {
+		return x.DeferredCopyCount
+	}
+	return 0
+}
+
+func (x *Record) GetDeferredCopies() []*DeferredCopy {
+	if x != nil {
+		return x.DeferredCopies
 	}
 	return nil
 }
@@ -2515,7 +2532,7 @@ const file_record_proto_rawDesc = "" +
 	"\tStatePage\x12\x1b\n" +
 	"\texport_id\x18\x01 \x01(\x06R\bexportId\x12'\n" +
 	"\x04keys\x18\x02 \x01(\v2\x13.shotfs.v1.KeyRangeR\x04keys\x12\x14\n" +
-	"\x05table\x18\x03 \x01(\fR\x05table\"\xeb\x02\n" +
+	"\x05table\x18\x03 \x01(\fR\x05table\"\xdd\x03\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
@@ -2529,7 +2546,9 @@ const file_record_proto_rawDesc = "" +
 	"\x04body\x18\r \x01(\fR\x04body\x12\x12\n" +
 	"\x04hash\x18\x0e \x01(\fR\x04hash\x12\x1f\n" +
 	"\vinline_data\x18\x0f \x03(\fR\n" +
-	"inlineData\"\x9a\x02\n" +
+	"inlineData\x12.\n" +
+	"\x13deferred_copy_count\x18\x10 \x01(\rR\x11deferredCopyCount\x12@\n" +
+	"\x0fdeferred_copies\x18\x11 \x03(\v2\x17.shotfs.v1.DeferredCopyR\x0edeferredCopies\"\x9a\x02\n" +
 	"\vRecordEvent\x12-\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x19.shotfs.v1.WatchEventTypeR\x04type\x12#\n" +
 	"\x04link\x18\x02 \x01(\v2\x0f.shotfs.v1.LinkR\x04link\x124\n" +
@@ -2687,21 +2706,22 @@ var file_record_proto_goTypes = []any{
 	(*RetireSite)(nil),        // 29: shotfs.v1.RetireSite
 	(*SiteInfo)(nil),          // 30: shotfs.v1.SiteInfo
 	(*Pin)(nil),               // 31: shotfs.v1.Pin
-	(WatchEventType)(0),       // 32: shotfs.v1.WatchEventType
-	(*Link)(nil),              // 33: shotfs.v1.Link
-	(FileType)(0),             // 34: shotfs.v1.FileType
-	(*AttributeChange)(nil),   // 35: shotfs.v1.AttributeChange
-	(*LocationChange)(nil),    // 36: shotfs.v1.LocationChange
-	(*Lease)(nil),             // 37: shotfs.v1.Lease
-	(*SetNodeState)(nil),      // 38: shotfs.v1.SetNodeState
-	(*AddSite)(nil),           // 39: shotfs.v1.AddSite
-	(*Version)(nil),           // 40: shotfs.v1.Version
-	(*Chunk)(nil),             // 41: shotfs.v1.Chunk
-	(*Lock)(nil),              // 42: shotfs.v1.Lock
-	(*PolicyDocument)(nil),    // 43: shotfs.v1.PolicyDocument
-	(*RequestId)(nil),         // 44: shotfs.v1.RequestId
-	(*SaveId)(nil),            // 45: shotfs.v1.SaveId
-	(*Error)(nil),             // 46: shotfs.v1.Error
+	(*DeferredCopy)(nil),      // 32: shotfs.v1.DeferredCopy
+	(WatchEventType)(0),       // 33: shotfs.v1.WatchEventType
+	(*Link)(nil),              // 34: shotfs.v1.Link
+	(FileType)(0),             // 35: shotfs.v1.FileType
+	(*AttributeChange)(nil),   // 36: shotfs.v1.AttributeChange
+	(*LocationChange)(nil),    // 37: shotfs.v1.LocationChange
+	(*Lease)(nil),             // 38: shotfs.v1.Lease
+	(*SetNodeState)(nil),      // 39: shotfs.v1.SetNodeState
+	(*AddSite)(nil),           // 40: shotfs.v1.AddSite
+	(*Version)(nil),           // 41: shotfs.v1.Version
+	(*Chunk)(nil),             // 42: shotfs.v1.Chunk
+	(*Lock)(nil),              // 43: shotfs.v1.Lock
+	(*PolicyDocument)(nil),    // 44: shotfs.v1.PolicyDocument
+	(*RequestId)(nil),         // 45: shotfs.v1.RequestId
+	(*SaveId)(nil),            // 46: shotfs.v1.SaveId
+	(*Error)(nil),             // 47: shotfs.v1.Error
 }
 var file_record_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Command.bootstrap:type_name -> shotfs.v1.BootstrapCommand
@@ -2724,52 +2744,53 @@ var file_record_proto_depIdxs = []int32{
 	11, // 17: shotfs.v1.StatePage.keys:type_name -> shotfs.v1.KeyRange
 	15, // 18: shotfs.v1.Record.effects:type_name -> shotfs.v1.Effect
 	14, // 19: shotfs.v1.Record.events:type_name -> shotfs.v1.RecordEvent
-	32, // 20: shotfs.v1.RecordEvent.type:type_name -> shotfs.v1.WatchEventType
-	33, // 21: shotfs.v1.RecordEvent.link:type_name -> shotfs.v1.Link
-	33, // 22: shotfs.v1.RecordEvent.previous_link:type_name -> shotfs.v1.Link
-	34, // 23: shotfs.v1.RecordEvent.file_type:type_name -> shotfs.v1.FileType
-	16, // 24: shotfs.v1.Effect.create:type_name -> shotfs.v1.CreateEffect
-	35, // 25: shotfs.v1.Effect.set_attributes:type_name -> shotfs.v1.AttributeChange
-	33, // 26: shotfs.v1.Effect.add_link:type_name -> shotfs.v1.Link
-	33, // 27: shotfs.v1.Effect.remove_link:type_name -> shotfs.v1.Link
-	17, // 28: shotfs.v1.Effect.add_version:type_name -> shotfs.v1.VersionEffect
-	18, // 29: shotfs.v1.Effect.delete:type_name -> shotfs.v1.DeleteEffect
-	26, // 30: shotfs.v1.Effect.complete_request:type_name -> shotfs.v1.RequestEffect
-	36, // 31: shotfs.v1.Effect.add_location:type_name -> shotfs.v1.LocationChange
-	36, // 32: shotfs.v1.Effect.drop_location:type_name -> shotfs.v1.LocationChange
-	19, // 33: shotfs.v1.Effect.expire:type_name -> shotfs.v1.ExpiryEffect
-	19, // 34: shotfs.v1.Effect.reschedule:type_name -> shotfs.v1.ExpiryEffect
-	20, // 35: shotfs.v1.Effect.set_owner:type_name -> shotfs.v1.OwnerEffect
-	23, // 36: shotfs.v1.Effect.set_reservation:type_name -> shotfs.v1.ReservationEffect
-	24, // 37: shotfs.v1.Effect.set_locks:type_name -> shotfs.v1.LockEffect
-	20, // 38: shotfs.v1.Effect.mark_hard_linked:type_name -> shotfs.v1.OwnerEffect
-	37, // 39: shotfs.v1.Effect.grant_lease:type_name -> shotfs.v1.Lease
-	25, // 40: shotfs.v1.Effect.set_policy:type_name -> shotfs.v1.PolicyEffect
-	38, // 41: shotfs.v1.Effect.set_node_state:type_name -> shotfs.v1.SetNodeState
-	39, // 42: shotfs.v1.Effect.add_site:type_name -> shotfs.v1.AddSite
-	29, // 43: shotfs.v1.Effect.retire_site:type_name -> shotfs.v1.RetireSite
-	21, // 44: shotfs.v1.Effect.set_holder:type_name -> shotfs.v1.HolderEffect
-	22, // 45: shotfs.v1.Effect.settle_departure:type_name -> shotfs.v1.Departure
-	34, // 46: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
-	40, // 47: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
-	41, // 48: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
-	0,  // 49: shotfs.v1.HolderEffect.right:type_name -> shotfs.v1.Right
-	33, // 50: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
-	42, // 51: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
-	43, // 52: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
-	30, // 53: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
-	44, // 54: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
-	27, // 55: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
-	45, // 56: shotfs.v1.RequestEffect.save_id:type_name -> shotfs.v1.SaveId
-	45, // 57: shotfs.v1.RequestEffect.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	42, // 58: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
-	46, // 59: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
-	37, // 60: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	32, // 20: shotfs.v1.Record.deferred_copies:type_name -> shotfs.v1.DeferredCopy
+	33, // 21: shotfs.v1.RecordEvent.type:type_name -> shotfs.v1.WatchEventType
+	34, // 22: shotfs.v1.RecordEvent.link:type_name -> shotfs.v1.Link
+	34, // 23: shotfs.v1.RecordEvent.previous_link:type_name -> shotfs.v1.Link
+	35, // 24: shotfs.v1.RecordEvent.file_type:type_name -> shotfs.v1.FileType
+	16, // 25: shotfs.v1.Effect.create:type_name -> shotfs.v1.CreateEffect
+	36, // 26: shotfs.v1.Effect.set_attributes:type_name -> shotfs.v1.AttributeChange
+	34, // 27: shotfs.v1.Effect.add_link:type_name -> shotfs.v1.Link
+	34, // 28: shotfs.v1.Effect.remove_link:type_name -> shotfs.v1.Link
+	17, // 29: shotfs.v1.Effect.add_version:type_name -> shotfs.v1.VersionEffect
+	18, // 30: shotfs.v1.Effect.delete:type_name -> shotfs.v1.DeleteEffect
+	26, // 31: shotfs.v1.Effect.complete_request:type_name -> shotfs.v1.RequestEffect
+	37, // 32: shotfs.v1.Effect.add_location:type_name -> shotfs.v1.LocationChange
+	37, // 33: shotfs.v1.Effect.drop_location:type_name -> shotfs.v1.LocationChange
+	19, // 34: shotfs.v1.Effect.expire:type_name -> shotfs.v1.ExpiryEffect
+	19, // 35: shotfs.v1.Effect.reschedule:type_name -> shotfs.v1.ExpiryEffect
+	20, // 36: shotfs.v1.Effect.set_owner:type_name -> shotfs.v1.OwnerEffect
+	23, // 37: shotfs.v1.Effect.set_reservation:type_name -> shotfs.v1.ReservationEffect
+	24, // 38: shotfs.v1.Effect.set_locks:type_name -> shotfs.v1.LockEffect
+	20, // 39: shotfs.v1.Effect.mark_hard_linked:type_name -> shotfs.v1.OwnerEffect
+	38, // 40: shotfs.v1.Effect.grant_lease:type_name -> shotfs.v1.Lease
+	25, // 41: shotfs.v1.Effect.set_policy:type_name -> shotfs.v1.PolicyEffect
+	39, // 42: shotfs.v1.Effect.set_node_state:type_name -> shotfs.v1.SetNodeState
+	40, // 43: shotfs.v1.Effect.add_site:type_name -> shotfs.v1.AddSite
+	29, // 44: shotfs.v1.Effect.retire_site:type_name -> shotfs.v1.RetireSite
+	21, // 45: shotfs.v1.Effect.set_holder:type_name -> shotfs.v1.HolderEffect
+	22, // 46: shotfs.v1.Effect.settle_departure:type_name -> shotfs.v1.Departure
+	35, // 47: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
+	41, // 48: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
+	42, // 49: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
+	0,  // 50: shotfs.v1.HolderEffect.right:type_name -> shotfs.v1.Right
+	34, // 51: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
+	43, // 52: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
+	44, // 53: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
+	30, // 54: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
+	45, // 55: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
+	27, // 56: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
+	46, // 57: shotfs.v1.RequestEffect.save_id:type_name -> shotfs.v1.SaveId
+	46, // 58: shotfs.v1.RequestEffect.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	43, // 59: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
+	47, // 60: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
+	38, // 61: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }

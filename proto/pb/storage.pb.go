@@ -1331,6 +1331,7 @@ type StoredLocalState struct {
 	DeletionCursors         map[string]uint64      `protobuf:"bytes,9,rep,name=deletion_cursors,json=deletionCursors,proto3" json:"deletion_cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	InstallProgress         *InstallProgress       `protobuf:"bytes,15,opt,name=install_progress,json=installProgress,proto3" json:"install_progress,omitempty"` // Present while installing.
 	ArchiveEpoch            uint64                 `protobuf:"varint,40,opt,name=archive_epoch,json=archiveEpoch,proto3" json:"archive_epoch,omitempty"`         // The sequence of the fence after which the site was last rebuilt.
+	Offline                 *OfflineState          `protobuf:"bytes,50,opt,name=offline,proto3" json:"offline,omitempty"`                                        // Present in offline mode.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1431,6 +1432,90 @@ func (x *StoredLocalState) GetInstallProgress() *InstallProgress {
 func (x *StoredLocalState) GetArchiveEpoch() uint64 {
 	if x != nil {
 		return x.ArchiveEpoch
+	}
+	return 0
+}
+
+func (x *StoredLocalState) GetOffline() *OfflineState {
+	if x != nil {
+		return x.Offline
+	}
+	return nil
+}
+
+// StoredBacklogEntry is a chunk that awaits its DeferredCopy.
+type StoredBacklogEntry struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Position         uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"` // Of the record that added the chunk.
+	Inode            uint64                 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
+	Chunk            *Chunk                 `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Lease            uint64                 `protobuf:"varint,4,opt,name=lease,proto3" json:"lease,omitempty"`                                               // The writer's. It stamps the copy, whose site does not know the chunk yet.
+	AllowedLocations uint64                 `protobuf:"varint,5,opt,name=allowed_locations,json=allowedLocations,proto3" json:"allowed_locations,omitempty"` // At the commit. It applies once the inode has expired.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *StoredBacklogEntry) Reset() {
+	*x = StoredBacklogEntry{}
+	mi := &file_storage_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredBacklogEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredBacklogEntry) ProtoMessage() {}
+
+func (x *StoredBacklogEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredBacklogEntry.ProtoReflect.Descriptor instead.
+func (*StoredBacklogEntry) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *StoredBacklogEntry) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *StoredBacklogEntry) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *StoredBacklogEntry) GetChunk() *Chunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *StoredBacklogEntry) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *StoredBacklogEntry) GetAllowedLocations() uint64 {
+	if x != nil {
+		return x.AllowedLocations
 	}
 	return 0
 }
@@ -1560,7 +1645,7 @@ const file_storage_proto_rawDesc = "" +
 	"\bdeletion\x18\x01 \x01(\v2\x18.shotfs.v1.ChunkDeletionR\bdeletion\x12!\n" +
 	"\ffrom_volumes\x18\x02 \x01(\bR\vfromVolumes\x12\x1f\n" +
 	"\vfrom_bucket\x18\x03 \x01(\bR\n" +
-	"fromBucket\"\xc8\x05\n" +
+	"fromBucket\"\xfb\x05\n" +
 	"\x10StoredLocalState\x12!\n" +
 	"\ffenced_sites\x18\x01 \x01(\x04R\vfencedSites\x12\x1e\n" +
 	"\n" +
@@ -1573,13 +1658,20 @@ const file_storage_proto_rawDesc = "" +
 	"\x19trimmed_deletion_sequence\x18\b \x01(\x04R\x17trimmedDeletionSequence\x12[\n" +
 	"\x10deletion_cursors\x18\t \x03(\v20.shotfs.v1.StoredLocalState.DeletionCursorsEntryR\x0fdeletionCursors\x12E\n" +
 	"\x10install_progress\x18\x0f \x01(\v2\x1a.shotfs.v1.InstallProgressR\x0finstallProgress\x12#\n" +
-	"\rarchive_epoch\x18( \x01(\x04R\farchiveEpoch\x1aA\n" +
+	"\rarchive_epoch\x18( \x01(\x04R\farchiveEpoch\x121\n" +
+	"\aoffline\x182 \x01(\v2\x17.shotfs.v1.OfflineStateR\aoffline\x1aA\n" +
 	"\x13GarbageCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aB\n" +
 	"\x14DeletionCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb1\x01\n" +
+	"\x12StoredBacklogEntry\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
+	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12&\n" +
+	"\x05chunk\x18\x03 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x14\n" +
+	"\x05lease\x18\x04 \x01(\x04R\x05lease\x12+\n" +
+	"\x11allowed_locations\x18\x05 \x01(\x04R\x10allowedLocationsB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
 	file_storage_proto_rawDescOnce sync.Once
@@ -1593,7 +1685,7 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_storage_proto_goTypes = []any{
 	(*StoredInode)(nil),          // 0: shotfs.v1.StoredInode
 	(*StoredHistory)(nil),        // 1: shotfs.v1.StoredHistory
@@ -1612,46 +1704,50 @@ var file_storage_proto_goTypes = []any{
 	(*StoredGarbage)(nil),        // 14: shotfs.v1.StoredGarbage
 	(*StoredQueuedDeletion)(nil), // 15: shotfs.v1.StoredQueuedDeletion
 	(*StoredLocalState)(nil),     // 16: shotfs.v1.StoredLocalState
-	nil,                          // 17: shotfs.v1.StoredSite.NodeStatesEntry
-	nil,                          // 18: shotfs.v1.StoredLocalState.GarbageCursorsEntry
-	nil,                          // 19: shotfs.v1.StoredLocalState.DeletionCursorsEntry
-	(FileType)(0),                // 20: shotfs.v1.FileType
-	(*Xattr)(nil),                // 21: shotfs.v1.Xattr
-	(*Inode)(nil),                // 22: shotfs.v1.Inode
-	(*Chunk)(nil),                // 23: shotfs.v1.Chunk
-	(*Version)(nil),              // 24: shotfs.v1.Version
-	(*Lease)(nil),                // 25: shotfs.v1.Lease
-	(*SiteInfo)(nil),             // 26: shotfs.v1.SiteInfo
-	(*ChunkDeletion)(nil),        // 27: shotfs.v1.ChunkDeletion
-	(*InstallProgress)(nil),      // 28: shotfs.v1.InstallProgress
-	(NodeState)(0),               // 29: shotfs.v1.NodeState
+	(*StoredBacklogEntry)(nil),   // 17: shotfs.v1.StoredBacklogEntry
+	nil,                          // 18: shotfs.v1.StoredSite.NodeStatesEntry
+	nil,                          // 19: shotfs.v1.StoredLocalState.GarbageCursorsEntry
+	nil,                          // 20: shotfs.v1.StoredLocalState.DeletionCursorsEntry
+	(FileType)(0),                // 21: shotfs.v1.FileType
+	(*Xattr)(nil),                // 22: shotfs.v1.Xattr
+	(*Inode)(nil),                // 23: shotfs.v1.Inode
+	(*Chunk)(nil),                // 24: shotfs.v1.Chunk
+	(*Version)(nil),              // 25: shotfs.v1.Version
+	(*Lease)(nil),                // 26: shotfs.v1.Lease
+	(*SiteInfo)(nil),             // 27: shotfs.v1.SiteInfo
+	(*ChunkDeletion)(nil),        // 28: shotfs.v1.ChunkDeletion
+	(*InstallProgress)(nil),      // 29: shotfs.v1.InstallProgress
+	(*OfflineState)(nil),         // 30: shotfs.v1.OfflineState
+	(NodeState)(0),               // 31: shotfs.v1.NodeState
 }
 var file_storage_proto_depIdxs = []int32{
-	20, // 0: shotfs.v1.StoredInode.type:type_name -> shotfs.v1.FileType
+	21, // 0: shotfs.v1.StoredInode.type:type_name -> shotfs.v1.FileType
 	6,  // 1: shotfs.v1.StoredInode.first_extent:type_name -> shotfs.v1.StoredExtent
-	21, // 2: shotfs.v1.StoredInode.xattrs:type_name -> shotfs.v1.Xattr
+	22, // 2: shotfs.v1.StoredInode.xattrs:type_name -> shotfs.v1.Xattr
 	5,  // 3: shotfs.v1.StoredInode.deletion:type_name -> shotfs.v1.StoredDeletion
 	1,  // 4: shotfs.v1.StoredInode.history:type_name -> shotfs.v1.StoredHistory
 	3,  // 5: shotfs.v1.StoredHistoryEntry.removal:type_name -> shotfs.v1.StoredRemoval
-	22, // 6: shotfs.v1.StoredHistoryEntry.permissions:type_name -> shotfs.v1.Inode
-	23, // 7: shotfs.v1.StoredExtent.chunk:type_name -> shotfs.v1.Chunk
+	23, // 6: shotfs.v1.StoredHistoryEntry.permissions:type_name -> shotfs.v1.Inode
+	24, // 7: shotfs.v1.StoredExtent.chunk:type_name -> shotfs.v1.Chunk
 	7,  // 8: shotfs.v1.StoredChunk.extents:type_name -> shotfs.v1.StoredExtentKey
-	24, // 9: shotfs.v1.StoredVersion.version:type_name -> shotfs.v1.Version
-	25, // 10: shotfs.v1.StoredLease.lease:type_name -> shotfs.v1.Lease
-	26, // 11: shotfs.v1.StoredSite.info:type_name -> shotfs.v1.SiteInfo
-	17, // 12: shotfs.v1.StoredSite.node_states:type_name -> shotfs.v1.StoredSite.NodeStatesEntry
+	25, // 9: shotfs.v1.StoredVersion.version:type_name -> shotfs.v1.Version
+	26, // 10: shotfs.v1.StoredLease.lease:type_name -> shotfs.v1.Lease
+	27, // 11: shotfs.v1.StoredSite.info:type_name -> shotfs.v1.SiteInfo
+	18, // 12: shotfs.v1.StoredSite.node_states:type_name -> shotfs.v1.StoredSite.NodeStatesEntry
 	11, // 13: shotfs.v1.StoredSettings.sites:type_name -> shotfs.v1.StoredSite
-	27, // 14: shotfs.v1.StoredGarbage.deletion:type_name -> shotfs.v1.ChunkDeletion
-	27, // 15: shotfs.v1.StoredQueuedDeletion.deletion:type_name -> shotfs.v1.ChunkDeletion
-	18, // 16: shotfs.v1.StoredLocalState.garbage_cursors:type_name -> shotfs.v1.StoredLocalState.GarbageCursorsEntry
-	19, // 17: shotfs.v1.StoredLocalState.deletion_cursors:type_name -> shotfs.v1.StoredLocalState.DeletionCursorsEntry
-	28, // 18: shotfs.v1.StoredLocalState.install_progress:type_name -> shotfs.v1.InstallProgress
-	29, // 19: shotfs.v1.StoredSite.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	28, // 14: shotfs.v1.StoredGarbage.deletion:type_name -> shotfs.v1.ChunkDeletion
+	28, // 15: shotfs.v1.StoredQueuedDeletion.deletion:type_name -> shotfs.v1.ChunkDeletion
+	19, // 16: shotfs.v1.StoredLocalState.garbage_cursors:type_name -> shotfs.v1.StoredLocalState.GarbageCursorsEntry
+	20, // 17: shotfs.v1.StoredLocalState.deletion_cursors:type_name -> shotfs.v1.StoredLocalState.DeletionCursorsEntry
+	29, // 18: shotfs.v1.StoredLocalState.install_progress:type_name -> shotfs.v1.InstallProgress
+	30, // 19: shotfs.v1.StoredLocalState.offline:type_name -> shotfs.v1.OfflineState
+	24, // 20: shotfs.v1.StoredBacklogEntry.chunk:type_name -> shotfs.v1.Chunk
+	31, // 21: shotfs.v1.StoredSite.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -1672,7 +1768,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

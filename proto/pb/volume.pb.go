@@ -266,15 +266,16 @@ func (*VolumeAcknowledgement) Descriptor() ([]byte, []int) {
 }
 
 type SaveChunkRequest struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Chunk              *Chunk                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	Lease              uint64                 `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
-	AllowedLocations   uint64                 `protobuf:"varint,3,opt,name=allowed_locations,json=allowedLocations,proto3" json:"allowed_locations,omitempty"`
-	PreferredLocations uint64                 `protobuf:"varint,4,opt,name=preferred_locations,json=preferredLocations,proto3" json:"preferred_locations,omitempty"`
-	SiteOnly           bool                   `protobuf:"varint,5,opt,name=site_only,json=siteOnly,proto3" json:"site_only,omitempty"`
-	Data               []byte                 `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"` // The only field of the messages after the first.
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Chunk               *Chunk                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Lease               uint64                 `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	AllowedLocations    uint64                 `protobuf:"varint,3,opt,name=allowed_locations,json=allowedLocations,proto3" json:"allowed_locations,omitempty"`
+	PreferredLocations  uint64                 `protobuf:"varint,4,opt,name=preferred_locations,json=preferredLocations,proto3" json:"preferred_locations,omitempty"`
+	SiteOnly            bool                   `protobuf:"varint,5,opt,name=site_only,json=siteOnly,proto3" json:"site_only,omitempty"`
+	Data                []byte                 `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`                                                                  // The only field of the messages after the first.
+	MayDeferOffSiteCopy bool                   `protobuf:"varint,16,opt,name=may_defer_off_site_copy,json=mayDeferOffSiteCopy,proto3" json:"may_defer_off_site_copy,omitempty"` // Implies site_only while no other location is reachable.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SaveChunkRequest) Reset() {
@@ -347,6 +348,13 @@ func (x *SaveChunkRequest) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *SaveChunkRequest) GetMayDeferOffSiteCopy() bool {
+	if x != nil {
+		return x.MayDeferOffSiteCopy
+	}
+	return false
 }
 
 type SaveChunkResponse struct {
@@ -1855,14 +1863,15 @@ const file_volume_proto_rawDesc = "" +
 	"\fvolume.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\vstamp.proto\"\x1d\n" +
 	"\aPadding\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x17\n" +
-	"\x15VolumeAcknowledgement\"\xdf\x01\n" +
+	"\x15VolumeAcknowledgement\"\x95\x02\n" +
 	"\x10SaveChunkRequest\x12&\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12+\n" +
 	"\x11allowed_locations\x18\x03 \x01(\x04R\x10allowedLocations\x12/\n" +
 	"\x13preferred_locations\x18\x04 \x01(\x04R\x12preferredLocations\x12\x1b\n" +
 	"\tsite_only\x18\x05 \x01(\bR\bsiteOnly\x12\x12\n" +
-	"\x04data\x18\x06 \x01(\fR\x04data\"I\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\x124\n" +
+	"\x17may_defer_off_site_copy\x18\x10 \x01(\bR\x13mayDeferOffSiteCopy\"I\n" +
 	"\x11SaveChunkResponse\x12\x1c\n" +
 	"\tlocations\x18\x01 \x01(\x04R\tlocations\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\bR\x06queued\"\x9e\x01\n" +
@@ -2007,8 +2016,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x0eDeletionTarget\x12\x19\n" +
 	"\x15DELETION_TARGET_CACHE\x10\x00\x12\x1a\n" +
 	"\x16DELETION_TARGET_VOLUME\x10\x01\x12\x1a\n" +
-	"\x16DELETION_TARGET_BUCKET\x10\x022\xf7\n" +
-	"\n" +
+	"\x16DELETION_TARGET_BUCKET\x10\x022\xc6\v\n" +
 	"\x06Volume\x12J\n" +
 	"\tSaveChunk\x12\x1b.shotfs.v1.SaveChunkRequest\x1a\x1c.shotfs.v1.SaveChunkResponse(\x010\x01\x12H\n" +
 	"\n" +
@@ -2018,7 +2026,8 @@ const file_volume_proto_rawDesc = "" +
 	"\rDiscardChunks\x12\x1f.shotfs.v1.DiscardChunksRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12J\n" +
 	"\x0fGetVolumeStatus\x12\x1e.shotfs.v1.VolumeStatusRequest\x1a\x17.shotfs.v1.VolumeStatus\x12T\n" +
 	"\x0eReplicateChunk\x12 .shotfs.v1.ReplicateChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12J\n" +
-	"\x0eReplicateBatch\x12\x15.shotfs.v1.ChunkBatch\x1a!.shotfs.v1.ReplicateBatchResponse\x12P\n" +
+	"\x0eReplicateBatch\x12\x15.shotfs.v1.ChunkBatch\x1a!.shotfs.v1.ReplicateBatchResponse\x12M\n" +
+	"\x10CopyChunkOffSite\x12\x1b.shotfs.v1.SaveChunkRequest\x1a\x1c.shotfs.v1.SaveChunkResponse\x12P\n" +
 	"\fDeleteChunks\x12\x1e.shotfs.v1.DeleteChunksRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12?\n" +
 	"\tReadStamp\x12\x1b.shotfs.v1.ReadStampRequest\x1a\x15.shotfs.v1.StoreStamp\x12L\n" +
 	"\n" +
@@ -2123,36 +2132,38 @@ var file_volume_proto_depIdxs = []int32{
 	24, // 35: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
 	17, // 36: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
 	18, // 37: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
-	21, // 38: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
-	32, // 39: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
-	33, // 40: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
-	22, // 41: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
-	14, // 42: shotfs.v1.Volume.ReadFragment:input_type -> shotfs.v1.ReadFragmentRequest
-	15, // 43: shotfs.v1.Volume.RebuildFragments:input_type -> shotfs.v1.RebuildFragmentsRequest
-	18, // 44: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
-	18, // 45: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
-	23, // 46: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
-	3,  // 47: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
-	6,  // 48: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
-	6,  // 49: shotfs.v1.Volume.CloneChunk:output_type -> shotfs.v1.SaveChunkResponse
-	9,  // 50: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
-	12, // 51: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
-	4,  // 52: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	25, // 53: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
-	4,  // 54: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	19, // 55: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
-	4,  // 56: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	34, // 57: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
-	4,  // 58: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 59: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	9,  // 60: shotfs.v1.Volume.ReadFragment:output_type -> shotfs.v1.ReadChunkResponse
-	4,  // 61: shotfs.v1.Volume.RebuildFragments:output_type -> shotfs.v1.VolumeAcknowledgement
-	20, // 62: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
-	4,  // 63: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 64: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 65: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
-	48, // [48:66] is the sub-list for method output_type
-	30, // [30:48] is the sub-list for method input_type
+	5,  // 38: shotfs.v1.Volume.CopyChunkOffSite:input_type -> shotfs.v1.SaveChunkRequest
+	21, // 39: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
+	32, // 40: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
+	33, // 41: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
+	22, // 42: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
+	14, // 43: shotfs.v1.Volume.ReadFragment:input_type -> shotfs.v1.ReadFragmentRequest
+	15, // 44: shotfs.v1.Volume.RebuildFragments:input_type -> shotfs.v1.RebuildFragmentsRequest
+	18, // 45: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
+	18, // 46: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
+	23, // 47: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
+	3,  // 48: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
+	6,  // 49: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
+	6,  // 50: shotfs.v1.Volume.CloneChunk:output_type -> shotfs.v1.SaveChunkResponse
+	9,  // 51: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
+	12, // 52: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
+	4,  // 53: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	25, // 54: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
+	4,  // 55: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	19, // 56: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
+	6,  // 57: shotfs.v1.Volume.CopyChunkOffSite:output_type -> shotfs.v1.SaveChunkResponse
+	4,  // 58: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	34, // 59: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
+	4,  // 60: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 61: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	9,  // 62: shotfs.v1.Volume.ReadFragment:output_type -> shotfs.v1.ReadChunkResponse
+	4,  // 63: shotfs.v1.Volume.RebuildFragments:output_type -> shotfs.v1.VolumeAcknowledgement
+	20, // 64: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
+	4,  // 65: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 66: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
+	3,  // 67: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
+	49, // [49:68] is the sub-list for method output_type
+	30, // [30:49] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name
 	30, // [30:30] is the sub-list for extension extendee
 	0,  // [0:30] is the sub-list for field type_name

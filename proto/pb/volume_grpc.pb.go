@@ -29,6 +29,7 @@ const (
 	Volume_GetVolumeStatus_FullMethodName  = "/shotfs.v1.Volume/GetVolumeStatus"
 	Volume_ReplicateChunk_FullMethodName   = "/shotfs.v1.Volume/ReplicateChunk"
 	Volume_ReplicateBatch_FullMethodName   = "/shotfs.v1.Volume/ReplicateBatch"
+	Volume_CopyChunkOffSite_FullMethodName = "/shotfs.v1.Volume/CopyChunkOffSite"
 	Volume_DeleteChunks_FullMethodName     = "/shotfs.v1.Volume/DeleteChunks"
 	Volume_ReadStamp_FullMethodName        = "/shotfs.v1.Volume/ReadStamp"
 	Volume_WriteStamp_FullMethodName       = "/shotfs.v1.Volume/WriteStamp"
@@ -61,6 +62,8 @@ type VolumeClient interface {
 	// ReplicateBatch is ReplicateChunk for many small chunks, to the receiver's site. It tries one
 	// source and one pair of volumes for each; the caller repeats the rest with ReplicateChunk.
 	ReplicateBatch(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*ReplicateBatchResponse, error)
+	// CopyChunkOffSite makes the off-site copy that SaveChunk deferred, and returns its location.
+	CopyChunkOffSite(ctx context.Context, in *SaveChunkRequest, opts ...grpc.CallOption) (*SaveChunkResponse, error)
 	DeleteChunks(ctx context.Context, in *DeleteChunksRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
 	// ReadStamp gives an unstamped store its provisional stamp.
 	ReadStamp(ctx context.Context, in *ReadStampRequest, opts ...grpc.CallOption) (*StoreStamp, error)
@@ -175,6 +178,16 @@ func (c *volumeClient) ReplicateBatch(ctx context.Context, in *ChunkBatch, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReplicateBatchResponse)
 	err := c.cc.Invoke(ctx, Volume_ReplicateBatch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *volumeClient) CopyChunkOffSite(ctx context.Context, in *SaveChunkRequest, opts ...grpc.CallOption) (*SaveChunkResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SaveChunkResponse)
+	err := c.cc.Invoke(ctx, Volume_CopyChunkOffSite_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -313,6 +326,8 @@ type VolumeServer interface {
 	// ReplicateBatch is ReplicateChunk for many small chunks, to the receiver's site. It tries one
 	// source and one pair of volumes for each; the caller repeats the rest with ReplicateChunk.
 	ReplicateBatch(context.Context, *ChunkBatch) (*ReplicateBatchResponse, error)
+	// CopyChunkOffSite makes the off-site copy that SaveChunk deferred, and returns its location.
+	CopyChunkOffSite(context.Context, *SaveChunkRequest) (*SaveChunkResponse, error)
 	DeleteChunks(context.Context, *DeleteChunksRequest) (*VolumeAcknowledgement, error)
 	// ReadStamp gives an unstamped store its provisional stamp.
 	ReadStamp(context.Context, *ReadStampRequest) (*StoreStamp, error)
@@ -364,6 +379,9 @@ func (UnimplementedVolumeServer) ReplicateChunk(context.Context, *ReplicateChunk
 }
 func (UnimplementedVolumeServer) ReplicateBatch(context.Context, *ChunkBatch) (*ReplicateBatchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReplicateBatch not implemented")
+}
+func (UnimplementedVolumeServer) CopyChunkOffSite(context.Context, *SaveChunkRequest) (*SaveChunkResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CopyChunkOffSite not implemented")
 }
 func (UnimplementedVolumeServer) DeleteChunks(context.Context, *DeleteChunksRequest) (*VolumeAcknowledgement, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteChunks not implemented")
@@ -538,6 +556,24 @@ func _Volume_ReplicateBatch_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(VolumeServer).ReplicateBatch(ctx, req.(*ChunkBatch))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Volume_CopyChunkOffSite_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SaveChunkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServer).CopyChunkOffSite(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Volume_CopyChunkOffSite_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServer).CopyChunkOffSite(ctx, req.(*SaveChunkRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -734,6 +770,10 @@ var Volume_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReplicateBatch",
 			Handler:    _Volume_ReplicateBatch_Handler,
+		},
+		{
+			MethodName: "CopyChunkOffSite",
+			Handler:    _Volume_CopyChunkOffSite_Handler,
 		},
 		{
 			MethodName: "DeleteChunks",
