@@ -19,6 +19,8 @@ const (
 	listingCost = 4 << 10
 	// maxAncestorCount is how far above the directory of the latest read the search goes.
 	maxAncestorCount = 3
+	// Up to maxPartCount subdirectories, such as those of one asset, count as parts of the directory read.
+	maxPartCount = 4
 	// activeDuration is how long an exploration outlasts its latest slow read, or read of a file that it fetched.
 	activeDuration = 3 * time.Second
 	// maxExploredCount bounds the directories and files in memory. At that count the exploration ends.
@@ -149,6 +151,11 @@ func (e *Explorer) exploreTree(current *exploration) {
 			directory := current.readDirectories[0]
 			current.readDirectories = current.readDirectories[1:]
 			e.fetchDirectory(current, directory, credit)
+			if subdirectories := current.listings[directory].Subdirectories; len(subdirectories) <= maxPartCount {
+				for _, subdirectory := range subdirectories {
+					e.fetchDirectory(current, subdirectory, credit)
+				}
+			}
 		} else if current.unreadBytes >= searchCredit || !e.searchNextDirectory(current, searchCredit) {
 			break
 		}
