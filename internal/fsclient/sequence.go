@@ -31,6 +31,7 @@ type sequenceTable struct {
 	mutex      sync.Mutex
 	predictors *simplelru.LRU[sequenceKey, *sequence.Predictor]
 	explorer   *sequence.Explorer
+	companions sequence.Companions
 }
 
 // getPredictors returns the predictors of the sequences that link is part of, most specific first.
@@ -60,11 +61,15 @@ func (c *Client) getPredictors(link Link) (predictors []*sequence.Predictor) {
 	return predictors
 }
 
-// beginSequenceFile reports the first read of a file, and returns whether it continues a sequence.
+// getMaxWindow returns how many files like entry may be fetched ahead.
+func (c *Client) getMaxWindow(entry *Entry) int {
+	return int(min(maxSiteWindow/entry.Inode.GetVersion().GetSize(), maxWindowFileCount))
+}
+
+// beginSequenceFile reports the first read of a file, and returns whether it is likely to be read whole.
 func (c *Client) beginSequenceFile(entry *Entry) bool {
-	maxWindow := int(min(maxSiteWindow/entry.Inode.GetVersion().GetSize(), maxWindowFileCount))
 	for _, predictor := range c.getPredictors(entry.Link) {
-		if predictor.BeginFile(entry.Link.Name, maxWindow) {
+		if c.sequences.companions.BeginFrame(predictor, entry.Link.Name, c.getMaxWindow(entry)) {
 			return true
 		}
 	}
@@ -76,6 +81,7 @@ func (c *Client) finishSequenceFile(entry *Entry) {
 	c.exploreAroundFile(entry)
 	for _, predictor := range c.getPredictors(entry.Link) {
 		predictor.FinishFile(entry.Link.Name)
+		c.sequences.companions.FinishFrame(predictor, entry.Link.Name, c.getMaxWindow(entry))
 	}
 }
 

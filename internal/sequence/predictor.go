@@ -117,6 +117,21 @@ func (p *Predictor) detectFrameStep(name string, maxWindow int) bool {
 	if step != 1 && (step != lastStep || step == 0 || max(step, -step) > maxFrameStep) {
 		return false
 	}
+	p.startFramePrediction(name, step, maxWindow)
+	return true
+}
+
+// predictNextFrames starts a prediction after the last finished frame, unless there is one.
+func (p *Predictor) predictNextFrames(maxWindow int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.current == nil {
+		p.startFramePrediction(p.lastName, 1, maxWindow)
+	}
+}
+
+func (p *Predictor) startFramePrediction(name string, step, maxWindow int) {
+	frame, _ := ParseFrame(name)
 	p.startPrediction(name, maxWindow, func(afterName string, count int) (names []string) {
 		frontier, _ := ParseFrame(afterName)
 		for number := frontier.Number + step; number >= 0 && len(names) < count; number += step {
@@ -124,7 +139,6 @@ func (p *Predictor) detectFrameStep(name string, maxWindow int) bool {
 		}
 		return names
 	})
-	return true
 }
 
 func (p *Predictor) detectDirectoryOrder(previousName, name string, maxWindow int) {

@@ -49,3 +49,24 @@ func TestPredictions(t *testing.T) {
 		})
 	}
 }
+
+func TestCompanionIsPredictedWithTheFirstSequence(t *testing.T) {
+	const maxWindow = 2
+	synctest.Test(t, func(t *testing.T) {
+		var companions Companions
+		depthDirectory := &recordingDirectory{}
+		beauty, depth := NewPredictor(t.Context(), &recordingDirectory{}, true), NewPredictor(t.Context(), depthDirectory, true)
+		readFrame := func(predictor *Predictor, name string) (isExpected bool) {
+			isExpected = companions.BeginFrame(predictor, name, maxWindow)
+			synctest.Wait()
+			predictor.FinishFile(name)
+			companions.FinishFrame(predictor, name, maxWindow)
+			return isExpected
+		}
+		require.False(t, readFrame(beauty, "beauty.01.exr"))
+		require.True(t, readFrame(depth, "depth.01.exr"))
+		require.Empty(t, depthDirectory.fetched, "a render task reads one frame of each AOV")
+		require.True(t, readFrame(beauty, "beauty.02.exr"))
+		require.Equal(t, []string{"depth.02.exr", "depth.03.exr"}, depthDirectory.fetched)
+	})
+}
