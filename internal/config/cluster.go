@@ -4,11 +4,9 @@ package config
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
 )
@@ -46,7 +44,6 @@ type Cluster struct {
 	AuditInterval        Duration `yaml:"audit_interval,omitempty"` // Between checks that every listed instance exists.
 	Bandwidth            Rate     `yaml:"bandwidth,omitempty"`      // Of every link without its own, per direction.
 	ErasureCoding        *bool    `yaml:"erasure_coding,omitempty"` // See UsesErasureCoding.
-	CodeAfter            Duration `yaml:"code_after,omitempty"`     // If set, saves store whole copies, which are coded at this age.
 	Sites                []Site   `yaml:"sites"`
 	Bucket               *Bucket  `yaml:"bucket,omitempty"`
 	Links                []Link   `yaml:"links,omitempty"`
@@ -92,12 +89,7 @@ type Proxy struct {
 }
 
 // UsesErasureCoding reports whether sites with enough machines turn whole chunks into stripes.
-func (c *Cluster) UsesErasureCoding() bool { return c.ErasureCoding != nil && *c.ErasureCoding }
-
-// IsCold reports whether the chunk with id is old enough to be coded.
-func (c *Cluster) IsCold(id core.ChunkID) bool {
-	return c.CodeAfter == 0 || time.Duration(int32(uint32(time.Now().UnixMilli()/64)-binary.BigEndian.Uint32(id[:])))*64*time.Millisecond >= time.Duration(c.CodeAfter)
-}
+func (c *Cluster) UsesErasureCoding() bool { return c.ErasureCoding == nil || *c.ErasureCoding }
 
 // GetSite returns the site with the given ID.
 func (c *Cluster) GetSite(id core.SiteID) (Site, bool) {

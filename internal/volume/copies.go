@@ -109,7 +109,7 @@ func (s *server) rankForStoring(id core.ChunkID) []*peers.Peer {
 // storeInSite stores content as a stripe if it should and can. Otherwise it stores whole
 // copies, on the first machines in the chunk's rendezvous order that can take them.
 func (s *server) storeInSite(ctx context.Context, content chunkCopy) error {
-	if layout := s.getSaveLayout(int(content.Length)); layout.IsCoded() && s.endpoint.Config().IsCold(content.ID) {
+	if layout := s.getSaveLayout(int(content.Length)); layout.IsCoded() {
 		if err := s.storeStripe(ctx, content, layout); err == nil || ctx.Err() != nil {
 			return err
 		}

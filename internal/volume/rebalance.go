@@ -85,7 +85,7 @@ func (s *server) planConversions(placer peers.Placer, infos []store.Info) (plans
 		return target.peer.IsDown() || target.peer.GetStatus().GetStripeLayout() != layout.GetFragment(0).Pack()
 	}
 	for _, info := range infos {
-		if info.Fragment.Layout == layout.ForChunk(int(info.Length)) || !info.Fragment.IsCoded() && (!cluster.UsesErasureCoding() || !cluster.IsCold(info.ID)) {
+		if info.Fragment.Layout == layout.ForChunk(int(info.Length)) || !info.Fragment.IsCoded() && !cluster.UsesErasureCoding() {
 			continue
 		}
 		if p := newPlan(placer, info, layout); p.hasAllTargets() && !slices.ContainsFunc(p.targets, isUnready) {

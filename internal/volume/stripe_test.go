@@ -30,7 +30,6 @@ const codedSize = 1_000_003
 func startCodedCluster(t *testing.T, siteCount, volumeCount int) *testCluster {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{siteCount: siteCount, volumeCount: volumeCount, clusterVersion: core.ClusterVersion3})
-	c.setErasureCoding(true)
 	c.clients[lon].SetClusterVersion(core.ClusterVersion3)
 	for _, s := range c.servers {
 		c.waitUntil("the cluster version", s.disk.store.AcceptsFragments)
@@ -332,7 +331,6 @@ func TestConversionKeepsWholeCopiesWhileAFragmentIsCorrupt(t *testing.T) {
 func TestCodingStartsAtClusterVersion3AndSkipsSmallChunks(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 6, clusterVersion: core.ClusterVersion2})
-	c.setErasureCoding(true)
 	chunk := c.saveWithLayout(stripe.Layout{}, 1)[0]
 	c.setSiteState(&pb.SiteState{ClusterVersion: core.ClusterVersion3})
 	c.waitForLayout(stripe.ChooseLayout(6), chunk)

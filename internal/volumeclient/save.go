@@ -38,7 +38,7 @@ type SaveRequest struct {
 	OnProgress func()
 }
 
-// Save makes a chunk durable on two machines of this site and at one other
+// Save makes a chunk durable on two or more machines of this site and at one other
 // location, and returns those locations. A copy in the bucket has generation 0.
 // Save retries outages until ctx ends or core.IsLastingOutage, and then returns the outage's error.
 func (c *Client) Save(ctx context.Context, request SaveRequest) (core.LocationSet, error) {

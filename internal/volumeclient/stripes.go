@@ -21,7 +21,7 @@ func (c *Client) GetSiteLayout() stripe.Layout {
 // GetExpectedLayout returns the layout that chunk should have at this site. It only directs
 // reads: any volume serves any range, so a chunk that has another layout costs one more hop.
 func (c *Client) GetExpectedLayout(chunk *pb.Chunk) stripe.Layout {
-	if chunk.GetLength() < stripe.MinChunkLength || !core.GetLocations(chunk).Contains(c.site.Location()) || !c.endpoint.Config().IsCold(core.ChunkID(chunk.GetId())) {
+	if chunk.GetLength() < stripe.MinChunkLength || !core.GetLocations(chunk).Contains(c.site.Location()) {
 		return stripe.Layout{}
 	}
 	return c.GetSiteLayout()

@@ -28,7 +28,7 @@ const fixturePath = "testdata/version-2-cluster.tar.gz"
 var shouldWriteFixture = flag.Bool("write-fixture", false, "first let the release write "+fixturePath)
 
 func writeFixture(t *testing.T) {
-	c := startReleaseCluster(t, 1, "lon", "van").release
+	c := startReleaseCluster(t, 1, 1, "lon", "van").release
 	populateCluster(t, c)
 	require.NoError(t, c.Down(t.Context()))
 	host, err := os.Hostname()

@@ -54,11 +54,11 @@ func openCluster(t *testing.T, directory, binary string) *harness.Cluster {
 }
 
 // startReleaseCluster lets the release create everything, the configuration and the certificate authority included.
-func startReleaseCluster(t *testing.T, nodeCount int, sites ...string) mixedCluster {
+func startReleaseCluster(t *testing.T, metaCount, volumeCount int, sites ...string) mixedCluster {
 	harness.RequireFUSE(t)
 	binary, directory := buildRelease(t), harness.CreateClusterDirectory(t)
 	topology, topologyPath := devcluster.NewUniformTopology(harness.DefaultRoundTrip, sites...), filepath.Join(t.TempDir(), "topology.yaml")
-	topology.MetaCount, topology.VolumeCount = nodeCount, nodeCount
+	topology.MetaCount, topology.VolumeCount = metaCount, volumeCount
 	require.NoError(t, config.WriteYAML(topologyPath, topology, 0o644))
 	harness.RunProgram(t, binary, "dev", "up", "--dir", directory, "--topology", topologyPath)
 	return mixedCluster{Cluster: openCluster(t, directory, harness.BuildBinary(t)), release: openCluster(t, directory, binary)}

@@ -96,7 +96,7 @@ func listNodeNames(c *harness.Cluster) (names []string) {
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
-	c := startReleaseCluster(t, 3, "lon", "van")
+	c := startReleaseCluster(t, 3, 3, "lon", "van")
 	populateCluster(t, c.release)
 	restartProcess(t, c.Cluster, "lon-mount-1") // The mount of van remains that of the release.
 	finishLoad := startLoad(t, c.Cluster, "lon", "van")
@@ -167,7 +167,7 @@ func (c mixedCluster) recoverUpgradedSite(t *testing.T) harness.Contents {
 
 func TestEmptySiteTrustsItsPeersOverANewerAuthority(t *testing.T) {
 	t.Parallel()
-	c := startReleaseCluster(t, 1, "lon", "van")
+	c := startReleaseCluster(t, 1, 1, "lon", "van")
 	require.NoError(t, c.Down(t.Context()))
 	require.NoError(t, os.RemoveAll(c.Config().CertificateDirectory))
 	issueCertificates(t, c.Cluster)
@@ -178,7 +178,7 @@ func TestEmptySiteTrustsItsPeersOverANewerAuthority(t *testing.T) {
 // Without its state, an upgraded site knows the cluster's version only from its peers.
 func TestEmptySitesJoinAtTheClusterVersion(t *testing.T) {
 	t.Parallel()
-	ctx, c := t.Context(), startReleaseCluster(t, 1, "lon", "van")
+	ctx, c := t.Context(), startReleaseCluster(t, 1, 1, "lon", "van")
 	files := c.recoverUpgradedSite(t)
 	addSite := func(name string) {
 		require.NoError(t, c.AddSite(ctx, name, harness.DefaultRoundTrip))

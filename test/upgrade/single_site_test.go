@@ -13,7 +13,7 @@ import (
 // The release put no names or inline files into the bucket, so the archive must start with all that exists.
 func TestUpgradedSingleSiteIsRebuiltFromTheBucket(t *testing.T) {
 	t.Parallel()
-	ctx, c := t.Context(), startReleaseCluster(t, 1, "lon")
+	ctx, c := t.Context(), startReleaseCluster(t, 1, 1, "lon")
 	files := c.WriteFiles(t, "lon", "before", 100, 1<<20)
 	for _, name := range listNodeNames(c.Cluster) {
 		restartProcess(t, c.Cluster, name)

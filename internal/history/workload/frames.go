@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/history"
+	"github.com/tallowmere/shotfs/internal/stripe"
 )
 
 const (
@@ -25,7 +26,8 @@ const (
 	referenceCount  = 4 // Per manifest.
 
 	inlineSize     = 2 << 10
-	oneChunkSize   = 100 << 10
+	uncodedSize    = 100 << 10
+	oneChunkSize   = stripe.MinChunkLength
 	threeChunkSize = 8<<20 + 1
 	// sizeVariation lets the size that stat returns identify a version.
 	sizeVariation = 32 << 10
@@ -46,6 +48,8 @@ func chooseFrameSize() int {
 		size = threeChunkSize
 	} else if percentile < 35 {
 		size = inlineSize
+	} else if percentile < 55 {
+		size = uncodedSize
 	}
 	return size + rand.N(sizeVariation)
 }

@@ -1,0 +1,29 @@
+package upgrade_test
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestStoresOfTheReleaseAreCodedWhileItsMountWorks(t *testing.T) {
+	t.Parallel()
+	c := startReleaseCluster(t, 1, 6, "lon")
+	files := c.WriteFiles(t, "lon", "before", 13_000_000, 8<<20)
+	c.WaitForOverhead(t, "lon", files, 2)
+	for _, name := range listNodeNames(c.Cluster) {
+		restartProcess(t, c.Cluster, name)
+	}
+	waitForRaise(t, c.Cluster)
+	require.NoError(t, c.Kill(t.Context(), "lon-volume-1"))
+	maps.Copy(files, c.WriteFiles(t, "lon", "after", 13_000_000))
+	require.NoError(t, c.Start(t.Context(), "lon-volume-1"))
+	c.WaitForOverhead(t, "lon", files, 5.0/3)
+
+	require.NoError(t, c.Stop(t.Context(), "lon-mount-1"))
+	require.NoError(t, c.WipeDisk("lon-mount-1"))
+	restartProcess(t, c.release, "lon-mount-1")
+	require.NoError(t, c.Partition(t.Context(), "lon", "bucket"))
+	require.NoError(t, c.CheckContents("lon", files))
+}
