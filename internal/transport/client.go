@@ -43,7 +43,7 @@ func (e *Endpoint) Connect(node config.Node, options ...grpc.DialOption) (*grpc.
 		grpc.WithAuthority(node.Name),
 		e.newDialerOption(node, systemCongestionControl),
 		grpc.WithChainUnaryInterceptor(decoder.interceptCall),
-		grpc.WithChainStreamInterceptor(decoder.interceptStream, e.newDirectInterceptor(node)),
+		grpc.WithChainStreamInterceptor(decoder.interceptStream, e.newDirectInterceptor(node), openAttachingStream),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec), grpc.MaxCallRecvMsgSize(core.MaxMessageSize), grpc.MaxCallSendMsgSize(core.MaxMessageSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
 		grpc.WithStaticConnWindowSize(connectionWindowSize),

@@ -14,6 +14,7 @@ import (
 type trackedConnection struct {
 	*tls.Conn
 	socket          *socket
+	framed          *framedConnection // Nil unless the connection carries attachments.
 	handshaker      *handshaker
 	identity        Identity
 	version         core.ClusterVersion
@@ -33,8 +34,8 @@ func (c *trackedConnection) Read(buffer []byte) (int, error) {
 
 func (c *trackedConnection) Write(data []byte) (writtenCount int, err error) {
 	for part := range slices.Chunk(data, writeBufferSize) {
-		_, err = c.beginWrite(part)
-		if err = errors.Join(err, c.socket.flushBatch()); err != nil {
+		err = c.writeBatch(part)
+		if err != nil {
 			break
 		}
 		writtenCount += len(part)
@@ -42,17 +43,25 @@ func (c *trackedConnection) Write(data []byte) (writtenCount int, err error) {
 	return writtenCount, err
 }
 
-// beginWrite encrypts data and sends as much as it can without blocking. The caller must then flush the socket's batch.
-func (c *trackedConnection) beginWrite(data []byte) (isSent bool, err error) {
+// writeBatch encrypts all of data before it sends any.
+func (c *trackedConnection) writeBatch(data []byte) error {
+	_, err := c.beginWrite(data)
+	return errors.Join(err, c.socket.flushBatch())
+}
+
+// beginWrite encrypts parts and sends as much as it can without blocking. The caller must then flush the socket's batch.
+func (c *trackedConnection) beginWrite(parts ...[]byte) (isSent bool, err error) {
 	c.socket.beginBatch()
-	_, err = c.Conn.Write(data)
+	for _, part := range parts {
+		_, err = c.Conn.Write(part) // After an error, every later write fails too.
+	}
 	return c.socket.sendWithoutBlocking(), err
 }
 
-// startWrite is a Write that never waits for the peer and does not retain data. It calls onFinished,
+// startWrite is a Write that never waits for the peer and does not retain parts. It calls onFinished,
 // from another goroutine if the kernel's buffer is full. A failure closes the connection.
-func (c *trackedConnection) startWrite(data []byte, onFinished func()) {
-	isSent, err := c.beginWrite(data)
+func (c *trackedConnection) startWrite(onFinished func(), parts ...[]byte) {
+	isSent, err := c.beginWrite(parts...)
 	finish := func() {
 		if errors.Join(err, c.socket.flushBatch()) != nil {
 			_ = c.Close()

@@ -139,7 +139,7 @@ func TrySend(stream grpc.ClientStream, message proto.Message) bool {
 	if s.sendsDirectly {
 		_ = sendMessage(message, func(data []byte) (int, error) { // SendMsg reports an encoding error.
 			isSent = true
-			s.connection.Load().startWrite(data, s.sendMutex.Unlock)
+			s.connection.Load().startWrite(s.sendMutex.Unlock, data)
 			return len(data), nil
 		})
 	}

@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/pki"
 )
 
@@ -72,7 +74,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, nodeName string, plain
 	if err := connection.checkClusterVersion(); err != nil {
 		return nil, nil, errors.Join(err, connection.Close())
 	}
-	return connection, authInfo{connection}, nil
+	return connection.selectFraming(connection.identity, false), authInfo{connection}, nil
 }
 
 // ServerHandshake relies on the deadline that the gRPC server sets on plain.
@@ -85,7 +87,16 @@ func (h *handshaker) ServerHandshake(plain net.Conn) (net.Conn, credentials.Auth
 		h.acceptDirectConnection(newDirectConnection(connection))
 		return nil, nil, credentials.ErrConnDispatched
 	}
-	return connection, authInfo{connection}, nil
+	return connection.selectFraming(h.credentials.Identity(), true), authInfo{connection}, nil
+}
+
+// selectFraming returns the connection that gRPC uses. Both ends decide alike, from the handshake alone.
+func (c *trackedConnection) selectFraming(server Identity, isServer bool) net.Conn {
+	if server.Role != config.RoleVolume || c.version < core.ClusterVersion3 {
+		return c
+	}
+	c.framed = newFramedConnection(c, isServer)
+	return c.framed
 }
 
 // authenticatePeer acts as the client of serverName, or as a server if that is empty. It closes plain on failure.

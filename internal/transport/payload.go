@@ -9,6 +9,8 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/core"
 )
 
 // DataMessage is a message with a bytes field called data.
@@ -18,14 +20,26 @@ type DataMessage interface {
 }
 
 // Payload stands for Message with Data as its data field, in SendMsg and RecvMsg.
-// The wire format is that of Message, so the other end need not use a Payload.
+// Without TotalLength the wire format is that of Message, so the other end need not use a Payload.
 //
 // SendMsg does not copy Data, so the caller must never modify it afterwards.
-// RecvMsg appends to Data, straight from the connection's buffers.
+// RecvMsg appends to Data, and allocates it if it is empty.
 type Payload struct {
 	Message DataMessage
 	Data    []byte
+	// TotalLength, if known, is the length of the data of all Payloads of the call.
+	TotalLength int
 }
+
+// attachedPayload is a Payload whose data may be in the call's attachment. It is then encoded
+// as attachmentTag, attachedLength and the message's other fields.
+type attachedPayload struct {
+	*Payload
+	attachedLength int
+}
+
+// attachmentTag starts no protobuf message, because its field number is zero.
+const attachmentTag = 1
 
 func (p *Payload) encodeDataTag() uint64 {
 	return protowire.EncodeTag(p.Message.ProtoReflect().Descriptor().Fields().ByName("data").Number(), protowire.BytesType)
@@ -40,6 +54,10 @@ var codec = payloadCodec{encoding.GetCodecV2(grpcproto.Name)}
 func (c payloadCodec) Marshal(value any) (mem.BufferSlice, error) {
 	if _, isMarker := value.(switchMarker); isMarker {
 		return mem.BufferSlice{mem.SliceBuffer{0}}, nil
+	}
+	if attached, ok := value.(*attachedPayload); ok {
+		encoded, err := proto.MarshalOptions{}.MarshalAppend(protowire.AppendVarint([]byte{attachmentTag}, uint64(attached.attachedLength)), attached.Message)
+		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
 	}
 	payload, ok := value.(*Payload)
 	if !ok {
@@ -57,6 +75,10 @@ func (c payloadCodec) Unmarshal(encoded mem.BufferSlice, value any) error {
 		}
 		value = received.message
 	}
+	attached, acceptsAttachment := value.(*attachedPayload)
+	if acceptsAttachment {
+		value = attached.Payload
+	}
 	payload, ok := value.(*Payload)
 	if !ok {
 		return c.CodecV2.Unmarshal(encoded, value)
@@ -65,11 +87,16 @@ func (c payloadCodec) Unmarshal(encoded mem.BufferSlice, value any) error {
 	defer reader.Close()
 	tag, tagErr := binary.ReadUvarint(reader)
 	length, lengthErr := binary.ReadUvarint(reader)
+	if acceptsAttachment && tag == attachmentTag && lengthErr == nil && length <= core.MaxChunkSize {
+		attached.attachedLength = int(length)
+		return proto.Unmarshal(appendFromReader(nil, reader, reader.Remaining()), payload.Message)
+	}
 	if tagErr != nil || lengthErr != nil || tag != payload.encodeDataTag() || length > uint64(reader.Remaining()) {
 		err := c.CodecV2.Unmarshal(encoded, payload.Message)
 		payload.Data = append(payload.Data, payload.Message.GetData()...)
 		return err
 	}
+	payload.Data = slices.Grow(payload.Data, max(payload.TotalLength-len(payload.Data), 0))
 	payload.Data = appendFromReader(payload.Data, reader, int(length))
 	return proto.Unmarshal(appendFromReader(nil, reader, reader.Remaining()), payload.Message)
 }

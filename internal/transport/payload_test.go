@@ -22,11 +22,11 @@ func FuzzPayloadHasTheWireFormatOfItsMessage(f *testing.F) {
 	f.Add([]byte{}, []byte{})
 	f.Add([]byte{}, []byte{0x12, 0xff, 0xff, 0x7f, 1})
 	f.Fuzz(func(t *testing.T, table, data []byte) {
-		for _, sent := range []any{&Payload{&pb.ReadChunkResponse{ChecksumTable: table}, data}, &pb.ReadChunkResponse{ChecksumTable: table, Data: data}} {
+		for _, sent := range []any{&Payload{Message: &pb.ReadChunkResponse{ChecksumTable: table}, Data: data}, &pb.ReadChunkResponse{ChecksumTable: table, Data: data}} {
 			encoded, err := codec.Marshal(sent)
 			require.NoError(t, err)
 			var plain, header pb.ReadChunkResponse
-			payload := &Payload{&header, []byte("earlier")}
+			payload := &Payload{Message: &header, Data: []byte("earlier")}
 			require.NoError(t, codec.Unmarshal(encoded, &plain))
 			require.NoError(t, codec.Unmarshal(splitIntoBuffers(encoded.Materialize()), payload))
 			require.Equal(t, []string{string(table), string(data)}, []string{string(plain.GetChecksumTable()), string(plain.GetData())})

@@ -46,7 +46,7 @@ func (e *Endpoint) NewServer(rules Rules, options ...grpc.ServerOption) *grpc.Se
 		grpc.ForceServerCodecV2(codec),
 		grpc.ConnectionTimeout(serverHandshakeTimeout),
 		grpc.ChainUnaryInterceptor(interceptor.interceptCall),
-		grpc.ChainStreamInterceptor(interceptor.interceptStream, e.handshaker.registerDirectStream),
+		grpc.ChainStreamInterceptor(interceptor.interceptStream, e.handshaker.registerDirectStream, acceptAttachingStream),
 		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.MaxRecvMsgSize(core.MaxMessageSize),
 		grpc.MaxSendMsgSize(core.MaxMessageSize),

@@ -10,12 +10,15 @@ import (
 	"unsafe"
 )
 
+// readAheadSize is the most that one system call reads of an attachment. TLS by itself reads a record or two.
+const readAheadSize = 256 << 10
+
 var bufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func acquireBuffer() *bytes.Buffer { return bufferPool.Get().(*bytes.Buffer) }
 
 func releaseBuffer(buffer *bytes.Buffer) {
-	if buffer.Cap() <= 4*writeBufferSize {
+	if buffer.Cap() <= 4*maxFrameLength {
 		buffer.Reset()
 		bufferPool.Put(buffer)
 	}
@@ -27,6 +30,10 @@ func releaseBuffer(buffer *bytes.Buffer) {
 type socket struct {
 	net.Conn
 	descriptor syscall.RawConn // Nil if Conn has none, as through a proxy.
+
+	// Only the reading goroutine uses these.
+	readsAhead bool
+	unread     *bytes.Buffer // Nil if it would be empty, so an idle connection holds no buffer.
 
 	batchMutex sync.Mutex // Held from beginBatch to flushBatch.
 	writeMutex sync.Mutex
@@ -51,7 +58,29 @@ func transferBytes(systemCall, descriptor uintptr, data []byte) (int, syscall.Er
 	}
 }
 
-func (s *socket) Read(buffer []byte) (count int, err error) {
+func (s *socket) Read(buffer []byte) (int, error) {
+	if s.unread == nil {
+		if !s.readsAhead {
+			return s.readOnce(buffer)
+		}
+		unread := acquireBuffer()
+		unread.Grow(readAheadSize)
+		space := unread.AvailableBuffer()[:readAheadSize]
+		count, err := s.readOnce(space)
+		if count == 0 {
+			return 0, err
+		}
+		s.unread = bytes.NewBuffer(space[:count])
+	}
+	count, err := s.unread.Read(buffer)
+	if s.unread.Len() == 0 {
+		releaseBuffer(s.unread)
+		s.unread = nil
+	}
+	return count, err
+}
+
+func (s *socket) readOnce(buffer []byte) (count int, err error) {
 	if s.descriptor == nil || len(buffer) == 0 {
 		return s.Conn.Read(buffer)
 	}

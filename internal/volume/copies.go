@@ -44,7 +44,7 @@ func receiveCopy(header *pb.StoreChunkRequest, stamp store.Stamp, stream grpc.Se
 	}
 	chunk := header.GetChunk()
 	length := fragment.GetFragmentLength(int(chunk.GetLength()))
-	payload := &transport.Payload{Message: message, Data: make([]byte, 0, length)}
+	payload := &transport.Payload{Message: message, TotalLength: length}
 	for ; len(payload.Data) < length; onPiece() {
 		if err := stream.RecvMsg(payload); errors.Is(err, io.EOF) {
 			break
@@ -171,7 +171,7 @@ func (n *network) sendCopy(ctx context.Context, r route, content chunkCopy, clas
 				return err
 			}
 		}
-		sendErr = stream.SendMsg(&transport.Payload{Message: &pb.StoreChunkRequest{}, Data: piece})
+		sendErr = stream.SendMsg(&transport.Payload{Message: &pb.StoreChunkRequest{}, Data: piece, TotalLength: len(content.Data)})
 	}
 	_, err = stream.CloseAndRecv()
 	return err

@@ -90,7 +90,7 @@ func (s *server) ReadChunk(request *pb.ReadChunkRequest, stream pb.Volume_ReadCh
 		return err
 	}
 	send := func(blocks core.Blocks) error {
-		return stream.SendMsg(&transport.Payload{Message: &pb.ReadChunkResponse{ChecksumTable: blocks.Table}, Data: blocks.Data})
+		return stream.SendMsg(&transport.Payload{Message: &pb.ReadChunkResponse{ChecksumTable: blocks.Table}, Data: blocks.Data, TotalLength: r.length})
 	}
 	if scope >= scopeRelay {
 		return s.servePiece(ctx, r, scope, send)

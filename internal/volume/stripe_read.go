@@ -30,7 +30,7 @@ func (s *server) ReadFragment(request *pb.ReadFragmentRequest, stream pb.Volume_
 	}
 	blocks, err := s.readDurableCopy(r)
 	for piece := range slices.Chunk(blocks.Data, volumeclient.PieceSize) {
-		err = cmp.Or(err, stream.SendMsg(&transport.Payload{Message: &pb.ReadChunkResponse{ChecksumTable: blocks.Table}, Data: piece}))
+		err = cmp.Or(err, stream.SendMsg(&transport.Payload{Message: &pb.ReadChunkResponse{ChecksumTable: blocks.Table}, Data: piece, TotalLength: r.length}))
 	}
 	return err
 }
@@ -51,7 +51,7 @@ func (s *server) readFragment(ctx context.Context, peer *peers.Peer, r chunkRang
 		Chunk: volumeclient.DescribeChunk(r.chunk, 0), Fragment: r.fragment.Pack(), Offset: uint32(r.offset), Length: uint32(r.length), TrafficClass: r.class,
 	})
 	response := &pb.ReadChunkResponse{}
-	payload := &transport.Payload{Message: response, Data: make([]byte, 0, r.length)}
+	payload := &transport.Payload{Message: response, TotalLength: r.length}
 	for err == nil && len(payload.Data) <= r.length {
 		err = stream.RecvMsg(payload)
 	}

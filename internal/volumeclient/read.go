@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -125,10 +124,10 @@ func readFromVolume(ctx context.Context, volume pb.VolumeClient, request *pb.Rea
 	if request.GetPrefetch() {
 		length = 0
 	}
-	blocks := core.Blocks{Data: make([]byte, 0, min(length, PieceSize))} // A referral needs no more.
+	var blocks core.Blocks
 	for {
 		response := &pb.ReadChunkResponse{}
-		payload := &transport.Payload{Message: response, Data: blocks.Data}
+		payload := &transport.Payload{Message: response, Data: blocks.Data, TotalLength: length}
 		switch err := stream.RecvMsg(payload); {
 		case errors.Is(err, io.EOF) && len(blocks.Data) == length:
 			return ReadResult{Blocks: blocks}, nil
@@ -147,7 +146,7 @@ func readFromVolume(ctx context.Context, volume pb.VolumeClient, request *pb.Rea
 		if err := piece.Verify(request.GetChunk(), offset+len(blocks.Data), len(piece.Data)); err != nil {
 			return ReadResult{}, err
 		}
-		blocks = core.Blocks{Table: piece.Table, Data: slices.Grow(payload.Data, length-len(payload.Data))}
+		blocks = core.Blocks{Table: piece.Table, Data: payload.Data}
 		progress.reportPrefix(blocks)
 	}
 }

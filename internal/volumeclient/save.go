@@ -68,7 +68,7 @@ func (c *Client) uploadChunk(ctx context.Context, volume pb.VolumeClient, header
 	_ = stream.Send(header)
 	sendData := func() {
 		for piece := range slices.Chunk(request.Data, PieceSize) {
-			_ = stream.SendMsg(&transport.Payload{Message: &pb.SaveChunkRequest{}, Data: piece})
+			_ = stream.SendMsg(&transport.Payload{Message: &pb.SaveChunkRequest{}, Data: piece, TotalLength: len(request.Data)})
 		}
 		_ = stream.CloseSend()
 	}

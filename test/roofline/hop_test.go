@@ -36,7 +36,8 @@ func BenchmarkHop(b *testing.B) {
 		sender, receiver := connectSockets(b)
 		measureByteStream(b, tls.Client(sender, newTLSConfig(senderName, receiverName)), tls.Server(receiver, newTLSConfig(receiverName, "")))
 	})
-	b.Run("grpc", func(b *testing.B) { measureCalls(b, cluster) })
+	b.Run("grpc", func(b *testing.B) { measureCalls(b, cluster, 0) })
+	b.Run("attachments", func(b *testing.B) { measureCalls(b, cluster, core.MaxChunkSize) })
 }
 
 func connectSockets(b *testing.B) (client, server net.Conn) {
@@ -68,38 +69,34 @@ func measureByteStream(b *testing.B, sender, receiver net.Conn) {
 	})
 }
 
-// discardingVolume receives each chunk into the next buffer of a working set.
-type discardingVolume struct {
-	pb.UnimplementedVolumeServer
-	getTarget func(index int) []byte
-}
+type discardingVolume struct{ pb.UnimplementedVolumeServer }
 
-func (v discardingVolume) StoreChunk(stream pb.Volume_StoreChunkServer) error {
-	for index := 0; ; index++ {
-		payload := &transport.Payload{Message: &pb.StoreChunkRequest{}, Data: v.getTarget(index)[:0]}
-		for len(payload.Data) < core.MaxChunkSize {
-			if stream.RecvMsg(payload) != nil {
-				return stream.SendAndClose(&pb.VolumeAcknowledgement{})
-			}
+func (discardingVolume) StoreChunk(stream pb.Volume_StoreChunkServer) error {
+	payload := &transport.Payload{Message: &pb.StoreChunkRequest{}, TotalLength: core.MaxChunkSize}
+	for len(payload.Data) < core.MaxChunkSize {
+		if err := stream.RecvMsg(payload); err != nil {
+			return err
 		}
 	}
+	return stream.SendAndClose(&pb.VolumeAcknowledgement{})
 }
 
-func measureCalls(b *testing.B, cluster *transporttest.Cluster) {
+// measureCalls makes a call for each chunk. With a totalLength of zero, the chunk is inside gRPC's messages.
+func measureCalls(b *testing.B, cluster *transporttest.Cluster, totalLength int) {
 	receiver := cluster.NewEndpoint(receiverName)
 	server := receiver.NewServer(transport.Rules{pb.Volume_StoreChunk_FullMethodName: {SameSite: []config.Role{config.RoleVolume}}})
-	pb.RegisterVolumeServer(server, discardingVolume{getTarget: newWorkingSet()})
+	pb.RegisterVolumeServer(server, discardingVolume{})
 	defer cluster.Serve(receiver, server)()
 	connection, err := cluster.NewEndpoint(senderName).GetBulkConnection(cluster.GetNode(receiverName))
 	require.NoError(b, err)
 	getSource := newWorkingSet()
-	stream, err := pb.NewVolumeClient(connection).StoreChunk(b.Context())
-	require.NoError(b, err)
 	measureChunks(b, func(index int) {
+		stream, err := pb.NewVolumeClient(connection).StoreChunk(b.Context())
+		require.NoError(b, err)
 		for piece := range slices.Chunk(getSource(index), volumeclient.PieceSize) {
-			require.NoError(b, stream.SendMsg(&transport.Payload{Message: &pb.StoreChunkRequest{}, Data: piece}))
+			require.NoError(b, stream.SendMsg(&transport.Payload{Message: &pb.StoreChunkRequest{}, Data: piece, TotalLength: totalLength}))
 		}
+		_, err = stream.CloseAndRecv()
+		require.NoError(b, err)
 	})
-	_, err = stream.CloseAndRecv()
-	require.NoError(b, err)
 }
