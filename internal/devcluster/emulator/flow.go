@@ -12,9 +12,26 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
-const maxSegmentSize = 64 << 10
+// A segment occupies a link of 1 Gbit/s for 0.5 ms. A link of fastLinkBandwidth or more takes large ones, for fewer system calls.
+const (
+	smallSegmentSize  = 64 << 10
+	largeSegmentSize  = 256 << 10
+	fastLinkBandwidth = 500e6
+)
 
-var bufferPool = sync.Pool{New: func() any { return new([maxSegmentSize]byte) }}
+// bufferPools has a pool of *[]byte for each segment size.
+var bufferPools = map[int]*sync.Pool{smallSegmentSize: {}, largeSegmentSize: {}}
+
+func (f *flow) acquireBuffer() []byte {
+	size := smallSegmentSize
+	if f.link.getParameters().Bandwidth >= fastLinkBandwidth {
+		size = largeSegmentSize
+	}
+	if buffer, ok := bufferPools[size].Get().(*[]byte); ok {
+		return *buffer
+	}
+	return make([]byte, size)
+}
 
 // segment is the result of one read. An empty one is the end of the stream,
 // which is delayed and partitioned like data.
@@ -45,14 +62,14 @@ func (f *flow) relayStream(ctx context.Context, source, destination *net.TCPConn
 }
 
 func (f *flow) receiveSegments(ctx context.Context, source net.Conn) {
-	buffer := bufferPool.Get().(*[maxSegmentSize]byte)
+	buffer := f.acquireBuffer()
 	for {
-		size, _ := source.Read(buffer[:]) // After any error, size is zero.
+		size, _ := source.Read(buffer) // After any error, size is zero.
 		data := buffer[:size]
-		if size < maxSegmentSize/4 {
+		if size < len(buffer)/4 {
 			data = bytes.Clone(data)
 		} else {
-			buffer = bufferPool.Get().(*[maxSegmentSize]byte)
+			buffer = f.acquireBuffer()
 		}
 		if f.waitUntilConnected(ctx) != nil {
 			return
@@ -108,8 +125,8 @@ func (f *flow) enqueueSegment(next segment) {
 func (f *flow) releaseSegment(delivered segment) {
 	f.bufferedBytes.Add(-int64(len(delivered.data)))
 	f.delivered.Broadcast()
-	if cap(delivered.data) == maxSegmentSize {
-		bufferPool.Put((*[maxSegmentSize]byte)(delivered.data[:maxSegmentSize]))
+	if pool := bufferPools[cap(delivered.data)]; pool != nil {
+		pool.Put(new(delivered.data[:cap(delivered.data)]))
 	}
 }
 

@@ -45,11 +45,13 @@ func (l *link) getParametersLocked() config.Link {
 	return l.parameters
 }
 
-func (l *link) getDelay() time.Duration {
+func (l *link) getParameters() config.Link {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return time.Duration(l.getParametersLocked().RoundTrip) / 2
+	return l.getParametersLocked()
 }
+
+func (l *link) getDelay() time.Duration { return time.Duration(l.getParameters().RoundTrip) / 2 }
 
 // reserveCapacity appends a segment of size bytes to the queue at time now.
 func (l *link) reserveCapacity(now time.Time, size int) reservation {
