@@ -79,6 +79,7 @@ type Client struct {
 	drafts       draftTable
 	locks        lockTable
 	sequences    sequenceTable
+	siteWindow   int64
 	policy       atomic.Pointer[activePolicy]
 
 	acknowledgements acknowledgementQueue
@@ -119,6 +120,7 @@ func connectWithMetaEndpoint(ctx context.Context, options Options, metaEndpoint 
 		volumes: volumeclient.New(options.Endpoint, options.Site),
 		buffers: content.NewPool(options.CacheDirectory, cmp.Or(options.WriteBufferSize, DefaultWriteBufferSize)),
 	}
+	c.siteWindow = computeSiteWindow(options)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.meta = metaclient.New(metaEndpoint, options.Site, metaclient.Options{
 		OnDirectoriesChanged: options.OnDirectoriesChanged, OnSiteState: c.applySiteState, GetPurgedRevision: c.getPurgedRevision,

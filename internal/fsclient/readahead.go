@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/chunkcache"
 	"github.com/tallowmere/shotfs/internal/content"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/transfer"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -25,9 +26,10 @@ const (
 	// may be from the end of a sequential run and still continue it.
 	maxReorderDistance = 4 << 20
 
-	// maxSiteWindow is how far ahead chunks are brought to the site. It is several
-	// times the bandwidth-delay product of two links of 1 Gbit/s and 250 ms.
-	maxSiteWindow = 256 << 20
+	// Chunks are brought to the site siteWindowRoundTrips ahead on the link with the largest window, within these bounds.
+	siteWindowRoundTrips = 4
+	minSiteWindow        = 256 << 20
+	maxSiteWindow        = 8 << 30
 	// maxMemoryWindow is how far ahead they are brought into the client's memory.
 	maxMemoryWindow = 32 << 20
 	// maxWindowChunkCount bounds both windows in a file of small chunks.
@@ -66,13 +68,13 @@ func (r *readAhead) observeRead(client *Client, entry *Entry, offset, length int
 		client.finishSequenceFile(entry)
 	}
 	r.readBytes += end - offset
-	if window := r.extendRun(offset, end); window > 0 && end < size {
+	if window := r.extendRun(offset, end, client.siteWindow); window > 0 && end < size {
 		r.requestWindows(client, entry, window)
 	}
 }
 
 // extendRun records a read and returns how many bytes to fetch beyond the run.
-func (r *readAhead) extendRun(offset, end int64) (window int64) {
+func (r *readAhead) extendRun(offset, end, maxWindow int64) (window int64) {
 	tolerance := min(r.runEnd-r.runStart, maxReorderDistance)
 	if tolerance < minRunLengthFromStart/2 {
 		tolerance = 0
@@ -86,11 +88,11 @@ func (r *readAhead) extendRun(offset, end int64) (window int64) {
 	r.runEnd = max(r.runEnd, end)
 	switch length := r.runEnd - r.runStart; {
 	case r.expectsWholeFile:
-		return maxSiteWindow
+		return maxWindow
 	case r.runStart == 0 && length >= minRunLengthFromStart:
-		return min(windowFactorFromStart*length, maxSiteWindow)
+		return min(windowFactorFromStart*length, maxWindow)
 	case length >= minRunLength:
-		return min(windowFactor*length, maxSiteWindow)
+		return min(windowFactor*length, maxWindow)
 	}
 	return 0
 }
@@ -117,6 +119,11 @@ func (r *readAhead) stop() {
 	if r.cancel != nil {
 		r.cancel()
 	}
+}
+
+// computeSiteWindow returns how many bytes ahead of a reader chunks are brought to the site.
+func computeSiteWindow(options Options) int64 {
+	return min(max(siteWindowRoundTrips*transfer.ComputeWindows(options.Endpoint.Config(), options.Site).Largest, minSiteWindow), maxSiteWindow)
 }
 
 // getMemoryWindow returns how many unread bytes the memory cache can hold without evicting them.

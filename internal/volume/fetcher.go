@@ -136,50 +136,50 @@ type fetcher struct {
 	fetchesByKey map[fetchKey][]*fetch
 }
 
-func newFetcher(d *disk, download func(context.Context, *fetch) (core.Blocks, error)) *fetcher {
+// newFetcher returns a fetcher that holds at most memoryLimit bytes for each fetchKind.
+func newFetcher(d *disk, memoryLimit int64, download func(context.Context, *fetch) (core.Blocks, error)) *fetcher {
 	f := &fetcher{disk: d, download: download, fetchesByKey: map[fetchKey][]*fetch{}}
 	for kind := range f.memory {
-		f.memory[kind] = semaphore.NewWeighted(fetchMemoryLimit)
+		f.memory[kind] = semaphore.NewWeighted(memoryLimit)
 	}
 	return f
 }
 
 // startFetches returns fetches, joined or new, for all the blocks of r that are not cached.
-// Only new fetches reserve memory, so many readers of one chunk do not limit the link.
+// Only new fetches reserve memory, so many readers of one chunk do not limit the link. They
+// reserve it together: piece by piece, all waiting chunks would take turns and arrive late.
 func (f *fetcher) startFetches(ctx context.Context, r chunkRange) ([]*fetch, error) {
 	var fetches []*fetch
-	memory, reservedBytes := f.memory[r.getFetchKind()], 0
-	for missing := r.getBlocks(); ctx.Err() == nil; {
+	memory, missing := f.memory[r.getFetchKind()], r.getBlocks()
+	for reservedBytes := int64(0); ; {
 		f.mutex.Lock()
 		fetches, missing = f.joinFetches(r, fetches, missing)
-		piece := r.getFirstPiece(missing)
-		if piece.length > 0 && piece.length <= reservedBytes {
-			fetches = append(fetches, f.startFetch(piece))
-			reservedBytes -= piece.length
-			missing &^= piece.getBlocks()
-			piece = r.getFirstPiece(missing)
+		pieces, byteCount := r.splitIntoPieces(missing, volumeclient.PieceSize)
+		if byteCount <= reservedBytes {
+			for _, piece := range pieces {
+				fetches = append(fetches, f.startFetch(piece))
+			}
+			f.mutex.Unlock()
+			memory.Release(reservedBytes - byteCount)
+			return fetches, ctx.Err()
 		}
 		f.mutex.Unlock()
-		memory.Release(int64(reservedBytes))
-		if missing == 0 {
-			return fetches, nil
+		memory.Release(reservedBytes)
+		if err := memory.Acquire(ctx, byteCount); err != nil {
+			return nil, err
 		}
-		if memory.Acquire(ctx, int64(piece.length)) != nil {
-			return nil, ctx.Err()
-		}
-		reservedBytes = piece.length
+		reservedBytes = byteCount
 	}
-	memory.Release(int64(reservedBytes))
-	return nil, ctx.Err()
 }
 
-// getFirstPiece returns the first run of blocks, a subset of r's, cut to one piece.
-func (r chunkRange) getFirstPiece(blocks diskcache.BlockMask) chunkRange {
-	if blocks == 0 {
-		return r.limitLength(0)
+// splitIntoPieces returns blocks, a subset of r's, as runs of at most pieceSize bytes, and their total length.
+func (r chunkRange) splitIntoPieces(blocks diskcache.BlockMask, pieceSize int) (pieces []chunkRange, byteCount int64) {
+	for blocks != 0 {
+		offset := blocks.GetFirstOffset()
+		piece := r.skipBytes(offset - r.offset).limitLength(min(blocks.GetRunLength(offset), pieceSize))
+		pieces, byteCount, blocks = append(pieces, piece), byteCount+int64(piece.length), blocks&^piece.getBlocks()
 	}
-	offset := blocks.GetFirstOffset()
-	return r.skipBytes(offset - r.offset).limitLength(min(blocks.GetRunLength(offset), volumeclient.PieceSize))
+	return pieces, byteCount
 }
 
 // joinFetches appends the running fetches that overlap missing, and returns the

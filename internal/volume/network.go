@@ -23,7 +23,7 @@ import (
 const (
 	heartbeatInterval = time.Second
 	minPoolSize       = 2
-	maxPoolSize       = 32
+	maxPoolSize       = 128
 )
 
 // network is a volume's view of the other volumes, the bucket and the links to them.

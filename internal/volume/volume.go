@@ -23,18 +23,6 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// Limits of the chunk bytes in memory. Each stage has its own, because a stage
-// waits for later stages on other volumes: sharing one could deadlock.
-const (
-	saveMemoryLimit      = 256 << 20
-	siteStoreMemoryLimit = 256 << 20
-	nodeStoreMemoryLimit = 128 << 20
-	replicateMemoryLimit = 96 << 20  // Below fetchMemoryLimit: replication retains its fetches.
-	stragglerMemoryLimit = 128 << 20 // Of acknowledged stripes whose last fragment is still being stored.
-	rebuildMemoryLimit   = maxConcurrentMoves * core.MaxChunkSize
-	fetchMemoryLimit     = 128 << 20 // For each fetchKind.
-)
-
 // metadata is the part of metaclient.Client that a volume uses.
 type metadata interface {
 	GetSiteState(context.Context) (*pb.SiteState, error)
@@ -84,6 +72,7 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
+	linkMemory := computeLinkMemory(endpoint.Config(), node.Site, readMachineMemory())
 	s := &server{
 		endpoint:        endpoint,
 		node:            node,
@@ -92,10 +81,10 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 		meta:            meta,
 		tracker:         tracker.New(),
 		mirrors:         semaphore.NewWeighted(maxConcurrentMirrors),
-		saveMemory:      semaphore.NewWeighted(saveMemoryLimit),
+		saveMemory:      semaphore.NewWeighted(2 * linkMemory),
 		siteStoreMemory: semaphore.NewWeighted(siteStoreMemoryLimit),
 		nodeStoreMemory: semaphore.NewWeighted(nodeStoreMemoryLimit),
-		replicateMemory: semaphore.NewWeighted(replicateMemoryLimit),
+		replicateMemory: semaphore.NewWeighted(linkMemory * 3 / 4), // Below that of fetches, which replication retains.
 		stragglerMemory: semaphore.NewWeighted(stragglerMemoryLimit),
 		rebuildMemory:   semaphore.NewWeighted(rebuildMemoryLimit),
 	}
@@ -109,7 +98,7 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.disk.store.Close())
 	}
-	s.fetcher = newFetcher(s.disk, s.downloadPiece)
+	s.fetcher = newFetcher(s.disk, linkMemory, s.downloadPiece)
 	return s, nil
 }
 

@@ -1,0 +1,54 @@
+package volume
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/transfer"
+)
+
+// Limits of the chunk bytes in memory. Each stage has its own, because a stage waits for later stages on
+// other volumes: sharing one could deadlock. These stages wait for no link; the others scale with computeLinkMemory.
+const (
+	siteStoreMemoryLimit = 256 << 20
+	nodeStoreMemoryLimit = 128 << 20
+	stragglerMemoryLimit = 128 << 20 // Of acknowledged stripes whose last fragment is still being stored.
+	rebuildMemoryLimit   = maxConcurrentMoves * core.MaxChunkSize
+)
+
+const (
+	minLinkMemory = 128 << 20
+	// The stages that wait for links take 5.75 times the link memory, and so at most 18% of the machine's.
+	linkMemoryDivisor = 32
+)
+
+// computeLinkMemory returns one volume's share of twice the bytes that fill all the links of site.
+func computeLinkMemory(cluster *config.Cluster, site core.SiteID, machineMemory int64) int64 {
+	share := 2 * transfer.ComputeWindows(cluster, site).Sum / int64(max(len(cluster.ListNodes(site, config.RoleVolume)), 1))
+	return max(min(share, machineMemory/linkMemoryDivisor), minLinkMemory)
+}
+
+// readMachineMemory returns the lowest of the machine's memory and the limits of this process's control groups.
+func readMachineMemory() int64 {
+	var system unix.Sysinfo_t
+	_ = unix.Sysinfo(&system) // It fails only for an invalid pointer.
+	limit := int64(system.Totalram) * int64(system.Unit)
+	process, _ := procfs.Self()
+	groups, _ := process.Cgroups() // Without control groups there is no other limit.
+	for _, group := range groups {
+		for path := filepath.Join("/sys/fs/cgroup", group.Path); path != "/"; path = filepath.Dir(path) {
+			text, _ := os.ReadFile(filepath.Join(path, "memory.max"))
+			if groupLimit, err := strconv.ParseInt(string(bytes.TrimSpace(text)), 10, 64); err == nil {
+				limit = min(limit, groupLimit)
+			}
+		}
+	}
+	return limit
+}
