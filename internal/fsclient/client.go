@@ -79,6 +79,7 @@ type Client struct {
 	drafts       draftTable
 	locks        lockTable
 	sequences    sequenceTable
+	upcoming     upcomingTable
 	siteWindow   int64
 	policy       atomic.Pointer[activePolicy]
 

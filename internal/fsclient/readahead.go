@@ -71,6 +71,9 @@ func (r *readAhead) observeRead(client *Client, entry *Entry, offset, length int
 	if window := r.extendRun(offset, end, client.siteWindow); window > 0 && end < size {
 		r.requestWindows(client, entry, window)
 	}
+	if r.expectsWholeFile {
+		client.preloadSuccessors(entry.Link, min(maxMemoryWindow, client.getMemoryWindow())-(size-end))
+	}
 }
 
 // extendRun records a read and returns how many bytes to fetch beyond the run.
@@ -101,15 +104,16 @@ func (r *readAhead) requestWindows(client *Client, entry *Entry, window int64) {
 	if r.ctx == nil {
 		r.ctx, r.cancel = context.WithCancel(client.lifetime)
 	}
-	roundUp := func(offset int64) int64 {
-		return (offset + core.MaxChunkSize - 1) / core.MaxChunkSize * core.MaxChunkSize
-	}
-	memoryEnd, siteEnd := roundUp(r.runEnd+min(window, maxMemoryWindow, client.getMemoryWindow())), roundUp(r.runEnd+window)
+	memoryEnd, siteEnd := roundUpToChunk(r.runEnd+min(window, maxMemoryWindow, client.getMemoryWindow())), roundUpToChunk(r.runEnd+window)
 	limit := findWindowLimit(entry.Inode.GetVersion(), r.runEnd, maxWindowChunkCount)
 	memoryEnd, siteEnd = min(memoryEnd, limit), min(siteEnd, limit)
 	client.fetchToMemory(r.ctx, entry, max(r.memoryEnd, r.runEnd), memoryEnd)
 	client.fetchToSite(r.ctx, entry, max(r.siteEnd, memoryEnd), siteEnd)
 	r.memoryEnd, r.siteEnd = max(r.memoryEnd, memoryEnd), max(r.siteEnd, siteEnd)
+}
+
+func roundUpToChunk(offset int64) int64 {
+	return (offset + core.MaxChunkSize - 1) / core.MaxChunkSize * core.MaxChunkSize
 }
 
 // stop cancels the fetches that have not finished.

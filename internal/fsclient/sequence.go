@@ -124,6 +124,7 @@ func (d directoryFetcher) FetchFiles(ctx context.Context, names []string) {
 			d.client.fetchToMemory(ctx, entry, 0, size)
 		} else {
 			d.client.fetchToSite(ctx, entry, 0, size)
+			d.client.upcoming.appendFile(ctx, entry)
 		}
 		if isCacheable(entry.Inode) {
 			preloaded = append(preloaded, entry)

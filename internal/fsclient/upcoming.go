@@ -1,0 +1,69 @@
+package fsclient
+
+import (
+	"context"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+)
+
+const (
+	maxUpcomingCount = 4 * maxWindowFileCount
+	// maxSuccessorCount bounds the files that are brought into memory ahead of their reader.
+	maxSuccessorCount = 16
+)
+
+// upcomingFile is a predicted file that is being brought to the site.
+type upcomingFile struct {
+	ctx          context.Context // Of its prediction.
+	entry        *Entry
+	next         *upcomingFile
+	requestedEnd int64 // Of the bytes that have been requested into memory.
+}
+
+// upcomingTable links the files of each prediction in order, so that a reader finds
+// the start of its next file in memory. The zero value is ready for concurrent use.
+type upcomingTable struct {
+	mutex            sync.Mutex
+	files            *simplelru.LRU[Link, *upcomingFile]
+	lastByPrediction map[context.Context]*upcomingFile
+}
+
+// appendFile adds entry to the prediction that ends with ctx.
+func (t *upcomingTable) appendFile(ctx context.Context, entry *Entry) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.files == nil {
+		t.files, _ = simplelru.NewLRU[Link, *upcomingFile](maxUpcomingCount, nil) // It fails only for a size below 1.
+		t.lastByPrediction = map[context.Context]*upcomingFile{}
+	}
+	added := &upcomingFile{ctx: ctx, entry: entry}
+	if last := t.lastByPrediction[ctx]; last != nil {
+		last.next = added
+	} else {
+		context.AfterFunc(ctx, func() {
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			delete(t.lastByPrediction, ctx)
+		})
+	}
+	t.lastByPrediction[ctx] = added
+	t.files.Add(entry.Link, added)
+}
+
+// preloadSuccessors starts loading the first byteCount bytes of the files that are predicted after link.
+func (c *Client) preloadSuccessors(link Link, byteCount int64) {
+	t := &c.upcoming
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.files == nil || !t.files.Contains(link) {
+		return
+	}
+	file, _ := t.files.Peek(link)
+	for count := 0; count < maxSuccessorCount && byteCount > 0 && file.next != nil; count++ {
+		file = file.next
+		end := min(findWindowLimit(file.entry.Inode.GetVersion(), 0, maxWindowChunkCount/maxSuccessorCount), roundUpToChunk(byteCount))
+		c.fetchToMemory(file.ctx, file.entry, file.requestedEnd, end)
+		file.requestedEnd, byteCount = max(file.requestedEnd, end), byteCount-int64(file.entry.Inode.GetVersion().GetSize())
+	}
+}
