@@ -135,6 +135,7 @@ func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
 	fs.device, fs.entries = root.Device, fs.client.StartEntryCache(fs.delegations)
 	fs.deviceDescriptor = findDeviceDescriptor()
 	raiseDirtyPageLimit(root.Device)
+	raiseKernelReadAhead(root.Device)
 	holderContext, stopHolder := context.WithCancel(ctx)
 	defer stopHolder()
 	go fs.holdDelegations(holderContext)
@@ -158,8 +159,7 @@ func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
 // raiseDirtyPageLimit lets the mount on device use maxDirtyPagePercentage of the
 // machine's dirty pages. Only root may; other users keep the kernel's 1%.
 func raiseDirtyPageLimit(device uint64) {
-	path := fmt.Sprintf("/sys/class/bdi/%d:%d/max_ratio", unix.Major(device), unix.Minor(device))
-	if err := os.WriteFile(path, fmt.Append(nil, maxDirtyPagePercentage), 0); err != nil {
+	if err := writeDeviceSetting(device, "max_ratio", maxDirtyPagePercentage); err != nil {
 		slog.Info("the kernel's default limit of dirty pages remains, which slows bursts of writes", "error", err)
 	}
 }
