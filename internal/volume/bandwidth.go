@@ -121,7 +121,7 @@ func (n *network) callCoordinator(ctx context.Context, request *pb.AcquireBandwi
 }
 
 func (n *network) callPacer(ctx context.Context, request *pb.AcquireBandwidthRequest) error {
-	if int(request.GetLocation()) >= len(n.links) || request.GetByteCount() > volumeclient.PieceSize {
+	if int(request.GetLocation()) >= len(n.links) || request.GetByteCount() > maxPieceSize {
 		return core.Errorf(core.KindInvalid, "invalid location %d or byte_count %d", request.GetLocation(), request.GetByteCount())
 	}
 	pacer := n.links[request.GetLocation()][getDirection(request)].pacer

@@ -13,7 +13,6 @@ import (
 	"github.com/tallowmere/shotfs/internal/stripe"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/internal/volume/store"
-	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -142,7 +141,8 @@ func (n *network) sendCopy(ctx context.Context, r route, content chunkCopy, clas
 	}
 	// The receiver holds memory or a connection from the start of the request, so
 	// the request starts only when its first piece may follow.
-	firstPieceSize := min(len(content.Data), volumeclient.PieceSize)
+	pieceSize := n.getPieceSize()
+	firstPieceSize := min(len(content.Data), pieceSize)
 	if err := acquire(firstPieceSize); err != nil {
 		return err
 	}
@@ -164,8 +164,8 @@ func (n *network) sendCopy(ctx context.Context, r route, content chunkCopy, clas
 	if isGatedCopy(r.scope, len(content.Data)) {
 		_, _ = stream.Header() // It waits for a slot of the receiver's senderGate.
 	}
-	for offset := 0; sendErr == nil && offset < len(content.Data); offset += volumeclient.PieceSize {
-		piece := content.Data[offset:min(offset+volumeclient.PieceSize, len(content.Data))]
+	for offset := 0; sendErr == nil && offset < len(content.Data); offset += pieceSize {
+		piece := content.Data[offset:min(offset+pieceSize, len(content.Data))]
 		if offset > 0 {
 			if err := acquire(len(piece)); err != nil {
 				return err

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/diskcache"
-	"github.com/tallowmere/shotfs/internal/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -126,19 +125,20 @@ func (f *fetch) waitForPrefix(ctx context.Context, r chunkRange) (core.Blocks, e
 // Invariant: a fetch leaves fetchesByKey only after its blocks are on disk, so
 // under mutex a block that has been fetched is always found in one or the other.
 type fetcher struct {
-	lifetime   context.Context
-	disk       *disk
-	download   func(context.Context, *fetch) (core.Blocks, error)
-	memory     [fetchKindCount]*semaphore.Weighted
-	goroutines sync.WaitGroup
+	lifetime     context.Context
+	disk         *disk
+	getPieceSize func() int
+	download     func(context.Context, *fetch) (core.Blocks, error)
+	memory       [fetchKindCount]*semaphore.Weighted
+	goroutines   sync.WaitGroup
 
 	mutex        sync.Mutex
 	fetchesByKey map[fetchKey][]*fetch
 }
 
 // newFetcher returns a fetcher that holds at most memoryLimit bytes for each fetchKind.
-func newFetcher(d *disk, memoryLimit int64, download func(context.Context, *fetch) (core.Blocks, error)) *fetcher {
-	f := &fetcher{disk: d, download: download, fetchesByKey: map[fetchKey][]*fetch{}}
+func newFetcher(d *disk, memoryLimit int64, getPieceSize func() int, download func(context.Context, *fetch) (core.Blocks, error)) *fetcher {
+	f := &fetcher{disk: d, getPieceSize: getPieceSize, download: download, fetchesByKey: map[fetchKey][]*fetch{}}
 	for kind := range f.memory {
 		f.memory[kind] = semaphore.NewWeighted(memoryLimit)
 	}
@@ -150,11 +150,11 @@ func newFetcher(d *disk, memoryLimit int64, download func(context.Context, *fetc
 // reserve it together: piece by piece, all waiting chunks would take turns and arrive late.
 func (f *fetcher) startFetches(ctx context.Context, r chunkRange) ([]*fetch, error) {
 	var fetches []*fetch
-	memory, missing := f.memory[r.getFetchKind()], r.getBlocks()
+	memory, missing, pieceSize := f.memory[r.getFetchKind()], r.getBlocks(), f.getPieceSize()
 	for reservedBytes := int64(0); ; {
 		f.mutex.Lock()
 		fetches, missing = f.joinFetches(r, fetches, missing)
-		pieces, byteCount := r.splitIntoPieces(missing, volumeclient.PieceSize)
+		pieces, byteCount := r.splitIntoPieces(missing, pieceSize)
 		if byteCount <= reservedBytes {
 			for _, piece := range pieces {
 				fetches = append(fetches, f.startFetch(piece))

@@ -122,8 +122,8 @@ func (s *server) ReadChunk(request *pb.ReadChunkRequest, stream pb.Volume_ReadCh
 
 // servePiece answers another volume's fetch. It neither coalesces nor caches, since the caller does both.
 func (s *server) servePiece(ctx context.Context, r chunkRange, scope pb.VolumeScope, send func(core.Blocks) error) error {
-	if r.length > volumeclient.PieceSize {
-		return core.Errorf(core.KindInvalid, "length %d exceeds the piece size %d", r.length, volumeclient.PieceSize)
+	if r.length > maxPieceSize {
+		return core.Errorf(core.KindInvalid, "length %d exceeds the piece size %d", r.length, maxPieceSize)
 	}
 	// The grant comes before the read, so that a queued request holds no memory.
 	caller := transport.GetPeerIdentity(ctx).Site.Location()

@@ -98,7 +98,7 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.disk.store.Close())
 	}
-	s.fetcher = newFetcher(s.disk, linkMemory, s.downloadPiece)
+	s.fetcher = newFetcher(s.disk, linkMemory, s.network.getPieceSize, s.downloadPiece)
 	return s, nil
 }
 
