@@ -229,7 +229,7 @@ func (c *framedConnection) receiveFrame(header frameHeader) error {
 	}
 	data := target.data
 	if data == nil {
-		data = make([]byte, 0, header.totalLength)
+		data = core.NewBuffer(header.totalLength)[:0]
 	}
 	if header.length > cap(data)-len(data) {
 		return fmt.Errorf("a frame of %d bytes at offset %d exceeds its attachment of %d bytes", header.length, len(data), cap(data))

@@ -181,7 +181,7 @@ func readRecord(file io.ReaderAt, position int64, info Info, offset, length int)
 	if offset < 0 || length < 0 || length > info.GetDataLength()-offset {
 		return core.Blocks{}, core.Errorf(core.KindInvalid, "offset %d and length %d exceed the %d bytes of %v", offset, length, info.GetDataLength(), info.GetKey())
 	}
-	blocks := core.Blocks{Table: make([]byte, info.Fragment.GetTableSize(int(info.Length))), Data: make([]byte, length)}
+	blocks := core.Blocks{Table: make([]byte, info.Fragment.GetTableSize(int(info.Length))), Data: core.NewBuffer(length)}
 	position += int64(recordHeaderSize)
 	_, err := file.ReadAt(blocks.Table, position)
 	if err == nil {
