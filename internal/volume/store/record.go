@@ -177,15 +177,15 @@ func decodeFixed(encoded []byte, value any) error {
 
 // readRecord returns a verified range of the record at position. An I/O error has
 // KindCorrupt too: an unreadable sector needs the same repair as a flipped bit.
-func readRecord(file io.ReaderAt, position int64, info Info, offset, length int) (core.Blocks, error) {
+func readRecord(file io.ReaderAt, position int64, info Info, offset, length int, prefersDirect bool) (core.Blocks, error) {
 	if offset < 0 || length < 0 || length > info.GetDataLength()-offset {
 		return core.Blocks{}, core.Errorf(core.KindInvalid, "offset %d and length %d exceed the %d bytes of %v", offset, length, info.GetDataLength(), info.GetKey())
 	}
-	blocks := core.Blocks{Table: make([]byte, info.Fragment.GetTableSize(int(info.Length))), Data: core.NewBuffer(length)}
+	blocks := core.Blocks{Table: make([]byte, info.Fragment.GetTableSize(int(info.Length)))}
 	position += int64(recordHeaderSize)
 	_, err := file.ReadAt(blocks.Table, position)
 	if err == nil {
-		_, err = file.ReadAt(blocks.Data, position+int64(len(blocks.Table)+offset))
+		blocks.Data, err = readData(file, position+int64(len(blocks.Table)+offset), length, prefersDirect)
 	}
 	if err == nil {
 		err = info.Fragment.Verify(info.DescribeChunk(), blocks, offset, length)

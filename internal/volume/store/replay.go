@@ -56,6 +56,6 @@ func findNextRecord(file io.ReaderAt, position int64) (info Info, recordPosition
 	if !isValid {
 		return Info{}, position, false
 	}
-	_, err = readRecord(file, position, info, 0, info.GetDataLength())
+	_, err = readRecord(file, position, info, 0, info.GetDataLength(), false)
 	return info, position, err == nil
 }

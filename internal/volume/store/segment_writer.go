@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
 )
@@ -23,9 +22,7 @@ type segmentWriter struct {
 // newSegmentWriter takes ownership of file. It bypasses the page cache where the
 // file system allows: filling the cache from one thread is slower than the disk.
 func newSegmentWriter(file vfs.File, position int64, buffer []byte) *segmentWriter {
-	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
-		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
-	}
+	bypassPageCache(file)
 	return &segmentWriter{file: file, position: position, buffer: buffer[:0]}
 }
 

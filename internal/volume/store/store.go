@@ -65,6 +65,7 @@ type Store struct {
 	version     atomic.Uint32 // The value of prefixVersion, once it is durable.
 	state       atomic.Pointer[storeState]
 	groupStart  atomic.Pointer[time.Time] // Nil between groups.
+	reads       readHistory
 	requests    chan *request
 	stopped     chan struct{}
 	closeMutex  sync.RWMutex // Shared by running operations. Close takes it and never releases it.
@@ -223,7 +224,8 @@ func (s *Store) readEntry(entry indexEntry, offset, length int, evictsPages bool
 		return core.Blocks{}, core.Errorf(core.KindCorrupt, "copy of chunk %v: %s", entry.Info.ID, err.Error())
 	}
 	defer file.Close()
-	blocks, err := readRecord(file, entry.Extent.Position, entry.Info, offset, length)
+	prefersDirect := length >= minDirectReadLength && (evictsPages || !s.reads.recordRead(entry.Extent.Segment, entry.Extent.Position+int64(offset)))
+	blocks, err := readRecord(file, entry.Extent.Position, entry.Info, offset, length, prefersDirect)
 	if descriptor := file.Fd(); evictsPages && length > 0 && descriptor != vfs.InvalidFd {
 		_ = unix.Fadvise(int(descriptor), entry.Extent.Position+int64(offset), int64(length), unix.FADV_DONTNEED) // It is only advice.
 	}

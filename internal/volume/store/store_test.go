@@ -285,7 +285,7 @@ func FuzzReadRecord(f *testing.F) {
 	info := Info{Length: uint32(len(data)), Checksum: table.Digest()}
 	f.Add(slices.Concat(make([]byte, recordHeaderSize), []byte(table), data), 0, len(data))
 	f.Fuzz(func(t *testing.T, record []byte, offset, length int) {
-		if blocks, err := readRecord(bytes.NewReader(record), 0, info, offset, length); err == nil {
+		if blocks, err := readRecord(bytes.NewReader(record), 0, info, offset, length, false); err == nil {
 			require.Equal(t, data[offset:offset+length], blocks.Data)
 		}
 	})
