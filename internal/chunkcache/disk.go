@@ -1,7 +1,6 @@
 package chunkcache
 
 import (
-	"bytes"
 	"errors"
 	"log/slog"
 
@@ -33,11 +32,12 @@ func (c *Cache) writeToDisk(run blockRun, table core.ChecksumTable) {
 		return
 	}
 	defer c.writeBudget.Release(int64(run.Length))
-	data := make([][]byte, len(run.blocks))
+	buffer := core.AcquireBuffer(run.Length)
+	defer buffer.Release()
 	for index, block := range run.blocks {
-		data[index] = block.data
+		copy(buffer.Data[index*core.BlockSize:], block.data)
 	}
-	err := c.disk.Write(run.Chunk, run.Offset, core.Blocks{Table: table, Data: bytes.Join(data, nil)})
+	err := c.disk.Write(run.Chunk, run.Offset, core.Blocks{Table: table, Data: buffer.Data})
 	if err := errors.Join(err, c.disk.Trim(c.getDiskLimit())); err != nil {
 		slog.Debug("cannot write to the disk cache", "error", err)
 	}

@@ -36,7 +36,9 @@ func (c *Cache) loadRun(run *blockRun) {
 	}
 	if blocks, ok := c.readFromDisk(run.Range); ok {
 		loadedBytes.WithLabelValues("disk").Add(float64(len(blocks.Data)))
-		if run.completePrefix(blocks.Data); run.Length == 0 {
+		run.completePrefix(blocks.Data)
+		blocks.Buffer.Release()
+		if run.Length == 0 {
 			return
 		}
 	}

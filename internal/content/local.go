@@ -104,7 +104,7 @@ func (l *localStorage) growSegment(target *segment, size int64) error {
 	if target.data == nil {
 		l.resident = append(l.resident, target)
 	}
-	grown := core.NewBuffer(int(size))
+	grown := core.AllocateBytes(int(size))
 	copy(grown, target.data)
 	target.data = grown
 	return nil

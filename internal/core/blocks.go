@@ -4,8 +4,9 @@ import "github.com/tallowmere/shotfs/proto/pb"
 
 // Blocks is a run of whole blocks of a chunk, with the table that verifies it.
 type Blocks struct {
-	Table ChecksumTable
-	Data  []byte
+	Table  ChecksumTable
+	Data   []byte
+	Buffer *Buffer // The memory under Data, if it can be reused.
 }
 
 // Verify checks that b is the length bytes at offset within chunk.

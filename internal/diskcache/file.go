@@ -113,7 +113,8 @@ func (c *Cache) readFile(chunk *pb.Chunk, offset, length int) (core.Blocks, erro
 		return core.Blocks{}, err
 	}
 	defer file.Close()
-	blocks := core.Blocks{Table: make([]byte, core.GetChecksumTableSize(int(chunk.GetLength()))), Data: core.NewBuffer(length)}
+	buffer := core.AcquireBuffer(length)
+	blocks := core.Blocks{Table: make([]byte, core.GetChecksumTableSize(int(chunk.GetLength()))), Data: buffer.Data, Buffer: buffer}
 	_, tableErr := file.ReadAt(blocks.Table, tablePosition)
 	_, dataErr := file.ReadAt(blocks.Data, int64(dataPosition+offset))
 	return blocks, errors.Join(tableErr, dataErr, blocks.Verify(chunk, offset, length))

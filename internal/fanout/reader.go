@@ -50,6 +50,7 @@ func (r *Reader) readRun(ctx context.Context, byteRange chunkcache.Range, consum
 		byteRange = byteRange.SkipBytes(len(piece.Data))
 	}
 	result, err := r.volumes.StreamOrRefer(ctx, request, consumeAndSkip)
+	result.Buffer.Release()
 	referral := result.Referral
 	if err != nil || referral == nil || byteRange.Length == 0 {
 		return err

@@ -55,9 +55,10 @@ func decodeFrameHeader(encoded []byte) frameHeader {
 
 // attachment is the chunk bytes that one call receives.
 type attachment struct {
-	data        []byte // What has arrived. Only the connection's reader touches its spare capacity.
-	totalLength int
-	isDiscarded bool
+	buffer        *core.Buffer
+	arrivedLength int // Only the connection's reader touches the bytes beyond it.
+	totalLength   int
+	isDiscarded   bool
 }
 
 // framedConnection is the net.Conn under gRPC that also carries attachments.
@@ -184,14 +185,14 @@ func (c *framedConnection) discardAttachment(call callID) {
 	}
 }
 
-// getAttachment returns the bytes of call that have arrived.
-func (c *framedConnection) getAttachment(call callID) []byte {
+// getAttachment returns the bytes of call that have arrived, and their buffer.
+func (c *framedConnection) getAttachment(call callID) ([]byte, *core.Buffer) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if found := c.attachments[call]; found != nil {
-		return found.data
+	if found := c.attachments[call]; found != nil && found.buffer != nil {
+		return found.buffer.Data[:found.arrivedLength], found.buffer
 	}
-	return nil
+	return nil, nil
 }
 
 // Read returns bytes of HTTP/2, after receiving the attachments that precede them.
@@ -227,19 +228,19 @@ func (c *framedConnection) receiveFrame(header frameHeader) error {
 		_, err := io.CopyN(io.Discard, c.source, int64(header.length))
 		return err
 	}
-	data := target.data
-	if data == nil {
-		data = core.NewBuffer(header.totalLength)[:0]
+	buffer, start, end := target.buffer, target.arrivedLength, target.arrivedLength+header.length
+	if buffer == nil {
+		buffer = core.AcquireBuffer(header.totalLength)
 	}
-	if header.length > cap(data)-len(data) {
-		return fmt.Errorf("a frame of %d bytes at offset %d exceeds its attachment of %d bytes", header.length, len(data), cap(data))
+	if end > len(buffer.Data) {
+		return fmt.Errorf("a frame of %d bytes at offset %d exceeds its attachment of %d bytes", header.length, start, len(buffer.Data))
 	}
-	if _, err := io.ReadFull(c.source, data[len(data):len(data)+header.length]); err != nil {
+	if _, err := io.ReadFull(c.source, buffer.Data[start:end]); err != nil {
 		return err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	target.data = data[:len(data)+header.length]
+	target.buffer, target.arrivedLength = buffer, end
 	return nil
 }
 

@@ -67,13 +67,17 @@ func (s *attachingStream) receiveMessage(message any) error {
 	if err := s.base.RecvMsg(&received); err != nil || received.attachedLength == 0 {
 		return err
 	}
-	data, start, end := s.connection.getAttachment(s.call), s.receivedLength, s.receivedLength+received.attachedLength
+	data, buffer := s.connection.getAttachment(s.call)
+	start, end := s.receivedLength, s.receivedLength+received.attachedLength
 	if end > len(data) {
 		return cmp.Or(s.ctx.Err(), core.Errorf(core.KindUnavailable, "%s attached %d bytes, expected %d", s.connection.identity.Name, len(data), end))
 	}
 	s.receivedLength = end
 	if isPrefix := len(payload.Data) == start && (start == 0 || &payload.Data[0] == &data[0]); isPrefix {
 		payload.Data = data[:end:end]
+		if end == len(buffer.Data) {
+			payload.Buffer = buffer
+		}
 	} else {
 		payload.Data = append(payload.Data, data[start:end]...)
 	}

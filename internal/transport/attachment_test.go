@@ -21,6 +21,11 @@ func newFrameReader(isServer bool, frames ...[]byte) *framedConnection {
 	return connection
 }
 
+func (c *framedConnection) getAttachedText(call callID) string {
+	data, _ := c.getAttachment(call)
+	return string(data)
+}
+
 func TestFramesAreSeparatedByCall(t *testing.T) {
 	frames := [][]byte{
 		encodeFrame(1, "ab", 4), encodeFrame(http2CallID, "HT", 0), encodeFrame(2, "xyz", 3),
@@ -32,12 +37,12 @@ func TestFramesAreSeparatedByCall(t *testing.T) {
 		data, err := io.ReadAll(connection)
 		require.NoError(t, err)
 		require.Equal(t, "HTTP", string(data))
-		require.Equal(t, "abcd", string(connection.getAttachment(1)))
-		require.Empty(t, connection.getAttachment(3))
+		require.Equal(t, "abcd", connection.getAttachedText(1))
+		require.Empty(t, connection.getAttachedText(3))
 	}
-	require.Equal(t, "xyz", string(server.getAttachment(2)))
+	require.Equal(t, "xyz", server.getAttachedText(2))
 	require.Equal(t, len("abcdxyz"), server.uploadBytes)
-	require.Empty(t, client.getAttachment(2), "a client keeps only what it has requested")
+	require.Empty(t, client.getAttachedText(2), "a client keeps only what it has requested")
 }
 
 func TestInvalidFramesFailTheConnection(t *testing.T) {
@@ -62,7 +67,9 @@ func FuzzReadFrames(f *testing.F) {
 		connection, allocatedBytes := newFrameReader(true, frames), 0
 		_, _ = io.ReadAll(connection)
 		for _, received := range connection.attachments {
-			allocatedBytes += cap(received.data)
+			if received.buffer != nil {
+				allocatedBytes += len(received.buffer.Data)
+			}
 		}
 		require.LessOrEqual(t, allocatedBytes, min(connection.uploadBytes, maxUploadBytes))
 	})

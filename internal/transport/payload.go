@@ -29,6 +29,9 @@ type Payload struct {
 	Data    []byte
 	// TotalLength, if known, is the length of the data of all Payloads of the call.
 	TotalLength int
+	// Buffer is the memory under Data, if it can be reused. A sender holds it until SendMsg
+	// returns. RecvMsg sets it, and makes the caller its holder, once an attachment is complete.
+	Buffer *core.Buffer
 }
 
 // attachedPayload is a Payload whose data may be in the call's attachment. It is then encoded
@@ -63,6 +66,7 @@ func (c payloadCodec) Marshal(value any) (mem.BufferSlice, error) {
 	if !ok {
 		return c.CodecV2.Marshal(value)
 	}
+	payload.Buffer.Retain() // It is never released, because gRPC may read Data at any later time.
 	prefix := protowire.AppendVarint(protowire.AppendVarint(nil, payload.encodeDataTag()), uint64(len(payload.Data)))
 	otherFields, err := proto.Marshal(payload.Message)
 	return mem.BufferSlice{mem.SliceBuffer(prefix), mem.SliceBuffer(payload.Data), mem.SliceBuffer(otherFields)}, err

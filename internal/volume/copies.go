@@ -19,6 +19,9 @@ import (
 
 type chunkCopy = store.Copy
 
+// errAbandoned ends a hedged attempt that starts after its caller has released the data.
+var errAbandoned = core.Errorf(core.KindCanceled, "the copy is no longer needed")
+
 func newInfo(chunk *pb.Chunk, stamp store.Stamp, fragment stripe.Fragment) store.Info {
 	return store.Info{ID: core.ChunkID(chunk.GetId()), Length: chunk.GetLength(), Checksum: chunk.GetChecksum(), Stamp: stamp, Fragment: fragment}
 }
@@ -52,9 +55,11 @@ func receiveCopy(header *pb.StoreChunkRequest, stamp store.Stamp, stream grpc.Se
 		}
 	}
 	if !fragment.IsCoded() {
-		return newChunkCopy(chunk, stamp, payload.Data)
+		content, err := newChunkCopy(chunk, stamp, payload.Data)
+		content.Buffer = payload.Buffer
+		return content, err
 	}
-	content := chunkCopy{Info: newInfo(chunk, stamp, fragment), Blocks: core.Blocks{Table: header.GetFragmentTable(), Data: payload.Data}}
+	content := chunkCopy{Info: newInfo(chunk, stamp, fragment), Blocks: core.Blocks{Table: header.GetFragmentTable(), Data: payload.Data, Buffer: payload.Buffer}}
 	return content, fragment.Verify(chunk, content.Blocks, 0, length)
 }
 
@@ -89,6 +94,7 @@ func (s *server) StoreChunk(stream pb.Volume_StoreChunkServer) error {
 	if err != nil {
 		return err
 	}
+	defer content.Buffer.Release()
 	if err := storeCopy(ctx, content); err != nil {
 		return err
 	}
@@ -109,6 +115,7 @@ func (s *server) rankForStoring(id core.ChunkID) []*peers.Peer {
 // copies, on the first machines in the chunk's rendezvous order that can take them.
 func (s *server) storeInSite(ctx context.Context, content chunkCopy) error {
 	if layout := s.getSaveLayout(int(content.Length)); layout.IsCoded() {
+		content.Buffer.Retain() // It is never released, because fragments share the data and may outlive this call.
 		if err := s.storeStripe(ctx, content, layout); err == nil || ctx.Err() != nil {
 			return err
 		}
@@ -126,6 +133,10 @@ func (s *server) storeInSite(ctx context.Context, content chunkCopy) error {
 
 func (s *server) storeOnVolume(ctx context.Context, peer *peers.Peer, content chunkCopy, class pb.TrafficClass) error {
 	if s.network.isSelf(peer) {
+		if !content.Buffer.Retain() {
+			return errAbandoned
+		}
+		defer content.Buffer.Release()
 		return s.disk.putCopies(content)
 	}
 	return s.network.sendCopy(ctx, route{s.location, peer, scopeNode}, content, class)
@@ -133,6 +144,10 @@ func (s *server) storeOnVolume(ctx context.Context, peer *peers.Peer, content ch
 
 // sendCopy uploads content over r, paced piece by piece, and returns once it is durable there.
 func (n *network) sendCopy(ctx context.Context, r route, content chunkCopy, class pb.TrafficClass) error {
+	if !content.Buffer.Retain() {
+		return errAbandoned
+	}
+	defer content.Buffer.Release()
 	defer n.beginTransfer(r.location, outbound, len(content.Data))()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -147,6 +162,7 @@ func (n *network) sendCopy(ctx context.Context, r route, content chunkCopy, clas
 		return err
 	}
 	if r.peer == nil {
+		content.Buffer.Retain() // It is never released, because net/http may read a body after the response.
 		return n.uploadToBucket(ctx, content, newPacedUpload(content.Data, firstPieceSize, acquire))
 	}
 	client, release := r.peer.Bulk.Acquire(len(content.Data))
@@ -171,7 +187,7 @@ func (n *network) sendCopy(ctx context.Context, r route, content chunkCopy, clas
 				return err
 			}
 		}
-		sendErr = stream.SendMsg(&transport.Payload{Message: &pb.StoreChunkRequest{}, Data: piece, TotalLength: len(content.Data)})
+		sendErr = stream.SendMsg(&transport.Payload{Message: &pb.StoreChunkRequest{}, Data: piece, TotalLength: len(content.Data), Buffer: content.Buffer})
 	}
 	_, err = stream.CloseAndRecv()
 	return err

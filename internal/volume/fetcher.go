@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -70,6 +71,14 @@ type fetch struct {
 	err       error
 	cacheOnce sync.Once
 	endLoad   func()
+	userCount atomic.Int32 // Its own goroutine, and each caller of startFetches that got it.
+}
+
+// endUse lets the buffer of f be reused once its other users are done too.
+func (f *fetch) endUse() {
+	if f.userCount.Add(-1) == 0 {
+		f.blocks.Buffer.Release()
+	}
 }
 
 // transferPriority is shared by the fetches that one transfer serves.
@@ -117,7 +126,8 @@ func (f *fetch) waitForPrefix(ctx context.Context, r chunkRange) (core.Blocks, e
 	data := f.blocks.Data[r.offset-f.offset:]
 	data = data[:min(len(data), r.length)]
 	readBytes.WithLabelValues("fetch").Add(float64(len(data)))
-	return core.Blocks{Table: f.blocks.Table, Data: data}, nil
+	f.blocks.Buffer.Retain()
+	return core.Blocks{Table: f.blocks.Table, Data: data, Buffer: f.blocks.Buffer}, nil
 }
 
 // fetcher coalesces requests so that each block is transferred once.
@@ -188,6 +198,7 @@ func (f *fetcher) joinFetches(r chunkRange, fetches []*fetch, missing diskcache.
 	for _, running := range f.fetchesByKey[r.getFetchKey()] {
 		if running.getBlocks()&missing != 0 {
 			running.promoteTo(r.class)
+			running.userCount.Add(1)
 			fetches = append(fetches, running)
 			missing &^= running.getBlocks()
 		}
@@ -197,6 +208,7 @@ func (f *fetcher) joinFetches(r chunkRange, fetches []*fetch, missing diskcache.
 
 func (f *fetcher) addFetch(piece chunkRange, priority *transferPriority) *fetch {
 	added := &fetch{chunkRange: piece, transferPriority: priority, done: make(chan struct{}), endLoad: f.disk.cache.BeginLoad(piece.getID())}
+	added.userCount.Add(1)
 	f.fetchesByKey[piece.getFetchKey()] = append(f.fetchesByKey[piece.getFetchKey()], added)
 	return added
 }
@@ -204,7 +216,9 @@ func (f *fetcher) addFetch(piece chunkRange, priority *transferPriority) *fetch 
 // startFetch takes over the memory reserved for piece. The fetch outlives the request that started it.
 func (f *fetcher) startFetch(piece chunkRange) *fetch {
 	started := f.addFetch(piece, &transferPriority{urgentClass: piece.class})
+	started.userCount.Add(1)
 	f.goroutines.Go(func() {
+		defer started.endUse()
 		defer f.memory[piece.getFetchKind()].Release(int64(piece.length))
 		f.runFetch(started)
 	})

@@ -90,7 +90,7 @@ func (s *server) ReadChunk(request *pb.ReadChunkRequest, stream pb.Volume_ReadCh
 		return err
 	}
 	send := func(blocks core.Blocks) error {
-		return stream.SendMsg(&transport.Payload{Message: &pb.ReadChunkResponse{ChecksumTable: blocks.Table}, Data: blocks.Data, TotalLength: r.length})
+		return stream.SendMsg(&transport.Payload{Message: &pb.ReadChunkResponse{ChecksumTable: blocks.Table}, Data: blocks.Data, TotalLength: r.length, Buffer: blocks.Buffer})
 	}
 	if scope >= scopeRelay {
 		return s.servePiece(ctx, r, scope, send)
@@ -140,6 +140,7 @@ func (s *server) servePiece(ctx context.Context, r chunkRange, scope pb.VolumeSc
 	if err != nil {
 		return err
 	}
+	defer blocks.Buffer.Release()
 	return send(blocks)
 }
 
@@ -185,6 +186,7 @@ func (s *server) readDurableCopy(r chunkRange) (core.Blocks, error) {
 
 // readRange passes r to consume in order, each run as soon as it has been verified.
 // At the first block that is not on disk it starts fetching all the missing ones.
+// The data of a run is valid only until consume returns.
 func (s *server) readRange(ctx context.Context, r chunkRange, consume func(core.Blocks) error) error {
 	var fetches []*fetch
 	for r.length > 0 {
@@ -195,12 +197,14 @@ func (s *server) readRange(ctx context.Context, r chunkRange, consume func(core.
 			if r.mustCache && len(blocks.Data) > 0 {
 				s.fetcher.cacheResult(fetches[index])
 			}
+			fetches[index].endUse()
 			fetches = slices.Delete(fetches, index, index+1)
 		} else if blocks, err = s.readLocally(ctx, r.limitLength(volumeclient.PieceSize)); err != nil {
 			fetches, err = s.fetcher.startFetches(ctx, r)
 		}
 		if err == nil && len(blocks.Data) > 0 {
 			err = consume(blocks)
+			blocks.Buffer.Release()
 		}
 		if err != nil {
 			return err
@@ -243,6 +247,7 @@ func (s *server) fetchMissingBlocks(ctx context.Context, r chunkRange) error {
 		select {
 		case <-running.done:
 			err = cmp.Or(err, running.err)
+			running.endUse()
 		case <-ctx.Done():
 			return ctx.Err()
 		}

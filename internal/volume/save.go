@@ -55,6 +55,7 @@ func (s *server) SaveChunk(stream pb.Volume_SaveChunkServer) error {
 	if err != nil {
 		return err
 	}
+	defer content.Buffer.Release()
 	locations, err := s.saveCopy(ctx, content, candidates, core.LocationSet(header.GetPreferredLocations()), reportQueue)
 	if err != nil {
 		return err

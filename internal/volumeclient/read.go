@@ -146,7 +146,7 @@ func readFromVolume(ctx context.Context, volume pb.VolumeClient, request *pb.Rea
 		if err := piece.Verify(request.GetChunk(), offset+len(blocks.Data), len(piece.Data)); err != nil {
 			return ReadResult{}, err
 		}
-		blocks = core.Blocks{Table: piece.Table, Data: payload.Data}
+		blocks = core.Blocks{Table: piece.Table, Data: payload.Data, Buffer: payload.Buffer}
 		progress.reportPrefix(blocks)
 	}
 }

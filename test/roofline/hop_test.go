@@ -78,6 +78,7 @@ func (discardingVolume) StoreChunk(stream pb.Volume_StoreChunkServer) error {
 			return err
 		}
 	}
+	payload.Buffer.Release()
 	return stream.SendAndClose(&pb.VolumeAcknowledgement{})
 }
 

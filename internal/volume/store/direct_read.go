@@ -38,23 +38,16 @@ func (h *readHistory) recordRead(segment uint64, position int64) (isRepeated boo
 	return h[hash%readHistorySize].Swap(hash) == hash
 }
 
-// readAligned returns length bytes at position. It reads the whole disk blocks around them, as direct I/O requires.
-func readAligned(file io.ReaderAt, position int64, length int) ([]byte, error) {
-	skippedCount := int(position % recordAlignment)
-	end := skippedCount + length
-	buffer := core.NewBuffer(int(roundUpToBlock(int64(end))))
-	if count, err := file.ReadAt(buffer, position-int64(skippedCount)); count < end {
-		return nil, err
-	}
-	return buffer[skippedCount:end:end], nil
-}
-
-// readData returns length bytes at position, past the page cache if prefersDirect is set and file allows it.
-func readData(file io.ReaderAt, position int64, length int, prefersDirect bool) ([]byte, error) {
+// readData returns length bytes at position, past the page cache if prefersDirect is set and file
+// allows it. It then reads the whole disk blocks around them, as direct I/O requires.
+func readData(file io.ReaderAt, position int64, length int, prefersDirect bool) ([]byte, *core.Buffer, error) {
+	start, end := position, position+int64(length)
 	if diskFile, ok := file.(vfs.File); ok && prefersDirect && bypassPageCache(diskFile) {
-		return readAligned(file, position, length)
+		start, end = start-start%recordAlignment, roundUpToBlock(end)
 	}
-	data := core.NewBuffer(length)
-	_, err := file.ReadAt(data, position)
-	return data, err
+	buffer, offset := core.AcquireBuffer(int(end-start)), int(position-start)
+	if count, err := file.ReadAt(buffer.Data, start); count < offset+length {
+		return nil, nil, err
+	}
+	return buffer.Data[offset : offset+length : offset+length], buffer, nil
 }

@@ -185,7 +185,7 @@ func readRecord(file io.ReaderAt, position int64, info Info, offset, length int,
 	position += int64(recordHeaderSize)
 	_, err := file.ReadAt(blocks.Table, position)
 	if err == nil {
-		blocks.Data, err = readData(file, position+int64(len(blocks.Table)+offset), length, prefersDirect)
+		blocks.Data, blocks.Buffer, err = readData(file, position+int64(len(blocks.Table)+offset), length, prefersDirect)
 	}
 	if err == nil {
 		err = info.Fragment.Verify(info.DescribeChunk(), blocks, offset, length)

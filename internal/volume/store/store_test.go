@@ -53,7 +53,7 @@ func requireContent(t *testing.T, s *Store, expected Copy) {
 	t.Helper()
 	blocks, err := s.Read(expected.GetKey(), 0, len(expected.Data))
 	require.NoError(t, err)
-	require.Equal(t, expected.Blocks, blocks)
+	require.Equal(t, expected.Blocks, core.Blocks{Table: blocks.Table, Data: blocks.Data})
 }
 
 func readSegments(t *testing.T, s *Store) (content []byte) {
@@ -240,11 +240,13 @@ func TestDuplicatePutRewritesOnlyACorruptCopy(t *testing.T) {
 
 func TestReadDuringReplacementSeesNoCorruption(t *testing.T) {
 	s, c := openStore(t, vfs.Default, t.TempDir()), newTestCopy(100_000)
+	key := c.GetKey()
 	var isDone atomic.Bool
 	var reader errgroup.Group
 	reader.Go(func() (err error) {
 		for err == nil && !isDone.Load() {
-			if _, err = s.Read(c.GetKey(), 0, len(c.Data)); core.GetKind(err) == core.KindChunkMissing {
+			_, err = s.Read(key, 0, len(c.Data))
+			if core.GetKind(err) == core.KindChunkMissing {
 				err = nil
 			}
 		}
