@@ -2,11 +2,12 @@ package bench
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"sync"
 	"time"
@@ -34,7 +35,17 @@ type contentHeader struct {
 func (h contentHeader) newReader() io.Reader {
 	var seed [contentHeaderSize]byte
 	_, _ = binary.Encode(seed[:], binary.BigEndian, h) // seed has exactly the encoded size.
-	return io.LimitReader(io.MultiReader(bytes.NewReader(seed[:]), rand.NewChaCha8(seed)), h.Size)
+	block, _ := aes.NewCipher(seed[:])                 // That is also the size of a key.
+	return io.LimitReader(io.MultiReader(bytes.NewReader(seed[:]), keyStream{cipher.NewCTR(block, make([]byte, aes.BlockSize))}), h.Size)
+}
+
+// keyStream is an endless reader. The generators of math/rand are slower than a link of 10 Gbit/s.
+type keyStream struct{ cipher.Stream }
+
+func (s keyStream) Read(buffer []byte) (int, error) {
+	clear(buffer)
+	s.XORKeyStream(buffer, buffer)
+	return len(buffer), nil
 }
 
 // writeContent overwrites path in place, as renderers do, and returns how long close took.
