@@ -64,6 +64,7 @@ type Cache struct {
 	evictorCount  atomic.Int32
 	evictionMutex sync.Mutex
 	writeBudget   *semaphore.Weighted
+	directWrites  *semaphore.Weighted
 	preloadBudget *semaphore.Weighted
 
 	// Loads run under lifetime, so that a canceled reader does not fail the others.
@@ -83,7 +84,8 @@ func Open(source Source, options Options) (*Cache, error) {
 	}
 	cache := &Cache{
 		source: source, blocks: blocks, directory: options.Directory, diskSize: options.DiskSize,
-		writeBudget: semaphore.NewWeighted(maxPendingWriteBytes), preloadBudget: semaphore.NewWeighted(options.MemorySize / 2),
+		directWrites: semaphore.NewWeighted(maxDirectWriteCount),
+		writeBudget:  semaphore.NewWeighted(maxPendingWriteBytes), preloadBudget: semaphore.NewWeighted(options.MemorySize / 2),
 	}
 	if options.Directory != "" {
 		if cache.disk, err = diskcache.Open(options.Directory); err != nil {

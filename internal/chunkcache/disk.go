@@ -10,6 +10,13 @@ import (
 // maxPendingWriteBytes bounds the memory that waits for a slow disk. Further blocks are not cached.
 const maxPendingWriteBytes = 64 << 20
 
+// The kernel already caches what an application has read, so large runs bypass the page
+// cache. Only when the disk falls behind by maxDirectWriteCount does the page cache absorb them.
+const (
+	minDirectWriteLength = 1 << 20
+	maxDirectWriteCount  = 4
+)
+
 // ListChunks returns the chunks that have a block on disk.
 func (c *Cache) ListChunks() []core.ChunkID {
 	if c.disk == nil {
@@ -37,7 +44,12 @@ func (c *Cache) writeToDisk(run blockRun, table core.ChecksumTable) {
 	for index, block := range run.blocks {
 		copy(buffer.Data[index*core.BlockSize:], block.data)
 	}
-	err := c.disk.Write(run.Chunk, run.Offset, core.Blocks{Table: table, Data: buffer.Data})
+	write := c.disk.Write
+	if run.Length >= minDirectWriteLength && c.directWrites.TryAcquire(1) {
+		defer c.directWrites.Release(1)
+		write = c.disk.WriteUncached
+	}
+	err := write(run.Chunk, run.Offset, core.Blocks{Table: table, Data: buffer.Data})
 	if err := errors.Join(err, c.disk.Trim(c.getDiskLimit())); err != nil {
 		slog.Debug("cannot write to the disk cache", "error", err)
 	}

@@ -159,20 +159,29 @@ func (c *Cache) Read(chunk *pb.Chunk, offset, length int) (core.Blocks, bool) {
 
 // Write adds verified blocks of chunk. The caller bounds the size with Trim.
 func (c *Cache) Write(chunk *pb.Chunk, offset int, blocks core.Blocks) error {
+	return c.addBlocks(chunk, fileWrite{offset: offset, Blocks: blocks})
+}
+
+// WriteUncached is Write for blocks that will not be read soon. It bypasses the page cache if they are aligned for that.
+func (c *Cache) WriteUncached(chunk *pb.Chunk, offset int, blocks core.Blocks) error {
+	return c.addBlocks(chunk, fileWrite{offset: offset, Blocks: blocks, prefersDirect: true})
+}
+
+func (c *Cache) addBlocks(chunk *pb.Chunk, write fileWrite) error {
 	id := core.ChunkID(chunk.GetId())
 	defer c.lockChunk(id)()
 	if c.isRemovedDuringLoad(id) {
 		return nil
 	}
 	e := c.getEntry(chunk)
-	isNew := e.Blocks == 0
-	e.Blocks |= NewBlockMask(offset, len(blocks.Data))
-	return c.updateChunk(id, e, isNew, offset, blocks)
+	write.isNew = e.Blocks == 0
+	e.Blocks |= NewBlockMask(write.offset, len(write.Data))
+	return c.updateChunk(id, e, write)
 }
 
 // updateChunk writes to the chunk's file and then publishes e. On failure it removes the chunk.
-func (c *Cache) updateChunk(id core.ChunkID, e entry, isNew bool, offset int, blocks core.Blocks) error {
-	err := c.writeFile(id, e, isNew, offset, blocks)
+func (c *Cache) updateChunk(id core.ChunkID, e entry, write fileWrite) error {
+	err := c.writeFile(id, e, write)
 	if err != nil {
 		e = entry{}
 		_ = os.Remove(c.getPath(id)) // The file may not have been created.
@@ -194,7 +203,7 @@ func (c *Cache) Pin(chunk *pb.Chunk, end time.Time, sizeLimit int64) error {
 		return core.Errorf(core.KindNoSpace, "cannot pin chunk %v: %d of the cache's %d bytes are pinned", id, pinnedBytes, sizeLimit)
 	}
 	e.PinEnd = max(e.PinEnd, end.UnixNano())
-	return c.updateChunk(id, e, false, 0, core.Blocks{})
+	return c.updateChunk(id, e, fileWrite{})
 }
 
 // ExpirePins ends the pins whose time has passed.

@@ -73,3 +73,14 @@ func FuzzTornFile(f *testing.F) {
 		}
 	})
 }
+
+func TestUncachedWritesOfAlignedAndUnalignedRunsReadBack(t *testing.T) {
+	const alignedLength = 4 * core.BlockSize
+	c, data := openCache(t, t.TempDir()), bytes.Repeat(testData, 4000)
+	chunk, table := core.NewChunk(0, data), core.ComputeChecksumTable(data)
+	require.NoError(t, c.WriteUncached(chunk, alignedLength, core.Blocks{Table: table, Data: data[alignedLength:]}))
+	require.NoError(t, c.WriteUncached(chunk, 0, core.Blocks{Table: table, Data: data[:alignedLength]}))
+	blocks, isCached := openCache(t, c.directory).Read(chunk, 0, len(data))
+	require.True(t, isCached)
+	require.True(t, bytes.Equal(data, blocks.Data))
+}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -120,9 +121,35 @@ func (c *Cache) readFile(chunk *pb.Chunk, offset, length int) (core.Blocks, erro
 	return blocks, errors.Join(tableErr, dataErr, blocks.Verify(chunk, offset, length))
 }
 
-func (c *Cache) writeFile(id core.ChunkID, e entry, isNew bool, offset int, blocks core.Blocks) error {
+// fileWrite is the blocks, if any, that one update adds to a chunk's file.
+type fileWrite struct {
+	core.Blocks
+	offset               int
+	isNew, prefersDirect bool
+}
+
+// writeData repeats a failed direct write through the page cache, since file systems differ in what they accept.
+func (w fileWrite) writeData(file *os.File) error {
+	position := int64(dataPosition + w.offset)
+	if w.prefersDirect && writeDirectly(file.Name(), w.Data, position) == nil {
+		return nil
+	}
+	_, err := file.WriteAt(w.Data, position)
+	return err
+}
+
+func writeDirectly(path string, data []byte, position int64) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_DIRECT, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, position)
+	return errors.Join(err, file.Close())
+}
+
+func (c *Cache) writeFile(id core.ChunkID, e entry, write fileWrite) error {
 	path, flags := c.getPath(id), os.O_WRONLY
-	if isNew {
+	if write.isNew {
 		flags |= os.O_CREATE | os.O_TRUNC
 		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 			return err
@@ -132,7 +159,7 @@ func (c *Cache) writeFile(id core.ChunkID, e entry, isNew bool, offset int, bloc
 	if err != nil {
 		return err
 	}
-	_, dataErr := file.WriteAt(blocks.Data, int64(dataPosition+offset))
-	_, tableErr := file.WriteAt(blocks.Table, tablePosition)
+	dataErr := write.writeData(file)
+	_, tableErr := file.WriteAt(write.Table, tablePosition)
 	return errors.Join(dataErr, tableErr, binary.Write(file, binary.BigEndian, e), file.Close())
 }
