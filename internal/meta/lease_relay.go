@@ -111,7 +111,7 @@ func (s *server) RelayLeases(ctx context.Context, request *pb.RelayLeasesRequest
 	err = s.readLocal(func(view *namespace.View, index uint64) error {
 		response.Common.Index = index
 		for _, renewal := range request.GetRenewals() {
-			if _, err := view.GetLease(core.LeaseID(renewal.GetLease())); err == nil {
+			if id := core.LeaseID(renewal.GetLease()); table.hasLease(id) || isLeaseActive(view, id) {
 				table.recordRenewal(renewal)
 			} else {
 				response.UnknownLeases = append(response.UnknownLeases, renewal.GetLease())
@@ -126,6 +126,11 @@ func (s *server) RelayLeases(ctx context.Context, request *pb.RelayLeasesRequest
 		response.Grants, err = s.grantLeases(ctx, request.GetGrants())
 	}
 	return response, err
+}
+
+func isLeaseActive(view *namespace.View, id core.LeaseID) bool {
+	_, err := view.GetLease(id)
+	return err == nil
 }
 
 func (s *server) grantLeases(ctx context.Context, grants []*pb.GrantLease) ([]*pb.MutationResult, error) {

@@ -59,6 +59,14 @@ func newLeaseTable() *leaseTable {
 	return table
 }
 
+// hasLease stays true until the tick after the lease's end. It saves each renewal a read of the store.
+func (t *leaseTable) hasLease(id core.LeaseID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, isKnown := t.leases[id]
+	return isKnown
+}
+
 func (t *leaseTable) recordRenewal(renewal *pb.RenewLeaseRequest) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

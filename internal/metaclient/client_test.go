@@ -157,3 +157,11 @@ func TestVersionOmittedFromAReportCannotBePinnedFromAnOlderRead(t *testing.T) {
 	require.False(t, pins.TryAdd(omitted, 5))
 	require.True(t, pins.TryAdd(omitted, 10))
 }
+
+func TestRelayedMutationPassesAPausedReplicaAndOneThatCannotRelay(t *testing.T) {
+	client, _ := startFakeSite(t)
+	result, err := client.callThroughReplica(t.Context(), bindRequest(pb.MetaClient.Mutate, &pb.Mutation{RequestId: &pb.RequestId{Sequence: 42}}))
+	require.NoError(t, err)
+	require.EqualValues(t, 42, result.GetIndex())
+	require.NotEqual(t, pausedNode, client.replica.getName())
+}
