@@ -67,6 +67,11 @@ func (n fakeNode) CheckChunks(ctx context.Context, _ *pb.CheckChunksRequest) (*p
 	return &pb.CheckChunksResponse{}, ctx.Err()
 }
 
+func (n fakeNode) Ping(ctx context.Context, ping *pb.PingMessage) (*pb.PingMessage, error) {
+	n.blockIfPaused(ctx)
+	return ping, ctx.Err()
+}
+
 // Watch advances the cursor once and then stays silent.
 func (fakeNode) Watch(request *pb.WatchRequest, stream pb.Meta_WatchServer) error {
 	err := stream.Send(&pb.WatchResponse{Cursor: request.GetCursor() + "+"})
