@@ -275,6 +275,9 @@ func isRefusal(err error) bool { return !pendingsave.IsTransient(err) }
 
 // submitMutation applies a mutation that depends on nothing that the lease holds.
 func (c *Client) submitMutation(ctx context.Context, mutation *pb.Mutation) (*pb.MutationResult, error) {
+	if c.entries != nil {
+		c.entries.endChangingScan(mutation)
+	}
 	ctx, cancel := context.WithTimeout(ctx, c.meta.GetTimeout())
 	defer cancel()
 	for {

@@ -33,7 +33,8 @@ type EntryCache struct {
 	holder *delegation.Holder
 	scans  *lru.Cache[core.InodeID, *directoryScan]
 	// isScanning means that a scan has loaded a batch since the latest listing.
-	isScanning atomic.Bool
+	isScanning     atomic.Bool
+	latestScanMiss atomic.Pointer[Entry]
 
 	mutex     sync.RWMutex
 	entries   map[Link]cachedEntry
@@ -63,16 +64,25 @@ func (c *EntryCache) Lookup(ctx context.Context, link Link) (*Entry, error) {
 
 // HasEntry reports whether an earlier Lookup found that link is not a directory.
 func (c *EntryCache) HasEntry(link Link) bool {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	_, exists := c.entries[link]
+	_, exists := c.findEntry(link)
 	return exists
 }
 
-func (c *EntryCache) lookUpCommitted(ctx context.Context, link Link) (*Entry, error) {
+// IsDelegatedFile reports whether link exists, has valid grants and, if followsSymlink is set, is no symbolic link.
+func (c *EntryCache) IsDelegatedFile(link Link, followsSymlink bool) bool {
+	cached, _ := c.findEntry(link)
+	return cached.entry != nil && cached.isValid() && (!followsSymlink || cached.entry.Inode.GetType() != pb.FileType_FILE_TYPE_SYMLINK)
+}
+
+func (c *EntryCache) findEntry(link Link) (cached cachedEntry, exists bool) {
 	c.mutex.RLock()
-	previous, isRepeated := c.entries[link]
-	c.mutex.RUnlock()
+	defer c.mutex.RUnlock()
+	cached, exists = c.entries[link]
+	return cached, exists
+}
+
+func (c *EntryCache) lookUpCommitted(ctx context.Context, link Link) (*Entry, error) {
+	previous, isRepeated := c.findEntry(link)
 	var next cachedEntry
 	if isRepeated { // A scan that reads each name once costs the leader nothing.
 		if remaining, index := c.holder.GetLease(); remaining > 0 && previous.isValid() {
@@ -83,7 +93,7 @@ func (c *EntryCache) lookUpCommitted(ctx context.Context, link Link) (*Entry, er
 	}
 	entry, err := c.client.queryEntry(ctx, link, link.newLookupQuery())
 	c.storeAnswer(link, next, entry, err)
-	c.continueScan(entry)
+	c.RecordMiss(entry)
 	return entry, err
 }
 

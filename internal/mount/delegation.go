@@ -33,20 +33,23 @@ func (fs *fileSystem) findEntry(request *entryRequest) (*fsclient.Entry, error) 
 		if err != nil {
 			return nil, err
 		} else if step != nil {
-			if mayBeDelegated && step.IsLast {
-				fs.entries.RecordMiss(step.Committed)
+			if mayBeDelegated {
+				fs.delegations.GetLease() // It counts toward a renewal.
 			}
+			fs.entries.RecordMiss(step.Committed)
 			return fs.client.LookUpStep(ctx, w.resolution, step.Step)
 		}
 	}
-	if mayBeDelegated {
+	if mayBeDelegated || fs.entries.IsDelegatedFile(request.getLink(), false) {
 		return fs.entries.Lookup(ctx, request.getLink())
 	}
 	if directory != nil {
 		fs.runLocked(func() { request.knownDirectory = knownDirectory{directory, fs.acquireAttributeGrantsLocked(directory)} })
 		request.grant = fs.delegations.AcquireGrant(delegation.MakeNameKey(request.parent.inode, request.name))
 	}
-	return fs.client.Lookup(ctx, request.getLink())
+	entry, err := fs.client.Lookup(ctx, request.getLink())
+	fs.entries.RecordMiss(entry)
+	return entry, err
 }
 
 // findDelegatedDirectoryLocked returns the node of the requested name if that is a

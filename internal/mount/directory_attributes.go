@@ -114,7 +114,7 @@ func (fs *fileSystem) needsBarrier(caller fuse.Caller, directory *node) bool {
 		return true
 	case isCurrent || lookupKind == proc.CallStat: // A stat that has looked a directory up always asks for its attributes next.
 		return false
-	case mayHaveChanged || proc.ReadCallKind(caller.Pid) != proc.CallWalk:
+	case mayHaveChanged || fs.classifyCall(caller.Pid, directory) != proc.CallWalk:
 		return true
 	case lookupKind == proc.CallWalk:
 		return false

@@ -40,6 +40,7 @@ func TestReadAheadInQuietTrees(t *testing.T) {
 		initialCount, index := readDelegatedLookupCount(t, w), 0
 		harness.WaitUntil(t, func() error { // Each name is looked up once, so only the scan can have delegated it.
 			require.Less(t, index, frameCount-2)
+			w.a.writeFile(t, fmt.Sprint("shot/added", index), "") // The directory stays busy.
 			_, err := os.ReadDir(w.b.getPath("shot"))
 			require.NoError(t, err)
 			for end := index + 4; index < end; index++ {
@@ -50,6 +51,13 @@ func TestReadAheadInQuietTrees(t *testing.T) {
 			}
 			return nil
 		})
+		alias := path.Base(formatFrameName(index)) // This path of the directory looks like that of a delegated file in it.
+		w.a.runScript(t, "ln -s shot "+alias)
+		for count := range 10 {
+			require.NoError(t, os.Mkdir(w.a.getPath(fmt.Sprint("shot/directory", count)), 0o755))
+			script := "stat shot/" + alias + " > /dev/null; stat -L -c %y " + alias
+			require.Equal(t, w.a.runScript(t, script), w.b.runScript(t, script))
+		}
 		w.a.writeFile(t, formatFrameName(index), "newer")
 		w.b.requireContent(t, formatFrameName(index), "newer")
 		require.NoError(t, os.Remove(w.a.getPath(formatFrameName(index+1))))
