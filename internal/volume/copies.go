@@ -115,7 +115,6 @@ func (s *server) rankForStoring(id core.ChunkID) []*peers.Peer {
 // copies, on the first machines in the chunk's rendezvous order that can take them.
 func (s *server) storeInSite(ctx context.Context, content chunkCopy) error {
 	if layout := s.getSaveLayout(int(content.Length)); layout.IsCoded() {
-		content.Buffer.Retain() // It is never released, because fragments share the data and may outlive this call.
 		if err := s.storeStripe(ctx, content, layout); err == nil || ctx.Err() != nil {
 			return err
 		}

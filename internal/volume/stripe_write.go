@@ -68,7 +68,10 @@ func (s *server) storeStripe(ctx context.Context, content chunkCopy, layout stri
 	results := make(chan error, len(holders))
 	var sends sync.WaitGroup
 	for index, holder := range holders {
+		fragments[index].Buffer = content.Buffer // Fragments share its memory, and a straggler outlives the caller.
+		content.Buffer.Retain()
 		sends.Go(func() {
+			defer content.Buffer.Release()
 			ctx, cancel := holder.CancelOnSuspicion(sendContext)
 			defer cancel()
 			results <- s.storeOnVolume(ctx, holder, fragments[index], classDemand)
