@@ -19,7 +19,7 @@ import (
 
 const (
 	assetSize = 70_000 // Too large to be inline, so reads reach the volumes.
-	// setupConcurrency bounds the assets that a worker saves, and the clients that it connects, at once.
+	// setupConcurrency bounds the assets that a worker saves, and by default the clients that it connects, at once.
 	setupConcurrency     = 256
 	maxClientCount       = 1_000_000
 	maxClientThreadCount = 256
@@ -34,6 +34,8 @@ type ClientsOptions struct {
 	ClientCount int `json:"client_count"`
 	ThreadCount int `json:"thread_count"` // Of each client. Only concurrent lookups can share a request.
 	AssetCount  int `json:"asset_count"`
+	// ConnectConcurrency is the number of clients that each worker connects at once.
+	ConnectConcurrency int `json:"-"`
 	// The rates are those of each client.
 	LookupsPerSecond float64       `json:"lookups_per_second"`
 	ReadsPerSecond   float64       `json:"reads_per_second"`
@@ -44,7 +46,10 @@ type ClientsOptions struct {
 
 // NewClientsOptions returns the clients of one of the studio's sites.
 func NewClientsOptions() ClientsOptions {
-	return ClientsOptions{Duration: time.Minute, ClientCount: 3400, ThreadCount: 8, AssetCount: 2000, LookupsPerSecond: 5, ReadsPerSecond: 0.1, Timeout: 15 * time.Second}
+	return ClientsOptions{
+		Duration: time.Minute, ClientCount: 3400, ThreadCount: 8, AssetCount: 2000, ConnectConcurrency: setupConcurrency,
+		LookupsPerSecond: 5, ReadsPerSecond: 0.1, Timeout: 15 * time.Second,
+	}
 }
 
 // Validate returns an error of core.KindInvalid if an option is out of range.
@@ -59,6 +64,8 @@ func (o ClientsOptions) Validate() error {
 		return core.Errorf(core.KindInvalid, "a client has %d threads, expected 1 to %d", o.ThreadCount, maxClientThreadCount)
 	case o.AssetCount < 1 || o.AssetCount > maxAssetCount:
 		return core.Errorf(core.KindInvalid, "a site has %d assets, expected 1 to %d", o.AssetCount, maxAssetCount)
+	case o.ConnectConcurrency < 0:
+		return core.Errorf(core.KindInvalid, "the connect concurrency is %d, expected a positive number", o.ConnectConcurrency)
 	case !isRateInRange:
 		return core.Errorf(core.KindInvalid, "a client makes %g lookups/s and %g reads/s, expected a sum above 0 and up to %d", o.LookupsPerSecond, o.ReadsPerSecond, maxClientRate)
 	}
@@ -97,7 +104,7 @@ func RunClientsWorker(ctx context.Context, site Site, options ClientsOptions, wo
 		return nil, fmt.Errorf("create the assets: %w", err)
 	}
 	clientCount := (options.ClientCount + worker.Index) / worker.Count
-	clients, err := connectAssetClients(ctx, site, directory, clientCount, options.OpenEndpoint)
+	clients, err := connectAssetClients(ctx, site, directory, clientCount, options)
 	if err != nil {
 		return nil, fmt.Errorf("connect %d clients: %w", clientCount, err)
 	}
@@ -187,8 +194,12 @@ func createAssets(ctx context.Context, target Target, directory string, assetCou
 
 // runForEachIndex calls task for each index below count, setupConcurrency at a time, until one fails.
 func runForEachIndex(count int, task func(index int) error) error {
+	return runWithConcurrency(count, setupConcurrency, task)
+}
+
+func runWithConcurrency(count, concurrency int, task func(index int) error) error {
 	group, failed := errgroup.WithContext(context.Background())
-	group.SetLimit(setupConcurrency)
+	group.SetLimit(concurrency)
 	for index := 0; index < count && failed.Err() == nil; index++ {
 		group.Go(func() error { return task(index) })
 	}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,16 +25,14 @@ type assetClient interface {
 }
 
 // connectAssetClients returns every mount of site, and new clients up to a total of clientCount.
-func connectAssetClients(
-	ctx context.Context, site Site, directory string, clientCount int, openEndpoint func(string) (*transport.Endpoint, error),
-) ([]assetClient, error) {
+func connectAssetClients(ctx context.Context, site Site, directory string, clientCount int, options ClientsOptions) ([]assetClient, error) {
 	clients := make([]assetClient, max(clientCount, len(site.Directories)))
-	if err := runForEachIndex(len(clients), func(index int) error {
+	if err := runWithConcurrency(len(clients), cmp.Or(options.ConnectConcurrency, setupConcurrency), func(index int) error {
 		if index < len(site.Directories) {
 			clients[index] = mountAssetClient(site.GetPath(index, directory))
 			return nil
 		}
-		endpoint, err := openEndpoint(site.Name)
+		endpoint, err := options.OpenEndpoint(site.Name)
 		if err == nil {
 			clients[index], err = connectLibraryClient(ctx, endpoint, directory)
 		}

@@ -33,6 +33,7 @@ lease and cache. Run bench deliver at the same time to see the effect on the mai
 	flags.Var((*config.Duration)(&options.Duration), "duration", "length of the load")
 	flags.IntVar(&options.ClientCount, "clients", options.ClientCount, "`NUMBER` of clients per site, mounts included")
 	flags.Var((*config.Duration)(&options.Timeout), "timeout", "latency above which an operation is a miss")
+	flags.IntVar(&options.ConnectConcurrency, "connect-concurrency", options.ConnectConcurrency, "`NUMBER` of clients that a worker starts at the same moment")
 	flags.IntVar(&options.ThreadCount, "threads", options.ThreadCount, "`NUMBER` of threads per client")
 	flags.IntVar(&options.AssetCount, "assets", options.AssetCount, "`NUMBER` of files per site")
 	flags.Float64Var(&options.LookupsPerSecond, "lookup-rate", options.LookupsPerSecond, "`LOOKUPS` per second and client")
