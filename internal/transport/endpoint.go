@@ -71,7 +71,7 @@ func newEndpoint(ctx context.Context, cancel context.CancelFunc, source *config.
 	endpoint := &Endpoint{
 		source:            source,
 		credentials:       credentials,
-		handshaker:        &handshaker{credentials: credentials},
+		handshaker:        &handshaker{credentials: credentials, limiter: newHandshakeLimiter()},
 		cancelReload:      cancel,
 		sharedConnections: map[connectionKey]*grpc.ClientConn{},
 	}

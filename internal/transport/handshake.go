@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 
@@ -23,8 +24,9 @@ import (
 // peer's identity once per connection, and tracks connections for revocation.
 type handshaker struct {
 	credentials *pki.Credentials
-	connections sync.Map // The keys are *trackedConnection.
-	readCounts  sync.Map // From a node's name to its *atomic.Uint64.
+	limiter     *rate.Limiter // Of the handshakes that mounts start.
+	connections sync.Map      // The keys are *trackedConnection.
+	readCounts  sync.Map      // From a node's name to its *atomic.Uint64.
 	// directStreams maps a streamID to its *directServerStream while the handler runs.
 	directStreams   sync.Map
 	versionRefusals versionRefusals
@@ -103,6 +105,7 @@ func (c *trackedConnection) selectFraming(server Identity, isServer bool) net.Co
 func (h *handshaker) authenticatePeer(ctx context.Context, plain net.Conn, serverName string, protocols ...string) (*trackedConnection, error) {
 	tlsConfig := h.credentials.NewTLSConfig(serverName)
 	tlsConfig.NextProtos = protocols
+	h.configurePacing(tlsConfig)
 	tracked := &trackedConnection{socket: newSocket(plain), handshaker: h}
 	if serverName == "" {
 		tracked.Conn = tls.Server(tracked.socket, tlsConfig)
