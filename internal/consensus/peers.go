@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -20,6 +21,8 @@ const (
 	streamQueueLength = 2048
 	reconnectDelay    = 50 * time.Millisecond
 	healthInterval    = 250 * time.Millisecond
+	// A health message is late once it is overdue by half an election timeout.
+	lateHealthInterval = healthInterval + electionTicks*tickInterval/2
 	// healthTimeout replaces a silent connection, which TCP's backoff could keep
 	// stalled long after a partition has healed.
 	healthTimeout = 2 * time.Second
@@ -52,7 +55,7 @@ type peerSet struct {
 	lifetime context.Context
 	connect  func(name string) (*grpc.ClientConn, error)
 	logger   *slog.Logger
-	timeouts timeoutScale
+	timeouts core.TimeoutScale
 
 	mutex   sync.Mutex
 	streams map[streamKey]*peerStream
@@ -116,10 +119,10 @@ func closeConnection(connection *grpc.ClientConn) {
 	_ = connection.Close() // It fails only if the connection is already closed.
 }
 
-func (s *peerStream) sendMessages(ctx context.Context, client pb.RaftClient, timeouts *timeoutScale) error {
+func (s *peerStream) sendMessages(ctx context.Context, client pb.RaftClient, timeouts *core.TimeoutScale) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(handshakeTimeout+timeouts.scaleDuration(healthTimeout), cancel)
+	watchdog := time.AfterFunc(handshakeTimeout+timeouts.ScaleDuration(healthTimeout), cancel)
 	stream, err := client.Send(ctx)
 	if err != nil {
 		return err
@@ -130,11 +133,11 @@ func (s *peerStream) sendMessages(ctx context.Context, client pb.RaftClient, tim
 		defer s.healthy.Store(false)
 		var healthTime time.Time
 		for health, err := stream.Recv(); err == nil; health, err = stream.Recv() {
-			if !healthTime.IsZero() && !s.carriesEntries {
-				timeouts.observeHealthInterval(time.Since(healthTime))
+			if !healthTime.IsZero() && !s.carriesEntries && time.Since(healthTime) >= lateHealthInterval {
+				timeouts.RecordLateMessage()
 			}
 			healthTime = time.Now()
-			watchdog.Reset(timeouts.scaleDuration(healthTimeout))
+			watchdog.Reset(timeouts.ScaleDuration(healthTimeout))
 			s.healthy.Store(health.GetDiskHealthy())
 		}
 	}()
@@ -175,7 +178,7 @@ func callPeer[Response any](p *peerSet, name string, timeout time.Duration, call
 			return nil, err
 		}
 	}
-	ctx, cancel := context.WithTimeout(p.lifetime, p.timeouts.scaleDuration(timeout))
+	ctx, cancel := context.WithTimeout(p.lifetime, p.timeouts.ScaleDuration(timeout))
 	defer cancel()
 	response, err = call(ctx, pb.NewRaftClient(connection))
 	state := connection.GetState()

@@ -42,7 +42,7 @@ func (s *leaderSearch) attemptRecovery(peerReports []*pb.RaftReport) error {
 	if s.recoverableSince.IsZero() {
 		s.recoverableSince = time.Now()
 	}
-	if (plan.forced || isElectionPossible(plan.reports)) && time.Since(s.recoverableSince) < s.group.peers.timeouts.scaleDuration(recoveryDelay) {
+	if (plan.forced || isElectionPossible(plan.reports)) && time.Since(s.recoverableSince) < s.group.peers.timeouts.ScaleDuration(recoveryDelay) {
 		return nil
 	}
 	s.recoverableSince = time.Time{}

@@ -14,7 +14,7 @@ import (
 const (
 	tickInterval   = 25 * time.Millisecond
 	heartbeatTicks = 2
-	// A follower campaigns after electionTicks without a leader. See timeoutScale.
+	// A follower campaigns after electionTicks without a leader. See core.TimeoutScale.
 	electionTicks = 20
 )
 
@@ -218,7 +218,7 @@ func (r *replica) acceptsEntriesFrom(leaderID uint64) bool {
 func (r *replica) advanceClock() {
 	r.outbox.lastAcknowledgement = acknowledgement{}
 	r.timeSinceRaftTick += tickInterval
-	if interval := r.group.peers.timeouts.scaleDuration(tickInterval); r.timeSinceRaftTick >= interval {
+	if interval := r.group.peers.timeouts.ScaleDuration(tickInterval); r.timeSinceRaftTick >= interval {
 		r.timeSinceRaftTick -= interval
 		r.advanceRaftClock()
 	}

@@ -2,27 +2,8 @@ package consensus
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"github.com/stretchr/testify/require"
-
-	"github.com/tallowmere/shotfs/internal/core"
 )
-
-func TestTimeoutScaleIsBoundedAndExpires(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var scale timeoutScale
-		scale.observeHealthInterval(healthInterval)
-		require.Equal(t, time.Second, scale.scaleDuration(time.Second))
-		for range 100 {
-			scale.observeHealthInterval(lateHealthInterval)
-		}
-		require.Equal(t, maxTimeoutScale*time.Second, scale.scaleDuration(time.Second))
-		require.NoError(t, core.Sleep(t.Context(), timeoutScaleLifetime))
-		require.Equal(t, time.Second, scale.scaleDuration(time.Second))
-	})
-}
 
 func TestRepeatedStallsStopCausingElections(t *testing.T) {
 	t.Parallel()

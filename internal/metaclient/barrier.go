@@ -182,6 +182,7 @@ func (c *Client) exchangeBatch(ctx context.Context, connection *grpc.ClientConn,
 	stopCancellation := context.AfterFunc(ctx, stream.close)
 	response, err := stream.exchangeMessages(request, func() {})
 	if stopCancellation() && err == nil {
+		c.recordAnswerDelay(stream.responseDelay)
 		stream = c.swapIdleStream(stream)
 	}
 	stream.close()
@@ -196,17 +197,18 @@ func (c *Client) exchangeOnIdleStream(request *pb.ReadRequest) *pb.ReadResponse 
 		stream.close()
 		return nil
 	}
-	timer := time.AfterFunc(min(hedgeDelay+2*stream.responseDelay, electionDuration), stream.close)
+	timer := time.AfterFunc(max(min(hedgeDelay+2*stream.responseDelay, electionDuration), c.timeouts.ScaleDuration(hedgeDelay)), stream.close)
 	silentName := c.replica.getName()
 	response, err := stream.exchangeMessages(request, func() {
 		silentName = ""
-		timer.Reset(electionDuration)
+		timer.Reset(c.timeouts.ScaleDuration(electionDuration))
 	})
 	if !timer.Stop() || err != nil {
 		stream.close()
 		c.avoidReplica(silentName)
 		return nil
 	}
+	c.recordAnswerDelay(stream.responseDelay)
 	c.wasLastReadSlow.Store(stream.responseDelay > slowReadDelay)
 	c.swapIdleStream(stream).close()
 	return response

@@ -52,9 +52,10 @@ type Client struct {
 
 	leader, replica   preferredNode
 	rankSeed          maphash.Seed
-	prefersSecondNode atomic.Bool // rankNodes swaps its first two nodes.
-	wasLastReadSlow   atomic.Bool // Each lease renewal clears it.
-	hasReplicaChanged atomic.Bool // idleStream may lead to a node other than replica.
+	prefersSecondNode atomic.Bool       // rankNodes swaps its first two nodes.
+	wasLastReadSlow   atomic.Bool       // Each lease renewal clears it.
+	hasReplicaChanged atomic.Bool       // idleStream may lead to a node other than replica.
+	timeouts          core.TimeoutScale // Of hedges, pings and reads.
 	siteState         atomic.Pointer[pb.SiteState]
 	pings             singleflight.Group // By node name.
 

@@ -19,8 +19,10 @@ import (
 const DefaultTimeout = core.RemoteTimeout + 500*time.Millisecond
 
 const (
-	// hedgeDelay is how long a call waits for an answer before it also tries another node.
+	// hedgeDelay is how long a call waits for an answer before it also tries another node. See getHedgeDelay.
 	hedgeDelay = 400 * time.Millisecond
+	// maxHedgeDoublingCount lets a call reach a fourth node within DefaultTimeout.
+	maxHedgeDoublingCount = 2
 	// electionDuration is how long a call polls one follower for a new leader before it
 	// asks others. Asking all at once would cost every voter a handshake per client.
 	electionDuration = time.Second
@@ -115,14 +117,14 @@ func callWithFailover[Response any](
 	node, _ := f.rotation.takeNode(preferred.getName())
 	// The first attempt runs on the caller's goroutine, which saves two handoffs and the growth of a stack.
 	isHedgeDone := make(chan struct{})
-	hedge := time.AfterFunc(hedgeDelay, func() {
+	hedge := time.AfterFunc(f.getHedgeDelay(), func() {
 		defer close(isHedgeDone)
 		defer cancel()
 		response, err = f.waitForAnswer(ctx, 0)
 	})
 	f.attempts <- runAttempt(ctx, client.endpoint, node, call)
 	if hedge.Stop() {
-		return f.waitForAnswer(ctx, hedgeDelay)
+		return f.waitForAnswer(ctx, f.getHedgeDelay())
 	}
 	<-isHedgeDone
 	return response, err
@@ -143,6 +145,20 @@ func (f *failover[Response]) startAttempt(ctx context.Context, name string) {
 	}
 }
 
+// getHedgeDelay grows while answers are late, and doubles with each further unanswered
+// attempt: several silent nodes are more often an overload than several failures.
+func (f *failover[Response]) getHedgeDelay() time.Duration {
+	unansweredCount := cap(f.attempts) - len(f.rotation.idle)
+	return f.client.timeouts.ScaleDuration(hedgeDelay) << min(unansweredCount-1, maxHedgeDoublingCount)
+}
+
+// recordAnswerDelay is for calls that wait for nothing but the node itself.
+func (c *Client) recordAnswerDelay(delay time.Duration) {
+	if delay >= hedgeDelay/2 {
+		c.timeouts.RecordLateMessage()
+	}
+}
+
 // waitForAnswer follows the first attempt, and starts the second after delay at the latest.
 func (f *failover[Response]) waitForAnswer(ctx context.Context, delay time.Duration) (response Response, err error) {
 	timer := time.NewTimer(delay)
@@ -153,7 +169,7 @@ func (f *failover[Response]) waitForAnswer(ctx context.Context, delay time.Durat
 		case <-timer.C:
 			retryCount.Inc()
 			f.startAttempt(ctx, nextName)
-			timer.Reset(hedgeDelay)
+			timer.Reset(f.getHedgeDelay())
 		case result := <-f.attempts:
 			if !core.IsNodeFailure(result.err) {
 				f.preferred.name.Store(result.node.Name)

@@ -54,9 +54,14 @@ func (c *Client) callThroughReplica(ctx context.Context, call Call[*pb.MutationR
 func (c *Client) runRelayedAttempt(ctx context.Context, replica config.Node, call Call[*pb.MutationResult]) attempt[*pb.MutationResult] {
 	attemptContext, stop := core.CancelOnFailure(ctx, replicaPingInterval, func() error {
 		_, err, _ := c.pings.Do(replica.Name, func() (any, error) {
-			pingContext, cancel := context.WithTimeout(c.lifetime, hedgeDelay)
+			pingContext, cancel := context.WithTimeout(c.lifetime, c.timeouts.ScaleDuration(hedgeDelay))
 			defer cancel()
-			return nil, runAttempt(pingContext, c.endpoint, replica, bindRequest(pb.MetaClient.Ping, &pb.PingMessage{})).err
+			startTime := time.Now()
+			err := runAttempt(pingContext, c.endpoint, replica, bindRequest(pb.MetaClient.Ping, &pb.PingMessage{})).err
+			if err == nil {
+				c.recordAnswerDelay(time.Since(startTime))
+			}
+			return nil, err
 		})
 		if core.IsNodeFailure(err) {
 			return err
