@@ -41,10 +41,13 @@ func (e *Endpoint) TakeRetransmittedBytes() map[core.SiteID]uint64 {
 	bytesBySite := map[core.SiteID]uint64{}
 	for key := range e.handshaker.connections.Range {
 		connection := key.(*trackedConnection)
-		if !connection.isBetweenSites() {
+		if !connection.isBetweenSites() || !connection.socket.mayRetransmit.Swap(false) {
 			continue
 		}
 		if info := connection.readTCPInfo(); info != nil {
+			if info.Unacked > 0 || info.Notsent_bytes > 0 {
+				connection.socket.mayRetransmit.Store(true)
+			}
 			if previous := connection.retransmittedBytes.Swap(info.Bytes_retrans); previous < info.Bytes_retrans {
 				bytesBySite[connection.identity.Site] += info.Bytes_retrans - previous
 			}

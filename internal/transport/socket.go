@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 )
@@ -34,6 +35,8 @@ type socket struct {
 	// Only the reading goroutine uses these.
 	readsAhead bool
 	unread     *bytes.Buffer // Nil if it would be empty, so an idle connection holds no buffer.
+
+	mayRetransmit atomic.Bool // Set by each batch, and cleared by TakeRetransmittedBytes once all is acknowledged.
 
 	batchMutex sync.Mutex // Held from beginBatch to flushBatch.
 	writeMutex sync.Mutex
@@ -135,6 +138,7 @@ func (s *socket) sendWithoutBlocking() bool {
 // flushBatch sends the rest of the batch and ends it.
 func (s *socket) flushBatch() error {
 	defer s.batchMutex.Unlock()
+	s.mayRetransmit.Store(true)
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	_, err := s.unsent.WriteTo(s.Conn)

@@ -118,21 +118,6 @@ func (n *network) getSaveLocations() core.LocationSet {
 	return locations
 }
 
-// runHeartbeats probes every peer, so that outages are known before a request
-// needs them, and keeps the bulk connections open.
-func (n *network) runHeartbeats(ctx context.Context) {
-	core.RunPeriodically(ctx, heartbeatInterval, func() {
-		for location := range n.getRemoteLocations().With(n.node.Site.Location()).All() {
-			for _, monitor := range n.listMonitors(location) {
-				monitor.StartProbe()
-			}
-			if location.IsSite() {
-				n.warmPools(ctx, core.SiteID(location))
-			}
-		}
-	})
-}
-
 // countVolumes returns the number of volumes that share the work of site. It is at least 1.
 func (n *network) countVolumes(site core.SiteID) int { return max(len(n.List(site)), 1) }
 

@@ -30,6 +30,7 @@ func (s *server) getStatus(withLinks bool) *pb.VolumeStatus {
 		ChunkCount:          uint64(usage.ChunkCount),
 		CacheBytes:          uint64(s.disk.cache.GetSize()),
 		ReachableLocations:  uint64(reachable),
+		SiteHealthDigest:    s.network.getSiteHealthDigest(reachable),
 		SweptPolicyRevision: s.sweptPolicyRevision.Load(),
 		DamagedChunkCount:   uint64(s.repairs.getLength()),
 		StripeLayout:        s.getSiteLayout().GetFragment(0).Pack(),

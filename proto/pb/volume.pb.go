@@ -1617,6 +1617,7 @@ type VolumeStatus struct {
 	StripeLayout              uint32                 `protobuf:"varint,50,opt,name=stripe_layout,json=stripeLayout,proto3" json:"stripe_layout,omitempty"`                                                  // The first fragment of the layout that this volume chooses for its site.
 	FragmentBytes             uint64                 `protobuf:"varint,51,opt,name=fragment_bytes,json=fragmentBytes,proto3" json:"fragment_bytes,omitempty"`                                               // The part of stored_bytes that is not whole copies.
 	CodedLogicalBytes         uint64                 `protobuf:"varint,52,opt,name=coded_logical_bytes,json=codedLogicalBytes,proto3" json:"coded_logical_bytes,omitempty"`                                 // The sum over those of the chunk's length divided by the stripe's width.
+	SiteHealthDigest          uint64                 `protobuf:"fixed64,70,opt,name=site_health_digest,json=siteHealthDigest,proto3" json:"site_health_digest,omitempty"`                                   // Changes with the health, state or links of any volume of this site. Zero from an older build.
 	BucketError               string                 `protobuf:"bytes,40,opt,name=bucket_error,json=bucketError,proto3" json:"bucket_error,omitempty"`                                                      // Why the latest requests to the bucket failed, if they did.
 	BucketSweptPolicyRevision *uint64                `protobuf:"varint,41,opt,name=bucket_swept_policy_revision,json=bucketSweptPolicyRevision,proto3,oneof" json:"bucket_swept_policy_revision,omitempty"` // Like swept_policy_revision, for this volume's share of the bucket.
 	unknownFields             protoimpl.UnknownFields
@@ -1761,6 +1762,13 @@ func (x *VolumeStatus) GetFragmentBytes() uint64 {
 func (x *VolumeStatus) GetCodedLogicalBytes() uint64 {
 	if x != nil {
 		return x.CodedLogicalBytes
+	}
+	return 0
+}
+
+func (x *VolumeStatus) GetSiteHealthDigest() uint64 {
+	if x != nil {
+		return x.SiteHealthDigest
 	}
 	return 0
 }
@@ -1970,7 +1978,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x13retransmitted_bytes\x18\x06 \x01(\x04R\x12retransmittedBytes\"4\n" +
 	"\x13VolumeStatusRequest\x12\x1d\n" +
 	"\n" +
-	"with_links\x18\x01 \x01(\bR\twithLinks\"\x9c\x06\n" +
+	"with_links\x18\x01 \x01(\bR\twithLinks\"\xca\x06\n" +
 	"\fVolumeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05state\x12 \n" +
@@ -1989,7 +1997,8 @@ const file_volume_proto_rawDesc = "" +
 	"\x15swept_policy_revision\x18\x0e \x01(\x04R\x13sweptPolicyRevision\x12#\n" +
 	"\rstripe_layout\x182 \x01(\rR\fstripeLayout\x12%\n" +
 	"\x0efragment_bytes\x183 \x01(\x04R\rfragmentBytes\x12.\n" +
-	"\x13coded_logical_bytes\x184 \x01(\x04R\x11codedLogicalBytes\x12!\n" +
+	"\x13coded_logical_bytes\x184 \x01(\x04R\x11codedLogicalBytes\x12,\n" +
+	"\x12site_health_digest\x18F \x01(\x06R\x10siteHealthDigest\x12!\n" +
 	"\fbucket_error\x18( \x01(\tR\vbucketError\x12D\n" +
 	"\x1cbucket_swept_policy_revision\x18) \x01(\x04H\x00R\x19bucketSweptPolicyRevision\x88\x01\x01B\x1f\n" +
 	"\x1d_bucket_swept_policy_revisionJ\x04\b\n" +

@@ -202,6 +202,13 @@ func (m *Monitor) getHealth() health {
 	return healthGood
 }
 
+// IsAnswerPending reports whether the latest probe is still running or has failed.
+func (m *Monitor) IsAnswerPending() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.isProbing || m.failureCount > 0
+}
+
 // IsSuspected reports whether the peer is silent or degraded.
 func (m *Monitor) IsSuspected() bool { return m.getHealth() != healthGood }
 
