@@ -55,7 +55,7 @@ func (c *Collector) Run(ctx context.Context) error {
 
 // repeatPass runs pass until it fails or ctx ends.
 func repeatPass(ctx context.Context, pass func(context.Context) error) error {
-	for core.Sleep(ctx, pollInterval) == nil {
+	for core.SleepUntilTick(ctx, pollInterval) == nil {
 		if err := pass(ctx); err != nil {
 			return err
 		}

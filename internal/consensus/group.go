@@ -174,14 +174,15 @@ func (w wakeupChannel) wakeWorker() {
 
 func (g *Group) startPeriodicWorker(interval time.Duration, wakeup wakeupChannel, work func() error) {
 	g.startWorker(func() error {
-		ticker := time.NewTicker(interval)
-		defer ticker.Stop()
+		timer := time.NewTimer(core.GetTickDelay(interval))
+		defer timer.Stop()
 		for {
 			if err := work(); err != nil {
 				return err
 			}
 			select {
-			case <-ticker.C:
+			case <-timer.C:
+				timer.Reset(core.GetTickDelay(interval))
 			case <-wakeup:
 			case <-g.lifetime.Done():
 				return nil

@@ -29,14 +29,12 @@ type service struct {
 func (s *service) Send(stream pb.Raft_SendServer) error {
 	receiveError := make(chan error, 1)
 	go func() { receiveError <- s.receiveEnvelopes(stream) }()
-	ticker := time.NewTicker(healthInterval)
-	defer ticker.Stop()
 	for {
 		if err := stream.Send(&pb.RaftHealth{DiskHealthy: s.group.disk.isHealthy()}); err != nil {
 			return err
 		}
 		select {
-		case <-ticker.C:
+		case <-time.After(core.GetTickDelay(healthInterval)):
 		case err := <-receiveError:
 			return err
 		case <-s.group.lifetime.Done():

@@ -15,9 +15,30 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 	}
 }
 
-// RunPeriodically calls task at once, and again interval after each return, until ctx ends.
+// tickOrigin is the phase of all periodic work of this process. Waking an idle process costs far more
+// than most periodic tasks, so tasks whose intervals are multiples of each other share their wakeups.
+var tickOrigin = time.Now()
+
+// GetTickDelay returns the time until the next multiple of interval after the start of this process.
+func GetTickDelay(interval time.Duration) time.Duration {
+	if interval <= 0 {
+		return 0
+	}
+	return interval - (time.Since(tickOrigin)%interval+interval)%interval // A fake clock can precede tickOrigin.
+}
+
+// SleepUntilTick is Sleep for GetTickDelay(interval). It skips a tick that is less than half an interval away.
+func SleepUntilTick(ctx context.Context, interval time.Duration) error {
+	delay := GetTickDelay(interval)
+	if delay < interval/2 {
+		delay += interval
+	}
+	return Sleep(ctx, delay)
+}
+
+// RunPeriodically calls task at once, and again after each SleepUntilTick, until ctx ends.
 func RunPeriodically(ctx context.Context, interval time.Duration, task func()) {
-	for err := ctx.Err(); err == nil; err = Sleep(ctx, interval) {
+	for err := ctx.Err(); err == nil; err = SleepUntilTick(ctx, interval) {
 		task()
 	}
 }

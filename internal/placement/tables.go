@@ -44,7 +44,7 @@ func (r *reconciler) runTable(ctx context.Context, source table, visit visitFunc
 		}
 		select {
 		case <-flushed:
-		case <-time.After(tablePollInterval):
+		case <-time.After(core.GetTickDelay(tablePollInterval)):
 		case <-ctx.Done():
 			return ctx.Err()
 		}

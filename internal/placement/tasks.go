@@ -168,7 +168,7 @@ func (s *taskStore) runFlushes(ctx context.Context) error {
 	}()
 	var writtenCheckpoint []byte
 	var checkpointTime time.Time
-	for core.Sleep(ctx, flushInterval) == nil {
+	for core.SleepUntilTick(ctx, flushInterval) == nil {
 		values, sequence, err := s.takeValues(time.Since(checkpointTime) > checkpointInterval)
 		if err != nil {
 			return err

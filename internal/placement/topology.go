@@ -47,7 +47,7 @@ func (r *reconciler) watchTopology(ctx context.Context) error {
 	outageStartTimes := map[core.Location]time.Time{}
 	var previousStoring core.LocationSet
 	var previousVolumeCount int
-	for core.Sleep(ctx, topologyPollInterval) == nil {
+	for core.SleepUntilTick(ctx, topologyPollInterval) == nil {
 		state, err := r.readState()
 		if err != nil {
 			return err
@@ -130,7 +130,7 @@ func (r *reconciler) waitForCatchUp(ctx context.Context) error {
 		return peer.GetReachable() && peer.GetBacklogRecords() > maxBacklogRecords
 	}
 	for slices.ContainsFunc(r.options.GetPeerStatus(), isFarAhead) {
-		if err := core.Sleep(ctx, topologyPollInterval); err != nil {
+		if err := core.SleepUntilTick(ctx, topologyPollInterval); err != nil {
 			return err
 		}
 	}
@@ -167,7 +167,7 @@ func (r *reconciler) setTopology(next topology) {
 
 // watchPeerCapacity learns which other sites are full, so that padding avoids them.
 func (r *reconciler) watchPeerCapacity(ctx context.Context) error {
-	for core.Sleep(ctx, capacityPollInterval) == nil {
+	for core.SleepUntilTick(ctx, capacityPollInterval) == nil {
 		full := core.LocationSet(r.fullPeers.Load())
 		for _, status := range r.queryPeers(ctx) {
 			if location := core.Location(status.GetSite()); status.GetFull() {

@@ -54,7 +54,7 @@ func (s *linkStream) closeWhenDelivered() {
 // replaceCollapsedStreams opens a new connection when the current one has lost packets. A quiet
 // connection never regains its congestion window, and would need seconds to carry the next burst.
 func (l *link) replaceCollapsedStreams(ctx context.Context, endpoint *transport.Endpoint, node config.Node, current *linkStream, replacements chan<- *linkStream) {
-	for core.Sleep(ctx, windowCheckInterval) == nil {
+	for core.SleepUntilTick(ctx, windowCheckInterval) == nil {
 		if !l.isWindowCollapsed(current.Context()) {
 			continue
 		}

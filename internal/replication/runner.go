@@ -126,8 +126,8 @@ func (r *Replicator) runTerm(ctx context.Context) error {
 
 // runEventLoop advances the engine once per group of inputs, so batches form under load without a timer.
 func (r *runner) runEventLoop(ctx context.Context) error {
-	ticker, batchTimer := time.NewTicker(tickInterval), time.NewTimer(0)
-	defer ticker.Stop()
+	tickTimer, batchTimer := time.NewTimer(tickInterval), time.NewTimer(0)
+	defer tickTimer.Stop()
 	defer batchTimer.Stop()
 	start := time.Now()
 	for nextPeerStatus := time.Duration(0); ; {
@@ -151,7 +151,8 @@ func (r *runner) runEventLoop(ctx context.Context) error {
 		select {
 		case <-r.wakeup:
 		case <-batchTimer.C:
-		case <-ticker.C:
+		case <-tickTimer.C:
+			tickTimer.Reset(core.GetTickDelay(tickInterval))
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -93,7 +93,7 @@ func (k *Keeper) GetDeletionRefusal(view *namespace.View, stamp *pb.StoreStamp) 
 
 // Run copies the leader's status until ctx ends. Call it on every replica.
 func (k *Keeper) Run(ctx context.Context) {
-	for interval := shortPollInterval; core.Sleep(ctx, interval) == nil; {
+	for interval := shortPollInterval; core.SleepUntilTick(ctx, interval) == nil; {
 		if !k.isLeading.Load() {
 			k.copyLeaderStatus(ctx)
 		}

@@ -49,7 +49,7 @@ func (s *store) isReadDue() bool {
 
 func (t *term) watchStore(ctx context.Context, s *store) {
 	successTime, logLimit := time.Now(), rate.Sometimes{Interval: time.Minute}
-	for pause := time.Duration(0); core.Sleep(ctx, pause) == nil; {
+	for pause := time.Duration(0); core.SleepUntilTick(ctx, pause) == nil; {
 		if err := t.updateStore(ctx, s); err == nil {
 			successTime = time.Now()
 		} else if time.Since(successTime) >= overdueDelay {
