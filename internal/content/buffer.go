@@ -33,7 +33,7 @@ type Store interface {
 	ReadChunk(ctx context.Context, chunk *pb.Chunk, buffer []byte, offset int) error
 	// GetTarget returns the Target of chunks that are uploaded before the commit.
 	GetTarget(ctx context.Context) (Target, error)
-	// SaveChunk makes a chunk durable. It takes bounded time after the last call of
+	// SaveChunk makes a chunk durable, and may give it another ID. It takes bounded time after the last call of
 	// onProgress, which means that the chunk is in a queue that moves. Calls run concurrently.
 	SaveChunk(ctx context.Context, target Target, chunk *pb.Chunk, data []byte, onProgress func()) (core.LocationSet, error)
 	// RecordProgress is called when an upload of the file advances, or one that it waits for.
@@ -44,7 +44,7 @@ type Store interface {
 
 // segment is the range of the file that one chunk holds or will hold.
 //
-// Its bytes are in at least one of data, the spill file, the chunk of a
+// Its bytes are in at least one of data, the spill file, borrowed, the chunk of a
 // successful upload, and committed. At most one of the last two is set.
 type segment struct {
 	offset, length int64
@@ -52,6 +52,7 @@ type segment struct {
 	data           []byte
 	isShared       bool // An upload may read data, so a write copies it first.
 	isSpilled      bool
+	borrowed       *borrowedChunk
 	upload         *upload
 	committed      *pb.Chunk
 }
@@ -173,6 +174,9 @@ func (b *Buffer) readSegment(ctx context.Context, source *segment, buffer []byte
 	if known := b.tail.getBytesFrom(source.offset + offset); len(known) >= len(buffer) {
 		copy(buffer, known)
 		return nil
+	}
+	if source.borrowed != nil {
+		return source.borrowed.source.ReadChunk(ctx, source.borrowed.chunk, buffer, int(offset))
 	}
 	return b.store.ReadChunk(ctx, source.getChunk(), buffer, int(offset))
 }

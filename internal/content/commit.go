@@ -51,6 +51,7 @@ func (b *Buffer) buildRange(start, end int64, describe func(source *segment, off
 // BuildVersion returns the content of a commit, without a version ID, once every
 // uncommitted byte is in a chunk stored for target.
 func (b *Buffer) BuildVersion(ctx context.Context, target Target) (*pb.Version, error) {
+	b.cloneBorrowedChunks(ctx, target)
 	if err := b.startRemainingUploads(ctx, target); err != nil {
 		return nil, err
 	}
@@ -148,7 +149,7 @@ func (b *Buffer) MarkCommitted(version *pb.Version) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for index, current := range b.getCommitSegments() {
-		current.upload, current.committed = nil, proto.CloneOf(version.GetChunks()[index])
+		current.borrowed, current.upload, current.committed = nil, nil, proto.CloneOf(version.GetChunks()[index])
 		current.committed.Offset, current.committed.New = uint64(current.offset), false
 		b.local.releaseSegment(current)
 	}

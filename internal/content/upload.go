@@ -169,7 +169,7 @@ func (b *Buffer) detachChunks(segments ...*segment) {
 				unusedChunks[previous.target.Lease] = append(unusedChunks[previous.target.Lease], previous.chunk)
 			}
 		}
-		detached.upload, detached.committed = nil, nil
+		detached.borrowed, detached.upload, detached.committed = nil, nil, nil
 	}
 	for lease, chunks := range unusedChunks {
 		b.store.DiscardChunks(lease, chunks)

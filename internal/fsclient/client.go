@@ -81,6 +81,7 @@ type Client struct {
 	sequences    sequenceTable
 	upcoming     upcomingTable
 	siteWindow   int64
+	clones       *cloneState
 	policy       atomic.Pointer[activePolicy]
 
 	acknowledgements acknowledgementQueue
@@ -117,6 +118,7 @@ func connectWithMetaEndpoint(ctx context.Context, options Options, metaEndpoint 
 		return nil, core.Errorf(core.KindInvalid, "certificate %q belongs to no site, so a site must be named", options.Endpoint.Identity().Name)
 	}
 	c := &Client{
+		clones:  newCloneState(),
 		options: options,
 		volumes: volumeclient.New(options.Endpoint, options.Site),
 		buffers: content.NewPool(options.CacheDirectory, cmp.Or(options.WriteBufferSize, DefaultWriteBufferSize)),

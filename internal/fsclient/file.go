@@ -49,6 +49,7 @@ type File struct {
 	// base is the last version that was opened or committed; nil while the name is uncommitted.
 	base             *Entry
 	pin              metaclient.Pin
+	sourcePins       []metaclient.Pin // Of the chunks that content has borrowed.
 	contentVersionID uint64
 	// openTime is zero once the file may differ from what the open saw.
 	openTime time.Time
@@ -91,6 +92,9 @@ func (f *File) adoptVersion(entry *Entry) {
 	f.pendingAttributes, f.writeError, f.commitError, f.failedSaves, f.unkeptSave = nil, nil, nil, nil, nil
 	f.setBase(entry)
 	f.setPin(getPin(entry.Inode))
+	if !f.options.Write && entry.allowed.Contains(f.client.options.Site.Location()) {
+		f.store.rememberChunks(entry.Inode.GetVersion().GetChunks()...)
+	}
 }
 
 func (f *File) setBase(entry *Entry) {
@@ -280,4 +284,5 @@ func (f *File) releaseResources() {
 	f.dropStaleContent()
 	f.content.Close()
 	f.setPin(metaclient.Pin{})
+	f.releaseSourcePins()
 }

@@ -12,6 +12,9 @@ var (
 	savedBytes = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shotfs_client_saved_bytes_total", Help: "Bytes of chunks saved to volumes.",
 	})
+	clonedBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "shotfs_client_cloned_bytes_total", Help: "Bytes of chunks cloned instead of uploaded.",
+	})
 	commitDuration = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name: "shotfs_client_commit_duration_seconds", Help: "Time from the start of a close or fsync to its successful return.",
 	})

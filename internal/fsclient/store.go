@@ -22,6 +22,7 @@ type chunkStore struct {
 	client     *Client
 	observe    func(context.Context) (*observation, error)
 	isUncached bool
+	openPolicy *activePolicy
 	// observed decides where early uploads go. The commit repeats those that it made wrongly.
 	observed       *observation
 	observedPolicy *activePolicy // At most as new as that of observed.
@@ -36,7 +37,7 @@ type chunkStore struct {
 }
 
 func newChunkStore(client *Client, observe func(context.Context) (*observation, error)) *chunkStore {
-	return &chunkStore{client: client, observe: observe, progress: &core.Progress{}}
+	return &chunkStore{client: client, observe: observe, openPolicy: client.policy.Load(), progress: &core.Progress{}}
 }
 
 func (s *chunkStore) getAllowed() core.LocationSet { return core.LocationSet(s.allowed.Load()) }
@@ -76,6 +77,20 @@ func (s *chunkStore) GetTarget(ctx context.Context) (content.Target, error) {
 
 // SaveChunk implements content.Store.
 func (s *chunkStore) SaveChunk(ctx context.Context, target content.Target, chunk *pb.Chunk, data []byte, onProgress func()) (core.LocationSet, error) {
+	clone := s.cloneRecentChunk(ctx, target, chunk.GetChecksum(), data)
+	if clone == nil {
+		return s.uploadChunk(ctx, target, chunk, data, onProgress)
+	}
+	chunk.Id = clone.GetId()
+	if core.GetLocations(clone).Contains(s.client.options.Site.Location()) {
+		return core.GetLocations(clone), nil
+	}
+	target.SiteOnly = true // A site that has written the bytes gets its own instance.
+	locations, err := s.uploadChunk(ctx, target, chunk, data, onProgress)
+	return locations | core.GetLocations(clone), err
+}
+
+func (s *chunkStore) uploadChunk(ctx context.Context, target content.Target, chunk *pb.Chunk, data []byte, onProgress func()) (core.LocationSet, error) {
 	var progress core.Progress
 	ctx, cancel := progress.WithIdleTimeout(ctx, s.client.getSaveTimeout(chunkTimeoutMargin), errSaveTimeout)
 	defer cancel()
@@ -116,6 +131,9 @@ func (s *chunkStore) ReadChunk(ctx context.Context, chunk *pb.Chunk, buffer []by
 	}
 	err := s.readFromLocations(ctx, chunk, buffer, offset)
 	if err == nil {
+		if offset == 0 {
+			s.rememberChunks(chunk)
+		}
 		return nil
 	}
 	relocated := s.findRelocatedChunk(ctx, chunk)

@@ -178,6 +178,7 @@ func (p *versionPlan) finishVersion(link *pb.Link) error {
 	if len(p.record.InlineData) > 0 && p.inlineSize > maxVersionInlineSize {
 		return core.Errorf(core.KindInlineRefused, "%q would have %d inline bytes, the limit is %d", p.node.Name, p.inlineSize, maxVersionInlineSize)
 	}
+	p.effect.Version.Origin = p.chooseOrigin()
 	p.addEffect(&pb.Effect{Inode: p.node.id, Change: &pb.Effect_AddVersion{AddVersion: p.effect}})
 	event := p.addEvent(pb.WatchEventType_WATCH_EVENT_TYPE_SAVED, p.node, link)
 	event.VersionNumber, event.Size = p.effect.Version.Number, p.effect.Version.Size

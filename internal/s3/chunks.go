@@ -55,13 +55,17 @@ type ObjectInfo struct {
 	Site  core.SiteID  // The site that wrote the object.
 }
 
+func (i ObjectInfo) encodeMetadata() map[string]string {
+	return map[string]string{
+		metadataTable: base64.StdEncoding.EncodeToString(i.Table),
+		metadataLease: strconv.FormatUint(uint64(i.Lease), 10),
+		metadataSite:  strconv.FormatUint(uint64(i.Site), 10),
+	}
+}
+
 // PutChunk stores a chunk. An object with a lease never replaces another: its writer is not trusted.
 func (b *Bucket) PutChunk(ctx context.Context, key ObjectKey, info ObjectInfo, upload Upload) error {
-	upload.metadata = map[string]string{
-		metadataTable: base64.StdEncoding.EncodeToString(info.Table),
-		metadataLease: strconv.FormatUint(uint64(info.Lease), 10),
-		metadataSite:  strconv.FormatUint(uint64(info.Site), 10),
-	}
+	upload.metadata = info.encodeMetadata()
 	condition := Unconditional
 	if info.Lease != 0 {
 		condition = IfAbsent

@@ -39,10 +39,11 @@ const (
 	operationGet
 	operationList
 	operationDelete
+	operationCopy
 	operationCount
 )
 
-var operationNames = [operationCount]string{"HEAD", "PUT", "GET", "LIST", "DELETE"}
+var operationNames = [operationCount]string{"HEAD", "PUT", "GET", "LIST", "DELETE", "COPY"}
 
 var sentRequests = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "shotfs_bucket_requests_total", Help: `Requests to the bucket. The result is "ok", an HTTP status, or 0 without a response.`,
@@ -157,7 +158,7 @@ func (b *breaker) getProblem() error {
 
 // GetProblem returns the error of a recent request, unless a later request of the same operation succeeded.
 func (b *Bucket) GetProblem() error {
-	for index := range b.breakers {
+	for index := range operationCopy { // An upload replaces a failed copy.
 		if err := b.breakers[index].getProblem(); err != nil {
 			return err
 		}

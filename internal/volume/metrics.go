@@ -58,7 +58,7 @@ var (
 		Name: "shotfs_volume_cache_write_errors_total", Help: "Fetched pieces that could not be cached.",
 	})
 	maintainedChunks = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "shotfs_volume_maintained_chunks_total", Help: "Copies collected, copied, moved, rebuilt or repaired by background tasks.",
+		Name: "shotfs_volume_maintained_chunks_total", Help: "Copies collected, copied, moved, rebuilt or repaired by background tasks, and chunks cloned or linked.",
 	}, []string{"action"})
 	failedPasses = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "shotfs_volume_failed_passes_total", Help: "Passes of a background task that did not complete.",

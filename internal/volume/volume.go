@@ -44,6 +44,7 @@ type server struct {
 	readers     readerCounter
 	tracker     *tracker.Tracker
 	mirrors     *semaphore.Weighted
+	cloneMemory *semaphore.Weighted
 
 	saveMemory, siteStoreMemory, nodeStoreMemory, replicateMemory, stragglerMemory, rebuildMemory *semaphore.Weighted
 
@@ -82,6 +83,7 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 		tracker:         tracker.New(),
 		mirrors:         semaphore.NewWeighted(maxConcurrentMirrors),
 		saveMemory:      semaphore.NewWeighted(2 * linkMemory),
+		cloneMemory:     semaphore.NewWeighted(cloneMemoryLimit),
 		siteStoreMemory: semaphore.NewWeighted(siteStoreMemoryLimit),
 		nodeStoreMemory: semaphore.NewWeighted(nodeStoreMemoryLimit),
 		replicateMemory: semaphore.NewWeighted(linkMemory * 3 / 4), // Below that of fetches, which replication retains.
@@ -127,6 +129,7 @@ func newAccessRules() transport.Rules {
 	clients := transport.Rule{SameSite: []config.Role{config.RoleMeta, config.RoleAdmin, config.RoleMount}, AnySite: volumes}
 	return transport.Rules{
 		pb.Volume_SaveChunk_FullMethodName:        {SameSite: clients.SameSite, IsWrite: true},
+		pb.Volume_CloneChunk_FullMethodName:       {SameSite: clients.SameSite, AnySite: volumes, IsWrite: true},
 		pb.Volume_ReadChunk_FullMethodName:        clients,
 		pb.Volume_ConfirmChunks_FullMethodName:    clients,
 		pb.Volume_DiscardChunks_FullMethodName:    {SameSite: clients.SameSite, AnySite: volumes, IsWrite: true},

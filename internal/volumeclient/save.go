@@ -38,17 +38,21 @@ type SaveRequest struct {
 	OnProgress func()
 }
 
+func (r SaveRequest) encodeHeader() *pb.SaveChunkRequest {
+	return &pb.SaveChunkRequest{
+		Chunk:              DescribeChunk(r.Chunk, 0),
+		Lease:              uint64(r.Lease),
+		AllowedLocations:   uint64(r.Allowed),
+		PreferredLocations: uint64(r.Preferred),
+		SiteOnly:           r.SiteOnly,
+	}
+}
+
 // Save makes a chunk durable on two or more machines of this site and at one other
 // location, and returns those locations. A copy in the bucket has generation 0.
 // Save retries outages until ctx ends or core.IsLastingOutage, and then returns the outage's error.
 func (c *Client) Save(ctx context.Context, request SaveRequest) (core.LocationSet, error) {
-	header := &pb.SaveChunkRequest{
-		Chunk:              DescribeChunk(request.Chunk, 0),
-		Lease:              uint64(request.Lease),
-		AllowedLocations:   uint64(request.Allowed),
-		PreferredLocations: uint64(request.Preferred),
-		SiteOnly:           request.SiteOnly,
-	}
+	header := request.encodeHeader()
 	isOutage := func(err error) bool {
 		return peers.IsTransient(err) || core.GetKind(err) == core.KindUnreachable && !core.IsLastingOutage(err, c.getSaveTimeout())
 	}

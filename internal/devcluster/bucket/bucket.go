@@ -19,6 +19,9 @@ import (
 	"github.com/tallowmere/shotfs/internal/pki"
 )
 
+// maxCopySize is the limit of CopyObject in Amazon S3.
+const maxCopySize = 5 << 30
+
 const (
 	maxConnectionCount = 1 << 16
 	maxPartCount       = 10000 // The limit of S3.
@@ -73,7 +76,7 @@ func openBackend(dataDirectory, bucketName string) (*posix.Posix, error) {
 		return nil, err
 	}
 	// The bucket keeps versions only after PutBucketVersioning.
-	options := posix.PosixOpts{Fsync: true, VersioningDir: filepath.Join(dataDirectory, "versions")}
+	options := posix.PosixOpts{CopyObjectThreshold: maxCopySize, Fsync: true, VersioningDir: filepath.Join(dataDirectory, "versions")}
 	if err := os.MkdirAll(options.VersioningDir, 0o700); err != nil {
 		return nil, err
 	}

@@ -25,10 +25,11 @@ const (
 	smallGroupInterval = 8 * time.Millisecond
 )
 
-// request is one call of Put or Delete.
+// request is one call of Put, Link or Delete.
 type request struct {
 	copies    []Copy
 	deletions []Deletion
+	link      *link
 	// intactExtents are stored records of copies that the caller has read and verified.
 	intactExtents map[extent]bool
 
@@ -98,6 +99,9 @@ func (s *Store) newGroup() *group {
 // addRequest stages r. An error that concerns only r goes to r.err; a returned one fails the group.
 func (g *group) addRequest(r *request) error {
 	g.requests = append(g.requests, r)
+	if r.link != nil {
+		return g.addLink(r)
+	}
 	for _, content := range r.copies {
 		if err := g.addCopy(r, content); err != nil {
 			return err
@@ -156,7 +160,11 @@ func (g *group) addEntry(info Info, position int64) error {
 	g.state.ActiveSize = activeSize
 	g.size += entry.Extent.Size
 	g.countRecord(entry, 1)
-	return g.batch.Set(encodeCopyKey(info.GetKey()), encodeFixed(nil, storedEntry{info.omitFragment(), entry.Extent}), nil)
+	return g.setEntry(entry)
+}
+
+func (g *group) setEntry(entry indexEntry) error {
+	return g.batch.Set(encodeCopyKey(entry.Info.GetKey()), encodeFixed(nil, storedEntry{entry.Info.omitFragment(), entry.Extent}), nil)
 }
 
 // openSegment opens the active segment, after replacing it if it is full.
@@ -184,8 +192,12 @@ func (g *group) openSegment(r *request) error {
 }
 
 func (g *group) removeEntry(r *request, entry indexEntry) error {
-	g.countRecord(entry, -1)
-	return errors.Join(g.batch.Delete(encodeCopyKey(entry.Info.GetKey()), nil), g.freeExtent(r, entry.Extent))
+	isShared, err := g.tryUnlink(entry.Extent)
+	if !isShared && err == nil {
+		g.countRecord(entry, -1)
+		err = g.freeExtent(r, entry.Extent)
+	}
+	return errors.Join(err, g.batch.Delete(encodeCopyKey(entry.Info.GetKey()), nil))
 }
 
 func (g *group) freeExtent(r *request, freed extent) error {

@@ -1,0 +1,30 @@
+package mount
+
+import (
+	"math"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+// maxCopyLength fits the reply to a COPY_FILE_RANGE, and ends at a chunk boundary.
+const maxCopyLength = math.MaxInt32 / core.MaxChunkSize * core.MaxChunkSize
+
+// CopyFileRange arrives after the kernel has written back both ranges. After ENOTSUP the kernel reads and writes.
+func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+	sourceHandle, source := fs.getFileHandle(input.FhIn)
+	handle, file := fs.getFileHandle(input.FhOut)
+	if sourceHandle.open.appends.isEnabled.Load() || handle.open.appends.isEnabled.Load() || source.IsDirty() {
+		return 0, fuse.ENOTSUP
+	}
+	fs.recordWriter(handle.open.node, input.Pid)
+	handle.open.sizeMutex.Lock()
+	defer handle.open.sizeMutex.Unlock()
+	handle.open.isWritten.Store(true)
+	count, err := file.CopyRange(fs.ctx, source, int64(input.OffIn), int64(input.OffOut), int64(min(input.Len, maxCopyLength)))
+	if count > 0 { // The caller continues after a short count, and then gets the error.
+		return uint32(count), fuse.OK
+	}
+	return 0, fs.reportError(input.Pid, "copy", sourceHandle.open.node, err)
+}
