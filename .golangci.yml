@@ -105,14 +105,13 @@ linters:
             - *commands
             - *test-tools
             - &public-client "!${base-path}/client/**"
-            - &tools "!${base-path}/internal/{changefeed,deploy,monitor,restore,treecopy,verify}/**"
+            - &tools "!${base-path}/internal/{changefeed,deploy,monitor,restore,verify}/**"
           deny:
             - {pkg: github.com/tallowmere/shotfs/client, desc: servers and their parts use no tool}
             - {pkg: github.com/tallowmere/shotfs/internal/changefeed, desc: servers and their parts use no tool}
             - {pkg: github.com/tallowmere/shotfs/internal/deploy, desc: servers and their parts use no tool}
             - {pkg: github.com/tallowmere/shotfs/internal/monitor, desc: servers and their parts use no tool}
             - {pkg: github.com/tallowmere/shotfs/internal/restore, desc: servers and their parts use no tool}
-            - {pkg: github.com/tallowmere/shotfs/internal/treecopy, desc: servers and their parts use no tool}
             - {pkg: github.com/tallowmere/shotfs/internal/verify, desc: servers and their parts use no tool}
         servers:
           list-mode: lax

@@ -17,13 +17,17 @@ import (
 // and it inherits the group of a setgid directory.
 func (c *Client) buildAttributes(ctx context.Context, parentID core.InodeID, mode fs.FileMode) (*pb.AttributeChange, error) {
 	parent, err := c.inodes.Meta().GetInode(ctx, parentID)
+	return newAttributes(parent, mode), err
+}
+
+func newAttributes(parent *pb.Inode, mode fs.FileMode) *pb.AttributeChange {
 	permissions, group := uint32(mode.Perm()), uint32(os.Getgid())
 	if parent.GetMode()&syscall.S_ISGID != 0 {
 		if group = parent.GetGid(); mode.IsDir() {
 			permissions |= syscall.S_ISGID
 		}
 	}
-	return &pb.AttributeChange{Mode: &permissions, Uid: new(uint32(os.Getuid())), Gid: &group}, err
+	return &pb.AttributeChange{Mode: &permissions, Uid: new(uint32(os.Getuid())), Gid: &group}
 }
 
 func (c *Client) createInode(ctx context.Context, name string, fileType pb.FileType, mode fs.FileMode, symlinkTarget string) error {

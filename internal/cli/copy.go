@@ -60,7 +60,7 @@ type copyReport struct {
 }
 
 func newCopyReport(statistics *treecopy.Statistics) copyReport {
-	return copyReport{statistics.CopiedFiles.Load(), statistics.CopiedBytes.Load(), statistics.SkippedFiles.Load(), statistics.Directories.Load()}
+	return copyReport{statistics.ChangedFiles.Load(), statistics.CopiedBytes.Load(), statistics.SkippedFiles.Load(), statistics.Directories.Load()}
 }
 
 func (r copyReport) String() string {

@@ -72,6 +72,13 @@ func (fs *fileSystem) executeControl(ctx context.Context, caller fuse.Caller, ha
 		return fs.startTask(handle, proc.GetProcessID(caller.Pid))
 	case pb.MountOperation_MOUNT_OPERATION_FINISH_TASK:
 		return fs.finishTask(ctx, handle.task, response)
+	case pb.MountOperation_MOUNT_OPERATION_GET_TOKEN:
+		response.DirectoryToken = newDirectoryToken(handle.node.inode)
+		return nil
+	case pb.MountOperation_MOUNT_OPERATION_START_COPY, pb.MountOperation_MOUNT_OPERATION_START_REMOVAL:
+		return fs.startTreeJob(caller, handle, request)
+	case pb.MountOperation_MOUNT_OPERATION_POLL_JOB:
+		return handle.job.pollProgress(ctx, response)
 	default:
 		return core.Errorf(core.KindUnsupported, "the mount does not support operation %d: it is older than this command", request.GetOperation())
 	}

@@ -23,6 +23,7 @@ type directoryHandle struct {
 
 	controlResponse []byte // The part that the caller has yet to read.
 	task            *task
+	job             *treeJob
 }
 
 func (fs *fileSystem) getDirectoryHandle(id uint64) *directoryHandle {
@@ -101,6 +102,7 @@ func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {
 	handle.mutex.Lock()
 	defer handle.mutex.Unlock()
 	handle.loader.stopLoading()
+	handle.job.stop()
 	fs.runLocked(func() {
 		if handle.task != nil && fs.tasksByProcess[handle.task.process] == handle.task {
 			delete(fs.tasksByProcess, handle.task.process)

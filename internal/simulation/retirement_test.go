@@ -13,7 +13,9 @@ func TestRetirementWaitsForANewSiteThatTheCoordinatorDoesNotKnow(t *testing.T) {
 	s := newScenario(t)
 	s.lon.requireAdministration(&pb.Mutation{Operation: &pb.Mutation_SetOwner{SetOwner: &pb.SetOwner{Inodes: []uint64{1}, Site: uint32(s.van.id)}}})
 	s.runFor(time.Second)
-	s.dropsMessage = func(path link, envelope *pb.Envelope) bool { return envelope.GetSegment() != nil && path.to == s.lon.id }
+	s.dropsMessage = func(path link, envelope *pb.Envelope) bool {
+		return envelope.GetSegment() != nil && path.to == s.lon.id
+	}
 	added := s.createSite()
 	added.electLeader()
 	added.startCollector()

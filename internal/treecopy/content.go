@@ -3,16 +3,14 @@ package treecopy
 import (
 	"context"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 )
 
 // CopyContent gives the empty file output the size, data and holes of input.
 func CopyContent(ctx context.Context, input, output *fsclient.File) error {
-	contentCopy := newFileCopy(ctx, input, func(buffer []byte, offset int64) error { return output.WriteAt(ctx, buffer, offset) })
-	if err := output.Truncate(ctx, contentCopy.size); err != nil {
-		return err
-	}
-	return contentCopy.run(&Statistics{})
+	_, err := output.CopyRange(ctx, input, 0, 0, core.MaxFileSize)
+	return err
 }
 
 func newFileCopy(ctx context.Context, input *fsclient.File, writeAt func(buffer []byte, offset int64) error) sparseCopy {

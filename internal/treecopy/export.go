@@ -29,7 +29,7 @@ func Export(ctx context.Context, client *fsclient.Client, source, destination st
 		destination = resolved
 	}
 	shared := &exporter{client: client, statistics: statistics}
-	return copyTree(ctx, &exportTask{exporter: shared, sourcePath: source, source: entry.Inode, destinationPath: destination}, statistics)
+	return walkTree(ctx, "copy", &exportTask{exporter: shared, sourcePath: source, source: entry.Inode, destinationPath: destination}, statistics)
 }
 
 type exporter struct {
@@ -48,8 +48,8 @@ func (t *exportTask) getSourcePath() string { return t.sourcePath }
 
 func (t *exportTask) isDirectory() bool { return core.IsDirectory(t.source) }
 
-// createDirectory refuses a symbolic link, which would lead outside the destination tree.
-func (t *exportTask) createDirectory(context.Context) error {
+// enterDirectory refuses a symbolic link, which would lead outside the destination tree.
+func (t *exportTask) enterDirectory(context.Context) error {
 	info, err := os.Lstat(t.destinationPath)
 	if err != nil || !info.IsDir() {
 		return os.Mkdir(t.destinationPath, 0o700)
@@ -73,7 +73,7 @@ func (t *exportTask) finishDirectory(context.Context) error {
 	return writeLocalAttributes(t.destinationPath, t.source)
 }
 
-func (t *exportTask) copyFile(ctx context.Context) (isCopied bool, err error) {
+func (t *exportTask) visitFile(ctx context.Context) (isCopied bool, err error) {
 	existing, existingID, err := readLocalInode(t.destinationPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err

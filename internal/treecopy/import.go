@@ -31,7 +31,7 @@ func Import(ctx context.Context, client *fsclient.Client, source, destination st
 		return err
 	}
 	root := (&importer{client: client, statistics: statistics}).newTask(source, entry.Link)
-	if err := copyTree(ctx, root, statistics); err != nil {
+	if err := walkTree(ctx, "copy", root, statistics); err != nil {
 		return err
 	}
 	// Directories, links and attributes have so far been committed at this site only.
@@ -51,7 +51,7 @@ type importTask struct {
 	sourceID    localID
 	sourceError error
 	link        fsclient.Link // Zero for the root of the namespace.
-	directory   core.InodeID  // Set by createDirectory.
+	directory   core.InodeID  // Set by enterDirectory.
 }
 
 func (i *importer) newTask(sourcePath string, link fsclient.Link) *importTask {
@@ -90,7 +90,7 @@ func (t *importTask) buildAttributes(existing *pb.Inode) *pb.AttributeChange {
 	return change
 }
 
-func (t *importTask) createDirectory(ctx context.Context) error {
+func (t *importTask) enterDirectory(ctx context.Context) error {
 	existing, err := t.findDestination(ctx)
 	if t.directory = core.InodeID(existing.GetId()); err != nil || core.IsDirectory(existing) {
 		return err
@@ -132,7 +132,7 @@ func (t *importTask) finishDirectory(ctx context.Context) error {
 	return err
 }
 
-func (t *importTask) copyFile(ctx context.Context) (isCopied bool, err error) {
+func (t *importTask) visitFile(ctx context.Context) (isCopied bool, err error) {
 	if t.sourceError != nil {
 		return false, t.sourceError
 	}

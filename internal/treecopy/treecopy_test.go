@@ -78,7 +78,7 @@ func requireRoundTrip(t *testing.T, client *fsclient.Client, source, destination
 	require.NoError(t, Import(t.Context(), client, source, "/tree", &imported))
 	require.NoError(t, Export(t.Context(), client, "/tree", destination, &exported))
 	require.Equal(t, describeTree(t, source), describeTree(t, destination))
-	return []int64{imported.CopiedFiles.Load(), exported.CopiedFiles.Load()}
+	return []int64{imported.ChangedFiles.Load(), exported.ChangedFiles.Load()}
 }
 
 func TestRoundTripIsIdenticalAndRepeatsOnlyChanges(t *testing.T) {
@@ -118,14 +118,14 @@ func TestInterruptedImportResumes(t *testing.T) {
 	var importing sync.WaitGroup
 	importing.Go(func() { _ = Import(ctx, client, source, "/tree", &statistics) })
 	harness.WaitUntil(t, func() error {
-		if statistics.CopiedFiles.Load() == 0 {
+		if statistics.ChangedFiles.Load() == 0 {
 			return errors.New("no file is copied yet")
 		}
 		return nil
 	})
 	cancel()
 	importing.Wait()
-	require.LessOrEqual(t, requireRoundTrip(t, client, source, t.TempDir())[0], fileCount-statistics.CopiedFiles.Load())
+	require.LessOrEqual(t, requireRoundTrip(t, client, source, t.TempDir())[0], fileCount-statistics.ChangedFiles.Load())
 }
 
 func TestExportReportsASymlinkInPlaceOfADirectoryAndCopiesTheRest(t *testing.T) {

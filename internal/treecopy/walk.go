@@ -1,5 +1,6 @@
 // Package treecopy copies directory trees between a local file system and shotfs,
-// in parallel, with owners, modes, times, links, holes and xattrs.
+// in parallel, with owners, modes, times, links, holes and xattrs. It also copies
+// and removes trees inside shotfs.
 //
 // A file gets its name, content and modification time in one atomic step. So a
 // file with the source's size and modification time is complete, and a copy that
@@ -29,16 +30,16 @@ const (
 // Statistics are the counters of a copy, readable while it runs. Files include
 // everything but directories.
 type Statistics struct {
-	CopiedFiles, SkippedFiles, Directories, CopiedBytes atomic.Int64
+	ChangedFiles, SkippedFiles, Directories, CopiedBytes atomic.Int64
 }
 
-// task copies one entry of a tree.
+// task copies or removes one entry of a tree.
 type task interface {
 	getSourcePath() string
 	isDirectory() bool
-	// copyFile copies anything but a directory, unless the destination is up to date.
-	copyFile(ctx context.Context) (isCopied bool, err error)
-	createDirectory(ctx context.Context) error
+	// visitFile handles anything but a directory. It returns false if there was nothing to do.
+	visitFile(ctx context.Context) (isChanged bool, err error)
+	enterDirectory(ctx context.Context) error
 	listChildren(ctx context.Context) iter.Seq2[task, error]
 	// finishDirectory sets the attributes, which creating the children changes.
 	finishDirectory(ctx context.Context) error
@@ -46,6 +47,7 @@ type task interface {
 
 // walker runs the tasks of a tree. A failed entry does not stop the others.
 type walker struct {
+	operation                 string
 	statistics                *Statistics
 	fileSlots, directorySlots *semaphore.Weighted
 	cancel                    context.CancelFunc
@@ -54,11 +56,12 @@ type walker struct {
 	failures []error
 }
 
-func copyTree(ctx context.Context, root task, statistics *Statistics) error {
+// walkTree runs root. operation names it in errors.
+func walkTree(ctx context.Context, operation string, root task, statistics *Statistics) error {
 	walkContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	w := &walker{
-		statistics: statistics, cancel: cancel,
+		operation: operation, statistics: statistics, cancel: cancel,
 		fileSlots: semaphore.NewWeighted(fileConcurrency), directorySlots: semaphore.NewWeighted(directoryConcurrency),
 	}
 	w.runTask(walkContext, root)
@@ -69,44 +72,44 @@ func copyTree(ctx context.Context, root task, statistics *Statistics) error {
 }
 
 func (w *walker) runTask(ctx context.Context, current task) {
-	copyEntry := w.copyFile
+	visitEntry := w.visitFile
 	if current.isDirectory() {
-		copyEntry = w.copyDirectory
+		visitEntry = w.visitDirectory
 	}
-	err := copyEntry(ctx, current)
+	err := visitEntry(ctx, current)
 	if err == nil || ctx.Err() != nil {
 		return
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.failures = append(w.failures, fmt.Errorf("copy %q: %w", current.getSourcePath(), err)); len(w.failures) == maxFailureCount {
+	if w.failures = append(w.failures, fmt.Errorf("%s %q: %w", w.operation, current.getSourcePath(), err)); len(w.failures) == maxFailureCount {
 		w.failures = append(w.failures, fmt.Errorf("stopped after %d failures", maxFailureCount))
 		w.cancel()
 	}
 }
 
-func (w *walker) copyFile(ctx context.Context, file task) error {
-	isCopied, err := file.copyFile(ctx)
-	if err == nil && isCopied {
-		w.statistics.CopiedFiles.Add(1)
+func (w *walker) visitFile(ctx context.Context, file task) error {
+	isChanged, err := file.visitFile(ctx)
+	if err == nil && isChanged {
+		w.statistics.ChangedFiles.Add(1)
 	} else if err == nil {
 		w.statistics.SkippedFiles.Add(1)
 	}
 	return err
 }
 
-func (w *walker) copyDirectory(ctx context.Context, directory task) error {
-	if err := directory.createDirectory(ctx); err != nil {
+func (w *walker) visitDirectory(ctx context.Context, directory task) error {
+	if err := directory.enterDirectory(ctx); err != nil {
 		return err
 	}
-	if err := w.copyChildren(ctx, directory); err != nil {
+	if err := w.visitChildren(ctx, directory); err != nil {
 		return err
 	}
 	w.statistics.Directories.Add(1)
 	return directory.finishDirectory(ctx)
 }
 
-func (w *walker) copyChildren(ctx context.Context, directory task) error {
+func (w *walker) visitChildren(ctx context.Context, directory task) error {
 	var children sync.WaitGroup
 	defer children.Wait()
 	for child, err := range directory.listChildren(ctx) {

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/mountcontrol"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+func init() { registerCommand(newCpCommand) }
+
+func newCpCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "cp SOURCE DESTINATION",
+		Short: "Copy a file or tree inside a mount, without moving its bytes",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			umask := syscall.Umask(0o077) // Reading it requires setting it.
+			syscall.Umask(umask)
+			return runTreeJob(command, "Copied", func(onProgress func(*pb.JobProgress)) error {
+				return mountcontrol.CopyTree(command.Context(), arguments[0], arguments[1], uint32(umask), onProgress)
+			})
+		},
+	}
+	addJSONFlag(command)
+	return command
+}
+
+type treeJobReport struct {
+	Files       int64 `json:"files"`
+	Directories int64 `json:"directories"`
+	Bytes       int64 `json:"bytes,omitempty"`
+}
+
+func (r treeJobReport) String() string {
+	text := fmt.Sprintf("%d files, %d directories", r.Files, r.Directories)
+	if r.Bytes > 0 {
+		text += fmt.Sprintf(" (%s)", config.Size(r.Bytes))
+	}
+	return text
+}
+
+// runTreeJob shows the counts of runJob after label. It also reports those of a job that failed partly.
+func runTreeJob(command *cobra.Command, label string, runJob func(onProgress func(*pb.JobProgress)) error) error {
+	var report treeJobReport
+	progress := startProgress(command, label)
+	err := runJob(func(counts *pb.JobProgress) {
+		report = treeJobReport{counts.GetFileCount(), counts.GetDirectoryCount(), counts.GetByteCount()}
+		progress.setCompleted(0, 0, report.String())
+	})
+	progress.stop()
+	if err != nil && report.Files == 0 {
+		return err
+	}
+	return errors.Join(err, printReport(command, report, func(output io.Writer) { fmt.Fprintln(output, label, report) }))
+}
