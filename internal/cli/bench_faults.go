@@ -154,7 +154,8 @@ The intervals file has one JSON object per fault. Its end is when the recovery e
 only cut off, "loses_state": true if it was destroyed or restored, and "retires": true if
 it was retired. A fault that lists nothing, such as the loss of one node, permits
 no error and no delay. For a meta node, "electing_site" extends that site's bounds of P5
-by 4 s. With "retires", "heir" names the site that inherited. A cut ends once the site has caught up.`,
+by 4 s. With "retires", "heir" names the site that inherited. A cut ends once the site has caught up.
+"offline" is the time at which "site offline" returned; that fault ends with the mode.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	intervalsPath := command.Flags().String("intervals", os.DevNull, "`FILE` with the intervals of the faults")

@@ -17,7 +17,7 @@ const joinPollInterval = 200 * time.Millisecond
 func init() { registerCommand(newSiteCommand) }
 
 func newSiteCommand() *cobra.Command {
-	command := newGroupCommand("site", "Add, rebuild or retire a site", newSiteAddCommand(), newSiteRebuildCommand(), newSiteRetireCommand())
+	command := newGroupCommand("site", "Add, rebuild or retire a site, or let it save offline", newSiteAddCommand(), newSiteOfflineCommand(), newSiteRebuildCommand(), newSiteRetireCommand())
 	addConfigFlag(command)
 	return command
 }

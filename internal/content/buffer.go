@@ -25,6 +25,8 @@ type Target struct {
 	Lease              core.LeaseID
 	Allowed, Preferred core.LocationSet
 	SiteOnly           bool
+
+	MayDeferOffSiteCopy bool
 }
 
 // Store reads and writes the chunks of one file.

@@ -17,6 +17,7 @@ func PackRecord(record *pb.Record) *pb.Record {
 	}
 	return &pb.Record{
 		Format: record.Format, Site: record.Site, Position: record.Position, Body: record.Body, Hash: record.Hash, InlineData: record.InlineData,
+		DeferredCopies: record.DeferredCopies,
 	}
 }
 
@@ -38,6 +39,6 @@ func UnpackRecord(packed *pb.Record) (*pb.Record, error) {
 	if err := proto.Unmarshal(packed.Body, record); err != nil {
 		return nil, Errorf(KindCorrupt, "decode record %d of site %d: %w", packed.Position, packed.Site, err)
 	}
-	record.Body, record.Hash, record.InlineData = packed.Body, packed.Hash, packed.InlineData
+	record.Body, record.Hash, record.InlineData, record.DeferredCopies = packed.Body, packed.Hash, packed.InlineData, packed.DeferredCopies
 	return record, nil
 }

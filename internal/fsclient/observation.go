@@ -26,7 +26,10 @@ func (o *observation) getVersion() *pb.Version {
 }
 
 func (o *observation) getTarget(lease core.LeaseID) content.Target {
-	return content.Target{Lease: lease, Allowed: o.objective.Allowed, Preferred: o.objective.PlaceOn, SiteOnly: o.objective.SiteDurability}
+	return content.Target{
+		Lease: lease, Allowed: o.objective.Allowed, Preferred: o.objective.PlaceOn,
+		SiteOnly: o.objective.SiteDurability, MayDeferOffSiteCopy: o.objective.MayDeferOffSiteCopy,
+	}
 }
 
 func setChunkListing(query *pb.Query, withChunks bool) *pb.Query {

@@ -15,13 +15,14 @@ import (
 // activePolicy is the policy as of the last barrier. It is parsed on first use,
 // so that clients which only read never pay for that.
 type activePolicy struct {
-	parse func() (*policy.Policy, error)
+	parse     func() (*policy.Policy, error)
+	isOffline bool
 }
 
 func (c *Client) applySiteState(state *pb.SiteState) {
 	c.volumes.SetNodeStates(state.GetNodeStates())
 	c.volumes.SetClusterVersion(state.GetClusterVersion())
-	c.policy.Store(&activePolicy{parse: sync.OnceValues(func() (*policy.Policy, error) {
+	c.policy.Store(&activePolicy{isOffline: state.GetOffline(), parse: sync.OnceValues(func() (*policy.Policy, error) {
 		return policy.Parse(state.GetPolicy().GetSource(), state.GetSites())
 	})})
 }
@@ -37,7 +38,9 @@ func (c *Client) getPolicy() (*policy.Policy, error) {
 func (c *Client) evaluatePolicy(paths []string, size int64) (policy.Objective, error) {
 	rules, err := c.getPolicy()
 	now := time.Now().UnixNano()
-	return rules.EvaluateLinks(paths, policy.Attributes{Size: uint64(size), ModifyTime: now}, now), err
+	objective, active := rules.EvaluateLinks(paths, policy.Attributes{Size: uint64(size), ModifyTime: now}, now), c.policy.Load()
+	objective.MayDeferOffSiteCopy = active != nil && active.isOffline && !objective.SiteDurability
+	return objective, err
 }
 
 // IsLivePath reports whether the policy, as of the last barrier, makes the file at path live. It does no I/O.

@@ -66,7 +66,7 @@ func (s *save) uploadContent(ctx context.Context, lease core.LeaseID) (*pb.Versi
 func (s *save) isProtected(locations core.LocationSet) bool {
 	objective := s.store.observed.objective
 	locations &= objective.Allowed
-	return locations.SurvivesSiteLoss() || (objective.SiteDurability && locations != 0)
+	return locations.SurvivesSiteLoss() || ((objective.SiteDurability || objective.MayDeferOffSiteCopy) && locations != 0)
 }
 
 // findUnprotectedChunks returns the IDs of the chunks that too few locations confirm.
@@ -100,6 +100,11 @@ func (s *save) recoverFromRefusal(ctx context.Context, refusal error) error {
 	case core.KindUnprotected: // The policy or the path changed after the observation.
 		if s.store.observed.getTarget(0) != s.target {
 			return nil
+		}
+		if !s.target.SiteOnly { // Only a new chunk enters the backlog of offline mode, and only until the mode ends.
+			return s.replaceChunks(ctx, refusal, func(chunk *pb.Chunk) bool {
+				return hasSingleLocation(chunk) && (!chunk.GetNew() || !s.target.MayDeferOffSiteCopy)
+			})
 		}
 	}
 	return refusal

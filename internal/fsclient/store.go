@@ -96,6 +96,7 @@ func (s *chunkStore) uploadChunk(ctx context.Context, target content.Target, chu
 	defer cancel()
 	locations, err := s.client.volumes.Save(ctx, volumeclient.SaveRequest{
 		Chunk: chunk, Data: data, Lease: target.Lease, Allowed: target.Allowed, Preferred: target.Preferred, SiteOnly: target.SiteOnly,
+		MayDeferOffSiteCopy: target.MayDeferOffSiteCopy,
 		OnProgress: func() {
 			progress.Record()
 			onProgress()

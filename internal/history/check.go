@@ -46,6 +46,7 @@ type checker struct {
 func Check(histories []History, faults []Fault, uncertainty time.Duration) *Report {
 	c := &checker{uncertainty: uncertainty, faults: faults, outages: newOutageList(faults, uncertainty), report: newReport(faults, uncertainty)}
 	c.mergeHistories(histories)
+	c.markOfflineLosses()
 	c.indexVersions()
 	c.collectAudits()
 	c.indexManifestReads()

@@ -58,6 +58,8 @@ func (c *checker) findPromiseOfSuccess(operation *Operation) Promise {
 		return ""
 	case isCutOff && (operation.Kind == KindStat || operation.IsHeld):
 		return PromiseCutOff
+	case outages.mustSucceedOffline(operation):
+		return PromiseAvailable
 	case isCutOff, outages.affectsTwoLocationsAtOnce():
 		return ""
 	case operation.Kind.isRead():

@@ -19,6 +19,8 @@ type Fault struct {
 	Locations []string `json:"locations,omitempty"`
 	// IsPartition means that the sites in Locations kept running, and so had to serve what they hold.
 	IsPartition bool `json:"partition,omitempty"`
+	// OfflineTime is when `site offline` returned at the site in Locations. The fault lasts until the mode has ended.
+	OfflineTime time.Time `json:"offline,omitzero"`
 	// ElectingSite is the site of a failed meta node. See ElectionTimeout.
 	ElectingSite string `json:"electing_site,omitempty"`
 	// Clients are those whose mount was killed, paused or cut off.

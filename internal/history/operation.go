@@ -117,6 +117,8 @@ type Operation struct {
 	IsTemporary bool `json:"temporary,omitempty"`
 	// References, of a manifest that was read, has the versions that its publisher had seen, by path.
 	References map[string]Version `json:"references,omitempty"`
+
+	isUnprotected bool // See markOfflineLosses.
 }
 
 func (o *Operation) isOK() bool { return o.Outcome == OutcomeOK }

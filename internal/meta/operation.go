@@ -68,7 +68,7 @@ func classifyOperation(mutation *pb.Mutation) (operationClass, []uint64) {
 		return classRead, []uint64{operation.SetLock.GetInode()}
 	case *pb.Mutation_Flush, *pb.Mutation_GrantLease, *pb.Mutation_EndLease:
 		return classRead, nil
-	case *pb.Mutation_ApplyPolicy, *pb.Mutation_SetOwner, *pb.Mutation_SetNodeState, *pb.Mutation_AddSite, *pb.Mutation_RetireSite:
+	case *pb.Mutation_ApplyPolicy, *pb.Mutation_SetOwner, *pb.Mutation_SetNodeState, *pb.Mutation_AddSite, *pb.Mutation_RetireSite, *pb.Mutation_BeginOfflineMode:
 		return classAdministrative, nil
 	default:
 		return classInternal, nil

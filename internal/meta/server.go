@@ -47,6 +47,7 @@ type server struct {
 	group      *consensus.Group
 	replicator *replication.Replicator
 	placement  *placement.Service
+	backlog    *placement.BacklogDrainer
 	stamps     *stamp.Keeper
 	auditLog   *auditLog
 	barriers   *barrierLimiter[error]
@@ -94,6 +95,7 @@ func Run(ctx context.Context, endpoint *transport.Endpoint, options Options) err
 		func() { s.group.RunWhileLeader(ctx, s.maintainLeases) },
 		func() { s.group.RunWhileLeader(ctx, s.maintainClusterVersion) },
 		func() { s.group.RunWhileLeader(ctx, s.placement.RunAsLeader) },
+		func() { s.group.RunWhileLeader(ctx, s.backlog.RunAsLeader) },
 	} {
 		tasks.Go(func() error {
 			task()
@@ -136,6 +138,7 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 	s.stamps = s.newStampKeeper(options)
 	s.barriers = newBarrierLimiter(s.passBarrierBriefly)
 	s.placement = s.newPlacement()
+	s.backlog = s.placement.NewBacklogDrainer()
 	s.state.observeResults = s.placement.Observe
 	return s, nil
 }

@@ -33,12 +33,13 @@ func (s *server) GetStatus(ctx context.Context, _ *pb.MetaStatusRequest) (*pb.Me
 	}
 	if transport.GetPeerIdentity(ctx).Role == config.RoleAdmin { // Their paths may be outside a mount's subtree.
 		status.FailedSaves = s.getLeaseReport().failedSaves
+		status.BacklogProblem = []byte(s.backlog.GetProblem())
 	}
 	err = s.group.View(func(reader pebble.Reader, _ uint64) error {
 		view := namespace.NewView(reader)
 		namespaceStatus, err := view.GetStatus()
 		status.AppliedVector, status.StableVector = namespaceStatus.Vector, namespaceStatus.StableVector
-		status.Recovering = namespaceStatus.Recovering
+		status.Recovering, status.Offline = namespaceStatus.Recovering, namespaceStatus.Offline
 		if refusal := errors.Join(s.replicator.CheckServing(view), s.stamps.CheckServing()); refusal != nil {
 			status.ServingRefusal = strings.ReplaceAll(refusal.Error(), "\n", "; ")
 		}

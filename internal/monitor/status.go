@@ -23,6 +23,7 @@ const (
 	StateRecovering    State = "recovering"
 	StateNoLeader      State = "without leader"
 	StateCutOff        State = "cut off"
+	StateOffline       State = "in offline mode"
 	StateTooFewVolumes State = "short of volumes"
 	StateRelayed       State = "relayed"
 	StateUnreachable   State = "unreachable"
@@ -61,6 +62,7 @@ type SiteStatus struct {
 	Stored              Figure[config.Size] `json:"stored_bytes"`
 	Cached              Figure[config.Size] `json:"cached_bytes"`
 	Available           Figure[config.Size] `json:"available_bytes"`
+	Offline             *OfflineStatus      `json:"offline,omitempty"`
 }
 
 // NodeStatus describes one meta or volume node.
@@ -155,6 +157,7 @@ func (s *Status) addSite(site config.Site, probes Probes, placement *pb.SitePlac
 		summary.UnstableRecordCount.addValue(applied - min(applied, core.Vector(leader.Meta.GetStableVector()).Get(core.SiteID(origin))))
 	}
 	s.addSiteProblems(summary, leader.Meta)
+	summary.Offline = s.addOfflineProblems(site, leader.Meta)
 	s.addBucketProblems(site, leader.Meta, probes)
 	firstNodeIndex := len(s.Nodes)
 	for _, probe := range probes {
@@ -200,6 +203,8 @@ func (p Probes) getSiteState(site core.SiteID) State {
 		return StateNoLeader
 	case getMetaState(leader) != StateReady:
 		return getMetaState(leader)
+	case leader.Meta.GetOffline() != nil:
+		return StateOffline
 	case len(leader.Meta.GetPeers()) > 0 && leader.getConnectedSites().Len() == 1:
 		return StateCutOff
 	case len(workingMachines) < min(core.SiteCopyCount, len(machines)):

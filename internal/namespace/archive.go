@@ -27,7 +27,7 @@ func (v *View) GetArchiveState(site core.SiteID) (ArchiveState, error) {
 	local, settings := v.loadLocalState(), v.loadSettings()
 	return finishRead(v, ArchiveState{
 		ClusterVersion:   settings.Format,
-		IsOnlySite:       v.isBootstrapped() && v.getActiveSites() == core.NewLocationSet(site.Location()),
+		IsOnlySite:       v.isBootstrapped() && !v.isOffline() && v.getActiveSites() == core.NewLocationSet(site.Location()),
 		IsRebuilding:     core.SiteID(local.GetInstallProgress().GetSource()) == site,
 		Epoch:            local.ArchiveEpoch,
 		StreamID:         v.findSite(site).GetStreamId(),

@@ -204,6 +204,7 @@ func (t *transaction) addExtent(node *inode, chunk *pb.Chunk) {
 	if !chunk.GetNew() {
 		for _, existing := range t.listChunkExtents(node, chunk.GetId()) {
 			added.BirthVersion = existing.getBirthVersion()
+			added.Chunk.Locations = existing.Chunk.Locations // The record may predate a deferred copy.
 			keys = append(keys, existing.getKey())
 		}
 	}

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -69,7 +70,7 @@ func (v *View) GetInstallProgress() (*pb.InstallProgress, error) {
 func (v *View) isInstalling() bool { return v.loadLocalState().InstallProgress != nil }
 
 func (t *transaction) exportState(command *pb.ExportCommand) error {
-	if err := t.checkActive(); err != nil {
+	if err := cmp.Or(t.checkActive(), t.checkBacklogIsEmpty()); err != nil {
 		return err
 	}
 	t.result.Export = command
@@ -89,6 +90,7 @@ func (t *transaction) installState(command *pb.InstallCommand) error {
 		t.deleteKey(tableSettings.makeKey())
 		t.deleteKey(tableVector.makeKey())
 		local.InstallProgress, local.Recovering, local.StableVector, local.GarbageCursors = proto.CloneOf(step.Begin), true, nil, nil
+		t.discardBacklog()
 		t.result.InstallBegan = true
 	default:
 		if !t.isInstalling() || len(local.InstallProgress.MissingRanges) > 0 {

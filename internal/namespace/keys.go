@@ -48,6 +48,7 @@ const (
 	tableGarbage        table = 0x42 // site, position, subject -> StoredGarbage
 	tableGarbageSubject table = 0x43 // subject -> site and position of its latest tableGarbage key
 	tableInline         table = 0x44 // inode, chunk ID -> bytes
+	tableDeferredCopy   table = 0x48 // site, position, chunk ID -> DeferredCopy
 	tableHistoryStart   table = 0x4f // -> time
 	endSharedTables     table = 0x80
 )
@@ -57,6 +58,9 @@ const (
 	tableLocalState table = 0x80 // -> StoredLocalState
 	tableDeletion   table = 0x81 // sequence -> StoredQueuedDeletion
 	tableLocalValue table = 0x82 // name -> bytes
+
+	tableBacklog      table = 0x88 // chunk ID -> StoredBacklogEntry
+	tableBacklogOrder table = 0x89 // position, chunk ID
 )
 
 const numberSize = 8

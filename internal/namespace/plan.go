@@ -24,6 +24,7 @@ type planner struct {
 	remainder *pb.Mutation
 	outcome   *pb.RequestOutcome
 	record    *pb.Record
+	backlog   []*pb.StoredBacklogEntry
 	// localChange is a change to local tables, which needs no record.
 	localChange func(*transaction)
 }
@@ -60,6 +61,7 @@ func (t *transaction) executePlan(plan func(*planner) error) error {
 	if len(p.record.Effects) > 0 {
 		p.record.Origin = uint32(p.origin)
 		t.emitRecord(p.record)
+		t.extendBacklog(p.backlog)
 	}
 	if p.outcome.Error != nil {
 		return core.DecodeError(p.outcome.Error)
@@ -105,6 +107,12 @@ func (p *planner) planMutation(mutation *pb.Mutation) error {
 		return p.planAddLocations(operation.AddLocations)
 	case *pb.Mutation_DropLocations:
 		return p.planDropLocations(operation.DropLocations)
+	case *pb.Mutation_BeginOfflineMode:
+		return p.planBeginOfflineMode()
+	case *pb.Mutation_EndOfflineMode:
+		return p.planEndOfflineMode()
+	case *pb.Mutation_AddDeferredCopies:
+		p.localChange = func(t *transaction) { t.addDeferredCopies(operation.AddDeferredCopies.GetCopies()) }
 	case *pb.Mutation_ExpireVersions:
 		p.planExpireVersions(operation.ExpireVersions)
 	case *pb.Mutation_AcknowledgeDeletions:

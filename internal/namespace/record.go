@@ -51,6 +51,7 @@ func (t *transaction) encodeRecord(record *pb.Record) (value, hash []byte) {
 		body = t.encodeMessage(&pb.Record{
 			Format: record.Format, Site: record.Site, Position: record.Position, Dependencies: record.Dependencies, Time: record.Time,
 			PreviousHash: record.PreviousHash, Effects: record.Effects, Events: record.Events, Origin: record.Origin,
+			DeferredCopyCount: record.DeferredCopyCount,
 		})
 	}
 	digest := sha256.Sum256(body)
@@ -98,7 +99,7 @@ func (t *transaction) importRecords(records []*pb.Record) error {
 			return err
 		}
 		value, hash := t.encodeRecord(record)
-		if !bytes.Equal(hash, record.Hash) || !t.hasValidInlineData(record) {
+		if !bytes.Equal(hash, record.Hash) || !t.hasValidInlineData(record) || !hasDeferredCopies(record) {
 			return core.Errorf(core.KindCorrupt, "record %d of site %d does not match its hash", record.Position, record.Site)
 		}
 		t.applyRecord(record, value)
@@ -149,6 +150,9 @@ func (t *transaction) applyRecord(record *pb.Record, value []byte) {
 	}
 	for _, effect := range record.Effects {
 		t.applyEffect(effect)
+	}
+	for _, deferred := range record.DeferredCopies {
+		t.applyDeferredCopy(site, record.Position, deferred)
 	}
 	t.finishRecordHistory()
 	t.writeBytes(tableRecord.makeKey(uint64(site), record.Position), value)

@@ -26,6 +26,8 @@ type Status struct {
 	Sites                []*pb.SiteInfo
 	FencedSites          core.LocationSet
 	Vector, StableVector core.Vector
+	// Offline is nil unless the site is in offline mode.
+	Offline *pb.OfflineState
 }
 
 // GetStatus returns the Status of this site.
@@ -34,20 +36,20 @@ func (v *View) GetStatus() (Status, error) {
 	return finishRead(v, Status{
 		Bootstrapped: v.isBootstrapped(), Recovering: local.Recovering,
 		Sites: v.listSites(), FencedSites: core.LocationSet(local.FencedSites),
-		Vector: v.readVector(), StableVector: local.StableVector,
+		Vector: v.readVector(), StableVector: local.StableVector, Offline: local.Offline,
 	}, nil)
 }
 
-// GetSiteStateRevision returns the Revision of GetSiteState, with one small read.
+// GetSiteStateRevision returns the Revision of GetSiteState, with two small reads.
 func (v *View) GetSiteStateRevision() (uint64, error) {
-	return finishRead(v, v.loadSettings().Revision, nil)
+	return finishRead(v, v.getSiteStateRevision(), nil)
 }
 
 // GetSiteState returns the policy text, the sites, and the node states of all sites.
 func (v *View) GetSiteState() (*pb.SiteState, error) {
 	state := &pb.SiteState{
-		Revision: v.loadSettings().Revision, Policy: v.readPolicy().Document, Sites: v.listSites(), NodeStates: map[string]pb.NodeState{},
-		ClusterVersion: v.loadSettings().Format,
+		Revision: v.getSiteStateRevision(), Policy: v.readPolicy().Document, Sites: v.listSites(), NodeStates: map[string]pb.NodeState{},
+		ClusterVersion: v.loadSettings().Format, Offline: v.isOffline(),
 	}
 	for _, site := range v.loadSettings().Sites {
 		maps.Copy(state.NodeStates, site.NodeStates)

@@ -61,8 +61,8 @@ func (v *View) decodeRecord(value []byte) *pb.Record {
 }
 
 // GetRecords returns the records of one stream that follow position after, for site
-// recipient to import. It stops after the record that reaches maxBytes. If the first
-// has been trimmed, it returns KindCursorExpired.
+// recipient to import. It stops after the record that reaches maxBytes, or before one
+// that offline mode withholds. If the first has been trimmed, it returns KindCursorExpired.
 func (v *View) GetRecords(site core.SiteID, after uint64, maxBytes int, recipient core.SiteID) ([]*pb.Record, error) {
 	if after < v.readTrimMark(site).Position {
 		return nil, newTrimmedError(site, after+1)
@@ -70,6 +70,9 @@ func (v *View) GetRecords(site core.SiteID, after uint64, maxBytes int, recipien
 	var records []*pb.Record
 	for _, value := range v.scanAfter(tableRecord.makeKey(uint64(site)), tableRecord.makeKey(uint64(site), after)) {
 		record := v.decodeRecord(value)
+		if recipient != 0 && !v.attachDeferredCopies(record) {
+			break
+		}
 		records = append(records, record)
 		if maxBytes -= len(value) + v.attachInlineData(record, recipient); maxBytes <= 0 {
 			break
@@ -166,7 +169,7 @@ func (t *transaction) trimStream(site core.SiteID, stablePosition uint64, before
 	mark := t.readTrimMark(site)
 	limitPosition := mark.Position + maxCollectionCount
 	start, end := tableRecord.makeKey(uint64(site), mark.Position+1), tableRecord.makeKey(uint64(site), min(stablePosition, limitPosition)+1)
-	hasAdvanced := false
+	hasAdvanced, firstCopyKey := false, tableDeferredCopy.makeKey(uint64(site), mark.Position+1)
 	for key, value := range t.scanRange(start, end) {
 		if applyTime := int64(binary.BigEndian.Uint64(value)); applyTime >= beforeTime {
 			break
@@ -175,6 +178,7 @@ func (t *transaction) trimStream(site core.SiteID, stablePosition uint64, before
 		t.deleteKey(key)
 	}
 	if hasAdvanced {
+		t.deleteKeys(firstCopyKey, tableDeferredCopy.makeKey(uint64(site), mark.Position+1))
 		t.writeMessage(tableTrimMark.makeKey(uint64(site)), mark)
 	}
 	return mark.Position < limitPosition

@@ -60,6 +60,8 @@ type Objective struct {
 	Confined       bool
 	EvictOrigin    bool
 	SiteDurability bool
+	// MayDeferOffSiteCopy follows from no rule: a client sets it while its site is in offline mode.
+	MayDeferOffSiteCopy bool
 	// Live means that the file is saved while it grows, and when its writer is killed.
 	Live     bool
 	Priority Priority

@@ -25,6 +25,8 @@ type request struct {
 	seenVector core.Vector  // What the client's site had applied when the client sent it.
 	executions []*pb.Record // The records that completed it.
 	succeeded  bool
+	// isUnprotected lasts from an acknowledgement in offline mode until the mode ends.
+	isUnprotected bool
 }
 
 func newHistory() history {
@@ -69,13 +71,17 @@ func (s *site) observeSuccess(tracked *request) {
 	if !hasApplied(s) {
 		s.failf("%v succeeded before site %d applied it", tracked.mutation, s.id)
 	}
-	hasSecondSite := slices.ContainsFunc(s.sites, func(other *site) bool { return other != s && hasApplied(other) })
-	wasPeer := func(peer *pb.SiteInfo) bool {
-		return peer.GetId() != uint32(s.id) && !peer.GetRetired() && !s.wasAddedAfter(peer, tracked)
-	}
-	if tracked.mutation.GetDurable() && !hasSecondSite && slices.ContainsFunc(s.getStatus().Sites, wasPeer) {
-		s.failf("%v succeeded before a second site applied it", tracked.mutation)
-	}
+	tracked.isUnprotected = s.isOffline()
+	s.runOnceProtected(tracked, func() {
+		tracked.isUnprotected = false
+		hasSecondSite := slices.ContainsFunc(s.sites, func(other *site) bool { return other != s && hasApplied(other) })
+		wasPeer := func(peer *pb.SiteInfo) bool {
+			return peer.GetId() != uint32(s.id) && !peer.GetRetired() && !s.wasAddedAfter(peer, tracked)
+		}
+		if tracked.mutation.GetDurable() && !hasSecondSite && slices.ContainsFunc(s.getStatus().Sites, wasPeer) {
+			s.failf("%v succeeded before a second site applied it", tracked.mutation)
+		}
+	})
 }
 
 // wasAddedAfter reports whether the addition of peer depends on the last execution of tracked.
@@ -233,7 +239,7 @@ func (s *simulation) checkRequests(adopted map[*pb.Record]bool) {
 	for _, id := range slices.Sorted(maps.Keys(requests)) {
 		tracked := requests[id]
 		executionCount := len(slices.DeleteFunc(tracked.executions, func(record *pb.Record) bool { return !adopted[record] }))
-		mayBeLost := s.getSite(core.SiteID(tracked.mutation.GetOrigin())).hasLostState() && (!tracked.mutation.GetDurable() || s.exceedsFaultTolerance())
+		mayBeLost := s.getSite(core.SiteID(tracked.mutation.GetOrigin())).hasLostState() && (!tracked.mutation.GetDurable() || tracked.isUnprotected || s.exceedsFaultTolerance())
 		if executionCount > 1 || executionCount == 0 && tracked.succeeded && !mayBeLost {
 			s.failf("%v (succeeded: %t) took effect %d times", tracked.mutation, tracked.succeeded, executionCount)
 		}

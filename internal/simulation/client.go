@@ -87,7 +87,9 @@ func (c *client) submitRequest(mutation *pb.Mutation, done completion) {
 		}
 		if commit := mutation.GetCommitFile(); err == nil && commit.GetMode() == pb.CommitMode_COMMIT_MODE_APPEND {
 			directory := core.InodeID(commit.GetLink().GetParent())
-			c.acknowledgedLines[directory] = append(c.acknowledgedLines[directory], string(commit.GetVersion().GetChunks()[0].GetInlineData()))
+			c.runOnceProtected(tracked, func() {
+				c.acknowledgedLines[directory] = append(c.acknowledgedLines[directory], string(commit.GetVersion().GetChunks()[0].GetInlineData()))
+			})
 		}
 		done(result, err)
 	})
@@ -224,13 +226,16 @@ func (c *client) newChunkWithData(data []byte) *pb.Chunk {
 	return chunk
 }
 
-// uploadChunk stores a new chunk at the client's site and at another location.
+// uploadChunk stores a new chunk at the client's site and, unless offline mode defers that, at another location.
 func (c *client) uploadChunk() *pb.Chunk {
 	chunk, offSite := c.newInlineChunk(), core.LocationBucket
 	if other := drawElement(c.simulation, c.getStatus().Sites); other.GetId() != uint32(c.id) && !other.GetRetired() {
 		offSite = core.Location(other.GetId())
 	}
 	locations := core.NewLocationSet(c.id.Location(), offSite)
+	if c.isOffline() && len(c.listReachableLocations(core.AllLocations)) == 0 {
+		locations = locations.Without(offSite)
+	}
 	chunk.Locations, chunk.InlineData = uint64(locations), nil
 	for location := range locations.All() {
 		c.copies[copyKey{location, string(chunk.GetId())}] = &pb.ChunkStamp{Id: chunk.GetId(), Lease: c.lease.GetId()}

@@ -149,6 +149,7 @@ func (s *site) restoreBackup(backup checkpoint, announced bool) {
 	s.countEvent("restore", "site", s.id, "announced", announced)
 	s.stopLeaders()
 	s.loadCheckpoint(backup)
+	s.offlineActions = nil
 	s.log, s.term, s.restored, s.outdated = s.log[:backup.logLength], backup.term, true, true
 	maps.DeleteFunc(s.copies, func(key copyKey, _ *pb.ChunkStamp) bool { return key.location == s.id.Location() })
 	if announced {

@@ -207,7 +207,9 @@ func (r *saveRun) finishRun(result *pendingsave.Result) {
 		r.failedSaves = append(r.failedSaves, r.save)
 	}
 	if directory := core.InodeID(r.state.GetLink().GetParent()); r.succeeded && r.line != nil {
-		r.acknowledgedLines[directory] = append(r.acknowledgedLines[directory], string(r.line))
+		r.runOnceProtected(&r.request, func() {
+			r.acknowledgedLines[directory] = append(r.acknowledgedLines[directory], string(r.line))
+		})
 	}
 	if r.machine.IsAcknowledgeable() {
 		r.acknowledgedSaves = append(r.acknowledgedSaves, r.state.GetCommit().GetSaveId())

@@ -32,11 +32,16 @@ type Summary struct {
 
 // RunSeed simulates one cluster and returns the first violation. It writes a trace to logger.
 func RunSeed(seed uint64, logger *slog.Logger) (Summary, error) {
+	return runSeedWith(seed, logger, func(*simulation) {})
+}
+
+func runSeedWith(seed uint64, logger *slog.Logger, startOtherFaults func(*simulation)) (Summary, error) {
 	s := newSimulation(seed, 2+int(seed%5), logger)
 	defer s.close()
 	s.createFixtures()
 	s.startWorkload()
 	s.startFaults()
+	startOtherFaults(s)
 	if isUpgradeSeed(seed) {
 		s.scheduleEvent(s.drawDuration(faultDuration), func() { s.submitAdminMutation(newRaiseClusterVersion) })
 	}

@@ -23,16 +23,19 @@ func newLogger(t *testing.T) *slog.Logger {
 	return slog.New(slog.DiscardHandler)
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, RunSeed) }
+
+func runSeeds(t *testing.T, runSeed func(uint64, *slog.Logger) (Summary, error)) {
+	testName := t.Name()
 	var mutex sync.Mutex
 	totals := map[string]int{}
 	t.Cleanup(func() { t.Logf("totals of %d seeds: %v", *seedCount, totals) })
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			summary, err := RunSeed(seed, newLogger(t))
+			summary, err := runSeed(seed, newLogger(t))
 			if err != nil {
-				t.Fatalf("%v\nreplay: go test ./internal/simulation -run TestSeeds -seed %d -seeds 1 -events", err, seed)
+				t.Fatalf("%v\nreplay: go test ./internal/simulation -run %s -seed %d -seeds 1 -events", err, testName, seed)
 			}
 			require.Positive(t, summary.Counts["successful request"])
 			mutex.Lock()

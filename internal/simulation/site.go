@@ -34,6 +34,8 @@ type site struct {
 	deposed    *leader // An earlier leader that does not know of its successor.
 	clients    []*client
 
+	offlineActions []func() // See runOnceProtected.
+
 	destroyed bool
 	retiring  bool
 	restored  bool
@@ -116,6 +118,7 @@ func (s *site) commitCommand(command *pb.Command) *namespace.Result {
 	if result.InstallBegan {
 		s.countEvent("installation", "site", s.id)
 	}
+	s.observeOfflineMode(command, result)
 	if command.GetImport() == nil {
 		for _, record := range result.Records {
 			s.observeRecord(record)

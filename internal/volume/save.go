@@ -34,7 +34,9 @@ func (s *server) SaveChunk(stream pb.Volume_SaveChunkServer) error {
 	var candidates core.LocationSet
 	if !header.GetSiteOnly() {
 		candidates = s.network.getSaveLocations() & allowed
-		if err := s.checkOffSiteCandidates(candidates); err != nil {
+		if err := s.checkOffSiteCandidates(candidates); core.GetKind(err) == core.KindUnreachable && header.GetMayDeferOffSiteCopy() {
+			candidates = 0
+		} else if err != nil {
 			return err
 		}
 	}

@@ -140,6 +140,7 @@ func newAccessRules() transport.Rules {
 		pb.Volume_ReadFragment_FullMethodName:     {SameSite: volumes},
 		pb.Volume_RebuildFragments_FullMethodName: {SameSite: volumes},
 		pb.Volume_StoreBatch_FullMethodName:       {SameSite: volumes},
+		pb.Volume_CopyChunkOffSite_FullMethodName: {SameSite: managers},
 		pb.Volume_DeleteChunks_FullMethodName:     {SameSite: managers},
 		pb.Volume_ReadStamp_FullMethodName:        {SameSite: managers},
 		pb.Volume_WriteStamp_FullMethodName:       {SameSite: []config.Role{config.RoleMeta}},

@@ -34,6 +34,8 @@ type SaveRequest struct {
 	Preferred core.LocationSet
 	// SiteOnly omits the off-site copy, for `durability: site`.
 	SiteOnly bool
+	// MayDeferOffSiteCopy omits it while no other location is reachable, for offline mode.
+	MayDeferOffSiteCopy bool
 	// OnProgress, if set, is called repeatedly while the chunk waits in a queue that moves.
 	OnProgress func()
 }
@@ -45,6 +47,8 @@ func (r SaveRequest) encodeHeader() *pb.SaveChunkRequest {
 		AllowedLocations:   uint64(r.Allowed),
 		PreferredLocations: uint64(r.Preferred),
 		SiteOnly:           r.SiteOnly,
+
+		MayDeferOffSiteCopy: r.MayDeferOffSiteCopy,
 	}
 }
 

@@ -97,7 +97,7 @@ func (s *schedule) planRound() round {
 		var sequence []plannedFault
 		if index == affectedIndex && len(s.siteKinds.kinds) > 0 && s.remainingCount > 0 {
 			fault := s.planFault(&s.siteKinds, sites, index, maxSiteFaultDuration, longSiteFaultDivisor)
-			if fault.kind.name == destroySiteName {
+			if fault.kind.name == destroySiteName || fault.kind.name == destroyOfflineSiteName {
 				s.totalSiteCount++
 				fault.newSite = fmt.Sprint("site", s.totalSiteCount)
 				s.sites[index] = fault.newSite

@@ -70,11 +70,15 @@ func (t *task) callSite(site core.SiteID, request *pb.PeerRequest) (*pb.PeerResp
 	return nil, t.newUnreachableError(site)
 }
 
+func isChange(request *pb.PeerRequest) bool {
+	return request.GetMutation() != nil || request.GetBorrowInode() != 0
+}
+
 // isBlocked reports whether request, to site or from it, fails at once. A recovering site drops every request
 // for a change. Other requests are part of a recovery or a catch-up, or wait for one on purpose.
 func (e *Engine) isBlocked(site core.SiteID, request *pb.PeerRequest) bool {
-	isChange := request.GetMutation() != nil || request.GetBorrowInode() != 0
-	return !e.isReachable(site) || isChange && e.hasKnownOutage(site)
+	needsWithheldRecords := request.GetPositionQuery() != nil && e.peers[site].heartbeat.GetWithholding()
+	return !e.isReachable(site) || isChange(request) && e.hasKnownOutage(site) || needsWithheldRecords
 }
 
 // callAndCatchUp is callSite that also applies everything that site had applied when it
@@ -161,6 +165,9 @@ func (e *Engine) sendResponse(site core.SiteID, request *pb.PeerRequest, respons
 // serveRequest first applies what the source had applied, so that the records that the
 // request causes depend on everything that the source's clients could have seen.
 func (t *task) serveRequest(source core.SiteID, request *pb.PeerRequest, response *pb.PeerResponse) error {
+	if t.state.offline && isChange(request) {
+		return t.newUnreachableError(source)
+	}
 	err := t.catchUp(source, request, request.GetVector())
 	if err != nil {
 		return err

@@ -104,6 +104,7 @@ type Engine struct {
 	turns turnTable
 
 	recovery recoveryState
+	offline  offlineProgress
 }
 
 // NewEngine starts a term. Every earlier Raft entry must have been applied.
@@ -125,6 +126,8 @@ func NewEngine(options Options) (*Engine, error) {
 	e.startLoop("return borrowed objects", (*task).returnBorrowedObjects)
 	e.startLoop("advance stability", new(stabilityTracker).advanceStability)
 	e.startLoop("recover site", (*task).recoverSite)
+	e.offline.unprotectedPosition = e.state.applied.Get(e.Site)
+	e.startLoop("end offline mode", (*task).endOfflineMode)
 	return e, nil
 }
 

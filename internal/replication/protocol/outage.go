@@ -6,8 +6,8 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
-// An outage of a peer starts with a silence of core.OutageTimeout, or with the peer's recovery. It does not
-// end when messages pass again, but when both sites have caught up, because a forwarded change waits for
+// An outage of a peer starts with a silence of core.OutageTimeout, the peer's recovery, or offline mode at either site.
+// It does not end when messages pass again, but when both sites have caught up, because a forwarded change waits for
 // both backlogs. Once an outage is known, a change that needs the peer fails without being sent.
 
 const (
@@ -39,7 +39,7 @@ func (e *Engine) updateOutages() {
 	for site := range e.state.members.without(e.Site).all() {
 		p := &e.peers[site]
 		switch outage := &p.outage; {
-		case !e.isServing(site) || p.heartbeat == nil:
+		case !e.isServing(site) || p.heartbeat == nil || e.findOfflineEnd(site) != 0:
 			if outage.hasEnded {
 				*outage = peerOutage{startTime: e.uptime - e.getSilence(site)}
 			}
@@ -76,7 +76,7 @@ func (e *Engine) getOutageDuration(site core.SiteID) time.Duration {
 // hasKnownOutage reports whether a change that needs site fails at once.
 func (e *Engine) hasKnownOutage(site core.SiteID) bool {
 	isReturning := e.isServing(site) && e.uptime < e.peers[site].outage.returnTime+reconnectTimeout
-	return !e.isReachable(site) || e.getOutageDuration(site) >= core.OutageTimeout && !isReturning
+	return !e.isReachable(site) || e.findOfflineEnd(site) != 0 || e.getOutageDuration(site) >= core.OutageTimeout && !isReturning
 }
 
 // newUnreachableError explains why site cannot answer a request.
@@ -85,6 +85,8 @@ func (e *Engine) newUnreachableError(site core.SiteID) error {
 	switch {
 	case !e.isReachable(site):
 		return core.NewOutageError(duration, "site %s is unreachable from site %s", name, ownName)
+	case e.findOfflineEnd(site) != 0:
+		return core.NewOutageError(duration, "site %s is in offline mode until its backlog has drained", e.getSiteName(e.findOfflineEnd(site)))
 	case p.heartbeat.GetRecovering():
 		return core.NewOutageError(duration, "site %s accepts no changes until it has recovered", name)
 	}

@@ -103,6 +103,8 @@ func (e *Engine) sendHeartbeats() error {
 		MemberSites: uint64(e.state.members),
 		FencedSites: uint64(e.state.fenced),
 		Recovering:  e.state.recovering,
+		Offline:     e.state.offline,
+		Withholding: e.state.withheldPosition != 0,
 	}
 	for site := range (e.state.members | e.state.fenced | e.knownSites).without(e.Site).all() {
 		e.peers[site].unansweredCount++

@@ -99,6 +99,9 @@ func (e *Engine) compareOwnStream(site core.SiteID, head *pb.StreamHead) {
 	}
 	hash, err := e.readHash(e.Site, head.GetPosition())
 	switch {
+	case e.isWithheld(head.GetPosition()):
+		e.peers[site].forked = true
+		e.requireRecovery("a peer has records that this site withholds", site)
 	case core.IsNotFound(err):
 		e.requireRecovery("a peer has more of this site's stream than this site", site)
 	case err != nil: // The position is trimmed, so the peer is the one that was restored.

@@ -68,6 +68,7 @@ func (e *Engine) combineReports(own *pb.StabilityReport) *pb.StabilityCommand {
 		stable, pinVector = stable.Min(report.GetAppliedVector()), pinVector.Min(report.GetPinVector())
 		pins = append(pins, report.GetPins()...)
 	}
+	stable = stable.With(e.Site, min(stable.Get(e.Site), e.getAnnouncedPosition(e.Site))) // Every peer may have been retired.
 	slices.SortFunc(pins, comparePins)
 	pins = slices.CompactFunc(pins, func(a, b *pb.Pin) bool { return comparePins(a, b) == 0 })
 	return &pb.StabilityCommand{StableVector: e.limitToArchive(stable), PinVector: pinVector, Pins: pins}

@@ -17,6 +17,8 @@ type siteState struct {
 	members, retired, fenced siteSet
 	recovering               bool
 	incomplete               bool // The site has no state, or part of a peer's. Implies recovering.
+	offline                  bool
+	withheldPosition         uint64 // See pb.OfflineState.
 }
 
 func newSiteState(status namespace.Status) siteState {
@@ -25,6 +27,9 @@ func newSiteState(status namespace.Status) siteState {
 		sites:      status.Sites,
 		recovering: status.Recovering || !status.Bootstrapped,
 		incomplete: !status.Bootstrapped,
+
+		offline:          status.Offline != nil,
+		withheldPosition: status.Offline.GetWithheldPosition(),
 	}
 	for _, site := range status.Sites {
 		if id := core.SiteID(site.GetId()); site.GetRetired() {
@@ -107,7 +112,7 @@ func (e *Engine) readHeads() ([]*pb.StreamHead, error) {
 	return namespace.ReadView(e.Environment.View, func(view *namespace.View) ([]*pb.StreamHead, error) {
 		var heads []*pb.StreamHead
 		for stream := range (e.state.members | e.state.retired).all() {
-			position := e.state.applied.Get(stream)
+			position := e.getAnnouncedPosition(stream)
 			hash, err := view.GetRecordHash(stream, position)
 			if err != nil {
 				return nil, err

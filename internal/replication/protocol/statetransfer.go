@@ -72,6 +72,7 @@ func (t *task) installState() error {
 	}
 	t.resetInboxes()
 	t.recovery, t.replicatedPrefix = recoveryState{importsPaused: true}, 0
+	t.offline.unprotectedPosition = 0
 	for site := range t.knownSites.all() {
 		t.peers[site].forked = false
 	}

@@ -25,7 +25,7 @@ const (
 // pushRecords sends newly committed records to every reachable site. The sender keeps
 // no state per peer, so a slow peer delays nobody: one that misses a segment fetches it.
 func (e *Engine) pushRecords() {
-	for records := core.PackRecords(e.unsentRecords); len(records) > 0; {
+	for records := core.PackRecords(e.listPushableRecords()); len(records) > 0; {
 		count := 0
 		for size := 0; count < len(records) && size < segmentSize; count++ {
 			size += proto.Size(records[count])

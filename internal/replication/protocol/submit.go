@@ -36,8 +36,11 @@ func isDurableSave(mutation *pb.Mutation) bool {
 }
 
 func (t *task) submitMutation(mutation *pb.Mutation, required []namespace.Object) (*pb.MutationResult, error) {
-	if mutation.GetDurable() && (mutation.GetFlush() == nil || mutation.GetFlush().GetProbe()) && t.isIsolated() {
+	if mutation.GetDurable() && (mutation.GetFlush() == nil || mutation.GetFlush().GetProbe()) && t.isIsolated() && !t.acknowledgesLocally() {
 		return nil, t.newIsolationError()
+	}
+	if err := t.checkOfflineMutation(mutation); err != nil {
+		return nil, err
 	}
 	for step := (outcome{executor: t.chooseExecutor(required)}); ; {
 		err := t.checkServing()
@@ -76,8 +79,7 @@ func (t *task) waitUntilDurable(mutation *pb.Mutation) error {
 	if !mutation.GetDurable() {
 		return nil
 	}
-	position := t.state.applied.Get(t.Site)
-	return t.requireSecondSite(func() bool { return t.replicatedPrefix >= position || t.isOnlySite() })
+	return t.waitForSecondSite(t.state.applied.Get(t.Site))
 }
 
 // requireSecondSite waits for a condition that only another site can make true.
