@@ -36,6 +36,10 @@ func (c *client) retryFailedSaves(leavesAutomaticRetries bool) {
 		if leavesAutomaticRetries && failure.GetRetry() == "automatic" {
 			return
 		}
+		if strings.Contains(string(failure.GetPath()), copySourcePrefix) { // Its version was meant for another path, and never got there.
+			c.discardFailedSave(failure)
+			continue
+		}
 		retry, err := c.newRetry(failure)
 		if err != nil {
 			continue

@@ -111,6 +111,7 @@ func (c *client) listActivities(ctx context.Context) []activity {
 	return []activity{
 		{300 * time.Millisecond, c.saveFrame},
 		{time.Second, c.saveSharedFrame},
+		{time.Second, c.copyFrame},
 		{2 * time.Second, func() { c.saveNewFrame(oneChunkSize) }},
 		{3 * time.Second, c.killFrameWriter},
 		{3 * time.Second, func() { c.retryFailedSaves(c.index%2 == 0) }},
