@@ -2001,6 +2001,7 @@ type PeerStatus struct {
 	BacklogRecords       uint64                 `protobuf:"varint,7,opt,name=backlog_records,json=backlogRecords,proto3" json:"backlog_records,omitempty"`             // Records of any site that the peer has applied and this site has not.
 	SilenceNanoseconds   int64                  `protobuf:"varint,8,opt,name=silence_nanoseconds,json=silenceNanoseconds,proto3" json:"silence_nanoseconds,omitempty"` // Since messages last passed both ways, without the leader's own stalls.
 	OutageNanoseconds    int64                  `protobuf:"varint,9,opt,name=outage_nanoseconds,json=outageNanoseconds,proto3" json:"outage_nanoseconds,omitempty"`    // Of a silence, with the recovery and catch-up that follow it. Zero without one.
+	Offline              bool                   `protobuf:"varint,16,opt,name=offline,proto3" json:"offline,omitempty"`                                                // The peer or this site is in offline mode, so neither forwards changes to the other.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -2089,6 +2090,13 @@ func (x *PeerStatus) GetOutageNanoseconds() int64 {
 		return x.OutageNanoseconds
 	}
 	return 0
+}
+
+func (x *PeerStatus) GetOffline() bool {
+	if x != nil {
+		return x.Offline
+	}
+	return false
 }
 
 // ArchiveStatus is present on the leader of a cluster's only site, if there is a bucket.
@@ -2322,7 +2330,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06stamps\x18\x1f \x01(\v2\x16.shotfs.v1.StampStatusR\x06stamps\x122\n" +
 	"\aarchive\x18( \x01(\v2\x18.shotfs.v1.ArchiveStatusR\aarchive\x121\n" +
 	"\aoffline\x182 \x01(\v2\x17.shotfs.v1.OfflineStateR\aoffline\x12'\n" +
-	"\x0fbacklog_problem\x183 \x01(\fR\x0ebacklogProblem\"\xc3\x02\n" +
+	"\x0fbacklog_problem\x183 \x01(\fR\x0ebacklogProblem\"\xdd\x02\n" +
 	"\n" +
 	"PeerStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1c\n" +
@@ -2334,7 +2342,8 @@ const file_meta_proto_rawDesc = "" +
 	"lagRecords\x12'\n" +
 	"\x0fbacklog_records\x18\a \x01(\x04R\x0ebacklogRecords\x12/\n" +
 	"\x13silence_nanoseconds\x18\b \x01(\x03R\x12silenceNanoseconds\x12-\n" +
-	"\x12outage_nanoseconds\x18\t \x01(\x03R\x11outageNanosecondsJ\x04\b\x06\x10\a\"f\n" +
+	"\x12outage_nanoseconds\x18\t \x01(\x03R\x11outageNanoseconds\x12\x18\n" +
+	"\aoffline\x18\x10 \x01(\bR\aofflineJ\x04\b\x06\x10\a\"f\n" +
 	"\rArchiveStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1f\n" +
 	"\vlag_records\x18\x02 \x01(\x04R\n" +
