@@ -32,6 +32,7 @@ const (
 type directoryState struct {
 	children      map[string]*node // Subdirectories only.
 	handleCount   int
+	pin           directoryPin
 	probeCount    int // See restartProbe.
 	changedEpoch  uint64
 	verifiedEpoch uint64
@@ -269,11 +270,11 @@ func (fs *fileSystem) validateWalk(thread uint32, directory *node, name string) 
 }
 
 // listUnverifiedAncestors also reports whether thread is repeating the walk of an
-// open, in which case the kernel has just looked up every component.
+// open or an intent, in which case the kernel has just looked up every component.
 func (fs *fileSystem) listUnverifiedAncestors(thread uint32, directory *node) (unverified []*node, isRevalidated bool) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	if r := fs.retriesByThread[thread]; r != nil && r.access != accessUnknown && !r.hasSeenMissingName && thread != 0 {
+	if r := fs.retriesByThread[thread]; r != nil && r.access != accessUnknown && !r.hasSeenMissingName && thread != 0 || fs.intents.byThread[thread] != nil {
 		return nil, true
 	}
 	for ancestor := range directory.walkToRoot() {

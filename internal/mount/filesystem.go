@@ -69,6 +69,7 @@ type fileSystem struct {
 	fileHandles           map[uint64]*fileHandle
 	directoryHandles      map[uint64]*directoryHandle
 	retriesByThread       map[uint32]*retry
+	intents               *intentTable
 	tasksByProcess        map[uint32]*task
 	unlockCounts          map[core.InodeID]int // RELEASE requests that are giving up locks.
 	allDirectoriesEpoch   uint64               // The last epoch at which any directory may have changed.
@@ -90,6 +91,7 @@ func newFileSystem(ctx context.Context, endpoint *transport.Endpoint) *fileSyste
 		fileHandles:           map[uint64]*fileHandle{},
 		directoryHandles:      map[uint64]*directoryHandle{},
 		retriesByThread:       map[uint32]*retry{},
+		intents:               newIntentTable(),
 		tasksByProcess:        map[uint32]*task{},
 		unlockCounts:          map[core.InodeID]int{},
 	}

@@ -155,18 +155,3 @@ func (fs *fileSystem) fillEntryLocked(request entryRequest, n *node) {
 		request.out.SetEntryTimeout(fs.recordDirectoryLookupLocked(n, request))
 	}
 }
-
-// replyWithEntry answers a request that created the name of entry.
-func (fs *fileSystem) replyWithEntry(request entryRequest, operation string, entry *fsclient.Entry, err error) fuse.Status {
-	if err != nil {
-		return fs.reportEntryError(request, operation, err)
-	}
-	if entry.Committed != nil {
-		entry = entry.Committed
-	}
-	fs.runLocked(func() {
-		request.parent.expireAttributes()
-		fs.fillEntryLocked(request, fs.getOrAddNodeLocked(newNodeKey(entry.Inode), entry))
-	})
-	return fuse.OK
-}

@@ -124,7 +124,7 @@ func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
 		return err
 	}
 	fs.mountPoint = target.path
-	server, err := target.newServer(fs, *options)
+	server, err := target.newServer(intentFilter{fs}, *options)
 	if err != nil {
 		return fmt.Errorf("mount %s: %w", fs.mountPoint, cmp.Or(mountpoint.CheckAvailable(), err))
 	}

@@ -1,71 +1,115 @@
 package mount
 
 import (
+	"cmp"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // The kernel looks up a name before it creates or replaces it, and before it
 // removes a file. That LOOKUP has validated the ancestors.
 
+var errReadOnly = core.Errorf(core.KindReadOnly, "the certificate of this mount is read-only")
+
 func (fs *fileSystem) getInitialAttributes(parent *node, creator fuse.Owner, mode, umask uint32) (*pb.AttributeChange, error) {
 	if fs.readOnly {
-		return nil, core.Errorf(core.KindReadOnly, "the certificate of this mount is read-only")
+		return nil, errReadOnly
 	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	return newInitialAttributes(parent.attributes, creator, mode, umask)
 }
 
+func (r entryRequest) listNames() []changedName {
+	return []changedName{{parent: r.parent, name: r.name}}
+}
+
 // createInode creates anything but a regular file. mode includes the file type.
-func (fs *fileSystem) createInode(request entryRequest, creator fuse.Owner, mode, umask uint32, symlinkTarget string) fuse.Status {
-	if status := fs.validateAncestors(request.thread, request.parent); !status.Ok() {
-		return status
-	}
-	attributes, err := fs.getInitialAttributes(request.parent, creator, mode, umask)
-	if err != nil {
-		return fs.reportEntryError(request, "create", err)
-	}
-	ctx, cancel := fs.withCaller(request.thread)
-	defer cancel()
-	for fileType, typeMode := range modeByFileType {
-		if typeMode == mode&syscall.S_IFMT {
-			entry, err := fs.client.CreateInode(ctx, request.getLink(), fileType, attributes, symlinkTarget)
-			return fs.replyWithEntry(request, "create", entry, err)
+func (fs *fileSystem) createInode(header *fuse.InHeader, name string, mode, umask uint32, symlinkTarget string, out *fuse.EntryOut) fuse.Status {
+	request, creator := fs.newEntryRequest(header, name, nil), header.Owner
+	commit := func() (nameResult, fuse.Status) {
+		attributes, err := fs.getInitialAttributes(request.parent, creator, mode, umask)
+		if err != nil {
+			return fs.newEntryResult(request, "create", nil, err)
 		}
+		ctx, cancel := fs.withCaller(request.thread)
+		defer cancel()
+		for fileType, typeMode := range modeByFileType {
+			if typeMode == mode&syscall.S_IFMT {
+				entry, err := fs.client.CreateInode(ctx, request.getLink(), fileType, attributes, symlinkTarget)
+				return fs.newEntryResult(request, "create", entry, err)
+			}
+		}
+		return nameResult{}, fuse.EPERM // A device node.
 	}
-	return fuse.EPERM // A device node.
+	return fs.changeName(nameChange{
+		operation: proc.NameCreate, caller: header.Caller, names: request.listNames(), commitsUnlocked: fs.isRemote(request.parent),
+		validate: func() fuse.Status { return fs.validateCreation(request) }, commit: commit,
+	}, out, nil)
+}
+
+func (fs *fileSystem) validateCreation(request entryRequest) fuse.Status {
+	if fs.readOnly {
+		return fs.reportEntryError(request, "create", errReadOnly)
+	}
+	return fs.validateAncestors(request.thread, request.parent)
+}
+
+// newEntryResult converts the outcome of a request that created the name of entry.
+func (fs *fileSystem) newEntryResult(request entryRequest, operation string, entry *fsclient.Entry, err error) (nameResult, fuse.Status) {
+	if err != nil {
+		return nameResult{}, fs.reportEntryError(request, operation, err)
+	}
+	entry = cmp.Or(entry.Committed, entry)
+	fs.runLocked(request.parent.expireAttributes)
+	return nameResult{fillReply: func(out *fuse.EntryOut, _ *fuse.OpenOut) {
+		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
+		request.out = out
+		key := newNodeKey(entry.Inode)
+		// Since the commit, other threads may have found a new directory, and changed or moved it.
+		switch n := fs.nodesByKey[key]; {
+		case n == nil || n.directory == nil:
+			fs.fillEntryLocked(request, fs.getOrAddNodeLocked(key, entry))
+		case request.parent.directory.children[request.name] == n:
+			fs.fillUncachedEntryLocked(n, out)
+		default:
+			fs.fillUncachedEntryLocked(fs.addPlaceholderLocked(n), out)
+		}
+	}}, fuse.OK
 }
 
 func (fs *fileSystem) Mkdir(_ <-chan struct{}, input *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.createInode(fs.newEntryRequest(&input.InHeader, name, out), input.Owner, syscall.S_IFDIR|input.Mode, input.Umask, "")
+	return fs.createInode(&input.InHeader, name, syscall.S_IFDIR|input.Mode, input.Umask, "", out)
 }
 
 func (fs *fileSystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.createInode(fs.newEntryRequest(header, name, out), header.Owner, syscall.S_IFLNK|permissionBits, 0, target)
+	return fs.createInode(header, name, syscall.S_IFLNK|permissionBits, 0, target, out)
 }
 
 func (fs *fileSystem) Mknod(_ <-chan struct{}, input *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
 	if input.Mode&syscall.S_IFMT != syscall.S_IFREG {
-		return fs.createInode(fs.newEntryRequest(&input.InHeader, name, out), input.Owner, input.Mode, input.Umask, "")
+		return fs.createInode(&input.InHeader, name, input.Mode, input.Umask, "", out)
 	}
-	var created fuse.CreateOut
-	status := fs.createFile(&fuse.CreateIn{InHeader: input.InHeader, Flags: syscall.O_EXCL, Mode: input.Mode, Umask: input.Umask}, name, &created)
+	request := fs.newEntryRequest(&input.InHeader, name, nil)
+	result, status := fs.createFile(request, &fuse.CreateIn{InHeader: input.InHeader, Flags: syscall.O_EXCL, Mode: input.Mode, Umask: input.Umask})
 	if !status.Ok() {
 		return status
 	}
-	handle, _ := fs.getFileHandle(created.Fh)
+	var opened fuse.OpenOut
+	result.fillReply(out, &opened)
+	handle, _ := fs.getFileHandle(opened.Fh)
 	defer fs.releaseHandle(handle)
-	if status = fs.commitDraft(input.Pid, handle, (*fsclient.File).SyncUnlessCutOff); !status.Ok() {
-		fs.Forget(created.NodeId, 1)
+	status = fs.commitDraft(input.Pid, handle, (*fsclient.File).SyncUnlessCutOff)
+	if !status.Ok() {
+		fs.Forget(out.NodeId, 1)
 	}
-	*out = created.EntryOut
 	return status
 }
 
@@ -76,50 +120,71 @@ func (fs *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte
 }
 
 func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	if fs.readOnly {
-		return fuse.EROFS
-	}
-	request := fs.newEntryRequest(&input.InHeader, name, out)
-	if status := fs.validateAncestors(request.thread, request.parent); !status.Ok() {
-		return status
-	}
-	target := fs.getNode(input.Oldnodeid)
+	request, target := fs.newEntryRequest(&input.InHeader, name, nil), fs.getNode(input.Oldnodeid)
+	target = cmp.Or(target.original, target)
+	fs.mutex.Lock()
+	source, isDraft := changedName{parent: target.parent, name: target.name, node: target}, target.getDraft() != nil
+	fs.mutex.Unlock()
+	return fs.changeName(nameChange{
+		operation: proc.NameLink, caller: input.Caller, names: request.listNames(), linkSource: source,
+		commitsUnlocked: isDraft || fs.isRemote(request.parent) || fs.isRemote(target),
+		validate:        func() fuse.Status { return fs.validateCreation(request) },
+		commit:          func() (nameResult, fuse.Status) { return fs.createLink(request, target) },
+	}, out, nil)
+}
+
+func (fs *fileSystem) createLink(request entryRequest, target *node) (nameResult, fuse.Status) {
 	fs.writeDirtyPages(target)
 	var inode core.InodeID
 	var isDraft bool
 	fs.runLocked(func() { inode, isDraft = core.InodeID(target.getAttributes().GetId()), target.getDraft() != nil })
-	ctx, cancel := fs.withCallerUnlessSaving(input.Pid, isDraft)
+	ctx, cancel := fs.withCallerUnlessSaving(request.thread, isDraft)
 	defer cancel()
 	entry, err := fs.client.CreateLink(ctx, inode, request.getLink())
 	fs.runLocked(target.expireAttributes)
 	fs.invalidateAttributes(target)
-	return fs.replyWithEntry(request, "link", entry, err)
+	return fs.newEntryResult(request, "link", entry, err)
 }
 
 func (fs *fileSystem) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return fs.removeEntry(fs.newEntryRequest(header, name, nil), false)
+	return fs.answerRemoval(header, name, false)
 }
 
 func (fs *fileSystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return fs.removeEntry(fs.newEntryRequest(header, name, nil), true)
+	return fs.answerRemoval(header, name, true)
 }
 
-func (fs *fileSystem) removeEntry(request entryRequest, isDirectory bool) fuse.Status {
-	if status := fs.validateRemoval(request); !status.Ok() {
-		return status
+func (fs *fileSystem) answerRemoval(header *fuse.InHeader, name string, isDirectory bool) fuse.Status {
+	request := fs.newEntryRequest(header, name, nil)
+	child := fs.findSubdirectory(request)
+	return fs.changeName(nameChange{
+		operation: proc.NameRemove, caller: header.Caller, names: request.listNames(), removedDirectory: child,
+		commitsUnlocked: !isDirectory && child == nil && (fs.isRemote(request.parent) || fs.isRemote(fs.findAnsweredNode(request))),
+		validate:        func() fuse.Status { return fs.validateRemoval(request) },
+		commit:          func() (nameResult, fuse.Status) { return nameResult{}, fs.removeEntry(request, child, isDirectory) },
+	}, nil, nil)
+}
+
+// findSubdirectory returns the directory that has the name of request, or nil.
+func (fs *fileSystem) findSubdirectory(request entryRequest) *node {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return request.parent.directory.children[request.name]
+}
+
+// removeEntry takes the result of findSubdirectory as child.
+func (fs *fileSystem) removeEntry(request entryRequest, child *node, isDirectory bool) fuse.Status {
+	if child != nil {
+		fs.runLocked(func() { child.directory.isBeingRemoved = true })
 	}
-	var child *node
-	fs.runLocked(func() {
-		if child = request.parent.directory.children[request.name]; child != nil {
-			child.directory.isBeingRemoved = true
-		}
-	})
 	ctx, cancel := fs.withCaller(request.thread)
 	defer cancel()
 	err := fs.client.Remove(ctx, request.getLink(), isDirectory)
 	fs.runLocked(func() {
-		if err == nil {
+		if err == nil && isDirectory {
 			request.parent.removeChild(request.name)
+		}
+		if err == nil {
 			request.parent.expireAttributes()
 		}
 		if child != nil {
@@ -136,58 +201,9 @@ func (fs *fileSystem) validateRemoval(request entryRequest) fuse.Status {
 	if fs.readOnly {
 		return fuse.EROFS
 	}
-	var child *node
-	fs.runLocked(func() { child = request.parent.directory.children[request.name] })
+	child := fs.findSubdirectory(request)
 	if child == nil {
 		return fuse.OK
 	}
 	return fs.validateDirectory(request.thread, child)
-}
-
-func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName, destinationName string) fuse.Status {
-	if input.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
-		return fuse.EINVAL
-	}
-	source, destinationParent := fs.newEntryRequest(&input.InHeader, sourceName, nil), fs.getNode(input.Newdir)
-	if status := fs.validateRemoval(source); !status.Ok() {
-		return status
-	}
-	movedNodes := fs.findDraftNodes(source.parent, sourceName)
-	for _, n := range movedNodes {
-		fs.writeDirtyPages(n) // The client commits before it renames.
-	}
-	options := fsclient.RenameOptions{NoReplace: input.Flags&unix.RENAME_NOREPLACE != 0, Exchange: input.Flags&unix.RENAME_EXCHANGE != 0}
-	ctx, cancel := fs.withCallerUnlessSaving(input.Pid, len(movedNodes) > 0 || options.Exchange)
-	defer cancel()
-	if err := fs.client.Rename(ctx, source.getLink(), destinationParent.getChildLink(destinationName), options); err != nil {
-		return fs.reportEntryError(source, "rename", err)
-	}
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	if moved := source.parent.removeChild(sourceName); moved != nil {
-		movedNodes = append(movedNodes, moved)
-	}
-	if replaced := destinationParent.removeChild(destinationName); replaced != nil && options.Exchange {
-		replaced.setLink(source.parent, sourceName)
-		fs.blockEntryLocked(replaced)
-	}
-	for _, n := range movedNodes {
-		n.setLink(destinationParent, destinationName)
-		fs.blockEntryLocked(n) // The entry keeps its timeout, and its new name is not delegated.
-	}
-	source.parent.expireAttributes()
-	destinationParent.expireAttributes()
-	return fuse.OK
-}
-
-func (fs *fileSystem) findDraftNodes(parent *node, name string) []*node {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	var nodes []*node
-	for draft := range fs.drafts {
-		if draft.node.parent == parent && draft.node.name == name {
-			nodes = append(nodes, draft.node)
-		}
-	}
-	return nodes
 }

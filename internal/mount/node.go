@@ -19,6 +19,7 @@ type node struct {
 	id         uint64
 	inode      core.InodeID               // The st_ino, which all nodes of a file share.
 	directory  *directoryState            // Nil unless the node is a directory.
+	original   *node                      // Nil unless the node is a placeholder.
 	openMutex  sync.Mutex                 // Serializes opens. Taken before fileSystem.mutex.
 	truncation atomic.Pointer[truncation] // The latest that reduced the size, or nil.
 
@@ -116,6 +117,10 @@ func (fs *fileSystem) removeKeysLocked(n *node) {
 func (fs *fileSystem) Forget(id, lookupCount uint64) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
+	fs.forgetNodeLocked(id, lookupCount)
+}
+
+func (fs *fileSystem) forgetNodeLocked(id, lookupCount uint64) {
 	n := fs.nodes[id]
 	if n == nil || id == fuse.FUSE_ROOT_ID {
 		return

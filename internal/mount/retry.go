@@ -63,6 +63,9 @@ func (fs *fileSystem) startRetryLocked(thread uint32, access accessMode) fuse.St
 		// open of another must not pass for this repeated one.
 		access = accessUnknown
 	}
+	if access == accessUnknown {
+		fs.markRetrySpentLocked(thread)
+	}
 	r := &retry{access: access}
 	r.timer = time.AfterFunc(retryTimeout, func() { fs.expireRetry(thread, r) })
 	fs.retriesByThread[thread] = r

@@ -25,6 +25,10 @@ func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name st
 	if err != nil {
 		return 0, fs.reportError(header.Pid, "getxattr", n, err)
 	}
+	return replyWithXattr(inode, name, destination)
+}
+
+func replyWithXattr(inode *pb.Inode, name string, destination []byte) (uint32, fuse.Status) {
 	value, exists := core.GetXattrValue(inode, name)
 	if !exists {
 		return 0, fuse.ENODATA

@@ -18,6 +18,7 @@ import (
 const (
 	syscallPollInterval = time.Millisecond
 	maxSyscallPollCount = 1000
+	syscallReadCount    = 3 // Of each poll.
 )
 
 // syscallFieldCount counts the number of a system call and its arguments.
@@ -33,17 +34,6 @@ var CanReadSyscalls = sync.OnceValue(func() bool {
 	scope, _ := strconv.Atoi(string(bytes.TrimSpace(content)))
 	return scope == unrestricted || scope < disabled && os.Geteuid() == 0
 })
-
-// findNewPathArgument returns the index of the argument that has the path which a
-// system call creates. It returns false unless the call is mkdir, mknod, symlink or link.
-func findNewPathArgument(syscallNumber int) (index int, found bool) {
-	index, found = map[int]int{unix.SYS_MKDIRAT: 1, unix.SYS_MKNODAT: 1, unix.SYS_SYMLINKAT: 2, unix.SYS_LINKAT: 3}[syscallNumber]
-	if !found && runtime.GOARCH == "amd64" {
-		const mkdir, symlink, mknod = 83, 88, 133 // Newer architectures lack these calls.
-		index, found = map[int]int{mkdir: 0, mknod: 0, symlink: 1, legacyLink: 1}[syscallNumber]
-	}
-	return index, found
-}
 
 // findOpenFlagsArgument returns the index of the flags argument of open or openat, or else false.
 func findOpenFlagsArgument(syscallNumber int) (index int, found bool) {
@@ -87,8 +77,8 @@ func ReadOpenFlags(thread uint32) (flags uint64, isInOpenCall bool) {
 func readSyscall(thread uint32) []string {
 	return RunProbe(func() []string {
 		for range maxSyscallPollCount {
-			if content := readFile(thread, "syscall"); !strings.HasPrefix(content, "running") {
-				return strings.Fields(content)
+			if fields := pollSyscall(thread); fields != nil {
+				return fields
 			}
 			time.Sleep(syscallPollInterval)
 		}
@@ -96,19 +86,34 @@ func readSyscall(thread uint32) []string {
 	})
 }
 
+// sampleSyscall is readSyscall that does not wait for a running thread.
+func sampleSyscall(thread uint32, timeout time.Duration) (fields []string, isKnown bool) {
+	fields = runWithTimeout(timeout, func() []string { return pollSyscall(thread) })
+	return fields, fields != nil
+}
+
+// pollSyscall returns nil if thread is running, and no fields if it has gone or is hidden. It may block.
+func pollSyscall(thread uint32) []string {
+	for range syscallReadCount {
+		if content := readFile(thread, "syscall"); !strings.HasPrefix(content, "running") {
+			return append([]string{}, strings.Fields(content)...)
+		}
+		_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+	}
+	return nil
+}
+
 // IsCreatingName reports whether thread is in a call of mkdir, mknod, symlink or
 // link that creates name. It reports false if the mount may not inspect the thread,
 // or if the call may be looking up another component with that name.
 func IsCreatingName(thread uint32, name string) bool {
-	fields := readSyscall(thread)
-	syscallNumber := getSyscallNumber(fields)
-	index, found := findNewPathArgument(syscallNumber)
-	if !found {
+	call := ReadNameCall(thread)
+	if call.Operation != NameCreate && call.Operation != NameLink {
 		return false
 	}
-	otherComponents, newName := path.Split(strings.TrimRight(readPathArgument(thread, fields, index), "/"))
-	if syscallNumber == unix.SYS_LINKAT || runtime.GOARCH == "amd64" && syscallNumber == legacyLink {
-		otherComponents += readPathArgument(thread, fields, index/2) // The path of the existing file.
+	otherComponents, newName := path.Split(strings.TrimRight(call.Paths[len(call.Paths)-1], "/"))
+	if call.Operation == NameLink {
+		otherComponents += call.Paths[0] // The path of the existing file.
 	}
 	return newName == name && !slices.Contains(strings.Split(otherComponents, "/"), name)
 }

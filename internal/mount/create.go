@@ -1,0 +1,67 @@
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
+)
+
+func (fs *fileSystem) Create(_ <-chan struct{}, request *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	input := *request
+	entry := fs.newEntryRequest(&input.InHeader, name, nil)
+	return fs.changeName(nameChange{
+		operation: proc.NameOpen, caller: input.Caller, names: entry.listNames(),
+		commitsUnlocked: input.Flags&syscall.O_EXCL != 0 && fs.isRemote(entry.parent),
+		validate: func() fuse.Status {
+			if status := fs.checkCreateWalk(input.Pid, getAccessMode(input.Flags)); !status.Ok() {
+				return status
+			}
+			return fs.reportEntryError(entry, "create", fs.checkWriter(input.Pid, input.Flags))
+		},
+		commit: func() (nameResult, fuse.Status) { return fs.createFile(entry, &input) },
+	}, &out.EntryOut, &out.OpenOut)
+}
+
+func (fs *fileSystem) createFile(request entryRequest, input *fuse.CreateIn) (nameResult, fuse.Status) {
+	attributes, err := fs.getInitialAttributes(request.parent, input.Owner, input.Mode, input.Umask)
+	if err != nil {
+		return nameResult{}, fs.reportEntryError(request, "create", err)
+	}
+	var path string
+	fs.runLocked(func() { path = fs.getVerifiedPathLocked(request.parent, request.name) })
+	ctx, cancel := fs.withCaller(input.Pid)
+	defer cancel()
+	file, err := fs.client.Create(ctx, request.getLink(), attributes, fsclient.OpenOptions{
+		Write:     true,
+		Truncate:  input.Flags&syscall.O_TRUNC != 0,
+		Exclusive: input.Flags&syscall.O_EXCL != 0,
+		Path:      path,
+		UID:       input.Uid,
+	})
+	if err != nil {
+		return nameResult{}, fs.reportEntryError(request, "create", err)
+	}
+	handle := fs.newWriteHandle(input.Caller, input.Flags)
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	n := fs.addNodeLocked(file.GetEntry())
+	fs.attachFileLocked(n, file, true)
+	n.open.isExclusive = input.Flags&syscall.O_EXCL != 0
+	fs.attachHandleLocked(handle, n.open)
+	fs.setChildLocked(request.parent, request.name, n)
+	n.lookupCount++ // That of the reply. Other threads can find the node before it.
+	return nameResult{
+		fillReply: func(entry *fuse.EntryOut, open *fuse.OpenOut) {
+			entry.NodeId = n.id
+			fs.runLocked(func() { entry.SetAttrTimeout(fs.fillAttributesLocked(n, &entry.Attr)) })
+			fs.fillOpenReply(open, handle, input.Flags)
+		},
+		discard: func() { // As if the caller had closed the file.
+			fs.releaseHandle(handle)
+			fs.Forget(n.id, 1)
+		},
+	}, fuse.OK
+}

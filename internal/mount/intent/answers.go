@@ -1,0 +1,40 @@
+package intent
+
+// Answer is the reply to a LOOKUP. Node is zero if the name was missing.
+type Answer struct {
+	Parent uint64
+	Name   string
+	Node   uint64
+}
+
+type threadAnswers struct {
+	thread           uint32
+	latest, previous Answer
+}
+
+// AnswerTable has each thread's answers for the last two names that it looked up. A collision loses them.
+type AnswerTable [1024]threadAnswers
+
+// AddAnswer records answer, and reports whether the thread's previous name had the same node.
+func (t *AnswerTable) AddAnswer(thread uint32, answer Answer) (repeatsNode bool) {
+	slot := &t[int(thread)%len(t)]
+	if slot.thread != thread {
+		*slot = threadAnswers{thread: thread}
+	}
+	if slot.latest.Parent != answer.Parent || slot.latest.Name != answer.Name {
+		slot.previous = slot.latest
+	}
+	slot.latest = answer
+	return answer.Node != 0 && answer.Node == slot.previous.Node
+}
+
+// FindNode returns the Node of the thread's answer for name in parent.
+func (t *AnswerTable) FindNode(thread uint32, parent uint64, name string) (node uint64, found bool) {
+	slot := &t[int(thread)%len(t)]
+	for _, answer := range []Answer{slot.latest, slot.previous} {
+		if slot.thread == thread && answer.Parent == parent && answer.Name == name {
+			return answer.Node, true
+		}
+	}
+	return 0, false
+}

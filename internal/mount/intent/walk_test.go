@@ -1,0 +1,36 @@
+package intent
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWalkEndsAtTheLastCheckOfItsParent(t *testing.T) {
+	const parent, check = 7, "?"
+	for paths, requests := range map[string]string{
+		"":                "?",
+		",":               "? ?",
+		"./,../p/":        "? ? ? p ?",
+		"/m/p/,/m/p//./":  "p ? p ? ?",
+		"/m/p/self/":      "p ? self p ?",
+		"/m/latest/,./..": "latest p ? ?",
+	} {
+		var walk Walk
+		for path := range strings.SplitSeq(paths, ",") {
+			require.True(t, walk.AddParent(path, parent, ""), path)
+		}
+		fields := strings.Fields(requests)
+		for index, request := range fields {
+			require.False(t, walk.RecordCheck(parent+1))
+			if request == check {
+				require.Equal(t, index == len(fields)-1, walk.RecordCheck(parent), "request %d for %q", index, paths)
+			} else {
+				walk.RecordLookup(request)
+			}
+		}
+		require.False(t, walk.RecordCheck(parent), "a check after the end of %q", paths)
+	}
+	require.False(t, new(Walk).AddParent("p/q/../", parent, ""))
+}

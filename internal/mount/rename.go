@@ -1,0 +1,81 @@
+package mount
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
+)
+
+// Rename moves a directory only under the lock, so that the kernel's entry, which may be a working directory, moves with it.
+func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName, destinationName string) fuse.Status {
+	if input.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
+		return fuse.EINVAL
+	}
+	options := fsclient.RenameOptions{NoReplace: input.Flags&unix.RENAME_NOREPLACE != 0, Exchange: input.Flags&unix.RENAME_EXCHANGE != 0}
+	source := fs.newEntryRequest(&input.InHeader, sourceName, nil)
+	destination := entryRequest{thread: input.Pid, parent: fs.getNode(input.Newdir), name: destinationName}
+	replaced := fs.findSubdirectory(destination)
+	movesDirectory := fs.findSubdirectory(source) != nil || replaced != nil
+	for _, n := range []*node{fs.findAnsweredNode(source), fs.findAnsweredNode(destination)} {
+		movesDirectory = movesDirectory || n != nil && n.directory != nil
+	}
+	if options.Exchange {
+		replaced = nil
+	}
+	return fs.changeName(nameChange{
+		operation: proc.NameRename, caller: input.Caller, names: append(source.listNames(), destination.listNames()...),
+		removedDirectory: replaced, commitsUnlocked: !movesDirectory,
+		validate: func() fuse.Status { return fs.validateRemoval(source) },
+		commit: func() (nameResult, fuse.Status) {
+			return nameResult{}, fs.renameEntry(source, destination, options, movesDirectory)
+		},
+	}, nil, nil)
+}
+
+func (fs *fileSystem) renameEntry(source, destination entryRequest, options fsclient.RenameOptions, movesDirectory bool) fuse.Status {
+	drafts := fs.findDraftNodes(source.parent, source.name)
+	for _, n := range drafts {
+		fs.writeDirtyPages(n) // The client commits before it renames.
+	}
+	ctx, cancel := fs.withCallerUnlessSaving(source.thread, len(drafts) > 0 || options.Exchange)
+	defer cancel()
+	if err := fs.client.Rename(ctx, source.getLink(), destination.getLink(), options); err != nil {
+		return fs.reportEntryError(source, "rename", err)
+	}
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for _, n := range drafts {
+		n.setLink(destination.parent, destination.name)
+	}
+	if movesDirectory {
+		moved, replaced := source.parent.removeChild(source.name), destination.parent.removeChild(destination.name)
+		fs.moveDirectoryLocked(moved, destination)
+		if options.Exchange {
+			fs.moveDirectoryLocked(replaced, source)
+		}
+	}
+	source.parent.expireAttributes()
+	destination.parent.expireAttributes()
+	return fuse.OK
+}
+
+func (fs *fileSystem) moveDirectoryLocked(n *node, destination entryRequest) {
+	if n != nil {
+		n.setLink(destination.parent, destination.name)
+		fs.blockEntryLocked(n) // The entry keeps its timeout, and its new name is not delegated.
+	}
+}
+
+func (fs *fileSystem) findDraftNodes(parent *node, name string) []*node {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	var nodes []*node
+	for draft := range fs.drafts {
+		if draft.node.parent == parent && draft.node.name == name {
+			nodes = append(nodes, draft.node)
+		}
+	}
+	return nodes
+}
