@@ -26,6 +26,9 @@ func (fs intentFilter) Lookup(cancel <-chan struct{}, header *fuse.InHeader, nam
 		}
 	}
 	status := fs.fileSystem.Lookup(cancel, header, name, out)
+	if status == fuse.ENOENT {
+		status = fs.checkUnsavedName(header.Caller, fs.newEntryRequest(header, name, out))
+	}
 	var repeatsNode bool
 	fs.runLocked(func() {
 		if pending != nil && pending.state == intentWalking && !status.Ok() {

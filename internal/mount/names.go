@@ -2,9 +2,11 @@ package mount
 
 import (
 	"cmp"
+	"path"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
@@ -163,6 +165,29 @@ func (fs *fileSystem) answerRemoval(header *fuse.InHeader, name string, isDirect
 		validate:        func() fuse.Status { return fs.validateRemoval(request) },
 		commit:          func() (nameResult, fuse.Status) { return nameResult{}, fs.removeEntry(request, child, isDirectory) },
 	}, nil, nil)
+}
+
+// checkUnsavedName follows a LOOKUP that found nothing. A new file whose save failed has no name, so the
+// kernel sends no UNLINK or RENAME for it. But its unlink must end its retries, and its rename must report the failure.
+func (fs *fileSystem) checkUnsavedName(caller fuse.Caller, request entryRequest) fuse.Status {
+	if !fs.client.HasFailedSave(request.getLink()) {
+		return fuse.ENOENT
+	}
+	call, credentials := proc.ReadNameCall(request.thread), readCredentials(caller)
+	fs.mutex.Lock()
+	mayRemove := credentials.HasAccess(request.parent.attributes, unix.W_OK|unix.X_OK) // The kernel has not checked it.
+	hasSourceElsewhere := fs.intents.answers.HasFoundElsewhere(request.thread, request.parent.id, request.name)
+	fs.mutex.Unlock()
+	switch {
+	case len(call.Paths) == 0 || path.Base(call.Paths[0]) != request.name:
+	case call.Operation == proc.NameRemove && mayRemove:
+		fs.client.RecordUnlink(request.getLink())
+	case call.Operation == proc.NameRename && (path.Base(call.Paths[1]) != request.name || !hasSourceElsewhere):
+		if err := fs.client.CheckRename(request.getLink()); err != nil {
+			return fs.reportEntryError(request, "rename", err)
+		}
+	}
+	return fuse.ENOENT
 }
 
 // findSubdirectory returns the directory that has the name of request, or nil.

@@ -2,6 +2,7 @@ package faults_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -93,13 +94,21 @@ func TestFailedSavesAreRetriedInOrderAndReplaceNothingLater(t *testing.T) {
 
 	open := c.appendWithoutClosing(c.GetPath("mum", "open"), []byte("A"))
 	require.ErrorIs(t, open.Sync(), syscall.EIO)
-	for _, name := range []string{"first", "rerendered", "second", "deleted", "renamed", "recreated", "v1/moved", "manifest"} {
+	for _, name := range []string{"first", "rerendered", "second", "deleted", "renamed", "recreated", "v1/moved", "manifest", "unlinked"} {
 		if name == "first" || name == "second" {
 			require.ErrorIs(t, c.writeFile("mum", name, nil), syscall.EIO, "the placeholder of %s", name)
 		}
 		require.ErrorIs(t, c.writeFile("mum", name, frame), syscall.EIO, name)
 	}
 	require.ErrorIs(t, c.appendWithoutClosing(c.GetPath("mum", "shared"), []byte("mum")).Close(), syscall.EIO)
+	harness.WaitUntil(t, func() error { // The name lasts until the kernel has released the file.
+		if _, err := os.Lstat(c.GetPath("mum", "unlinked")); !os.IsNotExist(err) {
+			return errors.Join(err, errors.New("the unsaved file still has a name"))
+		}
+		return nil
+	})
+	require.ErrorIs(t, syscall.Rename(c.GetPath("mum", "unlinked"), c.GetPath("mum", "v1/unlinked")), syscall.EIO)
+	require.ErrorIs(t, syscall.Unlink(c.GetPath("mum", "unlinked")), syscall.ENOENT)
 
 	require.NoError(t, c.appendWithoutClosing(c.GetPath("lon", "shared"), []byte("lon")).Close())
 	require.NoError(t, c.writeFile("lon", "rerendered", []byte("later")))
@@ -110,7 +119,7 @@ func TestFailedSavesAreRetriedInOrderAndReplaceNothingLater(t *testing.T) {
 	}
 	c.healLinks()
 
-	require.Equal(t, []string{"rerendered", "second", "second", "deleted", "renamed", "recreated", "moved", "manifest", "shared"}, listNames(c.waitForRetriesToStop()))
+	require.Equal(t, []string{"rerendered", "second", "second", "deleted", "renamed", "recreated", "moved", "manifest", "unlinked", "shared"}, listNames(c.waitForRetriesToStop()))
 	require.NoFileExists(t, c.GetPath("lon", "manifest"))
 	_, err := open.WriteString("B")
 	require.NoError(t, err)
@@ -119,7 +128,7 @@ func TestFailedSavesAreRetriedInOrderAndReplaceNothingLater(t *testing.T) {
 	c.applyAction(c.Kill, "mum-mount-1")
 	c.applyAction(c.Start, "mum-mount-1")
 	conflicts := c.listFailedSaves("--retry")
-	require.Equal(t, []string{"rerendered", "deleted", "renamed", "recreated", "moved"}, listNames(conflicts))
+	require.Equal(t, []string{"rerendered", "deleted", "renamed", "recreated", "moved", "unlinked"}, listNames(conflicts))
 	for _, save := range conflicts {
 		require.Contains(t, save.Error, "conflict", save.Path)
 		require.Equal(t, "rejected", save.Outcome, save.Path)
@@ -129,7 +138,7 @@ func TestFailedSavesAreRetriedInOrderAndReplaceNothingLater(t *testing.T) {
 		"first": frame, "second": frame, "manifest": frame, "rerendered": []byte("later"), "renamed.bak": original,
 		"open": slices.Concat(original, []byte("AB")), "shared": slices.Concat(original, []byte("lonmum")),
 	})
-	for _, name := range []string{"deleted", "renamed", "recreated", "v1.bak/moved"} {
+	for _, name := range []string{"deleted", "renamed", "recreated", "v1.bak/moved", "unlinked"} {
 		require.NoFileExists(t, c.GetPath("lon", name))
 	}
 }

@@ -30,11 +30,21 @@ func (t *AnswerTable) AddAnswer(thread uint32, answer Answer) (repeatsNode bool)
 
 // FindNode returns the Node of the thread's answer for name in parent.
 func (t *AnswerTable) FindNode(thread uint32, parent uint64, name string) (node uint64, found bool) {
+	return t.findAnswer(thread, func(answer Answer) bool { return answer.Parent == parent && answer.Name == name })
+}
+
+func (t *AnswerTable) findAnswer(thread uint32, isMatch func(Answer) bool) (node uint64, found bool) {
 	slot := &t[int(thread)%len(t)]
 	for _, answer := range []Answer{slot.latest, slot.previous} {
-		if slot.thread == thread && answer.Parent == parent && answer.Name == name {
+		if slot.thread == thread && isMatch(answer) {
 			return answer.Node, true
 		}
 	}
 	return 0, false
+}
+
+// HasFoundElsewhere reports whether the thread has found name in a directory other than parent.
+func (t *AnswerTable) HasFoundElsewhere(thread uint32, parent uint64, name string) bool {
+	_, found := t.findAnswer(thread, func(answer Answer) bool { return answer.Parent != parent && answer.Name == name && answer.Node != 0 })
+	return found
 }
