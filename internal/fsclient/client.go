@@ -77,6 +77,7 @@ type Client struct {
 	pins         metaclient.PinSet
 	entries      *EntryCache // Nil without StartEntryCache.
 	drafts       draftTable
+	nameChanges  nameChangeTable
 	locks        lockTable
 	sequences    sequenceTable
 	upcoming     upcomingTable
@@ -297,6 +298,7 @@ func (c *Client) submitMutation(ctx context.Context, mutation *pb.Mutation) (*pb
 		}
 		earlierChanges := c.unsynced.getChangesSince(lease.ID())
 		result, err := lease.Mutate(ctx, mutation)
+		c.nameChanges.recordMutation(mutation)
 		if err == nil {
 			if result.GetDurable() {
 				c.unsynced.removeChanges(earlierChanges)

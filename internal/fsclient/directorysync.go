@@ -12,9 +12,14 @@ import (
 // unsyncedExpiryDelay is how long after a change the client confirms by itself that it is durable.
 const unsyncedExpiryDelay = 30 * time.Second
 
+// getChangedLink returns the name that mutation creates or removes, or nil.
+func getChangedLink(mutation *pb.Mutation) *pb.Link {
+	return cmp.Or(mutation.GetCreateInode().GetLink(), mutation.GetRemoveEntry().GetLink(), mutation.GetLinkEntry().GetLink())
+}
+
 // listChangedDirectories returns the directories whose fsync must cover a successful mutation.
 func listChangedDirectories(mutation *pb.Mutation, result *pb.MutationResult) []uint64 {
-	if link := cmp.Or(mutation.GetCreateInode().GetLink(), mutation.GetRemoveEntry().GetLink(), mutation.GetLinkEntry().GetLink()); link != nil {
+	if link := getChangedLink(mutation); link != nil {
 		return []uint64{link.GetParent()}
 	}
 	if change := mutation.GetSetAttributes(); change != nil && core.IsDirectory(result.GetInode()) {

@@ -141,6 +141,9 @@ func (f *File) publishState() {
 		entry: entry, isNamed: f.base != nil, isDirty: f.isDirty(), replacesContent: f.content.IsChanged(), contentVersionID: f.contentVersionID,
 	})
 	if key != f.tableKey {
+		if link := f.tableKey.unnamedLink; link.Parent != 0 {
+			f.client.nameChanges.recordChange(link)
+		}
 		f.client.drafts.moveDraft(f, f.tableKey, key)
 		f.tableKey = key
 	}

@@ -14,7 +14,7 @@ type Resolution struct {
 	// Steps has each path in turn, up to its first name that is missing or not a directory.
 	Steps []Step
 
-	mutationCount uint64
+	mutationCount, nameChangeNumber uint64
 }
 
 // Step is one name of a Resolution.
@@ -34,7 +34,7 @@ func (c *Client) ResolvePaths(ctx context.Context, directory core.InodeID, paths
 		}
 		queries = append(queries, query)
 	}
-	resolution := &Resolution{mutationCount: c.meta.GetMutationCount()}
+	resolution := &Resolution{mutationCount: c.meta.GetMutationCount(), nameChangeNumber: c.nameChanges.getLastNumber()}
 	answers, index, err := c.meta.Query(ctx, queries...)
 	if err != nil {
 		return nil, err
@@ -76,7 +76,8 @@ func (c *Client) HasMutatedSince(resolution *Resolution) bool {
 func (c *Client) LookUpStep(ctx context.Context, resolution *Resolution, step Step) (*Entry, error) {
 	return c.lookUpWithDrafts(step.Link, func() (*Entry, error) {
 		switch {
-		case c.HasMutatedSince(resolution):
+		case c.nameChanges.hasChangedSince(step.Link, resolution.nameChangeNumber),
+			step.Committed != nil && len(c.drafts.findByInode(step.Committed.ID())) > 0 && c.HasMutatedSince(resolution):
 			return c.queryEntry(ctx, step.Link, step.Link.newLookupQuery())
 		case step.Committed == nil:
 			return nil, core.Errorf(core.KindNotFound, "%q does not exist", step.Link.Name)

@@ -24,6 +24,9 @@ func (fs *fileSystem) holdDelegations(ctx context.Context) {
 func (fs *fileSystem) findEntry(request *entryRequest) (*fsclient.Entry, error) {
 	ctx, cancel := fs.withCaller(request.thread)
 	defer cancel()
+	if resolution, step := fs.findEarlyStep(request); resolution != nil {
+		return fs.client.LookUpStep(ctx, resolution, step)
+	}
 	fs.mutex.Lock()
 	directory := request.parent.directory.children[request.name]
 	mayBeDelegated := directory == nil && fsclient.IsQuiet(request.parent.attributes)

@@ -93,6 +93,9 @@ func (fs *fileSystem) refreshForGetAttr(caller fuse.Caller, n *node) error {
 	}
 	request := walkRequest{directory: n}
 	current := fs.findWalk(caller.Pid, request)
+	if isCurrent, err := fs.lookUpEarly(caller, n); isCurrent || err != nil {
+		return err
+	}
 	if !fs.needsBarrier(caller, n) || fs.takeStep(current, request) != nil {
 		return nil
 	}

@@ -69,6 +69,7 @@ type fileSystem struct {
 	fileHandles           map[uint64]*fileHandle
 	directoryHandles      map[uint64]*directoryHandle
 	retriesByThread       map[uint32]*retry
+	earlyLookups          map[uint32]*earlyLookup
 	intents               *intentTable
 	tasksByProcess        map[uint32]*task
 	unlockCounts          map[core.InodeID]int // RELEASE requests that are giving up locks.
@@ -91,6 +92,7 @@ func newFileSystem(ctx context.Context, endpoint *transport.Endpoint) *fileSyste
 		fileHandles:           map[uint64]*fileHandle{},
 		directoryHandles:      map[uint64]*directoryHandle{},
 		retriesByThread:       map[uint32]*retry{},
+		earlyLookups:          map[uint32]*earlyLookup{},
 		intents:               newIntentTable(),
 		tasksByProcess:        map[uint32]*task{},
 		unlockCounts:          map[core.InodeID]int{},

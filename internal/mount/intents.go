@@ -61,7 +61,7 @@ const (
 // nameIntent is a nameChange between its first and its repeated request.
 type nameIntent struct {
 	nameChange
-	call        proc.NameCall
+	call        proc.Call
 	credentials core.Credentials
 	walk        intent.Walk
 	timer       *time.Timer
@@ -94,7 +94,10 @@ func (fs *fileSystem) changeName(change nameChange, entry *fuse.EntryOut, open *
 
 func (fs *fileSystem) obtainResult(change nameChange) (result nameResult, status fuse.Status) {
 	thread := change.caller.Pid
-	fs.runLocked(func() { change.removedDirectory.countRemoval(1) })
+	fs.runLocked(func() {
+		fs.endEarlyLookupLocked(thread)
+		change.removedDirectory.countRemoval(1)
+	})
 	defer fs.runLocked(func() { change.removedDirectory.countRemoval(-1) })
 	previous := fs.findIntent(thread)
 	if previous != nil {
@@ -124,7 +127,7 @@ func (fs *fileSystem) obtainResult(change nameChange) (result nameResult, status
 func (fs *fileSystem) markRetrySpentLocked(thread uint32) {
 	var timer *time.Timer
 	timer = time.AfterFunc(intentPollInterval, func() {
-		mayBeInCall := proc.MayBeInNameCall(thread)
+		mayBeInCall := proc.MayBeChangingName(thread)
 		fs.mutex.Lock()
 		defer fs.mutex.Unlock()
 		switch {
@@ -151,7 +154,7 @@ func (fs *fileSystem) startIntent(change nameChange) bool {
 		return false
 	}
 	thread := change.caller.Pid
-	pending := &nameIntent{nameChange: change, call: proc.ReadNameCall(thread)}
+	pending := &nameIntent{nameChange: change, call: proc.WaitForCall(thread)}
 	if !pending.planWalk(path.Base(fs.mountPoint)) {
 		return false
 	}
@@ -189,10 +192,12 @@ func (i *nameIntent) planWalk(mountName string) bool {
 	if i.call.Operation != i.operation {
 		return false
 	}
+	paths := i.call.Paths[:len(i.names)]
 	if i.linkSource.node != nil {
+		paths = i.call.Paths[1:]
 		i.walk.AddLookup(i.linkSource.name)
 	}
-	for index, argument := range i.call.Paths[len(i.call.Paths)-len(i.names):] {
+	for index, argument := range paths {
 		changed, rootName := i.names[index], ""
 		if changed.parent.id == fuse.FUSE_ROOT_ID {
 			rootName = mountName
@@ -212,7 +217,7 @@ func (i *nameIntent) planWalk(mountName string) bool {
 func (fs *fileSystem) findIntent(thread uint32) *nameIntent {
 	var pending *nameIntent
 	fs.runLocked(func() { pending = fs.intents.byThread[thread] })
-	if pending == nil || !pending.call.HasEnded() {
+	if pending == nil || !pending.call.HasEnded(thread) {
 		return pending
 	}
 	result, isCommitted := fs.endIntent(pending)

@@ -34,6 +34,9 @@ func (fs intentFilter) Lookup(cancel <-chan struct{}, header *fuse.InHeader, nam
 		if pending != nil && pending.state == intentWalking && !status.Ok() {
 			pending.cancel()
 		}
+		if !status.Ok() {
+			fs.dropEarlyAnswersLocked(header.Pid)
+		}
 		repeatsNode = fs.intents.answers.AddAnswer(header.Pid, intent.Answer{Parent: header.NodeId, Name: name, Node: out.NodeId})
 	})
 	if repeatsNode && !out.IsDir() {
@@ -45,7 +48,7 @@ func (fs intentFilter) Lookup(cancel <-chan struct{}, header *fuse.InHeader, nam
 // separateRenameDestination keeps the two names of a rename from having one node, for which the kernel
 // would report success without a request. Another call may have moved the file between the two lookups.
 func (fs *fileSystem) separateRenameDestination(thread uint32, answer intent.Answer, out *fuse.EntryOut) {
-	if call := proc.ReadNameCall(thread); call.Operation != proc.NameRename || path.Base(call.Paths[1]) != answer.Name {
+	if call := proc.WaitForCall(thread); call.Operation != proc.NameRename || path.Base(call.Paths[1]) != answer.Name {
 		return
 	}
 	fs.mutex.Lock()
@@ -138,7 +141,7 @@ func (fs *fileSystem) answerRepeatedCheck(pending *nameIntent, n *node, out *fus
 
 // commitIntent runs at the end of the repeated walk. It leaves pending committed, canceled or, after an error, ended.
 func (fs *fileSystem) commitIntent(pending *nameIntent) fuse.Status {
-	canCommit := pending.commitsUnlocked && pending.call.IsCurrent()
+	canCommit := pending.commitsUnlocked && proc.WaitForCall(pending.caller.Pid) == pending.call
 	fs.runLocked(func() {
 		canCommit = canCommit && pending.state == intentWalking && (pending.linkSource.node == nil || pending.hasPrivateSource)
 		if canCommit {

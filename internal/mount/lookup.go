@@ -56,6 +56,7 @@ func (fs *fileSystem) answerLookup(request entryRequest) fuse.Status {
 	status, draftClosed := fs.lookUpEntry(request, false)
 	if draftClosed {
 		request.walk = nil
+		fs.runLocked(func() { fs.endEarlyLookupLocked(request.thread) })
 		status, _ = fs.lookUpEntry(request, true)
 	}
 	return status

@@ -173,13 +173,13 @@ func (fs *fileSystem) checkUnsavedName(caller fuse.Caller, request entryRequest)
 	if !fs.client.HasFailedSave(request.getLink()) {
 		return fuse.ENOENT
 	}
-	call, credentials := proc.ReadNameCall(request.thread), readCredentials(caller)
+	call, credentials := proc.WaitForCall(request.thread), readCredentials(caller)
 	fs.mutex.Lock()
 	mayRemove := credentials.HasAccess(request.parent.attributes, unix.W_OK|unix.X_OK) // The kernel has not checked it.
 	hasSourceElsewhere := fs.intents.answers.HasFoundElsewhere(request.thread, request.parent.id, request.name)
 	fs.mutex.Unlock()
 	switch {
-	case len(call.Paths) == 0 || path.Base(call.Paths[0]) != request.name:
+	case path.Base(call.Paths[0]) != request.name:
 	case call.Operation == proc.NameRemove && mayRemove:
 		fs.client.RecordUnlink(request.getLink())
 	case call.Operation == proc.NameRename && (path.Base(call.Paths[1]) != request.name || !hasSourceElsewhere):

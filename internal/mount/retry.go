@@ -58,6 +58,7 @@ type retry struct {
 // startRetryLocked returns ESTALE and prepares for the thread's repeated walk.
 func (fs *fileSystem) startRetryLocked(thread uint32, access accessMode) fuse.Status {
 	fs.endRetryLocked(thread)
+	fs.endEarlyLookupLocked(thread)
 	if thread == 0 && access == accessTruncate {
 		// All threads outside the mount's PID namespace have ID 0. The first
 		// open of another must not pass for this repeated one.

@@ -103,7 +103,7 @@ func (fs *fileSystem) consumeStep(w *walk, request walkRequest) *walkStep {
 	step := w.findStep(request)
 	if step != nil {
 		// The kernel looks a file up twice if its node has changed. A rename acts on names, whatever nodes they had.
-		isReusable := w.call.IsRename && step.Committed != nil && !core.IsDirectory(step.Committed.Inode)
+		isReusable := w.call.Operation == proc.NameRename && step.Committed != nil && !core.IsDirectory(step.Committed.Inode)
 		step.isGetAttrAnswered, step.isLookupAnswered = true, request.name != "" && !isReusable
 	}
 	return step

@@ -1,6 +1,8 @@
 package proc
 
 import (
+	"cmp"
+	"errors"
 	"maps"
 	"runtime"
 	"strings"
@@ -19,76 +21,125 @@ const (
 	CallWalk             // It only checks permissions, and sends another request if they allow it.
 )
 
+// NameOperation says how a system call changes a name. The kernel repeats each such call once after ESTALE.
+type NameOperation int
+
+// Values of NameOperation.
 const (
-	// callTimeout is short, because an unknown call costs only barriers.
-	callTimeout = 5 * time.Millisecond
-	// callReadCount lets a thread that has just sent its request reach its sleep.
-	callReadCount = 3
+	NameOther  NameOperation = iota
+	NameCreate               // mkdir, mknod or symlink.
+	NameOpen                 // With O_CREAT.
+	NameLink
+	NameRemove
+	NameRename
 )
 
-// Call is a system call that takes paths. Two are equal if their registers and paths are. It is zero if unknown.
+// callTimeout is short, because an unknown call costs only barriers.
+const callTimeout = 5 * time.Millisecond
+
+// Call is a system call that takes paths. Two are equal if their registers and strings are. It is zero if unknown.
 type Call struct {
-	Kind      CallKind
-	IsRename  bool
-	Paths     [2]string // In the order in which the kernel walks them. Only rename and link have a second.
-	registers string
+	Kind         CallKind
+	Operation    NameOperation
+	IsTruncating bool      // It is an open with O_TRUNC and without O_EXCL.
+	Paths        [2]string // In the order in which the kernel walks them. Only rename and link have a second.
+
+	registers, symlinkTarget string
 }
 
 // callSignature describes the calls with one number.
 type callSignature struct {
 	kind        CallKind
+	operation   NameOperation
 	pathIndexes []int
-	isRename    bool
+	isSymlink   bool
 }
 
 var signaturesByNumber = listSignatures()
 
 func listSignatures() map[int]callSignature {
-	stat, walk, other := callSignature{CallStat, []int{0}, false}, callSignature{CallWalk, []int{0}, false}, callSignature{CallUnknown, []int{0}, false}
-	statAt, walkAt, otherAt := callSignature{CallStat, []int{1}, false}, callSignature{CallWalk, []int{1}, false}, callSignature{CallUnknown, []int{1}, false}
+	read := func(kind CallKind, pathIndex int) callSignature {
+		return callSignature{kind: kind, pathIndexes: []int{pathIndex}}
+	}
+	change := func(operation NameOperation, pathIndexes ...int) callSignature {
+		return callSignature{kind: CallWalk, operation: operation, pathIndexes: pathIndexes}
+	}
+	stat, other, statAt, otherAt := read(CallStat, 0), read(CallUnknown, 0), read(CallStat, 1), read(CallUnknown, 1)
 	signatures := map[int]callSignature{
 		unix.SYS_NEWFSTATAT: statAt, unix.SYS_STATX: statAt,
-		unix.SYS_OPENAT: walkAt, unix.SYS_MKDIRAT: walkAt, unix.SYS_UNLINKAT: walkAt, unix.SYS_SYMLINKAT: {CallWalk, []int{2}, false},
-		unix.SYS_RENAMEAT: {CallWalk, []int{1, 3}, true}, unix.SYS_RENAMEAT2: {CallWalk, []int{1, 3}, true}, unix.SYS_LINKAT: {CallWalk, []int{1, 3}, false},
+		unix.SYS_OPENAT: change(NameOpen, 1), unix.SYS_MKDIRAT: change(NameCreate, 1), unix.SYS_MKNODAT: change(NameCreate, 1),
+		unix.SYS_UNLINKAT: change(NameRemove, 1), unix.SYS_SYMLINKAT: {CallWalk, NameCreate, []int{2}, true},
+		unix.SYS_RENAMEAT: change(NameRename, 1, 3), unix.SYS_RENAMEAT2: change(NameRename, 1, 3), unix.SYS_LINKAT: change(NameLink, 1, 3),
 		unix.SYS_FACCESSAT: otherAt, unix.SYS_FACCESSAT2: otherAt, unix.SYS_READLINKAT: otherAt,
 		unix.SYS_FCHMODAT: otherAt, unix.SYS_FCHOWNAT: otherAt, unix.SYS_UTIMENSAT: otherAt,
 		unix.SYS_GETXATTR: other, unix.SYS_LGETXATTR: other, unix.SYS_LISTXATTR: other, unix.SYS_LLISTXATTR: other,
 		unix.SYS_SETXATTR: other, unix.SYS_CHDIR: other,
 	}
 	if runtime.GOARCH == "amd64" { // Newer architectures lack these calls.
-		const open, legacyStat, lstat, access, rename, mkdir, rmdir, creat, unlink, symlink, readlink, chmod = 2, 4, 6, 21, 82, 83, 84, 85, 87, 88, 89, 90
+		const open, legacyStat, lstat, access, rename, mkdir, rmdir, creat, link, unlink, symlink, readlink, chmod, mknod = 2, 4, 6, 21, 82, 83, 84, 85, 86, 87, 88, 89, 90, 133
 		maps.Copy(signatures, map[int]callSignature{
-			legacyStat: stat, lstat: stat, open: walk, mkdir: walk, creat: walk, unlink: walk, symlink: walkAt,
-			rename: {CallWalk, []int{0, 1}, true}, legacyLink: {CallWalk, []int{0, 1}, false}, access: other, rmdir: other, readlink: other, chmod: other,
+			legacyStat: stat, lstat: stat, access: other, readlink: other, chmod: other, open: change(NameOpen, 0), creat: read(CallWalk, 0),
+			mkdir: change(NameCreate, 0), mknod: change(NameCreate, 0), symlink: {CallWalk, NameCreate, []int{1}, true},
+			unlink: change(NameRemove, 0), rmdir: {CallUnknown, NameRemove, []int{0}, false}, rename: change(NameRename, 0, 1), link: change(NameLink, 0, 1),
 		})
 	}
 	return signatures
 }
 
 // ReadCallKind is ReadCall(thread).Kind, at a lower cost.
-func ReadCallKind(thread uint32) CallKind { return readCall(thread, false).Kind }
+func ReadCallKind(thread uint32) CallKind {
+	return runWithTimeout(callTimeout, func() CallKind { return signaturesByNumber[getSyscallNumber(pollSyscall(thread))].kind })
+}
 
 // ReadCall returns the system call in which thread waits for a request of a path walk.
-func ReadCall(thread uint32) Call { return readCall(thread, true) }
+func ReadCall(thread uint32) Call {
+	return runWithTimeout(callTimeout, func() Call { return decodeCall(thread, pollSyscall(thread)) })
+}
 
-func readCall(thread uint32, withPaths bool) Call {
-	return runWithTimeout(callTimeout, func() Call {
-		registers := readFile(thread, "syscall")
-		for count := 0; count < callReadCount && strings.HasPrefix(registers, "running"); count++ {
-			_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // Its request may have made this thread preempt it.
-			registers = readFile(thread, "syscall")
+// WaitForCall is ReadCall for a caller that loses more than a barrier if the call is unknown.
+func WaitForCall(thread uint32) Call {
+	fields := readSyscall(thread)
+	return RunProbe(func() Call { return decodeCall(thread, fields) })
+}
+
+// decodeCall takes the result of readSyscall. It may block.
+func decodeCall(thread uint32, fields []string) Call {
+	signature, isKnown := signaturesByNumber[getSyscallNumber(fields)]
+	if !isKnown {
+		return Call{}
+	}
+	call := Call{Kind: signature.kind, Operation: signature.operation, registers: strings.Join(fields, " ")}
+	if flags, isOpen := decodeOpenFlags(fields); isOpen {
+		call.IsTruncating = flags&(unix.O_TRUNC|unix.O_EXCL) == unix.O_TRUNC
+		if flags&(unix.O_CREAT|unix.O_PATH) != unix.O_CREAT {
+			call.Operation = NameOther
 		}
-		fields := strings.Fields(registers)
-		signature, isKnown := signaturesByNumber[getSyscallNumber(fields)]
-		if !isKnown {
-			return Call{}
-		}
-		call := Call{Kind: signature.kind, IsRename: signature.isRename, registers: registers}
-		for position, index := range signature.pathIndexes {
-			if withPaths {
-				call.Paths[position] = readPathUnguarded(thread, fields, index)
-			}
-		}
-		return call
+	}
+	for position, index := range signature.pathIndexes {
+		call.Paths[position] = readPathArgument(thread, fields, index)
+	}
+	if signature.isSymlink {
+		call.symlinkTarget = readPathArgument(thread, fields, 0)
+	}
+	return call
+}
+
+// GetLastPath returns the path of the name that the call creates, replaces or removes.
+func (c Call) GetLastPath() string { return cmp.Or(c.Paths[1], c.Paths[0]) }
+
+// HasEnded reports whether thread, which made the call, is known to have exited or to have other registers.
+func (c Call) HasEnded(thread uint32) bool {
+	fields := RunProbe(func() []string { return pollSyscall(thread) })
+	if len(fields) == 0 { // The read may have failed for another reason, such as EMFILE.
+		return errors.Is(unix.Kill(int(thread), 0), unix.ESRCH) || ReadStatus(thread).IsExiting
+	}
+	return strings.Join(fields, " ") != c.registers
+}
+
+// MayBeChangingName reports false if thread is known to be in a call of NameOther, or in none.
+func MayBeChangingName(thread uint32) bool {
+	return !RunProbe(func() bool {
+		fields := pollSyscall(thread)
+		return fields != nil && decodeCall(thread, fields).Operation == NameOther
 	})
 }

@@ -18,14 +18,11 @@ import (
 const (
 	syscallPollInterval = time.Millisecond
 	maxSyscallPollCount = 1000
-	syscallReadCount    = 3 // Of each poll.
+	syscallReadCount    = 4 // Of each poll.
 )
 
 // syscallFieldCount counts the number of a system call and its arguments.
 const syscallFieldCount = 7
-
-// legacyLink is the number of link(2) on amd64.
-const legacyLink = 86
 
 // CanReadSyscalls reports whether Yama lets the mount read /proc/PID/syscall of its callers.
 var CanReadSyscalls = sync.OnceValue(func() bool {
@@ -65,7 +62,10 @@ func getSyscallNumber(fields []string) int {
 
 // ReadOpenFlags returns false unless thread is known to be in open or openat.
 func ReadOpenFlags(thread uint32) (flags uint64, isInOpenCall bool) {
-	fields := readSyscall(thread)
+	return decodeOpenFlags(readSyscall(thread))
+}
+
+func decodeOpenFlags(fields []string) (flags uint64, isInOpenCall bool) {
 	index, found := findOpenFlagsArgument(getSyscallNumber(fields))
 	if found {
 		flags, _ = strconv.ParseUint(fields[1+index], 0, 64)
@@ -86,19 +86,13 @@ func readSyscall(thread uint32) []string {
 	})
 }
 
-// sampleSyscall is readSyscall that does not wait for a running thread.
-func sampleSyscall(thread uint32, timeout time.Duration) (fields []string, isKnown bool) {
-	fields = runWithTimeout(timeout, func() []string { return pollSyscall(thread) })
-	return fields, fields != nil
-}
-
 // pollSyscall returns nil if thread is running, and no fields if it has gone or is hidden. It may block.
 func pollSyscall(thread uint32) []string {
 	for range syscallReadCount {
 		if content := readFile(thread, "syscall"); !strings.HasPrefix(content, "running") {
 			return append([]string{}, strings.Fields(content)...)
 		}
-		_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // Its request may have made this thread preempt it.
 	}
 	return nil
 }
@@ -107,24 +101,19 @@ func pollSyscall(thread uint32) []string {
 // link that creates name. It reports false if the mount may not inspect the thread,
 // or if the call may be looking up another component with that name.
 func IsCreatingName(thread uint32, name string) bool {
-	call := ReadNameCall(thread)
+	call := WaitForCall(thread)
 	if call.Operation != NameCreate && call.Operation != NameLink {
 		return false
 	}
-	otherComponents, newName := path.Split(strings.TrimRight(call.Paths[len(call.Paths)-1], "/"))
+	otherComponents, newName := path.Split(strings.TrimRight(call.GetLastPath(), "/"))
 	if call.Operation == NameLink {
 		otherComponents += call.Paths[0] // The path of the existing file.
 	}
 	return newName == name && !slices.Contains(strings.Split(otherComponents, "/"), name)
 }
 
-// readPathArgument takes the result of readSyscall. It returns "" if the mount may not read the thread's memory.
+// readPathArgument takes the result of readSyscall. It returns "" if the mount may not read the thread's memory. It may block.
 func readPathArgument(thread uint32, fields []string, index int) string {
-	return RunProbe(func() string { return readPathUnguarded(thread, fields, index) })
-}
-
-// readPathUnguarded is readPathArgument without a timeout. It may block.
-func readPathUnguarded(thread uint32, fields []string, index int) string {
 	address, _ := strconv.ParseInt(fields[1+index], 0, 64)
 	var buffer [unix.PathMax]byte
 	// The read is short if the path ends just before an unmapped page.
