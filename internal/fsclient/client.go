@@ -77,6 +77,7 @@ type Client struct {
 	pins         metaclient.PinSet
 	entries      *EntryCache // Nil without StartEntryCache.
 	drafts       draftTable
+	nameLocks    nameLockTable
 	nameChanges  nameChangeTable
 	locks        lockTable
 	sequences    sequenceTable

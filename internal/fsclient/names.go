@@ -57,6 +57,11 @@ func (c *Client) upgradeForLink(ctx context.Context, id core.InodeID, link Link)
 }
 
 func (c *Client) createName(ctx context.Context, link Link, mutation *pb.Mutation) (*Entry, error) {
+	unlockNames, err := c.nameLocks.lockNames(ctx, link)
+	if err != nil {
+		return nil, err
+	}
+	defer unlockNames()
 	if len(c.drafts.findUnnamed(link)) > 0 {
 		return nil, newExistsError(link)
 	}
@@ -138,6 +143,11 @@ func (c *Client) checkNoUnnamedChildren(state nameState) error {
 
 // Remove implements unlink or, with isDirectory, rmdir.
 func (c *Client) Remove(ctx context.Context, link Link, isDirectory bool) error {
+	unlockNames, err := c.nameLocks.lockNames(ctx, link)
+	if err != nil {
+		return err
+	}
+	defer unlockNames()
 	state := nameState{link: link}
 	if !c.drafts.isEmpty() {
 		states, err := c.readNameStates(ctx, link)
@@ -185,6 +195,11 @@ type RenameOptions struct {
 // Rename commits this client's writes to source, moves it atomically, and returns
 // once that is durable. It fails if the last save of source failed.
 func (c *Client) Rename(ctx context.Context, source, destination Link, options RenameOptions) error {
+	unlockNames, err := c.nameLocks.lockNames(ctx, source, destination)
+	if err != nil {
+		return err
+	}
+	defer unlockNames()
 	states, err := c.readNameStates(ctx, source, destination)
 	if err != nil {
 		return err

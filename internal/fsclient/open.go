@@ -111,6 +111,11 @@ func (c *Client) Create(ctx context.Context, link Link, attributes *pb.Attribute
 		return nil, err
 	}
 	if options.Exclusive {
+		unlockNames, err := c.nameLocks.lockNames(ctx, link)
+		if err != nil {
+			return nil, err
+		}
+		defer unlockNames()
 		if len(c.drafts.findUnnamed(link)) > 0 {
 			return nil, newExistsError(link)
 		}
