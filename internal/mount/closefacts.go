@@ -149,7 +149,9 @@ func (i *closeInspection) inspectDescriptors() (result inspectionResult) {
 		// The opener may have passed the file to a child that has yet to write it. An empty new file
 		// replaces nothing and may be a placeholder, so it waits only for a child that has it as its output.
 		search.requiresOutput = i.isNewName
-		result.descendants = proc.ListDescendants(i.closer.Process, maxDescendantCount)
+		if i.closer.MayHaveForkedSince(i.handle.forkMark) {
+			result.descendants = proc.ListDescendants(i.closer.Process, maxDescendantCount)
+		}
 		isProven = isProven || search.searchProcesses(slices.AppendSeq(slices.Clone(result.descendants), maps.Keys(i.participants)))
 	}
 	if isProven {

@@ -3,6 +3,7 @@ package mount
 import (
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -35,19 +36,27 @@ type earlyParent struct {
 	resolution  *fsclient.Resolution
 	steps       []fsclient.Step
 	lookupCount int
+	// awaitsLockedCheck means that the call cannot end before the thread has sent another request.
+	awaitsLockedCheck bool
 }
 
 // lookUpEarly takes each GETATTR of a directory, and reports whether the attributes are fit to answer it.
 func (fs *fileSystem) lookUpEarly(caller fuse.Caller, parent *node) (isCurrent bool, err error) {
 	thread := caller.Pid
 	fs.mutex.Lock()
-	previous, inode := fs.earlyLookups[thread], parent.attributes
+	previous, inode, parentName := fs.earlyLookups[thread], parent.attributes, parent.name
 	isKnownParent := previous != nil && previous.parents[parent] != nil
+	isSameCall := isKnownParent && previous.parents[parent].awaitsLockedCheck
 	fs.mutex.Unlock()
-	if !isKnownParent && fsclient.IsQuiet(inode) {
+	var call proc.Call
+	switch {
+	case isSameCall:
+		call = previous.call
+	case !isKnownParent && fsclient.IsQuiet(inode):
 		return false, nil
+	default:
+		call = proc.ReadCall(thread)
 	}
-	call := proc.ReadCall(thread)
 	var names []string
 	fs.runLocked(func() {
 		if previous != nil && (previous.call != call || call.Operation == proc.NameOther) {
@@ -62,7 +71,7 @@ func (fs *fileSystem) lookUpEarly(caller fuse.Caller, parent *node) (isCurrent b
 	if len(names) == 0 || fsclient.IsQuiet(inode) || !readCredentials(caller).HasAccess(inode, unix.X_OK) {
 		return isCurrent, nil
 	}
-	answers := &earlyParent{startTime: time.Now(), permissions: inode}
+	answers := &earlyParent{startTime: time.Now(), permissions: inode, awaitsLockedCheck: call.Operation == proc.NameOpen && endsOnlyIn(call.Paths[0], parentName)}
 	if !fs.copyWalkSteps(thread, parent, names, answers) {
 		err = fs.resolveNames(thread, parent, names, answers)
 	}
@@ -79,11 +88,17 @@ func (p *earlyParent) repeatCheck(call proc.Call, parent *node) (isCurrent bool)
 	// If the node of a file has changed, an open takes the lock and looks it up again.
 	repeatsLookup := call.IsTruncating && p.lookupCount == 1 && len(p.steps) == 1 && p.steps[0].Committed != nil &&
 		p.steps[0].Committed.Inode.GetType() == pb.FileType_FILE_TYPE_REGULAR
-	isCurrent = core.HaveEqualPermissions(p.permissions, parent.attributes)
+	isCurrent, p.awaitsLockedCheck = core.HaveEqualPermissions(p.permissions, parent.attributes), false
 	if !isCurrent || p.lookupCount > 0 && !repeatsLookup {
 		p.steps = nil
 	}
 	return isCurrent
+}
+
+// endsOnlyIn reports whether directoryName is the last directory of filePath, and no other.
+func endsOnlyIn(filePath, directoryName string) bool {
+	names := strings.Split(filePath, "/")
+	return len(names) > 1 && slices.Index(names, directoryName) == len(names)-2
 }
 
 // listLastNames returns the last names of the paths of call that seem to be in parent, and are not known directories.
@@ -151,7 +166,7 @@ func (fs *fileSystem) endEarlyLookupLocked(thread uint32) {
 func (fs *fileSystem) dropEarlyAnswersLocked(thread uint32) {
 	if early := fs.earlyLookups[thread]; early != nil {
 		for _, answers := range early.parents {
-			answers.lookupCount += 2
+			answers.lookupCount, answers.awaitsLockedCheck = answers.lookupCount+2, false
 		}
 	}
 }
@@ -165,14 +180,15 @@ func (fs *fileSystem) findEarlyStep(request *entryRequest) (resolution *fsclient
 		return nil, step
 	}
 	answers := early.parents[request.parent]
+	answers.awaitsLockedCheck = false
 	index := slices.IndexFunc(answers.steps, func(step fsclient.Step) bool { return step.Link.Name == request.name })
 	if index < 0 || request.parent.directory.attributesCachedUntil.After(answers.startTime) {
 		return nil, step
 	}
 	answers.lookupCount++
 	step = answers.steps[index]
-	// An open can pin only a version that was current recently, and a directory's node records the order of its moves.
-	isTooOld := time.Since(answers.startTime) > cacheTimeout && early.call.Operation != proc.NameRename
+	// A repeated open has no retry left for a version that is too old to pin, and a directory's node records the order of its moves.
+	isTooOld := time.Since(answers.startTime) > cacheTimeout && fs.retriesByThread[request.thread] != nil
 	if step.Committed != nil && (isTooOld || core.IsDirectory(step.Committed.Inode)) || request.parent.directory.children[request.name] != nil {
 		return nil, step
 	}

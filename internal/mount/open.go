@@ -50,9 +50,10 @@ type fileHandle struct {
 	isAppender   bool
 	isTruncating bool
 	isReadable   bool   // It has O_RDWR, and so can be mapped for writing.
-	opener       uint32 // The process that opened it. Set only for writers, like the next three.
+	opener       uint32 // The process that opened it. Set only for writers, like the next four.
 	uid          uint32
 	openTime     time.Time
+	forkMark     proc.ForkMark
 	tasks        []*task // Those of opener.
 
 	// failedAppendCount is that of the file at the open, or at the last commit through this handle.
@@ -126,7 +127,7 @@ func (fs *fileSystem) newWriteHandle(caller fuse.Caller, flags uint32) *fileHand
 	isReadable := flags&syscall.O_ACCMODE == syscall.O_RDWR
 	return &fileHandle{
 		isWriter: true, isAppender: flags&syscall.O_APPEND != 0, isReadable: isReadable, mayHaveChanges: isReadable || flags&syscall.O_TRUNC != 0,
-		isTruncating: flags&syscall.O_TRUNC != 0, opener: proc.GetProcessID(caller.Pid), uid: caller.Uid, openTime: time.Now(), tasks: fs.findTasks(caller.Pid),
+		isTruncating: flags&syscall.O_TRUNC != 0, opener: proc.GetProcessID(caller.Pid), uid: caller.Uid, openTime: time.Now(), forkMark: proc.ReadForkMark(), tasks: fs.findTasks(caller.Pid),
 	}
 }
 

@@ -25,6 +25,7 @@ const (
 // Status describes a thread. Process is zero if the thread is not visible.
 type Status struct {
 	Thread, Process, Parent uint32
+	ThreadCount             uint32
 
 	IsExiting               bool // It has given up its descriptor table.
 	IsInExecve              bool // It has given up its program, and has not yet mapped the next.
@@ -55,6 +56,7 @@ func parseStatus(thread uint32, content string) Status {
 		Thread:                  thread,
 		Process:                 parseNumber(findField(content, "Tgid")),
 		Parent:                  parseNumber(findField(content, "PPid")),
+		ThreadCount:             parseNumber(findField(content, "Threads")),
 		IsExiting:               findField(content, "FDSize") == "0",
 		IsInExecve:              findField(content, "VmExe") == "0",
 		IsInUninterruptibleWait: findField(content, "State") == "D",
