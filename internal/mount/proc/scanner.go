@@ -16,6 +16,8 @@ const (
 	// recheckedCount is how many of the lowest numbers, and of the lowest free ones, a search checks
 	// in addition to a cached index. Those are the numbers that dup2 and dup usually assign.
 	recheckedCount = 12
+	// maxInstallDelay is how long after its OPEN or CREATE a descriptor may still be missing from its table.
+	maxInstallDelay = time.Second
 )
 
 // Scanner finds descriptors. The zero value is ready, and safe for concurrent use.
@@ -106,6 +108,9 @@ func (s *Scanner) findIndex(process uint32, file FileID, openTime time.Time) (in
 	defer s.mutex.Unlock()
 	index = s.indexesByProcess[process]
 	if index == nil || index.startTime.Before(openTime) || time.Now().After(index.expiryTime) {
+		return nil, nil
+	}
+	if len(index.numbersByFile[file]) == 0 && index.startTime.Sub(openTime) < maxInstallDelay {
 		return nil, nil
 	}
 	return index, index.listCandidates(file)
