@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -40,7 +41,11 @@ func Watch(ctx context.Context, path string) (*Source, error) {
 	}
 	source := NewStaticSource(cluster)
 	previousContent := appliedContent
+	var changes changeDetector
 	go core.RunPeriodically(ctx, ReloadInterval/2, func() {
+		if !changes.mayHaveChanged(cluster.Path) {
+			return
+		}
 		content, err := ReadFile(cluster.Path, MaxFileSize)
 		if bytes.Equal(content, previousContent) && !bytes.Equal(content, appliedContent) {
 			appliedContent = content
@@ -54,6 +59,25 @@ func Watch(ctx context.Context, path string) (*Source, error) {
 		previousContent = content
 	})
 	return source, nil
+}
+
+// rereadCount polls after a change outlast timestamps with a granularity of 2 s.
+const rereadCount = 8
+
+// changeDetector saves the reads of a file whose size grows with the cluster.
+type changeDetector struct {
+	inode          uint64
+	changeTime     syscall.Timespec
+	unchangedCount int
+}
+
+func (d *changeDetector) mayHaveChanged(path string) bool {
+	var status syscall.Stat_t
+	if err := syscall.Stat(path, &status); err != nil || status.Ino != d.inode || status.Ctim != d.changeTime {
+		*d = changeDetector{inode: status.Ino, changeTime: status.Ctim}
+	}
+	d.unchangedCount++
+	return d.unchangedCount <= rereadCount
 }
 
 func (s *Source) applyContent(content []byte) error {
