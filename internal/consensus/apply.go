@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,9 +17,13 @@ const maxBatchEntryCount = 256
 
 // appendMessages is the group commit: one fsync covers all of messages.
 func (g *Group) appendMessages(messages []*raftpb.Message) error {
-	g.disk.writeStartTime.Store(new(time.Now()))
+	startTime := time.Now()
+	g.disk.writeStartTime.Store(&startTime)
 	err := g.log.appendMessages(messages)
 	g.disk.writeStartTime.Store(nil)
+	if slices.ContainsFunc(messages, func(message *raftpb.Message) bool { return len(message.GetEntries()) > 0 }) {
+		g.disk.writeLatency.addSample(time.Since(startTime))
+	}
 	if err == nil {
 		g.deliverResponses(messages)
 	}

@@ -27,8 +27,9 @@ const (
 // diskStatus is the condition of the disk under Options.Directory.
 type diskStatus struct {
 	writeStartTime atomic.Pointer[time.Time] // Of the log write in progress.
-	usedBytes      atomic.Uint64             // By the state and the log.
-	nearlyFull     atomic.Bool               // Less than the reserve is free.
+	writeLatency   writeLatency
+	usedBytes      atomic.Uint64 // By the state and the log.
+	nearlyFull     atomic.Bool   // Less than the reserve is free.
 	// full means that less than half the reserve is free. Until then a follower
 	// accepts entries, so that a site whose disks fill together can still elect a leader.
 	full atomic.Bool

@@ -153,6 +153,25 @@ func TestStalledDiskTransfersLeadership(t *testing.T) {
 	c.requireState(expected, c.names...)
 }
 
+func TestSlowDiskTransfersLeadershipToTheFastOne(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3)
+	fast := c.listOtherNodes(c.waitForLeader())[0]
+	for _, name := range c.listOtherNodes(fast) {
+		c.disks[name].injectFault.Store(new(errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWrite {
+				_ = core.Sleep(t.Context(), 3*slowWriteLatency) // The delay ends with the test.
+			}
+			return nil
+		})))
+	}
+	c.waitUntil("the node with the fast disk leads", func() bool {
+		c.commitCommand("on slow disks")
+		return c.waitForLeader() == fast
+	})
+	c.requireState(c.commitCommand("after the transfer"), c.names...)
+}
+
 func TestFullDisksRefuseCommandsAndServeReads(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 3)

@@ -175,16 +175,16 @@ func (r *replica) observeDisconnection(id uint64) {
 	}
 }
 
-// transferLeadership starts a transfer to the healthy voter with the longest log.
+// transferLeadership starts a transfer to the eligible voter with the longest log.
 // It reports whether a transfer is in progress.
-func (r *replica) transferLeadership() bool {
+func (r *replica) transferLeadership(isEligible func(name string) bool) bool {
 	if r.node.BasicStatus().LeadTransferee != raft.None {
 		return true
 	}
 	targetID, targetMatch := raft.None, r.commitIndex
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		name := r.membership.GetVoters()[id]
-		if r.senderIDs[name] == id && progress.Match >= targetMatch && r.group.peers.isHealthy(name) {
+		if r.senderIDs[name] == id && progress.Match >= targetMatch && isEligible(name) {
 			targetID, targetMatch = id, progress.Match
 		}
 	})
@@ -198,7 +198,7 @@ func (r *replica) transferLeadership() bool {
 // resignLeadership waits until another node leads, for at most timeout.
 func (g *Group) resignLeadership(timeout time.Duration) {
 	transferring := false
-	g.updateReplica(func(r *replica) { transferring = r.isLeader() && r.transferLeadership() })
+	g.updateReplica(func(r *replica) { transferring = r.isLeader() && r.transferLeadership(g.peers.isHealthy) })
 	if !transferring {
 		return
 	}

@@ -45,9 +45,10 @@ type outgoingMessage struct {
 
 type peerStream struct {
 	streamKey
-	queue      chan outgoingMessage
-	healthy    atomic.Bool
-	openStream atomic.Pointer[pb.Raft_SendClient]
+	queue        chan outgoingMessage
+	healthy      atomic.Bool
+	writeLatency atomic.Int64 // Of the peer's log, in nanoseconds.
+	openStream   atomic.Pointer[pb.Raft_SendClient]
 }
 
 // peerSet holds the connections to the other members, each opened on first use.
@@ -139,6 +140,7 @@ func (s *peerStream) sendMessages(ctx context.Context, client pb.RaftClient, tim
 			healthTime = time.Now()
 			watchdog.Reset(timeouts.ScaleDuration(healthTimeout))
 			s.healthy.Store(health.GetDiskHealthy())
+			s.writeLatency.Store(health.GetWriteLatencyNanoseconds())
 		}
 	}()
 	for err == nil {

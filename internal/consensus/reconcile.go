@@ -26,7 +26,7 @@ func (g *Group) reconcileMembership() error {
 		if r.membership.GetProvisional() || isJoint(r.membership) || isJoint(next) || !maps.Equal(next.GetLearners(), r.membership.GetLearners()) {
 			r.proposeMembership(next)
 		} else if voterNames := listNames(members, true); len(voterNames) > 0 && !slices.Contains(voterNames, g.options.Name) && len(next.GetVoters()) > len(voterNames) {
-			r.transferLeadership() // The next leader removes this node.
+			r.transferLeadership(r.group.peers.isHealthy) // The next leader removes this node.
 		}
 	})
 	return nil

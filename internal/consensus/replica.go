@@ -38,6 +38,7 @@ type replica struct {
 	leaderChangeTime        time.Time
 	timeSinceRaftTick       time.Duration // A sum of tick intervals, so it omits stalls of this process.
 	ticksSinceLeaderContact int
+	ticksWithSlowDisk       int
 	ticksUntilCampaign      int         // Zero if no early campaign is scheduled.
 	leadership              *leadership // Set once this node leads and has applied an entry of its term.
 }
@@ -234,8 +235,9 @@ func (r *replica) advanceRaftClock() {
 			}
 		})
 		if !r.group.disk.isHealthy() {
-			r.transferLeadership()
+			r.transferLeadership(r.group.peers.isHealthy)
 		}
+		r.avoidSlowDisk()
 	} else {
 		r.detectLeaderFailure()
 	}

@@ -30,7 +30,7 @@ func (s *service) Send(stream pb.Raft_SendServer) error {
 	receiveError := make(chan error, 1)
 	go func() { receiveError <- s.receiveEnvelopes(stream) }()
 	for {
-		if err := stream.Send(&pb.RaftHealth{DiskHealthy: s.group.disk.isHealthy()}); err != nil {
+		if err := stream.Send(&pb.RaftHealth{DiskHealthy: s.group.disk.isHealthy(), WriteLatencyNanoseconds: s.group.disk.writeLatency.median.Load()}); err != nil {
 			return err
 		}
 		select {

@@ -251,10 +251,11 @@ func (x *RaftBarrierResponse) GetMembershipRevision() uint64 {
 }
 
 type RaftHealth struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DiskHealthy   bool                   `protobuf:"varint,1,opt,name=disk_healthy,json=diskHealthy,proto3" json:"disk_healthy,omitempty"` // Neither stalled nor nearly full.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	DiskHealthy             bool                   `protobuf:"varint,1,opt,name=disk_healthy,json=diskHealthy,proto3" json:"disk_healthy,omitempty"`                                       // Neither stalled nor nearly full.
+	WriteLatencyNanoseconds int64                  `protobuf:"varint,2,opt,name=write_latency_nanoseconds,json=writeLatencyNanoseconds,proto3" json:"write_latency_nanoseconds,omitempty"` // The median of the latest log writes. Zero if unknown.
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *RaftHealth) Reset() {
@@ -292,6 +293,13 @@ func (x *RaftHealth) GetDiskHealthy() bool {
 		return x.DiskHealthy
 	}
 	return false
+}
+
+func (x *RaftHealth) GetWriteLatencyNanoseconds() int64 {
+	if x != nil {
+		return x.WriteLatencyNanoseconds
+	}
+	return 0
 }
 
 type RaftPosition struct {
@@ -940,10 +948,11 @@ const file_consensus_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12/\n" +
-	"\x13membership_revision\x18\x04 \x01(\x04R\x12membershipRevision\"/\n" +
+	"\x13membership_revision\x18\x04 \x01(\x04R\x12membershipRevision\"k\n" +
 	"\n" +
 	"RaftHealth\x12!\n" +
-	"\fdisk_healthy\x18\x01 \x01(\bR\vdiskHealthy\"8\n" +
+	"\fdisk_healthy\x18\x01 \x01(\bR\vdiskHealthy\x12:\n" +
+	"\x19write_latency_nanoseconds\x18\x02 \x01(\x03R\x17writeLatencyNanoseconds\"8\n" +
 	"\fRaftPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xbf\x02\n" +
