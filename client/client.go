@@ -56,6 +56,9 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 }
 
 func connectEndpoint(ctx context.Context, endpoint *transport.Endpoint, options Options) (*Client, error) {
+	if identity := endpoint.Identity(); identity.RootSquash {
+		return nil, core.Errorf(core.KindPermission, "certificate %q squashes root, which only a mount can enforce", identity.Name)
+	}
 	inodeOptions := fsclient.Options{Endpoint: endpoint, CacheDirectory: options.CacheDirectory}
 	if options.Site != "" {
 		site, err := endpoint.Config().FindSite(options.Site)

@@ -16,7 +16,7 @@ shift 3
 
 # See what the submitting site has saved, and bring it here before the renderer waits for it.
 shotfs sync "$input_directory"
-# prefetch needs the mount's key. Without it, the renderer fetches each file on first read.
+# If prefetch fails, the renderer fetches each file on first read.
 shotfs prefetch "$input_directory" || echo "$0: continuing without prefetch" >&2
 
 # Renderers ignore failed reads and saves. exec asks the mount instead.

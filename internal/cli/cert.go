@@ -35,8 +35,8 @@ func openAuthority(command *cobra.Command) (*config.Cluster, *pki.Authority, err
 
 // identityFlags are the flags of `cert issue` that describe the holder.
 type identityFlags struct {
-	role, site, subtree string
-	readOnly            bool
+	role, site, subtree  string
+	readOnly, rootSquash bool
 }
 
 // resolveIdentity takes a node's identity from the configuration. Any other comes
@@ -60,7 +60,7 @@ func (f identityFlags) resolveIdentity(cluster *config.Cluster, authority *pki.A
 		}
 		return identity, nil
 	}
-	identity := pki.Identity{Name: name, Role: config.RoleMount, Subtree: strings.TrimRight(f.subtree, "/"), ReadOnly: f.readOnly}
+	identity := pki.Identity{Name: name, Role: config.RoleMount, Subtree: strings.TrimRight(f.subtree, "/"), ReadOnly: f.readOnly, RootSquash: f.rootSquash}
 	if f.role != "" {
 		identity.Role = config.Role(strings.ToLower(f.role))
 	}
@@ -86,6 +86,7 @@ func newCertIssueCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.site, "site", "", "the mount's `SITE`")
 	command.Flags().StringVar(&flags.subtree, "subtree", "", "confine the mount to this absolute `PATH`")
 	command.Flags().BoolVar(&flags.readOnly, "read-only", false, "refuse every change by the mount")
+	command.Flags().BoolVar(&flags.rootSquash, "root-squash", false, "make the mount treat root as the user nobody")
 	validity := config.Duration(pki.DefaultValidity)
 	command.Flags().Var(&validity, "validity", "time until the certificate expires")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

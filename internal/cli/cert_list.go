@@ -12,13 +12,14 @@ import (
 )
 
 type certificateReport struct {
-	Name     string      `json:"name"`
-	Role     config.Role `json:"role"`
-	Site     string      `json:"site,omitempty"`
-	Subtree  string      `json:"subtree,omitempty"`
-	ReadOnly bool        `json:"read_only"`
-	Expiry   time.Time   `json:"expiry"`
-	State    string      `json:"state"`
+	Name       string      `json:"name"`
+	Role       config.Role `json:"role"`
+	Site       string      `json:"site,omitempty"`
+	Subtree    string      `json:"subtree,omitempty"`
+	ReadOnly   bool        `json:"read_only"`
+	RootSquash bool        `json:"root_squash"`
+	Expiry     time.Time   `json:"expiry"`
+	State      string      `json:"state"`
 }
 
 func getCertificateState(certificate pki.IssuedCertificate) string {
@@ -47,17 +48,18 @@ func newCertListCommand() *cobra.Command {
 		reports := make([]certificateReport, len(certificates))
 		for index, issued := range certificates {
 			reports[index] = certificateReport{
-				Name: issued.Name, Role: issued.Role, Subtree: issued.Subtree, ReadOnly: issued.ReadOnly, Expiry: issued.Expiry, State: getCertificateState(issued),
+				Name: issued.Name, Role: issued.Role, Subtree: issued.Subtree, ReadOnly: issued.ReadOnly, RootSquash: issued.RootSquash,
+				Expiry: issued.Expiry, State: getCertificateState(issued),
 			}
 			if issued.Site != 0 {
 				reports[index].Site = cluster.GetLocationName(issued.Site.Location())
 			}
 		}
 		return printReport(command, reports, func(output io.Writer) {
-			fmt.Fprintln(output, "NAME\tROLE\tSITE\tEXPIRES\tSTATE\tREAD-ONLY\tSUBTREE")
+			fmt.Fprintln(output, "NAME\tROLE\tSITE\tEXPIRES\tSTATE\tREAD-ONLY\tROOT SQUASH\tSUBTREE")
 			for _, report := range reports {
-				fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%t\t%s\n",
-					report.Name, report.Role, report.Site, report.Expiry.Format(time.RFC3339), report.State, report.ReadOnly, escapeText(report.Subtree))
+				fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%t\t%t\t%s\n",
+					report.Name, report.Role, report.Site, report.Expiry.Format(time.RFC3339), report.State, report.ReadOnly, report.RootSquash, escapeText(report.Subtree))
 			}
 		})
 	}

@@ -68,10 +68,13 @@ func (r copyReport) String() string {
 }
 
 // runWithFileClient calls run with a client of its own, so that no byte passes through the kernel mount.
-func runWithFileClient(command *cobra.Command, mountPath string, run func(client *fsclient.Client, namespacePath string) error) error {
-	located, endpoint, err := openMountPath(command.Context(), mountPath)
+func runWithFileClient(command *cobra.Command, mountPath string, followsLast bool, run func(client *fsclient.Client, namespacePath string) error) error {
+	if mounted := getMountedCommand(command.Context()); mounted != nil {
+		return run(mounted.Client, mounted.Path)
+	}
+	located, endpoint, err := openMountPath(command.Context(), mountPath, followsLast)
 	if err != nil {
-		return err
+		return forwardToMount(command, located, err)
 	}
 	defer endpoint.Close()
 	client, err := fsclient.Connect(command.Context(), fsclient.Options{Endpoint: endpoint, Site: located.Site})
@@ -82,17 +85,27 @@ func runWithFileClient(command *cobra.Command, mountPath string, run func(client
 	return run(client, located.NamespacePath)
 }
 
+// runCopy copies through the kernel, which checks permissions, if the user can read no key.
 func runCopy(command *cobra.Command, mountPath string, copyTree func(*fsclient.Client, string, *treecopy.Statistics) error) error {
-	return runWithFileClient(command, mountPath, func(client *fsclient.Client, namespacePath string) error {
-		var statistics treecopy.Statistics
-		progress := startProgress(command, "Copying")
-		progressContext, stopUpdates := context.WithCancel(command.Context())
-		go core.RunPeriodically(progressContext, copyProgressInterval, func() { progress.setCompleted(0, 0, newCopyReport(&statistics).String()) })
-		err := copyTree(client, namespacePath, &statistics)
-		stopUpdates()
-		progress.stop()
-
-		report := newCopyReport(&statistics)
-		return errors.Join(err, printReport(command, report, func(output io.Writer) { fmt.Fprintln(output, report) }))
+	err := runWithFileClient(command, mountPath, true, func(client *fsclient.Client, namespacePath string) error {
+		return reportCopy(command, func(statistics *treecopy.Statistics) error { return copyTree(client, namespacePath, statistics) })
 	})
+	if !errors.Is(err, errNoKey) {
+		return err
+	}
+	return reportCopy(command, func(statistics *treecopy.Statistics) error {
+		return treecopy.CopyLocalTree(command.Context(), command.Flags().Arg(0), command.Flags().Arg(1), statistics)
+	})
+}
+
+func reportCopy(command *cobra.Command, copyTree func(*treecopy.Statistics) error) error {
+	var statistics treecopy.Statistics
+	progress := startProgress(command, "Copying")
+	progressContext, stopUpdates := context.WithCancel(command.Context())
+	go core.RunPeriodically(progressContext, copyProgressInterval, func() { progress.setCompleted(0, 0, newCopyReport(&statistics).String()) })
+	err := copyTree(&statistics)
+	stopUpdates()
+	progress.stop()
+	report := newCopyReport(&statistics)
+	return errors.Join(err, printReport(command, report, func(output io.Writer) { fmt.Fprintln(output, report) }))
 }

@@ -69,7 +69,7 @@ func newMountCommand() *cobra.Command {
 		}
 		return runMount(command.Context(), mount.Options{
 			Endpoint: endpoint, MountPoint: arguments[0], CacheDirectory: *cacheDirectory, CacheSize: int64(cacheSize), Fanout: fanout,
-			AllowUninspectedWriters: *allowsUninspectedWriters,
+			AllowUninspectedWriters: *allowsUninspectedWriters, RunCommand: runMountedCommand,
 		})
 	}
 	return command

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -26,6 +27,10 @@ func newPrefetchCommand() *cobra.Command {
 			request.Site = uint32(site.ID)
 		}
 		if command.Flags().Changed("pin") {
+			// A pin is shared by the site, and replaces the previous one.
+			if err := checkCallerAccess(command.Context(), path, unix.W_OK); err != nil {
+				return err
+			}
 			request.PinNanoseconds = new(int64(pinDuration))
 		}
 		return reportTreeOperation(command, func(onProgress func(*pb.TreeProgress)) (*pb.TreeProgress, error) {

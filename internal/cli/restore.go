@@ -1,10 +1,10 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
-	"path"
 	"strings"
 	"time"
 
@@ -38,33 +38,35 @@ func newRestoreCommand() *cobra.Command {
 			if !request.Time.IsZero() && (request.VersionNumber != 0 || request.MaxAge != 0) {
 				return core.Errorf(core.KindInvalid, "--at cannot be combined with --version or --since")
 			}
-			localPath, linkName := arguments[0], ""
-			if !request.Time.IsZero() {
-				localPath, linkName = splitFinalSymlink(localPath)
-			}
-			return runWithFileClient(command, localPath, func(client *fsclient.Client, namespacePath string) error {
-				request.Path = path.Join(namespacePath, linkName)
+			return runWithFileClient(command, arguments[0], request.Time.IsZero(), func(client *fsclient.Client, namespacePath string) error {
+				request.Path = namespacePath
 				return runRestore(command, client, request)
 			})
 		},
 	}
 	addJSONFlag(command)
-	command.Flags().Func("at", "return PATH to this commit `TIME`: RFC 3339, or a duration ago such as 90m", func(text string) (err error) {
-		request.Time, err = parsePastTime(text, time.Now())
-		return err
-	})
+	command.Flags().Var(pastTimeFlag{&request.Time}, "at", "return PATH to this commit `TIME`: RFC 3339, or a duration ago such as 90m")
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "list the changes without making them")
 	command.Flags().Uint64Var(&request.VersionNumber, "version", 0, "the version `NUMBER` of a file (default: the previous content)")
 	command.Flags().Var((*config.Duration)(&request.MaxAge), "since", "in a tree, only what was deleted within this `DURATION` (default: all that is retained)")
 	return command
 }
 
-// splitFinalSymlink returns the directory and the name of a symbolic link, and any other path with an empty name.
-func splitFinalSymlink(localPath string) (remainingPath, linkName string) {
-	if _, err := os.Readlink(localPath); err != nil {
-		return localPath, ""
+// pastTimeFlag implements pflag.Value.
+type pastTimeFlag struct{ value *time.Time }
+
+func (pastTimeFlag) Type() string { return "time" }
+
+func (f pastTimeFlag) Set(text string) (err error) {
+	*f.value, err = parsePastTime(text, time.Now())
+	return err
+}
+
+func (f pastTimeFlag) String() string {
+	if f.value.IsZero() {
+		return ""
 	}
-	return path.Dir(localPath), path.Base(localPath)
+	return f.value.Format(time.RFC3339Nano)
 }
 
 func parsePastTime(text string, now time.Time) (time.Time, error) {
@@ -82,7 +84,10 @@ func parsePastTime(text string, now time.Time) (time.Time, error) {
 	return pastTime, nil
 }
 
-func getProcessCredentials() (core.Credentials, error) {
+func getCallerCredentials(ctx context.Context) (core.Credentials, error) {
+	if mounted := getMountedCommand(ctx); mounted != nil {
+		return mounted.Caller, nil
+	}
 	groups, err := os.Getgroups()
 	credentials := core.Credentials{UID: uint32(os.Geteuid())}
 	for _, group := range append(groups, os.Getegid()) {
@@ -92,7 +97,7 @@ func getProcessCredentials() (core.Credentials, error) {
 }
 
 func runRestore(command *cobra.Command, client *fsclient.Client, request restore.Request) (err error) {
-	request.Caller, err = getProcessCredentials()
+	request.Caller, err = getCallerCredentials(command.Context())
 	if err != nil {
 		return err
 	}

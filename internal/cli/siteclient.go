@@ -22,9 +22,15 @@ type siteClient struct {
 }
 
 func newSiteClient(endpoint *transport.Endpoint, site core.SiteID) siteClient {
-	meta := metaclient.New(endpoint, site, metaclient.Options{})
-	return siteClient{cluster: endpoint.Config(), meta: meta, placement: placement.NewClient(meta)}
+	return wrapMetaClient(metaclient.New(endpoint, site, metaclient.Options{}))
 }
+
+func wrapMetaClient(meta *metaclient.Client) siteClient {
+	return siteClient{cluster: meta.Config(), meta: meta, placement: placement.NewClient(meta)}
+}
+
+// keepsSymlinkAnnotation marks a path command that acts on a symbolic link, not on its target.
+const keepsSymlinkAnnotation = "keeps-symlink"
 
 // newPathCommand returns a reporting command whose argument is a path inside a
 // mount. run receives a client of the mount's site and the path in the namespace.
@@ -35,9 +41,12 @@ func newPathCommand(usage, description string, run func(command *cobra.Command, 
 			if len(arguments) == 0 {
 				return runAtRootOwner(command, func(client siteClient) error { return run(command, client, "/") })
 			}
-			located, endpoint, err := openMountPath(command.Context(), arguments[0])
+			if mounted := getMountedCommand(command.Context()); mounted != nil {
+				return run(command, wrapMetaClient(mounted.Client.Meta()), mounted.Path)
+			}
+			located, endpoint, err := openMountPath(command.Context(), arguments[0], command.Annotations[keepsSymlinkAnnotation] == "")
 			if err != nil {
-				return err
+				return forwardToMount(command, located, err)
 			}
 			defer endpoint.Close()
 			client := newSiteClient(endpoint, located.Site)

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -37,6 +39,13 @@ func convertFileProblems(problems []*pb.FileProblem) []fileProblem {
 	return converted
 }
 
+func keepVisibleProblems(ctx context.Context, problems []*pb.FileProblem) []*pb.FileProblem {
+	return slices.DeleteFunc(problems, func(problem *pb.FileProblem) bool {
+		isHidden, _ := isHiddenFromCaller(ctx, string(problem.GetPath())) // The problem still counts.
+		return isHidden
+	})
+}
+
 func (p fileProblem) String() string { return escapeText(p.Path + ": " + p.Reason) }
 
 func runSurvey(command *cobra.Command, client siteClient, request *pb.SurveyRequest) (*pb.Survey, error) {
@@ -61,7 +70,7 @@ func reportTreeOperation(command *cobra.Command, run func(onProgress func(*pb.Tr
 	if err != nil {
 		return err
 	}
-	report := treeReport{newFileUsage(result.GetDone()), result.GetProblemCount(), convertFileProblems(result.GetProblems())}
+	report := treeReport{newFileUsage(result.GetDone()), result.GetProblemCount(), convertFileProblems(keepVisibleProblems(command.Context(), result.GetProblems()))}
 	return printCheckReport(command, report, report.ProblemCount > 0, func(output io.Writer) {
 		for _, problem := range report.Problems {
 			fmt.Fprintln(output, problem)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"path"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,21 +42,13 @@ type deletionReport struct {
 }
 
 func newVersionsCommand() *cobra.Command {
-	var linkName string
-	const description = "List what a path has held, and a directory's deleted entries"
-	command := newPathCommand("versions PATH", description, func(command *cobra.Command, client siteClient, namespacePath string) error {
-		return runVersions(command, client, path.Join(namespacePath, linkName))
-	})
-	runAtPath := command.RunE
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		arguments[0], linkName = splitFinalSymlink(arguments[0])
-		return runAtPath(command, arguments)
-	}
+	command := newPathCommand("versions PATH", "List what a path has held, and a directory's deleted entries", runVersions)
+	command.Annotations = map[string]string{keepsSymlinkAnnotation: "true"}
 	return command
 }
 
 func runVersions(command *cobra.Command, client siteClient, namespacePath string) error {
-	caller, err := getProcessCredentials()
+	caller, err := getCallerCredentials(command.Context())
 	if err != nil {
 		return err
 	}

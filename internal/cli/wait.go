@@ -25,6 +25,20 @@ func newWaitCommand() *cobra.Command {
 	command := newPathCommand("wait PATH", "Wait until a tree meets its placement objectives", func(command *cobra.Command, client siteClient, path string) error {
 		return runWait(command, client, path, time.Duration(timeout))
 	})
+	waitAtPath := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if timeout > 0 {
+			ctx, cancel := context.WithTimeout(command.Context(), time.Duration(timeout))
+			defer cancel()
+			command.SetContext(ctx)
+		}
+		if getMountedCommand(command.Context()) == nil {
+			if err := syncPath(command.Context(), command, arguments[0]); err != nil {
+				return err
+			}
+		}
+		return waitAtPath(command, arguments)
+	}
 	command.Flags().Var(&timeout, "timeout", "fail after this `DURATION` (default: no limit)")
 	return command
 }
@@ -39,19 +53,11 @@ type alignmentWaiter struct {
 
 func runWait(command *cobra.Command, client siteClient, path string, timeout time.Duration) error {
 	ctx := command.Context()
-	if timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, timeout)
-		defer cancel()
-	}
-	if err := syncPath(ctx, command, command.Flags().Arg(0)); err != nil {
-		return err
-	}
 	waiter := alignmentWaiter{client: client, path: path, progress: startProgress(command, "Aligning"), remaining: "the first scan has not finished"}
 	survey, err := waiter.waitForAlignment(ctx)
 	waiter.progress.stop()
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		return fmt.Errorf("%s is not aligned after %v: %s%s", path, timeout, waiter.remaining, waiter.describeProblems(command.Context()))
+		return fmt.Errorf("%s is not aligned after %v: %s%s", path, timeout, waiter.remaining, waiter.describeProblems(context.WithoutCancel(ctx)))
 	}
 	if err != nil {
 		return err
@@ -112,7 +118,7 @@ func (w *alignmentWaiter) describeProblems(ctx context.Context) string {
 	status, _ := w.client.placement.GetStatus(ctx, &pb.PlacementStatusRequest{AllSites: true}) // The timeout is the error to report.
 	var lines strings.Builder
 	for _, site := range status.GetSites() {
-		for _, problem := range convertFileProblems(site.GetProblems()) {
+		for _, problem := range convertFileProblems(keepVisibleProblems(ctx, site.GetProblems())) {
 			if core.IsWithin(problem.Path, w.path) {
 				fmt.Fprintf(&lines, "\nat %s: %s", w.client.getLocationName(site.GetSite()), problem)
 				break

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/changefeed"
 	"github.com/tallowmere/shotfs/internal/metaclient"
+	"github.com/tallowmere/shotfs/internal/mountcontrol"
 )
 
 func init() { registerCommand(newWatchCommand) }
@@ -32,8 +34,15 @@ func newWatchCommand() *cobra.Command {
 
 func runWatch(command *cobra.Command, localPath string, request changefeed.Request) error {
 	err := followLocalPath(command.Context(), localPath, request, func(event changefeed.Event) error {
+		if isVisible, err := filterEvent(command.Context(), &event); !isVisible {
+			return err
+		}
 		return printReport(command, event, func(output io.Writer) { printWatchEvent(output, event) })
 	})
+	if errors.Is(err, errNoKey) {
+		located, locateErr := mountcontrol.Locate(command.Context(), localPath)
+		err = forwardToMount(command, located, cmp.Or(locateErr, err))
+	}
 	switch {
 	case command.Context().Err() != nil:
 		return nil // A signal is the normal end of a watch.
@@ -46,7 +55,11 @@ func runWatch(command *cobra.Command, localPath string, request changefeed.Reque
 
 // followLocalPath passes the changes under a path inside a mount to handle, until ctx ends or handle fails.
 func followLocalPath(ctx context.Context, localPath string, request changefeed.Request, handle func(changefeed.Event) error) error {
-	located, endpoint, err := openMountPath(ctx, localPath)
+	if mounted := getMountedCommand(ctx); mounted != nil {
+		request.Path = mounted.Path
+		return followChanges(ctx, mounted.Client.Meta(), request, handle)
+	}
+	located, endpoint, err := openMountPath(ctx, localPath, true)
 	if err != nil {
 		return err
 	}
@@ -54,6 +67,30 @@ func followLocalPath(ctx context.Context, localPath string, request changefeed.R
 	meta := metaclient.New(endpoint, located.Site, metaclient.Options{})
 	defer meta.Close()
 	request.Path = located.NamespacePath
+	return followChanges(ctx, meta, request, handle)
+}
+
+// filterEvent removes the names that the user of a mounted command could not list.
+func filterEvent(ctx context.Context, event *changefeed.Event) (isVisible bool, err error) {
+	for _, eventPath := range []*string{&event.Path, &event.PreviousPath} {
+		if *eventPath == "" {
+			continue
+		}
+		isHidden, err := isHiddenFromCaller(ctx, *eventPath)
+		if err != nil {
+			return false, err
+		}
+		if isHidden {
+			*eventPath = ""
+		}
+	}
+	if event.Path == "" && event.PreviousPath != "" {
+		event.Type, event.Path, event.PreviousPath = changefeed.Removed, event.PreviousPath, ""
+	}
+	return event.Path != "" || event.Type == changefeed.Checkpoint, nil
+}
+
+func followChanges(ctx context.Context, meta *metaclient.Client, request changefeed.Request, handle func(changefeed.Event) error) error {
 	for event, err := range changefeed.Follow(ctx, meta, request) {
 		if err == nil {
 			err = handle(event)

@@ -72,6 +72,10 @@ func (fs *fileSystem) executeControl(ctx context.Context, caller fuse.Caller, ha
 		return fs.startTask(handle, proc.GetProcessID(caller.Pid))
 	case pb.MountOperation_MOUNT_OPERATION_FINISH_TASK:
 		return fs.finishTask(ctx, handle.task, response)
+	case pb.MountOperation_MOUNT_OPERATION_START_COMMAND:
+		return fs.startCommand(ctx, caller, handle, request)
+	case pb.MountOperation_MOUNT_OPERATION_POLL_COMMAND:
+		return handle.command.pollOutput(ctx, response)
 	case pb.MountOperation_MOUNT_OPERATION_GET_TOKEN:
 		response.DirectoryToken = newDirectoryToken(handle.node.inode)
 		return nil

@@ -24,6 +24,7 @@ type directoryHandle struct {
 	controlResponse []byte // The part that the caller has yet to read.
 	task            *task
 	job             *treeJob
+	command         *runningCommand
 }
 
 func (fs *fileSystem) getDirectoryHandle(id uint64) *directoryHandle {
@@ -103,6 +104,7 @@ func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {
 	defer handle.mutex.Unlock()
 	handle.loader.stopLoading()
 	handle.job.stop()
+	handle.command.stop()
 	fs.runLocked(func() {
 		if handle.task != nil && fs.tasksByProcess[handle.task.process] == handle.task {
 			delete(fs.tasksByProcess, handle.task.process)

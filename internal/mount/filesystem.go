@@ -45,6 +45,7 @@ type fileSystem struct {
 
 	deviceDescriptor         int // Of /dev/fuse.
 	allowsUninspectedWriters bool
+	runCommand               func(context.Context, *Command) int
 	writeWatcher             *writeWatcher // Nil if fanotify is unavailable.
 	disabledFeatures         kernelFeatures
 	scanner                  proc.Scanner

@@ -39,6 +39,8 @@ type Options struct {
 	// It is off because each close of such a process saves, even of a partial file. Turn it on
 	// only for writers that publish by rename (journal/last-close.md).
 	AllowUninspectedWriters bool
+	// RunCommand returns the exit code of a command.
+	RunCommand func(context.Context, *Command) int
 }
 
 // Run mounts the file system and serves it until ctx ends or it is unmounted.
@@ -51,7 +53,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	fs := newFileSystem(context.WithoutCancel(ctx), options.Endpoint)
-	fs.allowsUninspectedWriters = options.AllowUninspectedWriters
+	fs.allowsUninspectedWriters, fs.runCommand = options.AllowUninspectedWriters, options.RunCommand
 	if err := fs.selectFeatures(); err != nil {
 		return err
 	}
@@ -124,7 +126,7 @@ func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
 		return err
 	}
 	fs.mountPoint = target.path
-	server, err := target.newServer(intentFilter{fs}, *options)
+	server, err := target.newServer(fs.newRequestHandler(), *options)
 	if err != nil {
 		return fmt.Errorf("mount %s: %w", fs.mountPoint, cmp.Or(mountpoint.CheckAvailable(), err))
 	}

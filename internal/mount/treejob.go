@@ -17,7 +17,6 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
-	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/internal/treecopy"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -66,7 +65,7 @@ func (fs *fileSystem) startTreeJob(caller fuse.Caller, handle *directoryHandle, 
 	ctx, cancel := context.WithCancel(fs.ctx)
 	job := &treeJob{cancel: cancel, done: make(chan struct{}), session: treecopy.Session{
 		Client: fs.client,
-		Caller: core.Credentials{UID: caller.Uid, GIDs: append(proc.ReadGroups(caller.Pid), caller.Gid)},
+		Caller: fs.getCredentials(caller),
 		NewAttributes: func(parent, source *pb.Inode) (*pb.AttributeChange, error) {
 			mode := modeByFileType[source.GetType()] | source.GetMode()&(permissionBits|syscall.S_ISVTX)
 			return newInitialAttributes(parent, caller.Owner, mode, request.GetUmask()&permissionBits)

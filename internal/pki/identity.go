@@ -26,6 +26,8 @@ import (
 const (
 	identityScheme  = "shotfs"
 	identityVersion = "v1"
+	// rootSquashVersion is version 1 with RootSquash. A build that would ignore that refuses the version.
+	rootSquashVersion = "v2"
 )
 
 // Identity is what a certificate states about its holder.
@@ -35,6 +37,8 @@ type Identity struct {
 	Site     core.SiteID // Zero for the roles admin and bucket, which belong to no site.
 	Subtree  string      // The clean absolute path that confines a mount; empty for the whole namespace.
 	ReadOnly bool
+	// RootSquash makes a mount treat root as the user nobody.
+	RootSquash bool
 }
 
 // Validate checks that the fields are well formed and agree with the role.
@@ -54,8 +58,8 @@ func (i Identity) Validate() error {
 	default:
 		return core.Errorf(core.KindInvalid, "invalid role %q: expected meta, volume, mount, admin or bucket", i.Role)
 	}
-	if i.Role != config.RoleMount && (i.Subtree != "" || i.ReadOnly) {
-		return core.Errorf(core.KindInvalid, "subtree and read-only apply only to role mount, not %s", i.Role)
+	if i.Role != config.RoleMount && (i.Subtree != "" || i.ReadOnly || i.RootSquash) {
+		return core.Errorf(core.KindInvalid, "subtree, read-only and root-squash apply only to role mount, not %s", i.Role)
 	}
 	if i.Subtree != "" && (i.Subtree == "/" || i.Subtree != path.Join("/", i.Subtree)) {
 		return core.Errorf(core.KindInvalid, "invalid subtree %q: expected a clean absolute path below /", i.Subtree)
@@ -81,24 +85,29 @@ func (i Identity) encodeURI() *url.URL {
 		"subtree":   {i.Subtree},
 		"read_only": {strconv.FormatBool(i.ReadOnly)},
 	}
-	return &url.URL{Scheme: identityScheme, Host: identityVersion, RawQuery: values.Encode()}
+	version := identityVersion
+	if i.RootSquash {
+		version = rootSquashVersion
+	}
+	return &url.URL{Scheme: identityScheme, Host: version, RawQuery: values.Encode()}
 }
 
 // ParseIdentity returns the identity in certificate. It does not verify the certificate.
 func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 	uris := certificate.URIs
-	if len(uris) != 1 || uris[0].Scheme != identityScheme || uris[0].Host != identityVersion {
+	if len(uris) != 1 || uris[0].Scheme != identityScheme || uris[0].Host != identityVersion && uris[0].Host != rootSquashVersion {
 		return Identity{}, fmt.Errorf("certificate %q has no identity of format %s", certificate.Subject.CommonName, identityVersion)
 	}
 	values := uris[0].Query()
 	site, siteErr := strconv.ParseUint(values.Get("site"), 10, 32)
 	readOnly, readOnlyErr := strconv.ParseBool(values.Get("read_only"))
 	identity := Identity{
-		Name:     values.Get("name"),
-		Role:     config.Role(values.Get("role")),
-		Site:     core.SiteID(site),
-		Subtree:  values.Get("subtree"),
-		ReadOnly: readOnly,
+		Name:       values.Get("name"),
+		Role:       config.Role(values.Get("role")),
+		Site:       core.SiteID(site),
+		Subtree:    values.Get("subtree"),
+		ReadOnly:   readOnly,
+		RootSquash: uris[0].Host == rootSquashVersion,
 	}
 	return identity, errors.Join(siteErr, readOnlyErr, identity.Validate())
 }

@@ -25,23 +25,60 @@ func Export(ctx context.Context, client *fsclient.Client, source, destination st
 	if err != nil {
 		return err
 	}
+	return exportTree(ctx, namespaceSource{client}, exportedEntry{source, entry.Inode, localID{inode: entry.Inode.GetId()}}, destination, statistics)
+}
+
+func exportTree(ctx context.Context, source exportSource, root exportedEntry, destination string, statistics *Statistics) error {
 	if resolved, err := filepath.EvalSymlinks(destination); err == nil {
 		destination = resolved
 	}
-	shared := &exporter{client: client, statistics: statistics}
-	return walkTree(ctx, "copy", &exportTask{exporter: shared, sourcePath: source, source: entry.Inode, destinationPath: destination}, statistics)
+	return walkTree(ctx, "copy", &exportTask{&exporter{tree: source, statistics: statistics}, root, destination}, statistics)
+}
+
+// exportSource is a tree that is copied to a local path.
+type exportSource interface {
+	listEntries(ctx context.Context, directory exportedEntry) iter.Seq2[exportedEntry, error]
+	// openContent returns a copy of file through writeAt, and may update file to the version that it opened.
+	openContent(ctx context.Context, file *exportedEntry, writeAt func([]byte, int64) error) (content sparseCopy, closeFile func() error, err error)
+}
+
+type exportedEntry struct {
+	sourcePath string
+	source     *pb.Inode
+	sourceID   localID
+}
+
+type namespaceSource struct{ client *fsclient.Client }
+
+func (s namespaceSource) listEntries(ctx context.Context, directory exportedEntry) iter.Seq2[exportedEntry, error] {
+	return func(yield func(exportedEntry, error) bool) {
+		for entry, err := range s.client.Meta().ListAll(ctx, core.InodeID(directory.source.GetId()), true) {
+			if !yield(exportedEntry{path.Join(directory.sourcePath, string(entry.GetName())), entry.GetInode(), localID{inode: entry.GetInode().GetId()}}, err) {
+				return
+			}
+		}
+	}
+}
+
+func (s namespaceSource) openContent(ctx context.Context, file *exportedEntry, writeAt func([]byte, int64) error) (sparseCopy, func() error, error) {
+	input, err := s.client.Open(ctx, &fsclient.Entry{Inode: file.source}, fsclient.OpenOptions{})
+	if err != nil {
+		return sparseCopy{}, nil, err
+	}
+	file.source = input.GetEntry().Inode // It may be newer than the listing.
+	return newFileCopy(ctx, input, writeAt), func() error { return input.Close(ctx) }, nil
 }
 
 type exporter struct {
-	client     *fsclient.Client
+	tree       exportSource
 	statistics *Statistics
-	links      linkTable[uint64, string]
+	links      linkTable[localID, string]
 }
 
 type exportTask struct {
 	*exporter
-	sourcePath, destinationPath string
-	source                      *pb.Inode
+	exportedEntry
+	destinationPath string
 }
 
 func (t *exportTask) getSourcePath() string { return t.sourcePath }
@@ -59,10 +96,8 @@ func (t *exportTask) enterDirectory(context.Context) error {
 
 func (t *exportTask) listChildren(ctx context.Context) iter.Seq2[task, error] {
 	return func(yield func(task, error) bool) {
-		for entry, err := range t.client.Meta().ListAll(ctx, core.InodeID(t.source.GetId()), true) {
-			name := string(entry.GetName())
-			child := &exportTask{t.exporter, path.Join(t.sourcePath, name), filepath.Join(t.destinationPath, name), entry.GetInode()}
-			if !yield(child, err) {
+		for entry, err := range t.tree.listEntries(ctx, t.exportedEntry) {
+			if !yield(&exportTask{t.exporter, entry, filepath.Join(t.destinationPath, path.Base(entry.sourcePath))}, err) {
 				return
 			}
 		}
@@ -88,7 +123,7 @@ func (t *exportTask) visitFile(ctx context.Context) (isCopied bool, err error) {
 		_, err = updateInode()
 		return isCopied, err
 	}
-	firstPath, err := t.links.copyOnce(t.source.GetId(), updateInode)
+	firstPath, err := t.links.copyOnce(t.sourceID, updateInode)
 	if err != nil {
 		return false, err
 	}
@@ -130,22 +165,18 @@ func (t *exportTask) writeInode(ctx context.Context, outputPath string) (err err
 	return writeLocalAttributes(outputPath, t.source)
 }
 
-func (t *exportTask) writeRegularFile(ctx context.Context, outputPath string) (err error) {
-	input, err := t.client.Open(ctx, &fsclient.Entry{Inode: t.source}, fsclient.OpenOptions{})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, input.Close(ctx)) }()
-	t.source = input.GetEntry().Inode // It may be newer than the listing.
+func (t *exportTask) writeRegularFile(ctx context.Context, outputPath string) error {
 	output, err := os.OpenFile(outputPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	size := int64(t.source.GetVersion().GetSize())
-	err = newFileCopy(ctx, input, func(buffer []byte, offset int64) error {
+	content, closeInput, err := t.tree.openContent(ctx, &t.exportedEntry, func(buffer []byte, offset int64) error {
 		_, err := output.WriteAt(buffer, offset)
 		return err
-	}).run(t.statistics)
+	})
+	if err != nil {
+		return errors.Join(err, output.Close())
+	}
 	// Without the fsync, a power loss could leave an incomplete file that looks up to date.
-	return errors.Join(err, output.Truncate(size), output.Sync(), output.Close())
+	return errors.Join(content.run(t.statistics), closeInput(), output.Truncate(content.size), output.Sync(), output.Close())
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"iter"
 	"os"
@@ -104,21 +103,10 @@ func (t *importTask) enterDirectory(ctx context.Context) error {
 
 func (t *importTask) listChildren(context.Context) iter.Seq2[task, error] {
 	return func(yield func(task, error) bool) {
-		directory, err := os.Open(t.sourcePath)
-		if err == nil {
-			defer directory.Close()
-		}
-		for err == nil {
-			var names []string
-			names, err = directory.Readdirnames(directoryPageSize)
-			for _, name := range names {
-				if !yield(t.newTask(filepath.Join(t.sourcePath, name), fsclient.Link{Parent: t.directory, Name: name}), nil) {
-					return
-				}
+		for name, err := range listLocalNames(t.sourcePath) {
+			if !yield(t.newTask(filepath.Join(t.sourcePath, name), fsclient.Link{Parent: t.directory, Name: name}), err) {
+				return
 			}
-		}
-		if !errors.Is(err, io.EOF) {
-			yield(nil, err)
 		}
 	}
 }
@@ -171,7 +159,7 @@ func (t *importTask) removeDestination(ctx context.Context, existing *pb.Inode) 
 func (t *importTask) writeInode(ctx context.Context, existing *pb.Inode) (core.InodeID, error) {
 	fileType := t.source.GetType()
 	if fileType == pb.FileType_FILE_TYPE_UNSPECIFIED {
-		return 0, core.Errorf(core.KindUnsupported, "device files are not supported")
+		return 0, errDeviceFile
 	}
 	isRegular := fileType == pb.FileType_FILE_TYPE_REGULAR
 	if isNextVersion := isRegular && existing.GetType() == fileType && existing.GetLinkCount() == 1; !isNextVersion {
@@ -214,20 +202,5 @@ func (t *importTask) copyContent(ctx context.Context, output *fsclient.File) err
 	if err := output.Truncate(ctx, size); err != nil {
 		return err
 	}
-	return sparseCopy{
-		size: size,
-		findExtent: func(offset int64) (start, end int64, err error) {
-			if start, err = input.Seek(offset, unix.SEEK_DATA); err == nil {
-				end, err = input.Seek(start, unix.SEEK_HOLE)
-			} else if errors.Is(err, unix.ENXIO) {
-				err = nil
-			}
-			return start, end, err
-		},
-		readAt: func(buffer []byte, offset int64) error {
-			_, err := input.ReadAt(buffer, offset)
-			return err
-		},
-		writeAt: func(buffer []byte, offset int64) error { return output.WriteAt(ctx, buffer, offset) },
-	}.run(t.statistics)
+	return newLocalCopy(input, size, func(buffer []byte, offset int64) error { return output.WriteAt(ctx, buffer, offset) }).run(t.statistics)
 }

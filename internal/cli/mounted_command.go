@@ -1,0 +1,121 @@
+// A user who cannot read a key has the mount run the command. The mount parses the same
+// flags and runs the same code with its own client, and this file checks that user's permissions.
+
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/mount"
+	"github.com/tallowmere/shotfs/internal/mountcontrol"
+)
+
+// accessByMountedCommand lists the commands that a mount runs, with the access that each needs to a
+// directory at its path. Those with checksOwnAccess also judge earlier permissions.
+var accessByMountedCommand = map[string]uint32{
+	"where": unix.F_OK, "du": listAccess, "prefetch": listAccess, "wait": listAccess, "watch": listAccess,
+	"versions": checksOwnAccess, "restore": checksOwnAccess,
+}
+
+const (
+	listAccess      = unix.R_OK | unix.X_OK
+	checksOwnAccess = 1 << 31
+)
+
+var errNoKey = errors.New("this command connects to the nodes, so run it as a user who can read a key")
+
+type mountedCommandKey struct{}
+
+// getMountedCommand returns nil unless ctx is that of a command that a mount runs.
+func getMountedCommand(ctx context.Context) *mount.Command {
+	mounted, _ := ctx.Value(mountedCommandKey{}).(*mount.Command)
+	return mounted
+}
+
+// forwardToMount returns err unless it is errNoKey and the mount can run command instead.
+func forwardToMount(command *cobra.Command, located *mountcontrol.Path, err error) error {
+	if _, isServed := accessByMountedCommand[command.Name()]; !isServed || !errors.Is(err, errNoKey) {
+		return err
+	}
+	arguments := []string{command.Name()}
+	command.Flags().Visit(func(flag *pflag.Flag) { arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String()) })
+	exitCode, err := located.RunCommand(command.Context(), arguments, command.OutOrStdout(), command.ErrOrStderr())
+	if err == nil && exitCode != exitSuccess {
+		return exitCodeError(exitCode)
+	}
+	return err
+}
+
+// runMountedCommand is mount.Options.RunCommand.
+func runMountedCommand(ctx context.Context, mounted *mount.Command) int {
+	ctx = context.WithValue(ctx, mountedCommandKey{}, mounted)
+	if err := authorizeMountedCommand(ctx, mounted); err != nil {
+		fmt.Fprintln(mounted.Stderr, escapeText("shotfs: "+err.Error()))
+		return exitFailure
+	}
+	return Run(ctx, append(mounted.Arguments, mounted.Path), mounted.Stdout, mounted.Stderr)
+}
+
+func authorizeMountedCommand(ctx context.Context, mounted *mount.Command) error {
+	// Any other flag could consume the path, and `du` without one would use the administrator's key.
+	isMalformed := func(flag string) bool { return !strings.HasPrefix(flag, "--") || !strings.Contains(flag, "=") }
+	if len(mounted.Arguments) == 0 || slices.ContainsFunc(mounted.Arguments[1:], isMalformed) {
+		return fmt.Errorf("the arguments are %q, expected a command and --NAME=VALUE flags", mounted.Arguments)
+	}
+	switch access, isServed := accessByMountedCommand[mounted.Arguments[0]]; {
+	case !isServed:
+		return fmt.Errorf("a mount does not run the command %q", mounted.Arguments[0])
+	case access == checksOwnAccess:
+		return nil
+	default:
+		err := checkCallerAccess(ctx, mounted.Path, access)
+		if core.IsNotFound(err) && mounted.Arguments[0] == "watch" { // It may await the path, and checks each event.
+			return nil
+		}
+		return err
+	}
+}
+
+// checkCallerAccess fails if the user of a mounted command cannot reach namespacePath or, if that is a directory, lacks access to it.
+func checkCallerAccess(ctx context.Context, namespacePath string, access uint32) error {
+	mounted := getMountedCommand(ctx)
+	if mounted == nil {
+		return nil
+	}
+	if !core.IsWithin(namespacePath, mounted.Subtree) {
+		return core.Errorf(core.KindPermission, "%s is outside the mount", namespacePath)
+	}
+	if namespacePath != mounted.Subtree {
+		if err := checkCallerAccess(ctx, path.Dir(namespacePath), unix.X_OK); err != nil {
+			return err
+		}
+	}
+	resolved, err := mounted.Client.Meta().ResolvePath(ctx, namespacePath, false)
+	if err != nil {
+		return err
+	}
+	// The caller's kernel has followed every symbolic link that the caller can follow.
+	if inode := resolved.Inode; len(inode.GetSymlinkTarget()) > 0 || core.IsDirectory(inode) && !mounted.Caller.HasAccess(inode, access) {
+		return core.Errorf(core.KindPermission, "%s: permission denied for uid %d", namespacePath, mounted.Caller.UID)
+	}
+	return nil
+}
+
+// isHiddenFromCaller reports whether the user of a mounted command could not list the name at namespacePath.
+func isHiddenFromCaller(ctx context.Context, namespacePath string) (bool, error) {
+	err := checkCallerAccess(ctx, path.Dir(namespacePath), listAccess)
+	if kind := core.GetKind(err); kind == core.KindPermission || kind == core.KindNotFound || kind == core.KindNotDirectory {
+		return true, nil
+	}
+	return err != nil, err
+}

@@ -1,0 +1,97 @@
+package treecopy
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// CopyLocalTree is Export from a local path. With a path inside a mount it needs no key, since the kernel checks permissions.
+func CopyLocalTree(ctx context.Context, source, destination string, statistics *Statistics) error {
+	source, err := filepath.EvalSymlinks(source)
+	if err != nil {
+		return err
+	}
+	root, err := readLocalEntry(source)
+	if err != nil {
+		return err
+	}
+	return exportTree(ctx, localSource{}, root, destination, statistics)
+}
+
+type localSource struct{}
+
+func readLocalEntry(path string) (exportedEntry, error) {
+	inode, id, err := readLocalInode(path)
+	return exportedEntry{path, inode, id}, err
+}
+
+func (localSource) listEntries(_ context.Context, directory exportedEntry) iter.Seq2[exportedEntry, error] {
+	return func(yield func(exportedEntry, error) bool) {
+		for name, listErr := range listLocalNames(directory.sourcePath) {
+			entry, err := readLocalEntry(filepath.Join(directory.sourcePath, name))
+			if !yield(entry, cmp.Or(listErr, err)) {
+				return
+			}
+		}
+	}
+}
+
+func (localSource) openContent(_ context.Context, file *exportedEntry, writeAt func([]byte, int64) error) (sparseCopy, func() error, error) {
+	if file.source.GetType() != pb.FileType_FILE_TYPE_REGULAR {
+		return sparseCopy{}, nil, errDeviceFile
+	}
+	input, err := os.OpenFile(file.sourcePath, os.O_RDONLY|unix.O_NOFOLLOW, 0)
+	return newLocalCopy(input, int64(file.source.GetVersion().GetSize()), writeAt), input.Close, err
+}
+
+var errDeviceFile = core.Errorf(core.KindUnsupported, "device files are not supported")
+
+func listLocalNames(directoryPath string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		directory, err := os.Open(directoryPath)
+		if err == nil {
+			defer directory.Close()
+		}
+		for err == nil {
+			var names []string
+			names, err = directory.Readdirnames(directoryPageSize)
+			for _, name := range names {
+				if !yield(name, nil) {
+					return
+				}
+			}
+		}
+		if !errors.Is(err, io.EOF) {
+			yield("", err)
+		}
+	}
+}
+
+func newLocalCopy(input *os.File, size int64, writeAt func([]byte, int64) error) sparseCopy {
+	return sparseCopy{
+		size: size,
+		findExtent: func(offset int64) (start, end int64, err error) {
+			if start, err = input.Seek(offset, unix.SEEK_DATA); err == nil {
+				end, err = input.Seek(start, unix.SEEK_HOLE)
+			} else if errors.Is(err, unix.ENXIO) {
+				err = nil
+			}
+			return start, end, err
+		},
+		readAt: func(buffer []byte, offset int64) error {
+			_, err := input.ReadAt(buffer, offset)
+			return err
+		},
+		writeAt: writeAt,
+	}
+}
