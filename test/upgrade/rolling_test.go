@@ -94,6 +94,14 @@ func listNodeNames(c *harness.Cluster) (names []string) {
 	return names
 }
 
+// requireWorkingCopy copies a new frame at lon, and requires that every mount reads the copy.
+func requireWorkingCopy(t *testing.T, c *harness.Cluster, directory string) {
+	for path, data := range c.WriteFiles(t, "lon", directory, 5<<20) {
+		c.Run(t, "cp", c.GetPath("lon", path), c.GetPath("lon", path+".copy"))
+		requireContents(t, c, harness.Contents{path + ".copy": data})
+	}
+}
+
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := startReleaseCluster(t, 3, 3, "lon", "van")
@@ -112,6 +120,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	}
 	require.NoError(t, checkClusterVersion(t, c.Cluster, core.ClusterVersion2))
 	require.Regexp(t, "Cluster version 2.* "+lastName, c.Run(t, "status"))
+	requireWorkingCopy(t, c.Cluster, "lon/uploaded")
 	policyPath := harness.WritePolicy(t, append(slices.Clone(releaseRules), liveRule)...)
 	require.Contains(t, harness.RunCommand(t, c.NewCommand(t, "policy", "apply", policyPath)).Stderr, `key "live" needs cluster version 3`)
 
@@ -122,6 +131,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	require.Contains(t, c.Run(t, "policy", "show"), liveRule)
 
 	waitForLog(t, c.Cluster, "lon-volume-2", "raised the format version of the store")
+	requireWorkingCopy(t, c.Cluster, "lon/cloned")
 	for _, role := range []config.Role{config.RoleMeta, config.RoleVolume} {
 		c.requireReleaseRefusesStore(t, role)
 	}
