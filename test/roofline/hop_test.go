@@ -4,18 +4,13 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/pki"
-	"github.com/tallowmere/shotfs/internal/transport"
 	"github.com/tallowmere/shotfs/internal/transport/transporttest"
-	"github.com/tallowmere/shotfs/internal/volumeclient"
-	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 const senderName, receiverName = "lon-volume-1", "lon-volume-2"
@@ -36,8 +31,9 @@ func BenchmarkHop(b *testing.B) {
 		sender, receiver := connectSockets(b)
 		measureByteStream(b, tls.Client(sender, newTLSConfig(senderName, receiverName)), tls.Server(receiver, newTLSConfig(receiverName, "")))
 	})
-	b.Run("grpc", func(b *testing.B) { measureCalls(b, cluster, 0) })
-	b.Run("attachments", func(b *testing.B) { measureCalls(b, cluster, core.MaxChunkSize) })
+	client := startVolume(b, cluster, receiverName, relayingVolume{})
+	b.Run("grpc", func(b *testing.B) { measureCalls(b, client, 0) })
+	b.Run("attachments", func(b *testing.B) { measureCalls(b, client, core.MaxChunkSize) })
 }
 
 func connectSockets(b *testing.B) (client, server net.Conn) {
@@ -65,39 +61,6 @@ func measureByteStream(b *testing.B, sender, receiver net.Conn) {
 	}()
 	measureChunks(b, func(index int) {
 		_, err := io.ReadFull(receiver, getTarget(index))
-		require.NoError(b, err)
-	})
-}
-
-type discardingVolume struct{ pb.UnimplementedVolumeServer }
-
-func (discardingVolume) StoreChunk(stream pb.Volume_StoreChunkServer) error {
-	payload := &transport.Payload{Message: &pb.StoreChunkRequest{}, TotalLength: core.MaxChunkSize}
-	for len(payload.Data) < core.MaxChunkSize {
-		if err := stream.RecvMsg(payload); err != nil {
-			return err
-		}
-	}
-	payload.Buffer.Release()
-	return stream.SendAndClose(&pb.VolumeAcknowledgement{})
-}
-
-// measureCalls makes a call for each chunk. With a totalLength of zero, the chunk is inside gRPC's messages.
-func measureCalls(b *testing.B, cluster *transporttest.Cluster, totalLength int) {
-	receiver := cluster.NewEndpoint(receiverName)
-	server := receiver.NewServer(transport.Rules{pb.Volume_StoreChunk_FullMethodName: {SameSite: []config.Role{config.RoleVolume}}})
-	pb.RegisterVolumeServer(server, discardingVolume{})
-	defer cluster.Serve(receiver, server)()
-	connection, err := cluster.NewEndpoint(senderName).GetBulkConnection(cluster.GetNode(receiverName))
-	require.NoError(b, err)
-	getSource := newWorkingSet()
-	measureChunks(b, func(index int) {
-		stream, err := pb.NewVolumeClient(connection).StoreChunk(b.Context())
-		require.NoError(b, err)
-		for piece := range slices.Chunk(getSource(index), volumeclient.PieceSize) {
-			require.NoError(b, stream.SendMsg(&transport.Payload{Message: &pb.StoreChunkRequest{}, Data: piece, TotalLength: totalLength}))
-		}
-		_, err = stream.CloseAndRecv()
 		require.NoError(b, err)
 	})
 }
