@@ -88,12 +88,12 @@ func listSignatures() map[int]callSignature {
 
 // ReadCallKind is ReadCall(thread).Kind, at a lower cost.
 func ReadCallKind(thread uint32) CallKind {
-	return runWithTimeout(callTimeout, func() CallKind { return signaturesByNumber[getSyscallNumber(pollSyscall(thread))].kind })
+	return probePathWalk(callTimeout, func() CallKind { return signaturesByNumber[getSyscallNumber(pollSyscall(thread))].kind })
 }
 
 // ReadCall returns the system call in which thread waits for a request of a path walk.
 func ReadCall(thread uint32) Call {
-	return runWithTimeout(callTimeout, func() Call { return decodeCall(thread, pollSyscall(thread)) })
+	return probePathWalk(callTimeout, func() Call { return decodeCall(thread, pollSyscall(thread)) })
 }
 
 // WaitForCall is ReadCall for a caller that loses more than a barrier if the call is unknown.

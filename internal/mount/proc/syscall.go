@@ -89,7 +89,7 @@ func readSyscall(thread uint32) []string {
 // pollSyscall returns nil if thread is running, and no fields if it has gone or is hidden. It may block.
 func pollSyscall(thread uint32) []string {
 	for range syscallReadCount {
-		if content := readFile(thread, "syscall"); !strings.HasPrefix(content, "running") {
+		if content := readRegisters(thread); !strings.HasPrefix(content, "running") {
 			return append([]string{}, strings.Fields(content)...)
 		}
 		_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // Its request may have made this thread preempt it.
@@ -115,8 +115,14 @@ func IsCreatingName(thread uint32, name string) bool {
 // readPathArgument takes the result of readSyscall. It returns "" if the mount may not read the thread's memory. It may block.
 func readPathArgument(thread uint32, fields []string, index int) string {
 	address, _ := strconv.ParseInt(fields[1+index], 0, 64)
-	var buffer [unix.PathMax]byte
-	// The read is short if the path ends just before an unmapped page.
-	withEntry(thread, "mem", func(descriptor int) { _, _ = unix.Pread(descriptor, buffer[:], address) })
-	return unix.ByteSliceToString(buffer[:])
+	const commonLength = 256 // One system call reads such a path, where the file takes three.
+	buffer := make([]byte, commonLength)
+	length, _ := unix.ProcessVMReadv(int(thread), []unix.Iovec{{Base: &buffer[0], Len: commonLength}},
+		[]unix.RemoteIovec{{Base: uintptr(address), Len: commonLength}}, 0)
+	if !slices.Contains(buffer[:max(length, 0)], 0) {
+		buffer = make([]byte, unix.PathMax)
+		// The read is short if the path ends just before an unmapped page.
+		withEntry(thread, "mem", func(descriptor int) { _, _ = unix.Pread(descriptor, buffer, address) })
+	}
+	return unix.ByteSliceToString(buffer)
 }
