@@ -47,6 +47,9 @@ func (c *EntryCache) RecordMiss(entry *Entry) {
 	if entry == nil || !isCacheable(entry.Inode) {
 		return
 	}
+	if c.IsDelegatedFile(entry.Link, false) {
+		c.holder.GetLease() // It has expired, and this use counts toward a renewal.
+	}
 	scan, exists := c.scans.Get(entry.Link.Parent)
 	if !exists || !scan.mutex.TryLock() {
 		return

@@ -25,6 +25,7 @@ func (fs *fileSystem) findEntry(request *entryRequest) (*fsclient.Entry, error) 
 	ctx, cancel := fs.withCaller(request.thread)
 	defer cancel()
 	if resolution, step := fs.findEarlyStep(request); resolution != nil {
+		fs.entries.RecordMiss(step.Committed)
 		return fs.client.LookUpStep(ctx, resolution, step)
 	}
 	fs.mutex.Lock()

@@ -68,7 +68,7 @@ func (fs *fileSystem) lookUpEarly(caller fuse.Caller, parent *node) (isCurrent b
 		names = listLastNames(call, parent)
 	})
 	// Without search permission no LOOKUP follows, and the answers would remain for the next call.
-	if len(names) == 0 || fsclient.IsQuiet(inode) || !readCredentials(caller).HasAccess(inode, unix.X_OK) {
+	if len(names) == 0 || fsclient.IsQuiet(inode) || fs.readsDelegatedFile(thread, call, parent) || !readCredentials(caller).HasAccess(inode, unix.X_OK) {
 		return isCurrent, nil
 	}
 	answers := &earlyParent{startTime: time.Now(), permissions: inode, awaitsLockedCheck: call.Operation == proc.NameOpen && endsOnlyIn(call.Paths[0], parentName)}

@@ -10,20 +10,21 @@ import (
 // goes through it to a delegated file only checks them, so ls -l needs no barrier in a busy directory.
 func (fs *fileSystem) classifyCall(thread uint32, directory *node) proc.CallKind {
 	kind := proc.ReadCallKind(thread)
-	if kind == proc.CallWalk || fs.delegations.GetRemainingDuration() <= 0 {
-		return kind
+	if kind != proc.CallWalk && fs.delegations.GetRemainingDuration() > 0 && fs.readsDelegatedFile(thread, proc.ReadCall(thread), directory) {
+		return proc.CallWalk
 	}
-	call := proc.ReadCall(thread)
-	if call.Kind == proc.CallWalk {
-		return call.Kind
+	return kind
+}
+
+// readsDelegatedFile reports whether call is no CallWalk, and its path goes through directory to a delegated file.
+func (fs *fileSystem) readsDelegatedFile(thread uint32, call proc.Call, directory *node) bool {
+	if call.Kind == proc.CallWalk || fs.delegations.GetRemainingDuration() <= 0 {
+		return false
 	}
 	var start, parent *node
 	fs.runLocked(func() { start, parent = fs.matchPathLocked(call.Paths[0], directory) })
-	if parent == nil || !fs.entries.IsDelegatedFile(parent.getChildLink(path.Base(call.Paths[0])), call.MayFollowLastSymlink()) ||
-		start != nil && call.ReadStartDirectory(thread) != (proc.FileID{Device: fs.device, Inode: uint64(start.inode)}) {
-		return kind
-	}
-	return proc.CallWalk
+	return parent != nil && fs.entries.IsDelegatedFile(parent.getChildLink(path.Base(call.Paths[0])), call.MayFollowLastSymlink()) &&
+		(start == nil || call.ReadStartDirectory(thread) == proc.FileID{Device: fs.device, Inode: uint64(start.inode)})
 }
 
 // matchPathLocked returns the parent of the last name of callPath if known links lead there through
