@@ -55,7 +55,9 @@ type Site struct {
 	ID     core.SiteID `yaml:"id"`
 	Name   string      `yaml:"name"`             // Lower case.
 	Joined bool        `yaml:"joined,omitempty"` // Added after the cluster was founded.
-	Nodes  []Node      `yaml:"nodes"`
+	// TransitFor names the nearby site whose second copies this one holds until placement has moved them.
+	TransitFor string `yaml:"transit_for,omitempty"`
+	Nodes      []Node `yaml:"nodes"`
 }
 
 // Node is one server process.

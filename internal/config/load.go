@@ -144,6 +144,7 @@ func (n *normalizer) normalizeSite(site *Site, path Path) {
 	n.requireUnique("name "+site.Name, path.Append("name"))
 	n.requiref(site.ID.Location().IsSite(), path.Append("id"), "site %s needs an id from 1 to %d", site.Name, core.MaxSiteID)
 	n.requireUnique(fmt.Sprint("site id ", site.ID), path.Append("id"))
+	n.normalizeTransitSite(site, path.Append("transit_for"))
 	for index := range site.Nodes {
 		site.Nodes[index].Site = site.ID
 		n.normalizeNode(&site.Nodes[index], path.Append("nodes", index))

@@ -75,6 +75,8 @@ func TestParseNamesLineAndCause(t *testing.T) {
 		`line 7: data_directory "/etc/shotfs/data/meta" of ma`: {"/srv/volume", "data/meta"},
 		`line 8: site id 1 is already used on line 3`:          {"id: 2", "id: 1"},
 		`line 8: site van needs an id from 1 to 61`:            {"id: 2", "id: 62"},
+		`line 9: transit_for names van, which is itself`:       {"id: 2", "id: 2\n    transit_for: VAN"},
+		`line 9: unknown site "nyc"`:                           {"id: 2", "id: 2\n    transit_for: nyc"},
 		`line 8: a tab in the indentation`:                     {"  - id: 2", "\t- id: 2"},
 		`line 8: wrong type of value`:                          {"id: 2", "id: two"},
 		`line 9: name lon is already used on line 4`:           {"name: van\n", "name: LON\n"},

@@ -90,13 +90,13 @@ func (t topology) planChunk(f *file, chunk *pb.Chunk, isCurrent bool) chunkPlan 
 	allowed := f.objective.Allowed & (t.existing | inlineSet)
 
 	// A superseded version is never pre-synced. It keeps the copies that it has until it expires.
-	desired, evicted := held&allowed, core.LocationSet(0)
+	desired, evicted := held&allowed&^(t.transit&^f.objective.PlaceOn), core.LocationSet(0)
 	if isCurrent {
 		origin := core.NewLocationSet(core.Location(f.current.GetOrigin()))
 		if f.objective.EvictOrigin {
 			evicted = origin
 		}
-		desired = (f.objective.PlaceOn | origin&^evicted) & allowed
+		desired = (f.objective.PlaceOn | origin&^evicted&^t.transit) & allowed
 		if held.Contains(core.LocationInline) && f.getInlineEndTime() > f.readTime {
 			desired = inlineSet | desired&(held|bucketSet) // Every site already has inline bytes.
 		}
@@ -104,8 +104,9 @@ func (t topology) planChunk(f *file, chunk *pb.Chunk, isCurrent bool) chunkPlan 
 	// With site durability a second location is needed only to confirm a drop.
 	isUnpadded := f.objective.SiteDurability && held&^desired == 0
 	if !isUnpadded && !desired.Contains(core.LocationInline) {
-		desired = t.padLocations(desired, held, allowed&^evicted, f.inode.GetId())
-		desired = t.padLocations(desired, held, allowed, f.inode.GetId())
+		for _, candidates := range [...]core.LocationSet{allowed &^ t.transit &^ evicted, allowed &^ t.transit, allowed & t.transit & held} {
+			desired = t.padLocations(desired, held, candidates, f.inode.GetId())
+		}
 	}
 
 	plan := chunkPlan{chunk: chunk, isCurrent: isCurrent, held: held, desired: desired}

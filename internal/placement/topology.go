@@ -32,12 +32,16 @@ type topology struct {
 	reachable core.LocationSet
 	counting  core.LocationSet // Reachable within repair_delay.
 	full      core.LocationSet
+	transit   core.LocationSet // They keep a copy only until another location has it.
 }
 
 // newTopology returns the view with which a leader starts, before it has polled anything.
 func newTopology(self core.Location, existing core.LocationSet, stored *pb.PlacementTopology) *topology {
 	counting := existing &^ core.LocationSet(stored.GetLost())
-	return &topology{self: self, existing: existing, reachable: counting, counting: counting, full: core.LocationSet(stored.GetFull())}
+	return &topology{
+		self: self, existing: existing, reachable: counting, counting: counting,
+		full: core.LocationSet(stored.GetFull()), transit: core.LocationSet(stored.GetTransit()),
+	}
 }
 
 func (r *reconciler) getTopology() topology { return *r.topology.Load() }
@@ -57,6 +61,7 @@ func (r *reconciler) watchTopology(ctx context.Context) error {
 		previous := r.getTopology()
 		next := topology{self: r.site.Location(), existing: state.locations, reachable: r.getReachable(volumes) & state.locations}
 		storing := next.reachable &^ r.findSitesWithoutVolumes(volumes)
+		next.reachable &^= r.findOfflinePeers() // Their copies count, but no report passes.
 		next.counting = (previous.counting | storing) & next.existing
 		for location := range next.counting.All() {
 			if startTime, isKnown := outageStartTimes[location]; !isKnown || storing.Contains(location) {
@@ -65,6 +70,7 @@ func (r *reconciler) watchTopology(ctx context.Context) error {
 				next.counting = next.counting.Without(location)
 			}
 		}
+		next.transit = r.options.Endpoint.Config().GetTransitSites()
 		next.full = core.LocationSet(r.fullPeers.Load())
 		if isSiteFull(volumes, previous.full.Contains(next.self)) {
 			next.full = next.full.With(next.self)
@@ -96,6 +102,15 @@ func (r *reconciler) getReachable(volumes []volumeclient.NodeStatus) core.Locati
 		reachable |= core.LocationSet(volume.Status.GetReachableLocations()) & bucketSet
 	}
 	return reachable
+}
+
+func (r *reconciler) findOfflinePeers() (sites core.LocationSet) {
+	for _, peer := range r.options.GetPeerStatus() {
+		if peer.GetOffline() {
+			sites = sites.With(core.Location(peer.GetSite()))
+		}
+	}
+	return sites
 }
 
 func countAnsweringVolumes(volumes []volumeclient.NodeStatus) (count int) {
@@ -155,7 +170,7 @@ func isSiteFull(volumes []volumeclient.NodeStatus, wasFull bool) bool {
 
 func (r *reconciler) setTopology(next topology) {
 	r.topology.Store(&next)
-	encoded := &pb.PlacementTopology{Existing: uint64(next.existing), Lost: uint64(next.existing &^ next.counting), Full: uint64(next.full)}
+	encoded := &pb.PlacementTopology{Existing: uint64(next.existing), Lost: uint64(next.existing &^ next.counting), Full: uint64(next.full), Transit: uint64(next.transit)}
 	var isChanged bool
 	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { isChanged = !proto.Equal(checkpoint.GetTopology(), encoded) })
 	if isChanged {

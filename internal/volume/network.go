@@ -106,12 +106,13 @@ func (n *network) getRemoteLocations() core.LocationSet {
 	return locations
 }
 
-// getSaveLocations is getRemoteLocations without the sites that `site add` has not yet admitted.
+// getSaveLocations is getRemoteLocations without the sites that `site add` has not yet admitted, and other sites' transit sites.
 func (n *network) getSaveLocations() core.LocationSet {
 	locations := n.getRemoteLocations()
 	for _, site := range n.endpoint.Config().Sites {
 		isSite := func(member *pb.SiteInfo) bool { return core.SiteID(member.GetId()) == site.ID }
-		if site.Joined && !slices.ContainsFunc(n.siteState.Load().GetSites(), isSite) {
+		isOthersTransitSite := site.TransitFor != "" && site.TransitFor != n.endpoint.Config().GetLocationName(n.node.Site.Location())
+		if isOthersTransitSite || site.Joined && !slices.ContainsFunc(n.siteState.Load().GetSites(), isSite) {
 			locations = locations.Without(site.ID.Location())
 		}
 	}

@@ -1568,6 +1568,7 @@ type PlacementTopology struct {
 	Existing      uint64                 `protobuf:"varint,1,opt,name=existing,proto3" json:"existing,omitempty"`
 	Lost          uint64                 `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
 	Full          uint64                 `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
+	Transit       uint64                 `protobuf:"varint,8,opt,name=transit,proto3" json:"transit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1619,6 +1620,13 @@ func (x *PlacementTopology) GetLost() uint64 {
 func (x *PlacementTopology) GetFull() uint64 {
 	if x != nil {
 		return x.Full
+	}
+	return 0
+}
+
+func (x *PlacementTopology) GetTransit() uint64 {
+	if x != nil {
+		return x.Transit
 	}
 	return 0
 }
@@ -1810,11 +1818,12 @@ const file_placement_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x18.shotfs.v1.PlacementTaskR\x05value:\x028\x01\x1aE\n" +
 	"\x17VolumeIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"W\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"q\n" +
 	"\x11PlacementTopology\x12\x1a\n" +
 	"\bexisting\x18\x01 \x01(\x04R\bexisting\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x04R\x04lost\x12\x12\n" +
-	"\x04full\x18\x03 \x01(\x04R\x04full\":\n" +
+	"\x04full\x18\x03 \x01(\x04R\x04full\x12\x18\n" +
+	"\atransit\x18\b \x01(\x04R\atransit\":\n" +
 	"\fPrefetchPins\x12*\n" +
 	"\x04pins\x18\x01 \x03(\v2\x16.shotfs.v1.PrefetchPinR\x04pins2\xac\x04\n" +
 	"\tPlacement\x12C\n" +

@@ -43,14 +43,17 @@ func TestOfflineSiteKeepsSavingAndPublishesOnlyProtectedFiles(t *testing.T) {
 	require.NoError(t, os.Rename(c.GetPath("mum", "own/early/1.exr"), c.GetPath("mum", "own/0.exr")))
 	early["own/0.exr"] = early["own/early/1.exr"]
 	delete(early, "own/early/1.exr")
+	harness.RunProgram(t, "cp", c.GetPath("mum", "own/0.exr"), c.GetPath("mum", "own/copy.exr"))
+	harness.RunProgram(t, "sh", "-c", `cat "$0" >> "$1"`, c.GetPath("mum", "own/0.exr"), c.GetPath("mum", "own/copy.exr"))
+	early["own/copy.exr"] = slices.Repeat(early["own/0.exr"], 2)
 	c.applyAction(c.Kill, "mum")
 	c.applyAction(c.Start, "mum")
 	confined := c.WriteFiles(t, "mum", "own/confined", frameSize)
 	late := c.WriteFiles(t, "mum", "own/late", smallSize, frameSize)
 	c.requireContents("mum", early)
 	offline, _ := c.getOfflineStatus("mum")
-	require.EqualValues(t, 6, offline.BacklogChunkCount)
-	require.EqualValues(t, 3*frameSize+largeSize, offline.BacklogSize)
+	require.EqualValues(t, 8, offline.BacklogChunkCount)
+	require.EqualValues(t, 5*frameSize+largeSize, offline.BacklogSize)
 
 	// Without van the confined frame gets no second copy, so the stream stops before it.
 	c.applyAction(c.Kill, c.listVolumes("van")...)

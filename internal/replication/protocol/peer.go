@@ -80,6 +80,7 @@ func (e *Engine) GetPeerStatus() []*pb.PeerStatus {
 			LagRecords:           position - min(position, p.applied.Get(e.Site)),
 			BacklogRecords:       countBacklog(e.state.applied, p.applied),
 			OutageNanoseconds:    int64(e.getOutageDuration(site)),
+			Offline:              e.findOfflineEnd(site) != 0,
 		})
 	}
 	return statuses
