@@ -45,4 +45,6 @@ peer again, and the mode ends when it has the last one that did not.
 ## Checks
 
 Seeds 1 to 1,000 of `TestOfflineSeeds` pass. The first 300 had 854 ends of the mode, 1,276 imports of a deferred copy, 169
-retirements and 90 restores. The rate of a large drain has not been measured.
+retirements and 90 restores. Each of four planted defects fails a test: ignoring the deferred copies on import,
+keeping a reused chunk's old locations, ending the mode before a peer has the saves, and not noticing a restore.
+The rate of a large drain has not been measured.
