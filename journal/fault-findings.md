@@ -101,3 +101,9 @@ With `repair_delay` and `audit_interval` shortened, a killed or paused volume, a
 copies were all repaired. Two cases were not. A site whose volumes were all dead kept counting as a failure domain, because
 its meta nodes answered. And only `fsck` looked for objects that the bucket had lost. The weekly audit now sends one HEAD per
 object; downloading 4 PB a week to find corruption was rejected.
+
+## One volume's outage was taken for the site's
+
+A run of 90 faults failed one close at once, just after one volume had been cut off for 35 s. That volume answered that no other
+location had been reachable for longer than `save_timeout`, which was true only of itself. A client now believes a prompt
+"unreachable" only from every healthy volume, for saves and for reads (`TestOneVolumeWithoutLinksFailsNoSaveOrRead`).

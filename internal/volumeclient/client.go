@@ -4,6 +4,7 @@ package volumeclient
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,28 @@ func (c *Client) SetNodeStates(stateByNode map[string]pb.NodeState) {
 // retried for save_timeout, and for at least core.RemoteTimeout.
 func callPrimary[Result any](ctx context.Context, c *Client, key []byte, call func(context.Context, pb.VolumeClient) (Result, error)) (Result, error) {
 	return callInOrder(ctx, c, c.newPrimaryOrder(key), call)
+}
+
+// callConnectedVolume is callInOrder that believes a prompt core.KindUnreachable only from every healthy volume.
+// One volume may have lost its links, or may not yet have noticed that they are back.
+func callConnectedVolume[Result any](ctx context.Context, c *Client, rankVolumes volumeOrder, call func(context.Context, pb.VolumeClient) (Result, error)) (Result, error) {
+	const maxPromptDuration = time.Second // A later answer follows a real attempt.
+	var outageErr error
+	startTime := time.Now()
+	for skippedCount := 0; ; skippedCount++ {
+		result, err := callInOrder(ctx, c, func() []*peers.Peer {
+			ranked := rankVolumes()
+			firstIndex := min(skippedCount, len(ranked))
+			return slices.Concat(ranked[firstIndex:], ranked[:firstIndex])
+		}, call)
+		if core.GetKind(err) != core.KindUnreachable {
+			return result, err
+		}
+		outageErr = peers.SelectError(outageErr, err)
+		if ranked := rankVolumes(); time.Since(startTime) > maxPromptDuration || skippedCount+1 >= len(ranked) || ranked[skippedCount+1].IsSuspected() {
+			return result, outageErr
+		}
+	}
 }
 
 // volumeOrder returns the volumes to call, best first. Each retry evaluates it again.

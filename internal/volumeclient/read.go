@@ -102,7 +102,7 @@ func (p *readProgress) stop() {
 
 // readInOrder sends request to the first responsive volume.
 func (c *Client) readInOrder(ctx context.Context, rankVolumes volumeOrder, request *pb.ReadChunkRequest, progress *readProgress) (ReadResult, error) {
-	return callInOrder(ctx, c, rankVolumes, func(ctx context.Context, volume pb.VolumeClient) (ReadResult, error) {
+	return callConnectedVolume(ctx, c, rankVolumes, func(ctx context.Context, volume pb.VolumeClient) (ReadResult, error) {
 		return readFromVolume(ctx, volume, request, progress)
 	})
 }

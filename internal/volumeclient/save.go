@@ -61,7 +61,7 @@ func (c *Client) Save(ctx context.Context, request SaveRequest) (core.LocationSe
 		return peers.IsTransient(err) || core.GetKind(err) == core.KindUnreachable && !core.IsLastingOutage(err, c.getSaveTimeout())
 	}
 	return peers.Retry(ctx, isOutage, func() (core.LocationSet, error) {
-		return callPrimary(ctx, c, header.GetChunk().GetId(), func(ctx context.Context, volume pb.VolumeClient) (core.LocationSet, error) {
+		return callConnectedVolume(ctx, c, c.newPrimaryOrder(header.GetChunk().GetId()), func(ctx context.Context, volume pb.VolumeClient) (core.LocationSet, error) {
 			return c.uploadChunk(ctx, volume, header, request)
 		})
 	})

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -235,4 +236,21 @@ func TestFarmTaskRunsWhileTheOwnerOfTheRootIsCutOff(t *testing.T) {
 	requireRefusal(c.GetPath("van"), "site lon is unreachable and owns the path")
 	c.cutLink("mum", devcluster.Others)
 	requireRefusal(output, "one of 2 unreachable sites")
+}
+
+func TestOneVolumeWithoutLinksFailsNoSaveOrRead(t *testing.T) {
+	const saveTimeout = 10 * time.Second
+	options := newTwoSiteOptions(saveTimeout)
+	options.Topology.IntraSite = true
+	c := startCluster(t, options)
+	sizes := slices.Repeat([]int{frameSize}, 12)
+	c.Run(t, "policy", "apply", harness.WritePolicy(t, "match: /remote/**, durability: site"))
+	remoteFiles := c.WriteFiles(t, "lon", "remote", sizes...)
+	c.syncSites()
+	c.cutLink("mum-volume-1", "lon")
+	c.cutLink("mum-volume-1", "bucket")
+	for cutTime := time.Now(); time.Since(cutTime) < saveTimeout+2*time.Second; {
+		c.WriteFiles(t, "mum", "own", sizes...)
+	}
+	c.requireContents("mum", remoteFiles)
 }
