@@ -60,7 +60,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	started := false
-	observeStart(root, &started)
+	trackCommandStart(root, &started)
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitSuccess
@@ -112,9 +112,9 @@ func hideZeroDefaults(command *cobra.Command) {
 	}
 }
 
-// observeStart sets *started when any command's RunE begins. Cobra's own errors,
+// trackCommandStart sets *started when any command's RunE begins. Cobra's own errors,
 // which are all about usage, occur before that.
-func observeStart(command *cobra.Command, started *bool) {
+func trackCommandStart(command *cobra.Command, started *bool) {
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, arguments []string) error {
 			*started = true
@@ -122,7 +122,7 @@ func observeStart(command *cobra.Command, started *bool) {
 		}
 	}
 	for _, subcommand := range command.Commands() {
-		observeStart(subcommand, started)
+		trackCommandStart(subcommand, started)
 	}
 }
 

@@ -78,7 +78,7 @@ func (g *Group) applyEntries(entries []*raftpb.Entry) (appliedCount int, err err
 	for resultIndex, entry := range update.commands {
 		g.proposals.completeProposal(entry, update.results[resultIndex])
 	}
-	g.updateReplica(func(r *replica) { r.observeAppliedState(update.position, update.membership) })
+	g.updateReplica(func(r *replica) { r.handleAppliedBatch(update.position, update.membership) })
 	return appliedCount, nil
 }
 

@@ -125,8 +125,8 @@ func (r *replica) setLeader(id uint64) {
 	}
 }
 
-// observeAppliedState runs after each applied batch.
-func (r *replica) observeAppliedState(position *pb.RaftPosition, membership *pb.RaftMembership) {
+// handleAppliedBatch runs after each applied batch.
+func (r *replica) handleAppliedBatch(position *pb.RaftPosition, membership *pb.RaftMembership) {
 	// A provisional membership overrides those of earlier terms that are still being applied.
 	if membership.GetRevision() != r.membership.GetRevision() && membership.GetTerm() >= r.membership.GetTerm() {
 		r.adoptMembership(membership)
@@ -155,7 +155,7 @@ func (r *replica) startCampaign() {
 // timeout is up to twice as long, and never expires on a node that cannot campaign.
 func (r *replica) detectLeaderFailure() {
 	if r.ticksSinceLeaderContact++; r.ticksSinceLeaderContact == electionTicks {
-		r.observeDisconnection(r.leaderID)
+		r.handleDisconnection(r.leaderID)
 	}
 	if r.ticksUntilCampaign > 0 {
 		if r.ticksUntilCampaign--; r.ticksUntilCampaign == 0 {
@@ -164,10 +164,10 @@ func (r *replica) detectLeaderFailure() {
 	}
 }
 
-// observeDisconnection starts an election when the leader is silent or its stream closes,
+// handleDisconnection starts an election when the leader is silent or its stream closes,
 // as it does when its process dies. Voters campaign in turn to avoid a split vote.
 // If the leader is alive, the other voters ignore the PreVote.
-func (r *replica) observeDisconnection(id uint64) {
+func (r *replica) handleDisconnection(id uint64) {
 	if id != raft.None && id == r.leaderID {
 		_ = r.node.ForgetLeader() // It returns nil in every state.
 		rank := slices.Index(slices.Sorted(maps.Keys(r.membership.GetVoters())), r.id)

@@ -1,5 +1,8 @@
 // Package consensus replicates a Pebble-backed state machine over the meta nodes
 // of one site with Raft. It knows nothing of the commands that it orders.
+//
+// barrier.go explains linearizable reads, and recovery.go how a group is founded or rebuilt
+// after it has lost its majority.
 package consensus
 
 import (

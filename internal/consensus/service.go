@@ -45,7 +45,7 @@ func (s *service) Send(stream pb.Raft_SendServer) error {
 
 func (s *service) receiveEnvelopes(stream pb.Raft_SendServer) error {
 	var senderID uint64
-	defer s.group.updateReplica(func(r *replica) { r.observeDisconnection(senderID) })
+	defer s.group.updateReplica(func(r *replica) { r.handleDisconnection(senderID) })
 	for {
 		envelope, err := stream.Recv()
 		if err != nil {

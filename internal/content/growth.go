@@ -27,8 +27,8 @@ func (t *tail) getBytesFrom(offset int64) []byte {
 	return t.data[offset-t.offset:]
 }
 
-// ExpectGrowth precedes a commit. Until a change to the present bytes, what is written
-// after them goes into new chunks.
+// ExpectGrowth precedes a commit. Appended bytes then go into new chunks,
+// until a write changes the existing bytes.
 func (b *Buffer) ExpectGrowth(ctx context.Context) error {
 	data := make([]byte, b.size%int64(os.Getpagesize()))
 	offset := b.size - int64(len(data))

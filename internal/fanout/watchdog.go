@@ -11,7 +11,7 @@ import (
 const (
 	heartbeatInterval = 250 * time.Millisecond
 	watchdogTick      = 50 * time.Millisecond
-	// silenceTimeout is what a paused or unreachable peer costs.
+	// silenceTimeout bounds the delay that a paused or unreachable peer adds to a read.
 	silenceTimeout = time.Second
 	// transferTimeout is the time that a peer may take to send blocks that it holds.
 	transferTimeout = 4 * time.Second

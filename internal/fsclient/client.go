@@ -1,6 +1,9 @@
 // Package fsclient is the file system client at the level of inodes: lookups,
 // open files, commits, locks and failed saves. The FUSE mount and the public Go
 // API are thin layers over it. It checks no POSIX permissions.
+//
+// Package pendingsave explains the commit protocol, package delegation the caching of
+// lookups, and package fanout the exchange of chunks between mounts.
 package fsclient
 
 import (

@@ -12,13 +12,13 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// maxOpenObservationAge is how long what an open saw can stand in for the barrier of a commit.
+// maxOpenObservationAge is how long a commit may reuse the lookup result of the open instead of passing a barrier.
 const maxOpenObservationAge = 250 * time.Millisecond
 
 // The methods in this file need File.operations, and either File.mutex or a backlog.
 
-// takeOpenObservation returns what a recent open saw, at most once, or nil. If the file or
-// the policy has changed since, the owner refuses the commit, which then observes again.
+// takeOpenObservation returns the lookup result of a recent open, at most once, or nil. If the file or
+// the policy has changed since, the owner refuses the commit, which then reads its target again.
 func (f *File) takeOpenObservation() *observation {
 	age := time.Since(f.openTime)
 	if f.openTime = (time.Time{}); f.options.Path == "" || age > maxOpenObservationAge || f.isUnlinked || f.content.ReusesChunks() {
@@ -31,14 +31,14 @@ func (f *File) takeOpenObservation() *observation {
 	return &observation{current: f.base, path: f.options.Path, objective: objective}
 }
 
-func (f *File) observeTarget(ctx context.Context) (*observation, error) {
+func (f *File) readTarget(ctx context.Context) (*observation, error) {
 	if observed := f.takeOpenObservation(); observed != nil {
 		return observed, nil
 	}
 	if f.base == nil {
-		return f.client.observeName(ctx, f.link, f.content.Size(), f.content.ReusesChunks())
+		return f.client.readTargetByName(ctx, f.link, f.content.Size(), f.content.ReusesChunks())
 	}
-	return f.client.observeInode(ctx, f.base.ID(), f.link, f.content.Size(), f.content.ReusesChunks())
+	return f.client.readTargetByInode(ctx, f.base.ID(), f.link, f.content.Size(), f.content.ReusesChunks())
 }
 
 func (f *File) needsCommit() bool {
@@ -78,9 +78,9 @@ func (f *File) sealDraft() *save {
 	f.wasLockHeld = f.wasLockHeld || f.client.holdsAnyLock()
 	attempt := f.client.sealSave(f.store, f.content, f.buildRequest(0))
 	attempt.checkLease = f.checkLocks
-	attempt.observe = func(ctx context.Context) (*observation, error) {
+	attempt.targetReader = func(ctx context.Context) (*observation, error) {
 		defer f.updateTarget(attempt.state.GetCommit())
-		return f.observeForCommit(ctx)
+		return f.readCommitTarget(ctx)
 	}
 	return attempt
 }
@@ -130,13 +130,13 @@ func (f *File) commitContent(ctx context.Context, attempt *save) pendingsave.Res
 // errUnlinked ends a save without a failure. As in POSIX, writes to a file that this client deleted are lost with it.
 var errUnlinked = errors.New("this client has deleted the file")
 
-func (f *File) observeForCommit(ctx context.Context) (*observation, error) {
+func (f *File) readCommitTarget(ctx context.Context) (*observation, error) {
 	observed, err := f.store.refreshObservation(ctx)
 	if core.IsNotFound(err) && f.isUnlinked {
 		return nil, errUnlinked
 	}
 	if core.IsNotFound(err) {
-		observed, err = f.observeAsNewFile(ctx)
+		observed, err = f.readTargetAsNewFile(ctx)
 	}
 	if err == nil && f.base == nil && observed.current != nil && uint64(observed.current.ID()) == f.inode.GetId() {
 		f.base = observed.current // Another draft, or a commit in doubt, created it.
@@ -144,10 +144,10 @@ func (f *File) observeForCommit(ctx context.Context) (*observation, error) {
 	return observed, err
 }
 
-// observeAsNewFile handles a file that another client deleted or replaced while
+// readTargetAsNewFile handles a file that another client deleted or replaced while
 // it was open. An overwrite or an append then saves a new file under the name
-// that was opened; a partial change has lost its meaning, and fails.
-func (f *File) observeAsNewFile(ctx context.Context) (*observation, error) {
+// that was opened; a partial change fails, because its base version is gone.
+func (f *File) readTargetAsNewFile(ctx context.Context) (*observation, error) {
 	deletedError := core.Errorf(core.KindConflict, "the file or its directory was deleted by another client while it was open")
 	if f.base == nil || f.link.Parent == 0 || (f.content.IsRewritten() && !f.options.Truncate) {
 		return nil, deletedError

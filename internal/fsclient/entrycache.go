@@ -18,7 +18,7 @@ const (
 	maxCachedEntryCount = 1 << 15
 	// maxCachedEntryBytes bounds the inline data and chunk lists of all cached entries.
 	maxCachedEntryBytes = 64 << 20
-	// QuietDuration is how long an inode must be unchanged for delegations to be worth their recalls.
+	// QuietDuration is how long an inode must be unchanged before a delegation is requested, so that recalls stay rare.
 	QuietDuration = 5 * time.Second
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// summarizeFailedSaves returns what lease renewals report for the cluster's status, or nil.
+// summarizeFailedSaves returns the summary that lease renewals report for the cluster's status, or nil.
 func (c *Client) summarizeFailedSaves() *pb.FailedSaveSummary {
 	failures := slices.DeleteFunc(c.ListFailedSaves(), func(failure FailedSave) bool { return failure.IsAbandoned })
 	if len(failures) == 0 {

@@ -28,7 +28,7 @@ func (c *Client) holdsAnyLock() bool {
 	return len(c.locks.holders) > 0
 }
 
-// describeFailure adds to state what a person and a retry need to know.
+// describeFailure records cause, the path and the user in state, for the list of failed saves and for a retry.
 func (f *File) describeFailure(ctx context.Context, state *pb.PendingSave, cause error) {
 	ctx, cancel := context.WithTimeout(ctx, failureQueryTimeout)
 	defer cancel()

@@ -51,7 +51,7 @@ type File struct {
 	pin              metaclient.Pin
 	sourcePins       []metaclient.Pin // Of the chunks that content has borrowed.
 	contentVersionID uint64
-	// openTime is zero once the file may differ from what the open saw.
+	// openTime is zero once the file may differ from the lookup result of the open.
 	openTime time.Time
 	tableKey draftKey
 
@@ -74,7 +74,7 @@ type File struct {
 
 func (c *Client) newFile(link Link, options OpenOptions) *File {
 	file := &File{client: c, options: options, link: link, openTime: time.Now(), operations: semaphore.NewWeighted(1)}
-	file.store = newChunkStore(c, file.observeTarget)
+	file.store = newChunkStore(c, file.readTarget)
 	file.store.isUncached = options.Uncached
 	if options.Write {
 		file.draftID = c.drafts.lastDraftID.Add(1)
@@ -168,7 +168,7 @@ func (f *File) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, er
 	total := 0
 	for piece := range slices.Chunk(buffer, core.MaxChunkSize) { // Read-ahead overlaps the pieces of a large read.
 		if f.base != nil && !f.options.Uncached && !f.content.IsRewritten() && offset >= 0 {
-			f.readAhead.observeRead(f.client, f.base, offset+int64(total), int64(len(piece)))
+			f.readAhead.recordRead(f.client, f.base, offset+int64(total), int64(len(piece)))
 		}
 		count, err := f.content.ReadAt(ctx, piece, offset+int64(total))
 		if err != nil {

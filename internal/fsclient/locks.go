@@ -175,7 +175,7 @@ func (c *Client) tryLock(ctx context.Context, inode core.InodeID, lock *pb.Lock)
 	}
 }
 
-// SetHolderHasNoWrites tells whether every uncommitted write is known to be somebody else's.
+// SetHolderHasNoWrites records whether every uncommitted write is known to come from another lock owner.
 // The holder's unlock then commits nothing.
 func (f *File) SetHolderHasNoWrites(holder uint64, isFlock, hasNoWrites bool) {
 	table, key := &f.client.locks, holderKey{holder, isFlock}

@@ -12,20 +12,21 @@ import (
 // A draft that changed only locked ranges commits the current version with those ranges written
 // over it, on condition that this version is still current. The draft keeps its own content.
 
-// rangeMerge gives a save the content that fits each observation. It needs what a commit needs of its File.
+// rangeMerge rebases the written ranges of a save onto the current version, each time the save reads
+// its target. It has the same preconditions on file as a commit.
 type rangeMerge struct {
-	file    *File
-	attempt *save
-	observe func(context.Context) (*observation, error)
+	file         *File
+	attempt      *save
+	targetReader func(context.Context) (*observation, error)
 
 	base *Entry // Pinned. Nil unless the content of attempt is merged.
 }
 
 // runMerge is commitContent for a file that canMerge.
 func (f *File) runMerge(ctx context.Context, attempt *save) pendingsave.Result {
-	merge := &rangeMerge{file: f, attempt: attempt, observe: attempt.observe}
+	merge := &rangeMerge{file: f, attempt: attempt, targetReader: attempt.targetReader}
 	defer merge.dropMergedContent()
-	attempt.observe = merge.observeAndMerge
+	attempt.targetReader = merge.readTargetAndMerge
 	result := attempt.runMachine(ctx, pendingsave.WaitingCaller)
 	switch {
 	case result.Outcome != pendingsave.Committed:
@@ -51,8 +52,8 @@ func (m *rangeMerge) dropMergedContent() {
 	m.base, m.attempt.content, m.attempt.version = nil, m.file.content, nil
 }
 
-func (m *rangeMerge) observeAndMerge(ctx context.Context) (*observation, error) {
-	observed, err := m.observe(ctx)
+func (m *rangeMerge) readTargetAndMerge(ctx context.Context) (*observation, error) {
+	observed, err := m.targetReader(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/metaclient"
 )
 
-// staleContent is what a file had before a lock moved it. Until the mount has dropped the
+// staleContent is a file's content before a lock moved it to a newer version. Until the mount has dropped the
 // kernel's pages, the holder of another range may write to one, and so write those bytes back.
 type staleContent struct {
 	content *content.Buffer

@@ -222,7 +222,8 @@ func (c *Client) Rename(ctx context.Context, source, destination Link, options R
 	return c.commitRename(ctx, from, to, options)
 }
 
-// prepareMove makes what moved refers to fit to be published at destinationPath.
+// prepareMove precedes a rename of moved. It commits the open drafts, refuses if a failed save
+// blocks the rename, and raises the durability to the level that the policy requires at destinationPath.
 func (c *Client) prepareMove(ctx context.Context, moved nameState, destinationPath string) error {
 	if err := syncFiles(ctx, moved.drafts); err != nil {
 		return err

@@ -37,8 +37,8 @@ func setChunkListing(query *pb.Query, withChunks bool) *pb.Query {
 	return query
 }
 
-// observeName observes the file that has the given name, if any does.
-func (c *Client) observeName(ctx context.Context, link Link, size int64, withChunks bool) (*observation, error) {
+// readTargetByName reads the state of the file that has the given name, if any does.
+func (c *Client) readTargetByName(ctx context.Context, link Link, size int64, withChunks bool) (*observation, error) {
 	answers, index, err := c.meta.Query(ctx, setChunkListing(link.newLookupQuery(), withChunks), metaclient.NewPathsQuery(link.Parent))
 	if err != nil {
 		return nil, err
@@ -54,8 +54,8 @@ func (c *Client) observeName(ctx context.Context, link Link, size int64, withChu
 	return observed, err
 }
 
-// observeInode observes a committed file. It fails with core.KindNotFound if the file was deleted.
-func (c *Client) observeInode(ctx context.Context, id core.InodeID, link Link, size int64, withChunks bool) (*observation, error) {
+// readTargetByInode reads the state of a committed file. It fails with core.KindNotFound if the file was deleted.
+func (c *Client) readTargetByInode(ctx context.Context, id core.InodeID, link Link, size int64, withChunks bool) (*observation, error) {
 	answers, index, err := c.meta.Query(ctx, setChunkListing(metaclient.NewInodeQuery(id), withChunks), metaclient.NewPathsQuery(id))
 	if err != nil {
 		return nil, err

@@ -65,13 +65,13 @@ func (c *Client) purgeForbiddenChunks(ctx context.Context) error {
 		for index := range batch {
 			stamps[index] = &pb.ChunkStamp{Id: batch[index][:], Cached: true}
 		}
-		verdicts, err := c.meta.CheckChunks(ctx, c.options.Site.Location(), stamps)
+		statuses, err := c.meta.CheckChunks(ctx, c.options.Site.Location(), stamps)
 		if err != nil {
 			return err
 		}
-		for index, verdict := range verdicts {
+		for index, chunkStatus := range statuses {
 			// A released chunk has no path any more, so it may have been confined too.
-			if verdict == pb.ChunkVerdict_CHUNK_VERDICT_FORBIDDEN || verdict == pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE {
+			if chunkStatus == pb.ChunkStatus_CHUNK_STATUS_FORBIDDEN || chunkStatus == pb.ChunkStatus_CHUNK_STATUS_GARBAGE {
 				err = errors.Join(err, c.cache.Evict(batch[index]))
 			}
 		}

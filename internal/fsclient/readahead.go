@@ -52,8 +52,8 @@ type readAhead struct {
 	cancel           context.CancelFunc
 }
 
-// observeRead is called before each read of entry's version.
-func (r *readAhead) observeRead(client *Client, entry *Entry, offset, length int64) {
+// recordRead is called before each read of entry's version.
+func (r *readAhead) recordRead(client *Client, entry *Entry, offset, length int64) {
 	size := int64(entry.Inode.GetVersion().GetSize())
 	end := min(offset+length, size)
 	if offset >= end {

@@ -68,14 +68,14 @@ func (c *Client) runStoredSave(ctx context.Context, failed *failedSave, trigger 
 	store := newChunkStore(c, func(ctx context.Context) (*observation, error) {
 		size := int64(request.GetVersion().GetSize())
 		if request.GetLink() != nil {
-			return c.observeName(ctx, link, size, true)
+			return c.readTargetByName(ctx, link, size, true)
 		}
-		return c.observeInode(ctx, core.InodeID(request.GetInode()), link, size, true)
+		return c.readTargetByInode(ctx, core.InodeID(request.GetInode()), link, size, true)
 	})
 	store.progress = &c.failedSaves.progress
 	ctx, cancel := store.withSaveTimeout(ctx)
 	defer cancel()
-	attempt := &save{state: state, store: store, observe: store.refreshObservation, stored: failed}
+	attempt := &save{state: state, store: store, targetReader: store.refreshObservation, stored: failed}
 	result := attempt.runMachine(ctx, trigger)
 	if attempt.content != nil {
 		attempt.content.Close()

@@ -48,8 +48,8 @@ type save struct {
 	state   *pb.PendingSave
 	store   *chunkStore
 	content *content.Buffer
-	// observe must leave its result in store.observed.
-	observe func(context.Context) (*observation, error)
+	// targetReader must leave its result in store.observed.
+	targetReader func(context.Context) (*observation, error)
 	// checkLease, if set, may forbid a commit under the given lease.
 	checkLease func(*metaclient.Lease) error
 	// stored is set for a retry. It supplies content, and receives state before each send.
@@ -64,7 +64,7 @@ type save struct {
 func (c *Client) sealSave(store *chunkStore, buffer *content.Buffer, request *pb.CommitFile) *save {
 	state := pendingsave.Seal(request, &pb.SaveId{Time: time.Now().UnixNano(), Nonce: core.NewVersionID()})
 	state.Sequence = c.failedSaves.lastSequence.Add(1)
-	return &save{state: state, store: store, content: buffer, observe: store.refreshObservation}
+	return &save{state: state, store: store, content: buffer, targetReader: store.refreshObservation}
 }
 
 // runMachine returns once the save has an outcome or ctx ends.
@@ -113,8 +113,8 @@ func (s *save) executeStep(ctx context.Context, machine *pendingsave.Machine) er
 		}
 	}
 	switch step {
-	case pendingsave.StepObserve:
-		machine.HandleObservation(s.observeTarget(ctx))
+	case pendingsave.StepReadTarget:
+		machine.HandleObservation(s.readTarget(ctx))
 	case pendingsave.StepStore:
 		machine.HandleContent(s.storeContent(ctx, lease.ID(), machine.GetRefusal()))
 	case pendingsave.StepSend, pendingsave.StepResolve:
@@ -131,8 +131,8 @@ func (s *save) executeStep(ctx context.Context, machine *pendingsave.Machine) er
 	return nil
 }
 
-func (s *save) observeTarget(ctx context.Context) (pendingsave.Observation, error) {
-	observed, err := s.observe(ctx)
+func (s *save) readTarget(ctx context.Context) (pendingsave.Observation, error) {
+	observed, err := s.targetReader(ctx)
 	if err != nil {
 		return pendingsave.Observation{}, err
 	}

@@ -19,10 +19,10 @@ import (
 // chunkStore implements content.Store for one file. Its plain fields change only
 // under the exclusive access that the content.Buffer needs.
 type chunkStore struct {
-	client     *Client
-	observe    func(context.Context) (*observation, error)
-	isUncached bool
-	openPolicy *activePolicy
+	client       *Client
+	targetReader func(context.Context) (*observation, error)
+	isUncached   bool
+	openPolicy   *activePolicy
 	// observed decides where early uploads go. The commit repeats those that it made wrongly.
 	observed       *observation
 	observedPolicy *activePolicy // At most as new as that of observed.
@@ -36,8 +36,8 @@ type chunkStore struct {
 	inode, allowed atomic.Uint64
 }
 
-func newChunkStore(client *Client, observe func(context.Context) (*observation, error)) *chunkStore {
-	return &chunkStore{client: client, observe: observe, openPolicy: client.policy.Load(), progress: &core.Progress{}}
+func newChunkStore(client *Client, targetReader func(context.Context) (*observation, error)) *chunkStore {
+	return &chunkStore{client: client, targetReader: targetReader, openPolicy: client.policy.Load(), progress: &core.Progress{}}
 }
 
 func (s *chunkStore) getAllowed() core.LocationSet { return core.LocationSet(s.allowed.Load()) }
@@ -45,7 +45,7 @@ func (s *chunkStore) getAllowed() core.LocationSet { return core.LocationSet(s.a
 // refreshObservation reads the file's current state.
 func (s *chunkStore) refreshObservation(ctx context.Context) (*observation, error) {
 	currentPolicy := s.client.policy.Load()
-	observed, err := s.observe(ctx)
+	observed, err := s.targetReader(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +55,7 @@ func (s *chunkStore) refreshObservation(ctx context.Context) (*observation, erro
 }
 
 // GetTarget implements content.Store. A file may stay open for hours, so each call passes a barrier to see a new residency rule.
-// Only a new policy justifies a second barrier to observe again, which may list every chunk of the file.
+// Only a new policy justifies a second barrier to read the target again, which may list every chunk of the file.
 func (s *chunkStore) GetTarget(ctx context.Context) (content.Target, error) {
 	if s.observed != nil {
 		if err := s.client.Barrier(ctx); err != nil {

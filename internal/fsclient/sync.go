@@ -68,7 +68,7 @@ func (f *File) probeOutage(ctx context.Context) error {
 }
 
 func (c *Client) probeOwner(ctx context.Context, owned core.InodeID, link Link, size uint64) error {
-	observed, err := c.observeName(ctx, link, int64(size), false)
+	observed, err := c.readTargetByName(ctx, link, int64(size), false)
 	_, err = c.submitMutation(ctx, &pb.Mutation{
 		Durable:   err != nil || !observed.objective.SiteDurability,
 		Operation: &pb.Mutation_Flush{Flush: &pb.Flush{Inode: uint64(owned), Probe: true}},

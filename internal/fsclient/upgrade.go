@@ -85,13 +85,13 @@ func (c *Client) upgradeFile(ctx context.Context, inode *pb.Inode, destinationPa
 	}
 	if objective.MayDeferOffSiteCopy {
 		// Unless the file is under `durability: site`, its chunks are in the site's backlog.
-		source, err := c.observeInode(ctx, core.InodeID(inode.GetId()), Link{}, int64(version.GetSize()), false)
+		source, err := c.readTargetByInode(ctx, core.InodeID(inode.GetId()), Link{}, int64(version.GetSize()), false)
 		if err != nil || source.objective.MayDeferOffSiteCopy {
 			return err
 		}
 	}
 	store := newChunkStore(c, func(ctx context.Context) (*observation, error) {
-		observed, err := c.observeInode(ctx, core.InodeID(inode.GetId()), Link{}, int64(version.GetSize()), true)
+		observed, err := c.readTargetByInode(ctx, core.InodeID(inode.GetId()), Link{}, int64(version.GetSize()), true)
 		if err == nil {
 			observed.objective.SiteDurability, observed.objective.PlaceOn = false, objective.PlaceOn&observed.objective.Allowed
 			observed.objective.MayDeferOffSiteCopy = false

@@ -1,7 +1,7 @@
 package history
 
 import (
-	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -37,7 +37,7 @@ type Fault struct {
 // validateTimes refuses times that no real fault has, since they could excuse a slow call.
 func (f Fault) validateTimes() error {
 	if f.Start.IsZero() || f.End.Before(f.Start) {
-		return errors.New("needs a start, and an end that does not precede it")
+		return fmt.Errorf("needs a start, and an end that does not precede it: start %v, end %v", f.Start, f.End)
 	}
 	return nil
 }

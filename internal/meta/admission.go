@@ -24,7 +24,7 @@ type flow struct {
 }
 
 // admissionQueue decides the order in which mutations reach the stream, which is
-// never reordered afterwards. A mutation from a quiet client, or in a quiet
+// never reordered afterwards. A mutation from a low-rate client, or in a low-rate
 // directory, passes at once. The others share bulkSlotCount slots, round-robin by
 // flow, so a burst slows only bulk writers. The zero value is ready to use.
 type admissionQueue struct {

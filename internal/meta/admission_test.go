@@ -22,7 +22,7 @@ func fillQueue(t *testing.T, queue *admissionQueue, key flow, count int) (releas
 	return releases
 }
 
-func TestBurstDoesNotDelayQuietClientOrDirectory(t *testing.T) {
+func TestBurstDoesNotDelayLowRateClientOrDirectory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var queue admissionQueue
 		burst := flow{lease: 1, inode: 10}

@@ -17,13 +17,13 @@ const (
 	// once for a busy client, and once more for a busy directory.
 	inlineReserve = 1 << 20
 	// A client or directory is busy once it has offered inline bytes faster than this.
-	quietBytesPerSecond = core.MaxInlineSize
-	quietBurst          = 4 * core.MaxInlineSize
-	trackedFlowCount    = 16384
+	busyThresholdBytesPerSecond = core.MaxInlineSize
+	busyThresholdBurst          = 4 * core.MaxInlineSize
+	trackedFlowCount            = 16384
 )
 
 // inlineBudget limits the file bytes that a site puts into its stream, and keeps a
-// share for quiet clients and directories, so that a burst of tiny frames cannot
+// share for low-rate clients and directories, so that a burst of tiny frames cannot
 // send a manifest down the slower chunk path.
 type inlineBudget struct {
 	mutex sync.Mutex
@@ -48,7 +48,7 @@ func (b *inlineBudget) consumeBytes(now time.Time, key flow, byteCount int) erro
 	for _, part := range []flow{{lease: key.lease}, {inode: key.inode}} {
 		limiter, isTracked := b.flows.Get(part)
 		if !isTracked {
-			limiter = rate.NewLimiter(quietBytesPerSecond, quietBurst)
+			limiter = rate.NewLimiter(busyThresholdBytesPerSecond, busyThresholdBurst)
 			b.flows.Add(part, limiter)
 		}
 		if !limiter.AllowN(now, byteCount) {

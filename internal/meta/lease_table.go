@@ -18,7 +18,7 @@ const (
 	leaseTimeoutTicks = int(core.LeaseTimeout / leaseTickInterval)
 )
 
-// leaseTable is what one leader has heard from the site's clients during its term.
+// leaseTable holds the lease renewals that one leader has received during its term.
 // A new leader starts with an empty one, which gives every lease a full timeout.
 type leaseTable struct {
 	mutex  sync.Mutex

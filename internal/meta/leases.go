@@ -30,7 +30,7 @@ func (s *server) RenewLease(ctx context.Context, request *pb.RenewLeaseRequest) 
 	}
 	response, err := s.renewals.relayRequest(&pb.RelayLeasesRequest{Renewals: []*pb.RenewLeaseRequest{request}}, s.sendToLeader)
 	if slices.Contains(response.GetUnknownLeases(), request.GetLease()) {
-		// Only a barrier tells an ended lease from one that a deposed leader has not heard of.
+		// Only a barrier tells an ended lease from one that a deposed leader has not applied.
 		return nil, cmp.Or(s.readAfterBarrier(ctx, checkLease), core.Errorf(core.KindUnavailable, "the leader does not know lease %#x", request.GetLease()))
 	}
 	return response.GetCommon(), err
@@ -47,7 +47,7 @@ func (s *server) changeLease(ctx context.Context, identity transport.Identity, m
 	request := &pb.RelayLeasesRequest{EndedLeases: mutation.GetEndLease().GetLeases()}
 	for _, lease := range request.GetEndedLeases() {
 		if core.LeaseID(lease).Site() != s.node.Site { // It would fail the whole batch.
-			return nil, core.Errorf(core.KindInvalid, "lease %#x was not granted by site %d", lease, s.node.Site)
+			return nil, core.Errorf(core.KindInvalid, "lease %#x was not granted by site %s", lease, s.endpoint.Config().GetLocationName(s.node.Site.Location()))
 		}
 	}
 	if grant := mutation.GetGrantLease(); grant != nil {
@@ -103,7 +103,7 @@ func (s *server) buildLeaseReport(table *leaseTable) (report *leaseReport, err e
 			return err
 		}
 		report = table.advanceClock(leases, position{index: index, vector: vector})
-		// A version that is current now was not released within pinVector, so other sites need not hear of it.
+		// A version that is current now was not released within pinVector, so other sites need no report of it.
 		report.pins = slices.DeleteFunc(report.pins, func(pin *pb.Pin) bool {
 			inode, err := view.GetInode(core.InodeID(pin.GetInode()), false)
 			return err == nil && inode.GetLinkCount() > 0 && inode.GetVersion().GetNumber() == pin.GetVersionNumber()

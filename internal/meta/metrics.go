@@ -36,7 +36,7 @@ var (
 	})
 )
 
-func observeMutation(operation string, duration time.Duration, err error) {
+func recordMutationDuration(operation string, duration time.Duration, err error) {
 	outcome := "refused"
 	if err == nil {
 		outcome = "ok"

@@ -29,7 +29,7 @@ func (s *server) mutateAs(ctx context.Context, identity transport.Identity, muta
 	startTime := time.Now()
 	operation := describeOperation(mutation)
 	result, err := execute(ctx, identity, mutation, operation)
-	observeMutation(operation.name, time.Since(startTime), err)
+	recordMutationDuration(operation.name, time.Since(startTime), err)
 	return result, err
 }
 

@@ -42,7 +42,7 @@ func (e queryExecutor) executeQuery(query *pb.Query) (*pb.Answer, error) {
 	case *pb.Query_Resolve:
 		return e.resolveNames(request.Resolve, withChunks)
 	default:
-		return nil, core.Errorf(core.KindUnsupported, "unknown query type")
+		return nil, core.Errorf(core.KindUnsupported, "unknown query type %T", request)
 	}
 }
 

@@ -1,5 +1,8 @@
 // Package meta is the metadata server. It runs the namespace on the site's Raft
 // group, starts replication and placement, and serves clients.
+//
+// Its protocols are explained in the packages that implement them: consensus, delegation,
+// replication/protocol, stamp and archive.
 package meta
 
 import (
@@ -113,7 +116,7 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 	s := &server{
 		endpoint:     endpoint,
 		node:         node,
-		state:        &stateMachine{machine: namespace.NewMachine(node.Site), observeClusterVersion: endpoint.SetClusterVersion},
+		state:        &stateMachine{machine: namespace.NewMachine(node.Site), onClusterVersion: endpoint.SetClusterVersion},
 		auditLog:     &auditLog{path: filepath.Join(node.DataDirectory, "audit.log")},
 		inlineBudget: newInlineBudget(),
 	}
@@ -139,7 +142,7 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 	s.barriers = newBarrierLimiter(s.passBarrierBriefly)
 	s.placement = s.newPlacement()
 	s.backlog = s.placement.NewBacklogDrainer()
-	s.state.observeResults = s.placement.Observe
+	s.state.onResults = s.placement.HandleResults
 	return s, nil
 }
 

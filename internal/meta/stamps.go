@@ -33,14 +33,14 @@ func (s *server) CheckChunks(ctx context.Context, request *pb.CheckChunksRequest
 	}
 	response := &pb.CheckChunksResponse{}
 	err := s.readAfterBarrier(ctx, func(view *namespace.View, _ uint64) (err error) {
-		response.Verdicts, err = view.CheckChunks(core.Location(request.GetLocation()), request.GetChunks())
+		response.Statuses, err = view.CheckChunks(core.Location(request.GetLocation()), request.GetChunks())
 		switch {
 		case err != nil || transport.GetPeerIdentity(ctx).Role != config.RoleVolume:
 		case storeStamp != nil:
 			response.DeletionRefusal, err = s.stamps.GetDeletionRefusal(view, storeStamp)
 			response.MayDelete = response.DeletionRefusal == ""
 		case transport.GetPeerVersion(ctx) < core.ClusterVersion3:
-			err = withholdGarbageVerdicts(view, request.GetChunks(), response.Verdicts)
+			err = withholdGarbageStatuses(view, request.GetChunks(), response.Statuses)
 		}
 		return err
 	})
@@ -51,16 +51,16 @@ func (s *server) CheckChunks(ctx context.Context, request *pb.CheckChunksRequest
 	return response, err
 }
 
-// withholdGarbageVerdicts protects a volume whose build keeps no stamp, and deletes on
-// any verdict of garbage. Its request takes the place of the sample of an unstamped store.
-func withholdGarbageVerdicts(view *namespace.View, chunks []*pb.ChunkStamp, verdicts []pb.ChunkVerdict) error {
-	if !slices.Contains(verdicts, pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE) {
+// withholdGarbageStatuses protects a volume whose build keeps no stamp, and deletes on
+// any chunk status of garbage. Its request takes the place of the sample of an unstamped store.
+func withholdGarbageStatuses(view *namespace.View, chunks []*pb.ChunkStamp, statuses []pb.ChunkStatus) error {
+	if !slices.Contains(statuses, pb.ChunkStatus_CHUNK_STATUS_GARBAGE) {
 		return nil
 	}
 	isKnown, err := view.KnowsChunks(chunks)
-	for index, verdict := range verdicts {
-		if !isKnown && verdict == pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE {
-			verdicts[index] = pb.ChunkVerdict_CHUNK_VERDICT_PENDING
+	for index, chunkStatus := range statuses {
+		if !isKnown && chunkStatus == pb.ChunkStatus_CHUNK_STATUS_GARBAGE {
+			statuses[index] = pb.ChunkStatus_CHUNK_STATUS_PENDING
 		}
 	}
 	return err

@@ -21,9 +21,9 @@ type stateMachine struct {
 	siteState    atomic.Pointer[pb.SiteState]
 	// recordsApplied fires just before the records become readable: pass a barrier after it.
 	recordsApplied core.Signal
-	observeResults func([]*namespace.Result)
+	onResults      func([]*namespace.Result)
 
-	observeClusterVersion func(core.ClusterVersion)
+	onClusterVersion func(core.ClusterVersion)
 }
 
 func (m *stateMachine) Apply(batch *pebble.Batch, index uint64, encodedCommand []byte) (any, error) {
@@ -59,7 +59,7 @@ func (m *stateMachine) Publish(index uint64, untypedResults []any) {
 		m.directoryLog.appendChanges(index, result.ChangedDirectories)
 		hasRecords = hasRecords || len(result.Records) > 0
 	}
-	m.observeResults(results)
+	m.onResults(results)
 	if hasRecords {
 		m.recordsApplied.Broadcast()
 	}
@@ -77,7 +77,7 @@ func (m *stateMachine) loadSiteState(reader pebble.Reader) error {
 	siteState, err := namespace.NewView(reader).GetSiteState()
 	if err == nil {
 		m.siteState.Store(siteState)
-		m.observeClusterVersion(siteState.GetClusterVersion())
+		m.onClusterVersion(siteState.GetClusterVersion())
 	}
 	return err
 }

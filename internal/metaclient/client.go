@@ -111,11 +111,11 @@ func (c *Client) Sync(ctx context.Context, inode core.InodeID) error {
 	return err
 }
 
-// CheckChunks returns a verdict for each of at most core.MaxListCount copies stored at location.
-func (c *Client) CheckChunks(ctx context.Context, location core.Location, stamps []*pb.ChunkStamp) ([]pb.ChunkVerdict, error) {
+// CheckChunks returns a chunk status for each of at most core.MaxListCount copies stored at location.
+func (c *Client) CheckChunks(ctx context.Context, location core.Location, stamps []*pb.ChunkStamp) ([]pb.ChunkStatus, error) {
 	request := &pb.CheckChunksRequest{Location: uint32(location), Chunks: stamps}
 	response, err := CallReplica(ctx, c, bindRequest(pb.MetaClient.CheckChunks, request))
-	return response.GetVerdicts(), err
+	return response.GetStatuses(), err
 }
 
 // GetLeaderStatus returns the status of the site's leader.

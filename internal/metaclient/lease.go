@@ -128,12 +128,12 @@ func (l *Lease) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.Mutation
 		err = fmt.Errorf("%w: %w", err, ErrResent)
 	}
 	if mutation.GetRequestId().GetLease() == l.grant.GetId() {
-		l.observeError(err)
+		l.markEndedOnError(err)
 	}
 	return result, err
 }
 
-func (l *Lease) observeError(err error) {
+func (l *Lease) markEndedOnError(err error) {
 	if core.GetKind(err) == core.KindLeaseEnded && !l.hasEnded.Swap(true) {
 		slog.Warn("lease ended", "lease", l.ID())
 		l.stopRenewal()
@@ -161,7 +161,7 @@ func (l *Lease) renewPeriodically(ctx context.Context, pins *PinSet, index uint6
 			l.client.leader.name.Store(response.GetLeader())
 			l.client.reselectReplica(ctx)
 		}
-		l.observeError(err)
+		l.markEndedOnError(err)
 	}
 }
 

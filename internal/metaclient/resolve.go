@@ -110,7 +110,7 @@ func newNotFoundError(absolutePath string) error {
 	return core.Errorf(core.KindNotFound, "%q does not exist", absolutePath)
 }
 
-// SyncPath is Sync for a path that this site may not have heard of yet.
+// SyncPath is Sync for a path that this site may not have imported yet.
 func (c *Client) SyncPath(ctx context.Context, absolutePath string) error {
 	resolved, err := c.ResolvePath(ctx, absolutePath, true)
 	if parent := path.Dir(path.Join("/", absolutePath)); core.IsNotFound(err) && parent != absolutePath {

@@ -63,7 +63,7 @@ func (c *Client) listLeaderCandidates() (candidates []config.Node) {
 // reselectReplica moves later reads to the home replica if it passes a barrier in time.
 // Without it, a replica that was added or restarted would get no share of running clients.
 //
-// After a slow read at home, the second node becomes the home replica if it is clearly faster.
+// After a slow read at home, the second node becomes the home replica if it has a lower latency.
 // Two choices spread clients by the nodes' capacity, and cost each at most one more connection.
 func (c *Client) reselectReplica(ctx context.Context) {
 	nodes, replica, wasReadSlow := c.rankNodes(), c.replica.getName(), c.wasLastReadSlow.Swap(false)
@@ -76,14 +76,14 @@ func (c *Client) reselectReplica(ctx context.Context) {
 		if c.probeNode(ctx, nodes[0]) {
 			c.moveReads(nodes[0])
 		}
-	} else if wasReadSlow && len(nodes) > 2 && rand.Float64() < comparisonProbability && c.isClearlyFaster(ctx, nodes[1], nodes[0]) {
+	} else if wasReadSlow && len(nodes) > 2 && rand.Float64() < comparisonProbability && c.hasLowerLatency(ctx, nodes[1], nodes[0]) {
 		c.prefersSecondNode.Store(!c.prefersSecondNode.Load())
 		c.moveReads(nodes[1])
 	}
 }
 
-// isClearlyFaster sends both nodes the same probe, because a read can also be slow through its size or the leader.
-func (c *Client) isClearlyFaster(ctx context.Context, candidate, current config.Node) bool {
+// hasLowerLatency sends both nodes the same probe, because a read can also be slow through its size or the leader.
+func (c *Client) hasLowerLatency(ctx context.Context, candidate, current config.Node) bool {
 	isConnected := c.probeNode(ctx, candidate) // Keeps the handshake out of the measurement.
 	startTime := time.Now()
 	if !isConnected || !c.probeNode(ctx, candidate) {

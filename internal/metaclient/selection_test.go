@@ -87,7 +87,7 @@ func (e *recordingEndpoint) GetConnection(node config.Node) (*grpc.ClientConn, e
 	return e.connection, nil
 }
 
-func TestSlowReadsMoveOnlyToAClearlyFasterFollower(t *testing.T) {
+func TestSlowReadsMoveOnlyToAFollowerWithLowerLatency(t *testing.T) {
 	const fast, slow, silent = time.Millisecond, 2 * slowReadDelay, time.Hour
 	for name, test := range map[string]struct {
 		nodeCount              int

@@ -185,7 +185,7 @@ func (i *closeInspection) findKills() closeFacts {
 	return facts
 }
 
-// inspectClose decides the FLUSH that thread sends for handle, and records what it has learned.
+// inspectClose decides the FLUSH that thread sends for handle, and records the result of the inspection.
 func (fs *fileSystem) inspectClose(handle *fileHandle, thread uint32) closeAction {
 	open, closer := handle.open, proc.ReadStatus(thread)
 	fs.collectWriters(open)

@@ -2,7 +2,7 @@ package mount
 
 // The kernel sends FLUSH for every close of a descriptor, also of one that dup or fork copied and
 // of those of a killed process. RELEASE marks the last close of a handle, but close does not wait
-// for it. So FLUSH must decide whether to save. closefacts.go gathers what it knows.
+// for it. So FLUSH must decide whether to save. closefacts.go gathers the inputs.
 
 // closeAction is what the FLUSH of a write handle does with its draft.
 type closeAction int

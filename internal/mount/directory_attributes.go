@@ -85,7 +85,7 @@ func (fs *fileSystem) startAttributeCachingLocked(n *node) time.Duration {
 	return duration - kernelTimeoutMargin
 }
 
-// refreshForGetAttr makes the attributes of n fit to answer a GETATTR of caller.
+// refreshForGetAttr refreshes the attributes of n if the GETATTR of caller needs newer ones.
 func (fs *fileSystem) refreshForGetAttr(caller fuse.Caller, n *node) error {
 	if n.directory == nil {
 		_, err := fs.refreshAttributes(caller.Pid, n, cacheTimeout)

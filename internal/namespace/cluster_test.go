@@ -62,16 +62,16 @@ func newTestClusterAt(t testing.TB, version core.ClusterVersion) *testCluster {
 	return c
 }
 
-type quietLogger struct{ pebble.Logger }
+type errorOnlyLogger struct{ pebble.Logger }
 
-func (quietLogger) Infof(string, ...any) {}
+func (errorOnlyLogger) Infof(string, ...any) {}
 
 func (c *testCluster) openSite(id core.SiteID) *testSite {
 	return c.openSiteWithOptions(id, "", &pebble.Options{FS: vfs.NewMem()})
 }
 
 func (c *testCluster) openSiteWithOptions(id core.SiteID, directory string, options *pebble.Options) *testSite {
-	options.Logger, options.FormatMajorVersion = quietLogger{pebble.DefaultLogger}, pebbleio.Format
+	options.Logger, options.FormatMajorVersion = errorOnlyLogger{pebble.DefaultLogger}, pebbleio.Format
 	db, err := pebble.Open(directory, options)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { require.NoError(c.t, db.Close()) })

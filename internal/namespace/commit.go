@@ -97,7 +97,7 @@ func (p *planner) planFirstCommit(request *pb.CommitFile) error {
 	return p.planAttributes(node, request.InitialAttributes, request.Attributes)
 }
 
-// validateVersion checks what does not depend on the state.
+// validateVersion runs the checks of version that do not depend on the state.
 func validateVersion(version *pb.Version) error {
 	if version.GetId() == 0 {
 		return core.Errorf(core.KindInvalid, "commit requires a version with a nonzero id")

@@ -90,6 +90,6 @@ func (t *transaction) applyInodeEffect(node *inode, effect *pb.Effect) {
 	case *pb.Effect_SetOwner:
 		t.setOwner(node, change.SetOwner)
 	default:
-		t.recordError(fmt.Errorf("record %d of site %d has an effect of an unknown type", t.record.Position, t.record.Site))
+		t.recordError(fmt.Errorf("record %d of site %s has an effect of an unknown type", t.record.Position, t.formatSite(core.SiteID(t.record.Site))))
 	}
 }

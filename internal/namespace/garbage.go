@@ -20,7 +20,7 @@ const (
 	pinnedStream core.SiteID = 0
 )
 
-// A subject identifies what a garbage entry waits to dispose of. Its length tells its type.
+// A subject identifies the object that a garbage entry will delete. Its length determines its type.
 func makeChunkSubject(chunkID []byte, location core.Location) []byte {
 	return append(slices.Clip(chunkID), byte(location))
 }

@@ -18,10 +18,10 @@ import (
 const (
 	keepNothingRule = "{name: none, match: /**, keep_versions: 0s}"
 
-	verdictNeeded      = pb.ChunkVerdict_CHUNK_VERDICT_NEEDED
-	verdictPending     = pb.ChunkVerdict_CHUNK_VERDICT_PENDING
-	verdictGarbage     = pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE
-	verdictUncommitted = pb.ChunkVerdict_CHUNK_VERDICT_UNCOMMITTED
+	chunkNeeded      = pb.ChunkStatus_CHUNK_STATUS_NEEDED
+	chunkPending     = pb.ChunkStatus_CHUNK_STATUS_PENDING
+	chunkGarbage     = pb.ChunkStatus_CHUNK_STATUS_GARBAGE
+	chunkUncommitted = pb.ChunkStatus_CHUNK_STATUS_UNCOMMITTED
 )
 
 func TestReleaseListsOnlyChunksThatNoRetainedVersionNames(t *testing.T) {
@@ -72,42 +72,42 @@ func TestReleasedChunkIsDeletedOnlyWhenStableAndUnpinned(t *testing.T) {
 	} {
 		c.lon.requireApply(command)
 		require.Empty(t, c.lon.listDeletions(), "after %v", command)
-		require.Equal(t, verdictPending, c.lon.getVerdict(1, stamp))
+		require.Equal(t, chunkPending, c.lon.getChunkStatus(1, stamp))
 	}
 	c.stabilizeAll()
 	require.Len(t, c.lon.listDeletions(), 1)
-	require.Equal(t, verdictGarbage, c.lon.getVerdict(1, stamp))
+	require.Equal(t, chunkGarbage, c.lon.getChunkStatus(1, stamp))
 }
 
 func TestUncommittedChunksOutliveAnyGracePeriod(t *testing.T) {
 	c := newTestCluster(t)
 	c.van.renewLease()
 	committed, abandoned := c.newChunk("a", lonVanLocations.With(3)), c.newChunk("b", lonVanLocations)
-	getVerdict := func(chunk *pb.Chunk) pb.ChunkVerdict {
-		return c.mum.getVerdict(3, &pb.ChunkStamp{Id: chunk.Id, Lease: c.van.lease.Id})
+	getChunkStatus := func(chunk *pb.Chunk) pb.ChunkStatus {
+		return c.mum.getChunkStatus(3, &pb.ChunkStamp{Id: chunk.Id, Lease: c.van.lease.Id})
 	}
-	require.Equal(t, verdictUncommitted, getVerdict(committed), "before the grant is imported")
+	require.Equal(t, chunkUncommitted, getChunkStatus(committed), "before the grant is imported")
 	c.advanceTime(1000 * time.Hour)
 	c.stabilizeAll()
-	require.Equal(t, verdictUncommitted, getVerdict(committed), "while the lease is active")
+	require.Equal(t, chunkUncommitted, getChunkStatus(committed), "while the lease is active")
 
 	c.lon.requireApply(c.van.newMutation(c.van.newCommit("/frame", committed)))
 	c.van.endLease()
 	c.mum.importFrom(c.van)
-	require.Equal(t, verdictUncommitted, getVerdict(committed), "while a concurrent commit may exist")
+	require.Equal(t, chunkUncommitted, getChunkStatus(committed), "while a concurrent commit may exist")
 
 	c.stabilizeAll()
-	require.Equal(t, verdictNeeded, getVerdict(committed))
-	require.Equal(t, verdictGarbage, getVerdict(abandoned))
+	require.Equal(t, chunkNeeded, getChunkStatus(committed))
+	require.Equal(t, chunkGarbage, getChunkStatus(abandoned))
 }
 
 func TestBucketCopyOfRetiredSiteIsKeptUntilTheRetirementIsStable(t *testing.T) {
 	c := newTestCluster(t)
 	stamp := &pb.ChunkStamp{Id: c.newChunk("x", 0).Id}
 	c.retireSite(c.van, c.mum)
-	require.Equal(t, verdictPending, c.mum.getVerdict(core.LocationBucket, stamp))
+	require.Equal(t, chunkPending, c.mum.getChunkStatus(core.LocationBucket, stamp))
 	c.stabilizeAll()
-	require.Equal(t, verdictGarbage, c.mum.getVerdict(core.LocationBucket, stamp))
+	require.Equal(t, chunkGarbage, c.mum.getChunkStatus(core.LocationBucket, stamp))
 }
 
 // failingReader fails each read of one table.
@@ -126,9 +126,9 @@ func (r failingReader) Get(key []byte) ([]byte, io.Closer, error) {
 func TestIncompleteScanGivesAnErrorInsteadOfAnAnswer(t *testing.T) {
 	s := newTestCluster(t).lon
 	chunk := s.saveFrame("/frame")
-	verdicts, err := NewView(failingReader{s.db, tableChunk}).CheckChunks(1, []*pb.ChunkStamp{{Id: chunk.Id}})
+	statuses, err := NewView(failingReader{s.db, tableChunk}).CheckChunks(1, []*pb.ChunkStamp{{Id: chunk.Id}})
 	require.ErrorIs(t, err, syscall.EIO)
-	require.Empty(t, verdicts)
+	require.Empty(t, statuses)
 	_, err = NewView(failingReader{s.db, tableEntry}).Lookup(core.RootInode, []byte("frame"), true)
 	coretest.RequireKind(t, core.KindInternal, err)
 }
@@ -155,15 +155,15 @@ func TestGenerationsProtectNewerCopyFromLateDrop(t *testing.T) {
 	staleAdd, staleDrop := c.lon.newAddLocation("/frame", core.LocationBucket), c.lon.newDropLocation("/frame", core.LocationBucket)
 	c.lon.requireSuccess(staleAdd)
 	c.lon.requireSuccess(staleDrop)
-	require.Equal(t, verdictPending, c.lon.getVerdict(core.LocationBucket, &pb.ChunkStamp{Id: id}))
+	require.Equal(t, chunkPending, c.lon.getChunkStatus(core.LocationBucket, &pb.ChunkStamp{Id: id}))
 	c.lon.requireSuccess(staleAdd)
 	require.Equal(t, lonVanLocations, core.GetLocations(c.lon.getFirstChunk("/frame")))
 
 	c.lon.requireSuccess(c.lon.newAddLocation("/frame", core.LocationBucket))
 	c.lon.requireSuccess(staleDrop)
 	c.stabilizeAll()
-	require.Equal(t, verdictGarbage, c.lon.getVerdict(core.LocationBucket, &pb.ChunkStamp{Id: id}))
-	require.Equal(t, verdictNeeded, c.lon.getVerdict(core.LocationBucket, &pb.ChunkStamp{Id: id, Generation: 1}))
+	require.Equal(t, chunkGarbage, c.lon.getChunkStatus(core.LocationBucket, &pb.ChunkStamp{Id: id}))
+	require.Equal(t, chunkNeeded, c.lon.getChunkStatus(core.LocationBucket, &pb.ChunkStamp{Id: id, Generation: 1}))
 	require.Empty(t, c.van.listDeletions())
 	expected := Deletion{Sequence: 1, Chunk: &pb.ChunkDeletion{Id: id, BelowGeneration: 1}, FromBucket: true}
 	require.EqualExportedValues(t, []Deletion{expected}, c.lon.listDeletions())

@@ -24,7 +24,7 @@ import (
 // historyVersion is the version number that stands for an inode's history in the expiry queue.
 const historyVersion = math.MaxUint64
 
-// recordScope is what the effects of one record need to know of its earlier effects.
+// recordScope is the state that the effects of one record share.
 type recordScope struct {
 	createdInode uint64
 	unlinks      []unlink

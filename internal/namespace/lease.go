@@ -78,7 +78,7 @@ func (p *planner) planGrantLease(request *pb.GrantLease) error {
 	}
 	number := max(p.findSite(p.site).GetLastLeaseNumber()+1, p.loadLocalState().MinimumLeaseNumber)
 	if number > maxLeaseNumber {
-		return core.Errorf(core.KindNoSpace, "site %d has granted its limit of %d leases", p.site, maxLeaseNumber)
+		return core.Errorf(core.KindNoSpace, "site %s has granted its limit of %d leases", p.formatSite(p.site), maxLeaseNumber)
 	}
 	base := getLeaseBase(p.site)
 	p.outcome.Lease = &pb.Lease{
@@ -103,7 +103,7 @@ func (t *transaction) grantLease(lease *pb.Lease) {
 // planFlush changes nothing. A recovery raises MinimumLeaseNumber above every earlier lease.
 func (p *planner) planFlush(request *pb.Flush) (err error) {
 	if lease := request.GetSinceLease(); lease != 0 && getLeaseNumber(lease) < p.loadLocalState().MinimumLeaseNumber {
-		return core.Errorf(core.KindConflict, "site %d was restored from a backup, which may have undone changes made under lease %d", p.site, lease)
+		return core.Errorf(core.KindConflict, "site %s was restored from a backup, which may have undone changes made under lease %d", p.formatSite(p.site), lease)
 	}
 	if request.GetProbe() {
 		_, err = p.requireInode(request.GetInode())
@@ -115,7 +115,7 @@ func (p *planner) planFlush(request *pb.Flush) (err error) {
 func (p *planner) planEndLease(request *pb.EndLease) error {
 	for _, lease := range slices.Compact(slices.Sorted(slices.Values(request.GetLeases()))) {
 		if site := core.LeaseID(lease).Site(); site != p.site {
-			return core.Errorf(core.KindInvalid, "lease %d was granted by site %d, not by site %d", lease, site, p.site)
+			return core.Errorf(core.KindInvalid, "lease %d was granted by site %s, not by site %s", lease, p.formatSite(site), p.formatSite(p.site))
 		}
 		if p.findLease(lease) != nil {
 			p.addEffect(&pb.Effect{Change: &pb.Effect_EndLease{EndLease: lease}})

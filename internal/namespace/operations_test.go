@@ -149,6 +149,6 @@ func (s *testSite) listDeletions() []Deletion {
 	return mustGet(s.newView().ListDeletions(0, math.MaxInt))
 }
 
-func (s *testSite) getVerdict(location core.Location, stamp *pb.ChunkStamp) pb.ChunkVerdict {
+func (s *testSite) getChunkStatus(location core.Location, stamp *pb.ChunkStamp) pb.ChunkStatus {
 	return mustGet(s.newView().CheckChunks(location, []*pb.ChunkStamp{stamp}))[0]
 }

@@ -37,7 +37,7 @@ func TestResidencyBindsCommitsRenamesAndLinks(t *testing.T) {
 	deleted := s.requireSuccess(s.newRemove("/shows/heron/final")).Inode
 	s.requireRefusal(core.KindCrossResidency, &pb.RestoreEntry{Link: s.makeLink("/frame"), Inode: deleted.Id})
 	c.replicateAll()
-	require.Equal(t, pb.ChunkVerdict_CHUNK_VERDICT_FORBIDDEN, c.mum.getVerdict(3, &pb.ChunkStamp{Id: chunk.Id}))
+	require.Equal(t, pb.ChunkStatus_CHUNK_STATUS_FORBIDDEN, c.mum.getChunkStatus(3, &pb.ChunkStamp{Id: chunk.Id}))
 }
 
 func (s *testSite) storesBytes(content string) bool {

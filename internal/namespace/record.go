@@ -100,7 +100,7 @@ func (t *transaction) importRecords(records []*pb.Record) error {
 		}
 		value, hash := t.encodeRecord(record)
 		if !bytes.Equal(hash, record.Hash) || !t.hasValidInlineData(record) || !hasDeferredCopies(record) {
-			return core.Errorf(core.KindCorrupt, "record %d of site %d does not match its hash", record.Position, record.Site)
+			return core.Errorf(core.KindCorrupt, "record %d of site %s does not match its hash", record.Position, t.formatSite(core.SiteID(record.Site)))
 		}
 		t.applyRecord(record, value)
 	}
@@ -117,8 +117,8 @@ func (t *transaction) checkRecordFormat(record *pb.Record) error {
 	if core.Vector(nil).Covers(t.machine.vector.With(t.machine.site, 0)) {
 		kind = core.KindCursorExpired
 	}
-	return core.Errorf(kind, "record %d of site %d has format %d, but this site's namespace was created at cluster version %d",
-		record.Position, record.Site, record.Format, t.loadSettings().InitialFormat)
+	return core.Errorf(kind, "record %d of site %s has format %d, but this site's namespace was created at cluster version %d",
+		record.Position, t.formatSite(core.SiteID(record.Site)), record.Format, t.loadSettings().InitialFormat)
 }
 
 func (t *transaction) isImportable(record *pb.Record) bool {

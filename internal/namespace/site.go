@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -103,6 +104,15 @@ func (v *View) findSite(id core.SiteID) *pb.StoredSite {
 	return nil
 }
 
+// formatSite returns the name of site id for an error message. It returns the number if the site is unknown, and
+// at cluster version 2: a planner's refusal is stored, so its text must equal that of a replica of that version.
+func (v *View) formatSite(id core.SiteID) string {
+	if site := v.findSite(id); site != nil && v.hasClusterVersion(core.ClusterVersion3) {
+		return site.Info.GetName()
+	}
+	return strconv.Itoa(int(id))
+}
+
 // loadSite returns a site that a record refers to. Its absence is a storage error.
 func (v *View) loadSite(id uint32) *pb.StoredSite {
 	if site := v.findSite(core.SiteID(id)); site != nil {
@@ -140,7 +150,7 @@ func (v *View) getActiveLocations() core.LocationSet {
 
 func (v *View) checkActiveSite(id uint32) error {
 	if !v.getActiveSites().Contains(core.Location(id)) {
-		return core.Errorf(core.KindInvalid, "site %d is unknown or retired", id)
+		return core.Errorf(core.KindInvalid, "site %s is unknown or retired", v.formatSite(core.SiteID(id)))
 	}
 	return nil
 }
@@ -209,7 +219,7 @@ func (t *transaction) fenceSites(ids []uint32) error {
 	var fenced core.LocationSet
 	for _, id := range ids {
 		if !core.Location(id).IsSite() || core.SiteID(id) == t.machine.site {
-			return core.Errorf(core.KindInvalid, "site %d cannot fence site %d", t.machine.site, id)
+			return core.Errorf(core.KindInvalid, "site %s cannot fence site %s", t.formatSite(t.machine.site), t.formatSite(core.SiteID(id)))
 		}
 		fenced = fenced.With(core.Location(id))
 	}
@@ -227,10 +237,10 @@ func (p *planner) planRetireSite(request *pb.RetireSite) error {
 		return err
 	}
 	if request.Site == request.Heir {
-		return core.Errorf(core.KindInvalid, "site %d cannot be its own heir", request.Site)
+		return core.Errorf(core.KindInvalid, "site %s cannot be its own heir", p.formatSite(core.SiteID(request.Site)))
 	}
 	if !core.LocationSet(p.loadLocalState().FencedSites).Contains(core.Location(request.Site)) {
-		return core.Errorf(core.KindInvalid, "site %d must be fenced before it is retired", request.Site)
+		return core.Errorf(core.KindInvalid, "site %s must be fenced before it is retired", p.formatSite(core.SiteID(request.Site)))
 	}
 	p.addEffect(&pb.Effect{Change: &pb.Effect_RetireSite{RetireSite: request}})
 	return nil

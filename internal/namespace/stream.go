@@ -33,8 +33,8 @@ func (v *View) readTrimMark(site core.SiteID) *pb.StoredTrimMark {
 	return decodeMessage[pb.StoredTrimMark](v, v.readBytes(tableTrimMark.makeKey(uint64(site))))
 }
 
-func newTrimmedError(site core.SiteID, position uint64) error {
-	return core.Errorf(core.KindCursorExpired, "record %d of site %d has been trimmed", position, site)
+func (v *View) newTrimmedError(site core.SiteID, position uint64) error {
+	return core.Errorf(core.KindCursorExpired, "record %d of site %s has been trimmed", position, v.formatSite(site))
 }
 
 func getStoredRecordHash(value []byte) []byte { return bytes.Clone(value[numberSize:recordHeaderSize]) }
@@ -47,9 +47,9 @@ func (v *View) GetRecordHash(site core.SiteID, position uint64) (hash []byte, er
 	}
 	mark := v.readTrimMark(site)
 	if position < mark.Position {
-		err = newTrimmedError(site, position)
+		err = v.newTrimmedError(site, position)
 	} else if position > mark.Position {
-		err = core.Errorf(core.KindNotFound, "record %d of site %d has not been applied", position, site)
+		err = core.Errorf(core.KindNotFound, "record %d of site %s has not been applied", position, v.formatSite(site))
 	}
 	return finishRead(v, mark.Hash, err)
 }
@@ -65,7 +65,7 @@ func (v *View) decodeRecord(value []byte) *pb.Record {
 // that offline mode withholds. If the first has been trimmed, it returns KindCursorExpired.
 func (v *View) GetRecords(site core.SiteID, after uint64, maxBytes int, recipient core.SiteID) ([]*pb.Record, error) {
 	if after < v.readTrimMark(site).Position {
-		return nil, newTrimmedError(site, after+1)
+		return nil, v.newTrimmedError(site, after+1)
 	}
 	var records []*pb.Record
 	for _, value := range v.scanAfter(tableRecord.makeKey(uint64(site)), tableRecord.makeKey(uint64(site), after)) {
@@ -97,7 +97,7 @@ func (v *View) GetRecordsAfter(after core.Vector, maxBytes int, recipient core.S
 	for index, position := range vector {
 		if site := core.SiteID(index); position > after.Get(site) {
 			if after.Get(site) < v.readTrimMark(site).Position {
-				return nil, newTrimmedError(site, after.Get(site)+1)
+				return nil, v.newTrimmedError(site, after.Get(site)+1)
 			}
 			heads = append(heads, v.readStreamHead(site, after.Get(site)+1))
 		}
@@ -121,7 +121,7 @@ func (v *View) GetRecordsAfter(after core.Vector, maxBytes int, recipient core.S
 
 func (v *View) readStreamHead(site core.SiteID, position uint64) (head streamHead) {
 	if !v.readValue(tableRecord.makeKey(uint64(site), position), func(value []byte) { head.Record, head.size = v.decodeRecord(value), len(value) }) {
-		v.recordError(fmt.Errorf("record %d of site %d is missing", position, site))
+		v.recordError(fmt.Errorf("record %d of site %s is missing", position, v.formatSite(site)))
 	}
 	for _, dependency := range head.GetDependencies() {
 		head.dependencyCount += dependency

@@ -21,7 +21,7 @@ func (m *Machine) followsCurrentVersion() bool {
 	return m.trigger == WaitingCaller && !m.isUnverifiable
 }
 
-// HandleObservation completes StepObserve. core.KindNotFound means that the target inode or directory was deleted.
+// HandleObservation completes StepReadTarget. core.KindNotFound means that the target inode or directory was deleted.
 func (m *Machine) HandleObservation(observed Observation, err error) {
 	if core.IsNotFound(err) && !m.followsCurrentVersion() {
 		m.stopWithConflict("the file or its directory was deleted after the save began")

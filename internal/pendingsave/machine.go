@@ -62,10 +62,10 @@ type Step int
 
 // The steps.
 const (
-	StepObserve Step = iota // Read the file's state, then call HandleObservation.
-	StepStore               // Make the content durable under the lease, then call HandleContent.
-	StepSend                // Submit BuildMutation, then call HandleResponse.
-	StepResolve             // As StepSend, but the mutation commits nothing.
+	StepReadTarget Step = iota // Read the file's state, then call HandleObservation.
+	StepStore                  // Make the content durable under the lease, then call HandleContent.
+	StepSend                   // Submit BuildMutation, then call HandleResponse.
+	StepResolve                // As StepSend, but the mutation commits nothing.
 )
 
 // Lease allocates IDs, without I/O.
@@ -153,7 +153,7 @@ func (m *Machine) BeginStep(lease Lease) Step {
 // restart gives up the request ID.
 func (m *Machine) restart() {
 	m.completeRequest()
-	m.step = StepObserve
+	m.step = StepReadTarget
 	if m.save.GetUnresolvedRequest() != nil {
 		m.step = StepResolve
 	} else if m.trigger == ResolveOnly {
@@ -296,7 +296,7 @@ func (m *Machine) handleSendError(err error, wasResent bool) {
 	}
 	switch {
 	case recovery == recoverByStoring:
-		m.refusal, m.step = err, StepObserve
+		m.refusal, m.step = err, StepReadTarget
 	case m.followsCurrentVersion() && recovery == recoverByObserving:
 		m.restart()
 		m.delayNextStep(err)

@@ -17,11 +17,11 @@ import (
 // auditDelay lets restarted volumes check their inventory before an audit asks them.
 const auditDelay = 5 * time.Second
 
-// observeVolumes schedules an audit once as many volumes have restarted or
+// scheduleAuditIfDue schedules an audit once as many volumes have restarted or
 // stopped as hold one instance. Volumes restore a single lost copy from the
 // other; only the namespace knows of a chunk that has lost both. The audit
 // of each audit_interval also checks the bucket.
-func (r *reconciler) observeVolumes(volumes []volumeclient.NodeStatus) {
+func (r *reconciler) scheduleAuditIfDue(volumes []volumeclient.NodeStatus) {
 	incarnations := map[string]uint64{}
 	for _, volume := range volumes {
 		incarnations[volume.Node] = volume.Status.GetIncarnation()

@@ -135,7 +135,7 @@ func (s *testSite) applyCommand(command *pb.Command) *namespace.Result {
 	result, err := s.machine.Apply(batch, 1, command)
 	assert.NoError(s.t, err)
 	assert.NoError(s.t, batch.Commit(pebble.NoSync))
-	s.service.Observe([]*namespace.Result{result})
+	s.service.HandleResults([]*namespace.Result{result})
 	return result
 }
 

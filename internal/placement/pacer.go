@@ -48,7 +48,7 @@ func (p *pacer) runBatch(ctx context.Context, submit func() error) error {
 	startTime := time.Now()
 	err := submit()
 	if err == nil {
-		p.observeBatch(startTime, time.Now())
+		p.recordBatchLatency(startTime, time.Now())
 	}
 	return err
 }
@@ -76,7 +76,7 @@ func (p *pacer) getInterval() time.Duration {
 	return p.interval
 }
 
-func (p *pacer) observeBatch(startTime, endTime time.Time) {
+func (p *pacer) recordBatchLatency(startTime, endTime time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	latency := endTime.Sub(startTime)

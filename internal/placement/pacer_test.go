@@ -14,7 +14,7 @@ func TestPacerFollowsQueueDelayAndNotRoundTrip(t *testing.T) {
 	pace, now := &pacer{interval: maxBatchInterval}, time.Now()
 	runBatches := func(latency, duration time.Duration) time.Duration {
 		for endTime := now.Add(duration); now.Before(endTime); now = now.Add(pace.getInterval()) {
-			pace.observeBatch(now.Add(-latency), now)
+			pace.recordBatchLatency(now.Add(-latency), now)
 		}
 		return pace.getInterval()
 	}

@@ -103,7 +103,7 @@ func (r *reconciler) listProblems() (reports []*pb.FileProblem, err error) {
 	return reports, err
 }
 
-// retryProblems ends the backoff of failed work, because what it lacked may have returned.
+// retryProblems ends the backoff of failed work, because a missing location may have become reachable.
 func (r *reconciler) retryProblems() error {
 	r.isRetryDue.Store(true)
 	return r.visitProblems(func(f *file, source problemSource, _ error) {

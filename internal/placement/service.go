@@ -67,7 +67,7 @@ type Service struct {
 	transferWindow int64
 	walkSlots      *semaphore.Weighted
 
-	// observedVector can be ahead of View, which shows a command only after Observe has returned.
+	// observedVector can be ahead of View, which shows a command only after HandleResults has returned.
 	observedVector atomic.Pointer[core.Vector]
 	recordsApplied core.Signal
 	reconciler     atomic.Pointer[reconciler] // Nil except on the leader.
@@ -87,8 +87,8 @@ func (s *Service) Register(registrar grpc.ServiceRegistrar) {
 	pb.RegisterPlacementServer(registrar, server{Service: s})
 }
 
-// Observe receives the results of applied commands. It does not block.
-func (s *Service) Observe(results []*namespace.Result) {
+// HandleResults receives the results of applied commands. It does not block.
+func (s *Service) HandleResults(results []*namespace.Result) {
 	for _, result := range slices.Backward(results) {
 		if len(result.Records) > 0 || result.StateReplaced {
 			s.observedVector.Store(&result.Vector)

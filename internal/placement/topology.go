@@ -76,7 +76,7 @@ func (r *reconciler) watchTopology(ctx context.Context) error {
 			next.full = next.full.With(next.self)
 		}
 		r.setTopology(next)
-		r.observeVolumes(volumes)
+		r.scheduleAuditIfDue(volumes)
 		volumeCount := countAnsweringVolumes(volumes)
 		if next.reachable&^previous.reachable != 0 || storing&^previousStoring != 0 || volumeCount > previousVolumeCount {
 			if err := r.retryProblems(); err != nil {

@@ -67,7 +67,8 @@ func (s pageSender) sendPage(exportID uint64, keys *pb.KeyRange) (endKey []byte,
 		return nil, err
 	}
 	if status.FencedSites.Contains(s.recipient.Location()) {
-		return nil, core.Errorf(core.KindPermission, "site %d is fenced, so it may not read the state", s.recipient)
+		return nil, core.Errorf(core.KindPermission, "site %s is fenced, so it may not read the state",
+			s.replicator.options.Endpoint.Config().GetLocationName(s.recipient.Location()))
 	}
 	if err := s.encoders.Acquire(s.stream.Context(), 1); err != nil {
 		return nil, err

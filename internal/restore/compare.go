@@ -108,7 +108,8 @@ func (p *timePlan) readDirectory(ctx context.Context, path, name string, sinceTi
 	return history, err
 }
 
-// checkHistory requires that history, which may be nil, tells what a directory had. Once one name was found, the others do not matter.
+// checkHistory returns an error if history, which may be nil, does not cover directory at pastTime.
+// With isNameFound, gaps in the history of other names are ignored.
 func (p *timePlan) checkHistory(directory *pathNode, name string, history *pb.NameHistory, isNameFound bool) error {
 	newRefusal := func(kind core.ErrorKind, reason string, limitTime int64) error {
 		return core.Errorf(kind, "cannot restore %s to %s: its history before %s %s", path.Join(directory.path, name), formatTime(p.pastTime), formatTime(limitTime), reason)

@@ -15,7 +15,7 @@ const (
 	MaxSmallFileSize = 1 << 20
 	// initialCredit is added to the bytes read, so that fetching starts with the first file.
 	initialCredit = 1 << 20
-	// listingCost is what a listing counts as, in bytes. It ends the search of a tree that has no similar files.
+	// listingCost is the number of bytes charged for one listing. It ends the search of a tree that has no similar files.
 	listingCost = 4 << 10
 	// maxAncestorCount is how far above the directory of the latest read the search goes.
 	maxAncestorCount = 3

@@ -33,8 +33,8 @@ func newHistory() history {
 	return history{saves: map[uint64]*save{}, requests: map[uint64]*request{}, records: map[string]*pb.Record{}, acknowledgedLines: map[core.InodeID][]string{}}
 }
 
-// observeRecord checks causality as a record is emitted.
-func (s *simulation) observeRecord(record *pb.Record) {
+// checkEmittedRecord checks causality as a record is emitted.
+func (s *simulation) checkEmittedRecord(record *pb.Record) {
 	s.countEvent("record", "site", record.GetSite(), "position", record.GetPosition(), "dependencies", record.GetDependencies(), "effects", record.GetEffects())
 	s.records[string(record.GetHash())] = record
 	for _, effect := range record.GetEffects() {
@@ -58,8 +58,8 @@ func (s *simulation) observeRecord(record *pb.Record) {
 	}
 }
 
-// observeSuccess checks that the client's site, and for a durable request a second one, has applied the request.
-func (s *site) observeSuccess(tracked *request) {
+// checkSuccessfulRequest checks that the client's site, and for a durable request a second one, has applied the request.
+func (s *site) checkSuccessfulRequest(tracked *request) {
 	tracked.succeeded = true
 	s.counts["successful request"]++
 	hasApplied := func(holder *site) bool {

@@ -83,7 +83,7 @@ func (c *client) submitRequest(mutation *pb.Mutation, done completion) {
 	c.submitMutation(mutation, func(result *pb.MutationResult, err error) {
 		c.logEvent("response", "mutation", mutation, "error", err)
 		if err == nil {
-			c.observeSuccess(tracked)
+			c.checkSuccessfulRequest(tracked)
 		}
 		if commit := mutation.GetCommitFile(); err == nil && commit.GetMode() == pb.CommitMode_COMMIT_MODE_APPEND {
 			directory := core.InodeID(commit.GetLink().GetParent())

@@ -87,8 +87,8 @@ func (s *site) runOnceProtected(tracked *request, action func()) {
 	}
 }
 
-// observeOfflineMode runs the checks that command makes due.
-func (s *site) observeOfflineMode(command *pb.Command, result *namespace.Result) {
+// checkOfflineCommand checks the invariants of offline mode after command.
+func (s *site) checkOfflineCommand(command *pb.Command, result *namespace.Result) {
 	switch {
 	case result.InstallBegan:
 		if len(s.offlineActions) > 0 && !s.hasLostState() {

@@ -136,8 +136,8 @@ func (r *saveRun) executeStep() {
 		return
 	}
 	switch r.machine.BeginStep(clientLease{r.client, r.lease}) {
-	case pendingsave.StepObserve:
-		r.applyInput(func() { r.machine.HandleObservation(r.observeTarget()) })
+	case pendingsave.StepReadTarget:
+		r.applyInput(func() { r.machine.HandleObservation(r.readTarget()) })
 	case pendingsave.StepStore:
 		r.applyInput(func() { r.machine.HandleContent(r.storeContent(), nil) })
 	case pendingsave.StepSend:
@@ -149,7 +149,7 @@ func (r *saveRun) executeStep() {
 	}
 }
 
-func (r *saveRun) observeTarget() (observed pendingsave.Observation, err error) {
+func (r *saveRun) readTarget() (observed pendingsave.Observation, err error) {
 	commit, view := r.state.GetCommit(), r.getView()
 	observed.ClusterVersion, err = view.GetClusterVersion()
 	r.checkError(err)
@@ -202,7 +202,7 @@ func (r *saveRun) finishRun(result *pendingsave.Result) {
 	r.activeCount--
 	r.isRejected = result.Outcome == pendingsave.Rejected
 	if result.Outcome == pendingsave.Committed {
-		r.observeSuccess(&r.request)
+		r.checkSuccessfulRequest(&r.request)
 	} else if pendingsave.IsTransient(result.Err) {
 		r.failedSaves = append(r.failedSaves, r.save)
 	}

@@ -118,10 +118,10 @@ func (s *site) commitCommand(command *pb.Command) *namespace.Result {
 	if result.InstallBegan {
 		s.countEvent("installation", "site", s.id)
 	}
-	s.observeOfflineMode(command, result)
+	s.checkOfflineCommand(command, result)
 	if command.GetImport() == nil {
 		for _, record := range result.Records {
-			s.observeRecord(record)
+			s.checkEmittedRecord(record)
 		}
 	}
 	return result

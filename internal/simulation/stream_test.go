@@ -128,7 +128,7 @@ func TestOutageFailsInBoundedTimeAndThenAtOnce(t *testing.T) {
 	require.Less(t, s.measureDuration(forward), commitAllowance)
 }
 
-func TestRequestsOfASiteThatHearsNothingDoNotHideItsOutage(t *testing.T) {
+func TestRequestsOfASiteThatReceivesNothingDoNotHideItsOutage(t *testing.T) {
 	s := newScenario(t)
 	s.cutLinksWhere(func(path link) bool { return path.to == s.van.id })
 	s.scheduleEvent(core.OutageTimeout-time.Second, func() { s.van.startRequest(s.van.newAppend(s.lon.directory)) })

@@ -114,10 +114,10 @@ func (s *simulation) listCopies(location core.Location) []*pb.ChunkStamp {
 
 func (s *site) deleteOrphans(location core.Location) {
 	stamps := s.listCopies(location)
-	verdicts, err := s.getView().CheckChunks(location, stamps)
+	statuses, err := s.getView().CheckChunks(location, stamps)
 	s.checkError(err)
-	for index, verdict := range verdicts {
-		if verdict == pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE {
+	for index, chunkStatus := range statuses {
+		if chunkStatus == pb.ChunkStatus_CHUNK_STATUS_GARBAGE {
 			s.deleteCopy(copyKey{location, string(stamps[index].GetId())}, "orphan deletion")
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// comparison is what one stamp says about the namespace.
+// comparison is the result of comparing one stamp with the namespace.
 type comparison struct {
 	relation namespace.StampRelation
 	refusal  string // For an operator. Empty with namespace.StampCovered.

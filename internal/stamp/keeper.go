@@ -85,7 +85,7 @@ func (k *Keeper) CheckServing() error {
 	return nil
 }
 
-// GetDeletionRefusal returns why verdicts from view must delete nothing from a store that has stamp, or "".
+// GetDeletionRefusal returns why chunk statuses from view must delete nothing from a store that has stamp, or "".
 func (k *Keeper) GetDeletionRefusal(view *namespace.View, stamp *pb.StoreStamp) (string, error) {
 	result, err := k.compareStamp(view, "the store", stamp)
 	return cmp.Or(result.refusal, k.GetStatus().GetDeletionRefusal()), err

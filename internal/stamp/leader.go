@@ -98,7 +98,7 @@ func (t *term) reconcileStores(ctx context.Context) (stores []*store) {
 	return stores
 }
 
-// evidence is what the stores and the peers have answered in this term.
+// evidence holds the responses of the stores and the peers in this term.
 type evidence struct {
 	stores          []*store
 	confirmationErr error

@@ -16,7 +16,7 @@ import (
 
 const (
 	callIDKey = "shotfs-call"
-	// minAttachmentLength is the length from which an attachment is worth its additional write.
+	// minAttachmentLength is the length from which an attachment saves more time than its additional write costs.
 	minAttachmentLength = core.BlockSize
 )
 

@@ -1,5 +1,8 @@
 // Package transport connects the processes of a cluster: gRPC over mutual TLS,
 // with role checks, a wire version, and errors that keep their kind.
+//
+// Two protocols bypass gRPC's framing: direct.go explains the one for busy streams, and
+// attachment.go the one for chunk bytes.
 package transport
 
 import (

@@ -106,7 +106,7 @@ func (t *cloneTask) prepareDestination(ctx context.Context) (existing *pb.Inode,
 	case err != nil:
 		return nil, nil, err
 	case existing.GetType() != t.source.GetType() || !bytes.Equal(existing.GetSymlinkTarget(), t.source.GetSymlinkTarget()):
-		return nil, nil, core.Errorf(core.KindExists, "the destination exists, with another file type or link target")
+		return nil, nil, core.Errorf(core.KindExists, "the destination %q exists, with another file type or link target", t.link.Name)
 	}
 	return existing, nil, nil
 }

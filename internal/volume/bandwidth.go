@@ -56,7 +56,7 @@ func (n *network) acquireForRead(ctx context.Context, reader core.Location, piec
 }
 
 // takeCredit reports whether a transfer may start at once. Once half the credit is used, it requests one grant for
-// the debt in the background. On a full link that grant is late, so the credit runs out and transfers queue for their own.
+// the ungranted bytes in the background. On a full link that grant is late, so the credit runs out and transfers queue for their own.
 func (n *network) takeCredit(location core.Location, d direction, class pb.TrafficClass, id core.ChunkID, byteCount int64) bool {
 	share := n.getBandwidth(location) * creditDuration.Seconds() / float64(n.countVolumes(n.node.Site))
 	credit := min(max(int64(share), minCredit), volumeclient.PieceSize)
@@ -64,18 +64,18 @@ func (n *network) takeCredit(location core.Location, d direction, class pb.Traff
 		return false
 	}
 	state := &n.links[location][d]
-	debt := state.ungrantedBytes.Add(byteCount)
-	if debt > credit {
+	ungrantedBytes := state.ungrantedBytes.Add(byteCount)
+	if ungrantedBytes > credit {
 		state.ungrantedBytes.Add(-byteCount)
 		return false
 	}
-	if debt > credit/2 && state.isRepaying.CompareAndSwap(false, true) {
+	if ungrantedBytes > credit/2 && state.isGrantPending.CompareAndSwap(false, true) {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), core.RemoteTimeout)
 			defer cancel()
-			_ = n.requestGrant(ctx, location, d, class, id, int(debt)) // The bytes are already sent.
-			state.ungrantedBytes.Add(-debt)
-			state.isRepaying.Store(false)
+			_ = n.requestGrant(ctx, location, d, class, id, int(ungrantedBytes)) // The bytes are already sent.
+			state.ungrantedBytes.Add(-ungrantedBytes)
+			state.isGrantPending.Store(false)
 		}()
 	}
 	return true

@@ -74,9 +74,9 @@ func (s *server) collectObjects(ctx context.Context, keys []s3.ObjectKey) error 
 	for index, key := range keys {
 		stamps[index] = encodeObjectStamp(key, 0)
 	}
-	verdicts, err := s.checkChunks(ctx, core.LocationBucket, stamps)
-	for index, verdict := range verdicts {
-		if err == nil && isGarbage(verdict) {
+	statuses, err := s.checkChunks(ctx, core.LocationBucket, stamps)
+	for index, chunkStatus := range statuses {
+		if err == nil && isGarbage(chunkStatus) {
 			err = s.collectObject(ctx, keys[index])
 		}
 	}
@@ -97,8 +97,8 @@ func (s *server) collectObject(ctx context.Context, key s3.ObjectKey) error {
 	if err != nil || info.Site != s.node.Site && !slices.ContainsFunc(s.network.siteState.Load().GetSites(), isRetiredWriter) {
 		return err
 	}
-	verdicts, err := s.checkChunksForDeletion(ctx, core.LocationBucket, []*pb.ChunkStamp{encodeObjectStamp(key, info.Lease), encodeObjectStamp(key, 0)})
-	if err != nil || !isGarbage(verdicts[0]) || !isGarbage(verdicts[1]) {
+	statuses, err := s.checkChunksForDeletion(ctx, core.LocationBucket, []*pb.ChunkStamp{encodeObjectStamp(key, info.Lease), encodeObjectStamp(key, 0)})
+	if err != nil || !isGarbage(statuses[0]) || !isGarbage(statuses[1]) {
 		return err
 	}
 	maintainedChunks.WithLabelValues("collected_from_bucket").Inc()
@@ -107,8 +107,8 @@ func (s *server) collectObject(ctx context.Context, key s3.ObjectKey) error {
 
 // collectHiddenVersions completes a deletion that left only a delete marker.
 func (s *server) collectHiddenVersions(ctx context.Context, key s3.ObjectKey) error {
-	verdicts, err := s.checkChunksForDeletion(ctx, core.LocationBucket, []*pb.ChunkStamp{encodeObjectStamp(key, 0)})
-	if err != nil || !isGarbage(verdicts[0]) {
+	statuses, err := s.checkChunksForDeletion(ctx, core.LocationBucket, []*pb.ChunkStamp{encodeObjectStamp(key, 0)})
+	if err != nil || !isGarbage(statuses[0]) {
 		return err
 	}
 	return s.network.bucket.DeleteHiddenVersions(ctx, key.String())

@@ -94,7 +94,7 @@ func (s *server) cloneDurably(ctx context.Context, request *pb.CloneChunkRequest
 				}
 				spare, exists := <-spares
 				if !exists {
-					return core.Errorf(core.KindUnprotected, "clone at %s: %w", s.endpoint.Config().GetLocationName(candidates[index]), err)
+					return core.Errorf(core.KindUnprotected, "clone at %s: %w", s.getLocationName(candidates[index]), err)
 				}
 				candidates[index] = spare
 			}

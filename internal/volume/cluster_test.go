@@ -61,13 +61,13 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-type verdictFunction func(core.Location, *pb.ChunkStamp) (pb.ChunkVerdict, error)
+type chunkStatusFunction func(core.Location, *pb.ChunkStamp) (pb.ChunkStatus, error)
 
-// fakeMetadata answers for every site. Without a verdictFunction every copy is pending.
+// fakeMetadata answers for every site. Without a chunkStatusFunction every copy is pending.
 type fakeMetadata struct {
-	mutex      sync.Mutex
-	state      *pb.SiteState
-	getVerdict verdictFunction
+	mutex          sync.Mutex
+	state          *pb.SiteState
+	getChunkStatus chunkStatusFunction
 
 	refusesDeletion atomic.Bool
 }
@@ -81,21 +81,21 @@ func (m *fakeMetadata) GetSiteState(context.Context) (*pb.SiteState, error) {
 func (m *fakeMetadata) CheckDeletion(_ context.Context, request *pb.CheckChunksRequest) (response *pb.CheckChunksResponse, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	response = &pb.CheckChunksResponse{Verdicts: make([]pb.ChunkVerdict, len(request.Chunks)), MayDelete: !m.refusesDeletion.Load()}
-	for index := 0; m.getVerdict != nil && err == nil && index < len(request.Chunks); index++ {
-		response.Verdicts[index], err = m.getVerdict(core.Location(request.Location), request.Chunks[index])
+	response = &pb.CheckChunksResponse{Statuses: make([]pb.ChunkStatus, len(request.Chunks)), MayDelete: !m.refusesDeletion.Load()}
+	for index := 0; m.getChunkStatus != nil && err == nil && index < len(request.Chunks); index++ {
+		response.Statuses[index], err = m.getChunkStatus(core.Location(request.Location), request.Chunks[index])
 	}
 	return response, err
 }
 
-func (m *fakeMetadata) setVerdictFunction(getVerdict verdictFunction) {
+func (m *fakeMetadata) setChunkStatusFunction(getChunkStatus chunkStatusFunction) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.getVerdict = getVerdict
+	m.getChunkStatus = getChunkStatus
 }
 
-func (m *fakeMetadata) setVerdict(verdict pb.ChunkVerdict) {
-	m.setVerdictFunction(func(core.Location, *pb.ChunkStamp) (pb.ChunkVerdict, error) { return verdict, nil })
+func (m *fakeMetadata) setChunkStatus(chunkStatus pb.ChunkStatus) {
+	m.setChunkStatusFunction(func(core.Location, *pb.ChunkStamp) (pb.ChunkStatus, error) { return chunkStatus, nil })
 }
 
 type clusterOptions struct {
@@ -201,7 +201,7 @@ func (c *testCluster) waitUntil(description string, condition func() bool) {
 	require.Eventually(c.t, condition, time.Minute, 10*time.Millisecond, description)
 }
 
-// waitForHeartbeats returns once every volume has heard from the current incarnation of every other.
+// waitForHeartbeats returns once every volume has a heartbeat from the current incarnation of every other.
 func (c *testCluster) waitForHeartbeats() {
 	c.waitUntil("heartbeats", func() bool {
 		isConnected := true

@@ -261,12 +261,12 @@ func (s *server) omitGarbage(ctx context.Context, copies []confirmedCopy) (kept 
 		for index, c := range batch {
 			stamps[index] = c.EncodeStamp()
 		}
-		verdicts, err := s.checkChunks(ctx, s.location, stamps)
+		statuses, err := s.checkChunks(ctx, s.location, stamps)
 		if err != nil {
 			return nil, err
 		}
-		for index, verdict := range verdicts {
-			if !isGarbage(verdict) {
+		for index, chunkStatus := range statuses {
+			if !isGarbage(chunkStatus) {
 				kept = append(kept, batch[index])
 			}
 		}

@@ -122,7 +122,7 @@ func (s *server) storeInSite(ctx context.Context, content chunkCopy) error {
 	}
 	volumes := s.rankForStoring(content.ID)
 	if len(volumes) == 0 {
-		return core.Errorf(core.KindNoSpace, "every volume of site %d is draining or removed", s.node.Site)
+		return core.Errorf(core.KindNoSpace, "every volume of site %s is draining or removed", s.getLocationName(s.location))
 	}
 	_, err := peers.HedgeQuorum(ctx, getCopyCount(volumes), peers.NewAttempts(volumes, func(ctx context.Context, peer *peers.Peer) (struct{}, error) {
 		return struct{}{}, s.storeOnVolume(ctx, peer, content, classDemand)
@@ -197,7 +197,7 @@ func (s *server) ReplicateChunk(ctx context.Context, request *pb.ReplicateChunkR
 	source := newChunkRange(request.GetChunk(), core.LocationSet(request.GetAllowedLocations()), request.GetTrafficClass())
 	target := core.Location(request.GetTarget())
 	if target != s.location && (target != core.LocationBucket || s.network.bucket == nil) {
-		return nil, core.Errorf(core.KindInvalid, "target %d is neither site %d nor a configured bucket", target, s.node.Site)
+		return nil, core.Errorf(core.KindInvalid, "target %s is neither site %s nor a configured bucket", s.getLocationName(target), s.getLocationName(s.location))
 	}
 	err := cmp.Or(validateRequest(ctx, scopeGlobal, source.chunk), validateClass(source.class), s.validateResidency(source.allowed, target))
 	// An excluded site may move out what it holds, but nothing may pass through it.

@@ -110,7 +110,7 @@ func (s *server) discardUncommitted(ctx context.Context, lease core.LeaseID, chu
 	for _, chunk := range chunks {
 		stamps = append(stamps, &pb.ChunkStamp{Id: chunk.GetId(), Lease: uint64(lease)})
 	}
-	verdicts, err := s.checkChunksForDeletion(ctx, s.location, stamps)
+	statuses, err := s.checkChunksForDeletion(ctx, s.location, stamps)
 	if err != nil {
 		return err
 	}
@@ -119,7 +119,7 @@ func (s *server) discardUncommitted(ctx context.Context, lease core.LeaseID, chu
 	for index, chunk := range chunks {
 		// The chunk of a failed save lists no location, and may be at any.
 		for location := range (cmp.Or(core.GetLocations(chunk), known) & known).All() {
-			if verdicts[index] == pb.ChunkVerdict_CHUNK_VERDICT_UNCOMMITTED {
+			if statuses[index] == pb.ChunkStatus_CHUNK_STATUS_UNCOMMITTED {
 				chunksByLocation[location] = append(chunksByLocation[location], chunk)
 			}
 		}

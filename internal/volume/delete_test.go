@@ -11,7 +11,7 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-const verdictGarbage = pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE
+const chunkGarbage = pb.ChunkStatus_CHUNK_STATUS_GARBAGE
 
 func (c *testCluster) confirmChunk(site core.Location, chunk testChunk) core.LocationSet {
 	c.t.Helper()
@@ -57,14 +57,14 @@ func TestMountDiscardsOnlyUncommittedChunks(t *testing.T) {
 	c := startCluster(t, clusterOptions{siteCount: 2, volumeCount: 1, withBucket: true})
 	for _, offSite := range []core.Location{mtl, core.LocationBucket} {
 		chunk := c.saveChunk(frameSize, offSite)
-		discardChunk := func(verdict pb.ChunkVerdict) core.LocationSet {
-			c.meta.setVerdict(verdict)
+		discardChunk := func(chunkStatus pb.ChunkStatus) core.LocationSet {
+			c.meta.setChunkStatus(chunkStatus)
 			require.NoError(t, c.clients[lon].Discard(t.Context(), testLease, []*pb.Chunk{chunk.Chunk}))
 			return c.confirmChunk(lon, chunk)
 		}
-		require.EqualValues(t, chunk.GetLocations(), discardChunk(pb.ChunkVerdict_CHUNK_VERDICT_NEEDED))
-		require.EqualValues(t, chunk.GetLocations(), discardChunk(pb.ChunkVerdict_CHUNK_VERDICT_PENDING))
-		require.Zero(t, discardChunk(pb.ChunkVerdict_CHUNK_VERDICT_UNCOMMITTED))
+		require.EqualValues(t, chunk.GetLocations(), discardChunk(pb.ChunkStatus_CHUNK_STATUS_NEEDED))
+		require.EqualValues(t, chunk.GetLocations(), discardChunk(pb.ChunkStatus_CHUNK_STATUS_PENDING))
+		require.Zero(t, discardChunk(pb.ChunkStatus_CHUNK_STATUS_UNCOMMITTED))
 	}
 }
 
@@ -73,11 +73,11 @@ func TestReturningVolumeIsCheckedBeforeItsCopiesCount(t *testing.T) {
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 1})
 	chunk := c.saveChunk(frameSize)
 	c.stopVolume("lon-volume-1")
-	c.meta.setVerdict(verdictGarbage)
+	c.meta.setChunkStatus(chunkGarbage)
 	c.startVolume("lon-volume-1")
 	c.waitForHeartbeats()
 	require.Zero(t, c.confirmChunk(lon, chunk))
-	c.meta.setVerdict(pb.ChunkVerdict_CHUNK_VERDICT_NEEDED)
+	c.meta.setChunkStatus(pb.ChunkStatus_CHUNK_STATUS_NEEDED)
 	require.Equal(t, core.NewLocationSet(lon), c.confirmChunk(lon, chunk))
 }
 
@@ -90,11 +90,11 @@ func TestIncompleteScan(t *testing.T) {
 		chunks = append(chunks, c.saveChunk(frameSize))
 	}
 	scanErr, checkedCount, s := errors.New("injected scan error"), 0, c.servers["lon-volume-1"]
-	c.meta.setVerdictFunction(func(core.Location, *pb.ChunkStamp) (pb.ChunkVerdict, error) {
+	c.meta.setChunkStatusFunction(func(core.Location, *pb.ChunkStamp) (pb.ChunkStatus, error) {
 		if checkedCount++; checkedCount > chunkCount/2 {
-			return verdictGarbage, scanErr
+			return chunkGarbage, scanErr
 		}
-		return verdictGarbage, nil
+		return chunkGarbage, nil
 	})
 	require.ErrorIs(t, s.sweepDisk(t.Context()), scanErr)
 	require.False(t, s.isInventoryChecked.Load())
@@ -107,14 +107,14 @@ func TestSweepKeepsUncommittedAndRestampedCopies(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 1})
 	chunk, administrator, s := c.saveChunk(frameSize), c.newAdministrator(lon), c.servers["lon-volume-1"]
-	c.meta.setVerdict(pb.ChunkVerdict_CHUNK_VERDICT_UNCOMMITTED)
+	c.meta.setChunkStatus(pb.ChunkStatus_CHUNK_STATUS_UNCOMMITTED)
 	require.NoError(t, s.sweepDisk(t.Context()))
-	c.meta.setVerdictFunction(func(core.Location, *pb.ChunkStamp) (pb.ChunkVerdict, error) {
-		return verdictGarbage, administrator.Replicate(t.Context(), chunk.Chunk, core.AllLocations, lon, classPresync)
+	c.meta.setChunkStatusFunction(func(core.Location, *pb.ChunkStamp) (pb.ChunkStatus, error) {
+		return chunkGarbage, administrator.Replicate(t.Context(), chunk.Chunk, core.AllLocations, lon, classPresync)
 	})
 	require.NoError(t, s.sweepDisk(t.Context()))
 	require.NotEmpty(t, c.listHolders(lon, chunk))
-	c.meta.setVerdict(verdictGarbage)
+	c.meta.setChunkStatus(chunkGarbage)
 	require.NoError(t, s.sweepDisk(t.Context()))
 	require.Empty(t, c.listHolders(lon, chunk))
 }
@@ -129,10 +129,10 @@ func TestForbiddenChunksLeaveTheCache(t *testing.T) {
 	require.NoError(t, c.newAdministrator(mtl).EvictFromCache(t.Context(), []core.ChunkID{core.ChunkID(evicted.GetId())}))
 	require.Empty(t, findPattern(t, s.node.DataDirectory, evicted.data[:32]))
 	c.waitUntil("a read-ahead returns before its cache write", func() bool { return s.disk.cache.GetBlocks(swept.Chunk) != 0 })
-	c.meta.setVerdict(verdictGarbage)
+	c.meta.setChunkStatus(chunkGarbage)
 	require.NoError(t, s.sweepDisk(t.Context()))
 	require.NotEmpty(t, findPattern(t, s.node.DataDirectory, swept.data[:32]))
-	c.meta.setVerdict(pb.ChunkVerdict_CHUNK_VERDICT_FORBIDDEN)
+	c.meta.setChunkStatus(pb.ChunkStatus_CHUNK_STATUS_FORBIDDEN)
 	require.NoError(t, s.sweepDisk(t.Context()))
 	require.Empty(t, findPattern(t, s.node.DataDirectory, swept.data[:32]))
 }
@@ -148,7 +148,7 @@ func TestFetchThatOutlivesAPurgeIsNotCached(t *testing.T) {
 	delayed.lifetime = t.Context()
 	_, err := delayed.startFetches(t.Context(), newChunkRange(chunk.Chunk, core.AllLocations, classDemand))
 	require.NoError(t, err)
-	c.meta.setVerdict(pb.ChunkVerdict_CHUNK_VERDICT_FORBIDDEN)
+	c.meta.setChunkStatus(pb.ChunkStatus_CHUNK_STATUS_FORBIDDEN)
 	require.NoError(t, s.sweepDisk(t.Context()))
 	close(purged)
 	delayed.goroutines.Wait()
@@ -160,17 +160,17 @@ func TestBucketSweepDeletesOnlyItsOwnOrphans(t *testing.T) {
 	c := startCluster(t, clusterOptions{siteCount: 2, volumeCount: 1, withBucket: true})
 	chunk := c.saveChunk(frameSize, core.LocationBucket)
 	for _, step := range []struct {
-		volume         string
-		verdictByLease map[core.LeaseID]pb.ChunkVerdict
-		isKept         bool
+		volume        string
+		statusByLease map[core.LeaseID]pb.ChunkStatus
+		isKept        bool
 	}{
-		{"lon-volume-1", map[core.LeaseID]pb.ChunkVerdict{0: verdictGarbage}, true},
-		{"lon-volume-1", map[core.LeaseID]pb.ChunkVerdict{testLease: verdictGarbage}, true},
-		{"mtl-volume-1", map[core.LeaseID]pb.ChunkVerdict{0: verdictGarbage, testLease: verdictGarbage}, true},
-		{"lon-volume-1", map[core.LeaseID]pb.ChunkVerdict{0: verdictGarbage, testLease: verdictGarbage}, false},
+		{"lon-volume-1", map[core.LeaseID]pb.ChunkStatus{0: chunkGarbage}, true},
+		{"lon-volume-1", map[core.LeaseID]pb.ChunkStatus{testLease: chunkGarbage}, true},
+		{"mtl-volume-1", map[core.LeaseID]pb.ChunkStatus{0: chunkGarbage, testLease: chunkGarbage}, true},
+		{"lon-volume-1", map[core.LeaseID]pb.ChunkStatus{0: chunkGarbage, testLease: chunkGarbage}, false},
 	} {
-		c.meta.setVerdictFunction(func(_ core.Location, stamp *pb.ChunkStamp) (pb.ChunkVerdict, error) {
-			return step.verdictByLease[core.LeaseID(stamp.GetLease())], nil
+		c.meta.setChunkStatusFunction(func(_ core.Location, stamp *pb.ChunkStamp) (pb.ChunkStatus, error) {
+			return step.statusByLease[core.LeaseID(stamp.GetLease())], nil
 		})
 		require.NoError(t, c.servers[step.volume].sweepBucket(t.Context()))
 		require.Equal(t, step.isKept, c.confirmChunk(lon, chunk).Contains(core.LocationBucket), "%+v", step)

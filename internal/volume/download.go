@@ -52,7 +52,7 @@ func (s *server) readFromLocations(ctx context.Context, f *fetch) (core.Blocks, 
 }
 
 func (s *server) readFromLocationSet(ctx context.Context, f *fetch, locations core.LocationSet) (blocks core.Blocks, err error) {
-	siteErr := core.Errorf(core.KindChunkMissing, "no location has an intact copy")
+	siteErr := core.Errorf(core.KindChunkMissing, "no location has an intact copy of chunk %x", f.chunk.GetId())
 	if locations.Contains(s.location) {
 		if blocks, siteErr = s.readFromSite(ctx, f.chunkRange, siteErr); siteErr == nil {
 			return blocks, nil

@@ -52,7 +52,7 @@ func (r chunkRange) getFetchKey() fetchKey {
 	return fetchKey{r.getID(), r.chunk.GetLength(), r.chunk.GetChecksum(), r.viaPrimary}
 }
 
-// fetchSources is what decides where a fetch can get its blocks.
+// fetchSources holds the inputs that select the sources of a fetch.
 type fetchSources struct {
 	locations, allowed core.LocationSet
 	bucketGeneration   uint32

@@ -13,7 +13,7 @@ import (
 const (
 	// maxConcurrentSenders is the number of connections from this site on which uploads may start at once.
 	maxConcurrentSenders = 4
-	// maxSlotDuration is what a paused or slow sender costs the others.
+	// maxSlotDuration bounds how long a paused or slow sender blocks other senders.
 	maxSlotDuration = 250 * time.Millisecond
 )
 

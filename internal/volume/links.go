@@ -36,7 +36,7 @@ type link [2]struct {
 	queuedReadBytes atomic.Int64 // Of the demand reads that wait at this volume for their grant.
 	byteCount       atomic.Uint64
 	ungrantedBytes  atomic.Int64 // Of the small transfers that went ahead of their grant.
-	isRepaying      atomic.Bool  // A grant for ungrantedBytes has been requested.
+	isGrantPending  atomic.Bool  // A grant for ungrantedBytes has been requested.
 	// demandProgress advances when a save completes, or a piece of its class leaves a queue.
 	demandProgress core.Progress
 }

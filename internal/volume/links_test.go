@@ -56,13 +56,13 @@ func TestSmallTransfersQueueOnceTheirCreditIsUsed(t *testing.T) {
 	require.False(t, takeCredit(classRepair))
 
 	state := &n.links[mtl][outbound]
-	state.isRepaying.Store(true) // As while the shared grant waits in the queue of a full link.
+	state.isGrantPending.Store(true) // As while the shared grant waits in the queue of a full link.
 	for range minCredit / byteCount {
 		require.True(t, takeCredit(classDemand))
 	}
 	require.False(t, takeCredit(classDemand))
 
-	state.isRepaying.Store(false)
+	state.isGrantPending.Store(false)
 	state.ungrantedBytes.Add(-byteCount)
 	require.True(t, takeCredit(classDemand))
 	c.waitUntil("the shared grant restores the credit", func() bool { return state.ungrantedBytes.Load() == 0 })

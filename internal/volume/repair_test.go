@@ -126,12 +126,12 @@ func TestRepairAsksTheNamespaceOnlyAboutMissingCopies(t *testing.T) {
 	c.wipeVolume("lon-volume-2")
 	c.waitUntil("a chunk is saved on both volumes", func() bool { return len(c.listHolders(lon, c.saveChunk(1000))) == 2 })
 	intact := c.saveChunk(1000)
-	c.meta.setVerdictFunction(func(_ core.Location, stamp *pb.ChunkStamp) (pb.ChunkVerdict, error) {
+	c.meta.setChunkStatusFunction(func(_ core.Location, stamp *pb.ChunkStamp) (pb.ChunkStatus, error) {
 		assert.NotEqual(t, intact.GetId(), stamp.GetId())
 		if slices.Equal(stamp.GetId(), garbage.GetId()) {
-			return pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE, nil
+			return pb.ChunkStatus_CHUNK_STATUS_GARBAGE, nil
 		}
-		return pb.ChunkVerdict_CHUNK_VERDICT_PENDING, nil
+		return pb.ChunkStatus_CHUNK_STATUS_PENDING, nil
 	})
 	c.waitUntil("a complete pass", func() bool { return c.servers["lon-volume-1"].rebalanceDisk(t.Context()) == nil })
 	require.Len(t, c.listHolders(lon, lost), 2)

@@ -13,7 +13,7 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// errDeletionRefused means that the verdicts are valid for everything but deletion.
+// errDeletionRefused means that the chunk statuses are valid for everything but deletion.
 var errDeletionRefused = errors.New("the meta nodes permit no deletion")
 
 // stampStorage holds the stamp of one store. Package stamp describes the protocol.
@@ -30,7 +30,7 @@ func (s *server) getStampStorage(location core.Location) (stampStorage, error) {
 	case location == core.LocationBucket && s.network.bucket != nil:
 		return stampObject{network: s.network, site: s.node.Site}, nil
 	}
-	return nil, core.Errorf(core.KindInvalid, "volume %s has no store at location %d", s.node.Name, location)
+	return nil, core.Errorf(core.KindInvalid, "volume %s has no store at location %s", s.node.Name, s.getLocationName(location))
 }
 
 // ReadStamp implements pb.VolumeServer.
@@ -70,35 +70,35 @@ func decodeStamp(name string, encoded []byte) (*pb.StoreStamp, error) {
 }
 
 // checkChunksForDeletion is checkChunks for a caller that deletes from location. With
-// errDeletionRefused it still returns the verdicts. stamps may be empty.
-func (s *server) checkChunksForDeletion(ctx context.Context, location core.Location, stamps []*pb.ChunkStamp) ([]pb.ChunkVerdict, error) {
+// errDeletionRefused it still returns the chunk statuses. stamps may be empty.
+func (s *server) checkChunksForDeletion(ctx context.Context, location core.Location, stamps []*pb.ChunkStamp) ([]pb.ChunkStatus, error) {
 	storeStamp, err := s.ReadStamp(ctx, &pb.ReadStampRequest{Location: uint32(location)})
 	if err != nil {
 		return nil, err
 	}
-	response, err := s.requestVerdicts(ctx, &pb.CheckChunksRequest{Location: uint32(location), Chunks: stamps, StoreStamp: storeStamp})
+	response, err := s.requestChunkStatuses(ctx, &pb.CheckChunksRequest{Location: uint32(location), Chunks: stamps, StoreStamp: storeStamp})
 	if err == nil && !response.GetMayDelete() {
 		err = core.Errorf(core.KindWouldBlock, "%w: %s", errDeletionRefused, cmp.Or(response.GetDeletionRefusal(), "their build keeps no stamps"))
 	}
-	return response.GetVerdicts(), err
+	return response.GetStatuses(), err
 }
 
-// checkChunks returns one verdict for each stamp, or an error and none.
-func (s *server) checkChunks(ctx context.Context, location core.Location, stamps []*pb.ChunkStamp) ([]pb.ChunkVerdict, error) {
+// checkChunks returns one chunk status for each stamp, or an error and none.
+func (s *server) checkChunks(ctx context.Context, location core.Location, stamps []*pb.ChunkStamp) ([]pb.ChunkStatus, error) {
 	if len(stamps) == 0 {
 		return nil, nil
 	}
-	response, err := s.requestVerdicts(ctx, &pb.CheckChunksRequest{Location: uint32(location), Chunks: stamps})
-	return response.GetVerdicts(), err
+	response, err := s.requestChunkStatuses(ctx, &pb.CheckChunksRequest{Location: uint32(location), Chunks: stamps})
+	return response.GetStatuses(), err
 }
 
-func (s *server) requestVerdicts(ctx context.Context, request *pb.CheckChunksRequest) (*pb.CheckChunksResponse, error) {
+func (s *server) requestChunkStatuses(ctx context.Context, request *pb.CheckChunksRequest) (*pb.CheckChunksResponse, error) {
 	response, err := s.meta.CheckDeletion(ctx, request)
 	if err != nil {
 		return nil, fmt.Errorf("check %d chunks: %w", len(request.Chunks), err)
 	}
-	if len(response.GetVerdicts()) != len(request.Chunks) {
-		return nil, core.Errorf(core.KindInternal, "got %d verdicts for %d chunks", len(response.GetVerdicts()), len(request.Chunks))
+	if len(response.GetStatuses()) != len(request.Chunks) {
+		return nil, core.Errorf(core.KindInternal, "got %d statuses for %d chunks", len(response.GetStatuses()), len(request.Chunks))
 	}
 	return response, nil
 }

@@ -14,7 +14,7 @@ func TestNothingIsDeletedWithoutPermission(t *testing.T) {
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 1, withBucket: true})
 	chunk, administrator, s := c.saveChunk(frameSize, core.LocationBucket), c.newAdministrator(lon), c.servers["lon-volume-1"]
 	c.meta.refusesDeletion.Store(true)
-	c.meta.setVerdict(verdictGarbage)
+	c.meta.setChunkStatus(chunkGarbage)
 	deletions := []*pb.ChunkDeletion{{Id: chunk.GetId()}}
 	for _, err := range []error{
 		s.sweepDisk(t.Context()), s.sweepBucket(t.Context()),
@@ -22,7 +22,7 @@ func TestNothingIsDeletedWithoutPermission(t *testing.T) {
 	} {
 		require.ErrorContains(t, err, errDeletionRefused.Error())
 	}
-	c.meta.setVerdict(pb.ChunkVerdict_CHUNK_VERDICT_UNCOMMITTED)
+	c.meta.setChunkStatus(pb.ChunkStatus_CHUNK_STATUS_UNCOMMITTED)
 	require.ErrorContains(t, c.clients[lon].Discard(t.Context(), testLease, []*pb.Chunk{chunk.Chunk}), errDeletionRefused.Error())
 	require.Equal(t, core.NewLocationSet(lon, core.LocationBucket), c.confirmChunk(lon, chunk))
 }

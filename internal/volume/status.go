@@ -62,7 +62,7 @@ func (s *server) updateGauges() {
 	storedChunks.Set(float64(status.GetChunkCount()))
 	damagedChunks.Set(float64(status.GetDamagedChunkCount()))
 	for _, link := range status.GetLinks() {
-		gauge := linkUp.WithLabelValues(s.endpoint.Config().GetLocationName(core.Location(link.GetLocation())))
+		gauge := linkUp.WithLabelValues(s.getLocationName(core.Location(link.GetLocation())))
 		if link.GetReachable() {
 			gauge.Set(1)
 		} else {

@@ -341,12 +341,12 @@ func TestCodingStartsAtClusterVersion3AndSkipsSmallChunks(t *testing.T) {
 func TestFragmentsAreCollectedAndDiscarded(t *testing.T) {
 	c := startCodedCluster(t, 1, 6)
 	chunks := c.saveWithLayout(stripe.ChooseLayout(6), 2)
-	c.meta.setVerdict(pb.ChunkVerdict_CHUNK_VERDICT_UNCOMMITTED)
+	c.meta.setChunkStatus(pb.ChunkStatus_CHUNK_STATUS_UNCOMMITTED)
 	c.waitUntil("the first chunk is discarded", func() bool {
 		return c.clients[lon].Discard(t.Context(), testLease, []*pb.Chunk{chunks[0].Chunk}) == nil && len(c.listFragments(chunks[0])) == 0
 	})
 	c.meta.refusesDeletion.Store(true)
-	c.meta.setVerdict(pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE)
+	c.meta.setChunkStatus(pb.ChunkStatus_CHUNK_STATUS_GARBAGE)
 	c.sweepUntil("a refused sweep keeps the stripe", func() bool { return c.hasLayout(stripe.ChooseLayout(6), chunks[1]) })
 	c.meta.refusesDeletion.Store(false)
 	c.sweepUntil("the second chunk is collected", func() bool { return len(c.listFragments(chunks[1])) == 0 })

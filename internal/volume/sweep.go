@@ -22,14 +22,14 @@ const (
 	sweepBurst    = 128 * sweepBatchSize
 )
 
-func isGarbage(verdict pb.ChunkVerdict) bool {
-	return verdict == pb.ChunkVerdict_CHUNK_VERDICT_GARBAGE || verdict == pb.ChunkVerdict_CHUNK_VERDICT_FORBIDDEN
+func isGarbage(chunkStatus pb.ChunkStatus) bool {
+	return chunkStatus == pb.ChunkStatus_CHUNK_STATUS_GARBAGE || chunkStatus == pb.ChunkStatus_CHUNK_STATUS_FORBIDDEN
 }
 
 func (s *server) runSweeps(ctx context.Context) { s.repeatPass(ctx, "sweep", s.sweepDisk) }
 
 // sweepDisk deletes the copies that the namespace declares garbage. A deletion needs
-// an explicit verdict on that copy, so a failed or partial check deletes nothing.
+// an explicit chunk status on that copy, so a failed or partial check deletes nothing.
 func (s *server) sweepDisk(ctx context.Context) error {
 	policyRevision := s.network.siteState.Load().GetPolicy().GetRevision()
 	if err := s.sweepCache(ctx); err != nil {
@@ -60,14 +60,14 @@ func (s *server) collectGarbage(ctx context.Context, infos []store.Info) ([]stor
 	for index, info := range infos {
 		stamps[index] = info.EncodeStamp()
 	}
-	verdicts, err := s.checkChunksForDeletion(ctx, s.location, stamps)
+	statuses, err := s.checkChunksForDeletion(ctx, s.location, stamps)
 	if err != nil && !errors.Is(err, errDeletionRefused) {
 		return nil, err
 	}
 	var kept []store.Info
 	var deletions []store.Deletion
 	for index, info := range infos {
-		if isGarbage(verdicts[index]) {
+		if isGarbage(statuses[index]) {
 			deletions = append(deletions, newExactDeletion(info.ID, info.Stamp))
 		} else {
 			kept = append(kept, info)
@@ -89,9 +89,9 @@ func (s *server) sweepCache(ctx context.Context) error {
 		for index, id := range ids {
 			stamps[index] = &pb.ChunkStamp{Id: id[:]}
 		}
-		verdicts, err := s.checkChunks(ctx, s.location, stamps)
-		for index, verdict := range verdicts {
-			if verdict == pb.ChunkVerdict_CHUNK_VERDICT_FORBIDDEN {
+		statuses, err := s.checkChunks(ctx, s.location, stamps)
+		for index, chunkStatus := range statuses {
+			if chunkStatus == pb.ChunkStatus_CHUNK_STATUS_FORBIDDEN {
 				err = errors.Join(err, s.disk.cache.Remove(ids[index]))
 			}
 		}

@@ -54,10 +54,14 @@ func validateClass(class pb.TrafficClass) error {
 	return nil
 }
 
+func (s *server) getLocationName(location core.Location) string {
+	return s.endpoint.Config().GetLocationName(location)
+}
+
 // validateLease checks that a client's lease is of this site. Zero would stamp a copy as committed.
 func (s *server) validateLease(lease core.LeaseID) error {
 	if lease.Site() != s.node.Site {
-		return core.Errorf(core.KindInvalid, "lease %#x was not granted by site %d", uint64(lease), s.node.Site)
+		return core.Errorf(core.KindInvalid, "lease %#x was not granted by site %s", uint64(lease), s.getLocationName(s.location))
 	}
 	return nil
 }
@@ -65,7 +69,7 @@ func (s *server) validateLease(lease core.LeaseID) error {
 // validateResidency refuses to bring bytes to a location outside allowed.
 func (s *server) validateResidency(allowed core.LocationSet, location core.Location) error {
 	if !allowed.Contains(location) {
-		return core.Errorf(core.KindPermission, "a residency rule excludes the chunk from %s", s.endpoint.Config().GetLocationName(location))
+		return core.Errorf(core.KindPermission, "a residency rule excludes the chunk from %s", s.getLocationName(location))
 	}
 	return nil
 }

@@ -3,6 +3,9 @@
 //
 // A volume knows nothing of files. Callers describe each chunk, and the namespace
 // is consulted only to decide whether a copy may be deleted.
+//
+// rebalance.go explains repair, drain and conversion, package stripe the erasure code, and
+// package stamp the check that precedes a deletion.
 package volume
 
 import (

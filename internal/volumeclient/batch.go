@@ -30,7 +30,7 @@ func ForEachPart(batch *pb.ChunkBatch, indexesByPeer map[*peers.Peer][]int, visi
 	return visits.Wait()
 }
 
-// ReplicateBatch tries to do what Replicate does, with this site as the target, and reports for each
+// ReplicateBatch is a best-effort Replicate of chunks, with this site as the target, and reports for each
 // chunk whether it is durable, also with an error. Residency must allow the site. Pass the other
 // chunks to Replicate. Each chunk goes to its primary, where it shares its transfer with reads.
 func (c *Client) ReplicateBatch(ctx context.Context, chunks []*pb.Chunk, class pb.TrafficClass) ([]bool, error) {

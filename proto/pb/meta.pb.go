@@ -75,58 +75,58 @@ func (WatchEventType) EnumDescriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{0}
 }
 
-type ChunkVerdict int32
+type ChunkStatus int32
 
 const (
-	ChunkVerdict_CHUNK_VERDICT_PENDING     ChunkVerdict = 0 // Keep: unreported, or not yet safe to delete.
-	ChunkVerdict_CHUNK_VERDICT_NEEDED      ChunkVerdict = 1 // A retained version lists the location.
-	ChunkVerdict_CHUNK_VERDICT_GARBAGE     ChunkVerdict = 2 // Delete the copy, unless its stamp has changed meanwhile.
-	ChunkVerdict_CHUNK_VERDICT_FORBIDDEN   ChunkVerdict = 3 // As garbage, and a residency rule also forbids a cached copy.
-	ChunkVerdict_CHUNK_VERDICT_UNCOMMITTED ChunkVerdict = 4 // Keep, unless its writer discards it: no commit has named the chunk.
+	ChunkStatus_CHUNK_STATUS_PENDING     ChunkStatus = 0 // Keep: unreported, or not yet safe to delete.
+	ChunkStatus_CHUNK_STATUS_NEEDED      ChunkStatus = 1 // A retained version lists the location.
+	ChunkStatus_CHUNK_STATUS_GARBAGE     ChunkStatus = 2 // Delete the copy, unless its stamp has changed meanwhile.
+	ChunkStatus_CHUNK_STATUS_FORBIDDEN   ChunkStatus = 3 // As garbage, and a residency rule also forbids a cached copy.
+	ChunkStatus_CHUNK_STATUS_UNCOMMITTED ChunkStatus = 4 // Keep, unless its writer discards it: no commit has named the chunk.
 )
 
-// Enum value maps for ChunkVerdict.
+// Enum value maps for ChunkStatus.
 var (
-	ChunkVerdict_name = map[int32]string{
-		0: "CHUNK_VERDICT_PENDING",
-		1: "CHUNK_VERDICT_NEEDED",
-		2: "CHUNK_VERDICT_GARBAGE",
-		3: "CHUNK_VERDICT_FORBIDDEN",
-		4: "CHUNK_VERDICT_UNCOMMITTED",
+	ChunkStatus_name = map[int32]string{
+		0: "CHUNK_STATUS_PENDING",
+		1: "CHUNK_STATUS_NEEDED",
+		2: "CHUNK_STATUS_GARBAGE",
+		3: "CHUNK_STATUS_FORBIDDEN",
+		4: "CHUNK_STATUS_UNCOMMITTED",
 	}
-	ChunkVerdict_value = map[string]int32{
-		"CHUNK_VERDICT_PENDING":     0,
-		"CHUNK_VERDICT_NEEDED":      1,
-		"CHUNK_VERDICT_GARBAGE":     2,
-		"CHUNK_VERDICT_FORBIDDEN":   3,
-		"CHUNK_VERDICT_UNCOMMITTED": 4,
+	ChunkStatus_value = map[string]int32{
+		"CHUNK_STATUS_PENDING":     0,
+		"CHUNK_STATUS_NEEDED":      1,
+		"CHUNK_STATUS_GARBAGE":     2,
+		"CHUNK_STATUS_FORBIDDEN":   3,
+		"CHUNK_STATUS_UNCOMMITTED": 4,
 	}
 )
 
-func (x ChunkVerdict) Enum() *ChunkVerdict {
-	p := new(ChunkVerdict)
+func (x ChunkStatus) Enum() *ChunkStatus {
+	p := new(ChunkStatus)
 	*p = x
 	return p
 }
 
-func (x ChunkVerdict) String() string {
+func (x ChunkStatus) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (ChunkVerdict) Descriptor() protoreflect.EnumDescriptor {
+func (ChunkStatus) Descriptor() protoreflect.EnumDescriptor {
 	return file_meta_proto_enumTypes[1].Descriptor()
 }
 
-func (ChunkVerdict) Type() protoreflect.EnumType {
+func (ChunkStatus) Type() protoreflect.EnumType {
 	return &file_meta_proto_enumTypes[1]
 }
 
-func (x ChunkVerdict) Number() protoreflect.EnumNumber {
+func (x ChunkStatus) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use ChunkVerdict.Descriptor instead.
-func (ChunkVerdict) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use ChunkStatus.Descriptor instead.
+func (ChunkStatus) EnumDescriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{1}
 }
 
@@ -1716,8 +1716,8 @@ func (x *CheckChunksRequest) GetStoreStamp() *StoreStamp {
 
 type CheckChunksResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
-	Verdicts        []ChunkVerdict         `protobuf:"varint,1,rep,packed,name=verdicts,proto3,enum=shotfs.v1.ChunkVerdict" json:"verdicts,omitempty"`
-	MayDelete       bool                   `protobuf:"varint,2,opt,name=may_delete,json=mayDelete,proto3" json:"may_delete,omitempty"`                  // The namespace is confirmed, and the snapshot that gave the verdicts covers store_stamp.
+	Statuses        []ChunkStatus          `protobuf:"varint,1,rep,packed,name=statuses,proto3,enum=shotfs.v1.ChunkStatus" json:"statuses,omitempty"`
+	MayDelete       bool                   `protobuf:"varint,2,opt,name=may_delete,json=mayDelete,proto3" json:"may_delete,omitempty"`                  // The namespace is confirmed, and the snapshot that gave the chunk statuses covers store_stamp.
 	DeletionRefusal string                 `protobuf:"bytes,3,opt,name=deletion_refusal,json=deletionRefusal,proto3" json:"deletion_refusal,omitempty"` // Otherwise, why not.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -1753,9 +1753,9 @@ func (*CheckChunksResponse) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *CheckChunksResponse) GetVerdicts() []ChunkVerdict {
+func (x *CheckChunksResponse) GetStatuses() []ChunkStatus {
 	if x != nil {
-		return x.Verdicts
+		return x.Statuses
 	}
 	return nil
 }
@@ -2298,9 +2298,9 @@ const file_meta_proto_rawDesc = "" +
 	"\blocation\x18\x01 \x01(\rR\blocation\x12-\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x15.shotfs.v1.ChunkStampR\x06chunks\x126\n" +
 	"\vstore_stamp\x18\x03 \x01(\v2\x15.shotfs.v1.StoreStampR\n" +
-	"storeStamp\"\x94\x01\n" +
-	"\x13CheckChunksResponse\x123\n" +
-	"\bverdicts\x18\x01 \x03(\x0e2\x17.shotfs.v1.ChunkVerdictR\bverdicts\x12\x1d\n" +
+	"storeStamp\"\x93\x01\n" +
+	"\x13CheckChunksResponse\x122\n" +
+	"\bstatuses\x18\x01 \x03(\x0e2\x16.shotfs.v1.ChunkStatusR\bstatuses\x12\x1d\n" +
 	"\n" +
 	"may_delete\x18\x02 \x01(\bR\tmayDelete\x12)\n" +
 	"\x10deletion_refusal\x18\x03 \x01(\tR\x0fdeletionRefusal\"\x13\n" +
@@ -2353,13 +2353,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x1cWATCH_EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16WATCH_EVENT_TYPE_SAVED\x10\x01\x12\x1c\n" +
 	"\x18WATCH_EVENT_TYPE_RENAMED\x10\x02\x12\x1c\n" +
-	"\x18WATCH_EVENT_TYPE_REMOVED\x10\x03*\x9a\x01\n" +
-	"\fChunkVerdict\x12\x19\n" +
-	"\x15CHUNK_VERDICT_PENDING\x10\x00\x12\x18\n" +
-	"\x14CHUNK_VERDICT_NEEDED\x10\x01\x12\x19\n" +
-	"\x15CHUNK_VERDICT_GARBAGE\x10\x02\x12\x1b\n" +
-	"\x17CHUNK_VERDICT_FORBIDDEN\x10\x03\x12\x1d\n" +
-	"\x19CHUNK_VERDICT_UNCOMMITTED\x10\x042\x9d\x05\n" +
+	"\x18WATCH_EVENT_TYPE_REMOVED\x10\x03*\x94\x01\n" +
+	"\vChunkStatus\x12\x18\n" +
+	"\x14CHUNK_STATUS_PENDING\x10\x00\x12\x17\n" +
+	"\x13CHUNK_STATUS_NEEDED\x10\x01\x12\x18\n" +
+	"\x14CHUNK_STATUS_GARBAGE\x10\x02\x12\x1a\n" +
+	"\x16CHUNK_STATUS_FORBIDDEN\x10\x03\x12\x1c\n" +
+	"\x18CHUNK_STATUS_UNCOMMITTED\x10\x042\x9d\x05\n" +
 	"\x04Meta\x12;\n" +
 	"\x04Read\x12\x16.shotfs.v1.ReadRequest\x1a\x17.shotfs.v1.ReadResponse(\x010\x01\x128\n" +
 	"\x06Mutate\x12\x13.shotfs.v1.Mutation\x1a\x19.shotfs.v1.MutationResult\x12F\n" +
@@ -2389,7 +2389,7 @@ var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_meta_proto_goTypes = []any{
 	(WatchEventType)(0),         // 0: shotfs.v1.WatchEventType
-	(ChunkVerdict)(0),           // 1: shotfs.v1.ChunkVerdict
+	(ChunkStatus)(0),            // 1: shotfs.v1.ChunkStatus
 	(*PingMessage)(nil),         // 2: shotfs.v1.PingMessage
 	(*RelayedMutation)(nil),     // 3: shotfs.v1.RelayedMutation
 	(*ReadRequest)(nil),         // 4: shotfs.v1.ReadRequest
@@ -2471,7 +2471,7 @@ var file_meta_proto_depIdxs = []int32{
 	20, // 29: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
 	44, // 30: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
 	45, // 31: shotfs.v1.CheckChunksRequest.store_stamp:type_name -> shotfs.v1.StoreStamp
-	1,  // 32: shotfs.v1.CheckChunksResponse.verdicts:type_name -> shotfs.v1.ChunkVerdict
+	1,  // 32: shotfs.v1.CheckChunksResponse.statuses:type_name -> shotfs.v1.ChunkStatus
 	26, // 33: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
 	6,  // 34: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
 	13, // 35: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary

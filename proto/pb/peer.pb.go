@@ -536,7 +536,7 @@ type SiteHeartbeat struct {
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Uptime        int64                  `protobuf:"varint,3,opt,name=uptime,proto3" json:"uptime,omitempty"` // Monotonic nanoseconds since the incarnation began.
 	Heads         []*StreamHead          `protobuf:"bytes,4,rep,name=heads,proto3" json:"heads,omitempty"`
-	HeardSites    []*HeardSite           `protobuf:"bytes,5,rep,name=heard_sites,json=heardSites,proto3" json:"heard_sites,omitempty"`
+	InboundLinks  []*InboundLink         `protobuf:"bytes,5,rep,name=inbound_links,json=inboundLinks,proto3" json:"inbound_links,omitempty"`
 	MemberSites   uint64                 `protobuf:"varint,6,opt,name=member_sites,json=memberSites,proto3" json:"member_sites,omitempty"`
 	FencedSites   uint64                 `protobuf:"varint,7,opt,name=fenced_sites,json=fencedSites,proto3" json:"fenced_sites,omitempty"`
 	Recovering    bool                   `protobuf:"varint,8,opt,name=recovering,proto3" json:"recovering,omitempty"`
@@ -604,9 +604,9 @@ func (x *SiteHeartbeat) GetHeads() []*StreamHead {
 	return nil
 }
 
-func (x *SiteHeartbeat) GetHeardSites() []*HeardSite {
+func (x *SiteHeartbeat) GetInboundLinks() []*InboundLink {
 	if x != nil {
-		return x.HeardSites
+		return x.InboundLinks
 	}
 	return nil
 }
@@ -646,8 +646,8 @@ func (x *SiteHeartbeat) GetWithholding() bool {
 	return false
 }
 
-// HeardSite is a site whose heartbeats arrive.
-type HeardSite struct {
+// InboundLink describes the heartbeats that arrive from one site, directly or through a relay.
+type InboundLink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
 	Direct        bool                   `protobuf:"varint,2,opt,name=direct,proto3" json:"direct,omitempty"` // They arrive without a relay.
@@ -658,20 +658,20 @@ type HeardSite struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *HeardSite) Reset() {
-	*x = HeardSite{}
+func (x *InboundLink) Reset() {
+	*x = InboundLink{}
 	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *HeardSite) String() string {
+func (x *InboundLink) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*HeardSite) ProtoMessage() {}
+func (*InboundLink) ProtoMessage() {}
 
-func (x *HeardSite) ProtoReflect() protoreflect.Message {
+func (x *InboundLink) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -683,40 +683,40 @@ func (x *HeardSite) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use HeardSite.ProtoReflect.Descriptor instead.
-func (*HeardSite) Descriptor() ([]byte, []int) {
+// Deprecated: Use InboundLink.ProtoReflect.Descriptor instead.
+func (*InboundLink) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *HeardSite) GetSite() uint32 {
+func (x *InboundLink) GetSite() uint32 {
 	if x != nil {
 		return x.Site
 	}
 	return 0
 }
 
-func (x *HeardSite) GetDirect() bool {
+func (x *InboundLink) GetDirect() bool {
 	if x != nil {
 		return x.Direct
 	}
 	return false
 }
 
-func (x *HeardSite) GetIncarnation() uint64 {
+func (x *InboundLink) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *HeardSite) GetEchoedUptime() int64 {
+func (x *InboundLink) GetEchoedUptime() int64 {
 	if x != nil {
 		return x.EchoedUptime
 	}
 	return 0
 }
 
-func (x *HeardSite) GetRoundTrip() int64 {
+func (x *InboundLink) GetRoundTrip() int64 {
 	if x != nil {
 		return x.RoundTrip
 	}
@@ -1153,22 +1153,21 @@ const file_peer_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\"<\n" +
 	"\rStreamSegment\x12+\n" +
-	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"\xd9\x02\n" +
+	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"\xdf\x02\n" +
 	"\rSiteHeartbeat\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06uptime\x18\x03 \x01(\x03R\x06uptime\x12+\n" +
-	"\x05heads\x18\x04 \x03(\v2\x15.shotfs.v1.StreamHeadR\x05heads\x125\n" +
-	"\vheard_sites\x18\x05 \x03(\v2\x14.shotfs.v1.HeardSiteR\n" +
-	"heardSites\x12!\n" +
+	"\x05heads\x18\x04 \x03(\v2\x15.shotfs.v1.StreamHeadR\x05heads\x12;\n" +
+	"\rinbound_links\x18\x05 \x03(\v2\x16.shotfs.v1.InboundLinkR\finboundLinks\x12!\n" +
 	"\fmember_sites\x18\x06 \x01(\x04R\vmemberSites\x12!\n" +
 	"\ffenced_sites\x18\a \x01(\x04R\vfencedSites\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\b \x01(\bR\n" +
 	"recovering\x12\x18\n" +
 	"\aoffline\x18\x10 \x01(\bR\aoffline\x12 \n" +
-	"\vwithholding\x18\x11 \x01(\bR\vwithholding\"\x9d\x01\n" +
-	"\tHeardSite\x12\x12\n" +
+	"\vwithholding\x18\x11 \x01(\bR\vwithholding\"\x9f\x01\n" +
+	"\vInboundLink\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x16\n" +
 	"\x06direct\x18\x02 \x01(\bR\x06direct\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12#\n" +
@@ -1235,7 +1234,7 @@ var file_peer_proto_goTypes = []any{
 	(*StreamHead)(nil),            // 6: shotfs.v1.StreamHead
 	(*StreamSegment)(nil),         // 7: shotfs.v1.StreamSegment
 	(*SiteHeartbeat)(nil),         // 8: shotfs.v1.SiteHeartbeat
-	(*HeardSite)(nil),             // 9: shotfs.v1.HeardSite
+	(*InboundLink)(nil),           // 9: shotfs.v1.InboundLink
 	(*PeerRequest)(nil),           // 10: shotfs.v1.PeerRequest
 	(*PositionQuery)(nil),         // 11: shotfs.v1.PositionQuery
 	(*PeerResponse)(nil),          // 12: shotfs.v1.PeerResponse
@@ -1259,7 +1258,7 @@ var file_peer_proto_depIdxs = []int32{
 	13, // 6: shotfs.v1.Envelope.stability_report:type_name -> shotfs.v1.StabilityReport
 	15, // 7: shotfs.v1.StreamSegment.records:type_name -> shotfs.v1.Record
 	6,  // 8: shotfs.v1.SiteHeartbeat.heads:type_name -> shotfs.v1.StreamHead
-	9,  // 9: shotfs.v1.SiteHeartbeat.heard_sites:type_name -> shotfs.v1.HeardSite
+	9,  // 9: shotfs.v1.SiteHeartbeat.inbound_links:type_name -> shotfs.v1.InboundLink
 	16, // 10: shotfs.v1.PeerRequest.mutation:type_name -> shotfs.v1.Mutation
 	11, // 11: shotfs.v1.PeerRequest.position_query:type_name -> shotfs.v1.PositionQuery
 	6,  // 12: shotfs.v1.PeerRequest.fetch_after:type_name -> shotfs.v1.StreamHead

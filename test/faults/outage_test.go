@@ -176,7 +176,7 @@ func TestNoCallWaitsForALongCatchUp(t *testing.T) {
 	require.Greater(t, time.Since(startTime), failureBound, "the link is too fast for this test")
 }
 
-// van hears nothing, so it never learns that lon has lent it what it asked for.
+// van receives nothing, so it never learns that lon has lent it what it asked for.
 func TestCutOffBorrowerKeepsOnlyTheNamesThatItWasMoving(t *testing.T) {
 	c := startCluster(t, devcluster.Options{Topology: devcluster.NewUniformTopology(600*time.Millisecond, "lon", "van", "mum")})
 	files := c.WriteFiles(t, "lon", "work", smallSize, smallSize)

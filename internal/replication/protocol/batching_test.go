@@ -28,7 +28,7 @@ func TestBatchRateIsBounded(t *testing.T) {
 
 func TestOnlyTheNearestPeersImportPromptly(t *testing.T) {
 	const stream = core.SiteID(1)
-	heartbeat := &pb.SiteHeartbeat{HeardSites: []*pb.HeardSite{
+	heartbeat := &pb.SiteHeartbeat{InboundLinks: []*pb.InboundLink{
 		{Site: 2, Direct: true, RoundTrip: 80}, {Site: 3, RoundTrip: 85}, {Site: 4, Direct: true, RoundTrip: 90}, {Site: 5, Direct: true, RoundTrip: 140},
 	}}
 	for site, expected := range map[core.SiteID]time.Duration{

@@ -126,7 +126,7 @@ func (e *Engine) receiveRequest(envelope *pb.Envelope) {
 		return
 	}
 	// After an outage, a request can precede the first heartbeat. It counts only briefly,
-	// because a source that no longer hears this site also sends requests.
+	// because a source that no longer receives this site's messages also sends requests.
 	e.peers[source].contactTime = max(e.peers[source].contactTime, e.uptime+linkTimeout-core.OutageTimeout)
 	key := requestKey{source, envelope.GetIncarnation(), request.GetId()}
 	if served, isDuplicate := e.servedRequests[key]; isDuplicate {

@@ -121,7 +121,7 @@ func NewEngine(options Options) (*Engine, error) {
 	if err := e.loadState(); err != nil {
 		return nil, err
 	}
-	e.inheritSilence()
+	e.restoreContactTimes()
 	e.recovery.importsPaused = e.state.recovering
 	e.startLoop("return borrowed objects", (*task).returnBorrowedObjects)
 	e.startLoop("advance stability", new(stabilityTracker).advanceStability)

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// fetchSize is what one fetch transfers, so the catch-up of a stream moves this much per round trip.
+	// fetchSize is the byte limit of one fetch, so the catch-up of a stream moves this much per round trip.
 	fetchSize = 8 << 20
 	// relayDelay is how long a record that a third site has may take to arrive from its own site.
 	relayDelay = 200 * time.Millisecond

@@ -27,7 +27,7 @@ type offlineProgress struct {
 // findConnectedPeer returns a peer with which heartbeats pass both ways now, or zero.
 func (e *Engine) findConnectedPeer() core.SiteID {
 	for site := range e.getActivePeers().all() {
-		if e.hasHeartbeatWithin(site, 2*linkTimeout) && e.peers[site].findHeardSite(e.Site) != nil {
+		if e.hasHeartbeatWithin(site, 2*linkTimeout) && e.peers[site].findInboundLink(e.Site) != nil {
 			return site
 		}
 	}

@@ -41,7 +41,7 @@ func (e *Engine) updateOutages() {
 		switch outage := &p.outage; {
 		case !e.isServing(site) || p.heartbeat == nil || e.findOfflineEnd(site) != 0:
 			if outage.hasEnded {
-				*outage = peerOutage{startTime: e.uptime - e.getSilence(site)}
+				*outage = peerOutage{startTime: e.uptime - e.getTimeSinceContact(site)}
 			}
 			outage.returnTime, outage.isTargetFinal = e.uptime, false
 		case outage.hasEnded:

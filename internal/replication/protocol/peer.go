@@ -22,7 +22,7 @@ type peer struct {
 	heartbeatTime time.Duration
 	applied       core.Vector   // The positions of heartbeat's heads.
 	directUntil   time.Duration // The link from the peer counts as working until then.
-	// contactTime is the arrival of the last heartbeat which showed that the peer hears
+	// contactTime is the arrival of the last heartbeat which showed that the peer receives from
 	// this site. It is zero or negative until then.
 	contactTime     time.Duration
 	unansweredCount int // Heartbeats sent since the last such one arrived.
@@ -37,15 +37,16 @@ type peer struct {
 
 // isReachable reports whether messages recently passed both ways, over any route.
 func (e *Engine) isReachable(site core.SiteID) bool {
-	return (e.getSilence(site) < core.OutageTimeout || e.uptime < firstContactTimeout) && !e.state.fenced.contains(site)
+	return (e.getTimeSinceContact(site) < core.OutageTimeout || e.uptime < firstContactTimeout) && !e.state.fenced.contains(site)
 }
 
-func (e *Engine) getSilence(site core.SiteID) time.Duration {
+func (e *Engine) getTimeSinceContact(site core.SiteID) time.Duration {
 	p := &e.peers[site]
 	return min(e.uptime-p.contactTime, time.Duration(p.unansweredCount)*maxSilencePerHeartbeat)
 }
 
-func (e *Engine) inheritSilence() {
+// restoreContactTimes continues the timers of PreviousPeers, so that an election does not restart an outage's timeout.
+func (e *Engine) restoreContactTimes() {
 	for _, previous := range e.PreviousPeers {
 		if site, silence := previous.GetSite(), time.Duration(previous.GetSilenceNanoseconds()); int(site) < len(e.peers) {
 			e.peers[site].contactTime, e.peers[site].unansweredCount = -silence, int(silence/heartbeatInterval)
@@ -76,7 +77,7 @@ func (e *Engine) GetPeerStatus() []*pb.PeerStatus {
 			Reachable:            p.contactTime > 0 && e.isReachable(site),
 			RelaySite:            uint32(p.relay),
 			RoundTripNanoseconds: int64(p.roundTrip),
-			SilenceNanoseconds:   int64(e.getSilence(site)),
+			SilenceNanoseconds:   int64(e.getTimeSinceContact(site)),
 			LagRecords:           position - min(position, p.applied.Get(e.Site)),
 			BacklogRecords:       countBacklog(e.state.applied, p.applied),
 			OutageNanoseconds:    int64(e.getOutageDuration(site)),
@@ -96,16 +97,16 @@ func (e *Engine) sendHeartbeats() error {
 		return err
 	}
 	heartbeat := &pb.SiteHeartbeat{
-		Leader:      e.Node,
-		Term:        e.Term,
-		Uptime:      int64(e.uptime),
-		Heads:       heads,
-		HeardSites:  e.listHeardSites(),
-		MemberSites: uint64(e.state.members),
-		FencedSites: uint64(e.state.fenced),
-		Recovering:  e.state.recovering,
-		Offline:     e.state.offline,
-		Withholding: e.state.withheldPosition != 0,
+		Leader:       e.Node,
+		Term:         e.Term,
+		Uptime:       int64(e.uptime),
+		Heads:        heads,
+		InboundLinks: e.listInboundLinks(),
+		MemberSites:  uint64(e.state.members),
+		FencedSites:  uint64(e.state.fenced),
+		Recovering:   e.state.recovering,
+		Offline:      e.state.offline,
+		Withholding:  e.state.withheldPosition != 0,
 	}
 	for site := range (e.state.members | e.state.fenced | e.knownSites).without(e.Site).all() {
 		e.peers[site].unansweredCount++
@@ -114,11 +115,11 @@ func (e *Engine) sendHeartbeats() error {
 	return nil
 }
 
-func (e *Engine) listHeardSites() []*pb.HeardSite {
-	var heardSites []*pb.HeardSite
+func (e *Engine) listInboundLinks() []*pb.InboundLink {
+	var links []*pb.InboundLink
 	for site := range e.knownSites.all() {
 		if p := &e.peers[site]; e.hasHeartbeatWithin(site, 2*linkTimeout) {
-			heardSites = append(heardSites, &pb.HeardSite{
+			links = append(links, &pb.InboundLink{
 				Site:         uint32(site),
 				Direct:       e.uptime < p.directUntil,
 				Incarnation:  p.incarnation,
@@ -127,7 +128,7 @@ func (e *Engine) listHeardSites() []*pb.HeardSite {
 			})
 		}
 	}
-	return heardSites
+	return links
 }
 
 // convertUptime returns a lower bound of the peer's uptime at the given uptime of this engine.
@@ -135,11 +136,11 @@ func (p *peer) convertUptime(uptime time.Duration) time.Duration {
 	return time.Duration(p.heartbeat.GetUptime()) + uptime - p.heartbeatTime
 }
 
-// findHeardSite returns the peer's report on site, or nil if the peer does not hear it.
-func (p *peer) findHeardSite(site core.SiteID) *pb.HeardSite {
-	for _, heard := range p.heartbeat.GetHeardSites() {
-		if core.SiteID(heard.GetSite()) == site {
-			return heard
+// findInboundLink returns the peer's report on site, or nil if the peer receives no heartbeats from it.
+func (p *peer) findInboundLink(site core.SiteID) *pb.InboundLink {
+	for _, link := range p.heartbeat.GetInboundLinks() {
+		if core.SiteID(link.GetSite()) == site {
+			return link
 		}
 	}
 	return nil
@@ -169,10 +170,10 @@ func (e *Engine) receiveHeartbeat(sender core.SiteID, envelope *pb.Envelope) {
 	e.knownSites = e.knownSites.with(source)
 	p.actsAsMember = parseSiteSet(heartbeat.GetMemberSites()).contains(source)
 	p.incarnation, p.heartbeat, p.heartbeatTime = envelope.GetIncarnation(), heartbeat, e.uptime
-	if heard := p.findHeardSite(e.Site); heard != nil {
+	if link := p.findInboundLink(e.Site); link != nil {
 		p.contactTime, p.unansweredCount = e.uptime, 0
-		if heard.GetIncarnation() == e.Incarnation {
-			p.roundTrip = max(e.uptime-time.Duration(heard.GetEchoedUptime()), 0)
+		if link.GetIncarnation() == e.Incarnation {
+			p.roundTrip = max(e.uptime-time.Duration(link.GetEchoedUptime()), 0)
 		}
 	}
 	p.applied, p.forked = nil, false

@@ -159,11 +159,11 @@ func (t *task) recoverSite() error {
 		}
 	}
 	// The backup may predate a fence, so import nothing until every peer has announced its fences.
-	if err := t.waitAtMost(core.OutageTimeout, t.hearsAllPeers); err != nil {
+	if err := t.waitAtMost(core.OutageTimeout, t.hasHeartbeatsFromAllPeers); err != nil {
 		return err
 	}
-	if !t.hearsAllPeers() {
-		return core.Errorf(core.KindUnreachable, "recovery needs every site that is not retired")
+	if !t.hasHeartbeatsFromAllPeers() {
+		return core.Errorf(core.KindUnreachable, "recovery needs every site that is not retired: no heartbeat from %s", t.formatSiteNames(t.getActivePeers()&^t.knownSites))
 	}
 	if err := t.waitUntil(func() bool { return t.isArchiveConfirmed() || t.needsStateTransfer() }); err != nil {
 		return err
@@ -186,7 +186,7 @@ func (t *task) recoverSite() error {
 	return nil
 }
 
-func (e *Engine) hearsAllPeers() bool { return e.getActivePeers()&^e.knownSites == 0 }
+func (e *Engine) hasHeartbeatsFromAllPeers() bool { return e.getActivePeers()&^e.knownSites == 0 }
 
 // isMemberAtAllPeers reports whether every serving peer lists this site as a member. One that does not could
 // coordinate a retirement without asking this site, and later delete chunks that only this site's namespace names.

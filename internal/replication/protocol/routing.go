@@ -16,7 +16,7 @@ const (
 )
 
 // computeRoutes chooses for each site the route with the fewest hops, and of those
-// the fastest. Links are directed: a site reports the sites that it hears directly.
+// the fastest. Links are directed: a site reports the sites whose heartbeats it receives directly.
 // A site without a known route is tried directly.
 func (e *Engine) computeRoutes() {
 	var latencies [core.MaxSiteID + 1]time.Duration
@@ -31,7 +31,7 @@ func (e *Engine) computeRoutes() {
 		var reached siteSet
 		for site := range unrouted.all() {
 			for previous := range frontier.all() {
-				link := e.peers[site].findHeardSite(previous)
+				link := e.peers[site].findInboundLink(previous)
 				latency := latencies[previous] + time.Duration(link.GetRoundTrip())
 				if !link.GetDirect() || reached.contains(site) && latency >= latencies[site] {
 					continue
@@ -76,11 +76,11 @@ func (e *Engine) relayEnvelope(envelope *pb.Envelope) {
 	}
 }
 
-// floodHeartbeat passes a new heartbeat to the sites that do not hear its source directly.
+// floodHeartbeat passes a new heartbeat to the sites that have no direct link from its source.
 func (e *Engine) floodHeartbeat(sender core.SiteID, envelope *pb.Envelope) {
 	source := core.SiteID(envelope.GetSource())
 	for site := range e.getActivePeers().without(source).without(sender).all() {
-		if !e.hasHeartbeatWithin(site, linkTimeout) || !e.peers[site].findHeardSite(source).GetDirect() {
+		if !e.hasHeartbeatWithin(site, linkTimeout) || !e.peers[site].findInboundLink(source).GetDirect() {
 			e.transmitEnvelope(site, copyForRelay(envelope, site))
 		}
 	}

@@ -23,7 +23,7 @@ type stabilityTracker struct {
 	commitTime time.Duration
 }
 
-// advanceStability exchanges one round of reports and commits what they prove.
+// advanceStability exchanges one round of reports and commits the resulting stable positions.
 func (s *stabilityTracker) advanceStability(t *task) error {
 	if err := t.sleep(stabilityInterval); err != nil {
 		return err

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"strconv"
+	"strings"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/namespace"
@@ -52,6 +53,14 @@ func (s *siteState) getSiteName(id core.SiteID) string {
 }
 
 func (e *Engine) getSiteName(id core.SiteID) string { return e.state.getSiteName(id) }
+
+func (e *Engine) formatSiteNames(sites siteSet) string {
+	var names []string
+	for site := range sites.all() {
+		names = append(names, e.getSiteName(site))
+	}
+	return strings.Join(names, ", ")
+}
 
 func (e *Engine) loadState() error {
 	return e.Environment.View(func(view *namespace.View) error {

@@ -175,9 +175,9 @@ func (e *Engine) finishImport(records []*pb.Record, err error) {
 // acknowledgesStream is false if the stream's site has reported enough peers that are nearer than this one.
 func (e *Engine) acknowledgesStream(stream core.SiteID) bool {
 	source := &e.peers[stream]
-	ownRoundTrip, nearerCount := source.findHeardSite(e.Site).GetRoundTrip(), 0
-	for _, heard := range source.heartbeat.GetHeardSites() {
-		if roundTrip := heard.GetRoundTrip(); heard.GetDirect() && roundTrip > 0 && roundTrip < ownRoundTrip {
+	ownRoundTrip, nearerCount := source.findInboundLink(e.Site).GetRoundTrip(), 0
+	for _, link := range source.heartbeat.GetInboundLinks() {
+		if roundTrip := link.GetRoundTrip(); link.GetDirect() && roundTrip > 0 && roundTrip < ownRoundTrip {
 			nearerCount++
 		}
 	}
