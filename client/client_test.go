@@ -90,7 +90,8 @@ func TestWatchResumesWithoutAGap(t *testing.T) {
 	for _, expected := range []string{"1", "2"} {
 		for event, err := range vancouver.Watch(ctx, "/shows", options) {
 			require.NoError(t, err)
-			if options.Cursor = event.Cursor; event.Type == client.EventCheckpoint {
+			options.Cursor = event.Cursor
+			if event.Type == client.EventCheckpoint {
 				continue
 			}
 			manifest, err := vancouver.ReadFile(ctx, event.Path)

@@ -23,7 +23,8 @@ func (c *Client) buildAttributes(ctx context.Context, parentID core.InodeID, mod
 func newAttributes(parent *pb.Inode, mode fs.FileMode) *pb.AttributeChange {
 	permissions, group := uint32(mode.Perm()), uint32(os.Getgid())
 	if parent.GetMode()&syscall.S_ISGID != 0 {
-		if group = parent.GetGid(); mode.IsDir() {
+		group = parent.GetGid()
+		if mode.IsDir() {
 			permissions |= syscall.S_ISGID
 		}
 	}

@@ -132,7 +132,8 @@ func listSitesByDistance(cluster *config.Cluster, target Target) ([]config.Site,
 	sites := make([]config.Site, len(target.Sites))
 	for index, site := range target.Sites {
 		var err error
-		if sites[index], err = cluster.FindSite(site.Name); err != nil {
+		sites[index], err = cluster.FindSite(site.Name)
+		if err != nil {
 			return nil, err
 		}
 	}

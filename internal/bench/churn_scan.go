@@ -112,7 +112,8 @@ func (s *alignmentScan) scanDirectory(ctx context.Context, directory scannedDire
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.pending = append(s.pending, subdirectories...)
-	if s.misalignedCount += misalignedCount; misalignedCount > 0 {
+	s.misalignedCount += misalignedCount
+	if misalignedCount > 0 {
 		s.misaligned = append(s.misaligned, directory)
 	} else {
 		s.alignedCount += alignedCount

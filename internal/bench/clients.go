@@ -96,7 +96,8 @@ type clientsRun struct {
 // with Zipf popularity. The assets are left in place, and later runs reuse them.
 func RunClientsWorker(ctx context.Context, site Site, options ClientsOptions, worker Worker) (*ClientsResult, error) {
 	target, err := NewTarget([]Site{site})
-	if err = cmp.Or(err, options.Validate()); err != nil {
+	err = cmp.Or(err, options.Validate())
+	if err != nil {
 		return nil, err
 	}
 	directory := "bench-assets-" + site.Name

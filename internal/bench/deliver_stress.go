@@ -96,7 +96,8 @@ func (r *deliverRun) failNode(ctx context.Context) (name string, err error) {
 		return "", err
 	}
 	cluster, site := r.target.DevCluster, cmp.Or(r.options.FaultSite, r.sites[0].Name)
-	if name, err = cluster.FindLeader(ctx, site); err != nil {
+	name, err = cluster.FindLeader(ctx, site)
+	if err != nil {
 		return "", err
 	}
 	switch leader := name; r.options.getFailedNode() {
@@ -140,7 +141,8 @@ func (r *deliverRun) stressCluster(ctx context.Context, generateLoad func()) (lo
 	for role, used := range usage {
 		load.Cores[role] = used.CPUSeconds / elapsedSeconds
 	}
-	if err = fault.Wait(); load.FailedNode != "" {
+	err = fault.Wait()
+	if load.FailedNode != "" {
 		load.Cores = nil // The killed process's CPU time is unknown.
 		recoverNode := r.target.DevCluster.Start
 		if r.options.Pause != "" {

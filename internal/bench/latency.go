@@ -73,7 +73,8 @@ func (h *latencyHistogram) buildSummary() LatencySummary {
 	getQuantile := func(quantile float64) float64 {
 		rank := int(math.Ceil(quantile * float64(summary.Count)))
 		for _, latency := range latencies {
-			if rank -= h.Counts[latency]; rank <= 0 {
+			rank -= h.Counts[latency]
+			if rank <= 0 {
 				return float64(latency.Microseconds()) / 1000
 			}
 		}

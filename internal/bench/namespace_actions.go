@@ -68,7 +68,8 @@ func (r *namespaceRun) restartLeader(ctx context.Context) (string, error) {
 		return "", err
 	}
 	startTime := time.Now()
-	if err = r.restartProcess(ctx, leader); err == nil {
+	err = r.restartProcess(ctx, leader)
+	if err == nil {
 		err = r.cluster.WaitUntilSiteReady(ctx, r.site.Name)
 	}
 	return fmt.Sprintf("a voter again %.1f s after SIGKILL", time.Since(startTime).Seconds()), err

@@ -149,7 +149,8 @@ func (r *TexturesResult) runReaders(ctx context.Context, clientDirectories []str
 		readers.Go(func() {
 			var err error
 			for texture, tiles := range r.Options.listReads(reader) {
-				if err = cmp.Or(r.Options.readTiles(clientDirectories[client], texture, tiles), ctx.Err()); err != nil {
+				err = cmp.Or(r.Options.readTiles(clientDirectories[client], texture, tiles), ctx.Err())
+				if err != nil {
 					break
 				}
 				mutex.Lock()

@@ -85,7 +85,8 @@ func (s TextureSet) readTiles(clientDirectory string, texture int, tiles []int) 
 	}
 	data := make([]byte, tileSize)
 	for _, tile := range tiles {
-		if _, err = file.ReadAt(data, int64(tile)*tileSize); err != nil {
+		_, err = file.ReadAt(data, int64(tile)*tileSize)
+		if err != nil {
 			break
 		}
 		header, _ := binary.Append(nil, binary.BigEndian, s.newTileHeader(texture, tile)) // A contentHeader has a fixed size.

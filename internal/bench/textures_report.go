@@ -76,7 +76,8 @@ func (r *TexturesReport) countWANBytes(results []*TexturesResult) {
 			continue
 		}
 		sentBytes, link := slices.Max(after)-slices.Min(before), results[0].LinksBefore[volume]
-		if r.WANBytes += int64(sentBytes); sentBytes > 0 && !hasSent[link.Site] {
+		r.WANBytes += int64(sentBytes)
+		if sentBytes > 0 && !hasSent[link.Site] {
 			hasSent[link.Site] = true
 			bandwidth += link.Bandwidth
 			r.WANFloorSeconds = float64(r.UniqueBytes) / float64(bandwidth)

@@ -71,7 +71,8 @@ func (l *treeLoader) reserveInodes(ctx context.Context) error {
 			return err
 		}
 		first, err := lease.AllocateInode()
-		if l.tree.FirstInodes = append(l.tree.FirstInodes, uint64(first)); err == nil && index == 0 {
+		l.tree.FirstInodes = append(l.tree.FirstInodes, uint64(first))
+		if err == nil && index == 0 {
 			link := &pb.Link{Parent: uint64(core.RootInode), Name: []byte(studio.RootName)}
 			root := &pb.CreateInode{Link: link, Inode: uint64(first), Type: pb.FileType_FILE_TYPE_DIRECTORY}
 			_, err = lease.Mutate(ctx, &pb.Mutation{Operation: &pb.Mutation_CreateInode{CreateInode: root}})

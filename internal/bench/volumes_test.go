@@ -34,7 +34,8 @@ func TestWaitForUsageSurvivesAFailedPollAndReportsAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pollCount := uint64(0)
 		readUsage := func() (siteUsage, error) {
-			if pollCount++; pollCount == 2 {
+			pollCount++
+			if pollCount == 2 {
 				return siteUsage{}, context.DeadlineExceeded
 			}
 			return siteUsage{bytesByVolume: []uint64{min(pollCount, 5)}}, nil

@@ -88,7 +88,8 @@ func Open(source Source, options Options) (*Cache, error) {
 		writeBudget:  semaphore.NewWeighted(maxPendingWriteBytes), preloadBudget: semaphore.NewWeighted(options.MemorySize / 2),
 	}
 	if options.Directory != "" {
-		if cache.disk, err = diskcache.Open(options.Directory); err != nil {
+		cache.disk, err = diskcache.Open(options.Directory)
+		if err != nil {
 			return nil, err
 		}
 		if err := cache.disk.Trim(cache.getDiskLimit()); err != nil {
@@ -139,7 +140,8 @@ func (c *Cache) ReadCachedPrefix(ctx context.Context, byteRange Range) (data []b
 	c.mutex.Lock()
 	entry, ok := c.blocks.Peek(blockKey{core.ChunkID(byteRange.Chunk.GetId()), byteRange.Offset / core.BlockSize})
 	c.mutex.Unlock()
-	if wasLoading = ok && !core.IsClosed(entry.loaded); ok && entry.waitUntilLoaded(ctx) == nil {
+	wasLoading = ok && !core.IsClosed(entry.loaded)
+	if ok && entry.waitUntilLoaded(ctx) == nil {
 		return entry.data, wasLoading, nil
 	}
 	if blocks, ok := c.readFromDisk(byteRange); ok {

@@ -80,11 +80,13 @@ func (f *benchTargetFlags) runOnDevCluster(command *cobra.Command, workload func
 	}
 	options := devcluster.Options{MountCount: int(f.mountCount)}
 	if f.topologyPath != "" {
-		if options.Topology, err = devcluster.LoadTopology(f.topologyPath); err != nil {
+		options.Topology, err = devcluster.LoadTopology(f.topologyPath)
+		if err != nil {
 			return err
 		}
 	}
-	if options.Directory, err = os.MkdirTemp("", "shotfs-bench-"); err != nil {
+	options.Directory, err = os.MkdirTemp("", "shotfs-bench-")
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(options.Directory)) }()

@@ -49,8 +49,10 @@ Kinds of fault: ` + strings.Join(faultrun.ListKinds(), ", "),
 	flags.StringVar(&options.Cluster.Directory, "output", "", "keep the cluster, its logs and the histories in `DIR` (default: keep them only after a failure)")
 	addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if options.Cluster.MountCount = int(*mountCount); *topologyPath != "" {
-			if options.Cluster.Topology, err = devcluster.LoadTopology(*topologyPath); err != nil {
+		options.Cluster.MountCount = int(*mountCount)
+		if *topologyPath != "" {
+			options.Cluster.Topology, err = devcluster.LoadTopology(*topologyPath)
+			if err != nil {
 				return err
 			}
 		}
@@ -60,10 +62,12 @@ Kinds of fault: ` + strings.Join(faultrun.ListKinds(), ", "),
 		if options.Cluster.Directory != "" {
 			return runFaults(command, options)
 		}
-		if options.Cluster.Directory, err = os.MkdirTemp("", "shotfs-faults-"); err != nil {
+		options.Cluster.Directory, err = os.MkdirTemp("", "shotfs-faults-")
+		if err != nil {
 			return err
 		}
-		if err = runFaults(command, options); err != nil && command.Context().Err() == nil {
+		err = runFaults(command, options)
+		if err != nil && command.Context().Err() == nil {
 			return fmt.Errorf("%w\nthe logs and histories are in %s", err, options.Cluster.Directory)
 		}
 		return errors.Join(err, os.RemoveAll(options.Cluster.Directory))
@@ -72,7 +76,8 @@ Kinds of fault: ` + strings.Join(faultrun.ListKinds(), ", "),
 }
 
 func runFaults(command *cobra.Command, options faultrun.Options) (err error) {
-	if options.Cluster.Binary, err = os.Executable(); err != nil {
+	options.Cluster.Binary, err = os.Executable()
+	if err != nil {
 		return err
 	}
 	progress := startProgress(command, "Injecting faults")
@@ -167,7 +172,8 @@ by 4 s. With "retires", "heir" names the site that inherited. A cut ends once th
 		}
 		histories, historyErr := history.ReadDirectories(directories...)
 		faults, err := history.ReadFaults(*intervalsPath)
-		if err = errors.Join(historyErr, err); err != nil {
+		err = errors.Join(historyErr, err)
+		if err != nil {
 			return core.Errorf(core.KindInvalid, "%w", err)
 		}
 		report := history.Check(histories, faults, *uncertainty)

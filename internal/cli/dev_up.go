@@ -24,7 +24,8 @@ func newDevUpCommand() *cobra.Command {
 			options.MountCount = cmp.Or(int(*mountCount), devcluster.NoMounts)
 		}
 		if *topologyPath != "" {
-			if options.Topology, err = devcluster.LoadTopology(*topologyPath); err != nil {
+			options.Topology, err = devcluster.LoadTopology(*topologyPath)
+			if err != nil {
 				return err
 			}
 		}

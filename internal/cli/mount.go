@@ -51,7 +51,8 @@ func newMountCommand() *cobra.Command {
 		}
 		defer endpoint.Close()
 		if *cacheDirectory == "" {
-			if *cacheDirectory, err = getDefaultCacheDirectory(endpoint.Identity().Name); err != nil {
+			*cacheDirectory, err = getDefaultCacheDirectory(endpoint.Identity().Name)
+			if err != nil {
 				return err
 			}
 		}

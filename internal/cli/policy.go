@@ -41,7 +41,8 @@ func newPolicySubcommand(usage, description string, arguments cobra.PositionalAr
 
 // loadPolicyFile reads a policy and validates it against the sites and bucket of cluster.
 func loadPolicyFile(path string, cluster *config.Cluster) (source []byte, ruleNames []string, err error) {
-	if source, err = config.ReadFile(path, core.MaxPolicySize); err != nil {
+	source, err = config.ReadFile(path, core.MaxPolicySize)
+	if err != nil {
 		return nil, nil, err
 	}
 	var sites []*pb.SiteInfo

@@ -55,7 +55,8 @@ func runPolicyPlan(command *cobra.Command, client siteClient) error {
 		return err
 	}
 	report := planReport{newFileUsage(survey.GetTotal()), newFileUsage(survey.GetMisaligned()), survey.GetOwnerChangeCount(), []locationChange{}, []linkTransfer{}, nil}
-	if report.Rules, err = listRuleChanges(command.Context(), client, source, survey); err != nil {
+	report.Rules, err = listRuleChanges(command.Context(), client, source, survey)
+	if err != nil {
 		return err
 	}
 	for _, location := range slices.Sorted(maps.Keys(survey.GetLocations())) {

@@ -67,7 +67,8 @@ func resetTimerSlack(threadCount int) {
 	setSlack()                   // The first LockOSThread starts a thread, which inherits this one's slack.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	if setSlack(); threadCount > 1 {
+	setSlack()
+	if threadCount > 1 {
 		var others sync.WaitGroup
 		others.Go(func() { resetTimerSlack(threadCount - 1) })
 		others.Wait()

@@ -71,7 +71,8 @@ func (w *alignmentWaiter) waitForAlignment(ctx context.Context) (*pb.Survey, err
 	for err == nil {
 		startTime := time.Now()
 		var survey *pb.Survey
-		if survey, err = w.pollAlignment(ctx, inode); err != nil || w.remaining == "" {
+		survey, err = w.pollAlignment(ctx, inode)
+		if err != nil || w.remaining == "" {
 			return survey, err
 		}
 		total := int64(survey.GetTotal().GetFileCount())

@@ -55,7 +55,8 @@ func (c *Collector) drainDeletions(ctx context.Context) error {
 			if cursor < queue.LastSequence && target.isRunning.CompareAndSwap(false, true) {
 				running.Go(func() { c.runConsumer(ctx, target) })
 			}
-			if progress.TrimThrough = min(progress.TrimThrough, cursor); cursor > queue.Cursors[name] {
+			progress.TrimThrough = min(progress.TrimThrough, cursor)
+			if cursor > queue.Cursors[name] {
 				progress.Cursors[name] = cursor
 			}
 		}
@@ -90,7 +91,8 @@ func (c *Collector) runConsumer(ctx context.Context, target *consumer) {
 	defer target.isRunning.Store(false)
 	for hasMore := true; hasMore; {
 		var err error
-		if hasMore, err = c.deletePage(ctx, target); err != nil && ctx.Err() == nil {
+		hasMore, err = c.deletePage(ctx, target)
+		if err != nil && ctx.Err() == nil {
 			target.logLimit.Do(func() { slog.Warn("cannot delete chunks; it will be retried", "target", target.name, "error", err) })
 		}
 	}

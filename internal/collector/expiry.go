@@ -37,7 +37,8 @@ func (c *Collector) submitExpiries(ctx context.Context, dueTime int64, isSelecte
 		var page []namespace.Expiry
 		var versions []*pb.Pin
 		err := c.options.View(func(view *namespace.View) (err error) {
-			if page, err = view.ListExpiries(after, dueTime, expiryPageSize); err == nil {
+			page, err = view.ListExpiries(after, dueTime, expiryPageSize)
+			if err == nil {
 				versions, err = c.selectVersions(view, page, isSelected)
 			}
 			return err

@@ -49,7 +49,8 @@ func (c *Collector) removeLostFiles(ctx context.Context) error {
 		var page []core.InodeID
 		var files []lostFile
 		err := c.options.View(func(view *namespace.View) (err error) {
-			if page, err = view.ListUnprotectedInodes(after, lostFilePageSize); err == nil {
+			page, err = view.ListUnprotectedInodes(after, lostFilePageSize)
+			if err == nil {
 				files, err = c.selectLostFiles(view, page)
 			}
 			return err
@@ -78,10 +79,12 @@ func (c *Collector) selectLostFiles(view *namespace.View, ids []core.InodeID) ([
 			continue
 		}
 		file := lostFile{versionID: inode.GetVersion().GetId()}
-		if file.links, err = view.ListLinks(id); err != nil {
+		file.links, err = view.ListLinks(id)
+		if err != nil {
 			return nil, err
 		}
-		if file.paths, err = view.GetPaths(id); err != nil {
+		file.paths, err = view.GetPaths(id)
+		if err != nil {
 			return nil, err
 		}
 		files = append(files, file)

@@ -88,7 +88,8 @@ func ParseDuration(text string) (Duration, error) {
 		if err != nil || !known || total >= math.MaxInt64 {
 			break
 		}
-		if rest = rest[len(term[0]):]; rest == "" {
+		rest = rest[len(term[0]):]
+		if rest == "" {
 			return Duration(math.Round(total)), nil
 		}
 	}

@@ -48,7 +48,8 @@ func DecodeYAML(source []byte, target any) (*Document, error) {
 	err := decoder.Decode(target)
 	for err == nil {
 		var extra yaml.Node
-		if err = decoder.Decode(&extra); err == nil && extra.Content[0].ShortTag() != "!!null" {
+		err = decoder.Decode(&extra)
+		if err == nil && extra.Content[0].ShortTag() != "!!null" {
 			return nil, NewLineError(extra.Line, "a second YAML document is not allowed")
 		}
 	}

@@ -122,7 +122,8 @@ func (u *stateUpdate) applyEntry(entry *raftpb.Entry) (err error) {
 	case startsTerm: // A term starts with its leader's empty entry.
 		return writeMessage(u.batch, encodeIndexKey(termKeyPrefix, entry.GetIndex()), u.position)
 	case entry.GetType() == raftpb.EntryConfChangeV2:
-		if u.membership, err = decodeMembershipEntry(entry); err != nil {
+		u.membership, err = decodeMembershipEntry(entry)
+		if err != nil {
 			return err
 		}
 		return writeMessage(u.batch, []byte(membershipKey), u.membership)

@@ -362,7 +362,8 @@ func (c *testCluster) commitCommand(command string) (state chainState) {
 func (p *testProcess) readAfterBarrier(timeout time.Duration) (state chainState, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	if _, err = p.WaitForBarrier(ctx); err == nil {
+	_, err = p.WaitForBarrier(ctx)
+	if err == nil {
 		err = p.View(func(reader pebble.Reader, _ uint64) error {
 			state, err = readChain(reader)
 			return err

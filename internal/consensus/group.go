@@ -72,13 +72,16 @@ func Open(options Options) (*Group, error) {
 	g.flushThreshold = chooseFlushThreshold(maxUnflushedBytes)
 	g.forceRecovery.Store(options.ForceRecovery)
 	var err error
-	if err = options.FileSystem.MkdirAll(options.Directory, directoryMode); err != nil {
+	err = options.FileSystem.MkdirAll(options.Directory, directoryMode)
+	if err != nil {
 		return nil, err
 	}
-	if g.log, err = openLogStore(options.FileSystem, g.joinPath(logDirectory), g.logger); err != nil {
+	g.log, err = openLogStore(options.FileSystem, g.joinPath(logDirectory), g.logger)
+	if err != nil {
 		return nil, err
 	}
-	if err = g.openState(); err != nil {
+	err = g.openState()
+	if err != nil {
 		return nil, errors.Join(err, g.log.database.Close())
 	}
 	g.lifetime, g.endLifetime = context.WithCancelCause(context.Background())
@@ -87,7 +90,8 @@ func Open(options Options) (*Group, error) {
 		streams: map[streamKey]*peerStream{}, idleConnections: map[string]*grpc.ClientConn{},
 	}
 	// The disk may be old, so the process takes a new Raft ID, which has promised nothing.
-	if err = errors.Join(g.prepareDirectory(), g.startReplica(generateID(), nil)); err != nil {
+	err = errors.Join(g.prepareDirectory(), g.startReplica(generateID(), nil))
+	if err != nil {
 		return nil, errors.Join(err, g.closeStorage())
 	}
 	return g, nil

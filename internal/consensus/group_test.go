@@ -82,7 +82,8 @@ func TestDeposedLeader(t *testing.T) {
 	var expected any
 	c.waitUntil("the other nodes commit", func() bool {
 		for _, name := range c.listOtherNodes(deposed) {
-			if expected, _ = c.getProcess(name).Propose(t.Context(), []byte("new")); expected != nil {
+			expected, _ = c.getProcess(name).Propose(t.Context(), []byte("new"))
+			if expected != nil {
 				break
 			}
 		}

@@ -91,7 +91,8 @@ func (g *Group) ConfirmLeadership(ctx context.Context) (index, term uint64, err 
 	if current == nil {
 		return 0, 0, g.newNotLeaderError()
 	}
-	if err = g.proposals.waitForEarlierProposals(ctx); err == nil {
+	err = g.proposals.waitForEarlierProposals(ctx)
+	if err == nil {
 		index, err = g.WaitForBarrier(ctx)
 	}
 	if current.ctx.Err() != nil {
@@ -154,11 +155,13 @@ func (r *replica) startCampaign() {
 // detectLeaderFailure runs on each tick of a node that does not lead. Raft's own
 // timeout is up to twice as long, and never expires on a node that cannot campaign.
 func (r *replica) detectLeaderFailure() {
-	if r.ticksSinceLeaderContact++; r.ticksSinceLeaderContact == electionTicks {
+	r.ticksSinceLeaderContact++
+	if r.ticksSinceLeaderContact == electionTicks {
 		r.handleDisconnection(r.leaderID)
 	}
 	if r.ticksUntilCampaign > 0 {
-		if r.ticksUntilCampaign--; r.ticksUntilCampaign == 0 {
+		r.ticksUntilCampaign--
+		if r.ticksUntilCampaign == 0 {
 			r.startCampaign()
 		}
 	}

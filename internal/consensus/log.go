@@ -55,7 +55,8 @@ func openLogStore(fileSystem vfs.FS, directory string, logger *slog.Logger) (*lo
 	}
 	stored := &pb.RaftLogState{}
 	err = readMessage(database, logStateKey, stored)
-	if err = errors.Join(err, core.CheckFormatVersion(directory, stored.GetFormatVersion(), formatVersion)); err != nil {
+	err = errors.Join(err, core.CheckFormatVersion(directory, stored.GetFormatVersion(), formatVersion))
+	if err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
 	state := logState{term: stored.GetTerm(), commitIndex: stored.GetCommitIndex(), truncated: stored.GetTruncated(), last: stored.GetLast()}
@@ -115,7 +116,8 @@ func (l *logStore) writeBatch(entries []*raftpb.Entry, previous, next logState) 
 		err = errors.Join(err, writeMessage(batch, encodeIndexKey(entryKeyPrefix, entry.GetIndex()), entry))
 	}
 	stored := &pb.RaftLogState{FormatVersion: formatVersion, Term: next.term, CommitIndex: next.commitIndex, Truncated: next.truncated, Last: next.last}
-	if err = errors.Join(err, writeMessage(batch, []byte(logStateKey), stored)); err != nil {
+	err = errors.Join(err, writeMessage(batch, []byte(logStateKey), stored))
+	if err != nil {
 		return err
 	}
 	return batch.Commit(pebble.Sync)
@@ -256,11 +258,13 @@ func (l *logStore) readStoredEntries(low, high uint64, page *entryPage) error {
 	}
 	for valid := iterator.First(); valid; valid = iterator.Next() {
 		entry := &raftpb.Entry{}
-		if err = proto.Unmarshal(iterator.Value(), entry); err != nil || !page.addEntry(entry) {
+		err = proto.Unmarshal(iterator.Value(), entry)
+		if err != nil || !page.addEntry(entry) {
 			break
 		}
 	}
-	if err = errors.Join(err, iterator.Close()); err != nil {
+	err = errors.Join(err, iterator.Close())
+	if err != nil {
 		return fmt.Errorf("read Raft log entries [%d, %d): %w", low, high, err)
 	}
 	if len(page.entries) == 0 || page.entries[0].GetIndex() != low {

@@ -146,7 +146,8 @@ func (s *peerStream) sendMessages(ctx context.Context, client pb.RaftClient, tim
 	for err == nil {
 		select {
 		case outgoing := <-s.queue:
-			if err = outgoing.encodePayload(); err == nil {
+			err = outgoing.encodePayload()
+			if err == nil {
 				err = stream.Send(outgoing.envelope)
 			}
 		case <-ctx.Done():
@@ -176,7 +177,8 @@ func callPeer[Response any](p *peerSet, name string, timeout time.Duration, call
 	delete(p.idleConnections, name)
 	p.mutex.Unlock()
 	if connection == nil {
-		if connection, err = p.connect(name); err != nil {
+		connection, err = p.connect(name)
+		if err != nil {
 			return nil, err
 		}
 	}

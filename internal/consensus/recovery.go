@@ -64,7 +64,8 @@ func (g *Group) planRecovery(peerReports []*pb.RaftReport) (*recoveryPlan, error
 	var own *pb.RaftReport
 	var membership *pb.RaftMembership
 	if err := g.runShared(func() (err error) {
-		if own, err = g.buildReport(); err == nil {
+		own, err = g.buildReport()
+		if err == nil {
 			membership, err = g.findLatestMembership()
 		}
 		return err
@@ -113,7 +114,8 @@ func (g *Group) coordinateRecovery(plan *recoveryPlan) error {
 		return client.Fence(ctx, &pb.RaftFenceRequest{Term: term})
 	})
 	// Only the reports of fenced nodes are final, so the decision is made again.
-	if plan, err = g.planRecovery(fenced); err != nil {
+	plan, err = g.planRecovery(fenced)
+	if err != nil {
 		return err
 	}
 	idsByName := map[string]uint64{own.GetName(): own.GetId()}

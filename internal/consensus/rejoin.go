@@ -95,7 +95,8 @@ func (g *Group) collectReports(names []string, timeout time.Duration, call func(
 	var reports []*pb.RaftReport
 	for range names {
 		if report := <-results; report != nil {
-			if reports = append(reports, report); report.GetIsLeader() {
+			reports = append(reports, report)
+			if report.GetIsLeader() {
 				break
 			}
 		}
@@ -188,7 +189,8 @@ func (g *Group) acceptJoinRequest(joiner *pb.RaftReport) (*pb.RaftJoinResponse, 
 func (g *Group) containsPosition(position *pb.RaftPosition) (bool, error) {
 	var term uint64
 	err := g.runShared(func() (err error) {
-		if term, err = g.log.Term(position.GetIndex()); !errors.Is(err, raft.ErrCompacted) {
+		term, err = g.log.Term(position.GetIndex())
+		if !errors.Is(err, raft.ErrCompacted) {
 			return err
 		}
 		return g.useSnapshot(func(snapshot *stateSnapshot) error {

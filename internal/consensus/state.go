@@ -102,7 +102,8 @@ func openNewestState(fileSystem vfs.FS, nodeDirectory string, logger *slog.Logge
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, stateDirectoryPrefix) })
 	directory = fileSystem.PathJoin(nodeDirectory, slices.Max(append(names, formatStateDirectory(0))))
-	if database, err = pebble.Open(directory, NewStateOptions(fileSystem, logger)); err != nil {
+	database, err = pebble.Open(directory, NewStateOptions(fileSystem, logger))
+	if err != nil {
 		return nil, "", fmt.Errorf("open state %s: %w", directory, err)
 	}
 	return database, directory, nil
@@ -134,7 +135,8 @@ func (g *Group) openState() error {
 	}
 	applied, membership := &pb.RaftAppliedState{}, &pb.RaftMembership{}
 	err = errors.Join(readMessage(database, appliedStateKey, applied), readMessage(database, membershipKey, membership))
-	if err = errors.Join(err, core.CheckFormatVersion(directory, applied.GetFormatVersion(), formatVersion)); err == nil {
+	err = errors.Join(err, core.CheckFormatVersion(directory, applied.GetFormatVersion(), formatVersion))
+	if err == nil {
 		err = errors.Join(g.log.alignWithState(applied.GetPosition()), g.options.StateMachine.Reset(database, applied.GetPosition().GetIndex()))
 	}
 	if err != nil {

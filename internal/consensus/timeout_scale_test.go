@@ -15,7 +15,8 @@ func TestRepeatedStallsStopCausingElections(t *testing.T) {
 		term := c.getProcess("a").GetStatus().Term
 		c.stallEndTime.Store(time.Now().Add(stallDuration).UnixNano())
 		c.requireState(c.commitCommand("during a stall"), c.names...)
-		if survivedCount++; c.getProcess("a").GetStatus().Term != term {
+		survivedCount++
+		if c.getProcess("a").GetStatus().Term != term {
 			survivedCount = 0
 		}
 		return survivedCount == 2

@@ -41,7 +41,8 @@ func (*memoryStore) GetTarget(context.Context) (Target, error) { return Target{}
 
 // SaveChunk retains data itself, so that ReadChunk detects a later modification.
 func (s *memoryStore) SaveChunk(_ context.Context, _ Target, chunk *pb.Chunk, data []byte, _ func()) (core.LocationSet, error) {
-	if s.saveCount.Add(1); s.isDown.Load() {
+	s.saveCount.Add(1)
+	if s.isDown.Load() {
 		return 0, errors.New("the store is down")
 	}
 	s.chunks.Store(string(chunk.GetId()), data)

@@ -38,7 +38,8 @@ func (b *Buffer) buildRange(start, end int64, describe func(source *segment, off
 		chunk := proto.CloneOf(current.committed)
 		if current.committed == nil {
 			var err error
-			if chunk, err = describe(current, offset); err != nil {
+			chunk, err = describe(current, offset)
+			if err != nil {
 				return nil, err
 			}
 		}

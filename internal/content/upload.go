@@ -96,7 +96,8 @@ func (b *Buffer) startRemainingUploads(ctx context.Context, target Target) error
 		if err := b.startUpload(ctx, current, target); err != nil {
 			return err
 		}
-		if started = append(started, current.upload); len(started) < maxCommitUploadCount {
+		started = append(started, current.upload)
+		if len(started) < maxCommitUploadCount {
 			continue
 		}
 		select {

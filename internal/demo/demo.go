@@ -56,7 +56,8 @@ func Run(ctx context.Context, observer Observer) (err error) {
 		name := configuredSite.Name
 		var files fileSystem = kernelMount(cluster.GetMountPoint(name, 1))
 		if report.MountError != "" {
-			if files, err = client.Connect(ctx, client.Options{ConfigPath: cluster.ConfigPath(), Site: name}); err != nil {
+			files, err = client.Connect(ctx, client.Options{ConfigPath: cluster.ConfigPath(), Site: name})
+			if err != nil {
 				return fmt.Errorf("connect to %s: %w", name, err)
 			}
 		}

@@ -60,7 +60,8 @@ func (p Plan) WriteConfig(path string) error {
 		return err
 	}
 	if cluster.Bucket != nil {
-		if _, err = os.Lstat(cluster.Bucket.CredentialsFile); errors.Is(err, os.ErrNotExist) {
+		_, err = os.Lstat(cluster.Bucket.CredentialsFile)
+		if errors.Is(err, os.ErrNotExist) {
 			err = config.WriteYAML(cluster.Bucket.CredentialsFile, config.BucketCredentials{}, 0o600)
 		}
 		if err != nil {

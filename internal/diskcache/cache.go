@@ -83,7 +83,8 @@ func (c *Cache) updateLoads(id core.ChunkID, update func(*pendingLoads)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	loads := c.loadsByID[id]
-	if update(&loads); loads.count > 0 {
+	update(&loads)
+	if loads.count > 0 {
 		c.loadsByID[id] = loads
 	} else {
 		delete(c.loadsByID, id)

@@ -51,13 +51,15 @@ func (p *connectionPool) acquireClient(referral *pb.Referral) (client pb.FanoutC
 	if connection == nil {
 		connection = &peerConnection{}
 		node := config.Node{Site: p.endpoint.Identity().Site, Name: key.serverName, Address: key.address}
-		if connection.ClientConn, err = p.endpoint.Connect(node, grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSize))); err != nil {
+		connection.ClientConn, err = p.endpoint.Connect(node, grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSize)))
+		if err != nil {
 			return nil, nil, err
 		}
 		connection.idleTimer = time.AfterFunc(idleTimeout, func() { p.closeIfIdle(key) })
 		p.connectionByPeer[key] = connection
 	}
-	if connection.readCount++; connection.readCount == 1 {
+	connection.readCount++
+	if connection.readCount == 1 {
 		p.activePeerCount++
 	}
 	return pb.NewFanoutClient(connection), func() { p.releaseConnection(connection) }, nil
@@ -66,7 +68,8 @@ func (p *connectionPool) acquireClient(referral *pb.Referral) (client pb.FanoutC
 func (p *connectionPool) releaseConnection(connection *peerConnection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if connection.readCount--; connection.readCount == 0 {
+	connection.readCount--
+	if connection.readCount == 0 {
 		p.activePeerCount--
 	}
 	if len(p.connectionByPeer) > maxConnectionCount {

@@ -58,7 +58,8 @@ func (r *Reader) readRun(ctx context.Context, byteRange chunkcache.Range, consum
 	// If the read was hedged, one volume may have sent blocks before another sent the referral.
 	skippedSize := (byteRange.Offset - int(request.GetOffset())) / core.BlockSize * core.BlockDigestSize
 	referral.Digests = referral.GetDigests()[min(skippedSize, len(referral.GetDigests())):]
-	if err = r.readFromPeer(ctx, referral, byteRange, consumeAndSkip); err == nil {
+	err = r.readFromPeer(ctx, referral, byteRange, consumeAndSkip)
+	if err == nil {
 		return nil
 	}
 	failedPeerReads.WithLabelValues(cmp.Or(causeByKind[core.GetKind(err)], "unavailable")).Inc()
@@ -105,7 +106,8 @@ func (r *Reader) readFromPeer(ctx context.Context, referral *pb.Referral, byteRa
 			continue
 		}
 		var isIntact bool
-		if digests, isIntact = bytes.CutPrefix(digests, core.ComputeBlockDigests(data)); !isIntact {
+		digests, isIntact = bytes.CutPrefix(digests, core.ComputeBlockDigests(data))
+		if !isIntact {
 			slog.Warn("a peer sent wrong bytes", "peer", referral.GetAddress())
 			return core.Errorf(core.KindCorrupt, "digest mismatch in %d bytes at offset %d", len(data), byteRange.Offset)
 		}

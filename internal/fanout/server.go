@@ -113,7 +113,8 @@ func (s *Server) readPiece(ctx context.Context, byteRange chunkcache.Range) (dat
 	waitContext, cancel := context.WithTimeout(ctx, heartbeatInterval)
 	defer cancel()
 	byteRange.Length = min(byteRange.Length, volumeclient.PieceSize)
-	if data, wasLoading, err = s.cache.ReadCachedPrefix(waitContext, byteRange); waitContext.Err() != nil {
+	data, wasLoading, err = s.cache.ReadCachedPrefix(waitContext, byteRange)
+	if waitContext.Err() != nil {
 		err = ctx.Err()
 	}
 	return data, wasLoading, err

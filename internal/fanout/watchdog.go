@@ -59,7 +59,8 @@ func (w *watchdog) chargeTick(activePeerCount int) error {
 	share := watchdogTick / time.Duration(min(max(activePeerCount, 1), maxLinkShareCount))
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.silence += share; w.isLoading {
+	w.silence += share
+	if w.isLoading {
 		w.loadTime += share
 	} else {
 		w.transferTime += share

@@ -151,7 +151,8 @@ func connectWithMetaEndpoint(ctx context.Context, options Options, metaEndpoint 
 func (c *Client) openStorage() (err error) {
 	cacheOptions := chunkcache.Options{MemorySize: c.options.MemoryCacheSize, DiskSize: c.options.DiskCacheSize}
 	if directory := c.options.CacheDirectory; directory != "" {
-		if c.cacheLock, err = lockDirectory(directory); err != nil {
+		c.cacheLock, err = lockDirectory(directory)
+		if err != nil {
 			return err
 		}
 		c.failedSaves.retryWrite = func(write func() error) error { return c.cache.RetryWithEviction(write) }
@@ -166,13 +167,15 @@ func (c *Client) openStorage() (err error) {
 func (c *Client) openCache(options chunkcache.Options) (err error) {
 	port := 0
 	if c.options.Fanout != nil {
-		if c.fanoutServer, err = fanout.Listen(c.options.Endpoint, c.options.Fanout.Port); err != nil {
+		c.fanoutServer, err = fanout.Listen(c.options.Endpoint, c.options.Fanout.Port)
+		if err != nil {
 			return err
 		}
 		port = c.fanoutServer.GetPort()
 	}
 	c.reader = fanout.NewReader(c.options.Endpoint, c.volumes, port)
-	if c.cache, err = chunkcache.Open(c.reader, options); err != nil {
+	c.cache, err = chunkcache.Open(c.reader, options)
+	if err != nil {
 		return err
 	}
 	c.buffers.RunDiskWrite = c.cache.RetryWithEviction

@@ -21,7 +21,8 @@ const maxOpenObservationAge = 250 * time.Millisecond
 // the policy has changed since, the owner refuses the commit, which then reads its target again.
 func (f *File) takeOpenObservation() *observation {
 	age := time.Since(f.openTime)
-	if f.openTime = (time.Time{}); f.options.Path == "" || age > maxOpenObservationAge || f.isUnlinked || f.content.ReusesChunks() {
+	f.openTime = (time.Time{})
+	if f.options.Path == "" || age > maxOpenObservationAge || f.isUnlinked || f.content.ReusesChunks() {
 		return nil
 	}
 	objective, err := f.client.evaluatePolicy([]string{f.options.Path}, f.content.Size())

@@ -42,7 +42,8 @@ func (m multimap[Key]) add(key Key, file *File) {
 }
 
 func (m multimap[Key]) remove(key Key, file *File) {
-	if m[key] = slices.DeleteFunc(slices.Clone(m[key]), func(other *File) bool { return other == file }); len(m[key]) == 0 {
+	m[key] = slices.DeleteFunc(slices.Clone(m[key]), func(other *File) bool { return other == file })
+	if len(m[key]) == 0 {
 		delete(m, key)
 	}
 }
@@ -67,7 +68,8 @@ func (t *draftTable) moveDraft(file *File, from, to draftKey) {
 	}
 	t.byInode.remove(from.inode, file)
 	if names := t.unnamed[from.unnamedLink.Parent]; names != nil {
-		if names.remove(from.unnamedLink.Name, file); len(names) == 0 {
+		names.remove(from.unnamedLink.Name, file)
+		if len(names) == 0 {
 			delete(t.unnamed, from.unnamedLink.Parent)
 		}
 	}
@@ -120,7 +122,8 @@ func overlayDrafts(drafts []*File, committed *Entry) *Entry {
 		state := file.state.Load()
 		if committed == nil || (state.isDirty && !file.truncation.isTruncated() && (state.isNamed || state.replacesContent)) {
 			overlay := *state.entry
-			if overlay.Committed = committed; committed != nil && committed.Link.Parent != 0 {
+			overlay.Committed = committed
+			if committed != nil && committed.Link.Parent != 0 {
 				overlay.Link = committed.Link
 			}
 			return &overlay

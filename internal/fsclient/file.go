@@ -132,7 +132,8 @@ func (f *File) publishState() {
 	if f.options.Write {
 		entry.Committed = f.base
 		if !f.options.Hidden && !f.isAbandoned && !f.isClosed {
-			if key.inode = entry.ID(); f.base == nil && !f.isUnlinked {
+			key.inode = entry.ID()
+			if f.base == nil && !f.isUnlinked {
 				key.unnamedLink = f.link
 			}
 		}

@@ -93,7 +93,8 @@ func (c *testClient) interceptNextCommit(interceptor commitInterceptor) {
 func (c *testClient) loseNextCommit(isApplied bool) (deliver func() error) {
 	var lost *pb.Mutation
 	c.interceptNextCommit(func(mutation *pb.Mutation, send func() error) error {
-		if lost = mutation; isApplied {
+		lost = mutation
+		if isApplied {
 			if err := send(); err != nil {
 				return err
 			}

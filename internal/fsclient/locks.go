@@ -50,7 +50,8 @@ func (t *lockTable) setHolder(inode core.InodeID, key holderKey, holder lockHold
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if holder.lease == nil {
-		if delete(t.holders[inode], key); len(t.holders[inode]) == 0 {
+		delete(t.holders[inode], key)
+		if len(t.holders[inode]) == 0 {
 			delete(t.holders, inode)
 		}
 		return
@@ -251,7 +252,8 @@ func (f *File) commitName(ctx context.Context) error {
 		return nil
 	}
 	request := f.buildRequest(0)
-	if request.Attributes = nil; !f.hasReservation {
+	request.Attributes = nil
+	if !f.hasReservation {
 		request.Mode = pb.CommitMode_COMMIT_MODE_CREATE_OR_JOIN
 	}
 	if _, err := f.store.refreshObservation(ctx); err != nil {
@@ -263,7 +265,8 @@ func (f *File) commitName(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if f.adoptName(result); result.GetInode().GetVersion().GetSize() == 0 {
+	f.adoptName(result)
+	if result.GetInode().GetVersion().GetSize() == 0 {
 		f.contentVersionID = result.GetInode().GetVersion().GetId()
 	}
 	f.inode = proto.CloneOf(f.inode)
@@ -292,7 +295,8 @@ func (f *File) moveToCurrentVersion(ctx context.Context) (hasMoved bool, err err
 			continue
 		}
 		current.index = 0 // It lacks the chunks, so pinEntry must read it again.
-		if current, err = f.client.pinEntry(ctx, current); err != nil {
+		current, err = f.client.pinEntry(ctx, current)
+		if err != nil {
 			return false, err
 		}
 		f.keepStaleContent()

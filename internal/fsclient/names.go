@@ -121,12 +121,14 @@ func (c *Client) readNameStates(ctx context.Context, links ...Link) ([]nameState
 	}
 	for position, link := range links {
 		state := &states[position]
-		if state.committed, err = decodeEntry(link, answers[2*position], index); err == nil {
+		state.committed, err = decodeEntry(link, answers[2*position], index)
+		if err == nil {
 			state.drafts = sortFiles(slices.Concat(state.drafts, c.drafts.findByInode(state.committed.ID())))
 		} else if !core.IsNotFound(err) {
 			return nil, err
 		}
-		if state.path, err = link.joinPath(answers[2*position+1]); err != nil {
+		state.path, err = link.joinPath(answers[2*position+1])
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -44,10 +44,12 @@ func (c *Client) readTargetByName(ctx context.Context, link Link, size int64, wi
 		return nil, err
 	}
 	observed := &observation{}
-	if observed.current, err = decodeEntry(link, answers[0], index); err != nil && !core.IsNotFound(err) {
+	observed.current, err = decodeEntry(link, answers[0], index)
+	if err != nil && !core.IsNotFound(err) {
 		return nil, err
 	}
-	if observed.path, err = link.joinPath(answers[1]); err != nil {
+	observed.path, err = link.joinPath(answers[1])
+	if err != nil {
 		return nil, err
 	}
 	observed.objective, err = c.evaluatePolicy([]string{observed.path}, size)

@@ -79,7 +79,8 @@ func (c *Client) openUnnamed(ctx context.Context, entry *Entry, options OpenOpti
 // pinEntry pins the version of entry or, if that is no longer possible, the current version.
 func (c *Client) pinEntry(ctx context.Context, entry *Entry) (pinned *Entry, err error) {
 	for entry.index == 0 || !c.pins.TryAdd(getPin(entry.Inode), entry.index) {
-		if entry, err = c.queryEntry(ctx, entry.Link, metaclient.NewInodeQuery(entry.ID())); err != nil {
+		entry, err = c.queryEntry(ctx, entry.Link, metaclient.NewInodeQuery(entry.ID()))
+		if err != nil {
 			return nil, err
 		}
 	}

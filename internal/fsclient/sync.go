@@ -129,7 +129,8 @@ func (f *File) tryDeferChange(change content.Change) (isDeferred bool, err error
 	if f.backlog == nil {
 		return false, nil
 	}
-	if isDeferred, err = f.backlog.TryAdd(change); !isDeferred {
+	isDeferred, err = f.backlog.TryAdd(change)
+	if !isDeferred {
 		return false, err
 	}
 	return true, f.deferAttributes(&pb.AttributeChange{ModifyTime: new(time.Now().UnixNano())})

@@ -34,7 +34,8 @@ func (c *Client) upgradeDurability(ctx context.Context, moved nameState, destina
 		return entry == nil || file.GetEntry().Inode.GetVersion().GetId() != entry.Inode.GetVersion().GetId()
 	}
 	if slices.ContainsFunc(moved.drafts, hasOtherVersion) { // It may have been committed after moved was read.
-		if entry, err = c.queryEntry(ctx, moved.link, moved.link.newLookupQuery()); err != nil {
+		entry, err = c.queryEntry(ctx, moved.link, moved.link.newLookupQuery())
+		if err != nil {
 			return err
 		}
 	}

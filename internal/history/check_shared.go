@@ -26,7 +26,8 @@ func (c *checker) checkLog(operations, finals []*Operation) {
 		} else if write := c.writeByVersion[entry]; write != nil && write.isOK() && c.isBefore(write.End, latest.Time) {
 			c.report.addViolation(PromiseAppend, write, "follows the later %v in the log", latest)
 		}
-		if isPresent[entry] = true; entry.Time > latest.Time {
+		isPresent[entry] = true
+		if entry.Time > latest.Time {
 			latest = entry
 		}
 	}

@@ -63,7 +63,8 @@ func (b *builder) addRead(client int, second float64, write *Operation) *Operati
 
 func (b *builder) addRename(client int, second float64, kind Kind, stage *Operation, path string, outcome Outcome) *Operation {
 	rename := b.addOperation(client, second, kind, path, outcome)
-	if rename.Source = stage.Path; kind != KindMove {
+	rename.Source = stage.Path
+	if kind != KindMove {
 		rename.Version = stage.Version
 	}
 	return rename

@@ -149,7 +149,8 @@ func decodeHistory(reader io.Reader) (History, error) {
 		} else if err != nil {
 			return History{}, fmt.Errorf("operation %d: %w", len(history.Operations)+1, err)
 		}
-		if history.IsComplete = entry.IsComplete; entry.Operation != nil {
+		history.IsComplete = entry.IsComplete
+		if entry.Operation != nil {
 			entry.Client, entry.Site = header.Client, header.Site
 			history.Operations = append(history.Operations, entry.Operation)
 		}

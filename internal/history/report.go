@@ -82,7 +82,8 @@ func (r *Report) countOperation(operation *Operation) {
 }
 
 func (r *Report) addViolation(promise Promise, operation *Operation, format string, arguments ...any) {
-	if r.ViolationCounts[promise]++; r.ViolationCounts[promise] <= maxViolationsPerPromise {
+	r.ViolationCounts[promise]++
+	if r.ViolationCounts[promise] <= maxViolationsPerPromise {
 		r.Violations = append(r.Violations, Violation{promise, operation.Start, operation.String() + " " + fmt.Sprintf(format, arguments...)})
 	}
 }
@@ -125,7 +126,8 @@ func (r *Report) WriteText(writer io.Writer) {
 	printedCounts := map[Promise]int{}
 	for _, violation := range r.Violations {
 		promise := violation.Promise
-		if printedCounts[promise]++; printedCounts[promise] <= maxPrintedPerPromise {
+		printedCounts[promise]++
+		if printedCounts[promise] <= maxPrintedPerPromise {
 			fmt.Fprintf(writer, "Violation of %s (%d of %d): %q\n", promise, printedCounts[promise], r.ViolationCounts[promise], violation.Description)
 		}
 	}

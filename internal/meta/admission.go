@@ -44,7 +44,8 @@ func (c *counter) add(key uint64, delta int) int {
 		*c = counter{}
 	}
 	count := (*c)[key] + delta
-	if (*c)[key] = count; count == 0 {
+	(*c)[key] = count
+	if count == 0 {
 		delete(*c, key)
 	}
 	return count

@@ -51,7 +51,8 @@ func (l *barrierLimiter[Outcome]) passSharedBarrier() Outcome {
 func (l *barrierLimiter[Outcome]) joinBarrier() (barrier *delayedBarrier[Outcome], isFirst bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if isFirst = l.delayed == nil; isFirst {
+	isFirst = l.delayed == nil
+	if isFirst {
 		l.delayed = &delayedBarrier[Outcome]{done: make(chan struct{})}
 	}
 	return l.delayed, isFirst

@@ -45,7 +45,8 @@ type relayFunc func(*pb.RelayLeasesRequest) (*pb.RelayLeasesResponse, error)
 // relayRequest passes a batch with request to send, and returns the response with only the grants of request.
 func (r *leaseRelay) relayRequest(request *pb.RelayLeasesRequest, send relayFunc) (*pb.RelayLeasesResponse, error) {
 	batch, grantIndex := r.addRequest(request, send)
-	if <-batch.done; batch.err != nil {
+	<-batch.done
+	if batch.err != nil {
 		return nil, batch.err
 	}
 	grants := batch.response.GetGrants()[grantIndex:][:len(request.GetGrants())]
@@ -56,7 +57,8 @@ func (r *leaseRelay) addRequest(request *pb.RelayLeasesRequest, send relayFunc) 
 	size := proto.Size(request)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if batch = r.unsent; batch == nil || batch.size >= maxRelayBatchSize {
+	batch = r.unsent
+	if batch == nil || batch.size >= maxRelayBatchSize {
 		created := &leaseBatch{done: make(chan struct{})}
 		batch, r.unsent = created, created
 		time.AfterFunc(time.Until(r.sendTime.Add(relayInterval)), func() {
@@ -76,7 +78,8 @@ func (r *leaseRelay) addRequest(request *pb.RelayLeasesRequest, send relayFunc) 
 func (r *leaseRelay) closeBatch(batch *leaseBatch) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.sendTime = time.Now(); r.unsent == batch {
+	r.sendTime = time.Now()
+	if r.unsent == batch {
 		r.unsent = nil
 	}
 }

@@ -41,7 +41,8 @@ func (s *server) executeMutation(ctx context.Context, identity transport.Identit
 		}
 		return s.prepareMutation(view, mutation)
 	})
-	if err = markNotExecuted(err); operation.class == classAdministrative {
+	err = markNotExecuted(err)
+	if operation.class == classAdministrative {
 		return s.submitAudited(ctx, identity, mutation, err)
 	} else if err != nil {
 		return nil, err

@@ -87,7 +87,8 @@ func (s *server) answerRequest(identity transport.Identity, request *pb.ReadRequ
 				answer = &pb.Answer{Error: core.EncodeError(err)}
 			}
 			response.Answers = append(response.Answers, answer)
-			if responseSize += proto.Size(answer); responseSize >= responseSizeLimit {
+			responseSize += proto.Size(answer)
+			if responseSize >= responseSizeLimit {
 				break
 			}
 		}

@@ -230,18 +230,21 @@ func (s *readStream) close() {
 // exchangeMessages calls onWaiting if the node reports that its barrier is slow.
 func (s *readStream) exchangeMessages(request *pb.ReadRequest, onWaiting func()) (response *pb.ReadResponse, err error) {
 	if s.stream == nil {
-		if s.stream, err = pb.NewMetaClient(s.connection).Read(s.ctx); err != nil {
+		s.stream, err = pb.NewMetaClient(s.connection).Read(s.ctx)
+		if err != nil {
 			return nil, err
 		}
 	}
 	barrierCount.Inc()
 	startTime := time.Now()
 	// Send returns io.EOF on a broken stream, whose cause Recv then returns.
-	if err = s.stream.Send(request); err != nil && !errors.Is(err, io.EOF) {
+	err = s.stream.Send(request)
+	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	response, err = s.stream.Recv()
-	if s.responseDelay = time.Since(startTime); response.GetWaiting() {
+	s.responseDelay = time.Since(startTime)
+	if response.GetWaiting() {
 		onWaiting()
 		response, err = s.stream.Recv()
 	}

@@ -33,7 +33,8 @@ func (n fakeNode) blockIfPaused(ctx context.Context) {
 }
 
 func (n fakeNode) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.MutationResult, error) {
-	if n.blockIfPaused(ctx); n.name != leaderNode {
+	n.blockIfPaused(ctx)
+	if n.name != leaderNode {
 		return nil, &core.Error{Kind: core.KindNotLeader, Leader: leaderNode}
 	}
 	return &pb.MutationResult{Index: mutation.GetRequestId().GetSequence()}, nil
@@ -135,7 +136,8 @@ func TestWatchResumesFromItsCursorWhenANodeIsSilent(t *testing.T) {
 	var cursors []string
 	errDone := errors.New("done")
 	require.ErrorIs(t, client.Watch(t.Context(), &pb.WatchRequest{Cursor: "start"}, func(response *pb.WatchResponse) error {
-		if cursors = append(cursors, response.GetCursor()); len(cursors) == 2 {
+		cursors = append(cursors, response.GetCursor())
+		if len(cursors) == 2 {
 			return errDone
 		}
 		return nil

@@ -54,7 +54,8 @@ func (s *PinSet) incrementCount(pin Pin) {
 func (s *PinSet) Remove(pin Pin) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.counts[pin]--; s.counts[pin] == 0 {
+	s.counts[pin]--
+	if s.counts[pin] == 0 {
 		delete(s.counts, pin)
 	}
 }

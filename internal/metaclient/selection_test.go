@@ -115,7 +115,8 @@ func TestSlowReadsMoveOnlyToAFollowerWithLowerLatency(t *testing.T) {
 			moveCount := 0
 			for range 200 {
 				client.wasLastReadSlow.Store(test.areReadsSlow)
-				if client.reselectReplica(t.Context()); client.hasReplicaChanged.Swap(false) {
+				client.reselectReplica(t.Context())
+				if client.hasReplicaChanged.Swap(false) {
 					moveCount++
 				}
 			}

@@ -40,7 +40,8 @@ func (fs *fileSystem) Ioctl(interrupted <-chan struct{}, input *fuse.IoctlIn, in
 	if response.Error != nil && ctx.Err() != nil {
 		return fuse.EINTR
 	}
-	if handle.controlResponse, err = proto.Marshal(response); err != nil {
+	handle.controlResponse, err = proto.Marshal(response)
+	if err != nil {
 		return fuse.EIO
 	}
 	out.Result = int32(len(handle.controlResponse))
@@ -131,7 +132,8 @@ func (fs *fileSystem) verifyFile(ctx context.Context, directory *node, name stri
 		return err
 	}
 	if entry.DraftID != 0 {
-		if entry = entry.Committed; entry == nil {
+		entry = entry.Committed
+		if entry == nil {
 			return core.Errorf(core.KindNotFound, "the file is open for writing and has never been saved")
 		}
 	}

@@ -143,7 +143,8 @@ func (fs *fileSystem) blockEntryLocked(n *node) {
 func (fs *fileSystem) waitUntilUnblocked(n *node) {
 	for n.directory != nil {
 		var remaining time.Duration
-		if fs.runLocked(func() { remaining = time.Until(n.directory.blockedUntil) }); remaining <= 0 {
+		fs.runLocked(func() { remaining = time.Until(n.directory.blockedUntil) })
+		if remaining <= 0 {
 			return
 		}
 		time.Sleep(remaining)

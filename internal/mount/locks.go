@@ -174,7 +174,8 @@ func (fs *fileSystem) releaseHandleLocks(handle *fileHandle) error {
 func (fs *fileSystem) addUnlockCount(inode core.InodeID, delta int) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	if fs.unlockCounts[inode] += delta; fs.unlockCounts[inode] == 0 {
+	fs.unlockCounts[inode] += delta
+	if fs.unlockCounts[inode] == 0 {
 		delete(fs.unlockCounts, inode)
 		fs.handleChanged.Broadcast()
 	}

@@ -64,7 +64,8 @@ func (fs *fileSystem) answerLookup(request entryRequest) fuse.Status {
 
 func (fs *fileSystem) lookUpDelegatedDirectory(request entryRequest) (status fuse.Status, isAnswered bool) {
 	var n *node
-	if fs.runLocked(func() { n = fs.findDelegatedDirectoryLocked(request) }); n == nil {
+	fs.runLocked(func() { n = fs.findDelegatedDirectoryLocked(request) })
+	if n == nil {
 		return fuse.OK, false
 	}
 	if status := fs.validateWalk(request.thread, request.parent, request.name); !status.Ok() {
@@ -72,7 +73,8 @@ func (fs *fileSystem) lookUpDelegatedDirectory(request entryRequest) (status fus
 	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	if n = fs.findDelegatedDirectoryLocked(request); n != nil {
+	n = fs.findDelegatedDirectoryLocked(request)
+	if n != nil {
 		request.grant = n.directory.grant
 		fs.fillEntryLocked(request, n)
 	}

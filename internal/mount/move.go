@@ -41,7 +41,8 @@ func (fs *fileSystem) prepareLockFile(open *openFile) (contentFile, lockFile *fs
 	if lockFile != nil {
 		return contentFile, lockFile, nil
 	}
-	if lockFile, err = fs.client.Open(fs.ctx, entry, fsclient.OpenOptions{}); err == nil {
+	lockFile, err = fs.client.Open(fs.ctx, entry, fsclient.OpenOptions{})
+	if err == nil {
 		fs.runLocked(func() { open.lockFile, open.ownedFiles = lockFile, append(open.ownedFiles, lockFile) })
 	}
 	return contentFile, lockFile, err

@@ -125,7 +125,8 @@ func (fs *fileSystem) forgetNodeLocked(id, lookupCount uint64) {
 	if n == nil || id == fuse.FUSE_ROOT_ID {
 		return
 	}
-	if n.lookupCount -= lookupCount; n.lookupCount > 0 {
+	n.lookupCount -= lookupCount
+	if n.lookupCount > 0 {
 		return
 	}
 	if n.parent != nil && n.parent.directory.children[n.name] == n {

@@ -41,7 +41,8 @@ func resolveDirectory(path string) (string, error) {
 
 // inspectMountPoint fails unless path leads to a directory that has either no shotfs mount or a stale one.
 func inspectMountPoint(path string) (realPath string, isStale bool, err error) {
-	if realPath, err = resolveDirectory(path); err != nil {
+	realPath, err = resolveDirectory(path)
+	if err != nil {
 		return "", false, core.Errorf(core.KindInvalid, "mount point %s: %w", path, err)
 	}
 	isMounted, err := mountpoint.IsMounted(realPath)

@@ -54,7 +54,8 @@ func (fs *fileSystem) waitForTruncation(n *node, thread uint32) error {
 	if t == nil {
 		return nil
 	}
-	if <-t.done; !t.status.Ok() {
+	<-t.done
+	if !t.status.Ok() {
 		return errTruncationFailed
 	}
 	if hasReturned := thread != 0 && thread == t.thread; hasReturned || t.isApplied.Load() {

@@ -83,7 +83,8 @@ func Sync(ctx context.Context, localPath string) error {
 // splitAtDirectory returns the deepest existing directory of localPath, with
 // symbolic links resolved, and the rest of the path.
 func splitAtDirectory(localPath string) (directory, remainder string, err error) {
-	if directory, err = filepath.Abs(localPath); err != nil {
+	directory, err = filepath.Abs(localPath)
+	if err != nil {
 		return "", "", err
 	}
 	for {

@@ -21,7 +21,8 @@ func (p *planner) planAttributes(node *inode, changes ...*pb.AttributeChange) er
 			continue
 		}
 		var err error
-		if xattrs, err = core.ChangeXattrs(xattrs, change); err != nil {
+		xattrs, err = core.ChangeXattrs(xattrs, change)
+		if err != nil {
 			return err
 		}
 		effect := &pb.Effect{Inode: node.id, Change: &pb.Effect_SetAttributes{SetAttributes: change}}

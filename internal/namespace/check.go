@@ -181,7 +181,8 @@ func (v *View) checkExtents(node *inode) error {
 		); err != nil {
 			return err
 		}
-		if totals.countExtent(e, 1); e.lastVersion == currentVersion {
+		totals.countExtent(e, 1)
+		if e.lastVersion == currentVersion {
 			end = e.Chunk.Offset + uint64(e.Chunk.Length)
 		}
 	}

@@ -114,7 +114,8 @@ func (c garbageCollector) collectStream(stream core.SiteID, end []byte) bool {
 	}
 	count := 0
 	for key, value := range c.scanRange(start, end) {
-		if count++; count > maxCollectionCount {
+		count++
+		if count > maxCollectionCount {
 			return false
 		}
 		cursors[uint32(stream)] = getNextKey(key)

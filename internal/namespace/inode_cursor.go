@@ -23,7 +23,8 @@ type inodeCursor struct {
 func (c *inodeCursor) findValue(id uint64) []byte {
 	if c.iterator == nil {
 		iterator, err := c.view.reader.NewIter(&pebble.IterOptions{LowerBound: tableInode.makeKey(), UpperBound: getPrefixEnd(tableInode.makeKey())})
-		if c.view.recordError(err); err != nil {
+		c.view.recordError(err)
+		if err != nil {
 			return nil
 		}
 		c.iterator = iterator

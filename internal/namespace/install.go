@@ -52,7 +52,8 @@ func (v *View) ExportState(keys *pb.KeyRange, maxBytes uint64, recipient core.Si
 			endKey = bytes.Clone(key)
 			break
 		}
-		if err = writer.Set(key, value); err != nil {
+		err = writer.Set(key, value)
+		if err != nil {
 			break
 		}
 	}
@@ -141,7 +142,8 @@ func (t *transaction) installPage(page *pb.StatePage) error {
 		return core.Errorf(core.KindCorrupt, "validate the page at key %x: %w", replacement.Start, err)
 	}
 	missing := progress.MissingRanges[index]
-	if missing.Start = replacement.End; bytes.Equal(missing.Start, missing.End) {
+	missing.Start = replacement.End
+	if bytes.Equal(missing.Start, missing.End) {
 		progress.MissingRanges = slices.Delete(progress.MissingRanges, index, index+1)
 	}
 	t.writeLocalState()

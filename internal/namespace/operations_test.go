@@ -18,7 +18,8 @@ var (
 func (c *testCluster) newChunk(data string, locations core.LocationSet) *pb.Chunk {
 	chunk := core.NewChunk(0, []byte(data))
 	chunk.Id = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.random.Uint64()), c.random.Uint64())
-	if chunk.Locations = uint64(locations); isInline(chunk) {
+	chunk.Locations = uint64(locations)
+	if isInline(chunk) {
 		chunk.InlineData = []byte(data)
 	}
 	return chunk

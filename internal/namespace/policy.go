@@ -35,7 +35,8 @@ func (v *View) loadPolicy() *policy.Policy {
 	if compiled == nil || !bytes.Equal(compiled.digest, digest) {
 		stored := v.readPolicy()
 		rules, err := policy.Parse(stored.Document.GetSource(), stored.Sites)
-		if v.recordError(err); v.err != nil {
+		v.recordError(err)
+		if v.err != nil {
 			return nil
 		}
 		compiled = &compiledPolicy{digest: digest, rules: rules}

@@ -17,7 +17,8 @@ func (t *transaction) setRecovering(recovering bool) error {
 	if t.isInstalling() {
 		return core.Errorf(core.KindInvalid, "recovery cannot end before the last page of the state is installed")
 	}
-	if local.Recovering = recovering; !recovering {
+	local.Recovering = recovering
+	if !recovering {
 		local.MinimumLeaseNumber = max(local.MinimumLeaseNumber, t.findSite(t.machine.site).GetLastLeaseNumber()) + recoveryLeaseGap
 	}
 	t.writeLocalState()

@@ -156,7 +156,8 @@ func (p *planner) checkSubtreeProtection(directory *inode, sourcePath, destinati
 	}
 	scanCount := 0
 	for path, node := range p.walkSubtree(directory.id) {
-		if scanCount++; scanCount > maxMoveScanCount || p.needsUpgrade(node, sourcePath+path, destinationPath+path) {
+		scanCount++
+		if scanCount > maxMoveScanCount || p.needsUpgrade(node, sourcePath+path, destinationPath+path) {
 			return core.Errorf(core.KindCrossResidency,
 				"%q may contain files stored at one site only, and %q requires two failure domains: copy it instead", sourcePath, destinationPath)
 		}

@@ -74,7 +74,8 @@ func (v *View) GetRecords(site core.SiteID, after uint64, maxBytes int, recipien
 			break
 		}
 		records = append(records, record)
-		if maxBytes -= len(value) + v.attachInlineData(record, recipient); maxBytes <= 0 {
+		maxBytes -= len(value) + v.attachInlineData(record, recipient)
+		if maxBytes <= 0 {
 			break
 		}
 	}

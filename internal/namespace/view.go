@@ -46,7 +46,8 @@ func (v *View) recordError(err error) {
 
 // finishRead returns the result of an exported method, or the storage error that voids it.
 func finishRead[T any](v *View, value T, err error) (T, error) {
-	if err = cmp.Or(v.err, err); err != nil {
+	err = cmp.Or(v.err, err)
+	if err != nil {
 		var zero T
 		return zero, err
 	}

@@ -66,7 +66,8 @@ func (r *RangeReplacement) Apply(database *pebble.DB, fileSystem vfs.FS, tempora
 		return err
 	}
 	_, err = file.Write(bytes.Clone(r.Table)) // A vfs.File may modify its argument.
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+	err = errors.Join(err, file.Sync(), file.Close())
+	if err == nil {
 		_, err = database.IngestAndExcise(context.Background(), []string{temporaryPath}, nil, nil, span)
 	}
 	return err

@@ -61,7 +61,8 @@ func CreateAuthority(directory string) (*Authority, error) {
 		MaxPathLenZero:        true,
 	}
 	authority := &Authority{directory: directory, certificate: template, key: key}
-	if authority.certificate, err = authority.signCertificate(template, key.Public(), authorityValidity); err != nil {
+	authority.certificate, err = authority.signCertificate(template, key.Public(), authorityValidity)
+	if err != nil {
 		return nil, err
 	}
 	if err := writeSecretFile(filepath.Join(directory, authorityKeyFileName), keyPEM); err != nil {
@@ -177,7 +178,8 @@ func (a *Authority) listIssued(name string) ([]*x509.Certificate, error) {
 	}
 	certificates := make([]*x509.Certificate, len(fileNames))
 	for index, fileName := range fileNames {
-		if certificates[index], err = readPEM(filepath.Join(directory, fileName), x509.ParseCertificate); err != nil {
+		certificates[index], err = readPEM(filepath.Join(directory, fileName), x509.ParseCertificate)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -91,7 +91,8 @@ func (r *reconciler) auditFiles(ctx context.Context, task *pb.PlacementTask, fil
 			if includesBucket && topology.chooseUploader(f, plan) == topology.self {
 				locations |= bucketSet
 			}
-			if locations &= plan.held & plan.desired; locations != 0 {
+			locations &= plan.held & plan.desired
+			if locations != 0 {
 				copies = append(copies, listedCopies{f, plan, locations})
 			}
 		}

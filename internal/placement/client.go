@@ -78,7 +78,8 @@ func streamFromLeader[Request, Response any](
 		stream, err := open(leader, ctx, request)
 		for err == nil {
 			var message *Response
-			if message, err = stream.Recv(); err == nil {
+			message, err = stream.Recv()
+			if err == nil {
 				last = message
 				onProgress(message)
 			}

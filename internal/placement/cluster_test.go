@@ -243,7 +243,8 @@ func (c *testCluster) makeLink(filePath string) *pb.Link {
 func (c *testCluster) saveFile(filePath string, locations ...core.Location) core.ChunkID {
 	data := []byte(filePath)
 	chunk := core.NewChunk(0, data)
-	if chunk.Locations = uint64(core.NewLocationSet(locations...)); locations[0] == core.LocationInline {
+	chunk.Locations = uint64(core.NewLocationSet(locations...))
+	if locations[0] == core.LocationInline {
 		chunk.InlineData = data
 	}
 	id := core.ChunkID(chunk.GetId())

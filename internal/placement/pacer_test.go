@@ -38,7 +38,8 @@ func TestOverloadedOwnerHasAShortQueue(t *testing.T) {
 			return pace.runBatch(ctx, func() error {
 				arrivalTime := time.Now()
 				owner <- struct{}{}
-				if longestWait = max(longestWait, time.Since(arrivalTime)); isOverloaded {
+				longestWait = max(longestWait, time.Since(arrivalTime))
+				if isOverloaded {
 					time.Sleep(serviceTime)
 				}
 				<-owner

@@ -30,7 +30,8 @@ func (p *progressReporter) addFile(f *file, problem error) {
 	p.progress.Done.FileCount++
 	p.progress.Done.ByteCount += f.current.GetSize()
 	if problem != nil {
-		if p.progress.ProblemCount++; p.progress.ProblemCount <= maxListedCount {
+		p.progress.ProblemCount++
+		if p.progress.ProblemCount <= maxListedCount {
 			p.progress.Problems = append(p.progress.Problems, newFileProblem(f, problem))
 		}
 	}

@@ -121,7 +121,8 @@ func (s *Service) loadFiles(ids []core.InodeID) ([]*file, error) {
 		view.PreloadInodes(ids)
 		for chunkCount := 0; err == nil && len(files) < len(ids) && chunkCount < maxLoadedChunkCount; {
 			var f *file
-			if f, err = reader.readFile(ids[len(files)]); f != nil {
+			f, err = reader.readFile(ids[len(files)])
+			if f != nil {
 				chunkCount += len(f.current.GetChunks()) + len(f.retained)
 			}
 			files = append(files, f)

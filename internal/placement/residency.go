@@ -42,7 +42,8 @@ func (r *reconciler) enforceResidency(ctx context.Context) error {
 			if removal == nil || removal.revision != revision {
 				removal = &residencyRemoval{reconciler: r, revision: revision, rules: selectNewResidencyRules(enforced, state)}
 			}
-			if err = removal.removeForbiddenBytes(ctx, state); err == nil {
+			err = removal.removeForbiddenBytes(ctx, state)
+			if err == nil {
 				enforced = state.document
 				r.store.stageValue(enforcedPolicyKey, enforced)
 				r.residencyRevision.Store(revision)

@@ -75,7 +75,8 @@ func (r *reconciler) queryPeers(ctx context.Context) []*pb.SitePlacementStatus {
 	for index, site := range sites {
 		calls.Go(func() {
 			var err error
-			if statuses[index], err = r.querySite(ctx, site); err != nil {
+			statuses[index], err = r.querySite(ctx, site)
+			if err != nil {
 				statuses[index] = &pb.SitePlacementStatus{Site: uint32(site), Error: err.Error()}
 			}
 		})

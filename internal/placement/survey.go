@@ -152,10 +152,12 @@ func (r *reconciler) surveyTree(ctx context.Context, request *pb.SurveyRequest, 
 		includeDeleted(walk.task)
 	}
 	if request.PolicySource != nil {
-		if walk.policy, err = policy.ParseCandidate(request.PolicySource, state.sites, state.locations.Contains(core.LocationBucket)); err != nil {
+		walk.policy, err = policy.ParseCandidate(request.PolicySource, state.sites, state.locations.Contains(core.LocationBucket))
+		if err != nil {
 			return nil, err
 		}
-		if walk.task.Patterns = policy.Diff(state.policy, walk.policy).EncodePatterns(); walk.task.Patterns == nil {
+		walk.task.Patterns = policy.Diff(state.policy, walk.policy).EncodePatterns()
+		if walk.task.Patterns == nil {
 			walk.task = nil
 		}
 	}

@@ -59,7 +59,8 @@ func (r *reconciler) runDueTasks(ctx context.Context, source table, endKey strin
 			return err
 		}
 		for _, value := range values {
-			if afterKey = value.Key; afterKey >= endKey {
+			afterKey = value.Key
+			if afterKey >= endKey {
 				return nil
 			}
 			task := &pb.PlacementTask{}

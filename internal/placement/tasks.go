@@ -203,7 +203,8 @@ func (s *taskStore) takeValues(isCheckpointDue bool) (values map[string][]byte, 
 	s.staged[checkpointKey] = s.checkpoint
 	values = make(map[string][]byte, len(s.staged))
 	for key, value := range s.staged {
-		if values[key], err = (proto.MarshalOptions{Deterministic: true}).Marshal(value); err != nil {
+		values[key], err = (proto.MarshalOptions{Deterministic: true}).Marshal(value)
+		if err != nil {
 			return nil, 0, fmt.Errorf("encode local value %q: %w", key, err)
 		}
 	}

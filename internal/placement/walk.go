@@ -109,7 +109,8 @@ func popPosition(stack *[]*pb.WalkPosition) *pb.WalkPosition {
 // readPage continues depth first from start, so that small directories share a snapshot and their ancestors.
 func (w *walker) readPage(ctx context.Context, start *pb.WalkPosition) page {
 	result := page{start: start}
-	if result.err = w.walkSlots.Acquire(ctx, 1); result.err != nil {
+	result.err = w.walkSlots.Acquire(ctx, 1)
+	if result.err != nil {
 		return result
 	}
 	defer w.walkSlots.Release(1)
@@ -160,7 +161,8 @@ func (r *pageReader) readDirectoryPage(directory *file, afterName []byte) ([]*fi
 	if err != nil {
 		return nil, err
 	}
-	if r.entryCount += len(entries); hasMore {
+	r.entryCount += len(entries)
+	if hasMore {
 		r.following = append(r.following, &pb.WalkPosition{Inode: directory.inode.GetId(), AfterName: entries[len(entries)-1].GetName()})
 	}
 	files := make([]*file, 0, len(entries)+1)

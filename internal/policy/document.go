@@ -29,7 +29,8 @@ func isNull(node *yaml.Node) bool { return node.ShortTag() == "!!null" }
 
 // visitMapping calls visit for each entry, in document order. Every key must be unique and in knownKeys.
 func visitMapping(node *yaml.Node, knownKeys []string, visit func(key string, value *yaml.Node) error) error {
-	if node = resolveAlias(node); node.Kind != yaml.MappingNode {
+	node = resolveAlias(node)
+	if node.Kind != yaml.MappingNode {
 		return config.NewLineError(node.Line, "expected a mapping with the keys %s", strings.Join(knownKeys, ", "))
 	}
 	lineByKey := map[string]int{}

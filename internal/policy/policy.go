@@ -163,7 +163,8 @@ func (p *Policy) appendMatches(ruleIndexes []int, path string, isDirectory bool)
 	states, spare := addState(buffers[0][:0], p.root, true), buffers[1][:0]
 	for rest := path; rest != "" && len(states) > 0; {
 		var name string
-		if name, rest, _ = strings.Cut(rest, "/"); name != "" {
+		name, rest, _ = strings.Cut(rest, "/")
+		if name != "" {
 			states, spare = advanceStates(spare[:0], states, name, isDirectory || rest != ""), states
 		}
 	}

@@ -76,7 +76,8 @@ func (s *overlapSearch) findConflict(chosen, candidates []*Rule, allowed core.Lo
 		}
 		var overlapping []*Rule
 		for _, other := range candidates[index+1:] {
-			if s.comparisonCount += len(rule.patterns) * len(other.patterns); s.comparisonCount > maxOverlapComparisons {
+			s.comparisonCount += len(rule.patterns) * len(other.patterns)
+			if s.comparisonCount > maxOverlapComparisons {
 				return rule.newError("and the other residency rules need more than %d comparisons to check for conflicts; merge some", maxOverlapComparisons)
 			}
 			if narrowed&other.allowed != narrowed && rule.canOverlapRule(other) {

@@ -106,8 +106,11 @@ func (l *link) sendUntilError(ctx context.Context, endpoint *transport.Endpoint)
 	replacements := make(chan *linkStream)
 	if l.channel != 0 {
 		stream, err = openSharedStream(ctx, endpoint.GetBulkConnection, node)
-	} else if stream, err = openSharedStream(ctx, endpoint.GetConnection, node); err == nil {
-		go l.replaceCollapsedStreams(ctx, endpoint, node, stream, replacements)
+	} else {
+		stream, err = openSharedStream(ctx, endpoint.GetConnection, node)
+		if err == nil {
+			go l.replaceCollapsedStreams(ctx, endpoint, node, stream, replacements)
+		}
 	}
 	for err == nil {
 		select {

@@ -77,7 +77,8 @@ func (c *stateCopy) copyFromAnyNode(ctx context.Context, nodes []config.Node) er
 			return err
 		}
 		slog.Warn("the copy of a peer's state continues at its next node", "failed_node", nodes[index].Name, "error", err)
-		if expiredCount++; core.GetKind(err) != core.KindCursorExpired {
+		expiredCount++
+		if core.GetKind(err) != core.KindCursorExpired {
 			expiredCount = 0
 		}
 	}

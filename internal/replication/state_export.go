@@ -78,7 +78,8 @@ func (s pageSender) sendPage(exportID uint64, keys *pb.KeyRange) (endKey []byte,
 		endKey, err = namespace.NewView(reader).ExportState(keys, statePageSize, s.recipient, output, consensus.NewTableOptions())
 		return cmp.Or(output.Flush(), err)
 	})
-	if s.encoders.Release(1); err != nil {
+	s.encoders.Release(1)
+	if err != nil {
 		return nil, err
 	}
 	return endKey, s.stream.Send(&pb.StatePiece{EndKey: endKey})

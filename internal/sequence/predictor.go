@@ -86,7 +86,8 @@ func (p *Predictor) FinishFile(name string) {
 func (p *Predictor) BeginFile(name string, maxWindow int) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.unfinishedCount++; p.lastName == "" || p.unfinishedCount > maxUnfinishedCount {
+	p.unfinishedCount++
+	if p.lastName == "" || p.unfinishedCount > maxUnfinishedCount {
 		return false
 	}
 	if p.current != nil {
@@ -98,7 +99,8 @@ func (p *Predictor) BeginFile(name string, maxWindow int) bool {
 	if p.isNumbered {
 		return p.detectFrameStep(name, maxWindow)
 	}
-	if p.ascendingCount++; name <= p.lastName {
+	p.ascendingCount++
+	if name <= p.lastName {
 		p.ascendingCount = 0
 	}
 	if p.ascendingCount >= minAscendingCount {

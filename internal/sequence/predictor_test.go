@@ -41,7 +41,8 @@ func TestPredictions(t *testing.T) {
 			predictor := NewPredictor(t.Context(), directory, GetPattern(test.read) != "")
 			for name := range strings.FieldsSeq(test.read) {
 				predictor.BeginFile(name, maxWindow)
-				if synctest.Wait(); !test.readsOnlyHeaders {
+				synctest.Wait()
+				if !test.readsOnlyHeaders {
 					predictor.FinishFile(name)
 				}
 			}

@@ -107,7 +107,8 @@ func (s *site) checkLog(directory core.InodeID, expectedLines []string) {
 	lineCounts := map[string]int{}
 	for _, chunk := range s.findInode(newLink(directory, logName)).GetVersion().GetChunks() {
 		for line := range strings.Lines(string(chunk.GetInlineData())) {
-			if lineCounts[line]++; lineCounts[line] > 1 {
+			lineCounts[line]++
+			if lineCounts[line] > 1 {
 				s.failf("the log in directory %d at site %d has line %q twice", directory, s.id, line)
 			}
 		}

@@ -57,7 +57,8 @@ func (s *site) electLeader() {
 		RecordRetention: s.recordRetention,
 		Logger:          s.logger.With("engine", s.id),
 	})
-	if s.checkError(err); err != nil {
+	s.checkError(err)
+	if err != nil {
 		return
 	}
 	s.leader = elected
@@ -88,7 +89,8 @@ func (s *site) deposeLeader() {
 }
 
 func (s *site) stopLeaders() {
-	if s.deposeLeader(); s.deposed != nil {
+	s.deposeLeader()
+	if s.deposed != nil {
 		s.deposed.stop()
 	}
 }

@@ -105,7 +105,8 @@ func checkInterruptedCopy(t *testing.T, expectedInstallationCount int, interrupt
 	s.scheduleRepeatedly(time.Millisecond, func() bool {
 		progress, err := added.getView().GetInstallProgress()
 		require.NoError(t, err)
-		if isInterrupted = len(progress.GetMissingRanges()) == 2; isInterrupted {
+		isInterrupted = len(progress.GetMissingRanges()) == 2
+		if isInterrupted {
 			interrupt(added, s.getSite(core.SiteID(progress.GetSource())))
 		}
 		return !isInterrupted

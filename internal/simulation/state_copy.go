@@ -83,7 +83,8 @@ func (c *stateCopy) copyPage(deadline time.Duration) {
 	default:
 		keys, table := progress.GetMissingRanges()[0], &bytes.Buffer{}
 		keys.End, err = namespace.NewView(export.snapshot).ExportState(keys, statePageSize, c.id, table, consensus.NewTableOptions())
-		if c.checkError(err); err != nil {
+		c.checkError(err)
+		if err != nil {
 			return
 		}
 		page := &pb.StatePage{ExportId: export.id, Keys: keys, Table: table.Bytes()}

@@ -79,7 +79,8 @@ func (s *site) expireSaveOutcomes() {
 
 func (s *site) drainDeletionQueue() {
 	deletions, err := s.getView().ListDeletions(0, core.MaxListCount)
-	if s.checkError(err); len(deletions) == 0 {
+	s.checkError(err)
+	if len(deletions) == 0 {
 		return
 	}
 	for _, deletion := range deletions {

@@ -161,7 +161,8 @@ func (c *client) drawDirectory() core.InodeID {
 	directory := core.RootInode
 	for c.drawChance(0.8) {
 		entries, _, err := c.getView().ListEntries(directory, nil, core.MaxListCount, namespace.DetailType)
-		if c.checkError(err); len(entries) == 0 {
+		c.checkError(err)
+		if len(entries) == 0 {
 			break
 		}
 		if child := drawElement(c.simulation, entries).GetInode(); core.IsDirectory(child) {

@@ -80,7 +80,8 @@ func (e *Endpoint) dialDirectly(node config.Node, token string, stream *directCl
 	}
 	connection := newDirectConnection(secured)
 	stream.attachConnection(stream.Context(), connection)
-	if err = sendMessage(wrapperspb.String(token), connection.Write); err == nil {
+	err = sendMessage(wrapperspb.String(token), connection.Write)
+	if err == nil {
 		err = connection.receiveMessage(&wrapperspb.StringValue{}, maxTokenMessageSize)
 	}
 	stream.isPeerReady.Store(err == nil)
@@ -92,7 +93,8 @@ func (s *directClientStream) SendMsg(message any) error {
 		if time.Since(s.periodStartTime) > busyPeriod {
 			s.periodStartTime, s.periodSentCount = time.Now(), 0
 		}
-		if s.periodSentCount++; s.periodSentCount == busyMessageCount {
+		s.periodSentCount++
+		if s.periodSentCount == busyMessageCount {
 			s.startDialing()
 			s.startDialing = nil
 		}

@@ -53,7 +53,8 @@ func openDirectStream(ctx context.Context, t *testing.T, cluster *transporttest.
 			require.NoError(t, stream.Send(&pb.ReadRequest{SinceIndex: sentCount, SiteStateRevision: actionEcho}))
 			sentCount++
 		}
-		if isDirect = transport.TrySend(stream, &pb.ReadRequest{SinceIndex: sentCount}); isDirect {
+		isDirect = transport.TrySend(stream, &pb.ReadRequest{SinceIndex: sentCount})
+		if isDirect {
 			sentCount++
 		}
 		for ; receivedCount < sentCount; receivedCount++ {

@@ -113,7 +113,8 @@ func (h *handshaker) authenticatePeer(ctx context.Context, plain net.Conn, serve
 		tracked.Conn, tracked.readCount = tls.Client(tracked.socket, tlsConfig), h.getReadCounter(serverName)
 	}
 	var err error
-	if tracked.identity, err = runHandshake(ctx, tracked.Conn); err != nil {
+	tracked.identity, err = runHandshake(ctx, tracked.Conn)
+	if err != nil {
 		failedHandshakes.Inc()
 		_ = plain.Close()
 		return nil, fmt.Errorf("handshake for wire version %s: %w", protocols[0], err)

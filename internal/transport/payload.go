@@ -74,7 +74,8 @@ func (c payloadCodec) Marshal(value any) (mem.BufferSlice, error) {
 
 func (c payloadCodec) Unmarshal(encoded mem.BufferSlice, value any) error {
 	if received, ok := value.(*messageOrMarker); ok {
-		if received.isMarker = encoded.Len() == 1 && encoded.Materialize()[0] == 0; received.isMarker {
+		received.isMarker = encoded.Len() == 1 && encoded.Materialize()[0] == 0
+		if received.isMarker {
 			return nil
 		}
 		value = received.message

@@ -114,7 +114,8 @@ func (t *exportTask) visitFile(ctx context.Context) (isCopied bool, err error) {
 		return false, err
 	}
 	updateInode := func() (string, error) {
-		if isCopied = !isUpToDate(t.source, existing, os.Geteuid() == 0); !isCopied {
+		isCopied = !isUpToDate(t.source, existing, os.Geteuid() == 0)
+		if !isCopied {
 			return t.destinationPath, nil
 		}
 		return t.destinationPath, t.replaceDestination(func(temporaryPath string) error { return t.writeInode(ctx, temporaryPath) })

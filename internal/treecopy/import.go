@@ -91,7 +91,8 @@ func (t *importTask) buildAttributes(existing *pb.Inode) *pb.AttributeChange {
 
 func (t *importTask) enterDirectory(ctx context.Context) error {
 	existing, err := t.findDestination(ctx)
-	if t.directory = core.InodeID(existing.GetId()); err != nil || core.IsDirectory(existing) {
+	t.directory = core.InodeID(existing.GetId())
+	if err != nil || core.IsDirectory(existing) {
 		return err
 	}
 	entry, err := t.client.CreateInode(ctx, t.link, t.source.GetType(), t.buildAttributes(nil), "")
@@ -129,7 +130,8 @@ func (t *importTask) visitFile(ctx context.Context) (isCopied bool, err error) {
 		return false, err
 	}
 	updateInode := func() (core.InodeID, error) {
-		if isCopied = !isUpToDate(t.source, existing, true); !isCopied {
+		isCopied = !isUpToDate(t.source, existing, true)
+		if !isCopied {
 			return core.InodeID(existing.GetId()), nil
 		}
 		return t.writeInode(ctx, existing)
@@ -182,7 +184,8 @@ func (t *importTask) writeRegularFile(ctx context.Context, existing *pb.Inode) (
 	if err != nil {
 		return 0, err
 	}
-	if err = t.copyContent(ctx, file); err == nil {
+	err = t.copyContent(ctx, file)
+	if err == nil {
 		err = file.SetAttributes(ctx, t.buildAttributes(existing))
 	}
 	if err != nil {

@@ -81,7 +81,8 @@ func newLocalCopy(input *os.File, size int64, writeAt func([]byte, int64) error)
 	return sparseCopy{
 		size: size,
 		findExtent: func(offset int64) (start, end int64, err error) {
-			if start, err = input.Seek(offset, unix.SEEK_DATA); err == nil {
+			start, err = input.Seek(offset, unix.SEEK_DATA)
+			if err == nil {
 				end, err = input.Seek(start, unix.SEEK_HOLE)
 			} else if errors.Is(err, unix.ENXIO) {
 				err = nil

@@ -63,7 +63,8 @@ func describeTree(t *testing.T, root string) map[string]string {
 		inode, _, err := readLocalInode(path)
 		require.NoError(t, err)
 		var data []byte
-		if inode.AccessTime = 0; entry.Type().IsRegular() {
+		inode.AccessTime = 0
+		if entry.Type().IsRegular() {
 			data, err = os.ReadFile(path)
 		}
 		descriptions[path[len(root):]] = fmt.Sprintf("%v %x", inode, sha256.Sum256(data))

@@ -82,7 +82,8 @@ func (w *walker) runTask(ctx context.Context, current task) {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.failures = append(w.failures, fmt.Errorf("%s %q: %w", w.operation, current.getSourcePath(), err)); len(w.failures) == maxFailureCount {
+	w.failures = append(w.failures, fmt.Errorf("%s %q: %w", w.operation, current.getSourcePath(), err))
+	if len(w.failures) == maxFailureCount {
 		w.failures = append(w.failures, fmt.Errorf("stopped after %d failures", maxFailureCount))
 		w.cancel()
 	}
@@ -119,7 +120,8 @@ func (w *walker) visitChildren(ctx context.Context, directory task) error {
 		slots := w.fileSlots
 		if child.isDirectory() {
 			// A directory holds its slot until its children finish, so waiting for one could deadlock.
-			if slots = w.directorySlots; !slots.TryAcquire(1) {
+			slots = w.directorySlots
+			if !slots.TryAcquire(1) {
 				w.runTask(ctx, child)
 				continue
 			}
@@ -157,7 +159,8 @@ func (c sparseCopy) run(statistics *Statistics) error {
 	buffer := make([]byte, min(c.size, copyBufferSize))
 	for offset := int64(0); offset < c.size; {
 		start, end, err := c.findExtent(offset)
-		if end = min(end, c.size); err != nil || start >= end {
+		end = min(end, c.size)
+		if err != nil || start >= end {
 			return err
 		}
 		for offset = start; offset < end; {

@@ -98,7 +98,8 @@ func CheckTree(ctx context.Context, path string, frames FrameRange, onProgress f
 func (c *checker) addProblem(kind ProblemKind, path, detail string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.report.ProblemCount++; c.report.ProblemCount <= maxProblemCount {
+	c.report.ProblemCount++
+	if c.report.ProblemCount <= maxProblemCount {
 		c.report.Problems = append(c.report.Problems, Problem{Kind: kind, Path: path, Detail: detail})
 	}
 }

@@ -182,7 +182,8 @@ func (s *server) StoreBatch(ctx context.Context, batch *pb.ChunkBatch) (*pb.Volu
 	copies := make([]chunkCopy, len(batch.GetChunks()))
 	for index, chunk := range batch.GetChunks() {
 		var err error
-		if copies[index], err = newChunkCopy(chunk, store.Stamp{Generation: chunk.GetGeneration()}, chunk.GetInlineData()); err != nil {
+		copies[index], err = newChunkCopy(chunk, store.Stamp{Generation: chunk.GetGeneration()}, chunk.GetInlineData())
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -91,7 +91,8 @@ func TestIncompleteScan(t *testing.T) {
 	}
 	scanErr, checkedCount, s := errors.New("injected scan error"), 0, c.servers["lon-volume-1"]
 	c.meta.setChunkStatusFunction(func(core.Location, *pb.ChunkStamp) (pb.ChunkStatus, error) {
-		if checkedCount++; checkedCount > chunkCount/2 {
+		checkedCount++
+		if checkedCount > chunkCount/2 {
 			return chunkGarbage, scanErr
 		}
 		return chunkGarbage, nil

@@ -64,10 +64,12 @@ func openDisk(node config.Node) (*disk, error) {
 	d := &disk{node: node}
 	var err error
 	// The store is first: its lock keeps a second process out of the directory.
-	if d.store, err = openStore(node); err != nil {
+	d.store, err = openStore(node)
+	if err != nil {
 		return nil, err
 	}
-	if d.cache, err = diskcache.Open(filepath.Join(node.DataDirectory, "cache")); err != nil {
+	d.cache, err = diskcache.Open(filepath.Join(node.DataDirectory, "cache"))
+	if err != nil {
 		return nil, cmp.Or(err, d.store.Close())
 	}
 	d.trimCache()

@@ -54,7 +54,8 @@ func (s *server) readFromLocations(ctx context.Context, f *fetch) (core.Blocks, 
 func (s *server) readFromLocationSet(ctx context.Context, f *fetch, locations core.LocationSet) (blocks core.Blocks, err error) {
 	siteErr := core.Errorf(core.KindChunkMissing, "no location has an intact copy of chunk %x", f.chunk.GetId())
 	if locations.Contains(s.location) {
-		if blocks, siteErr = s.readFromSite(ctx, f.chunkRange, siteErr); siteErr == nil {
+		blocks, siteErr = s.readFromSite(ctx, f.chunkRange, siteErr)
+		if siteErr == nil {
 			return blocks, nil
 		}
 	}
@@ -109,8 +110,11 @@ func (n *network) readPiece(ctx context.Context, r route, piece chunkRange) (blo
 	defer n.beginTransfer(r.getFirstHop(), inbound, piece.length)()
 	if r.peer != nil {
 		blocks, err = n.readFromPeer(ctx, r, piece)
-	} else if err = n.acquireBandwidth(ctx, r.location, inbound, piece.class, piece.getID(), piece.length); err == nil && piece.length > 0 {
-		blocks, err = n.bucket.ReadChunk(ctx, piece.chunk, piece.offset, piece.length)
+	} else {
+		err = n.acquireBandwidth(ctx, r.location, inbound, piece.class, piece.getID(), piece.length)
+		if err == nil && piece.length > 0 {
+			blocks, err = n.bucket.ReadChunk(ctx, piece.chunk, piece.offset, piece.length)
+		}
 	}
 	n.countBytes(r.getFirstHop(), inbound, piece.class, len(blocks.Data))
 	return blocks, err
@@ -126,8 +130,11 @@ func (n *network) readFromPeer(ctx context.Context, r route, piece chunkRange) (
 	}
 	if piece.class != classDemand || piece.length == 0 || r.peer.Node.Site == n.node.Site {
 		client, release = r.peer.Bulk.Acquire(piece.length)
-	} else if client, release, err = r.peer.Bulk.AcquireInOrder(ctx, piece.length, getMeanBacklog); err != nil {
-		return core.Blocks{}, err
+	} else {
+		client, release, err = r.peer.Bulk.AcquireInOrder(ctx, piece.length, getMeanBacklog)
+		if err != nil {
+			return core.Blocks{}, err
+		}
 	}
 	defer release()
 	return volumeclient.ReadBlocks(ctx, client, piece.encodeRequest(r.scope, core.NewLocationSet(r.location)))

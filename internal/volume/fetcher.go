@@ -248,7 +248,8 @@ func (f *fetcher) runFetch(running *fetch) {
 	ctx, cancel := context.WithTimeout(f.lifetime, fetchTimeout)
 	defer cancel()
 	running.blocks, running.err = f.download(ctx, running)
-	if f.completeFetch(running); !running.hasBlocks() {
+	f.completeFetch(running)
+	if !running.hasBlocks() {
 		failedFetches.Inc()
 		return
 	}

@@ -50,7 +50,8 @@ func (g *senderGate) acquireSlot(ctx context.Context, sender netip.AddrPort, byt
 	release = sync.OnceFunc(func() {
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
-		if slot.uploadCount--; slot.uploadCount == 0 {
+		slot.uploadCount--
+		if slot.uploadCount == 0 {
 			g.releaseSlotLocked(slot)
 		}
 	})

@@ -55,10 +55,12 @@ func newNetwork(endpoint *transport.Endpoint, node config.Node) (*network, error
 		return n, nil
 	}
 	var err error
-	if n.bucket, err = s3.OpenBucket(endpoint); err != nil {
+	n.bucket, err = s3.OpenBucket(endpoint)
+	if err != nil {
 		return nil, err
 	}
-	if n.urgentBucket, err = s3.OpenBucket(endpoint); err != nil {
+	n.urgentBucket, err = s3.OpenBucket(endpoint)
+	if err != nil {
 		return nil, err
 	}
 	roundTrip := endpoint.Config().GetLink(node.Site.Location(), core.LocationBucket).RoundTrip

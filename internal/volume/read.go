@@ -134,8 +134,11 @@ func (s *server) servePiece(ctx context.Context, r chunkRange, scope pb.VolumeSc
 	var blocks core.Blocks
 	if scope == scopeRelay {
 		blocks, err = s.relayPiece(ctx, r)
-	} else if blocks, err = s.readPieceFromDisk(r); err != nil && scope == scopeSite {
-		blocks, err = s.readFromSite(ctx, r, err)
+	} else {
+		blocks, err = s.readPieceFromDisk(r)
+		if err != nil && scope == scopeSite {
+			blocks, err = s.readFromSite(ctx, r, err)
+		}
 	}
 	if err != nil {
 		return err
@@ -199,8 +202,11 @@ func (s *server) readRange(ctx context.Context, r chunkRange, consume func(core.
 			}
 			fetches[index].endUse()
 			fetches = slices.Delete(fetches, index, index+1)
-		} else if blocks, err = s.readLocally(ctx, r.limitLength(volumeclient.PieceSize)); err != nil {
-			fetches, err = s.fetcher.startFetches(ctx, r)
+		} else {
+			blocks, err = s.readLocally(ctx, r.limitLength(volumeclient.PieceSize))
+			if err != nil {
+				fetches, err = s.fetcher.startFetches(ctx, r)
+			}
 		}
 		if err == nil && len(blocks.Data) > 0 {
 			err = consume(blocks)
@@ -268,7 +274,8 @@ func (c *readerCounter) addReaders(id core.ChunkID, delta int) int {
 	if c.countByID == nil {
 		c.countByID = map[core.ChunkID]int{}
 	}
-	if c.countByID[id] += delta; c.countByID[id] == 0 {
+	c.countByID[id] += delta
+	if c.countByID[id] == 0 {
 		delete(c.countByID, id)
 	}
 	return c.countByID[id]

@@ -93,10 +93,12 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 		stragglerMemory: semaphore.NewWeighted(stragglerMemoryLimit),
 		rebuildMemory:   semaphore.NewWeighted(rebuildMemoryLimit),
 	}
-	if s.network, err = newNetwork(endpoint, node); err != nil {
+	s.network, err = newNetwork(endpoint, node)
+	if err != nil {
 		return nil, err
 	}
-	if s.disk, err = openDisk(node); err != nil {
+	s.disk, err = openDisk(node)
+	if err != nil {
 		return nil, err
 	}
 	s.stampFile, err = openStampFile(s.disk)

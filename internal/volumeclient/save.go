@@ -85,7 +85,8 @@ func (c *Client) uploadChunk(ctx context.Context, volume pb.VolumeClient, header
 	if isEarly {
 		sendData()
 	}
-	if _, err = receiveSaveResponse(stream, request.OnProgress); isEarly {
+	_, err = receiveSaveResponse(stream, request.OnProgress)
+	if isEarly {
 		c.earlyBytes.Release(byteCount)
 	}
 	if err != nil {

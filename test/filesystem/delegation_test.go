@@ -47,7 +47,8 @@ func readHolderMetric(t testing.TB, w workspace, name string) float64 {
 func waitUntilDelegated(t *testing.T, w workspace, name string) {
 	initialCount := readDelegatedLookupCount(t, w)
 	harness.WaitUntil(t, func() error {
-		if w.b.describeFile(name); readDelegatedLookupCount(t, w) == initialCount {
+		w.b.describeFile(name)
+		if readDelegatedLookupCount(t, w) == initialCount {
 			return fmt.Errorf("%s is not delegated", name)
 		}
 		return nil

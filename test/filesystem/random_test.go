@@ -106,7 +106,8 @@ func (o *randomOperator) runOperation() {
 func (o *randomOperator) editFile(path string) {
 	flags := unix.O_RDWR | []int{0, unix.O_CREAT, unix.O_CREAT | unix.O_TRUNC, unix.O_CREAT | unix.O_EXCL, unix.O_CREAT | unix.O_APPEND}[o.IntN(5)]
 	descriptor, err := unix.Open(path, flags|unix.O_CLOEXEC, 0o644)
-	if o.recordResult(err, "open", path, flags); err != nil {
+	o.recordResult(err, "open", path, flags)
+	if err != nil {
 		return
 	}
 	for range o.IntN(6) {

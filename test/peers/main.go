@@ -44,7 +44,8 @@ func runBenchmark(arguments []string) error {
 	if err != nil {
 		return err
 	}
-	if err = startFunctions[arguments[0]](ctx, bed); err == nil {
+	err = startFunctions[arguments[0]](ctx, bed)
+	if err == nil {
 		command := exec.CommandContext(ctx, arguments[2], arguments[3:]...)
 		for _, site := range bed.sites {
 			command.Args = append(command.Args, "--site", site+"="+bed.getPath(site, sharedDirectory))

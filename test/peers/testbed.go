@@ -54,7 +54,8 @@ func newTestbed(ctx context.Context, topology devcluster.Topology) (*testbed, er
 	bed.proxyAddress = listener.Addr().String()
 	go func() { _ = emulator.New(config.NewStaticSource(cluster)).Serve(ctx, listener) }()
 
-	if bed.directory, err = os.MkdirTemp("", "shotfs-peers-"); err != nil {
+	bed.directory, err = os.MkdirTemp("", "shotfs-peers-")
+	if err != nil {
 		return nil, err
 	}
 	for _, site := range bed.sites {

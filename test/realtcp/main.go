@@ -48,7 +48,8 @@ func main() {
 		command.Args[0], command.SysProcAttr = isolatedName, &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 		err = command.Run()
 	}
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "realtcp:", err)
 		os.Exit(1)
 	}
@@ -63,17 +64,20 @@ func newCommand(ctx context.Context, program string, arguments ...string) *exec.
 
 func runWorkloads(ctx context.Context, topologyPath, binary string, workloads []string) (err error) {
 	options := devcluster.Options{MountCount: *mountCount}
-	if options.Topology, err = devcluster.LoadTopology(topologyPath); err != nil {
+	options.Topology, err = devcluster.LoadTopology(topologyPath)
+	if err != nil {
 		return err
 	}
-	if binary, err = filepath.Abs(binary); err != nil {
+	binary, err = filepath.Abs(binary)
+	if err != nil {
 		return err
 	}
 	hosts, err := startNetwork(ctx, options.Topology)
 	if err != nil {
 		return err
 	}
-	if options.Directory, err = os.MkdirTemp("", "shotfs-realtcp-"); err != nil {
+	options.Directory, err = os.MkdirTemp("", "shotfs-realtcp-")
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(options.Directory)) }()

@@ -89,7 +89,8 @@ func (h *host) holdNamespace(ctx context.Context, created chan<- error) {
 
 // openDevice creates and configures the device in the namespace of the calling thread.
 func (h *host) openDevice(ctx context.Context) (err error) {
-	if h.device, err = unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0); err != nil {
+	h.device, err = unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
 		return fmt.Errorf("open /dev/net/tun: %w", err)
 	}
 	request, _ := unix.NewIfreq(deviceName) // It fails only for a long name.

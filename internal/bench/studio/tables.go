@@ -77,7 +77,8 @@ func writeTable(path string, options sstable.WriterOptions, encode encodeFunc, f
 	var encoder namespace.BulkEncoder
 	for rank := firstRank; rank < endRank && err == nil; rank++ {
 		var key, value []byte
-		if key, value, err = encode(&encoder, rank); err == nil {
+		key, value, err = encode(&encoder, rank)
+		if err == nil {
 			err = writer.Set(key, value)
 		}
 	}

@@ -58,7 +58,8 @@ func (i *injection) runOnFaultyDisk(ctx context.Context, degrade func(*faultydis
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(startTarget(ctx, i), waitForSite(ctx, i)); err == nil {
+	err = errors.Join(startTarget(ctx, i), waitForSite(ctx, i))
+	if err == nil {
 		degrade(disk)
 		err = waitForDuration(ctx, i)
 	}

@@ -164,7 +164,8 @@ func (r *run) runRound(ctx context.Context, sequences round) error {
 func (r *run) injectFault(ctx context.Context, fault plannedFault) error {
 	i := &injection{run: r, plannedFault: fault, record: history.Fault{Kind: fault.kind.name, Start: time.Now()}}
 	err := fault.kind.inject(ctx, i)
-	if i.record.End = time.Now(); err != nil {
+	i.record.End = time.Now()
+	if err != nil {
 		i.record.End = i.record.End.Add(recoveryTimeout) // It outlasts the clients.
 	}
 	r.faultMutex.Lock()

@@ -24,7 +24,8 @@ func Audit(ctx context.Context, options Options) error {
 		return err
 	}
 	recorder.recordOperation(history.Operation{Kind: history.KindAudit}, func(call) error {
-		if err = mountcontrol.Sync(ctx, recorder.runDirectory); err == nil {
+		err = mountcontrol.Sync(ctx, recorder.runDirectory)
+		if err == nil {
 			err = recorder.readTree(ctx)
 		}
 		return err

@@ -64,7 +64,8 @@ func readFile(c call) error {
 		return err
 	}
 	if path.Base(path.Dir(c.Path)) == logsDirectory {
-		if c.Entries, err = decodeLog(data); len(c.Entries) > 0 {
+		c.Entries, err = decodeLog(data)
+		if len(c.Entries) > 0 {
 			c.Version = c.Entries[len(c.Entries)-1]
 		}
 		return err
@@ -183,7 +184,8 @@ func (c *client) holdDescriptor(ctx context.Context, read history.Operation, ide
 	var file *os.File
 	c.pathLocks.tryRun(read.Path, func() {
 		read = *c.recordOperation(read, func(c call) (err error) {
-			if file, err = os.Open(c.getPath()); err != nil {
+			file, err = os.Open(c.getPath())
+			if err != nil {
 				return err
 			}
 			return identify(c, file)

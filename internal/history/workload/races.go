@@ -63,7 +63,8 @@ func (c *client) joinRace(ctx context.Context) {
 // stageToken creates the source of the race after the next, if this client is its host.
 func (c *client) stageToken(ctx context.Context) {
 	number, err := c.waitForRace(ctx)
-	if number++; err != nil || c.group[number%len(c.group)] != c.index {
+	number++
+	if err != nil || c.group[number%len(c.group)] != c.index {
 		return
 	}
 	stage := newOperation(history.KindStage, c.index, racesDirectory, formatTokenName(number))

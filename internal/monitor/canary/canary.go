@@ -60,7 +60,8 @@ type canary struct {
 func Run(ctx context.Context, options client.Options) {
 	c := &canary{site: options.Site, measurements: map[string]Measurement{}}
 	c.repeatOperation(ctx, "connect", func(ctx context.Context) (err error) {
-		if c.client, err = client.Connect(ctx, options); err != nil {
+		c.client, err = client.Connect(ctx, options)
+		if err != nil {
 			return err
 		}
 		if err := c.client.MkdirAll(ctx, path.Join(Directory, c.site), 0o755); err != nil {

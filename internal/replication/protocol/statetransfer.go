@@ -87,7 +87,8 @@ func (t *task) resumeOrStartCopy(source core.SiteID, required core.Vector) error
 		return err
 	}
 	if progress != nil {
-		if err = t.finishCopy(progress); err == nil || t.stopped {
+		err = t.finishCopy(progress)
+		if err == nil || t.stopped {
 			return err
 		}
 		t.Logger.Warn("cannot resume the copy of a peer's state, so it starts again", "missing_range_count", len(progress.GetMissingRanges()), "error", err)

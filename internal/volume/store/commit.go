@@ -133,7 +133,8 @@ func (g *group) addDeletions(r *request) error {
 func (g *group) addCopy(r *request, content Copy) error {
 	existing, err := getEntry(g.batch, content.GetKey())
 	if err == nil {
-		if content.Info, err = content.mergeWith(existing.Info); err != nil {
+		content.Info, err = content.mergeWith(existing.Info)
+		if err != nil {
 			r.err = err
 			return nil //nolint:nilerr // The conflict fails only r.
 		}

@@ -108,7 +108,8 @@ func (s *Store) checkFormat() error {
 	var version uint32
 	found, err := getValue(s.index, []byte{prefixVersion}, &version)
 	s.version.Store(version)
-	if err = errors.Join(err, core.CheckClusterVersion("its index", version)); found || err != nil {
+	err = errors.Join(err, core.CheckClusterVersion("its index", version))
+	if found || err != nil {
 		return err
 	}
 	names, err := s.fileSystem.List(s.directory)

@@ -133,7 +133,8 @@ func (c *Chunk) findSource(blocks diskcache.BlockMask) int {
 	indexes := make([]int, 0, HotClientCount)
 	for index, h := range c.holders {
 		if blocks&^h.blocks == 0 {
-			if indexes = append(indexes, index); len(indexes) == HotClientCount {
+			indexes = append(indexes, index)
+			if len(indexes) == HotClientCount {
 				return indexes[0]
 			}
 		}
