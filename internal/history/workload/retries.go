@@ -36,7 +36,8 @@ func (c *client) retryFailedSaves(leavesAutomaticRetries bool) {
 		if leavesAutomaticRetries && failure.GetRetry() == "automatic" {
 			return
 		}
-		if strings.Contains(string(failure.GetPath()), copySourcePrefix) { // Its version was meant for another path, and never got there.
+		path := string(failure.GetPath())
+		if strings.Contains(path, copySourcePrefix) || filepath.Base(filepath.Dir(path)) == targetsDirectory { // Its version was meant for another path, and never got there.
 			c.discardFailedSave(failure)
 			continue
 		}
