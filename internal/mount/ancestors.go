@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -49,6 +50,8 @@ type directoryState struct {
 	grantKey       delegation.Key
 	blockedUntil   time.Time // Applies to children. See blockEntryLocked.
 	isBeingRemoved bool
+
+	lockedRequestCount atomic.Uint64 // Of changes of its names.
 }
 
 // displacement records that a cached entry turned out to be false. A request does

@@ -31,11 +31,12 @@ type earlyLookup struct {
 }
 
 type earlyParent struct {
-	startTime   time.Time
-	permissions *pb.Inode
-	resolution  *fsclient.Resolution
-	steps       []fsclient.Step
-	lookupCount int
+	startTime       time.Time
+	permissions     *pb.Inode
+	resolution      *fsclient.Resolution
+	steps           []fsclient.Step
+	lookupCount     int
+	releaseLockSlot func()
 	// awaitsLockedCheck means that the call cannot end before the thread has sent another request.
 	awaitsLockedCheck bool
 }
@@ -75,9 +76,13 @@ func (fs *fileSystem) lookUpEarly(caller fuse.Caller, parent *node) (isCurrent b
 	if !fs.copyWalkSteps(thread, parent, names, answers) {
 		err = fs.resolveNames(thread, parent, names, answers)
 	}
+	if previous != nil { // A rename between two directories must not wait for one slot while it has another.
+		previous.releaseLockSlots()
+	}
 	if core.IsNotFound(err) {
 		return false, nil
 	} else if err == nil {
+		answers.releaseLockSlot = fs.takeLockSlot(thread, parent, call.Operation, names[0])
 		fs.runLocked(func() { fs.storeEarlyAnswersLocked(thread, call, parent, answers) })
 	}
 	return err == nil, err
@@ -154,10 +159,17 @@ func (fs *fileSystem) storeEarlyAnswersLocked(thread uint32, call proc.Call, par
 	fs.earlyLookups[thread].parents[parent] = answers
 }
 
+func (e *earlyLookup) releaseLockSlots() {
+	for _, answers := range e.parents {
+		answers.releaseLockSlot()
+	}
+}
+
 // endEarlyLookupLocked follows a request that ends the thread's walk.
 func (fs *fileSystem) endEarlyLookupLocked(thread uint32) {
 	if early := fs.earlyLookups[thread]; early != nil {
 		early.timer.Stop()
+		early.releaseLockSlots()
 		delete(fs.earlyLookups, thread)
 	}
 }
@@ -181,6 +193,7 @@ func (fs *fileSystem) findEarlyStep(request *entryRequest) (resolution *fsclient
 	}
 	answers := early.parents[request.parent]
 	answers.awaitsLockedCheck = false
+	answers.releaseLockSlot()
 	index := slices.IndexFunc(answers.steps, func(step fsclient.Step) bool { return step.Link.Name == request.name })
 	if index < 0 || request.parent.directory.attributesCachedUntil.After(answers.startTime) {
 		return nil, step

@@ -71,6 +71,7 @@ type fileSystem struct {
 	directoryHandles      map[uint64]*directoryHandle
 	retriesByThread       map[uint32]*retry
 	earlyLookups          map[uint32]*earlyLookup
+	lockQueues            map[lockQueueKey]*lockQueue
 	intents               *intentTable
 	tasksByProcess        map[uint32]*task
 	unlockCounts          map[core.InodeID]int // RELEASE requests that are giving up locks.
@@ -94,6 +95,7 @@ func newFileSystem(ctx context.Context, endpoint *transport.Endpoint) *fileSyste
 		directoryHandles:      map[uint64]*directoryHandle{},
 		retriesByThread:       map[uint32]*retry{},
 		earlyLookups:          map[uint32]*earlyLookup{},
+		lockQueues:            map[lockQueueKey]*lockQueue{},
 		intents:               newIntentTable(),
 		tasksByProcess:        map[uint32]*task{},
 		unlockCounts:          map[core.InodeID]int{},

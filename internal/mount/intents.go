@@ -85,6 +85,9 @@ func newIntentTable() *intentTable {
 
 // changeName answers the first or the repeated request of change.
 func (fs *fileSystem) changeName(change nameChange, entry *fuse.EntryOut, open *fuse.OpenOut) fuse.Status {
+	for _, changed := range change.names {
+		changed.parent.directory.lockedRequestCount.Add(1)
+	}
 	result, status := fs.obtainResult(change)
 	if result.fillReply != nil {
 		result.fillReply(entry, open)
