@@ -323,6 +323,7 @@ func TestConcurrentNameChangesAreLinearizable(t *testing.T) {
 			for seed := *nameSeed; seed < *nameSeed+*nameRoundCount; seed++ {
 				runNameRound(t, w.createChild(t, fmt.Sprint(seed)), layout, seed)
 			}
+			w.waitForMountMetric(t, "lon-mount-1", formatNameChangeMetric("unlocked"), func(count float64) bool { return count > 0 })
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/devcluster"
@@ -100,4 +101,39 @@ func testAppendersOpenALogThatIsBeingRotated(t *testing.T, w workspace) {
 		}
 		return err
 	})
+}
+
+func formatNameChangeMetric(mode string) string {
+	return fmt.Sprintf("shotfs_mount_name_changes_total{mode=%q}", mode)
+}
+
+// The directory's owner is paused, so each change stays in progress until it resumes or its outage is known.
+func TestChangesWaitForTheOwnerWithoutTheDirectoryLock(t *testing.T) {
+	w := createWorkspace(t, harness.StartCluster(t, newClusterOptions()))
+	w.remote.runScript(t, "mkdir d; cd d; touch renamed linked unlinked")
+	d := directory(w.a.getPath("d"))
+	d.syncSite(t)
+	changes := []func() error{
+		func() error { return unix.Rename(d.getPath("renamed"), d.getPath("a")) },
+		func() error { return unix.Link(d.getPath("linked"), d.getPath("b")) },
+		func() error { return unix.Mkdir(d.getPath("c"), 0o755) },
+		func() error { return unix.Symlink("a", d.getPath("d")) },
+		func() error { return d.newScript(t, "set -o noclobber; : > e").Run() },
+		func() error { return unix.Unlink(d.getPath("unlinked")) },
+	}
+	require.NoError(t, w.cluster.Pause(t.Context(), "van"))
+	var calls errgroup.Group
+	for _, change := range changes {
+		calls.Go(change)
+	}
+	w.waitForMountMetric(t, "lon-mount-1", formatNameChangeMetric("unlocked"), func(count float64) bool { return int(count) == len(changes) })
+	d.requireMissing(t, "a")
+	created := d.openFile(t, "f", os.O_WRONLY|os.O_CREATE)
+	entries, err := os.ReadDir(string(d))
+	require.NoError(t, err)
+	require.Len(t, entries, 4)
+
+	require.NoError(t, w.cluster.Resume(t.Context(), "van"))
+	require.NoError(t, errors.Join(calls.Wait(), created.Close()))
+	require.Equal(t, "a b c d e f linked\n", w.b.runScript(t, "cd d; echo *"))
 }
