@@ -50,6 +50,7 @@ func testRenameSucceedsAlthoughItsDirectoryIsRemoved(t *testing.T, w workspace) 
 func TestCommittedRenameSucceedsAfterItsDestinationChanges(t *testing.T) {
 	options := newClusterOptions()
 	options.Topology = devcluster.NewUniformTopology(300*time.Millisecond, "lon", "van")
+	options.Topology.MetaCount = *metaCount
 	w := createWorkspace(t, harness.StartCluster(t, options))
 	prefix := ""
 	if os.Geteuid() == 0 {
