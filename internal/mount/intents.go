@@ -198,7 +198,7 @@ func (i *nameIntent) planWalk(mountName string) bool {
 	paths := i.call.Paths[:len(i.names)]
 	if i.linkSource.node != nil {
 		paths = i.call.Paths[1:]
-		i.walk.AddLookup(i.linkSource.name)
+		i.walk.AddLookup(i.linkSource.name, i.linkSource.node.id)
 	}
 	for index, argument := range paths {
 		changed, rootName := i.names[index], ""

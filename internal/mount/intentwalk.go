@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"path"
 	"slices"
 	"time"
@@ -21,6 +22,11 @@ type intentFilter struct{ *fileSystem }
 func (fs intentFilter) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	pending := fs.findIntent(header.Pid)
 	if pending != nil {
+		defer fs.runLocked(func() {
+			if n := fs.nodes[out.NodeId]; n != nil {
+				pending.walk.RecordLookup(name, cmp.Or(n.original, n).id, string(n.attributes.GetSymlinkTarget()))
+			}
+		})
 		if status, isAnswered := fs.answerRepeatedLookup(pending, fs.newEntryRequest(header, name, out)); isAnswered {
 			return status
 		}
@@ -63,7 +69,6 @@ func (fs *fileSystem) separateRenameDestination(thread uint32, answer intent.Ans
 func (fs *fileSystem) answerRepeatedLookup(pending *nameIntent, request entryRequest) (status fuse.Status, isAnswered bool) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	pending.walk.RecordLookup(request.name)
 	index := slices.IndexFunc(pending.names, func(changed changedName) bool {
 		return changed.parent == request.parent && changed.name == request.name
 	})

@@ -18,11 +18,12 @@
 package intent
 
 import (
+	"path"
 	"slices"
 	"strings"
 )
 
-// step is a LOOKUP of name or, if name is empty, a permission check of node.
+// step is a LOOKUP of name that finds node or, if name is empty, a permission check of node.
 type step struct {
 	name string
 	node uint64
@@ -32,8 +33,8 @@ type step struct {
 // come in between. If one never comes, the walk never ends, which costs only time under the lock.
 type Walk struct{ steps []step }
 
-// AddLookup appends a LOOKUP of name.
-func (w *Walk) AddLookup(name string) { w.steps = append(w.steps, step{name: name}) }
+// AddLookup appends a LOOKUP of name that finds node.
+func (w *Walk) AddLookup(name string, node uint64) { w.steps = append(w.steps, step{name, node}) }
 
 // AddParent appends the resolution of directoryPath to the node parent. mountName is empty unless parent is
 // the mount's root, for which no LOOKUP comes. It reports false if the path may leave parent and return to it.
@@ -54,14 +55,18 @@ func (w *Walk) AddParent(directoryPath string, parent uint64, mountName string) 
 		}
 	}
 	if lastName != "" && lastName != mountName {
-		w.AddLookup(lastName)
+		w.AddLookup(lastName, parent)
 	}
 	w.steps = append(w.steps, slices.Repeat([]step{{node: parent}}, checkCount)...)
 	return true
 }
 
-// RecordLookup takes a LOOKUP of name.
-func (w *Walk) RecordLookup(name string) { w.takeStep(step{name: name}) }
+// RecordLookup takes a LOOKUP of name that found node. symlinkTarget is empty unless that is a symbolic link.
+func (w *Walk) RecordLookup(name string, node uint64, symlinkTarget string) {
+	if !w.takeStep(step{name, node}) && symlinkTarget != "" && len(w.steps) > 0 && w.steps[0].name == name {
+		w.steps[0].name = path.Base(symlinkTarget)
+	}
+}
 
 // RecordCheck takes a GETATTR of node, and reports whether it is the last request of the walk.
 func (w *Walk) RecordCheck(node uint64) bool {

@@ -14,7 +14,7 @@ func TestWalkEndsAtTheLastCheckOfItsParent(t *testing.T) {
 		",":               "? ?",
 		"./,../p/":        "? ? ? p ?",
 		"/m/p/,/m/p//./":  "p ? p ? ?",
-		"/m/p/self/":      "p ? self p ?",
+		"/m/p/self/":      "p ? self ? p ?",
 		"/m/latest/,./..": "latest p ? ?",
 	} {
 		var walk Walk
@@ -24,10 +24,13 @@ func TestWalkEndsAtTheLastCheckOfItsParent(t *testing.T) {
 		fields := strings.Fields(requests)
 		for index, request := range fields {
 			require.False(t, walk.RecordCheck(parent+1))
-			if request == check {
+			switch request {
+			case check:
 				require.Equal(t, index == len(fields)-1, walk.RecordCheck(parent), "request %d for %q", index, paths)
-			} else {
-				walk.RecordLookup(request)
+			case "p":
+				walk.RecordLookup(request, parent, "")
+			default:
+				walk.RecordLookup(request, parent+1, "../p/")
 			}
 		}
 		require.False(t, walk.RecordCheck(parent), "a check after the end of %q", paths)
