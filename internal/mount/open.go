@@ -161,6 +161,9 @@ func (fs *fileSystem) attachFileLocked(n *node, file *fsclient.File, isDraft boo
 	n.open.writers.watch.isNeeded = fs.hasCapability(fuse.CAP_HANDLE_KILLPRIV_V2)
 	fs.addKeyLocked(n, nodeKey{draftID: file.GetEntry().DraftID})
 	fs.drafts[n.open] = struct{}{}
+	if n.keys[0].forWriting {
+		fs.shareDraftWithRetriesLocked(n)
+	}
 }
 
 // dropReferenceLocked reports whether the reference was the last, in which case

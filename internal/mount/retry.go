@@ -164,6 +164,16 @@ func (fs *fileSystem) holdFileLocked(r *retry, open *openFile) {
 	r.held = open
 }
 
+// shareDraftWithRetriesLocked keeps the new draft of n open for the threads that found n before it had one.
+// If it were closed before their OPEN, they would need a second ESTALE.
+func (fs *fileSystem) shareDraftWithRetriesLocked(n *node) {
+	for _, r := range fs.retriesByThread {
+		if r.node == n && r.held == nil && r.access == accessWrite {
+			fs.holdFileLocked(r, n.open)
+		}
+	}
+}
+
 // reserveFileNodeLocked returns the node that answers a lookup of a regular file.
 func (fs *fileSystem) reserveFileNodeLocked(request entryRequest, entry *fsclient.Entry) *node {
 	r := fs.retriesByThread[request.thread]
