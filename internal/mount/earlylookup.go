@@ -127,7 +127,7 @@ func (fs *fileSystem) copyWalkSteps(thread uint32, parent *node, names []string,
 		if step == nil {
 			return false
 		}
-		answers.resolution, answers.steps = w.resolution, append(answers.steps, step.Step)
+		answers.startTime, answers.resolution, answers.steps = w.startTime, w.resolution, append(answers.steps, step.Step)
 	}
 	return true
 }
