@@ -277,7 +277,7 @@ func (fs *fileSystem) validateWalk(thread uint32, directory *node, name string) 
 func (fs *fileSystem) listUnverifiedAncestors(thread uint32, directory *node) (unverified []*node, isRevalidated bool) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	if r := fs.retriesByThread[thread]; r != nil && r.access != accessUnknown && !r.hasSeenMissingName && thread != 0 || fs.intents.byThread[thread] != nil {
+	if r := fs.retriesByThread[thread]; r != nil && r.access != accessUnknown && r.missingNameCount == 0 && thread != 0 || fs.intents.byThread[thread] != nil {
 		return nil, true
 	}
 	for ancestor := range directory.walkToRoot() {

@@ -45,9 +45,9 @@ type retry struct {
 	// otherwise belong to a stat after that open failed, which must not see the size of a truncated file.
 	isTruncating bool
 
-	// hasSeenMissingName means that the repeated walk of an open with O_CREAT got ENOENT.
-	// If that was a revalidation, the kernel looks the name up again and may find a new file.
-	hasSeenMissingName bool
+	// missingNameCount counts the ENOENT replies to the repeated walk of an open with O_CREAT. After a revalidation,
+	// of which one precedes the directory lock and one follows, the kernel looks the name up again and may find a new file.
+	missingNameCount int
 
 	probe *restartProbe
 	// isRestartUncertain means that the walk has restarted unless it is that of an
@@ -116,7 +116,7 @@ func (fs *fileSystem) finishLookup(thread uint32, status fuse.Status) {
 	if status == fuse.ENOENT {
 		fs.runLocked(func() {
 			r := fs.retriesByThread[thread]
-			mayContinue = r != nil && !r.hasSeenMissingName && (r.access == accessWrite || r.access == accessTruncate)
+			mayContinue = r != nil && r.missingNameCount < 2 && (r.access == accessWrite || r.access == accessTruncate)
 		})
 		mayContinue = mayContinue && proc.MayBeCreatingFile(thread)
 	}
@@ -125,7 +125,10 @@ func (fs *fileSystem) finishLookup(thread uint32, status fuse.Status) {
 	switch r := fs.retriesByThread[thread]; {
 	case r == nil:
 	case status.Ok() || status == statusStale || status == fuse.ENOENT && r.isRestartUncertain || mayContinue:
-		r.isInLookup, r.hasSeenMissingName = false, r.hasSeenMissingName || mayContinue
+		r.isInLookup = false
+		if mayContinue {
+			r.missingNameCount++
+		}
 		r.timer.Reset(retryTimeout)
 	default:
 		fs.endRetryLocked(thread)
