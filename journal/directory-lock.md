@@ -31,6 +31,10 @@ entry, and `getcwd` would fail inside it.
 - `rmdir` returned ENOTEMPTY for an empty directory, because a rename into it was in progress and removing it would have made the
   kernel fail that rename after its commit. Now `rmdir` gives up the lock too and waits. If it has no retry left it returns EBUSY.
 - Two unlinks of one unsaved file both succeeded. The client had relied on the kernel to serialize them, and now locks names itself.
+- One `rmdir` got ESTALE, in the 15th seed with a changing mode: the repeated request of a canceled intent validated its ancestors again.
+
+The test of appenders during a log rotation failed in 2 of 18 runs with ESTALE. An open can revalidate a missing name twice before it finds a
+new file, and its retry survived only one. After the fix, 41 runs met that order 11 times and all passed.
 
 Found by reasoning about the kernel's steps, and closed:
 

@@ -107,8 +107,7 @@ func (fs *fileSystem) obtainResult(change nameChange) (result nameResult, status
 		if result, isCommitted := fs.endIntent(previous); isCommitted {
 			return result, fuse.OK
 		}
-	}
-	if status := change.validate(); !status.Ok() {
+	} else if status := change.validate(); !status.Ok() { // It may return ESTALE, so only the first request runs it.
 		return result, status
 	}
 	if !fs.allowsChange(change) {
