@@ -36,3 +36,48 @@ For a frame of 13 MB, 8c0a23f sends 25 pieces per hop, and asks the link's coord
 
 A cold shot of 3.12 GB needs 2.71 s at 92% of the link. The target is 3.49 s, which leaves three round trips of 250 ms for
 the start. One bandwidth-delay product is 312 MB, and a reader's window was 256 MiB.
+
+## The transport
+
+| One hop (`BenchmarkHop`), CPU s/GB | Idle 32 vCPUs, one run | 8 vCPUs beside another benchmark, three runs |
+| --- | --- | --- |
+| TCP without encryption | 0.57 | 0.72 to 0.89 |
+| Plain TLS without any header: the floor of a separate protocol | 1.53 | 2.18 to 2.27 |
+| gRPC messages | 2.43 | 2.98 to 3.79 |
+| Attachments (chosen) | 1.60 | 2.00 to 2.88 |
+
+A separate protocol would have needed its own connections, multiplexing, cancellation, keepalive and authorization, to gain
+5%. Attachments put frames of 512 KiB under HTTP/2 on the same TLS connection, and leave all of that to gRPC. So chunk bytes
+still use one kind of connection, with one certificate check. Peers of version 2 and chunks under 64 KiB use gRPC messages.
+
+**Forwarding as bytes arrive** was built only in `BenchmarkRelay`. Over two hops on a busy machine a chunk took 7.1 to 10.2 ms
+instead of 11.9 to 14.1 ms. That is 5 ms of a close whose floor is 160 ms, and the chunks of a frame already overlap. A volume
+would have to send unverified bytes over the link, and a slow mount would hold memory at four volumes. It was not adopted.
+
+**Direct I/O** costs a sixth of a read through the page cache, but a texture that 3,000 mounts read must not come from the
+disk each time. So a volume remembers 65,536 recent reads, and only a repeated one fills the page cache. Its cache of fetched
+chunks stays buffered, because those are read a second later.
+
+The direct connections and raw socket calls of [message-cost.md](message-cost.md) were not measured again, and remain.
+
+## Cold shots on separate machines
+
+Each site had three volumes of 4 vCPUs, 250 ms apart, with `bandwidth` at 3 Gbit/s. The path carried less than that: plain TCP
+brought the client 286 and 309 MB/s from the other site, and 324 and 291 MB/s from its own volumes. `ss` showed about 10% of
+our bytes retransmitted, and the first guess was that the pacer's penalty for them halved the rate. It was wrong:
+
+| Loss penalty | Piece, KiB | Connections, in windows | 120 frames, s |
+| --- | --- | --- | --- |
+| 8 (kept) | 1,024 | 2 (kept) | 13.0; 11.4 with the page caches filled beforehand |
+| 8 | 512 | 2 | 13.0 |
+| 8 | 512 | 1 | 12.9 |
+| 20 | 512 | 2 | 14.8 |
+| 1 | 1,024 | 2 | 15.6 |
+| 4 | 512 | 1 | Over 15 |
+| 1; 2 | 512 | 4 | Over 16; over 13 |
+
+The volumes needed 3 s to reach about 180 MB/s and stayed there, with their processors a third busy. Each also sends the same
+bytes on to the client, which the TCP measurement did not. Which queue drops the packets was not found.
+
+240 frames then took 23.8 s, and over 26 s twice, against 35.3 s, over 40 s and 35.2 s for 8c0a23f, alternately. The timeouts
+were too short for the slower runs, in which the cluster had just been upgraded and other loads shared the network.
