@@ -12,14 +12,14 @@ scene_interval: 1s # Between saves, anywhere, of a file that every viewer has ca
 phases:
   - {name: healthy, setup: 60s, duration: 60s, audit: 10s}
   - name: paused-mounts # With four viewer machines, 36 mounts of a site's 3,400 clients at any time.
-    setup: 20s
+    setup: 25s
     duration: 40s
     audit: 10s
     faults:
       - {action: pause, target: viewer, for: 3s, every: 4s}
-  - {name: lookups, setup: 20s, duration: 20s, audit: 10s, clients_at: {lon: --lookup-rate 60}}
+  - {name: lookups, setup: 25s, duration: 20s, audit: 10s, clients_at: {lon: --lookup-rate 60}}
   - name: faults
-    setup: 20s
+    setup: 25s
     duration: 120s
     faults:
       - {at: 2s, stagger: 4s, action: kill, target: leader, for: 5s}
