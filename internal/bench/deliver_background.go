@@ -35,7 +35,7 @@ func (r *deliverRun) listFrames(ctx context.Context, index int, scheduledTime ti
 		recorder = &r.longListing
 	}
 	if found {
-		r.recordRead(ctx, recorder, scheduledTime, func() error { return checkListing(site.GetPath(round/2, r.getFramePath(frame)), isLong) })
+		r.recordRead(ctx, recorder, scheduledTime, func() error { return checkListing(ctx, site.GetPath(round/2, r.getFramePath(frame)), isLong) })
 	}
 }
 
@@ -55,7 +55,7 @@ func checkSize(framePath string, expectedSize int64) error {
 	return convertToDangling(err)
 }
 
-func checkListing(framePath string, readsAttributes bool) error {
+func checkListing(ctx context.Context, framePath string, readsAttributes bool) error {
 	directory, name := filepath.Split(framePath)
 	entries, err := os.ReadDir(directory)
 	if err == nil && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return entry.Name() == name }) {
@@ -64,7 +64,10 @@ func checkListing(framePath string, readsAttributes bool) error {
 	if err != nil || !readsAttributes {
 		return convertToDangling(err)
 	}
-	for _, entry := range entries {
+	for index, entry := range entries {
+		if ctx.Err() != nil {
+			return fmt.Errorf("%w after %d of %d entries of %s", ctx.Err(), index, len(entries), directory)
+		}
 		if _, err := entry.Info(); err != nil && (filepath.Ext(entry.Name()) != ".tmp" || !isNotExist(err)) {
 			return convertToDangling(err)
 		}

@@ -27,7 +27,7 @@ recorder_load: 0.2
 scene_interval: 500ms
 phases:
   - name: small
-    setup: 20s
+    setup: 30s
     duration: 3s
     deliver: --rate 300 --publish-rate 4 --lookup-rate 10
     clients: --clients 4 --assets 4
