@@ -60,7 +60,7 @@ func (c *Client) listLeaderCandidates() (candidates []config.Node) {
 	return candidates
 }
 
-// reselectReplica moves later reads to the home replica if it passes a barrier in time.
+// reselectReplica moves later reads to the home replica if it passes a barrier in time, and is not clearly slower.
 // Without it, a replica that was added or restarted would get no share of running clients.
 //
 // After a slow read at home, the second node becomes the home replica if it has a lower latency.
@@ -73,7 +73,7 @@ func (c *Client) reselectReplica(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, hedgeDelay)
 	defer cancel()
 	if nodes[0].Name != replica {
-		if c.probeNode(ctx, nodes[0]) {
+		if c.probeNode(ctx, nodes[0]) && !c.isSlowerThanReplica(ctx, nodes[0], replica) {
 			c.moveReads(nodes[0])
 		}
 	} else if wasReadSlow && len(nodes) > 2 && rand.Float64() < comparisonProbability && c.hasLowerLatency(ctx, nodes[1], nodes[0]) {
@@ -92,6 +92,12 @@ func (c *Client) hasLowerLatency(ctx context.Context, candidate, current config.
 	probeContext, cancel := context.WithTimeout(ctx, max(2*time.Since(startTime), slowReadDelay/2))
 	defer cancel()
 	return !c.probeNode(probeContext, current) && ctx.Err() == nil
+}
+
+// isSlowerThanReplica keeps reads from a node that lags, such as a former leader with a slow disk. They always leave the leader.
+func (c *Client) isSlowerThanReplica(ctx context.Context, node config.Node, replicaName string) bool {
+	replica, err := c.Config().FindNode(replicaName)
+	return err == nil && replicaName != c.leader.getName() && (c.hasLowerLatency(ctx, replica, node) || ctx.Err() != nil)
 }
 
 // probeNode reports whether node passes a barrier before ctx ends.

@@ -127,6 +127,21 @@ func TestSlowReadsMoveOnlyToAFollowerWithLowerLatency(t *testing.T) {
 	}
 }
 
+func TestReadsDoNotReturnToASlowHomeReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		endpoint := newRecordingEndpoint(t, 3)
+		client := New(endpoint, 1, Options{})
+		defer client.Close()
+		home, other := client.rankNodes()[0].Name, client.rankNodes()[1].Name
+		for homeDelay, expected := range map[time.Duration]string{time.Millisecond: home, 100 * time.Millisecond: other, 399 * time.Millisecond: other} {
+			endpoint.delays = map[string]time.Duration{home: homeDelay, other: time.Millisecond}
+			client.replica.name.Store(other)
+			client.reselectReplica(t.Context())
+			require.Equal(t, expected, client.replica.getName(), "homeDelay=%v", homeDelay)
+		}
+	})
+}
+
 func TestLeaderSearchAsksOneFollowerUnlessItStaysWithoutALeader(t *testing.T) {
 	const oldLeader, follower, newLeader = "meta-0", "meta-1", "meta-2"
 	countContactedNodes := func(followerDelay time.Duration) int {
