@@ -71,8 +71,8 @@ func (t *lockTable) lockRequests(inode core.InodeID) (unlock func()) {
 	return mutex.Unlock
 }
 
-func newLostLockError() error {
-	return core.Errorf(core.KindLeaseEnded, "the lock on the file was lost with the client's lease")
+func newLostLockError(inode core.InodeID) error {
+	return core.Errorf(core.KindLeaseEnded, "the lock on inode %d was lost with the client's lease", inode)
 }
 
 // checkLocks forbids a commit under lease while an application believes that it
@@ -83,7 +83,7 @@ func (f *File) checkLocks(lease *metaclient.Lease) error {
 	defer table.mutex.Unlock()
 	for _, holder := range table.holders[core.InodeID(f.inode.GetId())] {
 		if holder.wasExclusive && holder.lease != lease {
-			return newLostLockError()
+			return newLostLockError(core.InodeID(f.inode.GetId()))
 		}
 	}
 	return nil
@@ -160,7 +160,7 @@ func (c *Client) tryLock(ctx context.Context, inode core.InodeID, lock *pb.Lock)
 		}
 		holder, isKnown := c.locks.getHolder(inode, getHolderKey(lock))
 		if isKnown && !holder.isReleasing && holder.lease != lease {
-			return newLostLockError()
+			return newLostLockError(inode)
 		}
 		conflict, err := sendLock(ctx, lease, inode, lock, false)
 		switch {

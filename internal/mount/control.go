@@ -134,7 +134,7 @@ func (fs *fileSystem) verifyFile(ctx context.Context, directory *node, name stri
 	if entry.DraftID != 0 {
 		entry = entry.Committed
 		if entry == nil {
-			return core.Errorf(core.KindNotFound, "the file is open for writing and has never been saved")
+			return core.Errorf(core.KindNotFound, "%q is open for writing and has never been saved", name)
 		}
 	}
 	return fs.client.Verify(ctx, entry)

@@ -43,7 +43,7 @@ func parseACL(encoded []byte) (*acl, error) {
 		}
 	}
 	if slices.Contains(parsed.classes[:], nil) {
-		return nil, core.Errorf(core.KindInvalid, "ACL lacks an entry for the owner, the group or others")
+		return nil, core.Errorf(core.KindInvalid, "ACL %x lacks an entry for the owner, the group or others", encoded)
 	}
 	return parsed, nil
 }

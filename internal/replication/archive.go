@@ -3,7 +3,6 @@ package replication
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -66,8 +65,11 @@ func (r *Replicator) rebuildSite(ctx context.Context) (*pb.RebuildSiteResponse, 
 	if leader := r.options.Group.GetLeader(); leader != r.options.Endpoint.Identity().Name {
 		return nil, &core.Error{Kind: core.KindNotLeader, Message: "only the leader rebuilds its site", Leader: leader}
 	}
-	if slices.ContainsFunc(r.GetPeerStatus(), (*pb.PeerStatus).GetReachable) {
-		return nil, core.Errorf(core.KindNotPermitted, "another site is reachable, so this site recovers from that one by itself")
+	for _, peer := range r.GetPeerStatus() {
+		if peer.GetReachable() {
+			return nil, core.Errorf(core.KindNotPermitted, "site %s is reachable, so this site recovers from its peers by itself",
+				r.options.Endpoint.Config().GetLocationName(core.Location(peer.GetSite())))
+		}
 	}
 	if err := r.archive.CheckRebuild(ctx); err != nil {
 		return nil, err

@@ -56,7 +56,7 @@ func (s *server) WriteStamp(ctx context.Context, request *pb.WriteStampRequest) 
 
 func checkStampUnchanged(current, previous *pb.StoreStamp) error {
 	if !proto.Equal(current, previous) {
-		return core.Errorf(core.KindConflict, "the stamp has changed since the caller read it")
+		return core.Errorf(core.KindConflict, "the stamp has changed since the caller read it: it is {%v}, expected {%v}", current, previous)
 	}
 	return nil
 }

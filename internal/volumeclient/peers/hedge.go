@@ -59,7 +59,7 @@ func HedgeQuorum[Result any](ctx context.Context, quorum int, attempts iter.Seq[
 	for len(h.results) < quorum {
 		h.startAttempts(ctx, quorum-len(h.results))
 		if len(h.running) == 0 {
-			return nil, SelectError(h.err, core.Errorf(core.KindChunkMissing, "too few volumes or locations to try"))
+			return nil, SelectError(h.err, core.Errorf(core.KindChunkMissing, "too few volumes or locations to try: %d answered, %d needed", len(h.results), quorum))
 		}
 		select {
 		case finished := <-h.finished:
