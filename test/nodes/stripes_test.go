@@ -87,9 +87,13 @@ func TestCodedSiteKeepsItsOnlyInstances(t *testing.T) {
 	c.WaitForOverhead(t, "lon", files, 5.0/3)
 	requireStoredContents(t, c, files, "lon-volume-3", "lon-volume-4")
 
-	t.Log("deleting the files frees every fragment")
+	t.Log("deleting the files frees every fragment but those of a clone")
+	clone := harness.Contents{"clone.exr": files["shot/0.exr"]}
+	c.Run(t, "cp", c.GetPath("lon", "shot/0.exr"), c.GetPath("lon", "clone.exr"))
 	for path := range files {
 		require.NoError(t, os.Remove(c.GetPath("lon", path)))
 	}
-	c.WaitForOverhead(t, "lon", c.WriteFiles(t, "lon", "last", 4<<20), 5.0/3)
+	c.WaitForOverhead(t, "lon", clone, 5.0/3)
+	requireStoredContents(t, c, clone, "lon-volume-1", "lon-volume-2")
+	require.Contains(t, c.Run(t, "du", "--json"), "13000000")
 }
