@@ -140,7 +140,9 @@ func (s *server) sortSaveLocations(candidates, preferred core.LocationSet) []cor
 	return slices.AppendSeq(s.network.sortByDelay(candidates&^unable, preferred, outbound), unable.All())
 }
 
-func isUnableToStore(peer *peers.Peer) bool {
+func isUnableToStore(peer *peers.Peer) bool { return peer.IsSuspected() || isFull(peer) }
+
+func isFull(peer *peers.Peer) bool {
 	status := peer.GetStatus()
-	return peer.IsSuspected() || status != nil && status.GetAvailableBytes() < core.MaxChunkSize
+	return status != nil && status.GetAvailableBytes() < core.MaxChunkSize
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -54,8 +55,7 @@ func recreateFragments(chunk *pb.Chunk, stamp store.Stamp, data []byte, layout s
 // storeStripe returns once the fragments of content survive the loss of any one machine, as whole copies do.
 // So the slowest holder delays no save: its fragment follows in the background, or else rebalancing rebuilds it.
 func (s *server) storeStripe(ctx context.Context, content chunkCopy, layout stripe.Layout) error {
-	isExcluded := func(peer *peers.Peer) bool { return s.network.IsInactive(peer) || isUnableToStore(peer) }
-	holders := s.network.NewPlacer(isExcluded).SelectHolders(content.ID[:], layout)
+	holders := s.selectForStoring(content.ID, layout)
 	if slices.Contains(holders, nil) {
 		return core.Errorf(core.KindUnavailable, "fewer than %d machines can take a fragment", len(holders))
 	}
@@ -65,43 +65,84 @@ func (s *server) storeStripe(ctx context.Context, content chunkCopy, layout stri
 	}
 	sendContext, cancel := context.WithCancel(s.fetcher.lifetime)
 	detach := context.AfterFunc(ctx, cancel)
-	results := make(chan error, len(holders))
+	upload := stripeUpload{holders: holders, results: make(chan error, len(holders)), startTime: time.Now()}
 	var sends sync.WaitGroup
 	for index, holder := range holders {
 		fragments[index].Buffer = content.Buffer // Fragments share its memory, and a straggler outlives the caller.
 		content.Buffer.Retain()
 		sends.Go(func() {
 			defer content.Buffer.Release()
-			ctx, cancel := holder.CancelOnSuspicion(sendContext)
+			ctx, cancel := holder.CancelOnSilence(sendContext)
 			defer cancel()
-			results <- s.storeOnVolume(ctx, holder, fragments[index], classDemand)
+			upload.results <- s.storeOnVolume(ctx, holder, fragments[index], classDemand)
 		})
 	}
-	err = waitForSuccesses(results, len(holders), layout.GetRequiredCount()+1)
+	err = upload.waitForSuccesses(layout.GetRequiredCount() + 1)
 	switch {
 	case err != nil:
 	case s.stragglerMemory.TryAcquire(int64(content.Length)):
 		detach()
 		go func() {
 			defer s.stragglerMemory.Release(int64(content.Length))
-			defer cancel()
+			_ = upload.waitForSuccesses(len(holders))
+			cancel()
 			sends.Wait()
 		}()
 		return nil
 	default:
-		sends.Wait()
+		_ = upload.waitForSuccesses(len(holders))
 	}
 	cancel()
 	return err
 }
 
-// waitForSuccesses returns nil once requiredCount of totalCount results are nil, or the error that makes this impossible.
-func waitForSuccesses(results <-chan error, totalCount, requiredCount int) error {
-	for ; requiredCount > 0; totalCount-- {
-		if err := <-results; err == nil {
-			requiredCount--
-		} else if totalCount == requiredCount {
+// selectForStoring avoids volumes with overdue writes only while enough others remain. When all
+// disks are overloaded, whole copies would wait as long and write more.
+func (s *server) selectForStoring(id core.ChunkID, layout stripe.Layout) (holders []*peers.Peer) {
+	for _, isUnhealthy := range []func(*peers.Peer) bool{(*peers.Peer).IsSuspected, (*peers.Peer).IsSilent} {
+		isExcluded := func(peer *peers.Peer) bool { return s.network.IsInactive(peer) || isFull(peer) || isUnhealthy(peer) }
+		holders = s.network.NewPlacer(isExcluded).SelectHolders(id[:], layout)
+		if !slices.Contains(holders, nil) {
+			break
+		}
+	}
+	return holders
+}
+
+// stripeUpload collects one result from each of holders.
+type stripeUpload struct {
+	holders                    []*peers.Peer
+	results                    chan error
+	startTime                  time.Time
+	successCount, failureCount int
+	lagTimeout                 time.Duration // Zero until the first success.
+}
+
+// minLagTimeout and lagTimeoutFactor times the duration of the latest success are how long the other holders may lag behind it.
+const (
+	minLagTimeout    = 5 * diskStallDelay
+	lagTimeoutFactor = 2
+)
+
+// waitForSuccesses returns nil once requiredCount holders have their fragments. It fails once that is impossible,
+// or if the rest lag and a holder is suspected. The limit is relative, so a load that slows all holders fails nothing.
+func (u *stripeUpload) waitForSuccesses(requiredCount int) error {
+	err := core.Errorf(core.KindUnavailable, "fewer than %d of %d volumes stored their fragments", requiredCount, len(u.holders))
+	for u.successCount < requiredCount {
+		if len(u.holders)-u.failureCount < requiredCount {
 			return err
+		}
+		select {
+		case result := <-u.results:
+			if result != nil {
+				u.failureCount, err = u.failureCount+1, result
+			} else {
+				u.successCount, u.lagTimeout = u.successCount+1, max(lagTimeoutFactor*time.Since(u.startTime), minLagTimeout)
+			}
+		case <-time.Tick(u.lagTimeout): // It is nil for zero.
+			if slices.ContainsFunc(u.holders, (*peers.Peer).IsSuspected) {
+				return err
+			}
 		}
 	}
 	return nil

@@ -40,7 +40,7 @@ func TestSavesFallBackToWholeCopiesOnlyIfOtherDisksAreFaster(t *testing.T) {
 	for index, disk := range disks {
 		disk.SetSyncDelay(0)
 		if index < 2 {
-			disk.SetSyncDelay(15 * time.Second)
+			disk.SetSyncDelay(10 * time.Second)
 		}
 	}
 	files := c.WriteFiles(t, "lon", "stalled", 1<<20)

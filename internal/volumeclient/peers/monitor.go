@@ -171,19 +171,10 @@ func (m *Monitor) HasRoundTripSamples() bool {
 
 // CancelOnSilence returns a context that also ends when the peer is found silent.
 func (m *Monitor) CancelOnSilence(ctx context.Context) (context.Context, context.CancelFunc) {
-	return m.cancelAtHealth(ctx, healthSilent)
-}
-
-// CancelOnSuspicion is CancelOnSilence that also cancels when the peer is degraded.
-func (m *Monitor) CancelOnSuspicion(ctx context.Context) (context.Context, context.CancelFunc) {
-	return m.cancelAtHealth(ctx, healthDegraded)
-}
-
-func (m *Monitor) cancelAtHealth(ctx context.Context, limit health) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
-		for core.Sleep(ctx, hedgeInterval) == nil && m.getHealth() < limit {
+		for core.Sleep(ctx, hedgeInterval) == nil && !m.IsSilent() {
 			m.StartProbe()
 		}
 	}()
