@@ -3,6 +3,7 @@ package faultrun
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"path/filepath"
 	"time"
 
@@ -75,5 +76,9 @@ func getCacheDirectory(process devcluster.Process) string {
 }
 
 func flipCacheBits(_ context.Context, i *injection) error {
-	return faultydisk.FlipBits(getCacheDirectory(i.processes[0]), "*")
+	err := faultydisk.FlipBits(getCacheDirectory(i.processes[0]), "*")
+	if errors.Is(err, fs.ErrNotExist) { // The directory appears with the first cached chunk.
+		return nil
+	}
+	return err
 }
