@@ -70,3 +70,21 @@ callers' kernel stacks and profiling the mount showed two more causes:
   calls into the kernel's queue, so they became 200 ms and 1 s.
 
 Faster closes also exposed an older defect: a cached index of a descriptor table could miss a descriptor whose open had not yet returned.
+
+## Against 0.1.0
+
+`bench names --calls 5` on the same machine, alternately, three runs each:
+
+| Per second | 0.1.0 | Now |
+| --- | --- | --- |
+| Write and rename, one directory | 10.1, 10.2, 9.9 | 167, 159, 177 |
+| A directory each | 232, 237, 219 | 167, 156, 169 |
+| From the parent | 10.5, 10.5, 10.3 | 182, 190, 175 |
+| Remote mkdir | 10.8, 10.9, 10.7 | 155, 86, 160 |
+| Remote symlink, link and unlink | 10.4 to 10.9 | 139 to 164 |
+| Remote O_EXCL and close | 10.6 to 10.9 | 80 to 83 |
+| Own link; unlink, p50 in ms | 4.0 to 6.5; 3.5 to 7.3 | 7.6 to 8.2; 6.3 to 6.5 |
+| Slowest probe, ms | 8,850 | 425 |
+
+Two rows got worse. Renames that never competed for a lock now pay for a second walk of both paths, which is the likely cause of the
+first. I did not find the cause of the slower local link, nor of the slow mkdir run.
