@@ -88,3 +88,8 @@ Faster closes also exposed an older defect: a cached index of a descriptor table
 
 Two rows got worse. Renames that never competed for a lock now pay for a second walk of both paths, which is the likely cause of the
 first. I did not find the cause of the slower local link, nor of the slow mkdir run.
+
+On nine machines, the studio mix with 4 mounts per site had a publish p99 of 0.80 s. 0.1.0 ran next, and four of its six sites had not
+finished 70 s after the start of the 15 s load, so it has no figure. Neither was repeated. In the slowest 1% of publishes, `create` took
+288 ms and `reader` 465 ms with 4 mounts, and 1,719 and 866 ms with 12. The rendering machine was saturated, so the next
+measurement needs several per site.
