@@ -1,22 +1,24 @@
 package namespace
 
-import "github.com/tallowmere/shotfs/internal/core"
+import (
+	"slices"
 
-// chooseOrigin returns the site at which placement keeps the next version. That is the writer's, unless
-// all the added chunks were cloned at other sites: fetching them would move the bytes after all.
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// chooseOrigin returns the site at which placement keeps the next version. That is the writer's, unless it
+// lacks some of the added chunks and another site has cloned them all: fetching them would move the bytes after all.
 func (p *versionPlan) chooseOrigin() uint32 {
 	version := p.effect.Version
-	atWriter := core.NewLocationSet(core.Location(version.Origin), core.LocationInline)
-	for _, chunk := range version.Chunks {
-		if !chunk.New || core.GetLocations(chunk)&atWriter != 0 {
-			return version.Origin
-		}
+	holders := core.GetInstances(version)
+	isReusedOrInline := func(chunk *pb.Chunk) bool { return !chunk.New || isInline(chunk) }
+	if holders.Contains(core.Location(version.Origin)) || slices.ContainsFunc(version.Chunks, isReusedOrInline) || !p.hasClusterVersion(core.ClusterVersion3) {
+		return version.Origin
 	}
-	if len(version.Chunks) > 0 && p.hasClusterVersion(core.ClusterVersion3) {
-		for location := range (core.GetInstances(version) & p.getActiveLocations()).All() {
-			if location.IsSite() {
-				return uint32(location)
-			}
+	for location := range (holders & p.getActiveLocations()).All() {
+		if location.IsSite() {
+			return uint32(location)
 		}
 	}
 	return version.Origin
