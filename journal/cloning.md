@@ -52,3 +52,16 @@ Eight frames of 13 MB, three alternating runs on a loaded machine, `bench copy -
 The counter includes the cluster's own traffic. For 20 frames of 200 KB it fell from 124 to 126% to 23 to 24%, in an
 unchanged 4.2 to 4.4 s. Cloning saves a serial tool's bytes, not its time: it still waits two round trips per file, and the
 first now goes to the source's other holder, which may be farther than the nearest site.
+
+## The full size
+
+One run of 240 frames of 13 MB on 8 vCPUs showed a wrong guess: that a sequence lies at two sites. A burst spreads its
+off-site copies by chunk, over every link and the bucket. A copying site that held one chunk of a file became its origin
+and fetched the others: 30% of the bytes in Sofia (6.4 s), 11% in Montreal (2.0 s), 4% in Vancouver (1.8 s) and 10% in
+Mumbai (2.9 s). The origin is now a site that has every chunk. At 60 frames that gave at most 0.14% everywhere; 240 were not repeated.
+
+London took 1.8 s and Seoul 2.5 s without any such fetch, against 0.27 and 0.74 s for frames of 200 KB. The likely cause,
+not isolated, is the chunks whose second copy is in the bucket: each takes three round trips and a real copy there.
+
+In a second run London's mount ended while the benchmark verified a copy. That machine had 32 GiB for six sites and their
+data, and stopped answering, so it probably ran out of memory. Its log was not kept.
