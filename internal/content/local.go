@@ -104,7 +104,7 @@ func (l *localStorage) growSegment(target *segment, size int64) error {
 	if target.data == nil {
 		l.resident = append(l.resident, target)
 	}
-	grown := core.AllocateBytes(int(size))
+	grown := make([]byte, size)
 	copy(grown, target.data)
 	target.data = grown
 	return nil

@@ -3,26 +3,7 @@ package core
 import (
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"unsafe"
 )
-
-const (
-	hugePageSize      = 2 << 20
-	minHugeBufferSize = 256 << 10
-)
-
-// AllocateBytes returns length zero bytes for chunk data. For a large buffer it asks the kernel for huge pages:
-// the runtime keeps returning memory and taking it again, and faults on small pages cost more than encryption.
-func AllocateBytes(length int) []byte {
-	buffer := make([]byte, length)
-	if length >= minHugeBufferSize {
-		address := uintptr(unsafe.Pointer(&buffer[0]))
-		start, end := address&^(hugePageSize-1), (address+uintptr(length)+hugePageSize-1)&^(hugePageSize-1)
-		_, _, _ = syscall.Syscall(syscall.SYS_MADVISE, start, end-start, syscall.MADV_HUGEPAGE) // It is only advice.
-	}
-	return buffer
-}
 
 // Buffer is memory for chunk data that is reused once every holder has released it. Releasing is optional:
 // otherwise the garbage collector frees it. A nil Buffer stands for memory that is never reused.
@@ -43,7 +24,7 @@ func AcquireBuffer(length int) *Buffer {
 	} else if memory, ok := bufferPools[blockCount].Get().(*[]byte); ok {
 		buffer.Data = (*memory)[:length]
 	} else {
-		buffer.Data = AllocateBytes(blockCount * BlockSize)[:length]
+		buffer.Data = make([]byte, length, blockCount*BlockSize)
 	}
 	return buffer
 }

@@ -30,7 +30,7 @@ func (f *flow) acquireBuffer() []byte {
 	if buffer, ok := bufferPools[size].Get().(*[]byte); ok {
 		return *buffer
 	}
-	return core.AllocateBytes(size)
+	return make([]byte, size)
 }
 
 // segment is the result of one read. An empty one is the end of the stream,
