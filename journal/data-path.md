@@ -81,3 +81,48 @@ bytes on to the client, which the TCP measurement did not. Which queue drops the
 
 240 frames then took 23.8 s, and over 26 s twice, against 35.3 s, over 40 s and 35.2 s for 8c0a23f, alternately. The timeouts
 were too short for the slower runs, in which the cluster had just been upgraded and other loads shared the network.
+
+## Each change by itself
+
+Each row adds one change. Cells are two runs on tmpfs, of 100 cold frames or 2 s of saves. The machine's load average was 50
+to 320 and fell during the second series, so differences of less than 15% prove nothing.
+
+| Change | Cold shot, s | Cold, CPU s/GB of volumes and mounts | Saved, the same |
+| --- | --- | --- | --- |
+| None | 7.2, 4.0 | 23.1, 15.7 | 22.5, 23.8 |
+| Attachments | 5.4, 4.0 | 16.1, 14.0 | 22.5, 20.2 |
+| Larger segments in the emulator: its 2.4, 2.1 s/GB became 2.1, 1.9 | 6.2, 4.1 | 15.4, 15.2 | |
+| Derived windows and budgets | 5.5, 3.8 | 15.8, 14.9 | 21.4, 22.0 |
+| The next frames in the mount's memory | 5.1, 2.7 | 15.5, 14.5 | |
+| Kernel read-ahead of 1 MiB | 5.2, 2.4 | 14.6, 12.0 | |
+| Pieces of 2 MiB | 3.4, 2.3 | 13.4, 11.4 | 21.3, 23.7 |
+| Huge pages (c7f6fb4, removed) | 3.5, 3.3 | 14.9, 13.6 | 27.0, 26.2 |
+| Direct reads, which tmpfs cannot show | 3.6, 2.4 | 14.9, 12.8 | |
+| Reused buffers | 3.3, 3.3 | 10.9, 11.8 | 21.7, 17.0 |
+| Direct writes of the mount's cache, likewise | 3.8, 3.0 | 12.7, 11.5 | |
+
+Huge pages won their microbenchmark by 15 times and lost all four comparisons here.
+
+## Against 8c0a23f
+
+Three alternating runs on an idle 32-vCPU machine, driven by one benchmark program. The new build still asked for huge pages.
+
+| | 8c0a23f | New |
+| --- | --- | --- |
+| 240 frames of 13 MB, over bytes / bandwidth | 3.13, 3.15, 3.35 | 1.76, 1.67, 1.71 |
+| 60 frames of 50 MB | 3.00, 2.84, 2.85 | 1.73, 1.73, 1.68 |
+| CPU s/GB delivered | 13.5, 13.3, 14.4 | 7.4, 7.3, 7.4 |
+| Saved MB/s | 894, 933, 978 | 1,026, 1,064, 1,176 |
+| CPU s/GB saved | 21.8, 21.0, 19.8 | 17.8, 17.3, 15.9 |
+| Slowest of 80 publishes during those saves, ms | 496, 600, 589 | **993, 711, 972** |
+
+The publishes became slower, and the cause was not found. The larger budget for saves is the first suspect.
+
+The benchmark itself had been a limit: ChaCha8 generated the expected bytes at 1.5 GB/s, on the reader's thread. AES gives
+6.3 GB/s, which alone took 8c0a23f from 4.2 x to 3.1 x. The reader now needs 14 ms for a frame that the link carries in 11.
+
+Saves are far from their floor. In a saving volume, 20% of the CPU time went to tmpfs, 21% to AES, 13% to copies and 12% to
+sockets. Mounts still allocate their write buffers, and spill them when many writers share one.
+
+A first series of the main job on separate machines gave no result, because its sites had different numbers of workers. The
+second, in docs/scaling.md, did not include 8c0a23f.
