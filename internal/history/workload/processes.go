@@ -72,10 +72,17 @@ func (c *client) killFrameWriter() {
 	const script = `exec 3>"$0" && cat >&3; kill -KILL $$`
 	c.recordSaveBy(newOperation(history.KindKilledSave, c.index, framesDirectory, rand.N(coldFrame+1)), func(c call) error {
 		command := newCommand(content{Version: c.Version, Size: c.Size}.encode(), "sh", "-c", script, c.getPath())
-		output, err := command.CombinedOutput()
+		var output bytes.Buffer
+		command.Stderr = &output
+		c.beginSave() // execve closes the copies of this process's write descriptors, whose files a save may have locked.
+		if err := command.Start(); err != nil {
+			return err
+		}
+		c.beginCall()
+		err := command.Wait()
 		if command.ProcessState != nil && !command.ProcessState.Exited() {
 			return errKilled
 		}
-		return fmt.Errorf("%w: %s", err, output)
+		return fmt.Errorf("%w: %s", err, &output)
 	})
 }

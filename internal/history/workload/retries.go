@@ -42,7 +42,8 @@ func (c *client) retryFailedSaves(leavesAutomaticRetries bool) {
 			continue
 		}
 		retry, err := c.newRetry(failure)
-		if err != nil {
+		if err != nil { // Its retry could not be recorded, and it would hold back the file's later saves.
+			c.discardFailedSave(failure)
 			continue
 		}
 		outcome := c.recordOperation(retry, func(operation call) error {
