@@ -29,152 +29,119 @@ linters:
     nolintlint:
       require-explanation: true
       require-specific: true
-    # Imports point toward core. Each rule lists what a layer may import from this module.
+    # The layers of docs/architecture.md.
     depguard:
       rules:
+        # Each of these rules lists the packages of this module that a lower layer may import.
         core:
           list-mode: lax
-          files: ["**/internal/core/*.go", "!$test"]
-          deny: [{pkg: github.com/tallowmere/shotfs, desc: imports point toward core}]
+          files: ["${base-path}/internal/core/*.go", "!$test"]
+          deny: [{pkg: github.com/tallowmere/shotfs, desc: not among the allowed imports of this layer}]
           allow:
             - github.com/tallowmere/shotfs/proto
-        deterministic:
+        configuration:
           list-mode: lax
-          files: ["**/internal/config/*.go", "**/internal/policy/*.go", "**/internal/{namespace,pendingsave}/*.go", "!$test"]
-          deny: [{pkg: github.com/tallowmere/shotfs, desc: imports point toward core}]
+          files: ["${base-path}/internal/{config,policy}/**", "!$test"]
+          deny: [{pkg: github.com/tallowmere/shotfs, desc: not among the allowed imports of this layer}]
           allow:
             - github.com/tallowmere/shotfs/proto
             - github.com/tallowmere/shotfs/internal/core
             - github.com/tallowmere/shotfs/internal/config
-            - github.com/tallowmere/shotfs/internal/policy
-            - github.com/tallowmere/shotfs/internal/pebbleio
+        storage:
+          list-mode: lax
+          files: ["${base-path}/internal/storage/**", "!$test"]
+          deny: [{pkg: github.com/tallowmere/shotfs, desc: not among the allowed imports of this layer}]
+          allow:
+            - github.com/tallowmere/shotfs/proto
+            - github.com/tallowmere/shotfs/internal/core
         transport:
           list-mode: lax
-          files: ["**/internal/pki/*.go", "**/internal/transport/*.go", "**/internal/{delegation,diskcache,mountpoint,pebbleio,tracing}/*.go", "!$test"]
-          deny: [{pkg: github.com/tallowmere/shotfs, desc: imports point toward core}]
+          files: ["${base-path}/internal/rpc/{delegation,pacer,pki,tracing,transport}/*.go", "!$test"]
+          deny: [{pkg: github.com/tallowmere/shotfs, desc: not among the allowed imports of this layer}]
           allow:
             - github.com/tallowmere/shotfs/proto
             - github.com/tallowmere/shotfs/internal/core
             - github.com/tallowmere/shotfs/internal/config
-            - github.com/tallowmere/shotfs/internal/pki
-        protocols:
+            - github.com/tallowmere/shotfs/internal/rpc/pki
+        rpc:
           list-mode: lax
-          files: ["**/internal/consensus/*.go", "**/internal/{s3,transfer}/*.go", "**/internal/volumeclient/**", "**/internal/metaclient/*.go", "!$test"]
-          deny: [{pkg: github.com/tallowmere/shotfs, desc: imports point toward core}]
+          files: ["${base-path}/internal/rpc/**", "!$test"]
+          deny: [{pkg: github.com/tallowmere/shotfs, desc: not among the allowed imports of this layer}]
+          allow:
+            - github.com/tallowmere/shotfs/proto
+            - github.com/tallowmere/shotfs/internal/core
+            - github.com/tallowmere/shotfs/internal/config
+            - github.com/tallowmere/shotfs/internal/rpc
+            - github.com/tallowmere/shotfs/internal/storage/stripe
+        deterministic:
+          list-mode: lax
+          files: ["${base-path}/internal/{meta/namespace,meta/replication/protocol,fsclient/pendingsave}/*.go", "!$test"]
+          deny: [{pkg: github.com/tallowmere/shotfs, desc: not among the allowed imports of this layer}]
           allow:
             - github.com/tallowmere/shotfs/proto
             - github.com/tallowmere/shotfs/internal/core
             - github.com/tallowmere/shotfs/internal/config
             - github.com/tallowmere/shotfs/internal/policy
-            - github.com/tallowmere/shotfs/internal/transport
-            - github.com/tallowmere/shotfs/internal/tracing
-            - github.com/tallowmere/shotfs/internal/transfer
-            - github.com/tallowmere/shotfs/internal/pebbleio
-            - github.com/tallowmere/shotfs/internal/stripe
-            - github.com/tallowmere/shotfs/internal/volumeclient/peers
-        # The layers of docs/architecture.md. A package that no rule exempts is in the lowest.
-        commands:
+            - github.com/tallowmere/shotfs/internal/storage/pebbleio
+            - github.com/tallowmere/shotfs/internal/meta/namespace
+        # Each of these rules exempts the directories that may import an upper layer. So a new directory imports none.
+        cli:
           list-mode: lax
-          files:
-            - $all
-            - "!$test"
-            - "!${base-path}/cmd/**"
+          files: [$all, "!$test", "!${base-path}/cmd/**"]
           deny:
             - {pkg: github.com/tallowmere/shotfs/internal/cli, desc: only cmd uses it}
-        test-tools:
+        devtools:
           list-mode: lax
-          files:
-            - $all
-            - "!$test"
-            - &commands "!${base-path}/{cmd,examples,internal/cli}/**"
-            - &test-tools "!${base-path}/{test,internal/bench,internal/demo,internal/devcluster,internal/history,internal/simulation}/**"
+          files: [$all, "!$test", &top "!${base-path}/{cmd,examples,test,internal/cli,internal/devcluster,internal/devtools}/**"]
           deny:
-            - {pkg: github.com/tallowmere/shotfs/internal/bench, desc: only commands and tests use it}
-            - {pkg: github.com/tallowmere/shotfs/internal/demo, desc: only commands and tests use it}
             - {pkg: github.com/tallowmere/shotfs/internal/devcluster, desc: only commands and tests use it}
-            - {pkg: github.com/tallowmere/shotfs/internal/history, desc: only commands and tests use it}
-            - {pkg: github.com/tallowmere/shotfs/internal/simulation, desc: only commands and tests use it}
+            - {pkg: github.com/tallowmere/shotfs/internal/devtools, desc: only commands and tests use it}
             - {pkg: github.com/tallowmere/shotfs/internal/core/coretest, desc: only commands and tests use it}
-            - {pkg: github.com/tallowmere/shotfs/internal/transport/transporttest, desc: only commands and tests use it}
+            - {pkg: github.com/tallowmere/shotfs/internal/rpc/transport/transporttest, desc: only commands and tests use it}
             - {pkg: github.com/tallowmere/shotfs/test, desc: only commands and tests use it}
         tools:
           list-mode: lax
-          files:
-            - $all
-            - "!$test"
-            - *commands
-            - *test-tools
-            - &public-client "!${base-path}/client/**"
-            - &tools "!${base-path}/internal/{changefeed,deploy,monitor,restore,verify}/**"
+          files: [$all, "!$test", *top, &tools "!${base-path}/{client,internal/tools}/**"]
           deny:
-            - {pkg: github.com/tallowmere/shotfs/client, desc: servers and their parts use no tool}
-            - {pkg: github.com/tallowmere/shotfs/internal/changefeed, desc: servers and their parts use no tool}
-            - {pkg: github.com/tallowmere/shotfs/internal/deploy, desc: servers and their parts use no tool}
-            - {pkg: github.com/tallowmere/shotfs/internal/monitor, desc: servers and their parts use no tool}
-            - {pkg: github.com/tallowmere/shotfs/internal/restore, desc: servers and their parts use no tool}
-            - {pkg: github.com/tallowmere/shotfs/internal/verify, desc: servers and their parts use no tool}
-        servers:
+            - {pkg: github.com/tallowmere/shotfs/client, desc: a server uses no tool}
+            - {pkg: github.com/tallowmere/shotfs/internal/tools, desc: a server uses no tool}
+        meta:
           list-mode: lax
-          files:
-            - $all
-            - "!$test"
-            - *commands
-            - *test-tools
+          files: [$all, "!$test", *top, &meta "!${base-path}/internal/meta/**"]
           deny:
-            - {pkg: github.com/tallowmere/shotfs/internal/meta$, desc: a server is reached through RPC}
-            - {pkg: github.com/tallowmere/shotfs/internal/mount$, desc: a server is reached through RPC}
-            - {pkg: github.com/tallowmere/shotfs/internal/volume$, desc: a server is reached through RPC}
-        volume-parts:
-          list-mode: lax
-          files:
-            - $all
-            - "!$test"
-            - "!${base-path}/internal/volume/**"
-          deny:
-            - {pkg: github.com/tallowmere/shotfs/internal/volume/, desc: chunks are reached through RPC}
-        meta-parts:
-          list-mode: lax
-          files:
-            - $all
-            - "!$test"
-            - *commands
-            - *test-tools
-            - "!${base-path}/internal/{meta,placement,collector,archive,stamp,replication}/**"
-          deny:
-            - {pkg: github.com/tallowmere/shotfs/internal/archive, desc: metadata is reached through RPC}
-            - {pkg: github.com/tallowmere/shotfs/internal/collector, desc: metadata is reached through RPC}
-            - {pkg: github.com/tallowmere/shotfs/internal/consensus, desc: metadata is reached through RPC}
-            - {pkg: github.com/tallowmere/shotfs/internal/namespace, desc: metadata is reached through RPC}
-            - {pkg: github.com/tallowmere/shotfs/internal/replication, desc: metadata is reached through RPC}
-            - {pkg: github.com/tallowmere/shotfs/internal/stamp, desc: metadata is reached through RPC}
+            - {pkg: github.com/tallowmere/shotfs/internal/meta, desc: metadata is reached through RPC}
+          allow: [github.com/tallowmere/shotfs/internal/meta/placement]
         placement:
           list-mode: lax
-          files:
-            - $all
-            - "!$test"
-            - *commands
-            - *test-tools
-            - *tools
-            - "!${base-path}/internal/meta/**"
+          files: [$all, "!$test", *top, *tools, *meta]
           deny:
-            - {pkg: github.com/tallowmere/shotfs/internal/placement, desc: only meta runs it and only tools call it}
-        client-parts:
+            - {pkg: github.com/tallowmere/shotfs/internal/meta/placement, desc: only meta runs it and only tools call it}
+        volume:
           list-mode: lax
-          files:
-            - $all
-            - "!$test"
-            - *commands
-            - *test-tools
-            - *public-client
-            - *tools
-            - "!${base-path}/internal/{mount,fsclient,fanout}/**"
+          files: [$all, "!$test", *top, &volume "!${base-path}/internal/volume/**"]
           deny:
-            - {pkg: github.com/tallowmere/shotfs/internal/chunkcache, desc: only clients use it}
-            - {pkg: github.com/tallowmere/shotfs/internal/content, desc: only clients use it}
-            - {pkg: github.com/tallowmere/shotfs/internal/fanout, desc: only clients use it}
+            - {pkg: github.com/tallowmere/shotfs/internal/volume$, desc: a volume is reached through RPC}
+        volume-parts:
+          list-mode: lax
+          files: [$all, "!$test", *volume]
+          deny:
+            - {pkg: github.com/tallowmere/shotfs/internal/volume/, desc: chunks are reached through RPC}
+        mount:
+          list-mode: lax
+          files: [$all, "!$test", *top, &mount "!${base-path}/internal/mount/**"]
+          deny:
+            - {pkg: github.com/tallowmere/shotfs/internal/mount, desc: a mount is reached through mountcontrol}
+          allow: [github.com/tallowmere/shotfs/internal/mount/mountcontrol]
+        mountcontrol:
+          list-mode: lax
+          files: [$all, "!$test", *top, *tools, *mount]
+          deny:
+            - {pkg: github.com/tallowmere/shotfs/internal/mount/mountcontrol, desc: only a mount serves it and only tools call it}
+        fsclient:
+          list-mode: lax
+          files: [$all, "!$test", *top, *tools, *mount, "!${base-path}/internal/fsclient/**"]
+          deny:
             - {pkg: github.com/tallowmere/shotfs/internal/fsclient, desc: only clients use it}
-            - {pkg: github.com/tallowmere/shotfs/internal/mountcontrol, desc: only clients use it}
-            - {pkg: github.com/tallowmere/shotfs/internal/sequence, desc: only clients use it}
         fuse:
           list-mode: lax
           files: ["$all", "!**/internal/mount/**", "!**/faultydisk/**", "!$test"]

@@ -22,7 +22,7 @@ build:
 test: test-unit test-cluster
 
 # These packages start no goroutine, and the race detector makes their tests ten times slower.
-SEQUENTIAL_PACKAGES := /internal/(namespace|simulation)$$
+SEQUENTIAL_PACKAGES := /internal/(meta/namespace|devtools/simulation)$$
 
 test-unit:
 	go test -count=1 $$(go list ./... | grep -E '$(SEQUENTIAL_PACKAGES)')

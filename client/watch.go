@@ -4,7 +4,7 @@ import (
 	"context"
 	"iter"
 
-	"github.com/tallowmere/shotfs/internal/changefeed"
+	"github.com/tallowmere/shotfs/internal/tools/changefeed"
 )
 
 // Event is one change of the namespace, or a checkpoint.

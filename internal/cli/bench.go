@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/shotfs/internal/bench"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devcluster"
+	"github.com/tallowmere/shotfs/internal/devtools/bench"
 )
 
 // workloadConstructors has one element for each bench_WORKLOAD.go file, added by its init function.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/shotfs/internal/bench"
 	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/devtools/bench"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchChurnCommand) }

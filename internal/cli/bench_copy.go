@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/shotfs/internal/bench"
+	"github.com/tallowmere/shotfs/internal/devtools/bench"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchCopyCommand) }

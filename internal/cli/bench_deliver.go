@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/shotfs/internal/bench"
 	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/devtools/bench"
 )
 
 // deliverMountCount stands for a farm: the kernel lets each mount create one file at a time in a directory.

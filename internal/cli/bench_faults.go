@@ -16,9 +16,9 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devcluster"
-	"github.com/tallowmere/shotfs/internal/history"
-	"github.com/tallowmere/shotfs/internal/history/faultrun"
-	"github.com/tallowmere/shotfs/internal/history/workload"
+	"github.com/tallowmere/shotfs/internal/devtools/history"
+	"github.com/tallowmere/shotfs/internal/devtools/history/faultrun"
+	"github.com/tallowmere/shotfs/internal/devtools/history/workload"
 )
 
 const loadFlagUsage = "`FACTOR` on each mount's rate of operations"

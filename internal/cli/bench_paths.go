@@ -5,7 +5,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/shotfs/internal/bench"
+	"github.com/tallowmere/shotfs/internal/devtools/bench"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchPathsCommand) }

@@ -5,8 +5,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/shotfs/internal/bench"
-	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/internal/devtools/bench"
+	"github.com/tallowmere/shotfs/internal/rpc/transport"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchStripesCommand) }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tallowmere/shotfs/client"
 	"github.com/tallowmere/shotfs/internal/config"
-	"github.com/tallowmere/shotfs/internal/monitor/canary"
+	"github.com/tallowmere/shotfs/internal/tools/monitor/canary"
 )
 
 func init() { registerCommand(newCanaryCommand) }

@@ -12,7 +12,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
-	"github.com/tallowmere/shotfs/internal/treecopy"
+	"github.com/tallowmere/shotfs/internal/fsclient/treecopy"
 )
 
 const copyProgressInterval = 200 * time.Millisecond

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/tallowmere/shotfs/internal/monitor"
+	"github.com/tallowmere/shotfs/internal/tools/monitor"
 )
 
 const logLevelEnvironmentVariable = "SHOTFS_LOG_LEVEL"

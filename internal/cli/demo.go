@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/config"
-	"github.com/tallowmere/shotfs/internal/demo"
+	"github.com/tallowmere/shotfs/internal/devtools/demo"
 )
 
 func init() { registerCommand(newDemoCommand) }

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/config"
-	"github.com/tallowmere/shotfs/internal/deploy"
-	"github.com/tallowmere/shotfs/internal/pki"
+	"github.com/tallowmere/shotfs/internal/rpc/pki"
+	"github.com/tallowmere/shotfs/internal/tools/deploy"
 )
 
 func init() { registerCommand(newInitCommand) }

@@ -6,8 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/shotfs/internal/monitor"
-	"github.com/tallowmere/shotfs/internal/monitor/page"
+	"github.com/tallowmere/shotfs/internal/tools/monitor"
+	"github.com/tallowmere/shotfs/internal/tools/monitor/page"
 )
 
 func init() { registerCommand(newMonitorCommand) }

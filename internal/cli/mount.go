@@ -16,7 +16,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount"
-	"github.com/tallowmere/shotfs/internal/tracing"
+	"github.com/tallowmere/shotfs/internal/rpc/tracing"
 )
 
 const (

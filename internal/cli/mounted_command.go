@@ -17,7 +17,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/mount"
-	"github.com/tallowmere/shotfs/internal/mountcontrol"
+	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
 )
 
 // accessByMountedCommand lists the commands that a mount runs, with the access that each needs to a

@@ -8,8 +8,8 @@ import (
 	"os"
 	"path"
 
-	"github.com/tallowmere/shotfs/internal/mountcontrol"
-	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
+	"github.com/tallowmere/shotfs/internal/rpc/transport"
 )
 
 // openMountPath finds the cluster, site and namespace path of localPath through

@@ -14,7 +14,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
-	"github.com/tallowmere/shotfs/internal/restore"
+	"github.com/tallowmere/shotfs/internal/tools/restore"
 )
 
 // maxClockSkew is how far a commit time, which a meta node assigns, may be ahead of this machine's clock.

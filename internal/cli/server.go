@@ -8,8 +8,8 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/tracing"
-	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/internal/rpc/tracing"
+	"github.com/tallowmere/shotfs/internal/rpc/transport"
 )
 
 // newServerCommand returns the command that runs a node of the given role until SIGTERM.

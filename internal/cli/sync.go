@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/shotfs/internal/mountcontrol"
+	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
 )
 
 func init() { registerCommand(newSyncCommand) }

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/config"
-	"github.com/tallowmere/shotfs/internal/verify"
+	"github.com/tallowmere/shotfs/internal/tools/verify"
 )
 
 func init() { registerCommand(newVerifyCommand) }

@@ -15,8 +15,8 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/pki"
-	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/internal/rpc/pki"
+	"github.com/tallowmere/shotfs/internal/rpc/transport"
 )
 
 // Ports on the cluster's private loopback address.

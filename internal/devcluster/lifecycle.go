@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/config"
-	"github.com/tallowmere/shotfs/internal/mountpoint"
+	"github.com/tallowmere/shotfs/internal/mount/mountpoint"
 )
 
 const (

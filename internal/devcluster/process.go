@@ -16,7 +16,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/mountpoint"
+	"github.com/tallowmere/shotfs/internal/mount/mountpoint"
 )
 
 const (

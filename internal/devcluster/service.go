@@ -8,7 +8,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devcluster/bucket"
 	"github.com/tallowmere/shotfs/internal/devcluster/emulator"
-	"github.com/tallowmere/shotfs/internal/monitor"
+	"github.com/tallowmere/shotfs/internal/tools/monitor"
 )
 
 // RunService runs "emulator" or "bucket" in the calling process until ctx ends.

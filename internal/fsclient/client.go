@@ -19,14 +19,14 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tallowmere/shotfs/internal/chunkcache"
-	"github.com/tallowmere/shotfs/internal/content"
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/fanout"
-	"github.com/tallowmere/shotfs/internal/metaclient"
-	"github.com/tallowmere/shotfs/internal/pendingsave"
-	"github.com/tallowmere/shotfs/internal/transport"
-	"github.com/tallowmere/shotfs/internal/volumeclient"
+	"github.com/tallowmere/shotfs/internal/fsclient/chunkcache"
+	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/fsclient/fanout"
+	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
+	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
+	"github.com/tallowmere/shotfs/internal/rpc/transport"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 

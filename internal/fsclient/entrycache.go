@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/delegation"
+	"github.com/tallowmere/shotfs/internal/rpc/delegation"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -18,13 +18,13 @@ const (
 	maxCachedEntryCount = 1 << 15
 	// maxCachedEntryBytes bounds the inline data and chunk lists of all cached entries.
 	maxCachedEntryBytes = 64 << 20
-	// QuietDuration is how long an inode must be unchanged before a delegation is requested, so that recalls stay rare.
-	QuietDuration = 5 * time.Second
+	// MinIdleDuration is how long an inode must be unchanged before a delegation is requested, so that recalls stay rare.
+	MinIdleDuration = 5 * time.Second
 )
 
-// IsQuiet reports whether inode has not changed for QuietDuration. Clock skew affects only speed.
-func IsQuiet(inode *pb.Inode) bool {
-	return time.Since(time.Unix(0, inode.GetChangeTime())) > QuietDuration
+// IsIdle reports whether inode has not changed for MinIdleDuration. Clock skew affects only speed.
+func IsIdle(inode *pb.Inode) bool {
+	return time.Since(time.Unix(0, inode.GetChangeTime())) > MinIdleDuration
 }
 
 // EntryCache answers repeated lookups of files, symbolic links and missing names under delegations.
@@ -144,7 +144,7 @@ func (c *EntryCache) preloadEntries(ctx context.Context, entries []*Entry) {
 // isCacheable excludes what can change without a recall: the times of a directory,
 // and a file that has another name.
 func isCacheable(inode *pb.Inode) bool {
-	return !core.IsDirectory(inode) && inode.GetLinkCount() == 1 && IsQuiet(inode)
+	return !core.IsDirectory(inode) && inode.GetLinkCount() == 1 && IsIdle(inode)
 }
 
 func (e cachedEntry) isValid() bool {

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/metaclient"
-	"github.com/tallowmere/shotfs/internal/sequence"
+	"github.com/tallowmere/shotfs/internal/fsclient/sequence"
+	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -16,7 +16,7 @@ const minRemoteReadDuration = 25 * time.Millisecond
 func (c *Client) exploreAroundFile(entry *Entry) {
 	file := sequence.File{Name: entry.Link.Name, Size: int64(entry.Inode.GetVersion().GetSize())}
 	// The neighbors of a new file are new too, and their delivery is up to the rules.
-	if entry.Link.Parent == 0 || !IsQuiet(entry.Inode) || !sequence.IsExplorable(file) {
+	if entry.Link.Parent == 0 || !IsIdle(entry.Inode) || !sequence.IsExplorable(file) {
 		return
 	}
 	c.getExplorer().RecordRead(entry.Link.Parent, file)

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tallowmere/shotfs/internal/content"
+	"github.com/tallowmere/shotfs/internal/fsclient/content"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 

@@ -4,9 +4,9 @@ import (
 	"context"
 	"math"
 
-	"github.com/tallowmere/shotfs/internal/content"
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/pendingsave"
+	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 )
 
 // A draft that changed only locked ranges commits the current version with those ranges written

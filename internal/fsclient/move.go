@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/tallowmere/shotfs/internal/content"
-	"github.com/tallowmere/shotfs/internal/metaclient"
+	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 )
 
 // staleContent is a file's content before a lock moved it to a newer version. Until the mount has dropped the

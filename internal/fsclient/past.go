@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/metaclient"
+	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 )
 
 // OpenPastVersion opens, for reading, the version that a file had at a commit time. Reads may fail once it expires.

@@ -7,10 +7,10 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/tallowmere/shotfs/internal/chunkcache"
-	"github.com/tallowmere/shotfs/internal/content"
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/transfer"
+	"github.com/tallowmere/shotfs/internal/fsclient/chunkcache"
+	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/rpc/pacer"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -127,7 +127,7 @@ func (r *readAhead) stop() {
 
 // computeSiteWindow returns how many bytes ahead of a reader chunks are brought to the site.
 func computeSiteWindow(options Options) int64 {
-	return min(max(siteWindowRoundTrips*transfer.ComputeWindows(options.Endpoint.Config(), options.Site).Largest, minSiteWindow), maxSiteWindow)
+	return min(max(siteWindowRoundTrips*pacer.ComputeWindows(options.Endpoint.Config(), options.Site).Largest, minSiteWindow), maxSiteWindow)
 }
 
 // getMemoryWindow returns how many unread bytes the memory cache can hold without evicting them.

@@ -7,7 +7,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/sequence"
+	"github.com/tallowmere/shotfs/internal/fsclient/sequence"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 

@@ -5,8 +5,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallowmere/shotfs/internal/content"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient/content"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 

@@ -3,7 +3,7 @@ package meta
 import (
 	"context"
 
-	"github.com/tallowmere/shotfs/internal/delegation"
+	"github.com/tallowmere/shotfs/internal/rpc/delegation"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 

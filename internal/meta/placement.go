@@ -3,8 +3,8 @@ package meta
 import (
 	"context"
 
-	"github.com/tallowmere/shotfs/internal/namespace"
-	"github.com/tallowmere/shotfs/internal/placement"
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
+	"github.com/tallowmere/shotfs/internal/meta/placement"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 

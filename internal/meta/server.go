@@ -18,15 +18,15 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tallowmere/shotfs/internal/config"
-	"github.com/tallowmere/shotfs/internal/consensus"
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/delegation"
-	"github.com/tallowmere/shotfs/internal/namespace"
-	"github.com/tallowmere/shotfs/internal/placement"
-	"github.com/tallowmere/shotfs/internal/replication"
-	"github.com/tallowmere/shotfs/internal/stamp"
-	"github.com/tallowmere/shotfs/internal/tracing"
-	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/internal/meta/consensus"
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
+	"github.com/tallowmere/shotfs/internal/meta/placement"
+	"github.com/tallowmere/shotfs/internal/meta/replication"
+	"github.com/tallowmere/shotfs/internal/meta/stamp"
+	"github.com/tallowmere/shotfs/internal/rpc/delegation"
+	"github.com/tallowmere/shotfs/internal/rpc/tracing"
+	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 

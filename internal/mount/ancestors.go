@@ -9,9 +9,9 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/delegation"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
+	"github.com/tallowmere/shotfs/internal/rpc/delegation"
 )
 
 const (
@@ -207,15 +207,15 @@ func (fs *fileSystem) verifyDirectory(thread uint32, n *node) (err error) {
 	}
 	n.directory.verifiedEpoch = epoch
 	if err == nil && core.InodeID(entry.Inode.GetId()) == n.inode {
-		fs.observeEntryLocked(n, entry)
+		fs.storeEntryIfNewerLocked(n, entry)
 	} else if parent != nil && parent.directory.children[name] == n {
 		fs.dropEntryLocked(n)
 	}
 	return nil
 }
 
-// observeEntryLocked stores attributes that another mount may have changed, unless a directory has newer ones.
-func (fs *fileSystem) observeEntryLocked(n *node, entry *fsclient.Entry) {
+// storeEntryIfNewerLocked stores attributes that another mount may have changed, unless a directory has newer ones.
+func (fs *fileSystem) storeEntryIfNewerLocked(n *node, entry *fsclient.Entry) {
 	inode := entry.Inode
 	if n.directory != nil && entry.Index() != 0 {
 		if entry.Index() < n.directory.attributesIndex && time.Since(n.attributesTime) < cacheTimeout { // A restored site starts at a lower index.

@@ -107,7 +107,7 @@ func (fs *fileSystem) refreshAttributes(thread uint32, n *node, maxAge time.Dura
 		return nil, err
 	}
 	fs.runLocked(func() {
-		fs.observeEntryLocked(n, entry)
+		fs.storeEntryIfNewerLocked(n, entry)
 		n.setAttributeGrants(grants)
 	})
 	return entry.Inode, nil

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallowmere/shotfs/internal/delegation"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/rpc/delegation"
 )
 
 // chdir and O_PATH send no request for a directory that the kernel has cached. So
@@ -30,7 +30,7 @@ func (fs *fileSystem) findEntry(request *entryRequest) (*fsclient.Entry, error) 
 	}
 	fs.mutex.Lock()
 	directory := request.parent.directory.children[request.name]
-	mayBeDelegated := directory == nil && fsclient.IsQuiet(request.parent.attributes)
+	mayBeDelegated := directory == nil && fsclient.IsIdle(request.parent.attributes)
 	fs.mutex.Unlock()
 	if request.walk != nil || !mayBeDelegated || !fs.entries.HasEntry(request.getLink()) {
 		w, step, err := fs.resolveLookup(request)

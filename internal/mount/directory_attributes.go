@@ -7,9 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/delegation"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
+	"github.com/tallowmere/shotfs/internal/rpc/delegation"
 )
 
 // Programs such as Python list a directory again only if its modification time has changed. So the
@@ -59,7 +59,7 @@ func (fs *fileSystem) acquireAttributeGrantsLocked(n *node) (grants attributeGra
 	if n.parent != nil {
 		grants.name = acquireGrant(fs.updateNameKeyLocked(n))
 	}
-	if fsclient.IsQuiet(n.attributes) {
+	if fsclient.IsIdle(n.attributes) {
 		grants.entries = acquireGrant(delegation.MakeEntriesKey(n.inode))
 	}
 	return grants

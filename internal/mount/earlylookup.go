@@ -53,7 +53,7 @@ func (fs *fileSystem) lookUpEarly(caller fuse.Caller, parent *node) (isCurrent b
 	switch {
 	case isSameCall:
 		call = previous.call
-	case !isKnownParent && fsclient.IsQuiet(inode):
+	case !isKnownParent && fsclient.IsIdle(inode):
 		return false, nil
 	default:
 		call = proc.ReadCall(thread)
@@ -69,7 +69,7 @@ func (fs *fileSystem) lookUpEarly(caller fuse.Caller, parent *node) (isCurrent b
 		names = listLastNames(call, parent)
 	})
 	// Without search permission no LOOKUP follows, and the answers would remain for the next call.
-	if len(names) == 0 || fsclient.IsQuiet(inode) || fs.readsDelegatedFile(thread, call, parent) || !readCredentials(caller).HasAccess(inode, unix.X_OK) {
+	if len(names) == 0 || fsclient.IsIdle(inode) || fs.readsDelegatedFile(thread, call, parent) || !readCredentials(caller).HasAccess(inode, unix.X_OK) {
 		return isCurrent, nil
 	}
 	answers := &earlyParent{startTime: time.Now(), permissions: inode, awaitsLockedCheck: call.Operation == proc.NameOpen && endsOnlyIn(call.Paths[0], parentName)}
@@ -143,7 +143,7 @@ func (fs *fileSystem) resolveNames(thread uint32, parent *node, names []string, 
 	}
 	answers.resolution, answers.steps = resolution, resolution.Steps
 	fs.runLocked(func() {
-		fs.observeEntryLocked(parent, resolution.Directory)
+		fs.storeEntryIfNewerLocked(parent, resolution.Directory)
 		parent.setAttributeGrants(grants)
 	})
 	return nil

@@ -16,9 +16,9 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/mountpoint"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
-	"github.com/tallowmere/shotfs/internal/mountpoint"
-	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/internal/rpc/transport"
 )
 
 // maxBackgroundRequests bounds concurrent read-ahead, writeback and RELEASE requests.

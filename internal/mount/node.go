@@ -95,7 +95,7 @@ func (fs *fileSystem) getOrAddNodeLocked(key nodeKey, entry *fsclient.Entry) *no
 		fs.addKeyLocked(n, key)
 	}
 	n.entry = entry
-	fs.observeEntryLocked(n, entry)
+	fs.storeEntryIfNewerLocked(n, entry)
 	return n
 }
 

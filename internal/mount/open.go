@@ -169,7 +169,8 @@ func (fs *fileSystem) attachFileLocked(n *node, file *fsclient.File, isDraft boo
 // dropReferenceLocked reports whether the reference was the last, in which case
 // the caller must call closeFiles.
 func (fs *fileSystem) dropReferenceLocked(open *openFile) bool {
-	if open.referenceCount--; open.referenceCount > 0 {
+	open.referenceCount--
+	if open.referenceCount > 0 {
 		return false
 	}
 	if open.isDraft {

@@ -104,7 +104,8 @@ func (fs *fileSystem) startLookup(request entryRequest) fuse.Status {
 
 func (fs *fileSystem) identifyTruncatingCall(thread uint32) {
 	var r *retry
-	if fs.runLocked(func() { r = fs.retriesByThread[thread] }); r != nil && r.access == accessTruncate {
+	fs.runLocked(func() { r = fs.retriesByThread[thread] })
+	if r != nil && r.access == accessTruncate {
 		flags, _ := proc.ReadOpenFlags(thread)
 		fs.runLocked(func() { r.isTruncating = flags&(unix.O_TRUNC|unix.O_PATH) == unix.O_TRUNC })
 	}

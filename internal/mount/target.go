@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/mount/mountpoint"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
-	"github.com/tallowmere/shotfs/internal/mountpoint"
 )
 
 // mountTarget is a mount point that is ready for newServer.

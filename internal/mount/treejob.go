@@ -17,7 +17,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
-	"github.com/tallowmere/shotfs/internal/treecopy"
+	"github.com/tallowmere/shotfs/internal/fsclient/treecopy"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 

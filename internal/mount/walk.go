@@ -160,7 +160,7 @@ func (fs *fileSystem) startWalk(thread uint32, anchor walkRequest) (*walk, error
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	w.resolution, *fs.walks.getSlot(thread) = resolution, w
-	fs.observeEntryLocked(anchor.directory, resolution.Directory)
+	fs.storeEntryIfNewerLocked(anchor.directory, resolution.Directory)
 	anchor.directory.setAttributeGrants(grants)
 	for _, step := range resolution.Steps {
 		w.steps = append(w.steps, walkStep{Step: step, knownDirectory: fs.confirmDirectoryLocked(known[step.Link], step, w.epoch)})
@@ -202,7 +202,7 @@ func (fs *fileSystem) confirmDirectoryLocked(known knownDirectory, step fsclient
 	if n == nil || step.Committed == nil || step.Committed.ID() != n.inode || n.parent == nil || n.parent.getChildLink(n.name) != step.Link {
 		return knownDirectory{}
 	}
-	fs.observeEntryLocked(n, step.Committed)
+	fs.storeEntryIfNewerLocked(n, step.Committed)
 	n.setAttributeGrants(known.attributeGrants)
 	fs.setGrantLocked(n, known.attributeGrants.name)
 	n.directory.verifiedEpoch = epoch

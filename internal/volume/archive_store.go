@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/s3"
+	"github.com/tallowmere/shotfs/internal/volume/s3"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 

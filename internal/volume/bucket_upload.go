@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/s3"
-	"github.com/tallowmere/shotfs/internal/volumeclient"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
+	"github.com/tallowmere/shotfs/internal/volume/s3"
 )
 
 // readCheckInterval separates the saves whose objects are read back in the background.

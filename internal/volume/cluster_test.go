@@ -28,9 +28,9 @@ import (
 	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/devcluster/bucket"
 	"github.com/tallowmere/shotfs/internal/devcluster/emulator"
-	"github.com/tallowmere/shotfs/internal/transport/transporttest"
-	"github.com/tallowmere/shotfs/internal/volumeclient"
-	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
+	"github.com/tallowmere/shotfs/internal/rpc/transport/transporttest"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 

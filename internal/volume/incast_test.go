@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tallowmere/shotfs/internal/volumeclient"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 )
 
 func TestSenderGateAdmitsFewConnectionsAndOutlastsPausedOnes(t *testing.T) {

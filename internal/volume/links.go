@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/transfer"
-	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
+	"github.com/tallowmere/shotfs/internal/rpc/pacer"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -31,7 +31,7 @@ type link [2]struct {
 	// pacer is used only on the link's coordinator: the site's first responsive
 	// volume in the link's rendezvous order. The sending site paces a link between
 	// sites; the bucket paces nothing, so this site paces both of its directions.
-	pacer           *transfer.Pacer
+	pacer           *pacer.Pacer
 	bytesInFlight   atomic.Int64 // Of the transfers that this volume has started.
 	queuedReadBytes atomic.Int64 // Of the demand reads that wait at this volume for their grant.
 	byteCount       atomic.Uint64

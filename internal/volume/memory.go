@@ -11,7 +11,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/transfer"
+	"github.com/tallowmere/shotfs/internal/rpc/pacer"
 )
 
 // Limits of the chunk bytes in memory. Each stage has its own, because a stage waits for later stages on
@@ -31,7 +31,7 @@ const (
 
 // computeLinkMemory returns one volume's share of twice the bytes that fill all the links of site.
 func computeLinkMemory(cluster *config.Cluster, site core.SiteID, machineMemory int64) int64 {
-	share := 2 * transfer.ComputeWindows(cluster, site).Sum / int64(max(len(cluster.ListNodes(site, config.RoleVolume)), 1))
+	share := 2 * pacer.ComputeWindows(cluster, site).Sum / int64(max(len(cluster.ListNodes(site, config.RoleVolume)), 1))
 	return max(min(share, machineMemory/linkMemoryDivisor), minLinkMemory)
 }
 

@@ -12,11 +12,11 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/s3"
-	"github.com/tallowmere/shotfs/internal/transfer"
-	"github.com/tallowmere/shotfs/internal/transport"
-	"github.com/tallowmere/shotfs/internal/volumeclient"
-	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
+	"github.com/tallowmere/shotfs/internal/rpc/pacer"
+	"github.com/tallowmere/shotfs/internal/rpc/transport"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
+	"github.com/tallowmere/shotfs/internal/volume/s3"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -48,7 +48,7 @@ func newNetwork(endpoint *transport.Endpoint, node config.Node) (*network, error
 	for location := range n.links {
 		getBandwidth := func() float64 { return n.getBandwidth(core.Location(location)) }
 		for direction := range n.links[location] {
-			n.links[location][direction].pacer = transfer.NewPacer(getBandwidth)
+			n.links[location][direction].pacer = pacer.New(getBandwidth)
 		}
 	}
 	if endpoint.Config().Bucket == nil {

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/volumeclient"
-	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 )
 
 // Each piece costs a grant and, if it is fetched, a call. So on fast links

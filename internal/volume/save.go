@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/volume/store"
-	"github.com/tallowmere/shotfs/internal/volumeclient/peers"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -44,7 +44,8 @@ func (s *server) SaveChunk(stream pb.Volume_SaveChunkServer) error {
 	reportQueue := func() (stop func()) { return s.reportQueueProgress(stream, candidates, startTime) }
 	stopReports := reportQueue()
 	err = s.saveMemory.Acquire(ctx, int64(chunk.GetLength()))
-	if stopReports(); err != nil {
+	stopReports()
+	if err != nil {
 		return err
 	}
 	defer s.saveMemory.Release(int64(chunk.GetLength()))

@@ -14,7 +14,7 @@ import (
 	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"github.com/tallowmere/shotfs/internal/pebbleio"
+	"github.com/tallowmere/shotfs/internal/storage/pebbleio"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 

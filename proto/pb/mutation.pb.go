@@ -836,7 +836,7 @@ type CommitFile struct {
 	Version           *Version         `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
 	InitialAttributes *AttributeChange `protobuf:"bytes,6,opt,name=initial_attributes,json=initialAttributes,proto3" json:"initial_attributes,omitempty"` // Applied only if the commit creates the inode.
 	Attributes        *AttributeChange `protobuf:"bytes,7,opt,name=attributes,proto3" json:"attributes,omitempty"`                                        // Always applied, after initial_attributes.
-	// The following fields are ignored below cluster version 3. internal/pendingsave explains them.
+	// The following fields are ignored below cluster version 3. internal/fsclient/pendingsave explains them.
 	SaveId *SaveId `protobuf:"bytes,16,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"` // If the save is already committed, that outcome is returned.
 	// If present, commit nothing. Unless the save is committed, refuse this earlier request of it for
 	// ever and return version_number zero. Fail with KindConflict if its outcome may have expired.

@@ -22,7 +22,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/devcluster"
 	"github.com/tallowmere/shotfs/internal/devcluster/bucket"
-	"github.com/tallowmere/shotfs/internal/pki"
+	"github.com/tallowmere/shotfs/internal/rpc/pki"
 	"github.com/tallowmere/shotfs/test/harness"
 )
 

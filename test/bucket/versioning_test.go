@@ -10,7 +10,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/coretest"
-	"github.com/tallowmere/shotfs/internal/s3"
+	"github.com/tallowmere/shotfs/internal/volume/s3"
 )
 
 func TestVersionedBucket(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/tallowmere/shotfs/internal/delegation"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/rpc/delegation"
 	"github.com/tallowmere/shotfs/test/harness"
 )
 
@@ -83,7 +83,7 @@ func BenchmarkDeepPath(b *testing.B) {
 	w := createWorkspace(b, harness.StartCluster(b, newClusterOptions()))
 	w.a.runScript(b, "mkdir -p "+parent+"; echo > "+parent+"/f")
 	path := w.b.getPath(parent + "/f")
-	time.Sleep(fsclient.QuietDuration)
+	time.Sleep(fsclient.MinIdleDuration)
 	measureCalls := func(name string, prepare func()) {
 		for callName, call := range map[string]func() error{
 			"stat": func() error { return unix.Stat(path, &unix.Stat_t{}) },

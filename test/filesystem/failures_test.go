@@ -15,7 +15,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/devcluster"
-	"github.com/tallowmere/shotfs/internal/verify"
+	"github.com/tallowmere/shotfs/internal/tools/verify"
 	"github.com/tallowmere/shotfs/test/harness"
 )
 

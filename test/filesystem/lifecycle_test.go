@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/config"
-	"github.com/tallowmere/shotfs/internal/mountpoint"
-	"github.com/tallowmere/shotfs/internal/pki"
+	"github.com/tallowmere/shotfs/internal/mount/mountpoint"
+	"github.com/tallowmere/shotfs/internal/rpc/pki"
 	"github.com/tallowmere/shotfs/test/harness"
 )
 

@@ -274,7 +274,8 @@ func runNameRound(t *testing.T, w workspace, layout nameLayout, seed uint64) {
 		threads.Go(func() {
 			round.runThread(root, seed, index, func(thread *nameThread) {
 				for range nameCallCount {
-					if thread.runRandomCall(); layout.changesMode && index == 0 && thread.random.IntN(8) == 0 {
+					thread.runRandomCall()
+					if layout.changesMode && index == 0 && thread.random.IntN(8) == 0 {
 						thread.toggleMode()
 					}
 				}

@@ -16,7 +16,7 @@ import (
 	"github.com/tallowmere/shotfs/test/harness"
 )
 
-func TestReadAheadInQuietTrees(t *testing.T) {
+func TestReadAheadInIdleTrees(t *testing.T) {
 	const frameCount, assetCount = 200, 4
 	options := newClusterOptions()
 	options.Topology.RoundTripMilliseconds = devcluster.NewUniformTopology(200*time.Millisecond, "lon", "van").RoundTripMilliseconds
@@ -30,8 +30,8 @@ func TestReadAheadInQuietTrees(t *testing.T) {
 	w.remote.syncSite(t)
 	saveTime := time.Now()
 	harness.WaitUntil(t, func() error {
-		if time.Since(saveTime) <= fsclient.QuietDuration {
-			return errors.New("the files are not quiet yet")
+		if time.Since(saveTime) <= fsclient.MinIdleDuration {
+			return errors.New("the files are not idle yet")
 		}
 		return nil
 	})

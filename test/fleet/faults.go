@@ -12,7 +12,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devcluster"
-	"github.com/tallowmere/shotfs/internal/history"
+	"github.com/tallowmere/shotfs/internal/devtools/history"
 )
 
 const (

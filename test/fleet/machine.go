@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/config"
-	"github.com/tallowmere/shotfs/internal/history/workload"
+	"github.com/tallowmere/shotfs/internal/devtools/history/workload"
 )
 
 // recorderLeadTime keeps the first instant of a recording, in which all its activities start, out of the measured load.

@@ -9,8 +9,8 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/tallowmere/shotfs/internal/bench"
-	"github.com/tallowmere/shotfs/internal/history"
+	"github.com/tallowmere/shotfs/internal/devtools/bench"
+	"github.com/tallowmere/shotfs/internal/devtools/history"
 )
 
 // writeReport fails if any phase had a miss, a wrong read, a violation, or a missing result or audit.

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/devcluster"
-	"github.com/tallowmere/shotfs/internal/mountpoint"
+	"github.com/tallowmere/shotfs/internal/mount/mountpoint"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta"
-	"github.com/tallowmere/shotfs/internal/metaclient"
-	"github.com/tallowmere/shotfs/internal/transport/transporttest"
+	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
+	"github.com/tallowmere/shotfs/internal/rpc/transport/transporttest"
 	"github.com/tallowmere/shotfs/internal/volume"
 	"github.com/tallowmere/shotfs/test/harness"
 )

@@ -19,8 +19,8 @@ import (
 
 	"github.com/tallowmere/shotfs/client"
 	"github.com/tallowmere/shotfs/internal/devcluster"
-	"github.com/tallowmere/shotfs/internal/mountpoint"
-	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/internal/mount/mountpoint"
+	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/test/harness"
 )
 

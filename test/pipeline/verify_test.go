@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/devcluster"
-	"github.com/tallowmere/shotfs/internal/verify"
+	"github.com/tallowmere/shotfs/internal/tools/verify"
 	"github.com/tallowmere/shotfs/test/harness"
 )
 

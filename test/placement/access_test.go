@@ -12,9 +12,9 @@ import (
 	"github.com/tallowmere/shotfs/client"
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/metaclient"
-	"github.com/tallowmere/shotfs/internal/placement"
-	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/internal/meta/placement"
+	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
+	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 	"github.com/tallowmere/shotfs/test/inprocess"
 )

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/devcluster"
-	"github.com/tallowmere/shotfs/internal/history"
+	"github.com/tallowmere/shotfs/internal/devtools/history"
 	"github.com/tallowmere/shotfs/test/harness"
 )
 

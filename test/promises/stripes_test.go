@@ -9,7 +9,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/devcluster"
-	"github.com/tallowmere/shotfs/internal/history"
+	"github.com/tallowmere/shotfs/internal/devtools/history"
 	"github.com/tallowmere/shotfs/test/harness"
 )
 

@@ -11,8 +11,8 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/internal/fsclient"
-	"github.com/tallowmere/shotfs/internal/restore"
-	"github.com/tallowmere/shotfs/internal/transport"
+	"github.com/tallowmere/shotfs/internal/rpc/transport"
+	"github.com/tallowmere/shotfs/internal/tools/restore"
 	"github.com/tallowmere/shotfs/proto/pb"
 	"github.com/tallowmere/shotfs/test/harness"
 )

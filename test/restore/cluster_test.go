@@ -19,8 +19,8 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devcluster"
-	"github.com/tallowmere/shotfs/internal/mountcontrol"
-	"github.com/tallowmere/shotfs/internal/restore"
+	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
+	"github.com/tallowmere/shotfs/internal/tools/restore"
 	"github.com/tallowmere/shotfs/test/harness"
 )
 

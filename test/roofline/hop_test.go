@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/pki"
-	"github.com/tallowmere/shotfs/internal/transport/transporttest"
+	"github.com/tallowmere/shotfs/internal/rpc/pki"
+	"github.com/tallowmere/shotfs/internal/rpc/transport/transporttest"
 )
 
 const senderName, receiverName = "lon-volume-1", "lon-volume-2"

@@ -16,7 +16,7 @@ import (
 	"github.com/versity/versitygw/s3api"
 
 	"github.com/tallowmere/shotfs/internal/config"
-	"github.com/tallowmere/shotfs/internal/pki"
+	"github.com/tallowmere/shotfs/internal/rpc/pki"
 )
 
 // maxCopySize is the limit of CopyObject in Amazon S3.

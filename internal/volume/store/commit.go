@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/pebbleio"
+	"github.com/tallowmere/shotfs/internal/storage/pebbleio"
 )
 
 // A group ends at either limit, which bounds the latency of its first request.

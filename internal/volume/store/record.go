@@ -8,7 +8,7 @@ import (
 	"io"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/stripe"
+	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/pebbleio"
+	"github.com/tallowmere/shotfs/internal/storage/pebbleio"
 )
 
 const (

@@ -22,7 +22,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/coretest"
-	"github.com/tallowmere/shotfs/internal/stripe"
+	"github.com/tallowmere/shotfs/internal/storage/stripe"
 )
 
 const memoryDirectory = "/chunks"

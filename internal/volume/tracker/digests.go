@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/diskcache"
+	"github.com/tallowmere/shotfs/internal/storage/diskcache"
 )
 
 // digestTable holds the digests of a chunk's blocks, so that each block is read and hashed once for all referrals.

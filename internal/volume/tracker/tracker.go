@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/diskcache"
+	"github.com/tallowmere/shotfs/internal/storage/diskcache"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/core/coretest"
-	"github.com/tallowmere/shotfs/internal/diskcache"
+	"github.com/tallowmere/shotfs/internal/storage/diskcache"
 )
 
 func newMount(index int) Mount { return Mount{Address: strconv.Itoa(index)} }

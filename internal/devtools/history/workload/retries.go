@@ -1,0 +1,98 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/devtools/history"
+	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// callMount sends one of the requests of `shotfs errors`.
+func (c *client) callMount(operation pb.MountOperation, saveID string) (*pb.MountResponse, error) {
+	return mountcontrol.Call(context.Background(), c.runDirectory, &pb.MountRequest{Operation: operation, SaveId: saveID})
+}
+
+// listFailedSaves returns the mount's failed saves, oldest first, or none while the mount is down.
+func (c *client) listFailedSaves() []*pb.MountFailure {
+	response, _ := c.callMount(pb.MountOperation_MOUNT_OPERATION_LIST_FAILED_SAVES, "")
+	return response.GetFailures()
+}
+
+func (c *client) discardFailedSave(failure *pb.MountFailure) {
+	_, _ = c.callMount(pb.MountOperation_MOUNT_OPERATION_DISCARD_SAVE, failure.GetSaveId()) // An automatic retry may have removed it.
+}
+
+// retryFailedSaves retries what the mount has not retried by itself, the bytes of
+// killed writers included, and discards what the mount refuses. It stops at a failure and,
+// with leavesAutomaticRetries, at a save that the mount will retry.
+func (c *client) retryFailedSaves(leavesAutomaticRetries bool) {
+	for _, failure := range c.listFailedSaves() {
+		if leavesAutomaticRetries && failure.GetRetry() == "automatic" {
+			return
+		}
+		path := string(failure.GetPath())
+		if strings.Contains(path, copySourcePrefix) || filepath.Base(filepath.Dir(path)) == targetsDirectory { // Its version was meant for another path, and never got there.
+			c.discardFailedSave(failure)
+			continue
+		}
+		retry, err := c.newRetry(failure)
+		if err != nil { // Its retry could not be recorded, and it would hold back the file's later saves.
+			c.discardFailedSave(failure)
+			continue
+		}
+		outcome := c.recordOperation(retry, func(operation call) error {
+			operation.beginSave()
+			_, err := c.callMount(pb.MountOperation_MOUNT_OPERATION_RETRY_SAVE, failure.GetSaveId())
+			switch core.GetKind(err) {
+			case core.KindConflict, core.KindExists, core.KindNotFound, core.KindUnsupported:
+				return fmt.Errorf("%w: %w", errRefused, err)
+			default:
+				return err
+			}
+		}).Outcome
+		if outcome == history.OutcomeRefused {
+			c.discardFailedSave(failure)
+		} else if outcome != history.OutcomeOK {
+			return
+		}
+	}
+}
+
+// getRunPath returns the path of failure in the run's directory, or false if it is outside.
+func (c *client) getRunPath(failure *pb.MountFailure) (path string, isInRun bool) {
+	_, path, isInRun = strings.Cut(string(failure.GetPath()), "/"+filepath.Base(c.runDirectory)+"/")
+	return path, isInRun
+}
+
+// newRetry identifies the write that failure repeats by the bytes that the mount has kept.
+func (c *client) newRetry(failure *pb.MountFailure) (history.Operation, error) {
+	retry := history.Operation{Kind: history.KindRetry}
+	path, _ := c.getRunPath(failure)
+	retry.Path = strings.TrimSuffix(path, "/"+tokenFileName) // As in an audit, a token has the path of its directory.
+	if _, err := fmt.Sscanf(retry.Path, "%d/", &retry.Host); err != nil {
+		return retry, err
+	}
+	data, err := os.ReadFile(string(failure.GetDataPath()))
+	if err != nil {
+		return retry, err
+	}
+	kept, err := decodeHeader(data)
+	retry.Version = kept.Version
+	return retry, err
+}
+
+// settleFailedSaves leaves no failed save of the run, so that no automatic retry changes a file between two audits.
+func (c *client) settleFailedSaves() {
+	c.retryFailedSaves(false)
+	for _, failure := range c.listFailedSaves() {
+		if _, isInRun := c.getRunPath(failure); isInRun {
+			c.discardFailedSave(failure)
+		}
+	}
+}

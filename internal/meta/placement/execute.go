@@ -1,0 +1,207 @@
+package placement
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// Transfer concurrency. A link of 1 Gbit/s at 250 ms holds 31 MB, and a site has one to every other location.
+const (
+	// transferWindow is the number of bytes in flight per class.
+	transferWindow = 256 << 20
+	// minTransferWeight is the share of the window that a small file takes.
+	minTransferWeight = 128 << 10
+	// minRepairWeight replaces it in a repair, whose backlog is a whole site's files. With 2,048
+	// small ones in flight, saves queue behind them in the volumes (journal/fault-tests.md).
+	minRepairWeight = 2 << 20
+	// batchedWeight replaces both for a chunk that shares its calls with a batch of others.
+	batchedWeight = 32 << 10
+	// chunkConcurrency is the number of chunks in flight per file.
+	chunkConcurrency = 24
+	// smallChunkConcurrency replaces it for a file of small chunks, such as a log.
+	smallChunkConcurrency = 256
+)
+
+// getTransferWeight returns the share of transferWindow that a file with byteCount bytes to move takes.
+func getTransferWeight(class workClass, byteCount uint64) int64 {
+	if class == classRepair {
+		byteCount = max(byteCount, minRepairWeight)
+	}
+	return int64(min(max(byteCount, minTransferWeight), chunkConcurrency*core.MaxChunkSize))
+}
+
+// ownerBatchers report to one owner site, so that an unreachable owner delays no other.
+type ownerBatchers struct {
+	additions *batcher[*pb.LocationChange]
+	transfers *batcher[uint64]
+}
+
+// executor performs the I/O of work.
+type executor struct {
+	service        *Service
+	volumes        volumeClient
+	confirmations  *batcher[*dropRequest]
+	copierByClass  map[workClass]*batchCopier
+	batchersBySite [core.MaxSiteID + 1]func() ownerBatchers
+}
+
+// startExecutor returns an executor whose goroutines run in group until ctx ends.
+func startExecutor(ctx context.Context, group *sync.WaitGroup, service *Service, volumes volumeClient) *executor {
+	e := &executor{service: service, volumes: volumes, copierByClass: map[workClass]*batchCopier{}}
+	for class := range trafficClassByWorkClass {
+		e.copierByClass[class] = startBatchCopier(ctx, group, volumes, class)
+	}
+	e.confirmations = startBatcher(ctx, group, e.dropConfirmedCopies)
+	for site := range e.batchersBySite {
+		e.batchersBySite[site] = sync.OnceValue(func() ownerBatchers {
+			return ownerBatchers{
+				additions: startBatcher(ctx, group, func(ctx context.Context, pace *pacer, changes []*pb.LocationChange) error {
+					return e.submitMutation(ctx, pace, &pb.Mutation{Operation: &pb.Mutation_AddLocations{AddLocations: &pb.AddLocations{Changes: changes}}})
+				}),
+				transfers: startBatcher(ctx, group, func(ctx context.Context, pace *pacer, inodes []uint64) error {
+					return e.submitMutation(ctx, pace, &pb.Mutation{Operation: &pb.Mutation_SetOwner{SetOwner: &pb.SetOwner{Inodes: inodes, Site: uint32(site)}}})
+				}),
+			}
+		})
+	}
+	return e
+}
+
+// submitMutation gives pace the latency of the mutation alone. A confirmation's depends on the distance of the
+// locations that it asks, which pace would take for queueing.
+func (e *executor) submitMutation(ctx context.Context, pace *pacer, mutation *pb.Mutation) error {
+	return pace.runBatch(ctx, func() error {
+		_, err := e.service.options.Submit(ctx, mutation)
+		return err
+	})
+}
+
+// transferChunks performs the copies and prefetches of w. It returns the copies
+// that are durable, also together with an error.
+func (e *executor) transferChunks(ctx context.Context, w work) ([]*pb.LocationChange, error) {
+	if w.isBatchable() {
+		return e.copierByClass[w.class].copyChunk(ctx, w)
+	}
+	volumes, allowed, class := e.volumes, w.file.objective.Allowed, trafficClassByWorkClass[w.class]
+	var transfers errgroup.Group
+	transfers.SetLimit(getChunkConcurrency(w.file.current))
+	var mutex sync.Mutex
+	var changes []*pb.LocationChange
+	for index, action := range w.copies {
+		if e.isSuperseded(w.file, index) {
+			break
+		}
+		transfers.Go(func() error {
+			if err := volumes.Replicate(ctx, action.chunk, allowed, action.location, class); err != nil {
+				return err
+			}
+			copiedBytes.WithLabelValues(string(w.class)).Add(float64(action.chunk.GetLength()))
+			mutex.Lock()
+			defer mutex.Unlock()
+			changes = appendChange(changes, w.file, action, 0)
+			return nil
+		})
+	}
+	for index, plan := range w.prefetches {
+		if e.isSuperseded(w.file, index) {
+			break
+		}
+		transfers.Go(func() error { return volumes.Prefetch(ctx, plan.chunk, allowed, class, w.pinDuration) })
+	}
+	err := transfers.Wait()
+	return changes, err
+}
+
+// getChunkConcurrency returns how many chunks of version have about the size of chunkConcurrency full ones.
+func getChunkConcurrency(version *pb.Version) int {
+	count := chunkConcurrency * core.MaxChunkSize * uint64(len(version.GetChunks())) / max(version.GetSize(), 1)
+	return int(min(max(count, chunkConcurrency), smallChunkConcurrency))
+}
+
+// isSuperseded reports, once per chunkConcurrency chunks, whether f has another
+// current version by now. The change feed then queues f again.
+func (e *executor) isSuperseded(f *file, chunkIndex int) bool {
+	if chunkIndex == 0 || chunkIndex%chunkConcurrency != 0 {
+		return false
+	}
+	latest, err := e.service.loadFile(core.InodeID(f.inode.GetId()))
+	return err == nil && (latest == nil || latest.current.GetId() != f.current.GetId())
+}
+
+// appendChange adds the chunk of action to the change with the same location and confirmed locations.
+func appendChange(changes []*pb.LocationChange, f *file, action chunkAction, confirmed core.LocationSet) []*pb.LocationChange {
+	index := slices.IndexFunc(changes, func(change *pb.LocationChange) bool {
+		return change.GetLocation() == uint32(action.location) && change.GetConfirmedLocations() == uint64(confirmed)
+	})
+	if index < 0 {
+		index = len(changes)
+		changes = append(changes, &pb.LocationChange{Inode: f.inode.GetId(), Location: uint32(action.location), ConfirmedLocations: uint64(confirmed)})
+	}
+	changes[index].Chunks = append(changes[index].Chunks, &pb.ChunkStamp{Id: action.chunk.GetId(), Generation: action.chunk.GetGeneration()})
+	return changes
+}
+
+// commitWork records the result of transferChunks and performs the rest of w.
+func (e *executor) commitWork(ctx context.Context, w work, additions []*pb.LocationChange) error {
+	switch {
+	case len(additions) > 0:
+		// Drops wait for the next turn, because they would void these additions.
+		return e.batchersBySite[w.file.inode.GetOwnerSite()]().additions.submitItems(ctx, additions...)
+	case len(w.drops) > 0:
+		request := &dropRequest{work: w}
+		if err := e.confirmations.submitItems(ctx, request); err != nil {
+			return err
+		}
+		return request.err
+	case w.newOwner != 0:
+		return e.batchersBySite[w.newOwner]().transfers.submitItems(ctx, w.file.inode.GetId())
+	}
+	return nil
+}
+
+type dropRequest struct {
+	work
+	err error // Set if a chunk of this file alone was not confirmed.
+}
+
+var errUnconfirmed = core.Errorf(core.KindUnprotected, "a surplus copy is kept because fewer than %d other locations confirmed theirs", core.FailureDomainCount)
+
+// dropConfirmedCopies drops each surplus copy whose chunk two of the remaining
+// locations confirm now. The namespace's list of locations is not evidence
+// enough: a listed copy may have been lost since. The generation, which was read
+// before the confirmation, makes the owner skip a drop that another has overtaken.
+func (e *executor) dropConfirmedCopies(ctx context.Context, pace *pacer, requests []*dropRequest) error {
+	var chunks []*pb.Chunk
+	for _, request := range requests {
+		for _, action := range request.drops {
+			chunks = append(chunks, volumeclient.DescribeChunk(action.chunk, action.held&action.desired))
+		}
+	}
+	confirmations, err := e.volumes.Confirm(ctx, chunks)
+	if err != nil {
+		return err
+	}
+	var changes []*pb.LocationChange
+	for _, request := range requests {
+		var fileChanges []*pb.LocationChange
+		for index, action := range request.drops {
+			if confirmed := confirmations[index]; confirmed.SurvivesSiteLoss() {
+				fileChanges = appendChange(fileChanges, request.file, action, confirmed)
+			} else {
+				request.err = errUnconfirmed
+			}
+		}
+		changes, confirmations = append(changes, fileChanges...), confirmations[len(request.drops):]
+	}
+	if len(changes) == 0 {
+		return nil
+	}
+	return e.submitMutation(ctx, pace, &pb.Mutation{Operation: &pb.Mutation_DropLocations{DropLocations: &pb.DropLocations{Changes: changes}}})
+}

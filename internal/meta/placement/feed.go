@@ -1,0 +1,142 @@
+package placement
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
+	"github.com/tallowmere/shotfs/internal/policy"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	feedPageBytes = 64 << 10
+	// feedInterval lets a busy feed process several records per snapshot.
+	feedInterval = 20 * time.Millisecond
+	// takeoverDelay merges the scans of a directory that renames keep borrowing and returning.
+	takeoverDelay = 2 * time.Second
+)
+
+// followChanges offers every inode that a record changes, in stream order, from the stored position.
+func (r *reconciler) followChanges(ctx context.Context) error {
+	feed := changeFeed{reconciler: r, reconciledPolicy: &pb.PolicyEffect{}}
+	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { feed.vector = checkpoint.GetFeedVector() })
+	if err := r.readLocalValue(reconciledPolicyKey, feed.reconciledPolicy); err != nil {
+		return err
+	}
+	for core.Sleep(ctx, feedInterval) == nil && r.waitForCatchUp(ctx) == nil {
+		if err := r.waitUntilApplied(ctx, func(applied core.Vector) bool { return !feed.vector.Covers(applied) }); err != nil {
+			return err
+		}
+		if err := r.options.View(feed.processPage); err != nil {
+			return err
+		}
+		r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { checkpoint.FeedVector = feed.vector })
+		if err := r.store.waitForCapacity(ctx); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+type changeFeed struct {
+	*reconciler
+	vector core.Vector
+	// reconciledPolicy is the last policy for which a scan has been scheduled.
+	reconciledPolicy *pb.PolicyEffect
+}
+
+func (c *changeFeed) processPage(view *namespace.View) error {
+	records, err := view.GetRecordsAfter(c.vector, feedPageBytes, 0)
+	if core.GetKind(err) == core.KindCursorExpired {
+		return c.skipTrimmedRecords(view)
+	}
+	reader, readerErr := newFileReader(view, nil)
+	if err := cmp.Or(err, readerErr); err != nil {
+		return err
+	}
+	isOffered := map[core.InodeID]bool{}
+	for _, record := range records {
+		if err := c.scheduleScans(record, reader); err != nil {
+			return err
+		}
+		ids := namespace.ListChangedInodes(record)
+		view.PreloadInodes(ids)
+		for _, id := range ids {
+			if isOffered[id] {
+				continue
+			}
+			isOffered[id] = true
+			f, err := reader.readFile(id)
+			if err != nil {
+				return err
+			}
+			if f != nil {
+				c.offerFile(f, 0)
+			}
+		}
+		c.vector = c.vector.With(core.SiteID(record.GetSite()), record.GetPosition())
+	}
+	return nil
+}
+
+// scheduleScans handles the changes of record that affect more than the inodes that it names.
+func (c *changeFeed) scheduleScans(record *pb.Record, reader fileReader) error {
+	for _, event := range record.GetEvents() {
+		if event.GetType() == pb.WatchEventType_WATCH_EVENT_TYPE_RENAMED && event.GetFileType() == pb.FileType_FILE_TYPE_DIRECTORY {
+			c.store.scheduleTask(tableSubtree, 0, newTreeTask(core.InodeID(event.GetInode()), nil))
+		}
+	}
+	for _, effect := range record.GetEffects() {
+		if change := effect.GetSetOwner(); core.SiteID(change.GetOwner()) == c.site && change.GetHome() == 0 {
+			// The previous owner may have left drops undone.
+			c.store.scheduleTask(tableTimer, roundDueTime(reader.now+int64(takeoverDelay), reader.now), newDirectoryTask(core.InodeID(effect.GetInode())))
+		}
+		if change := effect.GetSetPolicy(); change != nil {
+			if err := c.schedulePolicyScan(change); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *changeFeed) schedulePolicyScan(next *pb.PolicyEffect) error {
+	previousRules, previousErr := policy.Parse(c.reconciledPolicy.GetDocument().GetSource(), c.reconciledPolicy.GetSites())
+	nextRules, nextErr := policy.Parse(next.GetDocument().GetSource(), next.GetSites())
+	if err := cmp.Or(previousErr, nextErr); err != nil {
+		return err
+	}
+	if changed := policy.Diff(previousRules, nextRules); len(changed.Rules()) > 0 {
+		task := newTreeTask(core.RootInode, changed.EncodePatterns())
+		if slices.ContainsFunc(changed.Rules(), func(rule *policy.Rule) bool { return rule.HasResidency() || rule.HasDurability() }) {
+			includeDeleted(task)
+		}
+		c.store.scheduleTask(tablePolicy, 0, task)
+	}
+	c.setReconciledPolicy(next)
+	return nil
+}
+
+func (c *changeFeed) setReconciledPolicy(reconciled *pb.PolicyEffect) {
+	c.reconciledPolicy = reconciled
+	c.store.stageValue(reconciledPolicyKey, reconciled)
+}
+
+// skipTrimmedRecords replaces the records that were trimmed before they were processed by a scan of everything.
+func (c *changeFeed) skipTrimmedRecords(view *namespace.View) error {
+	vector, vectorErr := view.GetVector()
+	state, stateErr := view.GetSiteState()
+	if err := cmp.Or(vectorErr, stateErr); err != nil {
+		return err
+	}
+	slog.Info("the change feed no longer has the placement checkpoint; scanning the namespace")
+	c.store.scheduleTask(tableRepair, 0, includeDeleted(newTreeTask(core.RootInode, nil)))
+	c.setReconciledPolicy(&pb.PolicyEffect{Document: state.GetPolicy(), Sites: state.GetSites()})
+	c.vector = vector
+	return nil
+}

@@ -1,0 +1,102 @@
+package replication
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/meta/archive"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+var errRebuildRequested = errors.New("a rebuild from the bucket was requested")
+
+// rebuildCallback receives the outcome of a rebuild.
+type rebuildCallback func(*pb.RebuildSiteResponse, error)
+
+func (r *Replicator) newArchive() *archive.Archive {
+	return archive.New(archive.Options{
+		Endpoint: r.options.Endpoint, View: r.viewNamespace, WaitForBarrier: r.options.Group.WaitForBarrier,
+		Commit: r.commitCommand, CheckStamps: r.options.CheckStamps,
+	})
+}
+
+// GetArchive returns the site's archive in the bucket.
+func (r *Replicator) GetArchive() *archive.Archive { return r.archive }
+
+// runTermWithArchive runs the engine and the archive's writer. A rebuild
+// stops both, because it replaces the state of which they hold copies.
+func (r *Replicator) runTermWithArchive(ctx context.Context) error {
+	tasks, termContext := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return r.runTerm(termContext) })
+	tasks.Go(func() error {
+		r.archive.RunAsLeader(termContext, func(divergence *archive.DivergenceError) { r.handleDivergence(termContext, divergence) })
+		return nil
+	})
+	var reportRebuild rebuildCallback
+	tasks.Go(func() error {
+		select {
+		case reportRebuild = <-r.rebuildRequests:
+			return errRebuildRequested
+		case <-termContext.Done():
+			return nil
+		}
+	})
+	if err := tasks.Wait(); reportRebuild == nil {
+		return err
+	}
+	response, err := r.archive.Rebuild(ctx)
+	reportRebuild(response, err)
+	return err
+}
+
+// handleDivergence is called repeatedly, so it ignores errors. Options.Restored is the operator's
+// statement that these disks replace the site's previous ones, and so requests the rebuild of a rollback.
+func (r *Replicator) handleDivergence(ctx context.Context, divergence *archive.DivergenceError) {
+	if r.RequestRecovery(ctx, divergence.Error()) == nil && divergence.IsRollback && r.options.Restored {
+		_, _ = r.rebuildSite(ctx)
+	}
+}
+
+// rebuildSite starts a rebuild, which continues if ctx ends.
+func (r *Replicator) rebuildSite(ctx context.Context) (*pb.RebuildSiteResponse, error) {
+	if leader := r.options.Group.GetLeader(); leader != r.options.Endpoint.Identity().Name {
+		return nil, &core.Error{Kind: core.KindNotLeader, Message: "only the leader rebuilds its site", Leader: leader}
+	}
+	for _, peer := range r.GetPeerStatus() {
+		if peer.GetReachable() {
+			return nil, core.Errorf(core.KindNotPermitted, "site %s is reachable, so this site recovers from its peers by itself",
+				r.options.Endpoint.Config().GetLocationName(core.Location(peer.GetSite())))
+		}
+	}
+	if err := r.archive.CheckRebuild(ctx); err != nil {
+		return nil, err
+	}
+	var response *pb.RebuildSiteResponse
+	outcome := make(chan error, 1)
+	select {
+	case r.rebuildRequests <- func(rebuilt *pb.RebuildSiteResponse, err error) {
+		response = rebuilt
+		outcome <- err
+	}:
+	default:
+		return nil, core.Errorf(core.KindUnavailable, "the leader is starting, or is already rebuilding the site")
+	}
+	select {
+	case err := <-outcome:
+		return response, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+type archiveService struct {
+	pb.UnimplementedSiteArchiveServer
+	replicator *Replicator
+}
+
+func (s archiveService) RebuildSite(ctx context.Context, _ *pb.RebuildSiteRequest) (*pb.RebuildSiteResponse, error) {
+	return s.replicator.rebuildSite(ctx)
+}

@@ -1,0 +1,123 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+const (
+	// fetchSize is the byte limit of one fetch, so the catch-up of a stream moves this much per round trip.
+	fetchSize = 8 << 20
+	// relayDelay is how long a record that a third site has may take to arrive from its own site.
+	relayDelay = 200 * time.Millisecond
+	// fetchStallTimeout is how long a fetch may deliver nothing. It covers a request and a new
+	// connection on the longest link. The bulk channel can stall while heartbeats still pass.
+	fetchStallTimeout = 1500 * time.Millisecond
+)
+
+// startFetches requests the records that peers have and that pushes have not delivered.
+// That covers lost segments, catch-up, slow links, and the streams of dead sites.
+func (e *Engine) startFetches() {
+	if e.recovery.importsPaused {
+		return
+	}
+	var available core.Vector
+	for site := range e.knownSites.all() {
+		if e.hasHeartbeatWithin(site, linkTimeout) {
+			available = available.Max(e.peers[site].applied)
+		}
+	}
+	for index, position := range available {
+		stream := core.SiteID(index)
+		if position <= e.state.applied.Get(stream) || !e.canImport(stream) {
+			continue
+		}
+		if queue := e.getInbox(stream); !queue.fetching && e.isOverdue(stream, position) {
+			queue.fetching = true
+			e.startTask(noDeadline, func(t *task) {
+				t.fetchRecords(stream)
+				queue.fetching = false
+			})
+		}
+	}
+}
+
+// isOverdue reports whether records up to available should have arrived by now.
+func (e *Engine) isOverdue(stream core.SiteID, available uint64) bool {
+	queue := e.getInbox(stream)
+	if queue.received >= queue.expected {
+		queue.expected, queue.expectedTime = available, e.uptime
+	}
+	missedPush := e.peers[stream].applied.Get(stream) > queue.received
+	return available > queue.received && queue.size < fetchLimit && (missedPush || e.uptime-queue.expectedTime >= relayDelay)
+}
+
+// chooseFetchSource returns the site with the most of the stream, or zero. It prefers the
+// stream's own site, which spreads a catch-up over all links, and avoids a source that just failed.
+func (e *Engine) chooseFetchSource(stream core.SiteID) core.SiteID {
+	queue := e.getInbox(stream)
+	var best core.SiteID
+	for site := range e.knownSites.all() {
+		position, bestPosition := e.peers[site].applied.Get(stream), e.peers[best].applied.Get(stream)
+		if position <= queue.received || !e.hasHeartbeatWithin(site, linkTimeout) || !e.isReachable(site) {
+			continue
+		}
+		isBetter := position > bestPosition || position == bestPosition && site == stream
+		if best == 0 || best == queue.failedSource || isBetter && site != queue.failedSource {
+			best = site
+		}
+	}
+	return best
+}
+
+// fetchRecords performs one fetch, and abandons it as soon as it stalls or the source goes silent.
+func (t *task) fetchRecords(stream core.SiteID) {
+	source, after := t.chooseFetchSource(stream), t.getInbox(stream).received
+	if source == 0 {
+		return
+	}
+	fetch := t.startTask(noDeadline, func(t *task) {
+		head := &pb.StreamHead{Site: uint32(stream), Position: after}
+		response, err := t.callSite(source, &pb.PeerRequest{Body: &pb.PeerRequest_FetchAfter{FetchAfter: head}})
+		wasTrimmed := err == nil && core.GetKind(core.DecodeError(response.GetError())) == core.KindCursorExpired
+		if wasTrimmed && t.state.applied.Get(stream) <= after && !t.recovery.importsPaused {
+			t.recovery.needsState = true
+			t.requireRecovery("a peer has trimmed records that this site lacks", source)
+		}
+	})
+	hasEnded := func() bool { return fetch.finished || !t.hasHeartbeatWithin(source, linkTimeout) }
+	for received := after; t.waitAtMost(fetchStallTimeout, hasEnded) == nil && !hasEnded() && t.getInbox(stream).received > received; {
+		received = t.getInbox(stream).received
+	}
+	fetch.cancel()
+	queue := t.getInbox(stream)
+	queue.failedSource = 0
+	if queue.received == after {
+		queue.failedSource = source
+	}
+}
+
+// serveFetch sends up to fetchSize of any stream, and lets other work run between segments.
+func (t *task) serveFetch(site core.SiteID, after *pb.StreamHead) error {
+	stream, position := core.SiteID(after.GetSite()), after.GetPosition()
+	end := t.state.applied.Get(stream)
+	for size := 0; size < fetchSize && position < end; size += segmentSize {
+		records, err := namespace.ReadView(t.Environment.View, func(view *namespace.View) ([]*pb.Record, error) {
+			return view.GetRecords(stream, position, segmentSize, site)
+		})
+		if err != nil || len(records) == 0 {
+			return err
+		}
+		envelope := newSegmentEnvelope(core.PackRecords(records))
+		envelope.Channel = bulkChannel
+		t.sendEnvelope(site, envelope)
+		position += uint64(len(records))
+		if err := t.sleep(time.Nanosecond); err != nil {
+			return err
+		}
+	}
+	return nil
+}

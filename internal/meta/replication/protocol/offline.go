@@ -1,0 +1,122 @@
+package protocol
+
+import (
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// A site in offline mode acknowledges durable changes that no other site has. Once its links return it imports as usual,
+// but announces and sends its own stream only up to the first record that the namespace withholds, and no change is
+// forwarded to or from it. When nothing is withheld and a peer has nearly caught up, durable changes wait for that peer
+// again. The mode ends once it has every change that was acknowledged without it, so a busy site ends it too.
+
+// maxClosingLag is the number of records that a peer may lack when durable changes begin to wait for it again.
+const maxClosingLag = 8 * maxBacklogWithoutOutage
+
+// offlineProgress is what this leader knows of the end of offline mode.
+type offlineProgress struct {
+	// unprotectedPosition covers every durable change that was acknowledged without a second site.
+	unprotectedPosition uint64
+	// isEnding means that the end is proposed, so that no further change may be acknowledged that way.
+	isEnding bool
+}
+
+// findConnectedPeer returns a peer with which heartbeats pass both ways now, or zero.
+func (e *Engine) findConnectedPeer() core.SiteID {
+	for site := range e.getActivePeers().all() {
+		if e.hasHeartbeatWithin(site, 2*linkTimeout) && e.peers[site].findInboundLink(e.Site) != nil {
+			return site
+		}
+	}
+	return 0
+}
+
+// checkOfflineMutation checks the conditions of offline mode that depend on the links.
+func (e *Engine) checkOfflineMutation(mutation *pb.Mutation) error {
+	isBegin := mutation.GetBeginOfflineMode() != nil && !e.state.offline
+	if !isBegin && mutation.GetAddDeferredCopies() == nil {
+		return nil
+	}
+	switch name, connected := e.getSiteName(e.Site), e.findConnectedPeer(); {
+	case isBegin && e.isOnlySite():
+		return core.Errorf(core.KindNotPermitted, "site %s is the only site; use `durability: site` to save without the bucket", name)
+	case isBegin && connected != 0:
+		return core.Errorf(core.KindNotPermitted, "site %s is not cut off: it reaches site %s", name, e.getSiteName(connected))
+	case !isBegin && connected == 0 && !e.isOnlySite():
+		// Only a peer's heartbeat shows that this state is a backup, whose records have already left with other copies.
+		return core.Errorf(core.KindUnreachable, "no other site is reachable from site %s", name)
+	}
+	return nil
+}
+
+// acknowledgesLocally reports whether a durable change succeeds without a second site.
+func (e *Engine) acknowledgesLocally() bool {
+	return e.state.offline && !e.offline.isEnding && (e.state.withheldPosition != 0 || !e.isOnlySite() &&
+		(e.findConnectedPeer() == 0 || e.isIsolated() || e.replicatedPrefix+maxClosingLag < e.offline.unprotectedPosition))
+}
+
+// waitForSecondSite waits until a peer has applied the own stream up to position, unless offline mode waives that.
+func (t *task) waitForSecondSite(position uint64) error {
+	isReplicated := func() bool { return t.replicatedPrefix >= position || t.isOnlySite() }
+	err := t.requireSecondSite(func() bool { return isReplicated() || t.acknowledgesLocally() })
+	if err == nil && !isReplicated() {
+		t.offline.unprotectedPosition = max(t.offline.unprotectedPosition, position)
+	}
+	return err
+}
+
+// endOfflineMode waits until the loss of this site would lose no acknowledged change, and ends the mode.
+func (t *task) endOfflineMode() error {
+	if err := t.waitUntil(func() bool {
+		return t.state.offline && !t.acknowledgesLocally() && t.checkServing() == nil && (t.replicatedPrefix >= t.offline.unprotectedPosition || t.isOnlySite())
+	}); err != nil {
+		return err
+	}
+	t.offline.isEnding = true
+	_, err := t.commitCommand(&pb.Command{Step: &pb.Command_Mutation{Mutation: &pb.Mutation{Operation: &pb.Mutation_EndOfflineMode{EndOfflineMode: &pb.EndOfflineMode{}}}}})
+	t.offline.isEnding = false
+	if err == nil {
+		t.Logger.Info("offline mode has ended: every acknowledged change has a second copy")
+	}
+	return err
+}
+
+// getAnnouncedPosition returns how much of stream other sites may fetch from this one.
+func (e *Engine) getAnnouncedPosition(stream core.SiteID) uint64 {
+	if stream == e.Site && e.state.withheldPosition != 0 {
+		return e.state.withheldPosition - 1
+	}
+	return e.state.applied.Get(stream)
+}
+
+// listPushableRecords leaves the withheld records, and those that need their deferred copies attached, to fetches.
+func (e *Engine) listPushableRecords() []*pb.Record {
+	return slices.DeleteFunc(e.unsentRecords, func(record *pb.Record) bool {
+		return record.GetDeferredCopyCount() > 0 || record.GetPosition() > e.getAnnouncedPosition(e.Site)
+	})
+}
+
+// isWithheld reports whether the own record at position has not left this site. If a peer has it, this
+// site was restored. It confirms that in the stored state, from which fetches are served and which may be ahead.
+func (e *Engine) isWithheld(position uint64) bool {
+	if e.state.withheldPosition == 0 || position < e.state.withheldPosition {
+		return false
+	}
+	status, err := namespace.ReadView(e.Environment.View, (*namespace.View).GetStatus)
+	withheldPosition := status.Offline.GetWithheldPosition()
+	return err == nil && withheldPosition != 0 && position >= withheldPosition
+}
+
+// findOfflineEnd returns whichever of this site and site is in offline mode, or zero.
+func (e *Engine) findOfflineEnd(site core.SiteID) core.SiteID {
+	switch {
+	case e.state.offline:
+		return e.Site
+	case e.peers[site].heartbeat.GetOffline():
+		return site
+	}
+	return 0
+}

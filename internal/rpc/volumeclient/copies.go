@@ -1,0 +1,150 @@
+package volumeclient
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// Replicate makes a durable copy of a committed chunk at target, which is this site
+// or the bucket. The copy, new or existing, is stamped with chunk.Generation. The
+// source is chunk.InlineData or any of chunk.Locations.
+func (c *Client) Replicate(ctx context.Context, chunk *pb.Chunk, allowed core.LocationSet, target core.Location, class pb.TrafficClass) error {
+	request := &pb.ReplicateChunkRequest{Chunk: chunk, AllowedLocations: uint64(allowed), Target: uint32(target), TrafficClass: class}
+	_, err := callPrimary(ctx, c, chunk.GetId(), func(ctx context.Context, volume pb.VolumeClient) (*pb.VolumeAcknowledgement, error) {
+		return volume.ReplicateChunk(ctx, request)
+	})
+	return err
+}
+
+// Confirm asks the locations that each chunk lists, and returns for each chunk those
+// that hold it now. An unreachable location is left out; an inline one is kept.
+func (c *Client) Confirm(ctx context.Context, chunks []*pb.Chunk) ([]core.LocationSet, error) {
+	return c.confirmChunks(ctx, chunks, false)
+}
+
+// Verify is Confirm, except that a location counts only after reading an intact copy.
+func (c *Client) Verify(ctx context.Context, chunks []*pb.Chunk) ([]core.LocationSet, error) {
+	return c.confirmChunks(ctx, chunks, true)
+}
+
+// maxConcurrentBatches bounds the calls in flight for one very large file.
+const maxConcurrentBatches = 8
+
+func (c *Client) confirmChunks(ctx context.Context, chunks []*pb.Chunk, verify bool) ([]core.LocationSet, error) {
+	confirmed := make([]core.LocationSet, len(chunks))
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(maxConcurrentBatches)
+	for start := 0; start < len(chunks); start += core.MaxListCount {
+		request := &pb.ConfirmChunksRequest{Chunks: describeChunks(chunks[start:min(start+core.MaxListCount, len(chunks))]), Verify: verify}
+		calls.Go(func() error {
+			response, err := callPrimary(ctx, c, chunks[start].GetId(), func(ctx context.Context, volume pb.VolumeClient) (*pb.ConfirmChunksResponse, error) {
+				return ConfirmChunks(ctx, volume, request)
+			})
+			for index, locations := range response.GetLocations() {
+				confirmed[start+index] = core.LocationSet(locations)
+			}
+			return err
+		})
+	}
+	return confirmed, calls.Wait()
+}
+
+// ConfirmChunks sends request to one volume and checks that every chunk has an answer.
+func ConfirmChunks(ctx context.Context, volume pb.VolumeClient, request *pb.ConfirmChunksRequest) (*pb.ConfirmChunksResponse, error) {
+	response, err := volume.ConfirmChunks(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	chunkCount := len(request.GetChunks())
+	if len(response.GetLocations()) != chunkCount || request.GetScope() == pb.VolumeScope_VOLUME_SCOPE_NODE && len(response.GetStamps()) != chunkCount {
+		return nil, core.Errorf(core.KindInternal, "the volume did not answer for each of %d chunks", chunkCount)
+	}
+	return response, nil
+}
+
+// Discard deletes chunks that were saved under lease and that no commit will ever
+// name, from the locations that they list. Volumes keep every other chunk. What
+// Discard cannot reach is collected after the lease ends.
+func (c *Client) Discard(ctx context.Context, lease core.LeaseID, chunks []*pb.Chunk) error {
+	for batch := range slices.Chunk(chunks, core.MaxListCount) {
+		request := &pb.DiscardChunksRequest{Lease: uint64(lease), Chunks: describeChunks(batch)}
+		_, err := callPrimary(ctx, c, batch[0].GetId(), func(ctx context.Context, volume pb.VolumeClient) (*pb.VolumeAcknowledgement, error) {
+			return volume.DiscardChunks(ctx, request)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// DeleteFromVolume durably applies deletions on the volume called node.
+func (c *Client) DeleteFromVolume(ctx context.Context, node string, deletions []*pb.ChunkDeletion) error {
+	peer, err := c.findVolume(node)
+	if err != nil {
+		return err
+	}
+	return deleteFromPeer(ctx, peer, pb.DeletionTarget_DELETION_TARGET_VOLUME, deletions)
+}
+
+func (c *Client) findVolume(node string) (*peers.Peer, error) {
+	for _, peer := range c.directory.List(c.site) {
+		if peer.Node.Name == node {
+			return peer, nil
+		}
+	}
+	return nil, core.Errorf(core.KindInvalid, "site %s has no volume %q", c.endpoint.Config().GetLocationName(c.site.Location()), node)
+}
+
+// DeleteFromBucket deletes, for each deletion, the object of its BucketGeneration.
+func (c *Client) DeleteFromBucket(ctx context.Context, deletions []*pb.ChunkDeletion) error {
+	for batch := range slices.Chunk(deletions, core.MaxListCount) {
+		request := &pb.DeleteChunksRequest{Target: pb.DeletionTarget_DELETION_TARGET_BUCKET, Deletions: batch}
+		_, err := callPrimary(ctx, c, batch[0].GetId(), func(ctx context.Context, volume pb.VolumeClient) (*pb.VolumeAcknowledgement, error) {
+			return volume.DeleteChunks(ctx, request)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// EvictFromCache removes cached copies from every volume. It fails if any volume does.
+func (c *Client) EvictFromCache(ctx context.Context, ids []core.ChunkID) error {
+	deletions := make([]*pb.ChunkDeletion, len(ids))
+	for index, id := range ids {
+		deletions[index] = &pb.ChunkDeletion{Id: id[:]}
+	}
+	var calls errgroup.Group
+	for _, peer := range c.directory.List(c.site) {
+		calls.Go(func() error { return deleteFromPeer(ctx, peer, pb.DeletionTarget_DELETION_TARGET_CACHE, deletions) })
+	}
+	return calls.Wait()
+}
+
+func deleteFromPeer(ctx context.Context, peer *peers.Peer, target pb.DeletionTarget, deletions []*pb.ChunkDeletion) error {
+	for batch := range slices.Chunk(deletions, core.MaxListCount) {
+		_, err := callVolume(ctx, peer, func(ctx context.Context, peer *peers.Peer) (*pb.VolumeAcknowledgement, error) {
+			return peer.Control.DeleteChunks(ctx, &pb.DeleteChunksRequest{Target: target, Deletions: batch})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func describeChunks(chunks []*pb.Chunk) []*pb.Chunk {
+	descriptions := make([]*pb.Chunk, len(chunks))
+	for index, chunk := range chunks {
+		descriptions[index] = DescribeChunk(chunk, core.GetLocations(chunk))
+	}
+	return descriptions
+}

@@ -1,0 +1,125 @@
+package volumeclient
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/transport"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// PieceSize is the largest run of chunk bytes in one message, and the unit of
+// pacing: a piece occupies a link of 1 Gbit/s for 4 ms.
+const PieceSize = 8 * core.BlockSize
+
+// maxEarlyBytes is how much a client may send before volumes have reserved memory for it,
+// which saves a small chunk a round trip.
+const maxEarlyBytes = 256 << 10
+
+// MinGatedSize is the size from which an upload inside a site waits until the volume requests
+// its data, which prevents incast. Smaller chunks save that round trip.
+const MinGatedSize = 128 << 10
+
+// SaveRequest describes a new chunk. The caller must not modify Chunk or Data
+// afterwards: an abandoned attempt may still read them.
+type SaveRequest struct {
+	Chunk *pb.Chunk // From core.NewChunk.
+	Data  []byte
+	Lease core.LeaseID
+	// Allowed is the set that residency rules allow; core.AllLocations without a rule.
+	Allowed core.LocationSet
+	// Preferred locations get the off-site copy unless their links have a long queue.
+	Preferred core.LocationSet
+	// SiteOnly omits the off-site copy, for `durability: site`.
+	SiteOnly bool
+	// MayDeferOffSiteCopy omits it while no other location is reachable, for offline mode.
+	MayDeferOffSiteCopy bool
+	// OnProgress, if set, is called repeatedly while the chunk waits in a queue that moves.
+	OnProgress func()
+}
+
+func (r SaveRequest) encodeHeader() *pb.SaveChunkRequest {
+	return &pb.SaveChunkRequest{
+		Chunk:              DescribeChunk(r.Chunk, 0),
+		Lease:              uint64(r.Lease),
+		AllowedLocations:   uint64(r.Allowed),
+		PreferredLocations: uint64(r.Preferred),
+		SiteOnly:           r.SiteOnly,
+
+		MayDeferOffSiteCopy: r.MayDeferOffSiteCopy,
+	}
+}
+
+// Save makes a chunk durable on two or more machines of this site and at one other
+// location, and returns those locations. A copy in the bucket has generation 0.
+// Save retries outages until ctx ends or core.IsLastingOutage, and then returns the outage's error.
+func (c *Client) Save(ctx context.Context, request SaveRequest) (core.LocationSet, error) {
+	header := request.encodeHeader()
+	isOutage := func(err error) bool {
+		return peers.IsTransient(err) || core.GetKind(err) == core.KindUnreachable && !core.IsLastingOutage(err, c.getSaveTimeout())
+	}
+	return peers.Retry(ctx, isOutage, func() (core.LocationSet, error) {
+		return callConnectedVolume(ctx, c, c.newPrimaryOrder(header.GetChunk().GetId()), func(ctx context.Context, volume pb.VolumeClient) (core.LocationSet, error) {
+			return c.uploadChunk(ctx, volume, header, request)
+		})
+	})
+}
+
+func (c *Client) uploadChunk(ctx context.Context, volume pb.VolumeClient, header *pb.SaveChunkRequest, request SaveRequest) (core.LocationSet, error) {
+	stream, err := volume.SaveChunk(ctx)
+	if err != nil {
+		return 0, err
+	}
+	// A failed Send aborts the stream, and Recv returns the cause.
+	_ = stream.Send(header)
+	sendData := func() {
+		for piece := range slices.Chunk(request.Data, PieceSize) {
+			_ = stream.SendMsg(&transport.Payload{Message: &pb.SaveChunkRequest{}, Data: piece, TotalLength: len(request.Data)})
+		}
+		_ = stream.CloseSend()
+	}
+	byteCount := int64(len(request.Data))
+	isEarly := byteCount < MinGatedSize && c.earlyBytes.TryAcquire(byteCount)
+	if isEarly {
+		sendData()
+	}
+	_, err = receiveSaveResponse(stream, request.OnProgress)
+	if isEarly {
+		c.earlyBytes.Release(byteCount)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if !isEarly {
+		sendData()
+	}
+	response, err := receiveSaveResponse(stream, request.OnProgress)
+	return core.LocationSet(response.GetLocations()), err
+}
+
+// receiveSaveResponse returns the next response that is not a report of progress.
+func receiveSaveResponse(stream pb.Volume_SaveChunkClient, onProgress func()) (*pb.SaveChunkResponse, error) {
+	for {
+		response, err := stream.Recv()
+		if !response.GetQueued() {
+			return response, err
+		}
+		if onProgress != nil {
+			onProgress()
+		}
+	}
+}
+
+// DescribeChunk returns a copy of chunk with the given locations and without its inline data.
+func DescribeChunk(chunk *pb.Chunk, locations core.LocationSet) *pb.Chunk {
+	return &pb.Chunk{
+		Id:               chunk.GetId(),
+		Length:           chunk.GetLength(),
+		Checksum:         chunk.GetChecksum(),
+		Locations:        uint64(locations),
+		Generation:       chunk.GetGeneration(),
+		BucketGeneration: chunk.GetBucketGeneration(),
+	}
+}
