@@ -56,6 +56,7 @@ func newMountCommand() *cobra.Command {
 				return err
 			}
 		}
+		addReaderProcessors()
 		if err := startDaemon(command.Context(), *metricsAddress); err != nil {
 			return err
 		}

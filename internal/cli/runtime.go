@@ -25,6 +25,15 @@ const (
 // for that many more bytes: a daemon with a small live heap would otherwise collect every few chunks.
 var heapBallast []byte //nolint:unused // Only its size matters.
 
+// addReaderProcessors gives the FUSE readers processors of their own on a small machine, so that the monitor need not
+// take one back after every request. It must precede tuneRuntime. A CPU quota or $GOMAXPROCS keeps its effect.
+func addReaderProcessors() {
+	processorCount := runtime.GOMAXPROCS(0)
+	if processorCount <= maxBlockedReaderCount && processorCount == runtime.NumCPU() && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(processorCount + maxBlockedReaderCount + 1) // go-fuse admits one reader above its limit.
+	}
+}
+
 // tuneRuntime lowers the CPU cost of a daemon. See journal/main-job-cost.md.
 func tuneRuntime() {
 	heapBallast = make([]byte, heapBallastSize)
