@@ -56,3 +56,33 @@ One run each, measured like the first table:
 Two ways to take the barrier out of the directory lock were rejected on paper. Answering the LOOKUP of a create with a
 placeholder moves it to OPEN, but skips the kernel's permission check on the directory. Passing it in a walk repeated
 after ESTALE puts as many requests under the lock as it saves.
+
+## Small machines
+
+On 8 cores, mounts had come to use a third more CPU time than at 8c0a23f ([overload.md](overload.md)). We expected `/proc`, but by b57aa8a `ReadCall` was
+3.4% of their profile and the inspection at close 1.2%. Reading and answering FUSE requests was two fifths of the growth: in a changing directory each permission
+check is now a GETATTR. Per frame, with its readers, mounts made 84 reads and 56 writes in place of 51 and 36. Those requests remain, since a directory's
+attributes would otherwise be stale.
+
+The larger cost was absent from Go's profiles. With 16 processors or fewer the monitor thread kept its timer slack, and with 8 it used a third of a mount's CPU time.
+A mount on such a machine now adds 17 processors for its blocked readers, which lets it set the slack. A CPU quota or `GOMAXPROCS` turns that off.
+
+Three sites with 4 mounts each shared 8 quiet vCPUs on tmpfs, under `bench deliver --mix plain --rate 20000 --publish-rate 10 --lookup-rate 500 --duration 10s`.
+Runs alternate, and each achieved 19,500 frames/min.
+
+| Build | Cores in mounts | Publish over the floor, p50; p99, ms | Close over the floor, p99, ms |
+| --- | --- | --- | --- |
+| 8c0a23f | 1.8, 1.6, 1.6 | 70, 32, 30; 189, 56, 55 | 242, 42, 37 |
+| Without the processors (`GOMAXPROCS=8`) | 2.0, 1.9, 2.0 | 50, 41, 51; 121, 91, 134 | 55, 42, 54 |
+| With them | 1.6, 1.6, 1.7 | 41, 39, 47; 82, 95, 123 | 51, 50, 58 |
+
+The mounts' CPU time is back at the release's. **Publishing is still slower** in two of three pairs, and meta nodes use 2.3 to 2.5 cores in place of 2.1.
+
+At 3,000 frames/min, with all variants at once on 16 cores of a shared machine, two runs gave:
+
+| Variant | CPU time per frame in mounts, ms | Context switches per frame |
+| --- | --- | --- |
+| 8c0a23f | 11.3, 11.0 | 305, 302 |
+| Before | 13.7, 13.1 | 333, 334 |
+| Lock slots released without a timer's goroutine; not kept | 13.9, 12.9 | 337, 325 |
+| That, and the added processors | 11.1, 10.3 | 199, 194 |
