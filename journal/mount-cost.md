@@ -86,3 +86,9 @@ At 3,000 frames/min, with all variants at once on 16 cores of a shared machine, 
 | Before | 13.7, 13.1 | 333, 334 |
 | Lock slots released without a timer's goroutine; not kept | 13.9, 12.9 | 337, 325 |
 | That, and the added processors | 11.1, 10.3 | 199, 194 |
+
+## An index that hid a descriptor
+
+Under load, `CloseOfCopyRacesWithLastClose` failed in 12 of 36 runs, with and without the added processors: another mount read an empty file. By the code, a scan of a large table
+can list its numbers before a file's descriptor is installed, and then find a copy under a reused number. That index seemed to know the file, so closing the copy saved it.
+No index is now used that began within a second of the open, and 18 of 18 runs passed. In return, a process with over 128 descriptors pays a whole scan for each close in that second.

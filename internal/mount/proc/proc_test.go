@@ -91,7 +91,7 @@ func TestScannerReadsALargeTableOnce(t *testing.T) {
 		files[index], targets[index] = openFile(t, filepath.Join(directory, strconv.Itoa(index)), os.O_WRONLY)
 	}
 	var scanner Scanner
-	owner, openTime := ReadStatus(Self), time.Now()
+	owner, openTime := ReadStatus(Self), time.Now().Add(-maxInstallDelay)
 	require.Len(t, scanner.FindWriteDescriptors(owner, targets[0], openTime), 1)
 	duplicateFile(t, os.Stdin) // It takes the number that the scan itself had open.
 	cached := scanner.indexesByProcess[Self]
@@ -106,6 +106,6 @@ func TestScannerReadsALargeTableOnce(t *testing.T) {
 		require.Len(t, scanner.FindWriteDescriptors(owner, targets[index], openTime), expectedCount, "file %d", index)
 	}
 	require.Same(t, cached, scanner.indexesByProcess[Self])
-	scanner.FindWriteDescriptors(owner, targets[0], time.Now())
-	require.NotSame(t, cached, scanner.indexesByProcess[Self], "an index that is older than the open")
+	scanner.FindWriteDescriptors(owner, targets[1], cached.startTime.Add(-time.Millisecond))
+	require.NotSame(t, cached, scanner.indexesByProcess[Self], "an index that has the file, but may precede its first descriptor")
 }

@@ -65,7 +65,7 @@ func (i *tableIndex) listCandidates(file FileID) []int {
 }
 
 // FindWriteDescriptors returns the descriptors of owner that have target open
-// for writing. It uses no index that is older than openTime. It may block.
+// for writing. It uses no index that began before openTime plus maxInstallDelay. It may block.
 func (s *Scanner) FindWriteDescriptors(owner Status, target Target, openTime time.Time) []Descriptor {
 	if owner.IsExiting {
 		return nil
@@ -107,10 +107,8 @@ func (s *Scanner) findIndex(process uint32, file FileID, openTime time.Time) (in
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index = s.indexesByProcess[process]
-	if index == nil || index.startTime.Before(openTime) || time.Now().After(index.expiryTime) {
-		return nil, nil
-	}
-	if len(index.numbersByFile[file]) == 0 && index.startTime.Sub(openTime) < maxInstallDelay {
+	// A scan that began before the descriptor was installed can miss it, and still find a later copy.
+	if index == nil || index.startTime.Sub(openTime) < maxInstallDelay || time.Now().After(index.expiryTime) {
 		return nil, nil
 	}
 	return index, index.listCandidates(file)
