@@ -39,7 +39,7 @@ func TestSavesFallBackToWholeCopiesOnlyIfOtherDisksAreFaster(t *testing.T) {
 
 	for index, disk := range disks {
 		disk.SetSyncDelay(0)
-		if index < 2 {
+		if index < 3 { // A stripe omits one of the six volumes, and tolerates one more.
 			disk.SetSyncDelay(10 * time.Second)
 		}
 	}
