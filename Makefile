@@ -11,9 +11,10 @@ BUF = $(call find_tool,buf,$(BUF_VERSION),github.com/bufbuild/buf/cmd/buf)
 # A test under test/ runs about 23 processes and may check time bounds, so few run at once.
 CORE_COUNT := $(shell nproc)
 CLUSTER_PACKAGE_COUNT ?= $(shell expr 1 + $(CORE_COUNT) / 12)
+CLUSTER_JOB_COUNT ?= $(shell expr 1 + $(CORE_COUNT) / 16)
 CLUSTER_TEST_COUNT ?= $(shell expr 2 + $(CORE_COUNT) / 5)
 
-.PHONY: build test test-unit test-cluster lint generate dist clean
+.PHONY: build test test-unit test-cluster test-other-packages lint generate dist clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/shotfs ./cmd/shotfs
@@ -28,8 +29,18 @@ test-unit:
 	go test -count=1 $$(go list ./... | grep -E '$(SEQUENTIAL_PACKAGES)')
 	go test -count=1 -race -parallel $(CLUSTER_TEST_COUNT) $$(go list ./... | grep -Ev '/shotfs/test/|$(SEQUENTIAL_PACKAGES)')
 
+# The file system tests mostly wait for round trips, so they run in three parts beside the other packages.
+FILESYSTEM_PARTS := test-filesystem-A-C test-filesystem-D-O test-filesystem-P-Z
+CLUSTER_TEST := go test -count=1 -timeout=30m -parallel $(CLUSTER_TEST_COUNT)
+
 test-cluster:
-	go test -count=1 -timeout=30m -p $(CLUSTER_PACKAGE_COUNT) -parallel $(CLUSTER_TEST_COUNT) ./test/...
+	$(MAKE) --keep-going --jobs $(CLUSTER_JOB_COUNT) test-other-packages $(FILESYSTEM_PARTS)
+
+test-other-packages:
+	$(CLUSTER_TEST) -p $(CLUSTER_PACKAGE_COUNT) $$(go list ./test/... | grep -v /filesystem$$)
+
+$(FILESYSTEM_PARTS): test-filesystem-%:
+	$(CLUSTER_TEST) -run '^Test[$*]' ./test/filesystem
 
 lint:
 	go vet ./...
