@@ -69,3 +69,90 @@ with `--watch --duration 25s --publish-rate 40`. Every run achieved at least 39,
 
 Latency follows the time that the host withheld, so the medians overstate the gain, and the ranges overlap. But the later version's
 run with the longest wait still has a lower p99 than two of the earlier version's.
+
+## Release 0.1.0
+
+These were measured on the release or on its development builds.
+
+### Faults
+
+| Fault | Result | Command |
+| --- | --- | --- |
+| A cut of 612 s while five other sites save 38,500 frames of 2 KB a minute (40,000 offered) | The site caught up on 460,000 records in 18 s. Its lookups took up to 5.2 s. At the four other sites that reported, publish p99 was at most 0.52 s and the longest 0.98 s. In 383,000 checked operations, no wrong answer. | `bench deliver` beside `bench faults record`, `audit` and `check` |
+| Power loss of the busiest site's servers, then of the site with its off-site copies; then the busiest site cut off, erased and retired. 40,500 frames of 8 KiB a minute through 44 mounts; 38,800 once the second fault had ended that site's load | No violation in 250,000 operations. Five sites read back each of 104,888 saved frames of the burst. Neither power loss failed a save of the burst on a surviving mount; the longest save took 16 s. | `bench faults record --burst-rate`, `audit` and `check` |
+| Repair of a lost site's small files under the same load, with its 10-minute delay shortened | Publish p99 0.55 s, close p99 0.32 s. | SIGKILL of the site, then `bench deliver` |
+
+The first two rows ran on eleven machines of 4 to 8 vCPUs with real delays. The clocks of four and of two servers,
+respectively, were wrong by +60 or -10 minutes, and during the cut three were also stepped by 30 minutes and back.
+
+### Continuous overwrites
+
+`shotfs bench overwrite` with `keep_versions: 0`: three sites on 8 vCPUs, 3,000 files of 100 KB, caches of 200 MB. The
+machine was saturated at about 6,000 of the 20,000 overwrites a minute that were offered. Mean MB per process, as disk / memory:
+
+| Minutes | Meta | Volume | Mount | Bucket |
+| --- | --- | --- | --- | --- |
+| 3 to 6 | 45 / 288 | 186 / 138 | 200 / 602 | 136 / 132 |
+| 12 to 15 | 74 / 429 | 188 / 148 | 200 / 611 | 135 / 137 |
+| 21 to 24 | 89 / 434 | 179 / 142 | 200 / 608 | 129 / 131 |
+| 27 to 30 | 88 / 433 | 181 / 143 | 200 / 606 | 129 / 134 |
+
+### The namespace
+
+`go test ./internal/namespace -run '^$' -bench Commit -benchtime 12500x`, with 3 million files on 32 busy vCPUs: 101 bytes of disk per
+single-chunk file, compacted. One thread applied 11,200 commits a second at the owner and imported 27,500, before a change that
+[gained 14%](namespace-storage.md). Cluster version 3 adds 9 bytes for the time of an entry, measured with 72,000 files.
+
+### Six sites on one machine
+
+The load is the plain mix of `bench deliver`. The machine has 32 vCPUs (AMD EPYC) and one ext4 disk, and the processes run as root. At peak they use 20 to 23 cores.
+Each cell has three rounds, in order. The host withheld CPU in the first two: the vCPUs waited 518, 571 and 42 s per round.
+Achieved rates count the wait for the last close.
+
+| Work | Flags | Figure | Target | Met |
+| --- | --- | --- | --- | --- |
+| Peak with pre-sync, 1,000 publishes | `--presync 1 --duration 25s --publish-rate 40` | Publish p99 553, 555, 510 ms, at 39,547 frames/min or more; link 90 to 91% used | Under 1 s | Yes |
+| | | p99 over the floor 250, 254, 176 ms | 100 ms | No |
+| | | Close p99 over its floor 117, 116, 81 ms | 50 ms | No |
+| The same for 8 s, meta leader killed | Also `--duration 8s --kill leader` | Worst publish 1.75, 0.81, 0.76 s | 2.5 s | Yes |
+| The same for 8 s, volume killed | Also `--duration 8s --kill volume` | Worst publish 2.73, 0.70, 0.62 s; the first run reached only 30,984 frames/min | 2.5 s | Twice |
+| Pre-sync on two links, third round only | `--presync 2 --duration 8s --publish-rate 40` | Publish p99 561 ms; links 89% used | Under 1 s | Yes |
+| Peak, 1,000 publishes | `--watch --duration 50s` | Publish p50 387, 408, 279 ms; p99 1,290, 1,030, 482 ms, at 39,712 frames/min or more | p99 under 1 s | Once |
+| | | p99 over the floor 1,060, 763, 128 ms | 100 ms | No |
+| | | `watch` at the owning site: p99 1,110, 829, 402 ms; worst 1.38 s | 1 s; 5 s | Twice; yes |
+| | | Close over its floor: p50 74, 85, 29 ms; p99 325, 363, 91 ms | p99 50 ms | No |
+| | | A 48-frame shot at the slowest site: p50 1.4, 1.8, 0.9 s; worst 4.2, 3.4, 1.2 s | | |
+| Tiny files | `--rate 400000 --frame-size 100 --mounts 32 --duration 4s` | 206,287, 150,501, 202,381 files/min; publish p99 667, 733, 688 ms | 400,000/min | No |
+
+The time over the floor is mostly spent in run queues, since all 110 processes share the machine. Three sites on 16 cores
+and tmpfs are [45 to 58 ms over it](message-cost.md) for publish, and 38 to 46 ms for close. Tiny files use 12 cores
+in meta nodes and 12 in [mounts](mount-cost.md); two sites reached 351,284 a minute in one run.
+
+One run of `--rate RATE --duration 10s` each, and the three peak runs above, drawn by `bench plot`. The round matters more than the load:
+
+| Offered frames/min | 5,000 | 20,000 | 30,000 | 50,000 | 60,000 |
+| --- | --- | --- | --- | --- | --- |
+| Round | 1 | 1 | 2 | 2 | 3 |
+| Achieved | 4,879 | 19,369 | 29,121 | 37,975 | 58,441 |
+| Publish p99, ms | 532 | 708 | 669 | 1,920 | 584 |
+
+![Publish latency against load](publish-latency.svg)
+
+With a pre-sync, the one disk takes 550 MB/s for all sites. At times it carries only 350 MB/s, which did not happen in these
+runs. Pre-sync then [yields](../docs/storage.md#reading); on a simulated disk, publishes still took [seconds](presync-at-peak.md#a-disk-that-slows-down).
+
+The kernel lets a mount create one file at a time in a directory, and the peak's 500 a second are about its limit:
+`--mounts 1 --duration 5s` on tmpfs gave 35,785, 37,929 and 35,972 frames/min, with a save p99 of 0.28 to 0.67 s. Use
+`dev up --mounts 12` before `bench deliver --dir`.
+
+## Against 0.1.0
+
+Six sites on one VM with 32 vCPUs and tmpfs, alternating, for 15 s at 40,000 frames/min. The plain mix, with 12 mounts per site:
+
+| Version | vCPUs waited, s | Frames/min | Publish p99, ms | p99 over the floor, ms |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | 1,076; 434; 588 | 17,396; 34,132; 23,784 | 8,840; 2,650; 3,410 | 8,580; 2,400; 3,170 |
+| `d90646d` | 761; 201; 200 | 22,223; 39,332; 39,274 | 17,800; 822; 658 | 17,600; 489; 328 |
+
+The host withheld so much CPU time that this shows neither a gain nor a loss: `e88ece2` above had 480 to 595 ms. In the first run
+of `d90646d`, the slowest publishes spent 15 s in the stage `create`.
