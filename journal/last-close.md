@@ -157,3 +157,4 @@ The independent check found two more cases, both also in the release.
 - `flock f true` or `: <>f` published half of another process's overwrite. A read-write handle may have been mapped, and an unlock commits
   every draft, so neither could be skipped in general. They are now skipped only if the handle is younger than another process's
   truncating open and no process has started writing since.
+- An appender that wrote again after the truncation brought its earlier lines back. A truncating open now saves the pending appends first.

@@ -276,7 +276,7 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 		return nil
 	}
 	if access == accessTruncate {
-		fs.writeOtherDraftsPages(n)
+		fs.flushOtherDrafts(n)
 	}
 	options := fsclient.OpenOptions{Write: handle.isWriter, Truncate: access == accessTruncate, UID: handle.uid}
 	fs.runLocked(func() {

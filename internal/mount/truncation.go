@@ -88,13 +88,24 @@ func (t *truncation) pollKernelSize(n *node, path string) error {
 	return errTruncationFailed
 }
 
-// writeOtherDraftsPages precedes an open of n with O_TRUNC, which also truncates what other drafts have written so far.
-func (fs *fileSystem) writeOtherDraftsPages(n *node) {
+// flushOtherDrafts precedes an open of n with O_TRUNC, which also truncates what other drafts have written so far.
+// Appends are saved now, because a later save would add them behind the truncation.
+func (fs *fileSystem) flushOtherDrafts(n *node) {
 	for _, draftID := range fs.client.ListDraftIDs(n.inode) {
-		var other *node
-		fs.runLocked(func() { other = fs.nodesByKey[nodeKey{draftID: draftID}] })
-		if other != nil && other != n {
-			fs.writeDirtyPages(other)
+		var draft *openFile
+		var hasOnlyAppenders bool
+		fs.runLocked(func() {
+			if other := fs.nodesByKey[nodeKey{draftID: draftID}]; other != nil && other != n {
+				draft = other.getDraft()
+			}
+			hasOnlyAppenders = draft != nil && draft.countHandles((*fileHandle).canOverwrite) == 0
+		})
+		if draft == nil {
+			continue
+		}
+		fs.writeDirtyPages(draft.node)
+		if hasOnlyAppenders && draft.isWritten.Load() {
+			_ = draft.file.SyncUnlessCutOff(fs.ctx) // The appenders learn of a failure at their next save.
 		}
 	}
 }

@@ -10,7 +10,8 @@ import (
 )
 
 func TestOverlappingOpens(t *testing.T) {
-	runInParallel(t, testEarlierOpenDoesNotUndoALaterSave, testEarlierOpenThatWritesAgainWins, testUnrelatedOpenPublishesNoOverwrite, testUnlockSavesItsHoldersOverwrite)
+	runInParallel(t, testEarlierOpenDoesNotUndoALaterSave, testEarlierOpenThatWritesAgainWins, testTruncatedAppendsDoNotReturn,
+		testUnrelatedOpenPublishesNoOverwrite, testUnlockSavesItsHoldersOverwrite)
 }
 
 func testEarlierOpenDoesNotUndoALaterSave(t *testing.T, w workspace) {
@@ -43,6 +44,19 @@ func testEarlierOpenThatWritesAgainWins(t *testing.T, w workspace) {
 	writeString(t, earlier, "second")
 	require.NoError(t, earlier.Close())
 	w.b.requireContent(t, "f", "first second")
+}
+
+func testTruncatedAppendsDoNotReturn(t *testing.T, w workspace) {
+	w.a.writeFile(t, "existing", "old")
+	for _, name := range []string{"existing", "new"} {
+		appender := w.a.openFile(t, name, os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+		writeString(t, appender, "first")
+		w.a.runScript(t, ": > "+name)
+		writeString(t, appender, "second")
+		require.NoError(t, appender.Close())
+		w.a.requireContent(t, name, "second")
+		w.b.requireContent(t, name, "second")
+	}
 }
 
 func testUnrelatedOpenPublishesNoOverwrite(t *testing.T, w workspace) {
