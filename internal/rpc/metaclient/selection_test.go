@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"hash/maphash"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,6 +58,7 @@ func TestSilentReplicaCostsAReadOneTimeout(t *testing.T) {
 
 // recordingEndpoint answers each unary call after the node's delay, without a network. It supports one attempt at a time.
 type recordingEndpoint struct {
+	mutex      sync.Mutex
 	cluster    config.Cluster
 	connection *grpc.ClientConn
 	lastName   string
@@ -82,6 +84,8 @@ func newRecordingEndpoint(t *testing.T, nodeCount int) *recordingEndpoint {
 func (e *recordingEndpoint) Config() *config.Cluster { return &e.cluster }
 
 func (e *recordingEndpoint) GetConnection(node config.Node) (*grpc.ClientConn, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	e.lastName = node.Name
 	e.callCounts[node.Name]++
 	return e.connection, nil
