@@ -97,7 +97,7 @@ Three fault runs on 297 to 307 machines had failed only servers: one was clean i
 paused, cut the power of and destroyed clients, and found no violation. It made two recordings, because one incomplete history
 disables two checks for all clients.
 
-Its latencies were worse than before (docs/scaling.md), and the run cannot say whether the code or the machines are the cause.
+Its latencies were worse than before ([figures](first-large-runs.md)), and the run cannot say whether the code or the machines are the cause.
 
 - The budget allowed only two-core replicas and volumes. The replicas were 75% busy at 17,000 lookups/s per site, and
   saturated at 97,000. Rendezvous hashing gave each as many clients as a voter with twice the cores.
@@ -169,7 +169,7 @@ for probes and for moves that noise causes. It was kept, because that loss is 0.
 
 ## 1,002 processes
 
-1,000 machines were too expensive, so one machine ran that many processes (docs/scaling.md). Without the selection by load, three alternating runs gave a
+1,000 machines were too expensive, so one machine ran that many processes ([figures](first-large-runs.md)). Without the selection by load, three alternating runs gave a
 publish p99 of 1.43, 0.78 and 0.69 s, and of 1.86, 1.45 and 1.10 s with faults, also without a violation. The emulator holds 14,625 descriptors for
 48 volumes, which is the first limit of a larger dev cluster. The kernel also refused fanotify to some mounts with EMFILE, so they sampled their writers.
 

@@ -21,3 +21,47 @@ The first rehearsal was badly sized: it gave each mount 18 times the frames that
 other findings were fixed, and the first of them checked on one machine, but there was no fourth rehearsal.
 
 Clocks drifted by up to 12 ms in 5 minutes, so stepping them once was not enough. Stepped every 15 s, they stayed within 3 ms of their reference.
+
+## The large run
+
+[docs/scaling.md](../docs/scaling.md#clients-and-machines) has its machines and figures. It ran once, and the release did not run beside it, so it shows no change's gain.
+Stages are in ms, as means along the path to the slowest reader. Admission never exceeded 1.
+
+| Publishes | Total | Create | Rename | Replication | Recall | Raft | WAN | Import queue | Import | Reader |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Healthy, all | 453 | 31 | 80 | 135 | 5 | 21 | 138 | 5 | 11 | 27 |
+| Healthy, slowest 12 | 869 | 152 | 325 | 128 | 5 | 48 | 113 | 11 | 26 | 60 |
+| Paused mounts, slowest 8 | 1,038 | 63 | 330 | 181 | 7 | 41 | 126 | 27 | 59 | 203 |
+| Many lookups, slowest 4 | 929 | 111 | 197 | 281 | 12 | 25 | 136 | 8 | 54 | 106 |
+| Faults, slowest 24 | 2,071 | 253 | 850 | 310 | 14 | 124 | 171 | 61 | 187 | 102 |
+
+**The distance to the floor** is 190 ms at the median. The two mounts take 138 of the mean, where one lookup takes 14. The rename's 80 is the largest part.
+
+**Healthy.** Seven of the twelve began in the load's last second, at all six sites. They were still running when 19,530 clients closed their
+leases at once and the final verification began. Which of those two delayed them is not known. Without that second, p99 is 723 ms. The other five
+spent 410 to 670 ms in the publisher's create and rename, four of them at `lon`, whose one-core machines also render. None of those machines ran `ls -l`. The spans end at the mount's
+boundary, so they cannot tell the kernel's lock from a busy core.
+
+**Paused mounts.** Seven of the eight also began in the last second; without it, p99 is 757 ms, 5% above healthy. Recalls took 5 ms of the mean, as without
+pauses, although a file that the paused mounts kept looking up was saved every second. The wait behind another record's recall counts as import queue, which rose from 5 to 8 ms.
+
+**Faults.**
+
+| Seconds | Main faults | Publishes | p99 | Worst |
+| --- | --- | --- | --- | --- |
+| 0 to 27 | Six leaders killed | 536 | 961 | 1,218 |
+| 27 to 53 | Six leaders paused | 522 | 1,420 | 1,686 |
+| 53 to 77 | Voters paused and erased | 476 | 1,150 | 1,377 |
+| 77 to 97 | A voter of each site slowed | 400 | 2,373 | 2,696 |
+| 104 to 112 | 18 machines destroyed, two leaders among them | 162 | 1,511 | 1,551 |
+
+The slowed voter was the leader at `mtl` and at `mum`, and 23 of the slowest 24 were published there meanwhile. It stopped for 80 ms in every 100, which is too short
+for an election, and every barrier and commit of a publish waited for it. The other began as `lon`'s leader was paused. Without seconds 77 to 97, p99 is 1,313 ms.
+
+The third rehearsal had shown this cause. A leader could pass its role on when it misses ticks, as it does for a slow disk. That was not built: under overload the leader
+is always the starved node, and the role would circulate. Killed leaders lost spans, which left 34 ms of this phase's mean unexplained, but none of its slowest 24.
+
+**Lookups.** At 195,000 a second, the replica and the client machines that were examined were 50 to 70% busy, the tunnel included. No profile was taken, so the cause of the 310 ms is open.
+
+**Flaws of the measurement.** Audits took 34 to 79 s on one core, so those of one phase overlapped the next. Outputs were copied from two sites during the
+first 15 s of the faults. Each worker rendered few whole shots, so there were only 18 shot deliveries and 6 re-renders.
