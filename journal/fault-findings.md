@@ -107,3 +107,14 @@ object; downloading 4 PB a week to find corruption was rejected.
 A run of 90 faults failed one close at once, just after one volume had been cut off for 35 s. That volume answered that no other
 location had been reachable for longer than `save_timeout`, which was true only of itself. A client now believes a prompt
 "unreachable" only from every healthy volume, for saves and for reads (`TestOneVolumeWithoutLinksFailsNoSaveOrRead`).
+
+## Fault runs after the save redesign
+
+At a70da80, 500 faults of 47 kinds on six sites gave no violation in 641,882 operations, beside the whole test suite. Seeds 1 to 10,000
+of the simulation pass at b57aa8a. Shorter runs on a machine with a load average of 170 had shown three things:
+
+- A killed writer seemed to wait 28 s. Its own bytes were discarded only after the other saves of its parent had timed out, so the
+  wait was before its first write, most likely in the `execve` that closes inherited descriptors. That start is now timed as a close.
+- A retry was refused behind an earlier failed save of its file. The workload skipped saves that it could not decode; it now discards them.
+- One `link` inside a healthy site's own directory gave EIO after 5.2 s, while that site's leader restarted and another site
+  was down. Its logs were not kept. 84 faults of those kinds, and the run above, did not repeat it. The cause is unknown.
