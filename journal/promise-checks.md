@@ -480,3 +480,46 @@ None was fixed at c494643. The first three need no fault.
 
 Not covered: S3 errors and versioning, restricted certificates, the status page, upgrades, retirement, rolled-back disks,
 stripes, old kernels, the race detector, power failure, clock drift and peak load.
+
+## Commits a70da80 and 4bee636
+
+The independent recorder was extended with saves by `link`, GNU `cp` and `shotfs cp` whose source is then removed, races to rename
+one file, and lookups on two mounts around each name change. The clients of each second mount ran as a user without a key. Its checker
+reported 7 of 7 planted violations, and `fsck` was clean after every run. The load average at their ends was 55 to 127 on 32 cores.
+
+| Commit, scenario and seed | Operations | Violations |
+| --- | --- | --- |
+| a70da80: a site down, and meanwhile 12 meta node kills at the others, 91 and 94 | 85,619 | 0 |
+| a70da80: offline mode with three node kills, and its drain, 92 | 110,725 | 0 |
+| a70da80 and 4bee636: each site killed in turn, the other leaders paused and killed, 95 and 96 | 61,223 | 0 |
+
+Mistakes in the recorder left seed 91 with three mounts, and gave the unprivileged appends and locks of 92 and 94 a correct EACCES.
+So only 95 and 96 check locks. After seed 92 the checker stopped applying P4 to the saves of a site in offline mode.
+
+A `link` in a healthy site's own directory once gave EIO after 5.2 s in another fault run. It did not recur in the 4,711 successful
+links of the runs with a site down, and its cause is unknown.
+
+Directed scenarios passed for 24 random sequences of `copy_file_range`, writes and truncations, read after the source was removed and
+its site killed, and for 24 commands that a user without a key must be refused.
+
+### Findings
+
+Findings 29, 30, 32 and 33 are fixed. Both cases of 31 still reproduce; the guarantees now state the first as a limit.
+
+34. **Truncated bytes returned if an earlier open wrote again.** `(echo a; sleep 1; echo b) >> f & sleep .5; : > f` kept both lines.
+    Fixed for appends in c351f8a. `exec 3<>f; echo new > f; printf X >&3` still restores the old bytes, as the last close wins whole.
+35. **`bench faults record` discarded failed saves outside its run**, 34 of 34, with their kept bytes. Since b57aa8a it discarded
+    whatever it could not record. It was not fixed at 4bee636.
+
+### Changed tests
+
+| Change | Verdict |
+| --- | --- |
+| `history/offline.go` | Right, and strict if the site survives. If it is destroyed, the exemption spans the whole fault, even before the mode begins and after it ends, and no offline save has to succeed |
+| b57aa8a: a process start is timed as a close | Right, since `execve` closes descriptors. But the manual says that it waits for no save |
+| b57aa8a: unrecordable retries are discarded | Wrong (finding 35). As before, kept bytes with a corrupt header are not reported |
+| `TestRollingUpgradeUnderLoad` waits for a volume's raise | As strict |
+| `testConcurrentCreators` | The same expectation for other mounts. It no longer checks the writer's mount between the closes |
+| `TestScannerReadsALargeTableOnce` | Stricter about stale indexes. Closes within 1 s of their open now scan the whole table, and it does not bound that cost |
+
+Not covered: the loss of a site in offline mode, read replicas, upgrades, retirement, power failure, clock drift and peak load.
