@@ -156,3 +156,15 @@ Six sites on one VM with 32 vCPUs and tmpfs, alternating, for 15 s at 40,000 fra
 
 The host withheld so much CPU time that this shows neither a gain nor a loss: `e88ece2` above had 480 to 595 ms. In the first run
 of `d90646d`, the slowest publishes spent 15 s in the stage `create`.
+
+The studio mix, with the newer `bench deliver --dir` driving both versions. The vCPUs waited 3 to 26 s for each two runs.
+
+| Version | Mounts per site | Frames/min | Publish p50, ms | p99 | p99 over the floor | Lookup p99 | Slowest listing, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 4 | 15,299; 15,526; 15,622 | 283; 283; 284 | 7,480; 7,400; 7,840 | 7,280; 7,200; 7,640 | 16; 17; 15 | 30; 29; 29 |
+| `9874257` | 4 | 38,707; 38,845; 38,760 | 336; 317; 363 | 650; 564; 836 | 395; 283; 537 | 173; 73; 346 | 0.06; 0.11; 0.54 |
+| 0.1.0 | 12 | 33,396; 35,686; 33,509 | 323; 305; 317 | 2,070; 945; 2,110 | 1,860; 745; 1,910 | 63; 40; 61 | 11; 5.4; 10.5 |
+| `9874257` | 12 | 38,689; 38,643; 38,562 | 465; 330; 387 | 1,730; 578; 867 | 1,530; 265; 671 | 1,320; 114; 358 | 1.6; 0.07; 0.29 |
+
+With 4 mounts the p99 fell about tenfold. With 12 its ranges overlap. The median publish and the lookups got slower. The newer
+version carries more frames on the same machine, but that was not isolated as the cause.
