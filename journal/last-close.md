@@ -158,3 +158,13 @@ The independent check found two more cases, both also in the release.
   every draft, so neither could be skipped in general. They are now skipped only if the handle is younger than another process's
   truncating open and no process has started writing since.
 - An appender that wrote again after the truncation brought its earlier lines back. A truncating open now saves the pending appends first.
+
+## Limits that remain
+
+| Limit | Why |
+| --- | --- |
+| `{ echo header; job & } > f` saves the header, and a truncation is lost if an idle child that inherited it is killed | At the parent's close the kernel shows the same state for a child that will write and for one that never will. Waiting would leave a finished file unsaved for as long as a daemon lives. Not waiting before the first write would publish an empty file for every `job > f`. |
+| A killed child's stores to an inherited mapping become current | Writeback names no process, and a store makes no system call. |
+| A close saves early when its proof is unavailable or too costly | Close does not wait for RELEASE, so the mount must choose between an early version and a lost save. The bound of 16 write opens is a choice of cost. |
+| SQLite's WAL mode works within one mount only | It needs memory that is shared between the processes. |
+| `exec 3<>f; echo new > f; printf X >&3` saves the old content with `X` | The last close wins, whole. The two opens have separate page caches so that a killed overwrite destroys nothing. |

@@ -523,3 +523,5 @@ Findings 29, 30, 32 and 33 are fixed. Both cases of 31 still reproduce; the guar
 | `TestScannerReadsALargeTableOnce` | Stricter about stale indexes. Closes within 1 s of their open now scan the whole table, and it does not bound that cost |
 
 Not covered: the loss of a site in offline mode, read replicas, upgrades, retirement, power failure, clock drift and peak load.
+
+Finding 35 is fixed: a recorder leaves failed saves outside its run alone, which `TestSeparateRecordersDetectALostFile` checks.

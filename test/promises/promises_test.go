@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -53,6 +54,10 @@ func TestPromisesHoldWhileFailedSavesAreRetried(t *testing.T) {
 
 func TestSeparateRecordersDetectALostFile(t *testing.T) {
 	cluster := harness.StartCluster(t, devcluster.Options{Topology: devcluster.NewUniformTopology(harness.DefaultRoundTrip, "lon", "van")})
+	harness.RunCommand(t, exec.Command("sh", "-c", `exec 3>"$0"; echo work >&3; kill -KILL $$`, cluster.GetPath("lon", "scene")))
+	defer func() {
+		require.Contains(t, harness.RunCommand(t, cluster.NewCommand(t, "errors", cluster.GetPath("lon"))).Stdout, "/scene", "a recorder must keep users' failed saves")
+	}()
 	startSeconds, historyDirectory := strconv.FormatInt(time.Now().Unix(), 10), t.TempDir()
 	listArguments := func(verb string, workerIndex int, outputDirectory string) []string {
 		site := cluster.Config().Sites[workerIndex].Name

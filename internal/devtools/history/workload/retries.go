@@ -33,6 +33,9 @@ func (c *client) discardFailedSave(failure *pb.MountFailure) {
 // with leavesAutomaticRetries, at a save that the mount will retry.
 func (c *client) retryFailedSaves(leavesAutomaticRetries bool) {
 	for _, failure := range c.listFailedSaves() {
+		if _, isInRun := c.getRunPath(failure); !isInRun {
+			continue
+		}
 		if leavesAutomaticRetries && failure.GetRetry() == "automatic" {
 			return
 		}
