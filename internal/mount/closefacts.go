@@ -223,10 +223,14 @@ func (fs *fileSystem) inspectClose(handle *fileHandle, thread uint32) closeActio
 	return action
 }
 
-// hasOtherLockUserLocked reports whether another process writes the draft of handle, and uses fcntl locks on any file.
+// hasOtherLockUserLocked reports whether another process writes the draft of handle, and uses fcntl locks
+// on a file of the same directory, where a database keeps its log.
 func (fs *fileSystem) hasOtherLockUserLocked(handle *fileHandle) bool {
 	usesLocks := map[uint32]bool{}
 	for _, other := range fs.fileHandles {
+		if other.open != handle.open && other.open.node.parent != handle.open.node.parent {
+			continue
+		}
 		for holder := range other.lockHolders {
 			usesLocks[other.opener] = usesLocks[other.opener] || !holder.isFlock
 		}
