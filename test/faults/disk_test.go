@@ -40,12 +40,12 @@ func TestSiteThatLostBothCopiesRepairsThemWithoutARead(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, devcluster.Options{Topology: devcluster.Topology{VolumeCount: 4}})
 			files := c.WriteFiles(t, "lon", "shot", slices.Repeat([]int{70 << 10}, 100)...)
-			c.destroyDisks("lon-volume-1", "lon-volume-2")
-			lost := maps.Clone(files)
-			for path := range c.SearchDisks(t, files, c.listVolumes("lon")...) {
+			lost := maps.Clone(files) // It is computed first, because a repair could overtake the search.
+			for path := range c.SearchDisks(t, files, "lon-volume-3", "lon-volume-4") {
 				delete(lost, path)
 			}
 			require.NotEmpty(t, lost)
+			c.destroyDisks("lon-volume-1", "lon-volume-2")
 			c.applyAction(c.Start, restarted...)
 			c.waitForCopies(lost, 2, c.listVolumes("lon")...)
 			c.clearMountCache("lon")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 )
 
 func TestLeaderCostDoesNotGrowWithHolders(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // On several processors, this test crashes the race detector itself.
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		holders := make([]*fixture, 1000)
 		for index := range holders {
