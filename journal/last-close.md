@@ -168,3 +168,11 @@ The independent check found two more cases, both also in the release.
 | A close saves early when its proof is unavailable or too costly | Close does not wait for RELEASE, so the mount must choose between an early version and a lost save. The bound of 16 write opens is a choice of cost. |
 | SQLite's WAL mode works within one mount only | It needs memory that is shared between the processes. |
 | `exec 3<>f; echo new > f; printf X >&3` saves the old content with `X` | The last close wins, whole. The two opens have separate page caches so that a killed overwrite destroys nothing. |
+
+## Linux 6.1
+
+One run under QEMU on 6.1.187, without the two slowest subtests: `TestClose`, `TestOverlappingOpens`,
+`TestLiveFiles`, `TestSharedFiles`, `TestPosixtest` and `TestPOSIX` pass. `RecordLocksLoseNoUpdate` lost 4 of 224 increments, and
+`CloseOfCopyRacesWithLastClose` showed an empty file. The likely cause, not confirmed, is `writeDirtyPages`: that kernel writes back
+copies of pages and does not wait for them, and the mount infers from a quiet interval that all have arrived. Not tried: closing a
+descriptor of the mount's own, for which the kernel does wait.
