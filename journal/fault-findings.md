@@ -114,7 +114,12 @@ At a70da80, 500 faults of 47 kinds on six sites gave no violation in 641,882 ope
 of the simulation pass at b57aa8a. Shorter runs on a machine with a load average of 170 had shown three things:
 
 - A killed writer seemed to wait 28 s. Its own bytes were discarded only after the other saves of its parent had timed out, so the
-  wait was before its first write, most likely in the `execve` that closes inherited descriptors. That start is now timed as a close.
+  wait was before its first write, most likely in the `execve` that closes inherited descriptors. That start is now timed as a close,
+  up to the program's first output: Go's `Start` returns earlier. One of eight runs then spent 5 s there, and none waited afterwards.
 - A retry was refused behind an earlier failed save of its file. The workload skipped saves that it could not decode; it now discards them.
 - One `link` inside a healthy site's own directory gave EIO after 5.2 s, while that site's leader restarted and another site
   was down. Its logs were not kept. 84 faults of those kinds, and the run above, did not repeat it. The cause is unknown.
+
+A soak of 21 minutes at a70da80 (3,000 overwrites a minute, no versions retained, three sites on 8 vCPUs) levelled off on the volumes'
+disks (72 MB each) and in the bucket (48 MB). A meta node had not: its memory rose from 466 to 534 MB in the last six minutes, and its disk
+from 85 to 92 MB.
