@@ -11,10 +11,11 @@ type ClusterVersion = uint32
 const (
 	ClusterVersion2 ClusterVersion = 2
 	ClusterVersion3 ClusterVersion = 3
+	ClusterVersion4 ClusterVersion = 4
 
 	// MinClusterVersion and MaxClusterVersion bound the versions at which this build can run.
 	MinClusterVersion = ClusterVersion2
-	MaxClusterVersion = ClusterVersion3
+	MaxClusterVersion = ClusterVersion4
 )
 
 // CheckFormatVersion is CheckFormatRange for a format that has one supported version.
