@@ -430,6 +430,76 @@ func (x *PastInodeStatus) GetKeptAName() bool {
 	return false
 }
 
+// PastAccessQuery fails with KindPermission unless user could reach inode at time, by the path that it had then and
+// the permissions that its ancestors had then. A server without cluster version 4 fails with KindUnsupported.
+type PastAccessQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	User          *Credentials           `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	Access        uint32                 `protobuf:"varint,4,opt,name=access,proto3" json:"access,omitempty"` // Required of the inode itself: a mask as in access(2).
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastAccessQuery) Reset() {
+	*x = PastAccessQuery{}
+	mi := &file_history_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastAccessQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastAccessQuery) ProtoMessage() {}
+
+func (x *PastAccessQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastAccessQuery.ProtoReflect.Descriptor instead.
+func (*PastAccessQuery) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PastAccessQuery) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *PastAccessQuery) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *PastAccessQuery) GetUser() *Credentials {
+	if x != nil {
+		return x.User
+	}
+	return nil
+}
+
+func (x *PastAccessQuery) GetAccess() uint32 {
+	if x != nil {
+		return x.Access
+	}
+	return 0
+}
+
 var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
@@ -467,7 +537,12 @@ const file_history_proto_rawDesc = "" +
 	"\x0fcontent_changed\x18\x01 \x01(\bR\x0econtentChanged\x12/\n" +
 	"\x13approximate_version\x18\x02 \x01(\bR\x12approximateVersion\x12/\n" +
 	"\x13permissions_expired\x18\x03 \x01(\bR\x12permissionsExpired\x12\x1e\n" +
-	"\vkept_a_name\x18\x04 \x01(\bR\tkeptANameB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
+	"\vkept_a_name\x18\x04 \x01(\bR\tkeptAName\"\x7f\n" +
+	"\x0fPastAccessQuery\x12\x14\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12*\n" +
+	"\x04user\x18\x03 \x01(\v2\x16.shotfs.v1.CredentialsR\x04user\x12\x16\n" +
+	"\x06access\x18\x04 \x01(\rR\x06accessB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
 	file_history_proto_rawDescOnce sync.Once
@@ -481,7 +556,7 @@ func file_history_proto_rawDescGZIP() []byte {
 	return file_history_proto_rawDescData
 }
 
-var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_history_proto_goTypes = []any{
 	(*NameHistoryQuery)(nil), // 0: shotfs.v1.NameHistoryQuery
 	(*NameHistory)(nil),      // 1: shotfs.v1.NameHistory
@@ -489,18 +564,21 @@ var file_history_proto_goTypes = []any{
 	(*NameInterval)(nil),     // 3: shotfs.v1.NameInterval
 	(*PastInodeQuery)(nil),   // 4: shotfs.v1.PastInodeQuery
 	(*PastInodeStatus)(nil),  // 5: shotfs.v1.PastInodeStatus
-	(*Inode)(nil),            // 6: shotfs.v1.Inode
+	(*PastAccessQuery)(nil),  // 6: shotfs.v1.PastAccessQuery
+	(*Inode)(nil),            // 7: shotfs.v1.Inode
+	(*Credentials)(nil),      // 8: shotfs.v1.Credentials
 }
 var file_history_proto_depIdxs = []int32{
 	3, // 0: shotfs.v1.NameHistory.intervals:type_name -> shotfs.v1.NameInterval
 	2, // 1: shotfs.v1.NameHistory.permissions:type_name -> shotfs.v1.PastPermissions
-	6, // 2: shotfs.v1.PastPermissions.inode:type_name -> shotfs.v1.Inode
-	6, // 3: shotfs.v1.NameInterval.inode:type_name -> shotfs.v1.Inode
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 2: shotfs.v1.PastPermissions.inode:type_name -> shotfs.v1.Inode
+	7, // 3: shotfs.v1.NameInterval.inode:type_name -> shotfs.v1.Inode
+	8, // 4: shotfs.v1.PastAccessQuery.user:type_name -> shotfs.v1.Credentials
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }
@@ -515,7 +593,7 @@ func file_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

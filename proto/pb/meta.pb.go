@@ -504,6 +504,7 @@ type Query struct {
 	//	*Query_Resolve
 	//	*Query_NameHistory
 	//	*Query_PastInode
+	//	*Query_PastAccess
 	Query         isQuery_Query `protobuf_oneof:"query"`
 	OmitChunks    bool          `protobuf:"varint,10,opt,name=omit_chunks,json=omitChunks,proto3" json:"omit_chunks,omitempty"` // Versions come without their chunk lists.
 	unknownFields protoimpl.UnknownFields
@@ -628,6 +629,15 @@ func (x *Query) GetPastInode() *PastInodeQuery {
 	return nil
 }
 
+func (x *Query) GetPastAccess() *PastAccessQuery {
+	if x != nil {
+		if x, ok := x.Query.(*Query_PastAccess); ok {
+			return x.PastAccess
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetOmitChunks() bool {
 	if x != nil {
 		return x.OmitChunks
@@ -675,6 +685,10 @@ type Query_PastInode struct {
 	PastInode *PastInodeQuery `protobuf:"bytes,21,opt,name=past_inode,json=pastInode,proto3,oneof"` // Answer.inode and Answer.past_status
 }
 
+type Query_PastAccess struct {
+	PastAccess *PastAccessQuery `protobuf:"bytes,25,opt,name=past_access,json=pastAccess,proto3,oneof"` // Only Answer.error
+}
+
 func (*Query_Lookup) isQuery_Query() {}
 
 func (*Query_GetInode) isQuery_Query() {}
@@ -692,6 +706,8 @@ func (*Query_Resolve) isQuery_Query() {}
 func (*Query_NameHistory) isQuery_Query() {}
 
 func (*Query_PastInode) isQuery_Query() {}
+
+func (*Query_PastAccess) isQuery_Query() {}
 
 type ListQuery struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2201,7 +2217,7 @@ const file_meta_proto_rawDesc = "" +
 	"\aoffline\x18\x10 \x01(\bR\aoffline\x1aS\n" +
 	"\x0fNodeStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xdb\x03\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\x9a\x04\n" +
 	"\x05Query\x12)\n" +
 	"\x06lookup\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkH\x00R\x06lookup\x12\x1d\n" +
 	"\tget_inode\x18\x02 \x01(\x04H\x00R\bgetInode\x12*\n" +
@@ -2212,7 +2228,9 @@ const file_meta_proto_rawDesc = "" +
 	"\aresolve\x18\a \x01(\v2\x17.shotfs.v1.ResolveQueryH\x00R\aresolve\x12@\n" +
 	"\fname_history\x18\x14 \x01(\v2\x1b.shotfs.v1.NameHistoryQueryH\x00R\vnameHistory\x12:\n" +
 	"\n" +
-	"past_inode\x18\x15 \x01(\v2\x19.shotfs.v1.PastInodeQueryH\x00R\tpastInode\x12\x1f\n" +
+	"past_inode\x18\x15 \x01(\v2\x19.shotfs.v1.PastInodeQueryH\x00R\tpastInode\x12=\n" +
+	"\vpast_access\x18\x19 \x01(\v2\x1a.shotfs.v1.PastAccessQueryH\x00R\n" +
+	"pastAccess\x12\x1f\n" +
 	"\vomit_chunks\x18\n" +
 	" \x01(\bR\n" +
 	"omitChunksB\a\n" +
@@ -2424,19 +2442,20 @@ var file_meta_proto_goTypes = []any{
 	(*Link)(nil),                // 33: shotfs.v1.Link
 	(*NameHistoryQuery)(nil),    // 34: shotfs.v1.NameHistoryQuery
 	(*PastInodeQuery)(nil),      // 35: shotfs.v1.PastInodeQuery
-	(*Inode)(nil),               // 36: shotfs.v1.Inode
-	(*Version)(nil),             // 37: shotfs.v1.Version
-	(*NameHistory)(nil),         // 38: shotfs.v1.NameHistory
-	(*PastInodeStatus)(nil),     // 39: shotfs.v1.PastInodeStatus
-	(*Pin)(nil),                 // 40: shotfs.v1.Pin
-	(*GrantLease)(nil),          // 41: shotfs.v1.GrantLease
-	(*MutationResult)(nil),      // 42: shotfs.v1.MutationResult
-	(FileType)(0),               // 43: shotfs.v1.FileType
-	(*ChunkStamp)(nil),          // 44: shotfs.v1.ChunkStamp
-	(*StoreStamp)(nil),          // 45: shotfs.v1.StoreStamp
-	(*StampStatus)(nil),         // 46: shotfs.v1.StampStatus
-	(*OfflineState)(nil),        // 47: shotfs.v1.OfflineState
-	(NodeState)(0),              // 48: shotfs.v1.NodeState
+	(*PastAccessQuery)(nil),     // 36: shotfs.v1.PastAccessQuery
+	(*Inode)(nil),               // 37: shotfs.v1.Inode
+	(*Version)(nil),             // 38: shotfs.v1.Version
+	(*NameHistory)(nil),         // 39: shotfs.v1.NameHistory
+	(*PastInodeStatus)(nil),     // 40: shotfs.v1.PastInodeStatus
+	(*Pin)(nil),                 // 41: shotfs.v1.Pin
+	(*GrantLease)(nil),          // 42: shotfs.v1.GrantLease
+	(*MutationResult)(nil),      // 43: shotfs.v1.MutationResult
+	(FileType)(0),               // 44: shotfs.v1.FileType
+	(*ChunkStamp)(nil),          // 45: shotfs.v1.ChunkStamp
+	(*StoreStamp)(nil),          // 46: shotfs.v1.StoreStamp
+	(*StampStatus)(nil),         // 47: shotfs.v1.StampStatus
+	(*OfflineState)(nil),        // 48: shotfs.v1.OfflineState
+	(NodeState)(0),              // 49: shotfs.v1.NodeState
 }
 var file_meta_proto_depIdxs = []int32{
 	29, // 0: shotfs.v1.RelayedMutation.mutation:type_name -> shotfs.v1.Mutation
@@ -2453,57 +2472,58 @@ var file_meta_proto_depIdxs = []int32{
 	9,  // 11: shotfs.v1.Query.resolve:type_name -> shotfs.v1.ResolveQuery
 	34, // 12: shotfs.v1.Query.name_history:type_name -> shotfs.v1.NameHistoryQuery
 	35, // 13: shotfs.v1.Query.past_inode:type_name -> shotfs.v1.PastInodeQuery
-	36, // 14: shotfs.v1.DirectoryEntry.inode:type_name -> shotfs.v1.Inode
-	30, // 15: shotfs.v1.Answer.error:type_name -> shotfs.v1.Error
-	36, // 16: shotfs.v1.Answer.inode:type_name -> shotfs.v1.Inode
-	10, // 17: shotfs.v1.Answer.entries:type_name -> shotfs.v1.DirectoryEntry
-	37, // 18: shotfs.v1.Answer.versions:type_name -> shotfs.v1.Version
-	38, // 19: shotfs.v1.Answer.name_history:type_name -> shotfs.v1.NameHistory
-	39, // 20: shotfs.v1.Answer.past_status:type_name -> shotfs.v1.PastInodeStatus
-	40, // 21: shotfs.v1.RenewLeaseRequest.pins:type_name -> shotfs.v1.Pin
-	13, // 22: shotfs.v1.RenewLeaseRequest.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
-	12, // 23: shotfs.v1.RelayLeasesRequest.renewals:type_name -> shotfs.v1.RenewLeaseRequest
-	41, // 24: shotfs.v1.RelayLeasesRequest.grants:type_name -> shotfs.v1.GrantLease
-	14, // 25: shotfs.v1.RelayLeasesResponse.common:type_name -> shotfs.v1.RenewLeaseResponse
-	42, // 26: shotfs.v1.RelayLeasesResponse.grants:type_name -> shotfs.v1.MutationResult
-	0,  // 27: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
-	43, // 28: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
-	20, // 29: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
-	44, // 30: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
-	45, // 31: shotfs.v1.CheckChunksRequest.store_stamp:type_name -> shotfs.v1.StoreStamp
-	1,  // 32: shotfs.v1.CheckChunksResponse.statuses:type_name -> shotfs.v1.ChunkStatus
-	26, // 33: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
-	6,  // 34: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
-	13, // 35: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
-	46, // 36: shotfs.v1.MetaStatus.stamps:type_name -> shotfs.v1.StampStatus
-	27, // 37: shotfs.v1.MetaStatus.archive:type_name -> shotfs.v1.ArchiveStatus
-	47, // 38: shotfs.v1.MetaStatus.offline:type_name -> shotfs.v1.OfflineState
-	48, // 39: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	4,  // 40: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
-	29, // 41: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
-	3,  // 42: shotfs.v1.Meta.RelayMutation:input_type -> shotfs.v1.RelayedMutation
-	2,  // 43: shotfs.v1.Meta.Ping:input_type -> shotfs.v1.PingMessage
-	12, // 44: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
-	15, // 45: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
-	17, // 46: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
-	19, // 47: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
-	22, // 48: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
-	24, // 49: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
-	5,  // 50: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
-	42, // 51: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
-	42, // 52: shotfs.v1.Meta.RelayMutation:output_type -> shotfs.v1.MutationResult
-	2,  // 53: shotfs.v1.Meta.Ping:output_type -> shotfs.v1.PingMessage
-	14, // 54: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
-	16, // 55: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
-	18, // 56: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
-	21, // 57: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
-	23, // 58: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
-	25, // 59: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
-	50, // [50:60] is the sub-list for method output_type
-	40, // [40:50] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	36, // 14: shotfs.v1.Query.past_access:type_name -> shotfs.v1.PastAccessQuery
+	37, // 15: shotfs.v1.DirectoryEntry.inode:type_name -> shotfs.v1.Inode
+	30, // 16: shotfs.v1.Answer.error:type_name -> shotfs.v1.Error
+	37, // 17: shotfs.v1.Answer.inode:type_name -> shotfs.v1.Inode
+	10, // 18: shotfs.v1.Answer.entries:type_name -> shotfs.v1.DirectoryEntry
+	38, // 19: shotfs.v1.Answer.versions:type_name -> shotfs.v1.Version
+	39, // 20: shotfs.v1.Answer.name_history:type_name -> shotfs.v1.NameHistory
+	40, // 21: shotfs.v1.Answer.past_status:type_name -> shotfs.v1.PastInodeStatus
+	41, // 22: shotfs.v1.RenewLeaseRequest.pins:type_name -> shotfs.v1.Pin
+	13, // 23: shotfs.v1.RenewLeaseRequest.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
+	12, // 24: shotfs.v1.RelayLeasesRequest.renewals:type_name -> shotfs.v1.RenewLeaseRequest
+	42, // 25: shotfs.v1.RelayLeasesRequest.grants:type_name -> shotfs.v1.GrantLease
+	14, // 26: shotfs.v1.RelayLeasesResponse.common:type_name -> shotfs.v1.RenewLeaseResponse
+	43, // 27: shotfs.v1.RelayLeasesResponse.grants:type_name -> shotfs.v1.MutationResult
+	0,  // 28: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
+	44, // 29: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
+	20, // 30: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
+	45, // 31: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
+	46, // 32: shotfs.v1.CheckChunksRequest.store_stamp:type_name -> shotfs.v1.StoreStamp
+	1,  // 33: shotfs.v1.CheckChunksResponse.statuses:type_name -> shotfs.v1.ChunkStatus
+	26, // 34: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
+	6,  // 35: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
+	13, // 36: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
+	47, // 37: shotfs.v1.MetaStatus.stamps:type_name -> shotfs.v1.StampStatus
+	27, // 38: shotfs.v1.MetaStatus.archive:type_name -> shotfs.v1.ArchiveStatus
+	48, // 39: shotfs.v1.MetaStatus.offline:type_name -> shotfs.v1.OfflineState
+	49, // 40: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	4,  // 41: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
+	29, // 42: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
+	3,  // 43: shotfs.v1.Meta.RelayMutation:input_type -> shotfs.v1.RelayedMutation
+	2,  // 44: shotfs.v1.Meta.Ping:input_type -> shotfs.v1.PingMessage
+	12, // 45: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
+	15, // 46: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
+	17, // 47: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
+	19, // 48: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
+	22, // 49: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
+	24, // 50: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
+	5,  // 51: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
+	43, // 52: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
+	43, // 53: shotfs.v1.Meta.RelayMutation:output_type -> shotfs.v1.MutationResult
+	2,  // 54: shotfs.v1.Meta.Ping:output_type -> shotfs.v1.PingMessage
+	14, // 55: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
+	16, // 56: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
+	18, // 57: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
+	21, // 58: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
+	23, // 59: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
+	25, // 60: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
+	51, // [51:61] is the sub-list for method output_type
+	41, // [41:51] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -2525,6 +2545,7 @@ func file_meta_proto_init() {
 		(*Query_Resolve)(nil),
 		(*Query_NameHistory)(nil),
 		(*Query_PastInode)(nil),
+		(*Query_PastAccess)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

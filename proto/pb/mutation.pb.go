@@ -843,6 +843,7 @@ type CommitFile struct {
 	ResolvedRequest   *RequestId      `protobuf:"bytes,17,opt,name=resolved_request,json=resolvedRequest,proto3" json:"resolved_request,omitempty"`
 	RetryCondition    *RetryCondition `protobuf:"bytes,19,opt,name=retry_condition,json=retryCondition,proto3" json:"retry_condition,omitempty"`          // Present if no caller waits for the save.
 	AcknowledgedSaves []*SaveId       `protobuf:"bytes,20,rep,name=acknowledged_saves,json=acknowledgedSaves,proto3" json:"acknowledged_saves,omitempty"` // Committed saves whose outcomes the client no longer needs.
+	Writer            *Writer         `protobuf:"bytes,28,opt,name=writer,proto3" json:"writer,omitempty"`                                                // Used only with link, and ignored below cluster version 4.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -954,6 +955,75 @@ func (x *CommitFile) GetAcknowledgedSaves() []*SaveId {
 	return nil
 }
 
+func (x *CommitFile) GetWriter() *Writer {
+	if x != nil {
+		return x.Writer
+	}
+	return nil
+}
+
+// Writer is the user of a commit by name. The kernel has checked only the inode that this user opened,
+// so the owner checks any other inode that has the name.
+type Writer struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Credentials     *Credentials           `protobuf:"bytes,1,opt,name=credentials,proto3" json:"credentials,omitempty"`
+	Access          uint32                 `protobuf:"varint,2,opt,name=access,proto3" json:"access,omitempty"`                                          // What the open required of the file: a mask as in access(2).
+	DirectoryAccess uint32                 `protobuf:"varint,3,opt,name=directory_access,json=directoryAccess,proto3" json:"directory_access,omitempty"` // Required of the directory if the commit creates the name.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Writer) Reset() {
+	*x = Writer{}
+	mi := &file_mutation_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Writer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Writer) ProtoMessage() {}
+
+func (x *Writer) ProtoReflect() protoreflect.Message {
+	mi := &file_mutation_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Writer.ProtoReflect.Descriptor instead.
+func (*Writer) Descriptor() ([]byte, []int) {
+	return file_mutation_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Writer) GetCredentials() *Credentials {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
+}
+
+func (x *Writer) GetAccess() uint32 {
+	if x != nil {
+		return x.Access
+	}
+	return 0
+}
+
+func (x *Writer) GetDirectoryAccess() uint32 {
+	if x != nil {
+		return x.DirectoryAccess
+	}
+	return 0
+}
+
 // SaveId identifies a save under every lease and name.
 type SaveId struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -965,7 +1035,7 @@ type SaveId struct {
 
 func (x *SaveId) Reset() {
 	*x = SaveId{}
-	mi := &file_mutation_proto_msgTypes[4]
+	mi := &file_mutation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1047,7 @@ func (x *SaveId) String() string {
 func (*SaveId) ProtoMessage() {}
 
 func (x *SaveId) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[4]
+	mi := &file_mutation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1060,7 @@ func (x *SaveId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveId.ProtoReflect.Descriptor instead.
 func (*SaveId) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{4}
+	return file_mutation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SaveId) GetTime() int64 {
@@ -1021,7 +1091,7 @@ type RetryCondition struct {
 
 func (x *RetryCondition) Reset() {
 	*x = RetryCondition{}
-	mi := &file_mutation_proto_msgTypes[5]
+	mi := &file_mutation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1103,7 @@ func (x *RetryCondition) String() string {
 func (*RetryCondition) ProtoMessage() {}
 
 func (x *RetryCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[5]
+	mi := &file_mutation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1116,7 @@ func (x *RetryCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryCondition.ProtoReflect.Descriptor instead.
 func (*RetryCondition) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{5}
+	return file_mutation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RetryCondition) GetLink() *Link {
@@ -1094,7 +1164,7 @@ type ExpireSaveOutcomes struct {
 
 func (x *ExpireSaveOutcomes) Reset() {
 	*x = ExpireSaveOutcomes{}
-	mi := &file_mutation_proto_msgTypes[6]
+	mi := &file_mutation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1176,7 @@ func (x *ExpireSaveOutcomes) String() string {
 func (*ExpireSaveOutcomes) ProtoMessage() {}
 
 func (x *ExpireSaveOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[6]
+	mi := &file_mutation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1189,7 @@ func (x *ExpireSaveOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireSaveOutcomes.ProtoReflect.Descriptor instead.
 func (*ExpireSaveOutcomes) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{6}
+	return file_mutation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExpireSaveOutcomes) GetBeforeTime() int64 {
@@ -1146,7 +1216,7 @@ type AttributeChange struct {
 
 func (x *AttributeChange) Reset() {
 	*x = AttributeChange{}
-	mi := &file_mutation_proto_msgTypes[7]
+	mi := &file_mutation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1228,7 @@ func (x *AttributeChange) String() string {
 func (*AttributeChange) ProtoMessage() {}
 
 func (x *AttributeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[7]
+	mi := &file_mutation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1241,7 @@ func (x *AttributeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeChange.ProtoReflect.Descriptor instead.
 func (*AttributeChange) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{7}
+	return file_mutation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AttributeChange) GetMode() uint32 {
@@ -1245,7 +1315,7 @@ type CreateInode struct {
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_mutation_proto_msgTypes[8]
+	mi := &file_mutation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1327,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[8]
+	mi := &file_mutation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1340,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{8}
+	return file_mutation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateInode) GetLink() *Link {
@@ -1320,7 +1390,7 @@ type ReserveName struct {
 
 func (x *ReserveName) Reset() {
 	*x = ReserveName{}
-	mi := &file_mutation_proto_msgTypes[9]
+	mi := &file_mutation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1402,7 @@ func (x *ReserveName) String() string {
 func (*ReserveName) ProtoMessage() {}
 
 func (x *ReserveName) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[9]
+	mi := &file_mutation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1415,7 @@ func (x *ReserveName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveName.ProtoReflect.Descriptor instead.
 func (*ReserveName) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{9}
+	return file_mutation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReserveName) GetLink() *Link {
@@ -1373,7 +1443,7 @@ type RemoveEntry struct {
 
 func (x *RemoveEntry) Reset() {
 	*x = RemoveEntry{}
-	mi := &file_mutation_proto_msgTypes[10]
+	mi := &file_mutation_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1455,7 @@ func (x *RemoveEntry) String() string {
 func (*RemoveEntry) ProtoMessage() {}
 
 func (x *RemoveEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[10]
+	mi := &file_mutation_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1468,7 @@ func (x *RemoveEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveEntry.ProtoReflect.Descriptor instead.
 func (*RemoveEntry) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{10}
+	return file_mutation_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoveEntry) GetLink() *Link {
@@ -1434,7 +1504,7 @@ type RenameEntry struct {
 
 func (x *RenameEntry) Reset() {
 	*x = RenameEntry{}
-	mi := &file_mutation_proto_msgTypes[11]
+	mi := &file_mutation_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1516,7 @@ func (x *RenameEntry) String() string {
 func (*RenameEntry) ProtoMessage() {}
 
 func (x *RenameEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[11]
+	mi := &file_mutation_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1529,7 @@ func (x *RenameEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameEntry.ProtoReflect.Descriptor instead.
 func (*RenameEntry) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{11}
+	return file_mutation_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RenameEntry) GetSource() *Link {
@@ -1500,7 +1570,7 @@ type LinkEntry struct {
 
 func (x *LinkEntry) Reset() {
 	*x = LinkEntry{}
-	mi := &file_mutation_proto_msgTypes[12]
+	mi := &file_mutation_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1582,7 @@ func (x *LinkEntry) String() string {
 func (*LinkEntry) ProtoMessage() {}
 
 func (x *LinkEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[12]
+	mi := &file_mutation_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1595,7 @@ func (x *LinkEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkEntry.ProtoReflect.Descriptor instead.
 func (*LinkEntry) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{12}
+	return file_mutation_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LinkEntry) GetInode() uint64 {
@@ -1552,7 +1622,7 @@ type SetAttributes struct {
 
 func (x *SetAttributes) Reset() {
 	*x = SetAttributes{}
-	mi := &file_mutation_proto_msgTypes[13]
+	mi := &file_mutation_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1634,7 @@ func (x *SetAttributes) String() string {
 func (*SetAttributes) ProtoMessage() {}
 
 func (x *SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[13]
+	mi := &file_mutation_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1647,7 @@ func (x *SetAttributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttributes.ProtoReflect.Descriptor instead.
 func (*SetAttributes) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{13}
+	return file_mutation_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetAttributes) GetInode() uint64 {
@@ -1606,7 +1676,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_mutation_proto_msgTypes[14]
+	mi := &file_mutation_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1688,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[14]
+	mi := &file_mutation_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1701,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{14}
+	return file_mutation_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetLock) GetInode() uint64 {
@@ -1667,7 +1737,7 @@ type RestoreVersion struct {
 
 func (x *RestoreVersion) Reset() {
 	*x = RestoreVersion{}
-	mi := &file_mutation_proto_msgTypes[15]
+	mi := &file_mutation_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1749,7 @@ func (x *RestoreVersion) String() string {
 func (*RestoreVersion) ProtoMessage() {}
 
 func (x *RestoreVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[15]
+	mi := &file_mutation_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1762,7 @@ func (x *RestoreVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreVersion.ProtoReflect.Descriptor instead.
 func (*RestoreVersion) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{15}
+	return file_mutation_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RestoreVersion) GetInode() uint64 {
@@ -1727,7 +1797,7 @@ type RestoreEntry struct {
 
 func (x *RestoreEntry) Reset() {
 	*x = RestoreEntry{}
-	mi := &file_mutation_proto_msgTypes[16]
+	mi := &file_mutation_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1809,7 @@ func (x *RestoreEntry) String() string {
 func (*RestoreEntry) ProtoMessage() {}
 
 func (x *RestoreEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[16]
+	mi := &file_mutation_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1822,7 @@ func (x *RestoreEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreEntry.ProtoReflect.Descriptor instead.
 func (*RestoreEntry) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{16}
+	return file_mutation_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RestoreEntry) GetLink() *Link {
@@ -1786,7 +1856,7 @@ type RevertEntry struct {
 
 func (x *RevertEntry) Reset() {
 	*x = RevertEntry{}
-	mi := &file_mutation_proto_msgTypes[17]
+	mi := &file_mutation_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1868,7 @@ func (x *RevertEntry) String() string {
 func (*RevertEntry) ProtoMessage() {}
 
 func (x *RevertEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[17]
+	mi := &file_mutation_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1881,7 @@ func (x *RevertEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertEntry.ProtoReflect.Descriptor instead.
 func (*RevertEntry) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{17}
+	return file_mutation_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RevertEntry) GetLink() *Link {
@@ -1877,7 +1947,7 @@ type Flush struct {
 
 func (x *Flush) Reset() {
 	*x = Flush{}
-	mi := &file_mutation_proto_msgTypes[18]
+	mi := &file_mutation_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1959,7 @@ func (x *Flush) String() string {
 func (*Flush) ProtoMessage() {}
 
 func (x *Flush) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[18]
+	mi := &file_mutation_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +1972,7 @@ func (x *Flush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flush.ProtoReflect.Descriptor instead.
 func (*Flush) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{18}
+	return file_mutation_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Flush) GetInode() uint64 {
@@ -1936,7 +2006,7 @@ type GrantLease struct {
 
 func (x *GrantLease) Reset() {
 	*x = GrantLease{}
-	mi := &file_mutation_proto_msgTypes[19]
+	mi := &file_mutation_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2018,7 @@ func (x *GrantLease) String() string {
 func (*GrantLease) ProtoMessage() {}
 
 func (x *GrantLease) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[19]
+	mi := &file_mutation_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2031,7 @@ func (x *GrantLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantLease.ProtoReflect.Descriptor instead.
 func (*GrantLease) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{19}
+	return file_mutation_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GrantLease) GetClientName() string {
@@ -1992,7 +2062,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_mutation_proto_msgTypes[20]
+	mi := &file_mutation_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2074,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[20]
+	mi := &file_mutation_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2087,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{20}
+	return file_mutation_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -2064,7 +2134,7 @@ type EndLease struct {
 
 func (x *EndLease) Reset() {
 	*x = EndLease{}
-	mi := &file_mutation_proto_msgTypes[21]
+	mi := &file_mutation_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2146,7 @@ func (x *EndLease) String() string {
 func (*EndLease) ProtoMessage() {}
 
 func (x *EndLease) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[21]
+	mi := &file_mutation_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2159,7 @@ func (x *EndLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLease.ProtoReflect.Descriptor instead.
 func (*EndLease) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{21}
+	return file_mutation_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EndLease) GetLeases() []uint64 {
@@ -2108,7 +2178,7 @@ type ApplyPolicy struct {
 
 func (x *ApplyPolicy) Reset() {
 	*x = ApplyPolicy{}
-	mi := &file_mutation_proto_msgTypes[22]
+	mi := &file_mutation_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2190,7 @@ func (x *ApplyPolicy) String() string {
 func (*ApplyPolicy) ProtoMessage() {}
 
 func (x *ApplyPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[22]
+	mi := &file_mutation_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2203,7 @@ func (x *ApplyPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyPolicy.ProtoReflect.Descriptor instead.
 func (*ApplyPolicy) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{22}
+	return file_mutation_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ApplyPolicy) GetSource() []byte {
@@ -2154,7 +2224,7 @@ type SetOwner struct {
 
 func (x *SetOwner) Reset() {
 	*x = SetOwner{}
-	mi := &file_mutation_proto_msgTypes[23]
+	mi := &file_mutation_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2236,7 @@ func (x *SetOwner) String() string {
 func (*SetOwner) ProtoMessage() {}
 
 func (x *SetOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[23]
+	mi := &file_mutation_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2249,7 @@ func (x *SetOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwner.ProtoReflect.Descriptor instead.
 func (*SetOwner) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{23}
+	return file_mutation_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetOwner) GetInodes() []uint64 {
@@ -2207,7 +2277,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_mutation_proto_msgTypes[24]
+	mi := &file_mutation_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2289,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[24]
+	mi := &file_mutation_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2302,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{24}
+	return file_mutation_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetNodeState) GetNode() string {
@@ -2259,7 +2329,7 @@ type AddSite struct {
 
 func (x *AddSite) Reset() {
 	*x = AddSite{}
-	mi := &file_mutation_proto_msgTypes[25]
+	mi := &file_mutation_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2341,7 @@ func (x *AddSite) String() string {
 func (*AddSite) ProtoMessage() {}
 
 func (x *AddSite) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[25]
+	mi := &file_mutation_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2354,7 @@ func (x *AddSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSite.ProtoReflect.Descriptor instead.
 func (*AddSite) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{25}
+	return file_mutation_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AddSite) GetSite() uint32 {
@@ -2311,7 +2381,7 @@ type RetireSite struct {
 
 func (x *RetireSite) Reset() {
 	*x = RetireSite{}
-	mi := &file_mutation_proto_msgTypes[26]
+	mi := &file_mutation_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2393,7 @@ func (x *RetireSite) String() string {
 func (*RetireSite) ProtoMessage() {}
 
 func (x *RetireSite) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[26]
+	mi := &file_mutation_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2406,7 @@ func (x *RetireSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSite.ProtoReflect.Descriptor instead.
 func (*RetireSite) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{26}
+	return file_mutation_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RetireSite) GetSite() uint32 {
@@ -2363,7 +2433,7 @@ type RaiseClusterVersion struct {
 
 func (x *RaiseClusterVersion) Reset() {
 	*x = RaiseClusterVersion{}
-	mi := &file_mutation_proto_msgTypes[27]
+	mi := &file_mutation_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2445,7 @@ func (x *RaiseClusterVersion) String() string {
 func (*RaiseClusterVersion) ProtoMessage() {}
 
 func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[27]
+	mi := &file_mutation_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2458,7 @@ func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseClusterVersion.ProtoReflect.Descriptor instead.
 func (*RaiseClusterVersion) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{27}
+	return file_mutation_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RaiseClusterVersion) GetVersion() uint32 {
@@ -2411,7 +2481,7 @@ type LocationChange struct {
 
 func (x *LocationChange) Reset() {
 	*x = LocationChange{}
-	mi := &file_mutation_proto_msgTypes[28]
+	mi := &file_mutation_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2493,7 @@ func (x *LocationChange) String() string {
 func (*LocationChange) ProtoMessage() {}
 
 func (x *LocationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[28]
+	mi := &file_mutation_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2506,7 @@ func (x *LocationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationChange.ProtoReflect.Descriptor instead.
 func (*LocationChange) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{28}
+	return file_mutation_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LocationChange) GetInode() uint64 {
@@ -2477,7 +2547,7 @@ type AddLocations struct {
 
 func (x *AddLocations) Reset() {
 	*x = AddLocations{}
-	mi := &file_mutation_proto_msgTypes[29]
+	mi := &file_mutation_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2559,7 @@ func (x *AddLocations) String() string {
 func (*AddLocations) ProtoMessage() {}
 
 func (x *AddLocations) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[29]
+	mi := &file_mutation_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2572,7 @@ func (x *AddLocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLocations.ProtoReflect.Descriptor instead.
 func (*AddLocations) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{29}
+	return file_mutation_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AddLocations) GetChanges() []*LocationChange {
@@ -2522,7 +2592,7 @@ type DropLocations struct {
 
 func (x *DropLocations) Reset() {
 	*x = DropLocations{}
-	mi := &file_mutation_proto_msgTypes[30]
+	mi := &file_mutation_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2604,7 @@ func (x *DropLocations) String() string {
 func (*DropLocations) ProtoMessage() {}
 
 func (x *DropLocations) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[30]
+	mi := &file_mutation_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2617,7 @@ func (x *DropLocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropLocations.ProtoReflect.Descriptor instead.
 func (*DropLocations) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{30}
+	return file_mutation_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DropLocations) GetChanges() []*LocationChange {
@@ -2569,7 +2639,7 @@ type ExpireVersions struct {
 
 func (x *ExpireVersions) Reset() {
 	*x = ExpireVersions{}
-	mi := &file_mutation_proto_msgTypes[31]
+	mi := &file_mutation_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2651,7 @@ func (x *ExpireVersions) String() string {
 func (*ExpireVersions) ProtoMessage() {}
 
 func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[31]
+	mi := &file_mutation_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2664,7 @@ func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireVersions.ProtoReflect.Descriptor instead.
 func (*ExpireVersions) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{31}
+	return file_mutation_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExpireVersions) GetVersions() []*Pin {
@@ -2615,7 +2685,7 @@ type AcknowledgeDeletions struct {
 
 func (x *AcknowledgeDeletions) Reset() {
 	*x = AcknowledgeDeletions{}
-	mi := &file_mutation_proto_msgTypes[32]
+	mi := &file_mutation_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2697,7 @@ func (x *AcknowledgeDeletions) String() string {
 func (*AcknowledgeDeletions) ProtoMessage() {}
 
 func (x *AcknowledgeDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[32]
+	mi := &file_mutation_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2710,7 @@ func (x *AcknowledgeDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeDeletions.ProtoReflect.Descriptor instead.
 func (*AcknowledgeDeletions) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{32}
+	return file_mutation_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AcknowledgeDeletions) GetCursors() map[string]uint64 {
@@ -2668,7 +2738,7 @@ type SetLocalValue struct {
 
 func (x *SetLocalValue) Reset() {
 	*x = SetLocalValue{}
-	mi := &file_mutation_proto_msgTypes[33]
+	mi := &file_mutation_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2750,7 @@ func (x *SetLocalValue) String() string {
 func (*SetLocalValue) ProtoMessage() {}
 
 func (x *SetLocalValue) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[33]
+	mi := &file_mutation_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2763,7 @@ func (x *SetLocalValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLocalValue.ProtoReflect.Descriptor instead.
 func (*SetLocalValue) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{33}
+	return file_mutation_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetLocalValue) GetValues() map[string][]byte {
@@ -2712,7 +2782,7 @@ type BeginOfflineMode struct {
 
 func (x *BeginOfflineMode) Reset() {
 	*x = BeginOfflineMode{}
-	mi := &file_mutation_proto_msgTypes[34]
+	mi := &file_mutation_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2794,7 @@ func (x *BeginOfflineMode) String() string {
 func (*BeginOfflineMode) ProtoMessage() {}
 
 func (x *BeginOfflineMode) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[34]
+	mi := &file_mutation_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2807,7 @@ func (x *BeginOfflineMode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginOfflineMode.ProtoReflect.Descriptor instead.
 func (*BeginOfflineMode) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{34}
+	return file_mutation_proto_rawDescGZIP(), []int{35}
 }
 
 // EndOfflineMode is refused while the backlog has a chunk.
@@ -2749,7 +2819,7 @@ type EndOfflineMode struct {
 
 func (x *EndOfflineMode) Reset() {
 	*x = EndOfflineMode{}
-	mi := &file_mutation_proto_msgTypes[35]
+	mi := &file_mutation_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2831,7 @@ func (x *EndOfflineMode) String() string {
 func (*EndOfflineMode) ProtoMessage() {}
 
 func (x *EndOfflineMode) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[35]
+	mi := &file_mutation_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2844,7 @@ func (x *EndOfflineMode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndOfflineMode.ProtoReflect.Descriptor instead.
 func (*EndOfflineMode) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{35}
+	return file_mutation_proto_rawDescGZIP(), []int{36}
 }
 
 // AddDeferredCopies removes chunks from the backlog.
@@ -2787,7 +2857,7 @@ type AddDeferredCopies struct {
 
 func (x *AddDeferredCopies) Reset() {
 	*x = AddDeferredCopies{}
-	mi := &file_mutation_proto_msgTypes[36]
+	mi := &file_mutation_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2869,7 @@ func (x *AddDeferredCopies) String() string {
 func (*AddDeferredCopies) ProtoMessage() {}
 
 func (x *AddDeferredCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[36]
+	mi := &file_mutation_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2882,7 @@ func (x *AddDeferredCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDeferredCopies.ProtoReflect.Descriptor instead.
 func (*AddDeferredCopies) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{36}
+	return file_mutation_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AddDeferredCopies) GetCopies() []*DeferredCopy {
@@ -2834,7 +2904,7 @@ type DeferredCopy struct {
 
 func (x *DeferredCopy) Reset() {
 	*x = DeferredCopy{}
-	mi := &file_mutation_proto_msgTypes[37]
+	mi := &file_mutation_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +2916,7 @@ func (x *DeferredCopy) String() string {
 func (*DeferredCopy) ProtoMessage() {}
 
 func (x *DeferredCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[37]
+	mi := &file_mutation_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +2929,7 @@ func (x *DeferredCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredCopy.ProtoReflect.Descriptor instead.
 func (*DeferredCopy) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{37}
+	return file_mutation_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DeferredCopy) GetInode() uint64 {
@@ -2939,7 +3009,7 @@ const file_mutation_proto_rawDesc = "" +
 	"\x10conflicting_lock\x18\x04 \x01(\v2\x0f.shotfs.v1.LockR\x0fconflictingLock\x12'\n" +
 	"\x0fpolicy_revision\x18\x05 \x01(\x04R\x0epolicyRevision\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x18\n" +
-	"\adurable\x18\a \x01(\bR\adurable\"\xc2\x04\n" +
+	"\adurable\x18\a \x01(\bR\adurable\"\xed\x04\n" +
 	"\n" +
 	"CommitFile\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12#\n" +
@@ -2954,7 +3024,12 @@ const file_mutation_proto_rawDesc = "" +
 	"\asave_id\x18\x10 \x01(\v2\x11.shotfs.v1.SaveIdR\x06saveId\x12?\n" +
 	"\x10resolved_request\x18\x11 \x01(\v2\x14.shotfs.v1.RequestIdR\x0fresolvedRequest\x12B\n" +
 	"\x0fretry_condition\x18\x13 \x01(\v2\x19.shotfs.v1.RetryConditionR\x0eretryCondition\x12@\n" +
-	"\x12acknowledged_saves\x18\x14 \x03(\v2\x11.shotfs.v1.SaveIdR\x11acknowledgedSaves\"2\n" +
+	"\x12acknowledged_saves\x18\x14 \x03(\v2\x11.shotfs.v1.SaveIdR\x11acknowledgedSaves\x12)\n" +
+	"\x06writer\x18\x1c \x01(\v2\x11.shotfs.v1.WriterR\x06writer\"\x85\x01\n" +
+	"\x06Writer\x128\n" +
+	"\vcredentials\x18\x01 \x01(\v2\x16.shotfs.v1.CredentialsR\vcredentials\x12\x16\n" +
+	"\x06access\x18\x02 \x01(\rR\x06access\x12)\n" +
+	"\x10directory_access\x18\x03 \x01(\rR\x0fdirectoryAccess\"2\n" +
 	"\x06SaveId\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xd3\x01\n" +
@@ -3126,7 +3201,7 @@ func file_mutation_proto_rawDescGZIP() []byte {
 }
 
 var file_mutation_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_mutation_proto_goTypes = []any{
 	(CommitMode)(0),              // 0: shotfs.v1.CommitMode
 	(XattrCondition)(0),          // 1: shotfs.v1.XattrCondition
@@ -3134,125 +3209,129 @@ var file_mutation_proto_goTypes = []any{
 	(*Mutation)(nil),             // 3: shotfs.v1.Mutation
 	(*MutationResult)(nil),       // 4: shotfs.v1.MutationResult
 	(*CommitFile)(nil),           // 5: shotfs.v1.CommitFile
-	(*SaveId)(nil),               // 6: shotfs.v1.SaveId
-	(*RetryCondition)(nil),       // 7: shotfs.v1.RetryCondition
-	(*ExpireSaveOutcomes)(nil),   // 8: shotfs.v1.ExpireSaveOutcomes
-	(*AttributeChange)(nil),      // 9: shotfs.v1.AttributeChange
-	(*CreateInode)(nil),          // 10: shotfs.v1.CreateInode
-	(*ReserveName)(nil),          // 11: shotfs.v1.ReserveName
-	(*RemoveEntry)(nil),          // 12: shotfs.v1.RemoveEntry
-	(*RenameEntry)(nil),          // 13: shotfs.v1.RenameEntry
-	(*LinkEntry)(nil),            // 14: shotfs.v1.LinkEntry
-	(*SetAttributes)(nil),        // 15: shotfs.v1.SetAttributes
-	(*SetLock)(nil),              // 16: shotfs.v1.SetLock
-	(*RestoreVersion)(nil),       // 17: shotfs.v1.RestoreVersion
-	(*RestoreEntry)(nil),         // 18: shotfs.v1.RestoreEntry
-	(*RevertEntry)(nil),          // 19: shotfs.v1.RevertEntry
-	(*Flush)(nil),                // 20: shotfs.v1.Flush
-	(*GrantLease)(nil),           // 21: shotfs.v1.GrantLease
-	(*Lease)(nil),                // 22: shotfs.v1.Lease
-	(*EndLease)(nil),             // 23: shotfs.v1.EndLease
-	(*ApplyPolicy)(nil),          // 24: shotfs.v1.ApplyPolicy
-	(*SetOwner)(nil),             // 25: shotfs.v1.SetOwner
-	(*SetNodeState)(nil),         // 26: shotfs.v1.SetNodeState
-	(*AddSite)(nil),              // 27: shotfs.v1.AddSite
-	(*RetireSite)(nil),           // 28: shotfs.v1.RetireSite
-	(*RaiseClusterVersion)(nil),  // 29: shotfs.v1.RaiseClusterVersion
-	(*LocationChange)(nil),       // 30: shotfs.v1.LocationChange
-	(*AddLocations)(nil),         // 31: shotfs.v1.AddLocations
-	(*DropLocations)(nil),        // 32: shotfs.v1.DropLocations
-	(*ExpireVersions)(nil),       // 33: shotfs.v1.ExpireVersions
-	(*AcknowledgeDeletions)(nil), // 34: shotfs.v1.AcknowledgeDeletions
-	(*SetLocalValue)(nil),        // 35: shotfs.v1.SetLocalValue
-	(*BeginOfflineMode)(nil),     // 36: shotfs.v1.BeginOfflineMode
-	(*EndOfflineMode)(nil),       // 37: shotfs.v1.EndOfflineMode
-	(*AddDeferredCopies)(nil),    // 38: shotfs.v1.AddDeferredCopies
-	(*DeferredCopy)(nil),         // 39: shotfs.v1.DeferredCopy
-	nil,                          // 40: shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	nil,                          // 41: shotfs.v1.SetLocalValue.ValuesEntry
-	(*Inode)(nil),                // 42: shotfs.v1.Inode
-	(*Lock)(nil),                 // 43: shotfs.v1.Lock
-	(*Link)(nil),                 // 44: shotfs.v1.Link
-	(*Version)(nil),              // 45: shotfs.v1.Version
-	(*Xattr)(nil),                // 46: shotfs.v1.Xattr
-	(FileType)(0),                // 47: shotfs.v1.FileType
-	(NodeState)(0),               // 48: shotfs.v1.NodeState
-	(*ChunkStamp)(nil),           // 49: shotfs.v1.ChunkStamp
-	(*Pin)(nil),                  // 50: shotfs.v1.Pin
+	(*Writer)(nil),               // 6: shotfs.v1.Writer
+	(*SaveId)(nil),               // 7: shotfs.v1.SaveId
+	(*RetryCondition)(nil),       // 8: shotfs.v1.RetryCondition
+	(*ExpireSaveOutcomes)(nil),   // 9: shotfs.v1.ExpireSaveOutcomes
+	(*AttributeChange)(nil),      // 10: shotfs.v1.AttributeChange
+	(*CreateInode)(nil),          // 11: shotfs.v1.CreateInode
+	(*ReserveName)(nil),          // 12: shotfs.v1.ReserveName
+	(*RemoveEntry)(nil),          // 13: shotfs.v1.RemoveEntry
+	(*RenameEntry)(nil),          // 14: shotfs.v1.RenameEntry
+	(*LinkEntry)(nil),            // 15: shotfs.v1.LinkEntry
+	(*SetAttributes)(nil),        // 16: shotfs.v1.SetAttributes
+	(*SetLock)(nil),              // 17: shotfs.v1.SetLock
+	(*RestoreVersion)(nil),       // 18: shotfs.v1.RestoreVersion
+	(*RestoreEntry)(nil),         // 19: shotfs.v1.RestoreEntry
+	(*RevertEntry)(nil),          // 20: shotfs.v1.RevertEntry
+	(*Flush)(nil),                // 21: shotfs.v1.Flush
+	(*GrantLease)(nil),           // 22: shotfs.v1.GrantLease
+	(*Lease)(nil),                // 23: shotfs.v1.Lease
+	(*EndLease)(nil),             // 24: shotfs.v1.EndLease
+	(*ApplyPolicy)(nil),          // 25: shotfs.v1.ApplyPolicy
+	(*SetOwner)(nil),             // 26: shotfs.v1.SetOwner
+	(*SetNodeState)(nil),         // 27: shotfs.v1.SetNodeState
+	(*AddSite)(nil),              // 28: shotfs.v1.AddSite
+	(*RetireSite)(nil),           // 29: shotfs.v1.RetireSite
+	(*RaiseClusterVersion)(nil),  // 30: shotfs.v1.RaiseClusterVersion
+	(*LocationChange)(nil),       // 31: shotfs.v1.LocationChange
+	(*AddLocations)(nil),         // 32: shotfs.v1.AddLocations
+	(*DropLocations)(nil),        // 33: shotfs.v1.DropLocations
+	(*ExpireVersions)(nil),       // 34: shotfs.v1.ExpireVersions
+	(*AcknowledgeDeletions)(nil), // 35: shotfs.v1.AcknowledgeDeletions
+	(*SetLocalValue)(nil),        // 36: shotfs.v1.SetLocalValue
+	(*BeginOfflineMode)(nil),     // 37: shotfs.v1.BeginOfflineMode
+	(*EndOfflineMode)(nil),       // 38: shotfs.v1.EndOfflineMode
+	(*AddDeferredCopies)(nil),    // 39: shotfs.v1.AddDeferredCopies
+	(*DeferredCopy)(nil),         // 40: shotfs.v1.DeferredCopy
+	nil,                          // 41: shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	nil,                          // 42: shotfs.v1.SetLocalValue.ValuesEntry
+	(*Inode)(nil),                // 43: shotfs.v1.Inode
+	(*Lock)(nil),                 // 44: shotfs.v1.Lock
+	(*Link)(nil),                 // 45: shotfs.v1.Link
+	(*Version)(nil),              // 46: shotfs.v1.Version
+	(*Credentials)(nil),          // 47: shotfs.v1.Credentials
+	(*Xattr)(nil),                // 48: shotfs.v1.Xattr
+	(FileType)(0),                // 49: shotfs.v1.FileType
+	(NodeState)(0),               // 50: shotfs.v1.NodeState
+	(*ChunkStamp)(nil),           // 51: shotfs.v1.ChunkStamp
+	(*Pin)(nil),                  // 52: shotfs.v1.Pin
 }
 var file_mutation_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Mutation.request_id:type_name -> shotfs.v1.RequestId
 	5,  // 1: shotfs.v1.Mutation.commit_file:type_name -> shotfs.v1.CommitFile
-	10, // 2: shotfs.v1.Mutation.create_inode:type_name -> shotfs.v1.CreateInode
-	11, // 3: shotfs.v1.Mutation.reserve_name:type_name -> shotfs.v1.ReserveName
-	12, // 4: shotfs.v1.Mutation.remove_entry:type_name -> shotfs.v1.RemoveEntry
-	13, // 5: shotfs.v1.Mutation.rename_entry:type_name -> shotfs.v1.RenameEntry
-	14, // 6: shotfs.v1.Mutation.link_entry:type_name -> shotfs.v1.LinkEntry
-	15, // 7: shotfs.v1.Mutation.set_attributes:type_name -> shotfs.v1.SetAttributes
-	16, // 8: shotfs.v1.Mutation.set_lock:type_name -> shotfs.v1.SetLock
-	17, // 9: shotfs.v1.Mutation.restore_version:type_name -> shotfs.v1.RestoreVersion
-	18, // 10: shotfs.v1.Mutation.restore_entry:type_name -> shotfs.v1.RestoreEntry
-	20, // 11: shotfs.v1.Mutation.flush:type_name -> shotfs.v1.Flush
-	19, // 12: shotfs.v1.Mutation.revert_entry:type_name -> shotfs.v1.RevertEntry
-	21, // 13: shotfs.v1.Mutation.grant_lease:type_name -> shotfs.v1.GrantLease
-	23, // 14: shotfs.v1.Mutation.end_lease:type_name -> shotfs.v1.EndLease
-	24, // 15: shotfs.v1.Mutation.apply_policy:type_name -> shotfs.v1.ApplyPolicy
-	25, // 16: shotfs.v1.Mutation.set_owner:type_name -> shotfs.v1.SetOwner
-	26, // 17: shotfs.v1.Mutation.set_node_state:type_name -> shotfs.v1.SetNodeState
-	27, // 18: shotfs.v1.Mutation.add_site:type_name -> shotfs.v1.AddSite
-	28, // 19: shotfs.v1.Mutation.retire_site:type_name -> shotfs.v1.RetireSite
-	29, // 20: shotfs.v1.Mutation.raise_cluster_version:type_name -> shotfs.v1.RaiseClusterVersion
-	31, // 21: shotfs.v1.Mutation.add_locations:type_name -> shotfs.v1.AddLocations
-	32, // 22: shotfs.v1.Mutation.drop_locations:type_name -> shotfs.v1.DropLocations
-	33, // 23: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
-	34, // 24: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
-	35, // 25: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
-	8,  // 26: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
-	36, // 27: shotfs.v1.Mutation.begin_offline_mode:type_name -> shotfs.v1.BeginOfflineMode
-	38, // 28: shotfs.v1.Mutation.add_deferred_copies:type_name -> shotfs.v1.AddDeferredCopies
-	37, // 29: shotfs.v1.Mutation.end_offline_mode:type_name -> shotfs.v1.EndOfflineMode
-	42, // 30: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
-	22, // 31: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
-	43, // 32: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
-	44, // 33: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
+	11, // 2: shotfs.v1.Mutation.create_inode:type_name -> shotfs.v1.CreateInode
+	12, // 3: shotfs.v1.Mutation.reserve_name:type_name -> shotfs.v1.ReserveName
+	13, // 4: shotfs.v1.Mutation.remove_entry:type_name -> shotfs.v1.RemoveEntry
+	14, // 5: shotfs.v1.Mutation.rename_entry:type_name -> shotfs.v1.RenameEntry
+	15, // 6: shotfs.v1.Mutation.link_entry:type_name -> shotfs.v1.LinkEntry
+	16, // 7: shotfs.v1.Mutation.set_attributes:type_name -> shotfs.v1.SetAttributes
+	17, // 8: shotfs.v1.Mutation.set_lock:type_name -> shotfs.v1.SetLock
+	18, // 9: shotfs.v1.Mutation.restore_version:type_name -> shotfs.v1.RestoreVersion
+	19, // 10: shotfs.v1.Mutation.restore_entry:type_name -> shotfs.v1.RestoreEntry
+	21, // 11: shotfs.v1.Mutation.flush:type_name -> shotfs.v1.Flush
+	20, // 12: shotfs.v1.Mutation.revert_entry:type_name -> shotfs.v1.RevertEntry
+	22, // 13: shotfs.v1.Mutation.grant_lease:type_name -> shotfs.v1.GrantLease
+	24, // 14: shotfs.v1.Mutation.end_lease:type_name -> shotfs.v1.EndLease
+	25, // 15: shotfs.v1.Mutation.apply_policy:type_name -> shotfs.v1.ApplyPolicy
+	26, // 16: shotfs.v1.Mutation.set_owner:type_name -> shotfs.v1.SetOwner
+	27, // 17: shotfs.v1.Mutation.set_node_state:type_name -> shotfs.v1.SetNodeState
+	28, // 18: shotfs.v1.Mutation.add_site:type_name -> shotfs.v1.AddSite
+	29, // 19: shotfs.v1.Mutation.retire_site:type_name -> shotfs.v1.RetireSite
+	30, // 20: shotfs.v1.Mutation.raise_cluster_version:type_name -> shotfs.v1.RaiseClusterVersion
+	32, // 21: shotfs.v1.Mutation.add_locations:type_name -> shotfs.v1.AddLocations
+	33, // 22: shotfs.v1.Mutation.drop_locations:type_name -> shotfs.v1.DropLocations
+	34, // 23: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
+	35, // 24: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
+	36, // 25: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
+	9,  // 26: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
+	37, // 27: shotfs.v1.Mutation.begin_offline_mode:type_name -> shotfs.v1.BeginOfflineMode
+	39, // 28: shotfs.v1.Mutation.add_deferred_copies:type_name -> shotfs.v1.AddDeferredCopies
+	38, // 29: shotfs.v1.Mutation.end_offline_mode:type_name -> shotfs.v1.EndOfflineMode
+	43, // 30: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
+	23, // 31: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
+	44, // 32: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
+	45, // 33: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
 	0,  // 34: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
-	45, // 35: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
-	9,  // 36: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
-	9,  // 37: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
-	6,  // 38: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
+	46, // 35: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
+	10, // 36: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
+	10, // 37: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
+	7,  // 38: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
 	2,  // 39: shotfs.v1.CommitFile.resolved_request:type_name -> shotfs.v1.RequestId
-	7,  // 40: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
-	6,  // 41: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	44, // 42: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
-	46, // 43: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
-	1,  // 44: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
-	44, // 45: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
-	47, // 46: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
-	9,  // 47: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
-	44, // 48: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
-	44, // 49: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
-	44, // 50: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
-	44, // 51: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
-	44, // 52: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
-	9,  // 53: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
-	43, // 54: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
-	44, // 55: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
-	44, // 56: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
-	44, // 57: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
-	9,  // 58: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
-	48, // 59: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
-	49, // 60: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
-	30, // 61: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
-	30, // 62: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
-	50, // 63: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
-	40, // 64: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	41, // 65: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
-	39, // 66: shotfs.v1.AddDeferredCopies.copies:type_name -> shotfs.v1.DeferredCopy
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	8,  // 40: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
+	7,  // 41: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	6,  // 42: shotfs.v1.CommitFile.writer:type_name -> shotfs.v1.Writer
+	47, // 43: shotfs.v1.Writer.credentials:type_name -> shotfs.v1.Credentials
+	45, // 44: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
+	48, // 45: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
+	1,  // 46: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
+	45, // 47: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
+	49, // 48: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
+	10, // 49: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
+	45, // 50: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
+	45, // 51: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
+	45, // 52: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
+	45, // 53: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
+	45, // 54: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
+	10, // 55: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
+	44, // 56: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
+	45, // 57: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
+	45, // 58: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
+	45, // 59: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
+	10, // 60: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
+	50, // 61: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
+	51, // 62: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
+	31, // 63: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
+	31, // 64: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
+	52, // 65: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
+	41, // 66: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	42, // 67: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
+	40, // 68: shotfs.v1.AddDeferredCopies.copies:type_name -> shotfs.v1.DeferredCopy
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_mutation_proto_init() }
@@ -3292,14 +3371,14 @@ func file_mutation_proto_init() {
 		(*Mutation_AddDeferredCopies)(nil),
 		(*Mutation_EndOfflineMode)(nil),
 	}
-	file_mutation_proto_msgTypes[7].OneofWrappers = []any{}
+	file_mutation_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mutation_proto_rawDesc), len(file_mutation_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
