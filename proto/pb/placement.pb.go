@@ -567,6 +567,7 @@ type LocationUsage struct {
 	Retained      *FileUsage             `protobuf:"bytes,2,opt,name=retained,proto3" json:"retained,omitempty"` // Chunks that only superseded or deleted versions name.
 	ToAdd         *FileUsage             `protobuf:"bytes,3,opt,name=to_add,json=toAdd,proto3" json:"to_add,omitempty"`
 	ToDrop        *FileUsage             `protobuf:"bytes,4,opt,name=to_drop,json=toDrop,proto3" json:"to_drop,omitempty"`
+	Sole          *FileUsage             `protobuf:"bytes,5,opt,name=sole,proto3" json:"sole,omitempty"` // Unprotected chunks, outside `durability: site`, whose only counting location this is.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +626,13 @@ func (x *LocationUsage) GetToAdd() *FileUsage {
 func (x *LocationUsage) GetToDrop() *FileUsage {
 	if x != nil {
 		return x.ToDrop
+	}
+	return nil
+}
+
+func (x *LocationUsage) GetSole() *FileUsage {
+	if x != nil {
+		return x.Sole
 	}
 	return nil
 }
@@ -979,6 +987,7 @@ type PlacementStatusRequest struct {
 	AllSites      bool                   `protobuf:"varint,1,opt,name=all_sites,json=allSites,proto3" json:"all_sites,omitempty"`       // Also ask the other sites.
 	WithSurvey    bool                   `protobuf:"varint,2,opt,name=with_survey,json=withSurvey,proto3" json:"with_survey,omitempty"` // For administrators.
 	Site          uint32                 `protobuf:"varint,3,opt,name=site,proto3" json:"site,omitempty"`                               // Between sites: the receiver relays the request unless this is its own site or zero.
+	AuditPath     []byte                 `protobuf:"bytes,4,opt,name=audit_path,json=auditPath,proto3" json:"audit_path,omitempty"`     // If set, sites report audit_pending for this tree, and unreachable ones are left out.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1034,14 +1043,22 @@ func (x *PlacementStatusRequest) GetSite() uint32 {
 	return 0
 }
 
+func (x *PlacementStatusRequest) GetAuditPath() []byte {
+	if x != nil {
+		return x.AuditPath
+	}
+	return nil
+}
+
 type PlacementStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Sites []*SitePlacementStatus `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
 	// The latest complete survey of the whole namespace, if there is one, and its start time.
-	Survey        *Survey `protobuf:"bytes,2,opt,name=survey,proto3" json:"survey,omitempty"`
-	SurveyTime    int64   `protobuf:"varint,3,opt,name=survey_time,json=surveyTime,proto3" json:"survey_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Survey         *Survey `protobuf:"bytes,2,opt,name=survey,proto3" json:"survey,omitempty"`
+	SurveyTime     int64   `protobuf:"varint,3,opt,name=survey_time,json=surveyTime,proto3" json:"survey_time,omitempty"`
+	SurveyOutdated bool    `protobuf:"varint,4,opt,name=survey_outdated,json=surveyOutdated,proto3" json:"survey_outdated,omitempty"` // The policy or the counting locations have changed since the survey started.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PlacementStatus) Reset() {
@@ -1095,6 +1112,13 @@ func (x *PlacementStatus) GetSurveyTime() int64 {
 	return 0
 }
 
+func (x *PlacementStatus) GetSurveyOutdated() bool {
+	if x != nil {
+		return x.SurveyOutdated
+	}
+	return false
+}
+
 type SitePlacementStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Site           uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -1108,6 +1132,7 @@ type SitePlacementStatus struct {
 	Problems          []*FileProblem `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"` // Some objectives that the site cannot meet.
 	Pins              []*PrefetchPin `protobuf:"bytes,9,rep,name=pins,proto3" json:"pins,omitempty"`
 	ResidencyBlocker  string         `protobuf:"bytes,10,opt,name=residency_blocker,json=residencyBlocker,proto3" json:"residency_blocker,omitempty"` // Why residency_revision is behind policy_revision.
+	AuditPending      bool           `protobuf:"varint,11,opt,name=audit_pending,json=auditPending,proto3" json:"audit_pending,omitempty"`            // The site may have lost listed copies in audit_path that it has not yet replaced.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1210,6 +1235,13 @@ func (x *SitePlacementStatus) GetResidencyBlocker() string {
 		return x.ResidencyBlocker
 	}
 	return ""
+}
+
+func (x *SitePlacementStatus) GetAuditPending() bool {
+	if x != nil {
+		return x.AuditPending
+	}
+	return false
 }
 
 type PrefetchPin struct {
@@ -1477,8 +1509,9 @@ type PlacementCheckpoint struct {
 	ActiveTasks        map[string]*PlacementTask `protobuf:"bytes,3,rep,name=active_tasks,json=activeTasks,proto3" json:"active_tasks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                        // By table.
 	PendingDirectories []uint64                  `protobuf:"varint,4,rep,packed,name=pending_directories,json=pendingDirectories,proto3" json:"pending_directories,omitempty"`                                                                     // The parents of the files that were queued in memory.
 	Topology           *PlacementTopology        `protobuf:"bytes,5,opt,name=topology,proto3" json:"topology,omitempty"`                                                                                                                           // When the last repair was scheduled.
-	AuditTime          int64                     `protobuf:"varint,6,opt,name=audit_time,json=auditTime,proto3" json:"audit_time,omitempty"`                                                                                                       // When the last audit was scheduled.
-	VolumeIncarnations map[string]uint64         `protobuf:"bytes,7,rep,name=volume_incarnations,json=volumeIncarnations,proto3" json:"volume_incarnations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // At audit_time.
+	AuditTime          int64                     `protobuf:"varint,6,opt,name=audit_time,json=auditTime,proto3" json:"audit_time,omitempty"`                                                                                                       // When the last periodic audit was scheduled.
+	VolumeIncarnations map[string]uint64         `protobuf:"bytes,7,rep,name=volume_incarnations,json=volumeIncarnations,proto3" json:"volume_incarnations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // When the last audit was scheduled. Zero for a silent volume.
+	RecoveryMarker     uint64                    `protobuf:"varint,8,opt,name=recovery_marker,json=recoveryMarker,proto3" json:"recovery_marker,omitempty"`                                                                                        // Likewise. See namespace.View.GetRecoveryMarker.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1560,6 +1593,13 @@ func (x *PlacementCheckpoint) GetVolumeIncarnations() map[string]uint64 {
 		return x.VolumeIncarnations
 	}
 	return nil
+}
+
+func (x *PlacementCheckpoint) GetRecoveryMarker() uint64 {
+	if x != nil {
+		return x.RecoveryMarker
+	}
+	return 0
 }
 
 // PlacementTopology has the core.LocationSet values that desired locations depend on.
@@ -1731,12 +1771,13 @@ const file_placement_proto_rawDesc = "" +
 	"\x0fsite_durability\x18\v \x01(\v2\x14.shotfs.v1.FileUsageR\x0esiteDurability\x1aV\n" +
 	"\x0eLocationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.shotfs.v1.LocationUsageR\x05value:\x028\x01\"\xcd\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.shotfs.v1.LocationUsageR\x05value:\x028\x01\"\xf7\x01\n" +
 	"\rLocationUsage\x12.\n" +
 	"\acurrent\x18\x01 \x01(\v2\x14.shotfs.v1.FileUsageR\acurrent\x120\n" +
 	"\bretained\x18\x02 \x01(\v2\x14.shotfs.v1.FileUsageR\bretained\x12+\n" +
 	"\x06to_add\x18\x03 \x01(\v2\x14.shotfs.v1.FileUsageR\x05toAdd\x12-\n" +
-	"\ato_drop\x18\x04 \x01(\v2\x14.shotfs.v1.FileUsageR\x06toDrop\"\x89\x01\n" +
+	"\ato_drop\x18\x04 \x01(\v2\x14.shotfs.v1.FileUsageR\x06toDrop\x12(\n" +
+	"\x04sole\x18\x05 \x01(\v2\x14.shotfs.v1.FileUsageR\x04sole\"\x89\x01\n" +
 	"\rRuleAlignment\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\amatched\x18\x02 \x01(\v2\x14.shotfs.v1.FileUsageR\amatched\x124\n" +
@@ -1761,17 +1802,20 @@ const file_placement_proto_rawDesc = "" +
 	"\bproblems\x18\x03 \x03(\v2\x16.shotfs.v1.FileProblemR\bproblems\"9\n" +
 	"\vFileProblem\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"j\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x89\x01\n" +
 	"\x16PlacementStatusRequest\x12\x1b\n" +
 	"\tall_sites\x18\x01 \x01(\bR\ballSites\x12\x1f\n" +
 	"\vwith_survey\x18\x02 \x01(\bR\n" +
 	"withSurvey\x12\x12\n" +
-	"\x04site\x18\x03 \x01(\rR\x04site\"\x93\x01\n" +
+	"\x04site\x18\x03 \x01(\rR\x04site\x12\x1d\n" +
+	"\n" +
+	"audit_path\x18\x04 \x01(\fR\tauditPath\"\xbc\x01\n" +
 	"\x0fPlacementStatus\x124\n" +
 	"\x05sites\x18\x01 \x03(\v2\x1e.shotfs.v1.SitePlacementStatusR\x05sites\x12)\n" +
 	"\x06survey\x18\x02 \x01(\v2\x11.shotfs.v1.SurveyR\x06survey\x12\x1f\n" +
 	"\vsurvey_time\x18\x03 \x01(\x03R\n" +
-	"surveyTime\"\x80\x03\n" +
+	"surveyTime\x12'\n" +
+	"\x0fsurvey_outdated\x18\x04 \x01(\bR\x0esurveyOutdated\"\xa5\x03\n" +
 	"\x13SitePlacementStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12'\n" +
@@ -1783,7 +1827,8 @@ const file_placement_proto_rawDesc = "" +
 	"\bproblems\x18\b \x03(\v2\x16.shotfs.v1.FileProblemR\bproblems\x12*\n" +
 	"\x04pins\x18\t \x03(\v2\x16.shotfs.v1.PrefetchPinR\x04pins\x12+\n" +
 	"\x11residency_blocker\x18\n" +
-	" \x01(\tR\x10residencyBlocker\"<\n" +
+	" \x01(\tR\x10residencyBlocker\x12#\n" +
+	"\raudit_pending\x18\v \x01(\bR\fauditPending\"<\n" +
 	"\vPrefetchPin\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x19\n" +
 	"\bend_time\x18\x02 \x01(\x03R\aendTime\"\xd8\x01\n" +
@@ -1802,7 +1847,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x0eExpiryPosition\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12%\n" +
-	"\x0eversion_number\x18\x03 \x01(\x04R\rversionNumber\"\xc5\x04\n" +
+	"\x0eversion_number\x18\x03 \x01(\x04R\rversionNumber\"\xee\x04\n" +
 	"\x13PlacementCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vfeed_vector\x18\x02 \x03(\x04R\n" +
@@ -1812,7 +1857,8 @@ const file_placement_proto_rawDesc = "" +
 	"\btopology\x18\x05 \x01(\v2\x1c.shotfs.v1.PlacementTopologyR\btopology\x12\x1d\n" +
 	"\n" +
 	"audit_time\x18\x06 \x01(\x03R\tauditTime\x12g\n" +
-	"\x13volume_incarnations\x18\a \x03(\v26.shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntryR\x12volumeIncarnations\x1aX\n" +
+	"\x13volume_incarnations\x18\a \x03(\v26.shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntryR\x12volumeIncarnations\x12'\n" +
+	"\x0frecovery_marker\x18\b \x01(\x04R\x0erecoveryMarker\x1aX\n" +
 	"\x10ActiveTasksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.shotfs.v1.PlacementTaskR\x05value:\x028\x01\x1aE\n" +
@@ -1894,42 +1940,43 @@ var file_placement_proto_depIdxs = []int32{
 	3,  // 9: shotfs.v1.LocationUsage.retained:type_name -> shotfs.v1.FileUsage
 	3,  // 10: shotfs.v1.LocationUsage.to_add:type_name -> shotfs.v1.FileUsage
 	3,  // 11: shotfs.v1.LocationUsage.to_drop:type_name -> shotfs.v1.FileUsage
-	3,  // 12: shotfs.v1.RuleAlignment.matched:type_name -> shotfs.v1.FileUsage
-	3,  // 13: shotfs.v1.RuleAlignment.misaligned:type_name -> shotfs.v1.FileUsage
-	3,  // 14: shotfs.v1.LinkUsage.usage:type_name -> shotfs.v1.FileUsage
-	3,  // 15: shotfs.v1.TreeProgress.done:type_name -> shotfs.v1.FileUsage
-	14, // 16: shotfs.v1.TreeProgress.problems:type_name -> shotfs.v1.FileProblem
-	17, // 17: shotfs.v1.PlacementStatus.sites:type_name -> shotfs.v1.SitePlacementStatus
-	7,  // 18: shotfs.v1.PlacementStatus.survey:type_name -> shotfs.v1.Survey
-	14, // 19: shotfs.v1.SitePlacementStatus.problems:type_name -> shotfs.v1.FileProblem
-	18, // 20: shotfs.v1.SitePlacementStatus.pins:type_name -> shotfs.v1.PrefetchPin
-	20, // 21: shotfs.v1.PlacementTask.stack:type_name -> shotfs.v1.WalkPosition
-	21, // 22: shotfs.v1.WalkPosition.after_expiry:type_name -> shotfs.v1.ExpiryPosition
-	27, // 23: shotfs.v1.PlacementCheckpoint.active_tasks:type_name -> shotfs.v1.PlacementCheckpoint.ActiveTasksEntry
-	23, // 24: shotfs.v1.PlacementCheckpoint.topology:type_name -> shotfs.v1.PlacementTopology
-	28, // 25: shotfs.v1.PlacementCheckpoint.volume_incarnations:type_name -> shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntry
-	18, // 26: shotfs.v1.PrefetchPins.pins:type_name -> shotfs.v1.PrefetchPin
-	8,  // 27: shotfs.v1.Survey.LocationsEntry.value:type_name -> shotfs.v1.LocationUsage
-	19, // 28: shotfs.v1.PlacementCheckpoint.ActiveTasksEntry.value:type_name -> shotfs.v1.PlacementTask
-	4,  // 29: shotfs.v1.Placement.LocateFile:input_type -> shotfs.v1.LocateFileRequest
-	6,  // 30: shotfs.v1.Placement.SurveyTree:input_type -> shotfs.v1.SurveyRequest
-	11, // 31: shotfs.v1.Placement.CheckTree:input_type -> shotfs.v1.CheckTreeRequest
-	12, // 32: shotfs.v1.Placement.PrefetchTree:input_type -> shotfs.v1.PrefetchTreeRequest
-	15, // 33: shotfs.v1.Placement.GetPlacementStatus:input_type -> shotfs.v1.PlacementStatusRequest
-	2,  // 34: shotfs.v1.Placement.AuditDirectories:input_type -> shotfs.v1.AuditDirectoriesRequest
-	1,  // 35: shotfs.v1.Placement.EraseDeletedData:input_type -> shotfs.v1.EraseDeletedDataRequest
-	5,  // 36: shotfs.v1.Placement.LocateFile:output_type -> shotfs.v1.FileLocation
-	7,  // 37: shotfs.v1.Placement.SurveyTree:output_type -> shotfs.v1.Survey
-	13, // 38: shotfs.v1.Placement.CheckTree:output_type -> shotfs.v1.TreeProgress
-	13, // 39: shotfs.v1.Placement.PrefetchTree:output_type -> shotfs.v1.TreeProgress
-	16, // 40: shotfs.v1.Placement.GetPlacementStatus:output_type -> shotfs.v1.PlacementStatus
-	0,  // 41: shotfs.v1.Placement.AuditDirectories:output_type -> shotfs.v1.PlacementAcknowledgement
-	0,  // 42: shotfs.v1.Placement.EraseDeletedData:output_type -> shotfs.v1.PlacementAcknowledgement
-	36, // [36:43] is the sub-list for method output_type
-	29, // [29:36] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	3,  // 12: shotfs.v1.LocationUsage.sole:type_name -> shotfs.v1.FileUsage
+	3,  // 13: shotfs.v1.RuleAlignment.matched:type_name -> shotfs.v1.FileUsage
+	3,  // 14: shotfs.v1.RuleAlignment.misaligned:type_name -> shotfs.v1.FileUsage
+	3,  // 15: shotfs.v1.LinkUsage.usage:type_name -> shotfs.v1.FileUsage
+	3,  // 16: shotfs.v1.TreeProgress.done:type_name -> shotfs.v1.FileUsage
+	14, // 17: shotfs.v1.TreeProgress.problems:type_name -> shotfs.v1.FileProblem
+	17, // 18: shotfs.v1.PlacementStatus.sites:type_name -> shotfs.v1.SitePlacementStatus
+	7,  // 19: shotfs.v1.PlacementStatus.survey:type_name -> shotfs.v1.Survey
+	14, // 20: shotfs.v1.SitePlacementStatus.problems:type_name -> shotfs.v1.FileProblem
+	18, // 21: shotfs.v1.SitePlacementStatus.pins:type_name -> shotfs.v1.PrefetchPin
+	20, // 22: shotfs.v1.PlacementTask.stack:type_name -> shotfs.v1.WalkPosition
+	21, // 23: shotfs.v1.WalkPosition.after_expiry:type_name -> shotfs.v1.ExpiryPosition
+	27, // 24: shotfs.v1.PlacementCheckpoint.active_tasks:type_name -> shotfs.v1.PlacementCheckpoint.ActiveTasksEntry
+	23, // 25: shotfs.v1.PlacementCheckpoint.topology:type_name -> shotfs.v1.PlacementTopology
+	28, // 26: shotfs.v1.PlacementCheckpoint.volume_incarnations:type_name -> shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntry
+	18, // 27: shotfs.v1.PrefetchPins.pins:type_name -> shotfs.v1.PrefetchPin
+	8,  // 28: shotfs.v1.Survey.LocationsEntry.value:type_name -> shotfs.v1.LocationUsage
+	19, // 29: shotfs.v1.PlacementCheckpoint.ActiveTasksEntry.value:type_name -> shotfs.v1.PlacementTask
+	4,  // 30: shotfs.v1.Placement.LocateFile:input_type -> shotfs.v1.LocateFileRequest
+	6,  // 31: shotfs.v1.Placement.SurveyTree:input_type -> shotfs.v1.SurveyRequest
+	11, // 32: shotfs.v1.Placement.CheckTree:input_type -> shotfs.v1.CheckTreeRequest
+	12, // 33: shotfs.v1.Placement.PrefetchTree:input_type -> shotfs.v1.PrefetchTreeRequest
+	15, // 34: shotfs.v1.Placement.GetPlacementStatus:input_type -> shotfs.v1.PlacementStatusRequest
+	2,  // 35: shotfs.v1.Placement.AuditDirectories:input_type -> shotfs.v1.AuditDirectoriesRequest
+	1,  // 36: shotfs.v1.Placement.EraseDeletedData:input_type -> shotfs.v1.EraseDeletedDataRequest
+	5,  // 37: shotfs.v1.Placement.LocateFile:output_type -> shotfs.v1.FileLocation
+	7,  // 38: shotfs.v1.Placement.SurveyTree:output_type -> shotfs.v1.Survey
+	13, // 39: shotfs.v1.Placement.CheckTree:output_type -> shotfs.v1.TreeProgress
+	13, // 40: shotfs.v1.Placement.PrefetchTree:output_type -> shotfs.v1.TreeProgress
+	16, // 41: shotfs.v1.Placement.GetPlacementStatus:output_type -> shotfs.v1.PlacementStatus
+	0,  // 42: shotfs.v1.Placement.AuditDirectories:output_type -> shotfs.v1.PlacementAcknowledgement
+	0,  // 43: shotfs.v1.Placement.EraseDeletedData:output_type -> shotfs.v1.PlacementAcknowledgement
+	37, // [37:44] is the sub-list for method output_type
+	30, // [30:37] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }

@@ -1925,12 +1925,13 @@ func (x *DeleteEffect) GetExpiryTime() int64 {
 // As `expire` it is the release record: it removes that version and all earlier
 // ones, and releases the chunks that no remaining version names.
 type ExpiryEffect struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	VersionNumber     uint64                 `protobuf:"varint,1,opt,name=version_number,json=versionNumber,proto3" json:"version_number,omitempty"`
-	ExpiryTime        int64                  `protobuf:"varint,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`                        // For `reschedule`, and for the history that remains.
-	HistoryCutoffTime int64                  `protobuf:"varint,3,opt,name=history_cutoff_time,json=historyCutoffTime,proto3" json:"history_cutoff_time,omitempty"` // With the maximum version_number: history entries up to this time expire.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	VersionNumber       uint64                 `protobuf:"varint,1,opt,name=version_number,json=versionNumber,proto3" json:"version_number,omitempty"`
+	ExpiryTime          int64                  `protobuf:"varint,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`                            // For `reschedule`, and for the history that remains.
+	HistoryCutoffTime   int64                  `protobuf:"varint,3,opt,name=history_cutoff_time,json=historyCutoffTime,proto3" json:"history_cutoff_time,omitempty"`     // With the maximum version_number: history entries up to this time expire.
+	RetainedPredecessor uint64                 `protobuf:"varint,4,opt,name=retained_predecessor,json=retainedPredecessor,proto3" json:"retained_predecessor,omitempty"` // For `reschedule`, from format 4. See StoredVersion.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ExpiryEffect) Reset() {
@@ -1980,6 +1981,13 @@ func (x *ExpiryEffect) GetExpiryTime() int64 {
 func (x *ExpiryEffect) GetHistoryCutoffTime() int64 {
 	if x != nil {
 		return x.HistoryCutoffTime
+	}
+	return 0
+}
+
+func (x *ExpiryEffect) GetRetainedPredecessor() uint64 {
+	if x != nil {
+		return x.RetainedPredecessor
 	}
 	return 0
 }
@@ -2613,12 +2621,13 @@ const file_record_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\x12\x1f\n" +
 	"\vexpiry_time\x18\x03 \x01(\x03R\n" +
-	"expiryTime\"\x86\x01\n" +
+	"expiryTime\"\xb9\x01\n" +
 	"\fExpiryEffect\x12%\n" +
 	"\x0eversion_number\x18\x01 \x01(\x04R\rversionNumber\x12\x1f\n" +
 	"\vexpiry_time\x18\x02 \x01(\x03R\n" +
 	"expiryTime\x12.\n" +
-	"\x13history_cutoff_time\x18\x03 \x01(\x03R\x11historyCutoffTime\"7\n" +
+	"\x13history_cutoff_time\x18\x03 \x01(\x03R\x11historyCutoffTime\x121\n" +
+	"\x14retained_predecessor\x18\x04 \x01(\x04R\x13retainedPredecessor\"7\n" +
 	"\vOwnerEffect\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\rR\x04home\"J\n" +

@@ -833,8 +833,11 @@ type StoredVersion struct {
 	Version       *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"` // Without chunks.
 	SupersedeTime int64                  `protobuf:"varint,2,opt,name=supersede_time,json=supersedeTime,proto3" json:"supersede_time,omitempty"`
 	ExpiryTime    int64                  `protobuf:"varint,3,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ModifyTime    *int64                 `protobuf:"varint,4,opt,name=modify_time,json=modifyTime,proto3,oneof" json:"modify_time,omitempty"` // Of the file when the version was superseded. From cluster version 4.
+	// Nonzero for a version that has expired before an earlier one: no version between this number and it is retained.
+	RetainedPredecessor uint64 `protobuf:"varint,5,opt,name=retained_predecessor,json=retainedPredecessor,proto3" json:"retained_predecessor,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StoredVersion) Reset() {
@@ -884,6 +887,20 @@ func (x *StoredVersion) GetSupersedeTime() int64 {
 func (x *StoredVersion) GetExpiryTime() int64 {
 	if x != nil {
 		return x.ExpiryTime
+	}
+	return 0
+}
+
+func (x *StoredVersion) GetModifyTime() int64 {
+	if x != nil && x.ModifyTime != nil {
+		return *x.ModifyTime
+	}
+	return 0
+}
+
+func (x *StoredVersion) GetRetainedPredecessor() uint64 {
+	if x != nil {
+		return x.RetainedPredecessor
 	}
 	return 0
 }
@@ -1602,12 +1619,16 @@ const file_storage_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"Y\n" +
 	"\vStoredChunk\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x06R\x05inode\x124\n" +
-	"\aextents\x18\x02 \x03(\v2\x1a.shotfs.v1.StoredExtentKeyR\aextents\"\x85\x01\n" +
+	"\aextents\x18\x02 \x03(\v2\x1a.shotfs.v1.StoredExtentKeyR\aextents\"\xee\x01\n" +
 	"\rStoredVersion\x12,\n" +
 	"\aversion\x18\x01 \x01(\v2\x12.shotfs.v1.VersionR\aversion\x12%\n" +
 	"\x0esupersede_time\x18\x02 \x01(\x03R\rsupersedeTime\x12\x1f\n" +
 	"\vexpiry_time\x18\x03 \x01(\x03R\n" +
-	"expiryTime\"\xd6\x01\n" +
+	"expiryTime\x12$\n" +
+	"\vmodify_time\x18\x04 \x01(\x03H\x00R\n" +
+	"modifyTime\x88\x01\x01\x121\n" +
+	"\x14retained_predecessor\x18\x05 \x01(\x04R\x13retainedPredecessorB\x0e\n" +
+	"\f_modify_time\"\xd6\x01\n" +
 	"\vStoredLease\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.shotfs.v1.LeaseR\x05lease\x12'\n" +
 	"\x0fcompleted_below\x18\x02 \x01(\x04R\x0ecompletedBelow\x12)\n" +
@@ -1762,6 +1783,7 @@ func file_storage_proto_init() {
 		(*StoredHistoryEntry_Removal)(nil),
 		(*StoredHistoryEntry_Permissions)(nil),
 	}
+	file_storage_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

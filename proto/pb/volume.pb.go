@@ -743,13 +743,14 @@ func (x *Referral) GetChecksumTable() []byte {
 }
 
 type ConfirmChunksRequest struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Chunks         []*Chunk               `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`  // At most core.MaxListCount. Only their listed locations are checked.
-	Verify         bool                   `protobuf:"varint,2,opt,name=verify,proto3" json:"verify,omitempty"` // Read each copy and check its checksums.
-	Scope          VolumeScope            `protobuf:"varint,3,opt,name=scope,proto3,enum=shotfs.v1.VolumeScope" json:"scope,omitempty"`
-	IncludeGarbage bool                   `protobuf:"varint,9,opt,name=include_garbage,json=includeGarbage,proto3" json:"include_garbage,omitempty"` // With the node scope: the copies are not checked against the namespace.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Chunks           []*Chunk               `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`  // At most core.MaxListCount. Only their listed locations are checked.
+	Verify           bool                   `protobuf:"varint,2,opt,name=verify,proto3" json:"verify,omitempty"` // Read each copy and check its checksums.
+	Scope            VolumeScope            `protobuf:"varint,3,opt,name=scope,proto3,enum=shotfs.v1.VolumeScope" json:"scope,omitempty"`
+	IncludeGarbage   bool                   `protobuf:"varint,9,opt,name=include_garbage,json=includeGarbage,proto3" json:"include_garbage,omitempty"`          // With the node scope: the copies are not checked against the namespace.
+	BucketReaderSite uint32                 `protobuf:"varint,10,opt,name=bucket_reader_site,json=bucketReaderSite,proto3" json:"bucket_reader_site,omitempty"` // With verify: the site that downloads the bucket's objects. Zero is the receiver's.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConfirmChunksRequest) Reset() {
@@ -808,6 +809,13 @@ func (x *ConfirmChunksRequest) GetIncludeGarbage() bool {
 		return x.IncludeGarbage
 	}
 	return false
+}
+
+func (x *ConfirmChunksRequest) GetBucketReaderSite() uint32 {
+	if x != nil {
+		return x.BucketReaderSite
+	}
+	return 0
 }
 
 type ConfirmChunksResponse struct {
@@ -1612,7 +1620,7 @@ type VolumeStatus struct {
 	ReachableLocations        uint64                 `protobuf:"varint,9,opt,name=reachable_locations,json=reachableLocations,proto3" json:"reachable_locations,omitempty"` // Over direct links.
 	DamagedChunkCount         uint64                 `protobuf:"varint,11,opt,name=damaged_chunk_count,json=damagedChunkCount,proto3" json:"damaged_chunk_count,omitempty"` // Corrupt copies that are not yet repaired.
 	Links                     []*VolumeLinkStatus    `protobuf:"bytes,12,rep,name=links,proto3" json:"links,omitempty"`
-	DiskStalled               bool                   `protobuf:"varint,13,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`                                                     // A write is overdue: prefer another volume.
+	DiskStalled               bool                   `protobuf:"varint,13,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`                                                     // A read or write is overdue: prefer another volume.
 	SweptPolicyRevision       uint64                 `protobuf:"varint,14,opt,name=swept_policy_revision,json=sweptPolicyRevision,proto3" json:"swept_policy_revision,omitempty"`                           // The revision under which the last complete sweep started.
 	StripeLayout              uint32                 `protobuf:"varint,50,opt,name=stripe_layout,json=stripeLayout,proto3" json:"stripe_layout,omitempty"`                                                  // The first fragment of the layout that this volume chooses for its site.
 	FragmentBytes             uint64                 `protobuf:"varint,51,opt,name=fragment_bytes,json=fragmentBytes,proto3" json:"fragment_bytes,omitempty"`                                               // The part of stored_bytes that is not whole copies.
@@ -1620,6 +1628,7 @@ type VolumeStatus struct {
 	SiteHealthDigest          uint64                 `protobuf:"fixed64,70,opt,name=site_health_digest,json=siteHealthDigest,proto3" json:"site_health_digest,omitempty"`                                   // Changes with the health, state or links of any volume of this site. Zero from an older build.
 	BucketError               string                 `protobuf:"bytes,40,opt,name=bucket_error,json=bucketError,proto3" json:"bucket_error,omitempty"`                                                      // Why the latest requests to the bucket failed, if they did.
 	BucketSweptPolicyRevision *uint64                `protobuf:"varint,41,opt,name=bucket_swept_policy_revision,json=bucketSweptPolicyRevision,proto3,oneof" json:"bucket_swept_policy_revision,omitempty"` // Like swept_policy_revision, for this volume's share of the bucket.
+	DiskDelayNanoseconds      int64                  `protobuf:"varint,42,opt,name=disk_delay_nanoseconds,json=diskDelayNanoseconds,proto3" json:"disk_delay_nanoseconds,omitempty"`                        // The age of the oldest running disk operation.
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -1787,6 +1796,13 @@ func (x *VolumeStatus) GetBucketSweptPolicyRevision() uint64 {
 	return 0
 }
 
+func (x *VolumeStatus) GetDiskDelayNanoseconds() int64 {
+	if x != nil {
+		return x.DiskDelayNanoseconds
+	}
+	return 0
+}
+
 // VolumeLinkStatus counts the chunk bytes that one volume has moved since its start.
 type VolumeLinkStatus struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -1913,12 +1929,14 @@ const file_volume_proto_rawDesc = "" +
 	"\vserver_name\x18\x02 \x01(\tR\n" +
 	"serverName\x12\x18\n" +
 	"\adigests\x18\x03 \x01(\fR\adigests\x12%\n" +
-	"\x0echecksum_table\x18\x04 \x01(\fR\rchecksumTable\"\xaf\x01\n" +
+	"\x0echecksum_table\x18\x04 \x01(\fR\rchecksumTable\"\xdd\x01\n" +
 	"\x14ConfirmChunksRequest\x12(\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x10.shotfs.v1.ChunkR\x06chunks\x12\x16\n" +
 	"\x06verify\x18\x02 \x01(\bR\x06verify\x12,\n" +
 	"\x05scope\x18\x03 \x01(\x0e2\x16.shotfs.v1.VolumeScopeR\x05scope\x12'\n" +
-	"\x0finclude_garbage\x18\t \x01(\bR\x0eincludeGarbage\"\x9b\x01\n" +
+	"\x0finclude_garbage\x18\t \x01(\bR\x0eincludeGarbage\x12,\n" +
+	"\x12bucket_reader_site\x18\n" +
+	" \x01(\rR\x10bucketReaderSite\"\x9b\x01\n" +
 	"\x15ConfirmChunksResponse\x12\x1c\n" +
 	"\tlocations\x18\x01 \x03(\x04R\tlocations\x12-\n" +
 	"\x06stamps\x18\x02 \x03(\v2\x15.shotfs.v1.ChunkStampR\x06stamps\x125\n" +
@@ -1978,7 +1996,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x13retransmitted_bytes\x18\x06 \x01(\x04R\x12retransmittedBytes\"4\n" +
 	"\x13VolumeStatusRequest\x12\x1d\n" +
 	"\n" +
-	"with_links\x18\x01 \x01(\bR\twithLinks\"\xca\x06\n" +
+	"with_links\x18\x01 \x01(\bR\twithLinks\"\x80\a\n" +
 	"\fVolumeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05state\x12 \n" +
@@ -2000,7 +2018,8 @@ const file_volume_proto_rawDesc = "" +
 	"\x13coded_logical_bytes\x184 \x01(\x04R\x11codedLogicalBytes\x12,\n" +
 	"\x12site_health_digest\x18F \x01(\x06R\x10siteHealthDigest\x12!\n" +
 	"\fbucket_error\x18( \x01(\tR\vbucketError\x12D\n" +
-	"\x1cbucket_swept_policy_revision\x18) \x01(\x04H\x00R\x19bucketSweptPolicyRevision\x88\x01\x01B\x1f\n" +
+	"\x1cbucket_swept_policy_revision\x18) \x01(\x04H\x00R\x19bucketSweptPolicyRevision\x88\x01\x01\x124\n" +
+	"\x16disk_delay_nanoseconds\x18* \x01(\x03R\x14diskDelayNanosecondsB\x1f\n" +
 	"\x1d_bucket_swept_policy_revisionJ\x04\b\n" +
 	"\x10\v\"\xc8\x01\n" +
 	"\x10VolumeLinkStatus\x12\x1a\n" +
