@@ -1735,6 +1735,7 @@ type CheckChunksResponse struct {
 	Statuses        []ChunkStatus          `protobuf:"varint,1,rep,packed,name=statuses,proto3,enum=shotfs.v1.ChunkStatus" json:"statuses,omitempty"`
 	MayDelete       bool                   `protobuf:"varint,2,opt,name=may_delete,json=mayDelete,proto3" json:"may_delete,omitempty"`                  // The namespace is confirmed, and the snapshot that gave the chunk statuses covers store_stamp.
 	DeletionRefusal string                 `protobuf:"bytes,3,opt,name=deletion_refusal,json=deletionRefusal,proto3" json:"deletion_refusal,omitempty"` // Otherwise, why not.
+	ForeignStore    bool                   `protobuf:"varint,4,opt,name=foreign_store,json=foreignStore,proto3" json:"foreign_store,omitempty"`         // store_stamp names another namespace.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1788,6 +1789,13 @@ func (x *CheckChunksResponse) GetDeletionRefusal() string {
 		return x.DeletionRefusal
 	}
 	return ""
+}
+
+func (x *CheckChunksResponse) GetForeignStore() bool {
+	if x != nil {
+		return x.ForeignStore
+	}
+	return false
 }
 
 type MetaStatusRequest struct {
@@ -1846,6 +1854,7 @@ type MetaStatus struct {
 	Archive        *ArchiveStatus         `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
 	Offline        *OfflineState          `protobuf:"bytes,50,opt,name=offline,proto3" json:"offline,omitempty"`                                     // Present in offline mode.
 	BacklogProblem []byte                 `protobuf:"bytes,51,opt,name=backlog_problem,json=backlogProblem,proto3" json:"backlog_problem,omitempty"` // On the leader only: why a chunk of the backlog cannot be copied.
+	DiskFull       bool                   `protobuf:"varint,60,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                  // The node refuses changes for lack of space.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2004,6 +2013,13 @@ func (x *MetaStatus) GetBacklogProblem() []byte {
 		return x.BacklogProblem
 	}
 	return nil
+}
+
+func (x *MetaStatus) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
 }
 
 // PeerStatus is what a site's leader knows of another site.
@@ -2316,13 +2332,14 @@ const file_meta_proto_rawDesc = "" +
 	"\blocation\x18\x01 \x01(\rR\blocation\x12-\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x15.shotfs.v1.ChunkStampR\x06chunks\x126\n" +
 	"\vstore_stamp\x18\x03 \x01(\v2\x15.shotfs.v1.StoreStampR\n" +
-	"storeStamp\"\x93\x01\n" +
+	"storeStamp\"\xb8\x01\n" +
 	"\x13CheckChunksResponse\x122\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x16.shotfs.v1.ChunkStatusR\bstatuses\x12\x1d\n" +
 	"\n" +
 	"may_delete\x18\x02 \x01(\bR\tmayDelete\x12)\n" +
-	"\x10deletion_refusal\x18\x03 \x01(\tR\x0fdeletionRefusal\"\x13\n" +
-	"\x11MetaStatusRequest\"\xc1\x05\n" +
+	"\x10deletion_refusal\x18\x03 \x01(\tR\x0fdeletionRefusal\x12#\n" +
+	"\rforeign_store\x18\x04 \x01(\bR\fforeignStore\"\x13\n" +
+	"\x11MetaStatusRequest\"\xde\x05\n" +
 	"\n" +
 	"MetaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2348,7 +2365,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06stamps\x18\x1f \x01(\v2\x16.shotfs.v1.StampStatusR\x06stamps\x122\n" +
 	"\aarchive\x18( \x01(\v2\x18.shotfs.v1.ArchiveStatusR\aarchive\x121\n" +
 	"\aoffline\x182 \x01(\v2\x17.shotfs.v1.OfflineStateR\aoffline\x12'\n" +
-	"\x0fbacklog_problem\x183 \x01(\fR\x0ebacklogProblem\"\xdd\x02\n" +
+	"\x0fbacklog_problem\x183 \x01(\fR\x0ebacklogProblem\x12\x1b\n" +
+	"\tdisk_full\x18< \x01(\bR\bdiskFull\"\xdd\x02\n" +
 	"\n" +
 	"PeerStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1c\n" +

@@ -2372,11 +2372,12 @@ func (x *AddSite) GetName() string {
 }
 
 type RetireSite struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
-	Heir          uint32                 `protobuf:"varint,2,opt,name=heir,proto3" json:"heir,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Site               uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
+	Heir               uint32                 `protobuf:"varint,2,opt,name=heir,proto3" json:"heir,omitempty"`
+	RequireUnreachable bool                   `protobuf:"varint,3,opt,name=require_unreachable,json=requireUnreachable,proto3" json:"require_unreachable,omitempty"` // Refuse unless no remaining site reaches site. The leader that checks it does not store it.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RetireSite) Reset() {
@@ -2421,6 +2422,13 @@ func (x *RetireSite) GetHeir() uint32 {
 		return x.Heir
 	}
 	return 0
+}
+
+func (x *RetireSite) GetRequireUnreachable() bool {
+	if x != nil {
+		return x.RequireUnreachable
+	}
+	return false
 }
 
 // RaiseClusterVersion may be submitted only once every server supports version.
@@ -3140,11 +3148,12 @@ const file_mutation_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05state\"1\n" +
 	"\aAddSite\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"4\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"e\n" +
 	"\n" +
 	"RetireSite\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
-	"\x04heir\x18\x02 \x01(\rR\x04heir\"/\n" +
+	"\x04heir\x18\x02 \x01(\rR\x04heir\x12/\n" +
+	"\x13require_unreachable\x18\x03 \x01(\bR\x12requireUnreachable\"/\n" +
 	"\x13RaiseClusterVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\"\xa2\x01\n" +
 	"\x0eLocationChange\x12\x14\n" +

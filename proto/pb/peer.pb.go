@@ -540,8 +540,9 @@ type SiteHeartbeat struct {
 	MemberSites   uint64                 `protobuf:"varint,6,opt,name=member_sites,json=memberSites,proto3" json:"member_sites,omitempty"`
 	FencedSites   uint64                 `protobuf:"varint,7,opt,name=fenced_sites,json=fencedSites,proto3" json:"fenced_sites,omitempty"`
 	Recovering    bool                   `protobuf:"varint,8,opt,name=recovering,proto3" json:"recovering,omitempty"`
-	Offline       bool                   `protobuf:"varint,16,opt,name=offline,proto3" json:"offline,omitempty"`         // The site is in offline mode.
-	Withholding   bool                   `protobuf:"varint,17,opt,name=withholding,proto3" json:"withholding,omitempty"` // Its own stream continues after the position in heads.
+	Offline       bool                   `protobuf:"varint,16,opt,name=offline,proto3" json:"offline,omitempty"`                                                                                                // The site is in offline mode.
+	Withholding   bool                   `protobuf:"varint,17,opt,name=withholding,proto3" json:"withholding,omitempty"`                                                                                        // Its own stream continues after the position in heads.
+	StreamIds     map[uint32][]byte      `protobuf:"bytes,18,rep,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // Each StoredSite.stream_id, by site. Earlier builds neither send nor read it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +645,13 @@ func (x *SiteHeartbeat) GetWithholding() bool {
 		return x.Withholding
 	}
 	return false
+}
+
+func (x *SiteHeartbeat) GetStreamIds() map[uint32][]byte {
+	if x != nil {
+		return x.StreamIds
+	}
+	return nil
 }
 
 // InboundLink describes the heartbeats that arrive from one site, directly or through a relay.
@@ -1153,7 +1161,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\"<\n" +
 	"\rStreamSegment\x12+\n" +
-	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"\xdf\x02\n" +
+	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"\xe5\x03\n" +
 	"\rSiteHeartbeat\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -1166,7 +1174,12 @@ const file_peer_proto_rawDesc = "" +
 	"recovering\x18\b \x01(\bR\n" +
 	"recovering\x12\x18\n" +
 	"\aoffline\x18\x10 \x01(\bR\aoffline\x12 \n" +
-	"\vwithholding\x18\x11 \x01(\bR\vwithholding\"\x9f\x01\n" +
+	"\vwithholding\x18\x11 \x01(\bR\vwithholding\x12F\n" +
+	"\n" +
+	"stream_ids\x18\x12 \x03(\v2'.shotfs.v1.SiteHeartbeat.StreamIdsEntryR\tstreamIds\x1a<\n" +
+	"\x0eStreamIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9f\x01\n" +
 	"\vInboundLink\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x16\n" +
 	"\x06direct\x18\x02 \x01(\bR\x06direct\x12 \n" +
@@ -1223,7 +1236,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_peer_proto_goTypes = []any{
 	(*DeliverResponse)(nil),       // 0: shotfs.v1.DeliverResponse
 	(*BeginRecoveryRequest)(nil),  // 1: shotfs.v1.BeginRecoveryRequest
@@ -1239,46 +1252,48 @@ var file_peer_proto_goTypes = []any{
 	(*PositionQuery)(nil),         // 11: shotfs.v1.PositionQuery
 	(*PeerResponse)(nil),          // 12: shotfs.v1.PeerResponse
 	(*StabilityReport)(nil),       // 13: shotfs.v1.StabilityReport
-	(*KeyRange)(nil),              // 14: shotfs.v1.KeyRange
-	(*Record)(nil),                // 15: shotfs.v1.Record
-	(*Mutation)(nil),              // 16: shotfs.v1.Mutation
-	(Right)(0),                    // 17: shotfs.v1.Right
-	(*Error)(nil),                 // 18: shotfs.v1.Error
-	(*MutationResult)(nil),        // 19: shotfs.v1.MutationResult
-	(*InstallProgress)(nil),       // 20: shotfs.v1.InstallProgress
-	(*Pin)(nil),                   // 21: shotfs.v1.Pin
+	nil,                           // 14: shotfs.v1.SiteHeartbeat.StreamIdsEntry
+	(*KeyRange)(nil),              // 15: shotfs.v1.KeyRange
+	(*Record)(nil),                // 16: shotfs.v1.Record
+	(*Mutation)(nil),              // 17: shotfs.v1.Mutation
+	(Right)(0),                    // 18: shotfs.v1.Right
+	(*Error)(nil),                 // 19: shotfs.v1.Error
+	(*MutationResult)(nil),        // 20: shotfs.v1.MutationResult
+	(*InstallProgress)(nil),       // 21: shotfs.v1.InstallProgress
+	(*Pin)(nil),                   // 22: shotfs.v1.Pin
 }
 var file_peer_proto_depIdxs = []int32{
-	14, // 0: shotfs.v1.ReadStateRequest.keys:type_name -> shotfs.v1.KeyRange
+	15, // 0: shotfs.v1.ReadStateRequest.keys:type_name -> shotfs.v1.KeyRange
 	8,  // 1: shotfs.v1.Envelope.heartbeat:type_name -> shotfs.v1.SiteHeartbeat
 	7,  // 2: shotfs.v1.Envelope.segment:type_name -> shotfs.v1.StreamSegment
 	6,  // 3: shotfs.v1.Envelope.acknowledgement:type_name -> shotfs.v1.StreamHead
 	10, // 4: shotfs.v1.Envelope.request:type_name -> shotfs.v1.PeerRequest
 	12, // 5: shotfs.v1.Envelope.response:type_name -> shotfs.v1.PeerResponse
 	13, // 6: shotfs.v1.Envelope.stability_report:type_name -> shotfs.v1.StabilityReport
-	15, // 7: shotfs.v1.StreamSegment.records:type_name -> shotfs.v1.Record
+	16, // 7: shotfs.v1.StreamSegment.records:type_name -> shotfs.v1.Record
 	6,  // 8: shotfs.v1.SiteHeartbeat.heads:type_name -> shotfs.v1.StreamHead
 	9,  // 9: shotfs.v1.SiteHeartbeat.inbound_links:type_name -> shotfs.v1.InboundLink
-	16, // 10: shotfs.v1.PeerRequest.mutation:type_name -> shotfs.v1.Mutation
-	11, // 11: shotfs.v1.PeerRequest.position_query:type_name -> shotfs.v1.PositionQuery
-	6,  // 12: shotfs.v1.PeerRequest.fetch_after:type_name -> shotfs.v1.StreamHead
-	17, // 13: shotfs.v1.PeerRequest.borrow_right:type_name -> shotfs.v1.Right
-	18, // 14: shotfs.v1.PeerResponse.error:type_name -> shotfs.v1.Error
-	19, // 15: shotfs.v1.PeerResponse.result:type_name -> shotfs.v1.MutationResult
-	16, // 16: shotfs.v1.PeerResponse.remainder:type_name -> shotfs.v1.Mutation
-	20, // 17: shotfs.v1.PeerResponse.export:type_name -> shotfs.v1.InstallProgress
-	21, // 18: shotfs.v1.StabilityReport.pins:type_name -> shotfs.v1.Pin
-	5,  // 19: shotfs.v1.Peer.Deliver:input_type -> shotfs.v1.Envelope
-	1,  // 20: shotfs.v1.Peer.BeginRecovery:input_type -> shotfs.v1.BeginRecoveryRequest
-	3,  // 21: shotfs.v1.Peer.ReadState:input_type -> shotfs.v1.ReadStateRequest
-	0,  // 22: shotfs.v1.Peer.Deliver:output_type -> shotfs.v1.DeliverResponse
-	2,  // 23: shotfs.v1.Peer.BeginRecovery:output_type -> shotfs.v1.BeginRecoveryResponse
-	4,  // 24: shotfs.v1.Peer.ReadState:output_type -> shotfs.v1.StatePiece
-	22, // [22:25] is the sub-list for method output_type
-	19, // [19:22] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	14, // 10: shotfs.v1.SiteHeartbeat.stream_ids:type_name -> shotfs.v1.SiteHeartbeat.StreamIdsEntry
+	17, // 11: shotfs.v1.PeerRequest.mutation:type_name -> shotfs.v1.Mutation
+	11, // 12: shotfs.v1.PeerRequest.position_query:type_name -> shotfs.v1.PositionQuery
+	6,  // 13: shotfs.v1.PeerRequest.fetch_after:type_name -> shotfs.v1.StreamHead
+	18, // 14: shotfs.v1.PeerRequest.borrow_right:type_name -> shotfs.v1.Right
+	19, // 15: shotfs.v1.PeerResponse.error:type_name -> shotfs.v1.Error
+	20, // 16: shotfs.v1.PeerResponse.result:type_name -> shotfs.v1.MutationResult
+	17, // 17: shotfs.v1.PeerResponse.remainder:type_name -> shotfs.v1.Mutation
+	21, // 18: shotfs.v1.PeerResponse.export:type_name -> shotfs.v1.InstallProgress
+	22, // 19: shotfs.v1.StabilityReport.pins:type_name -> shotfs.v1.Pin
+	5,  // 20: shotfs.v1.Peer.Deliver:input_type -> shotfs.v1.Envelope
+	1,  // 21: shotfs.v1.Peer.BeginRecovery:input_type -> shotfs.v1.BeginRecoveryRequest
+	3,  // 22: shotfs.v1.Peer.ReadState:input_type -> shotfs.v1.ReadStateRequest
+	0,  // 23: shotfs.v1.Peer.Deliver:output_type -> shotfs.v1.DeliverResponse
+	2,  // 24: shotfs.v1.Peer.BeginRecovery:output_type -> shotfs.v1.BeginRecoveryResponse
+	4,  // 25: shotfs.v1.Peer.ReadState:output_type -> shotfs.v1.StatePiece
+	23, // [23:26] is the sub-list for method output_type
+	20, // [20:23] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1310,7 +1325,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

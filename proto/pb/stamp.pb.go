@@ -33,8 +33,14 @@ type StoreStamp struct {
 	AppliedVector   []uint64               `protobuf:"varint,5,rep,packed,name=applied_vector,json=appliedVector,proto3" json:"applied_vector,omitempty"`
 	HeadHash        []byte                 `protobuf:"bytes,6,opt,name=head_hash,json=headHash,proto3" json:"head_hash,omitempty"` // Of the last record of site in applied_vector.
 	Sample          []*ChunkStamp          `protobuf:"bytes,7,rep,name=sample,proto3" json:"sample,omitempty"`                     // In a provisional stamp: copies that the store held when it was found unstamped.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The remaining fields are written from cluster version 4, because earlier builds cannot decode a stamp that has them.
+	ClusterId    []byte `protobuf:"bytes,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`            // Identifies the certificate authority.
+	KnownSites   uint64 `protobuf:"varint,9,opt,name=known_sites,json=knownSites,proto3" json:"known_sites,omitempty"`        // core.LocationSet of the members and the retired sites.
+	RetiredSites uint64 `protobuf:"varint,10,opt,name=retired_sites,json=retiredSites,proto3" json:"retired_sites,omitempty"` // core.LocationSet
+	// No save that was acknowledged is in a later record of site. Without this field, any record may hold one.
+	AcknowledgedPosition *uint64 `protobuf:"varint,11,opt,name=acknowledged_position,json=acknowledgedPosition,proto3,oneof" json:"acknowledged_position,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StoreStamp) Reset() {
@@ -116,9 +122,38 @@ func (x *StoreStamp) GetSample() []*ChunkStamp {
 	return nil
 }
 
+func (x *StoreStamp) GetClusterId() []byte {
+	if x != nil {
+		return x.ClusterId
+	}
+	return nil
+}
+
+func (x *StoreStamp) GetKnownSites() uint64 {
+	if x != nil {
+		return x.KnownSites
+	}
+	return 0
+}
+
+func (x *StoreStamp) GetRetiredSites() uint64 {
+	if x != nil {
+		return x.RetiredSites
+	}
+	return 0
+}
+
+func (x *StoreStamp) GetAcknowledgedPosition() uint64 {
+	if x != nil && x.AcknowledgedPosition != nil {
+		return *x.AcknowledgedPosition
+	}
+	return 0
+}
+
 type ReadStampRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Location      uint32                 `protobuf:"varint,1,opt,name=location,proto3" json:"location,omitempty"` // The receiver's site, for its own disk, or the bucket.
+	Site          uint32                 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`         // With the bucket, from cluster version 4: return this site's stamp, or an empty one if it has none.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +191,13 @@ func (*ReadStampRequest) Descriptor() ([]byte, []int) {
 func (x *ReadStampRequest) GetLocation() uint32 {
 	if x != nil {
 		return x.Location
+	}
+	return 0
+}
+
+func (x *ReadStampRequest) GetSite() uint32 {
+	if x != nil {
+		return x.Site
 	}
 	return 0
 }
@@ -293,7 +335,7 @@ var File_stamp_proto protoreflect.FileDescriptor
 
 const file_stamp_proto_rawDesc = "" +
 	"\n" +
-	"\vstamp.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\xf4\x01\n" +
+	"\vstamp.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\xad\x03\n" +
 	"\n" +
 	"StoreStamp\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1d\n" +
@@ -303,9 +345,18 @@ const file_stamp_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eapplied_vector\x18\x05 \x03(\x04R\rappliedVector\x12\x1b\n" +
 	"\thead_hash\x18\x06 \x01(\fR\bheadHash\x12-\n" +
-	"\x06sample\x18\a \x03(\v2\x15.shotfs.v1.ChunkStampR\x06sample\".\n" +
+	"\x06sample\x18\a \x03(\v2\x15.shotfs.v1.ChunkStampR\x06sample\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\b \x01(\fR\tclusterId\x12\x1f\n" +
+	"\vknown_sites\x18\t \x01(\x04R\n" +
+	"knownSites\x12#\n" +
+	"\rretired_sites\x18\n" +
+	" \x01(\x04R\fretiredSites\x128\n" +
+	"\x15acknowledged_position\x18\v \x01(\x04H\x00R\x14acknowledgedPosition\x88\x01\x01B\x18\n" +
+	"\x16_acknowledged_position\"B\n" +
 	"\x10ReadStampRequest\x12\x1a\n" +
-	"\blocation\x18\x01 \x01(\rR\blocation\"\x8f\x01\n" +
+	"\blocation\x18\x01 \x01(\rR\blocation\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\rR\x04site\"\x8f\x01\n" +
 	"\x11WriteStampRequest\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\rR\blocation\x121\n" +
 	"\bprevious\x18\x02 \x01(\v2\x15.shotfs.v1.StoreStampR\bprevious\x12+\n" +
@@ -353,6 +404,7 @@ func file_stamp_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_stamp_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
