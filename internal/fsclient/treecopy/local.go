@@ -101,18 +101,45 @@ func replaceLocalXattrs(path string, xattrs []*pb.Xattr) error {
 	return nil
 }
 
-// writeLocalAttributes gives a local file the attributes of inode. Like cp -a, it
-// accepts that only root can change owners. The mode follows the owner, whose
+// writeLocalOwner gives a local file the owner and group of inode, and returns its resulting state.
+// Like cp -a, it accepts that only root can change owners. A squashed root does not own the files that it creates.
+func writeLocalOwner(path string, inode *pb.Inode) (*pb.Inode, error) {
+	var status unix.Stat_t
+	err := os.Lchown(path, int(inode.GetUid()), int(inode.GetGid()))
+	if !errors.Is(err, unix.EPERM) {
+		return inode, err
+	}
+	_ = os.Lchown(path, -1, int(inode.GetGid())) // It fails unless the caller is a member.
+	if statErr := unix.Lstat(path, &status); statErr != nil || (os.Geteuid() == 0 && status.Uid == 0) {
+		return nil, errors.Join(err, statErr)
+	}
+	return &pb.Inode{Uid: status.Uid, Gid: status.Gid}, nil
+}
+
+// getCopyMode returns the mode of source without the bits that would grant the privileges of another owner or group.
+func getCopyMode(source, destination *pb.Inode) uint32 {
+	mode := source.GetMode()
+	if source.GetUid() != destination.GetUid() {
+		mode &^= unix.S_ISUID
+	}
+	if source.GetGid() != destination.GetGid() && !core.IsDirectory(source) {
+		mode &^= unix.S_ISGID
+	}
+	return mode
+}
+
+// writeLocalAttributes gives a local file the attributes of inode. The mode follows the owner, whose
 // change clears setuid, and the xattrs, which need write permission.
 func writeLocalAttributes(path string, inode *pb.Inode) error {
-	if err := os.Lchown(path, int(inode.GetUid()), int(inode.GetGid())); err != nil && (os.Geteuid() == 0 || !errors.Is(err, unix.EPERM)) {
+	destination, err := writeLocalOwner(path, inode)
+	if err != nil {
 		return err
 	}
 	if err := replaceLocalXattrs(path, inode.GetXattrs()); err != nil {
 		return err
 	}
 	if inode.GetType() != pb.FileType_FILE_TYPE_SYMLINK {
-		if err := unix.Chmod(path, inode.GetMode()); err != nil {
+		if err := unix.Chmod(path, getCopyMode(inode, destination)); err != nil {
 			return fmt.Errorf("set mode %04o: %w", inode.GetMode(), err)
 		}
 	}
@@ -122,7 +149,7 @@ func writeLocalAttributes(path string, inode *pb.Inode) error {
 
 // isUpToDate reports whether destination, which may be nil, is a finished copy of source.
 func isUpToDate(source, destination *pb.Inode, compareOwners bool) bool {
-	return destination != nil && source.GetType() == destination.GetType() && source.GetMode() == destination.GetMode() &&
+	return destination != nil && source.GetType() == destination.GetType() && getCopyMode(source, destination) == destination.GetMode() &&
 		(!compareOwners || (source.GetUid() == destination.GetUid() && source.GetGid() == destination.GetGid())) &&
 		source.GetModifyTime() == destination.GetModifyTime() && source.GetVersion().GetSize() == destination.GetVersion().GetSize() &&
 		bytes.Equal(source.GetSymlinkTarget(), destination.GetSymlinkTarget()) &&
