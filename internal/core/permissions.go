@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -59,6 +61,28 @@ func HaveEqualPermissions(a, b *pb.Inode) bool {
 type Credentials struct {
 	UID  uint32
 	GIDs []uint32
+}
+
+// Encode returns the wire form of c.
+func (c Credentials) Encode() *pb.Credentials { return &pb.Credentials{Uid: c.UID, Gids: c.GIDs} }
+
+// DecodeCredentials is the inverse of Credentials.Encode. It returns root for nil.
+func DecodeCredentials(encoded *pb.Credentials) Credentials {
+	return Credentials{UID: encoded.GetUid(), GIDs: encoded.GetGids()}
+}
+
+// CanLink reports whether the kernel lets c link inode, even under fs.protected_hardlinks.
+func (c Credentials) CanLink(inode *pb.Inode) bool {
+	isPlainFile := inode.GetType() == pb.FileType_FILE_TYPE_REGULAR && inode.GetMode()&(unix.S_ISUID|unix.S_ISGID) == 0
+	return inode.GetLinkCount() > 0 && (c.IsOwner(inode) || isPlainFile && c.HasAccess(inode, unix.R_OK|unix.W_OK))
+}
+
+// RemovePrivileges returns mode as it is after a write by an unprivileged user, or a change of owner.
+func RemovePrivileges(mode uint32) uint32 {
+	if mode&unix.S_IXGRP != 0 {
+		mode &^= unix.S_ISGID
+	}
+	return mode &^ unix.S_ISUID
 }
 
 // IsOwner reports whether c is root or the owner of inode.

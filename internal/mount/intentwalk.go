@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/mount/intent"
@@ -81,7 +80,7 @@ func (fs *fileSystem) answerRepeatedLookup(pending *nameIntent, request entryReq
 		pending.cancel()
 		return fuse.OK, false
 	case request.parent == pending.linkSource.parent && request.name == pending.linkSource.name:
-		pending.hasPrivateSource = canLink(pending.credentials, pending.linkSource.node.getAttributes())
+		pending.hasPrivateSource = pending.credentials.CanLink(pending.linkSource.node.getAttributes())
 		fs.fillUncachedEntryLocked(fs.addPlaceholderLocked(pending.linkSource.node), request.out)
 	case directory != nil && !fs.needsVerificationLocked(directory):
 		request.epoch, request.grant = directory.directory.verifiedEpoch, directory.directory.grant
@@ -90,12 +89,6 @@ func (fs *fileSystem) answerRepeatedLookup(pending *nameIntent, request entryReq
 		return fuse.OK, false
 	}
 	return fuse.OK, true
-}
-
-// canLink reports whether the kernel lets credentials link inode, even under fs.protected_hardlinks.
-func canLink(credentials core.Credentials, inode *pb.Inode) bool {
-	isPlainFile := inode.GetType() == pb.FileType_FILE_TYPE_REGULAR && inode.GetMode()&(unix.S_ISUID|unix.S_ISGID) == 0
-	return inode.GetLinkCount() > 0 && (credentials.IsOwner(inode) || isPlainFile && credentials.HasAccess(inode, unix.R_OK|unix.W_OK))
 }
 
 // repeatAnswerLocked answers the lookup of pending.names[index] as before the commit.

@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -130,10 +131,7 @@ func newInitialAttributes(parent *pb.Inode, creator fuse.Owner, mode, umask uint
 // newPrivilegeRemoval returns the change that clears setuid and setgid after a
 // write or a change of owner.
 func newPrivilegeRemoval(inode *pb.Inode) *pb.AttributeChange {
-	mode := inode.GetMode() &^ syscall.S_ISUID
-	if mode&syscall.S_IXGRP != 0 {
-		mode &^= syscall.S_ISGID
-	}
+	mode := core.RemovePrivileges(inode.GetMode())
 	if mode == inode.GetMode() {
 		return &pb.AttributeChange{}
 	}
@@ -142,4 +140,23 @@ func newPrivilegeRemoval(inode *pb.Inode) *pb.AttributeChange {
 
 func (fs *fileSystem) removePrivileges(n *node) error {
 	return fs.applyAttributeChange(fs.ctx, n, func(inode *pb.Inode) (*pb.AttributeChange, error) { return newPrivilegeRemoval(inode), nil })
+}
+
+// getOpenAccess returns the access, a mask as in access(2), that an open with flags requires.
+func getOpenAccess(flags uint32) (access uint32) {
+	if flags&syscall.O_ACCMODE != syscall.O_WRONLY {
+		access = unix.R_OK
+	}
+	if getAccessMode(flags) != accessRead {
+		access |= unix.W_OK
+	}
+	return access
+}
+
+// describeWriter returns the pb.Writer of an open with flags, or nil if its commit needs no permission check.
+func (fs *fileSystem) describeWriter(caller fuse.Caller, flags uint32) *pb.Writer {
+	if caller.Uid == 0 || getAccessMode(flags) == accessRead {
+		return nil
+	}
+	return &pb.Writer{Credentials: fs.getCredentials(caller).Encode(), Access: getOpenAccess(flags)}
 }

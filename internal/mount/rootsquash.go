@@ -102,14 +102,7 @@ func (s rootSquasher) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name
 }
 
 func (s rootSquasher) Open(cancel <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	var access uint32
-	if input.Flags&syscall.O_ACCMODE != syscall.O_WRONLY {
-		access = unix.R_OK
-	}
-	if getAccessMode(input.Flags) != accessRead {
-		access |= unix.W_OK
-	}
-	return s.runIfAllowed(&input.InHeader, access, func() fuse.Status { return s.intentFilter.Open(cancel, input, out) })
+	return s.runIfAllowed(&input.InHeader, getOpenAccess(input.Flags), func() fuse.Status { return s.intentFilter.Open(cancel, input, out) })
 }
 
 func (s rootSquasher) OpenDir(cancel <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -135,7 +128,9 @@ func (s rootSquasher) Symlink(cancel <-chan struct{}, header *fuse.InHeader, tar
 // Link follows fs.protected_hardlinks.
 func (s rootSquasher) Link(cancel <-chan struct{}, input *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	if squashCaller(&input.InHeader) {
-		if !s.hasAccess(input.NodeId, unix.W_OK|unix.X_OK) || !nobody.IsOwner(s.getInode(input.Oldnodeid)) && !s.hasAccess(input.Oldnodeid, unix.R_OK|unix.W_OK) {
+		source := s.getInode(input.Oldnodeid)
+		mayLink := nobody.IsOwner(source) || nobody.CanLink(source) && s.hasAccess(input.Oldnodeid, unix.F_OK)
+		if !mayLink || !s.hasAccess(input.NodeId, unix.W_OK|unix.X_OK) {
 			return fuse.EACCES
 		}
 	}
@@ -155,8 +150,18 @@ func (s rootSquasher) Rename(cancel <-chan struct{}, input *fuse.RenameIn, name,
 		if status := cmp.Or(s.checkRemovable(input.NodeId, name), s.checkRemovable(input.Newdir, newName)); !status.Ok() {
 			return status
 		}
+		isExchange := input.Flags&unix.RENAME_EXCHANGE != 0
+		if input.NodeId != input.Newdir && (!s.mayChangeParent(input.NodeId, name) || isExchange && !s.mayChangeParent(input.Newdir, newName)) {
+			return fuse.EACCES
+		}
 	}
 	return s.intentFilter.Rename(cancel, input, name, newName)
+}
+
+// mayChangeParent requires write permission on a subdirectory, because its ".." changes.
+func (s rootSquasher) mayChangeParent(directoryID uint64, name string) bool {
+	child := s.findSubdirectory(entryRequest{parent: s.getNode(directoryID), name: name})
+	return child == nil || s.hasAccess(child.id, unix.W_OK)
 }
 
 func (s rootSquasher) SetAttr(cancel <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -168,6 +173,7 @@ func (s rootSquasher) SetAttr(cancel <-chan struct{}, input *fuse.SetAttrIn, out
 
 func (s rootSquasher) allowsAttributes(input *fuse.SetAttrIn) bool {
 	inode := s.getInode(input.NodeId)
+	const touchFlags = fuse.FATTR_ATIME_NOW | fuse.FATTR_MTIME // With the writeback cache, the kernel omits FATTR_MTIME_NOW.
 	uid, setsUID := input.GetUID()
 	gid, setsGID := input.GetGID()
 	switch {
@@ -179,7 +185,7 @@ func (s rootSquasher) allowsAttributes(input *fuse.SetAttrIn) bool {
 		return false
 	case input.Valid&fuse.FATTR_FH != 0: // The open was checked.
 		return true
-	case input.Valid&(fuse.FATTR_SIZE|fuse.FATTR_MTIME_NOW) != 0:
+	case input.Valid&(fuse.FATTR_SIZE|fuse.FATTR_MTIME_NOW) != 0, input.Valid&touchFlags == touchFlags:
 		return s.hasAccess(input.NodeId, unix.W_OK)
 	}
 	_, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", input.Pid)) // A kernel thread writes back the time of another user's write.

@@ -30,6 +30,10 @@ func (p *planner) planCommitFile(request *pb.CommitFile) error {
 	if err := p.checkCommitCondition(request, target); err != nil {
 		return err
 	}
+	attributes, err := p.authorizeCommit(request, target)
+	if err != nil {
+		return err
+	}
 	if node == nil {
 		return p.planFirstCommit(request)
 	}
@@ -39,7 +43,7 @@ func (p *planner) planCommitFile(request *pb.CommitFile) error {
 	} else if request.Mode != pb.CommitMode_COMMIT_MODE_CREATE_OR_JOIN {
 		err = p.planReplace(node, target.link, request.Version)
 	}
-	return cmp.Or(err, p.planAttributes(node, request.Attributes))
+	return cmp.Or(err, p.planAttributes(node, attributes))
 }
 
 // requireCommitTarget requires one object: the file's if the file exists, even by a name
