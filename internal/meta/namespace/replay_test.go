@@ -4,6 +4,7 @@ import (
 	"compress/bzip2"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"hash/crc32"
 	"os"
 	"testing"
@@ -17,7 +18,7 @@ import (
 
 // At a release, record its behavior with
 //
-//	go test ./internal/meta/namespace -skip "Version2|InvalidInstallation" -parallel 1 -seed-count 2 -record-logs testdata/version-N-logs.json
+//	go test ./internal/meta/namespace -skip "Version[23]|InvalidInstallation" -parallel 1 -seed-count 2 -record-logs testdata/version-N-logs.json
 //
 // and compress the file with bzip2.
 var recordedLogPath = flag.String("record-logs", "", "append the commands that each test site applies to this file")
@@ -65,10 +66,18 @@ func (s *testSite) recordCommand(command *pb.Command) {
 	}
 }
 
+func TestVersion2CommandsStoreTheSameBytesAsTheRelease(t *testing.T) {
+	replayRecordedLogs(t, core.ClusterVersion2)
+}
+
+func TestVersion3CommandsStoreTheSameBytesAsTheRelease(t *testing.T) {
+	replayRecordedLogs(t, core.ClusterVersion3)
+}
+
 // During an upgrade, replicas of both builds apply one Raft log. Any difference in what they
 // store, even in the text of a recorded refusal, gives them different record hashes.
-func TestVersion2CommandsStoreTheSameBytesAsTheRelease(t *testing.T) {
-	file := mustGet(os.Open("testdata/version-2-logs.json.bz2"))
+func replayRecordedLogs(t *testing.T, version core.ClusterVersion) {
+	file := mustGet(os.Open(fmt.Sprintf("testdata/version-%d-logs.json.bz2", version)))
 	defer file.Close()
 	for decoder := json.NewDecoder(bzip2.NewReader(file)); decoder.More(); {
 		var log commandLog
@@ -78,6 +87,9 @@ func TestVersion2CommandsStoreTheSameBytesAsTheRelease(t *testing.T) {
 			for index, entry := range log.Entries {
 				command := &pb.Command{}
 				require.NoError(t, proto.Unmarshal(entry.Command, command))
+				if command.GetMutation().GetRaiseClusterVersion().GetVersion() > version {
+					break // The release refused it. No leader proposes it while a server runs that release.
+				}
 				result := site.commitCommand(command)
 				require.Equal(t, entry.StoreChecksum, site.computeStoreChecksum(),
 					"a change is not gated on the cluster version: command %d, %v, with refusal %v", index, command, result.Refusal)
