@@ -301,8 +301,12 @@ func TestSmallCopiesShareBlocksAndAreErasedIndividually(t *testing.T) {
 		return status.Blocks * 512
 	}
 	var copies []Copy
-	for index := range 1000 {
-		copies = append(copies, newTestCopy(1+index%500))
+	for len(copies) < 1000 {
+		// The search for a deleted copy would find an equal one that remains.
+		added := newTestCopy(1 + len(copies)%500)
+		if !slices.ContainsFunc(copies, func(earlier Copy) bool { return bytes.Equal(earlier.Data, added.Data) }) {
+			copies = append(copies, added)
+		}
 	}
 	zeros := make([]byte, 300)
 	table := core.ComputeChecksumTable(zeros)
