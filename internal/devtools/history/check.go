@@ -39,6 +39,8 @@ type checker struct {
 	lossReports       map[*Operation]bool // The operations whose directory fsync may report a change that a restore lost.
 	renamesBySource   map[string][]*Operation
 	hostByDirectory   map[string]int
+	// unprotectedStages, by path, were acknowledged in offline mode by a site that then lost its state.
+	unprotectedStages map[string]bool
 }
 
 // Check checks histories against every promise. uncertainty bounds the difference
@@ -104,8 +106,18 @@ func (c *checker) indexVersions() {
 		for _, version := range versions {
 			write := c.writeByVersion[version]
 			if write == nil || write.Path == operation.Path && (isAcknowledged || !c.mayBeUncommitted(operation, version)) {
-				c.survivingVersions[version] = true
+				c.markSurviving(version)
 			}
+		}
+	}
+}
+
+// markSurviving also marks the chain of locked updates that led to version.
+func (c *checker) markSurviving(version Version) {
+	for !c.survivingVersions[version] {
+		c.survivingVersions[version] = true
+		if write := c.writeByVersion[version]; write != nil && write.Kind == KindUpdate {
+			version = write.Previous
 		}
 	}
 }

@@ -30,17 +30,28 @@ func (c *checker) checkClaims(claims, retries, finals []*Operation) {
 	}
 }
 
-// checkRenames checks that what was staged at source ends under exactly one name.
+// checkRenames checks that what was staged at source ends under exactly one name, or at most one if the stage was unprotected.
 func (c *checker) checkRenames(source string, stages, renames []*Operation) {
 	winner := c.findWinner(renames)
 	// A name that no audit could read is already a violation, and is not known to be absent.
 	isUnread := func(operation *Operation) bool { return len(c.listFinalReads(operation.Path)) == 0 }
-	if len(stages) == 0 || !stages[0].isOK() || isUnread(stages[0]) || slices.ContainsFunc(renames, isUnread) {
+	if len(stages) == 0 || !stages[0].isOK() && !c.unprotectedStages[source] || isUnread(stages[0]) || slices.ContainsFunc(renames, isUnread) {
 		return
 	}
 	version := stages[0].Version
 	holdsVersion := func(path string) bool {
 		return slices.ContainsFunc(c.listFinalReads(path), func(read *Operation) bool { return read.Version == version })
+	}
+	if c.unprotectedStages[source] {
+		paths := []string{source + TemporarySuffix, source}
+		for _, rename := range renames {
+			paths = append(paths, rename.Path)
+		}
+		slices.Sort(paths)
+		if found := slices.DeleteFunc(slices.Compact(paths), func(path string) bool { return !holdsVersion(path) }); len(found) > 1 {
+			c.report.addViolation(PromiseAllOrNothing, stages[0], "left its content under the names %q", found)
+		}
+		return
 	}
 	isAtSource := holdsVersion(source)
 	applied := selectOperations(renames, func(rename *Operation) bool {

@@ -40,6 +40,7 @@ func (c *checker) checkOrigin(reader *Operation, version Version) {
 			c.report.addViolation(PromiseAtomic, reader, "found %v, which no client wrote", version)
 		}
 	case write.Kind == KindStage || write.Source == reader.Path: // checkRenames locates these.
+	case c.unprotectedStages[write.Source] && write.Source+TemporarySuffix == reader.Path: // The surviving records end inside the stage.
 	case write.Path != reader.Path || c.isBefore(reader.End, write.Start):
 		c.report.addViolation(PromiseAtomic, reader, "found the content of %v", write)
 	case !write.mayTakeEffect():

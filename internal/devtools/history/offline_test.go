@@ -49,3 +49,46 @@ func TestOfflineModeExcusesOnlyTheLossOfItsOwnSaves(t *testing.T) {
 		},
 	}, PromiseNoDanglingName)
 }
+
+func TestOfflineUpdatesSurviveAsAChain(t *testing.T) {
+	addUpdates := func(b *builder) (first *Operation) {
+		b.addOfflineMode().LosesState = true
+		first, second := b.addWrite(lon, 30, KindUpdate, "counter"), b.addWrite(lon, 31, KindUpdate, "counter")
+		second.Previous, b.addWrite(van, 70, KindUpdate, "counter").Previous = first.Version, second.Version
+		return first
+	}
+	requireViolations(t, map[string]func(*builder){"a later update shows that two offline updates survived": func(b *builder) { addUpdates(b) }})
+	requireViolations(t, map[string]func(*builder){
+		"a later update returns to the first of them": func(b *builder) {
+			first := addUpdates(b)
+			b.addWrite(mum, 80, KindUpdate, "counter").Previous = first.Version
+		},
+	}, PromiseLock)
+}
+
+func TestOnlyAnUnprotectedStageMayEndUnderItsTemporaryName(t *testing.T) {
+	addStage := func(second float64, losesState bool, finalPaths ...string) func(*builder) {
+		return func(b *builder) {
+			b.addOfflineMode().LosesState = losesState
+			stage := b.addOperation(lon, second, KindStage, "source", OutcomeOK)
+			b.addRename(lon, 40, KindClaim, stage, "destination", OutcomeFailed)
+			for _, path := range finalPaths {
+				b.setFinal(path, stage)
+			}
+		}
+	}
+	const temporaryPath = "source" + TemporarySuffix
+	requireViolations(t, map[string]func(*builder){
+		"nothing survives":       addStage(30, true),
+		"only the link survives": addStage(30, true, temporaryPath),
+	})
+	requireViolations(t, map[string]func(*builder){
+		"the link and the source":        addStage(30, true, temporaryPath, "source"),
+		"the link and the destination":   addStage(30, true, temporaryPath, "destination"),
+		"the source and the destination": addStage(30, true, "source", "destination"),
+	}, PromiseAllOrNothing)
+	requireViolations(t, map[string]func(*builder){
+		"the site kept its state":    addStage(30, false, temporaryPath),
+		"the stage precedes the cut": addStage(1, true, temporaryPath),
+	}, PromiseAtomic, PromiseAllOrNothing)
+}

@@ -51,6 +51,9 @@ const (
 	KindUnlink  Kind = "unlink"  // Removes Path, which is never created again. Version identifies the removal.
 )
 
+// TemporarySuffix makes the name under which a KindStage may prepare its Path.
+const TemporarySuffix = ".tmp"
+
 // Kinds that add no version of their own.
 const (
 	KindKilledSave Kind = "killed-save" // As KindSave, but its process is killed before the last close.

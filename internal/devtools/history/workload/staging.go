@@ -31,7 +31,7 @@ func (c *client) stageAndRename(directory string, staged content, rename history
 // stageContent creates a file, a hard link or a symbolic link. Publishing the last flips a `latest` link.
 func stageContent(c call, staged content) error {
 	target := filepath.Join("../..", formatPath(c.Host, racesDirectory, targetsDirectory), filepath.Base(c.Path)) // It may move to another host.
-	targetPath, temporaryPath := filepath.Join(filepath.Dir(c.getPath()), target), c.getPath()+".tmp"
+	targetPath, temporaryPath := filepath.Join(filepath.Dir(c.getPath()), target), c.getPath()+history.TemporarySuffix
 	var createLink func() error
 	switch rand.N(4) {
 	case 0:
