@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -26,10 +27,17 @@ type trackedConnection struct {
 
 func (c *trackedConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
-	if byteCount > 0 && c.readCount != nil {
+	if byteCount > 0 && c.readCount != nil && !mayBeKeepalive(buffer[:byteCount]) {
 		c.readCount.Add(1)
 	}
 	return byteCount, err
+}
+
+// mayBeKeepalive reports whether data may be a part of an HTTP/2 PING: its frameHeader, its own header or its payload. A server
+// pings idle connections even if nothing reaches it, so these bytes do not show that it can answer.
+func mayBeKeepalive(data []byte) bool {
+	const pingPayloadSize, pingPrefix = 8, "\x00\x00\x08\x06\x00" // The payload's length, the type and no flags.
+	return len(data) == frameHeaderSize || len(data) == pingPayloadSize || bytes.HasPrefix(data, []byte(pingPrefix))
 }
 
 func (c *trackedConnection) Write(data []byte) (writtenCount int, err error) {

@@ -13,6 +13,8 @@ const (
 	// hedgeInterval is the period at which the peers of running attempts are probed.
 	hedgeInterval = 125 * time.Millisecond
 	retryInterval = 100 * time.Millisecond
+	// maxProbeLag is how long a call may take to suspect two peers in turn, after which it probes all.
+	maxProbeLag = 2 * (2*hedgeInterval + maxMargin + suspicionDelay)
 )
 
 // Attempt is one way to get a result. Run must be idempotent, and may still be
@@ -153,6 +155,7 @@ func (h *hedger[Result]) recordOutcome(finished *execution[Result]) {
 }
 
 func (h *hedger[Result]) checkPeers() {
+	h.propagateOutage()
 	h.running = slices.DeleteFunc(h.running, func(running *execution[Result]) bool { return h.recordIfDown(running.monitor) })
 	for _, running := range h.running {
 		running.monitor.StartProbe()
@@ -165,6 +168,26 @@ func (h *hedger[Result]) checkPeers() {
 	}
 	for _, attempt := range h.deferred {
 		attempt.Monitor.StartProbe()
+	}
+}
+
+// propagateOutage marks every peer as down once one is, if the others have been silent since they were
+// first probed. Otherwise their later probes would add up to maxProbeLag to the wait for a site's outage.
+func (h *hedger[Result]) propagateOutage() {
+	var monitors []*Monitor
+	for _, running := range h.running {
+		monitors = append(monitors, running.monitor)
+	}
+	if !slices.ContainsFunc(monitors, (*Monitor).IsDown) {
+		return
+	}
+	for _, attempt := range h.deferred {
+		monitors = append(monitors, attempt.Monitor)
+	}
+	if !slices.ContainsFunc(monitors, func(m *Monitor) bool { return m.GetOutageDuration() < core.OutageTimeout-maxProbeLag }) {
+		for _, monitor := range monitors {
+			monitor.markDown()
+		}
 	}
 }
 

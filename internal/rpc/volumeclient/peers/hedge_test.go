@@ -97,3 +97,29 @@ func TestChunkIsMissingOnlyIfEverySourceSaysSo(t *testing.T) {
 		require.Equal(t, core.KindUnreachable, core.GetKind(err))
 	})
 }
+
+func TestOutageCountsFromTheFirstSilentPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var peers []*fakePeer
+		for range 7 {
+			peer := newFakePeer(t, unlimitedDelay, unlimitedDelay)
+			peer.margin, peer.marginTime = maxMargin, time.Now() // As after a link has flapped.
+			peers = append(peers, peer)
+		}
+		for _, limit := range []time.Duration{core.OutageTimeout + 3*hedgeInterval, 0} {
+			_, elapsed, err := hedgePeers(t, 1, peers...)
+			require.Equal(t, core.KindUnreachable, core.GetKind(err))
+			require.LessOrEqual(t, elapsed, limit)
+		}
+	})
+}
+
+func TestPeerThatIsDownDoesNotEndTheWaitForAPausedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		down := newFakePeer(t, unlimitedDelay, unlimitedDelay)
+		down.StartProbe()
+		require.NoError(t, core.Sleep(t.Context(), core.OutageTimeout/2))
+		_, _, err := hedgePeers(t, 1, down, newFakePeer(t, core.OutageTimeout-time.Second, core.OutageTimeout-time.Second))
+		require.NoError(t, err)
+	})
+}

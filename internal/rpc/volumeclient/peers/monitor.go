@@ -214,6 +214,18 @@ func (m *Monitor) IsDown() bool {
 	return m.silence >= core.OutageTimeout || m.hasFailedFor(core.OutageTimeout)
 }
 
+// markDown makes IsDown true until the peer answers, unless it just has.
+func (m *Monitor) markDown() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if limit := time.Now().Add(-core.OutageTimeout); m.silentSince.After(limit) {
+		m.silentSince = limit
+	}
+	if !m.silentSince.IsZero() {
+		m.failureCount = max(m.failureCount, downFailureCount)
+	}
+}
+
 // GetOutageDuration returns the time since the first probe that the peer has not answered, or zero.
 func (m *Monitor) GetOutageDuration() time.Duration {
 	m.mutex.Lock()
