@@ -33,13 +33,16 @@ func newHistory() history {
 	return history{saves: map[uint64]*save{}, requests: map[uint64]*request{}, records: map[string]*pb.Record{}, acknowledgedLines: map[core.InodeID][]string{}}
 }
 
-// checkEmittedRecord checks causality as a record is emitted.
+// checkEmittedRecord checks causality and loans as a record is emitted.
 func (s *simulation) checkEmittedRecord(record *pb.Record) {
 	s.countEvent("record", "site", record.GetSite(), "position", record.GetPosition(), "dependencies", record.GetDependencies(), "effects", record.GetEffects())
 	s.records[string(record.GetHash())] = record
 	for _, effect := range record.GetEffects() {
 		if effect.GetSetOwner().GetHome() != 0 {
 			s.counts["loan"]++
+			if !s.isUpgraded && slices.Contains(s.fixtures, core.InodeID(effect.GetInode())) {
+				s.failf("site %d lent directory %d, which is never empty", record.GetSite(), effect.GetInode())
+			}
 		}
 		tracked := s.requests[effect.GetCompleteRequest().GetId().GetSequence()]
 		if committed := s.saves[effect.GetAddVersion().GetVersion().GetId()]; committed != nil {

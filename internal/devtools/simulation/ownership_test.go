@@ -95,3 +95,40 @@ func TestRenameCycleAcrossSites(t *testing.T) {
 	require.True(t, atLon.finished && atVan.finished)
 	require.NotEqual(t, atLon.err == nil, atVan.err == nil, "errors: %v and %v", atLon.err, atVan.err)
 }
+
+func TestChangeSucceedsIfItsObjectWasReturnedJustBeforeACut(t *testing.T) {
+	s := newScenario(t)
+	s.lon.saveFile("frame")
+	s.van.makeDirectory(s.van.directory, "directory")
+	s.runFor(roundTrip)
+	source := newLink(s.lon.directory, "frame")
+	file := core.InodeID(s.lon.findInode(source).GetId())
+	s.van.requireFailure(core.KindIsDirectory, newRename(source, newLink(s.van.directory, "directory")))
+	s.withholdStream(s.van, s.lon)
+	s.runFor(roundTrip)
+	s.isolateSite(s.van.site)
+	require.Equal(t, s.van.id, s.lon.getOwner(file))
+
+	change := &pb.SetAttributes{Inode: uint64(file), Attributes: &pb.AttributeChange{Mode: new(uint32(0o600))}}
+	forwarded := s.lon.startRequest(&pb.Mutation{Operation: &pb.Mutation_SetAttributes{SetAttributes: change}})
+	borrowing := s.lon.startRequest(newRename(source, newLink(s.lon.directory, "moved")))
+	s.runFor(commitAllowance)
+	s.dropsMessage = nil
+	s.runFor(outageDuration)
+	require.Equal(t, &pendingRequest{finished: true}, forwarded)
+	require.Equal(t, &pendingRequest{finished: true}, borrowing)
+}
+
+func TestRenameWhoseSourceHasVanishedBorrowsNoDirectory(t *testing.T) {
+	s := newScenario(t)
+	s.lon.saveFile("frame")
+	s.runFor(roundTrip)
+	source := newLink(s.lon.directory, "frame")
+	late := s.van.startRequest(newRename(source, newLink(s.van.directory, "frame")))
+	s.lon.startRequest(newRename(source, newLink(s.lon.directory, "moved")))
+	for range 100 {
+		s.runFor(roundTrip / 10)
+		require.Equal(t, s.lon.id, s.lon.getOwner(s.lon.directory))
+	}
+	require.Equal(t, core.KindNotFound, core.GetKind(late.err))
+}

@@ -76,6 +76,7 @@ type simulation struct {
 	copies          map[copyKey]*pb.ChunkStamp
 	fixtures        []core.InodeID // Directories that are never moved or removed, each with a log.
 	recordRetention time.Duration  // Of the leaders that are elected from now on.
+	isUpgraded      bool           // It started at cluster version 2, where a rename borrows whole directories.
 	faultsStopped   bool
 	workloadStopped bool
 	activeCount     int // Requests and administrative actions that have not finished.
@@ -94,7 +95,7 @@ func newSimulation(seed uint64, siteCount int, logger *slog.Logger) *simulation 
 	s.recordRetention = []time.Duration{faultDuration / 2, time.Second}[seed%2]
 	bootstrap := &pb.BootstrapCommand{ClusterVersion: core.MaxClusterVersion}
 	if isUpgradeSeed(seed) {
-		bootstrap.ClusterVersion = core.MinClusterVersion
+		bootstrap.ClusterVersion, s.isUpgraded = core.MinClusterVersion, true
 	}
 	for range siteCount {
 		added := s.createSite()

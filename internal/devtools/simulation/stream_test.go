@@ -128,6 +128,41 @@ func TestOutageFailsInBoundedTimeAndThenAtOnce(t *testing.T) {
 	require.Less(t, s.measureDuration(forward), commitAllowance)
 }
 
+func TestBacklogOfACutOfAnyDurationFailsChangesInBoundedTime(t *testing.T) {
+	for _, cutDuration := range []time.Duration{2 * time.Second, core.OutageTimeout - time.Second, outageDuration} {
+		t.Run(cutDuration.String(), func(t *testing.T) {
+			s := newScenario(t)
+			heal := s.isolateSite(s.van.site)
+			s.withholdStream(s.lon, s.van) // As a few large records on a slow link.
+			s.lon.createFiles(s.lon.directory, 3)
+			s.runFor(cutDuration)
+			heal()
+			s.runFor(time.Second)
+			for _, pair := range [][2]actor{{s.van, s.lon}, {s.lon, s.van}} {
+				forward := func() { pair[0].requireFailure(core.KindUnreachable, pair[0].newAppend(pair[1].directory)) }
+				require.Less(t, s.measureDuration(forward), core.OutageTimeout)
+				require.Less(t, s.measureDuration(forward), commitAllowance)
+			}
+			s.dropsMessage = nil
+			s.runFor(core.RemoteTimeout)
+			s.van.requireSuccess(s.van.newAppend(s.lon.directory))
+		})
+	}
+}
+
+func TestRepeatedShortCutsFailNoChange(t *testing.T) {
+	s := newScenario(t)
+	for range 4 {
+		heal := s.isolateSite(s.van.site)
+		forwarded := s.van.startRequest(s.van.newAppend(s.lon.directory))
+		s.lon.saveFile("frame")
+		s.runFor(core.OutageTimeout - 2*time.Second)
+		heal()
+		s.runFor(3 * time.Second)
+		require.Equal(t, &pendingRequest{finished: true}, forwarded)
+	}
+}
+
 func TestRequestsOfASiteThatReceivesNothingDoNotHideItsOutage(t *testing.T) {
 	s := newScenario(t)
 	s.cutLinksWhere(func(path link) bool { return path.to == s.van.id })

@@ -6,16 +6,21 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
-// An outage of a peer starts with a silence of core.OutageTimeout, the peer's recovery, or offline mode at either site.
+// An outage of a peer starts with a silence of minOutageSilence, the peer's recovery, or offline mode at either site.
 // It does not end when messages pass again, but when both sites have caught up, because a forwarded change waits for
-// both backlogs. Once an outage is known, a change that needs the peer fails without being sent.
+// both backlogs. Once it has lasted for core.OutageTimeout it is known, and a change that needs the peer fails without being sent.
 
 const (
+	// minOutageSilence leaves time to route around a failed link.
+	minOutageSilence = 2 * linkTimeout
 	// reconnectTimeout is how long after a peer's return changes wait for the catch-up. It is below the
 	// margin of core.GetOutageWaitLimit, so a close that is still waiting then ends within save_timeout.
 	reconnectTimeout = 1500 * time.Millisecond
-	// maxBacklogWithoutOutage is a number of records that any site imports well within a call's timeout.
+	// maxBacklogWithoutOutage is a number of records that a site imports well within a call's timeout, unless they
+	// are large and the link is slow. Changes that start after a peer's return wait for core.OutageTimeout for so few.
 	maxBacklogWithoutOutage = 256
+	// maxLastRoundDuration is the lag with which a catch-up ends, unless the lag has stopped shrinking.
+	maxLastRoundDuration = 3 * time.Second
 )
 
 // peerOutage is the latest outage of a peer. Times are uptimes. The zero value is an outage that
@@ -23,10 +28,11 @@ const (
 type peerOutage struct {
 	hasEnded  bool
 	startTime time.Duration
-	// returnTime is when the peer was last seen to be unreachable or recovering.
-	returnTime time.Duration
-	// target is what either site had applied when the peer returned. Later records do not
-	// count, so the usual lag under load cannot prolong the outage.
+	// downTime is when the peer was last unreachable, recovering or offline. returnTime also counts a shorter silence.
+	downTime, returnTime time.Duration
+	// A catch-up proceeds in rounds, each of which imports what accumulated during the previous one.
+	roundStartTime, previousRoundDuration time.Duration
+	// target is what either site had applied when the round began.
 	target        core.Vector
 	isTargetFinal bool
 }
@@ -38,25 +44,36 @@ func (e *Engine) isServing(site core.SiteID) bool {
 func (e *Engine) updateOutages() {
 	for site := range e.state.members.without(e.Site).all() {
 		p := &e.peers[site]
+		isDown := !e.isServing(site) || p.heartbeat == nil || e.findOfflineEnd(site) != 0
+		isSilent := e.getTimeSinceContact(site) >= minOutageSilence && e.getOutageDuration(site) < core.OutageTimeout
 		switch outage := &p.outage; {
-		case !e.isServing(site) || p.heartbeat == nil || e.findOfflineEnd(site) != 0:
+		case isDown || isSilent:
 			if outage.hasEnded {
 				*outage = peerOutage{startTime: e.uptime - e.getTimeSinceContact(site)}
 			}
-			outage.returnTime, outage.isTargetFinal = e.uptime, false
+			if isDown {
+				outage.downTime = e.uptime
+			}
+			outage.returnTime, outage.previousRoundDuration, outage.isTargetFinal = e.uptime, 0, false
 		case outage.hasEnded:
 		case !outage.isTargetFinal:
-			outage.target = e.state.applied.Max(p.applied)
+			outage.target, outage.roundStartTime = e.state.applied.Max(p.applied), e.uptime
 			outage.isTargetFinal = p.contactTime-p.roundTrip > outage.returnTime // The first heartbeats predate the return.
-		default:
-			outage.hasEnded = !e.hasOutageBacklog(p, e.state.applied) && !e.hasOutageBacklog(p, p.applied)
+		case e.countLargerBacklog(p) == 0:
+			duration := e.uptime - outage.roundStartTime
+			outage.hasEnded = duration <= maxLastRoundDuration || outage.previousRoundDuration > 0 && duration >= outage.previousRoundDuration*9/10
+			outage.target, outage.roundStartTime, outage.previousRoundDuration = e.state.applied.Max(p.applied), e.uptime, duration
 		}
 	}
 }
 
-// hasOutageBacklog reports whether applied, of this site or of p, is still far from the target. A restore can lower that.
-func (e *Engine) hasOutageBacklog(p *peer, applied core.Vector) bool {
-	return countBacklog(applied, p.outage.target.Min(e.state.applied.Max(p.applied))) > maxBacklogWithoutOutage
+// countOutageBacklog returns how far applied, of this site or of p, is from the target. A restore can lower that.
+func (e *Engine) countOutageBacklog(p *peer, applied core.Vector) uint64 {
+	return countBacklog(applied, p.outage.target.Min(e.state.applied.Max(p.applied)))
+}
+
+func (e *Engine) countLargerBacklog(p *peer) uint64 {
+	return max(e.countOutageBacklog(p, e.state.applied), e.countOutageBacklog(p, p.applied))
 }
 
 func countBacklog(applied, target core.Vector) (recordCount uint64) {
@@ -75,8 +92,14 @@ func (e *Engine) getOutageDuration(site core.SiteID) time.Duration {
 
 // hasKnownOutage reports whether a change that needs site fails at once.
 func (e *Engine) hasKnownOutage(site core.SiteID) bool {
-	isReturning := e.isServing(site) && e.uptime < e.peers[site].outage.returnTime+reconnectTimeout
-	return !e.isReachable(site) || e.findOfflineEnd(site) != 0 || e.getOutageDuration(site) >= core.OutageTimeout && !isReturning
+	return !e.isReachable(site) || e.findOfflineEnd(site) != 0 || e.getOutageDuration(site) >= core.OutageTimeout && !e.isReturning(site)
+}
+
+// isReturning reports whether changes still wait for the catch-up with site.
+func (e *Engine) isReturning(site core.SiteID) bool {
+	p := &e.peers[site]
+	return e.isServing(site) && (e.uptime < p.outage.returnTime+reconnectTimeout ||
+		e.uptime < p.outage.downTime+core.OutageTimeout && e.countLargerBacklog(p) <= maxBacklogWithoutOutage)
 }
 
 // newUnreachableError explains why site cannot answer a request.
@@ -97,7 +120,7 @@ func (e *Engine) newUnreachableError(site core.SiteID) error {
 // isIsolated reports whether other sites exist and none can import a new record. This site's own backlog is no obstacle.
 func (e *Engine) isIsolated() bool {
 	for site := range e.getActivePeers().all() {
-		if p := &e.peers[site]; !e.hasKnownOutage(site) || e.isServing(site) && !e.hasOutageBacklog(p, p.applied) {
+		if p := &e.peers[site]; !e.hasKnownOutage(site) || e.isServing(site) && e.countOutageBacklog(p, p.applied) == 0 {
 			return false
 		}
 	}

@@ -51,9 +51,13 @@ func (t *task) collectObjects(objects []namespace.Object, holds *holdList) error
 			return t.newUnreachableError(object.Owner)
 		}
 	}
+	borrowsDirectories := t.hasRemoteDirectory(objects)
 	for _, object := range objects {
 		if err := t.acquireHold(object.ID(), holds); err != nil {
 			return err
+		}
+		if !object.IsLeaf && !borrowsDirectories {
+			continue // If the directory has a new owner by now, the next attempt forwards the mutation.
 		}
 		if err := t.borrowObject(object.ID()); err != nil {
 			return err
@@ -62,11 +66,19 @@ func (t *task) collectObjects(objects []namespace.Object, holds *holdList) error
 	return nil
 }
 
+// hasRemoteDirectory reports whether another site owns one of objects that cannot be lent without its entries.
+func (e *Engine) hasRemoteDirectory(objects []namespace.Object) bool {
+	return slices.ContainsFunc(objects, func(object namespace.Object) bool { return !object.IsLeaf && object.Owner != e.Site })
+}
+
 func (e *Engine) resolveObject(id namespace.ObjectID) (namespace.Object, error) {
 	return namespace.ReadView(e.Environment.View, func(view *namespace.View) (namespace.Object, error) { return view.ResolveObject(id) })
 }
 
+// borrowObject asks the next owner if an unreachable site has already transferred the object.
 func (t *task) borrowObject(id namespace.ObjectID) error {
+	var askedSite core.SiteID
+	var callError error
 	for {
 		object, err := t.resolveObject(id)
 		if core.IsNotFound(err) {
@@ -75,9 +87,14 @@ func (t *task) borrowObject(id namespace.ObjectID) error {
 		if err != nil || object.Owner == t.Site || object.ID() != id {
 			return err
 		}
+		if callError != nil && object.Owner == askedSite {
+			return callError
+		}
 		request := &pb.PeerRequest{Vector: t.state.applied, BorrowRight: id.Right, Body: &pb.PeerRequest_BorrowInode{BorrowInode: uint64(id.Inode)}}
-		if _, err := t.callAndCatchUp(object.Owner, request); err != nil {
-			return err
+		askedSite = object.Owner
+		_, callError = t.callAndCatchUp(askedSite, request)
+		if callError != nil && core.GetKind(callError) != core.KindUnreachable {
+			return callError
 		}
 	}
 }

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -42,10 +43,15 @@ func (t *task) submitMutation(mutation *pb.Mutation, required []namespace.Object
 	if err := t.checkOfflineMutation(mutation); err != nil {
 		return nil, err
 	}
+	var formerOwners siteSet
 	for step := (outcome{executor: t.chooseExecutor(required)}); ; {
-		err := t.checkServing()
+		executor, err := cmp.Or(step.executor, t.Site), t.checkServing()
 		if err == nil {
-			step, err = t.executeAt(cmp.Or(step.executor, t.Site), mutation)
+			step, err = t.executeAt(executor, mutation)
+		}
+		if core.GetKind(err) == core.KindUnreachable && executor != t.Site && !formerOwners.contains(executor) && t.hasTransferredObjects(executor, mutation) {
+			step, formerOwners = outcome{}, formerOwners.with(executor)
+			continue
 		}
 		if err != nil {
 			return nil, err
@@ -55,6 +61,12 @@ func (t *task) submitMutation(mutation *pb.Mutation, required []namespace.Object
 		}
 		mutation = cmp.Or(step.remainder, mutation)
 	}
+}
+
+// hasTransferredObjects reports whether mutation no longer needs site, whose last records may have arrived through another.
+func (e *Engine) hasTransferredObjects(site core.SiteID, mutation *pb.Mutation) bool {
+	required, err := namespace.ReadView(e.Environment.View, func(view *namespace.View) ([]namespace.Object, error) { return view.GetRequiredObjects(mutation) })
+	return err == nil && !slices.ContainsFunc(required, func(object namespace.Object) bool { return object.Owner == site })
 }
 
 // executeAt returns no result if site does not own the objects. This site then knows their owner.
@@ -126,7 +138,8 @@ func (t *task) commitAsOwner(mutation *pb.Mutation) (outcome, error) {
 		if len(objects) == 0 {
 			return outcome{result: result.Outcome, remainder: result.Remainder}, nil
 		}
-		if executor := t.chooseExecutor(objects); executor != t.Site && len(holds) == 0 {
+		// A concurrent change can add a directory to the objects. Borrowing it would let an outage of this site stop its owner.
+		if executor := t.chooseExecutor(objects); executor != t.Site && (len(holds) == 0 || t.hasRemoteDirectory(objects)) {
 			return outcome{executor: executor}, nil
 		}
 		if err := t.collectObjects(objects, &holds); err != nil {
