@@ -30,7 +30,10 @@ func (p *planner) planRaiseClusterVersion(version core.ClusterVersion) error {
 	}
 	p.record.Format = version
 	p.addEffect(&pb.Effect{Change: &pb.Effect_RaiseClusterVersion{RaiseClusterVersion: version}})
-	return core.CheckClusterVersion("the requested namespace", version)
+	if err := core.CheckClusterVersion("the requested namespace", version); err != nil || version < core.ClusterVersion4 {
+		return err
+	}
+	return p.planPolicyRebinding(p.listSites()) // A site may have been added again at a lower version.
 }
 
 func (t *transaction) raiseClusterVersion(version core.ClusterVersion) {

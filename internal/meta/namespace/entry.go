@@ -157,13 +157,6 @@ func (p *planner) planCreation(id uint64, link *pb.Link, effect *pb.CreateEffect
 	return &inode{id: id, StoredInode: &pb.StoredInode{Type: effect.Type, Parent: link.Parent, Name: link.Name, ModifyTime: p.now}}, nil
 }
 
-func (p *planner) checkDepth(parent *inode) error {
-	if depth := len(p.listAncestry(parent)); depth > core.MaxDirectoryDepth {
-		return core.Errorf(core.KindNameTooLong, "directory would be at depth %d, the limit is %d", depth, core.MaxDirectoryDepth)
-	}
-	return nil
-}
-
 func (p *planner) planAddLink(node *inode, link *pb.Link) *pb.Effect {
 	return p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_AddLink{AddLink: link}})
 }
@@ -274,6 +267,9 @@ func (t *transaction) addLink(node *inode, link *pb.Link, hasForeignParent bool)
 		parent.SubdirectoryCount++
 	}
 	node.Parent, node.Name = link.GetParent(), link.GetName()
+	if node.isDirectory() {
+		t.raiseHeights(node)
+	}
 	node.advanceChangeTime(t.record.Time)
 	if node.HardLinked {
 		node.HardLinkCount++

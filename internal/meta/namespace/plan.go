@@ -37,7 +37,7 @@ func newPlanner(view *View, site core.SiteID, now int64) *planner {
 // order. It returns none if this site can answer without owning anything.
 func (v *View) GetRequiredObjects(mutation *pb.Mutation) ([]Object, error) {
 	p := newPlanner(v, 0, 0) // Site 0 owns nothing, so the plan ends at requireOwnership.
-	if !errors.Is(p.planMutation(mutation), errNotOwner) {
+	if !errors.Is(p.runPlan(func(p *planner) error { return p.planMutation(mutation) }), errNotOwner) {
 		p.required = nil
 	}
 	return finishRead(v, p.required, nil)
@@ -49,7 +49,7 @@ func (t *transaction) executePlan(plan func(*planner) error) error {
 		return err
 	}
 	p := newPlanner(t.View, t.machine.site, t.now)
-	if err := plan(p); errors.Is(err, errNotOwner) {
+	if err := p.runPlan(plan); errors.Is(err, errNotOwner) {
 		t.result.Required = p.required
 		return nil
 	} else if err != nil || t.err != nil {

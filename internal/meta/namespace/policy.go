@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -110,14 +112,57 @@ func (p *planner) planApplyPolicy(request *pb.ApplyPolicy) error {
 	if err := rules.CheckLocations(p.getActiveSites().With(core.LocationBucket)); err != nil {
 		return err
 	}
+	p.planSetPolicy(request.GetSource(), sites, rules)
+	return nil
+}
+
+// planSetPolicy adds a revision of the policy. rules is source, compiled with sites.
+func (p *planner) planSetPolicy(source []byte, sites []*pb.SiteInfo, rules *policy.Policy) {
 	active := p.readPolicy().Document
 	p.outcome.PolicyRevision = active.GetRevision() + 1
-	document := &pb.PolicyDocument{Revision: p.outcome.PolicyRevision, Source: request.GetSource(), ResidencyRevision: active.GetResidencyRevision()}
+	document := &pb.PolicyDocument{Revision: p.outcome.PolicyRevision, Source: source, ResidencyRevision: active.GetResidencyRevision()}
 	if len(policy.SelectNewResidencyRules(p.loadPolicy(), rules).Rules()) > 0 {
 		document.ResidencyRevision = document.Revision
 	}
 	p.addEffect(&pb.Effect{Change: &pb.Effect_SetPolicy{SetPolicy: &pb.PolicyEffect{Document: document, Sites: sites}}})
-	return nil
+}
+
+// compileWithSites returns the active policy with its site names resolved in sites, or nil if no name changes its meaning.
+func (v *View) compileWithSites(sites []*pb.SiteInfo) (*policy.Policy, error) {
+	stored := v.readPolicy()
+	reusesName := func(added *pb.SiteInfo) bool {
+		return slices.ContainsFunc(stored.Sites, func(known *pb.SiteInfo) bool { return strings.EqualFold(known.Name, added.Name) })
+	}
+	if !slices.ContainsFunc(sites[len(stored.Sites):], reusesName) {
+		return nil, nil
+	}
+	rules, err := policy.Parse(stored.Document.GetSource(), sites)
+	if err != nil || len(policy.Diff(v.loadPolicy(), rules).Rules()) == 0 {
+		return nil, err
+	}
+	return rules, nil
+}
+
+// planPolicyRebinding makes the rules that name a retired site apply to the one of sites that has its name now.
+func (p *planner) planPolicyRebinding(sites []*pb.SiteInfo) error {
+	rules, err := p.compileWithSites(sites)
+	if rules != nil {
+		p.planSetPolicy(p.readPolicy().Document.GetSource(), sites, rules)
+	}
+	return err
+}
+
+func (v *View) listSitesAfter(addition *pb.AddSite) []*pb.SiteInfo {
+	return append(v.listSites(), &pb.SiteInfo{Id: addition.GetSite(), Name: addition.GetName()})
+}
+
+// CheckSiteAddition fails if a residency rule names the site, and the cluster version is too low to apply that rule to it.
+func (v *View) CheckSiteAddition(addition *pb.AddSite) error {
+	rules, err := v.compileWithSites(v.listSitesAfter(addition))
+	if len(policy.SelectNewResidencyRules(v.loadPolicy(), rules).Rules()) > 0 {
+		err = v.requireClusterVersion("adding a site that a residency rule names", core.ClusterVersion4)
+	}
+	return cmp.Or(v.err, err)
 }
 
 func (t *transaction) setPolicy(effect *pb.PolicyEffect) {

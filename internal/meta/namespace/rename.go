@@ -109,7 +109,7 @@ func (p *planner) checkRenameMove(m move) error {
 		if slices.ContainsFunc(p.listAncestry(m.to.parent), func(ancestor *inode) bool { return ancestor.id == node.id }) {
 			return newEntryError(core.KindInvalid, m.from.link, "cannot be moved into itself")
 		}
-		if err := p.checkDepth(m.to.parent); err != nil {
+		if err := cmp.Or(p.checkDepth(m.to.parent), p.checkSubtreeDepth(m)); err != nil {
 			return err
 		}
 	}

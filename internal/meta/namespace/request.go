@@ -46,7 +46,7 @@ func (p *planner) planRequest(mutation *pb.Mutation) error {
 		return err
 	}
 	if err != nil {
-		p.record, p.outcome = &pb.Record{}, &pb.RequestOutcome{Error: core.EncodeError(err)}
+		p.record, p.outcome = &pb.Record{}, &pb.RequestOutcome{Error: p.encodeRefusal(err)}
 	}
 	effect := &pb.RequestEffect{Id: id, Outcome: p.outcome}
 	p.planSaveOutcome(mutation.GetCommitFile(), effect)

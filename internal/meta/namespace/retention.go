@@ -136,6 +136,7 @@ func (t *transaction) deleteInode(node *inode, effect *pb.DeleteEffect) {
 	node.Owner = cmp.Or(effect.GetOwner(), node.Owner)
 	node.Deletion = &pb.StoredDeletion{Time: t.record.Time, ExpiryTime: effect.GetExpiryTime(), Path: effect.GetPath()}
 	t.setDeletionKeys(node, true)
+	t.deleteHeight(node)
 }
 
 func (t *transaction) setDeletionKeys(node *inode, present bool) {

@@ -1,0 +1,70 @@
+package namespace
+
+import (
+	"encoding/binary"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// A directory's height is the number of levels of directories below it. tableHeight has an upper bound, so that
+// a move can be checked against core.MaxDirectoryDepth without a scan. The bound only rises while the directory
+// exists, and depends on the order of concurrent records. It does not count what was created below cluster version 4.
+
+func (v *View) readHeight(directory uint64) (height int) {
+	v.readValue(tableHeight.makeKey(directory), func(value []byte) { height = int(getTrailingNumber(value)) })
+	return height
+}
+
+// raiseHeights updates the ancestors of directory, which has a new name.
+func (t *transaction) raiseHeights(directory *inode) {
+	if t.record.Format < core.ClusterVersion4 {
+		return
+	}
+	height := t.readHeight(directory.id)
+	for ancestor := t.findInode(directory.Parent); ancestor.isLinked() && ancestor.id != rootInode; ancestor = t.findInode(ancestor.Parent) {
+		height = min(height+1, core.MaxDirectoryDepth)
+		if t.readHeight(ancestor.id) >= height {
+			return
+		}
+		t.writeBytes(tableHeight.makeKey(ancestor.id), binary.BigEndian.AppendUint64(nil, uint64(height)))
+	}
+}
+
+func (t *transaction) deleteHeight(node *inode) {
+	if node.isDirectory() && t.readHeight(node.id) > 0 {
+		t.deleteKey(tableHeight.makeKey(node.id))
+	}
+}
+
+// checkDepth checks the depth of a new subdirectory of parent.
+func (p *planner) checkDepth(parent *inode) error {
+	if depth := len(p.listAncestry(parent)); depth > core.MaxDirectoryDepth {
+		return core.Errorf(core.KindNameTooLong, "directory would be at depth %d, the limit is %d", depth, core.MaxDirectoryDepth)
+	}
+	return nil
+}
+
+// checkSubtreeDepth checks the directories below the one that m moves. A tree may always move up.
+func (p *planner) checkSubtreeDepth(m move) error {
+	depth, scanCount := len(p.listAncestry(m.to.parent)), 0
+	if depth > len(p.listAncestry(m.from.parent)) && p.mayExceedHeight(m.from.child.id, core.MaxDirectoryDepth-depth, &scanCount) {
+		return core.Errorf(core.KindNameTooLong, "a directory below %q would exceed the depth limit of %d", m.to.link.Name, core.MaxDirectoryDepth)
+	}
+	return nil
+}
+
+// mayExceedHeight scans the directories whose bounds exceed maxHeight, since their trees may have become shallower.
+func (v *View) mayExceedHeight(directory uint64, maxHeight int, scanCount *int) bool {
+	if maxHeight < 0 || v.readHeight(directory) <= maxHeight {
+		return maxHeight < 0
+	}
+	for _, value := range v.scanPrefix(tableEntry.makeKey(directory)) {
+		*scanCount++
+		id, fileType := decodeEntry(value)
+		if *scanCount > maxMoveScanCount || (fileType == pb.FileType_FILE_TYPE_DIRECTORY && v.mayExceedHeight(id, maxHeight-1, scanCount)) {
+			return true
+		}
+	}
+	return false
+}
