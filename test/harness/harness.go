@@ -3,6 +3,7 @@ package harness
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -109,6 +110,14 @@ func WaitUntil(t testing.TB, check func() error) {
 func RequireFUSE(t testing.TB) {
 	t.Helper()
 	skipIfMissing(t, mountpoint.CheckAvailable())
+}
+
+// RequireRoot skips the test, as by RequirePrograms, for any other user.
+func RequireRoot(t testing.TB) {
+	t.Helper()
+	if os.Geteuid() != 0 {
+		skipIfMissing(t, errors.New("the effective UID is not 0"))
+	}
 }
 
 func skipIfMissing(t testing.TB, err error) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -67,7 +68,7 @@ func requireContents(t *testing.T, c *harness.Cluster, files harness.Contents) {
 }
 
 // populateCluster stores rules, a pin, files at every kind of location, retained versions and, at van, failed saves.
-func populateCluster(t *testing.T, c *harness.Cluster) {
+func populateCluster(t *testing.T, c *harness.Cluster, release harness.Release) {
 	c.Run(t, "policy", "apply", harness.WritePolicy(t, releaseRules...))
 	for _, directory := range []string{"show", "archive"} {
 		require.NoError(t, os.Mkdir(c.GetPath("lon", directory), 0o755))
@@ -84,12 +85,20 @@ func populateCluster(t *testing.T, c *harness.Cluster) {
 		restartProcess(t, c, "van-mount-1")
 	}
 	setSaveTimeout(3 * time.Second)
+	unlock := func() error { return nil }
+	if release.Version >= core.ClusterVersion3 { // Its mount would retry the failed saves by itself, unless a lock is held.
+		locked, err := os.Open(c.GetPath("van", "show/manifest.json"))
+		require.NoError(t, err)
+		require.NoError(t, syscall.Flock(int(locked.Fd()), syscall.LOCK_SH))
+		unlock = locked.Close
+	}
 	require.NoError(t, c.Partition(t.Context(), "van", devcluster.Others))
 	for _, path := range []string{"show/new.exr", "show/rendered.exr"} {
 		require.Error(t, os.WriteFile(c.GetPath("van", path), retriedContents[path], 0o644))
 	}
 	require.Error(t, appendToFile(c.GetPath("van", "show/journal.txt"), "appended in the outage\n"))
 	require.NoError(t, c.Heal(t.Context()))
+	require.NoError(t, unlock())
 	setSaveTimeout(0)
 }
 

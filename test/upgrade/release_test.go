@@ -1,44 +1,27 @@
-// Package upgrade_test runs this build with the binary and the stored data of the previous release.
+// Package upgrade_test runs this build with the binaries and the stored data of earlier releases.
 package upgrade_test
 
 import (
-	"os"
-	"os/exec"
+	"fmt"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/config"
-	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devcluster"
 	"github.com/tallowmere/shotfs/test/harness"
 )
 
-const releaseCommit = "8c0a23f2fe12171730851fef13d02fec3797f68c"
-
-// buildRelease returns $SHOTFS_TEST_RELEASE_BINARY, or else builds releaseCommit. In a checkout
-// without that commit it skips the test, even in CI: the tests of the fixtures remain.
-func buildRelease(t *testing.T) string {
-	if binary := os.Getenv("SHOTFS_TEST_RELEASE_BINARY"); binary != "" {
-		return binary
+// runWithEachRelease runs test in parallel for each earlier cluster version.
+func runWithEachRelease(t *testing.T, test func(*testing.T, harness.Release)) {
+	t.Parallel()
+	for _, release := range []harness.Release{harness.Version2Release, harness.Version3Release} {
+		t.Run(fmt.Sprint("Version", release.Version), func(t *testing.T) {
+			t.Parallel()
+			test(t, release)
+		})
 	}
-	outputDirectory := filepath.Join(filepath.Dir(harness.BuildBinary(t)), releaseCommit)
-	require.NoError(t, os.MkdirAll(outputDirectory, 0o755))
-	unlock, err := core.LockPath(outputDirectory)
-	require.NoError(t, err)
-	defer unlock()
-	binary, sourceDirectory := filepath.Join(outputDirectory, "shotfs"), t.TempDir()
-	if _, err := os.Stat(binary); err == nil {
-		return binary
-	}
-	archivePath := filepath.Join(sourceDirectory, "source.tar")
-	if output, err := exec.Command("git", "-C", "../..", "archive", "--output", archivePath, releaseCommit).CombinedOutput(); err != nil {
-		t.Skipf("set SHOTFS_TEST_RELEASE_BINARY, or fetch commit %s: %v: %s", releaseCommit, err, output)
-	}
-	harness.RunProgram(t, "tar", "-xf", archivePath, "-C", sourceDirectory)
-	harness.RunProgram(t, "go", "build", "-C", sourceDirectory, "-buildvcs=false", "-o", binary, "./cmd/shotfs")
-	return binary
 }
 
 // mixedCluster is one dev cluster. The embedded Cluster starts processes of this build, and release those of the release.
@@ -54,9 +37,9 @@ func openCluster(t *testing.T, directory, binary string) *harness.Cluster {
 }
 
 // startReleaseCluster lets the release create everything, the configuration and the certificate authority included.
-func startReleaseCluster(t *testing.T, metaCount, volumeCount int, sites ...string) mixedCluster {
+func startReleaseCluster(t *testing.T, release harness.Release, metaCount, volumeCount int, sites ...string) mixedCluster {
 	harness.RequireFUSE(t)
-	binary, directory := buildRelease(t), harness.CreateClusterDirectory(t)
+	binary, directory := release.BuildBinary(t), harness.CreateClusterDirectory(t)
 	topology, topologyPath := devcluster.NewUniformTopology(harness.DefaultRoundTrip, sites...), filepath.Join(t.TempDir(), "topology.yaml")
 	topology.MetaCount, topology.VolumeCount = metaCount, volumeCount
 	require.NoError(t, config.WriteYAML(topologyPath, topology, 0o644))

@@ -103,9 +103,12 @@ func requireWorkingCopy(t *testing.T, c *harness.Cluster, directory string) {
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	t.Parallel()
-	c := startReleaseCluster(t, 3, 3, "lon", "van")
-	populateCluster(t, c.release)
+	runWithEachRelease(t, testRollingUpgradeUnderLoad)
+}
+
+func testRollingUpgradeUnderLoad(t *testing.T, release harness.Release) {
+	c := startReleaseCluster(t, release, 3, 3, "lon", "van")
+	populateCluster(t, c.release, release)
 	restartProcess(t, c.Cluster, "lon-mount-1") // The mount of van remains that of the release.
 	finishLoad := startLoad(t, c.Cluster, "lon", "van")
 
@@ -118,22 +121,24 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		restartProcess(t, c.release, name)
 		restartProcess(t, c.Cluster, name)
 	}
-	require.NoError(t, checkClusterVersion(t, c.Cluster, core.ClusterVersion2))
-	require.Regexp(t, "Cluster version 2.* "+lastName, c.Run(t, "status"))
+	require.NoError(t, checkClusterVersion(t, c.Cluster, release.Version))
+	require.Regexp(t, fmt.Sprintf("Cluster version %d.* %s", release.Version, lastName), c.Run(t, "status"))
 	requireWorkingCopy(t, c.Cluster, "lon/uploaded")
 	policyPath := harness.WritePolicy(t, append(slices.Clone(releaseRules), liveRule)...)
-	require.Contains(t, harness.RunCommand(t, c.NewCommand(t, "policy", "apply", policyPath)).Stderr, `key "live" needs cluster version 3`)
+	if release.Version == core.ClusterVersion2 {
+		require.Contains(t, harness.RunCommand(t, c.NewCommand(t, "policy", "apply", policyPath)).Stderr, `key "live" needs cluster version 3`)
+	}
 
 	restartProcess(t, c.Cluster, lastName)
 	waitForRaise(t, c.Cluster)
-	require.Contains(t, c.Run(t, "status"), "Cluster version 3")
+	require.Contains(t, c.Run(t, "status"), "Cluster version 4")
 	c.Run(t, "policy", "apply", policyPath)
 	require.Contains(t, c.Run(t, "policy", "show"), liveRule)
 
 	waitForLog(t, c.Cluster, "lon-volume-2", "raised the format version of the store")
 	requireWorkingCopy(t, c.Cluster, "lon/cloned")
 	for _, role := range []config.Role{config.RoleMeta, config.RoleVolume} {
-		c.requireReleaseRefusesStore(t, role)
+		c.requireReleaseRefusesStore(t, release, role)
 	}
 	// The release runs on an empty store. Its calls are refused, and the clients of both builds use other volumes.
 	for _, site := range []string{"lon", "van"} {
@@ -153,43 +158,49 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	verifyPopulatedCluster(t, c.Cluster)
 }
 
-func (c mixedCluster) requireReleaseRefusesStore(t *testing.T, role config.Role) {
+func (c mixedCluster) requireReleaseRefusesStore(t *testing.T, release harness.Release, role config.Role) {
 	name := devcluster.FormatName("lon", role, 2)
 	require.NoError(t, c.Stop(t.Context(), name))
 	ctx, cancel := context.WithTimeout(t.Context(), harness.WaitTimeout)
 	defer cancel()
 	result := harness.RunCommand(t, exec.CommandContext(ctx, c.release.Binary(), string(role), "--config", c.ConfigPath(), "--name", name))
-	require.Contains(t, result.Stderr, "has format version 3, but this build supports only version 2: upgrade shotfs")
+	require.Regexp(t, fmt.Sprintf("has format version 4, but this build supports only (version|versions 2 to) %d: upgrade shotfs", release.Version), result.Stderr)
 	restartProcess(t, c.Cluster, name)
 }
 
 // recoverUpgradedSite upgrades lon with an empty meta node, and returns the files that it had saved before.
-func (c mixedCluster) recoverUpgradedSite(t *testing.T) harness.Contents {
+func (c mixedCluster) recoverUpgradedSite(t *testing.T, release harness.Release) harness.Contents {
 	files := c.WriteFiles(t, "lon", "before", 100, 1<<20)
 	require.NoError(t, c.Stop(t.Context(), "lon"))
 	require.NoError(t, c.WipeDisk("lon-meta-1"))
 	restartProcess(t, c.Cluster, "lon")
 	harness.WaitUntil(t, func() error { return c.CheckContents("lon", files) })
 	requireContents(t, c.Cluster, c.WriteFiles(t, "lon", "after", 100))
-	require.NoError(t, checkClusterVersion(t, c.Cluster, core.ClusterVersion2))
+	require.NoError(t, checkClusterVersion(t, c.Cluster, release.Version))
 	return files
 }
 
 func TestEmptySiteTrustsItsPeersOverANewerAuthority(t *testing.T) {
-	t.Parallel()
-	c := startReleaseCluster(t, 1, 1, "lon", "van")
+	runWithEachRelease(t, testEmptySiteTrustsItsPeersOverANewerAuthority)
+}
+
+func testEmptySiteTrustsItsPeersOverANewerAuthority(t *testing.T, release harness.Release) {
+	c := startReleaseCluster(t, release, 1, 1, "lon", "van")
 	require.NoError(t, c.Down(t.Context()))
 	require.NoError(t, os.RemoveAll(c.Config().CertificateDirectory))
 	issueCertificates(t, c.Cluster)
 	restartProcess(t, c.release, devcluster.AllProcesses)
-	c.recoverUpgradedSite(t)
+	c.recoverUpgradedSite(t, release)
 }
 
 // Without its state, an upgraded site knows the cluster's version only from its peers.
 func TestEmptySitesJoinAtTheClusterVersion(t *testing.T) {
-	t.Parallel()
-	ctx, c := t.Context(), startReleaseCluster(t, 1, 1, "lon", "van")
-	files := c.recoverUpgradedSite(t)
+	runWithEachRelease(t, testEmptySitesJoinAtTheClusterVersion)
+}
+
+func testEmptySitesJoinAtTheClusterVersion(t *testing.T, release harness.Release) {
+	ctx, c := t.Context(), startReleaseCluster(t, release, 1, 1, "lon", "van")
+	files := c.recoverUpgradedSite(t, release)
 	addSite := func(name string) {
 		require.NoError(t, c.AddSite(ctx, name, harness.DefaultRoundTrip))
 		c.Run(t, "site", "add", name)
@@ -199,7 +210,7 @@ func TestEmptySitesJoinAtTheClusterVersion(t *testing.T) {
 		requireContents(t, c.Cluster, c.WriteFiles(t, name, name, 100))
 	}
 	addSite("mum")
-	require.NoError(t, checkClusterVersion(t, c.Cluster, core.ClusterVersion2))
+	require.NoError(t, checkClusterVersion(t, c.Cluster, release.Version))
 
 	restartProcess(t, c.Cluster, "van")
 	waitForRaise(t, c.Cluster)
@@ -210,5 +221,5 @@ func TestEmptySitesJoinAtTheClusterVersion(t *testing.T) {
 	require.NoError(t, c.Stop(ctx, "syd-volume-1"))
 	require.NoError(t, c.WipeDisk("syd-volume-1"))
 	require.NoError(t, openCluster(t, c.Directory(), c.release.Binary()).Start(ctx, "syd-volume-1"))
-	require.Contains(t, c.Run(t, "status"), "syd-volume-1 supports only cluster version 2")
+	require.Contains(t, c.Run(t, "status"), fmt.Sprint("syd-volume-1 supports only cluster version ", release.Version))
 }

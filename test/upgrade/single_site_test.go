@@ -10,10 +10,13 @@ import (
 	"github.com/tallowmere/shotfs/test/harness"
 )
 
-// The release put no names or inline files into the bucket, so the archive must start with all that exists.
+// Version 2 put no names or inline files into the bucket, so the archive must start with all that exists.
 func TestUpgradedSingleSiteIsRebuiltFromTheBucket(t *testing.T) {
-	t.Parallel()
-	ctx, c := t.Context(), startReleaseCluster(t, 1, 1, "lon")
+	runWithEachRelease(t, testUpgradedSingleSiteIsRebuiltFromTheBucket)
+}
+
+func testUpgradedSingleSiteIsRebuiltFromTheBucket(t *testing.T, release harness.Release) {
+	ctx, c := t.Context(), startReleaseCluster(t, release, 1, 1, "lon")
 	files := c.WriteFiles(t, "lon", "before", 100, 1<<20)
 	for _, name := range listNodeNames(c.Cluster) {
 		restartProcess(t, c.Cluster, name)

@@ -26,7 +26,7 @@ func TestStoresOfTheReleaseAreAdoptedOnlyByTheirNamespace(t *testing.T) {
 	t.Parallel()
 	harness.RequireFUSE(t)
 	const metaNode = "lon-meta-1"
-	c := extractFixture(t)
+	c := extractFixture(t, harness.Version2Release)
 	require.NoError(t, c.BackUpDisk(metaNode))
 	require.NoError(t, c.WipeDisk(metaNode))
 	for _, process := range c.ListProcesses() {

@@ -5,11 +5,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/shotfs/test/harness"
 )
 
 func TestStoresOfTheReleaseAreCodedWhileItsMountWorks(t *testing.T) {
 	t.Parallel()
-	c := startReleaseCluster(t, 1, 6, "lon")
+	c := startReleaseCluster(t, harness.Version2Release, 1, 6, "lon")
 	files := c.WriteFiles(t, "lon", "before", 13_000_000, 8<<20)
 	c.WaitForOverhead(t, "lon", files, 2)
 	for _, name := range listNodeNames(c.Cluster) {
