@@ -13,14 +13,15 @@ CORE_COUNT := $(shell nproc)
 CLUSTER_PACKAGE_COUNT ?= $(shell expr 1 + $(CORE_COUNT) / 12)
 CLUSTER_JOB_COUNT ?= $(shell expr 1 + $(CORE_COUNT) / 16)
 CLUSTER_TEST_COUNT ?= $(shell expr 2 + $(CORE_COUNT) / 5)
+SCRIPT_COUNT ?= $(shell expr 1 + $(CORE_COUNT) / 3)
 
-.PHONY: build test test-unit test-cluster test-other-packages lint generate dist clean
+.PHONY: build test test-unit test-cluster test-cases test-other-packages lint generate dist clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/shotfs ./cmd/shotfs
 
 # -count=1: the test cache does not track the source of the binary that cluster tests run.
-test: test-unit test-cluster
+test: test-unit test-cluster test-cases
 
 # These packages start no goroutine, and the race detector makes their tests ten times slower.
 SEQUENTIAL_PACKAGES := /internal/(meta/namespace|devtools/simulation)$$
@@ -41,6 +42,10 @@ test-other-packages:
 
 $(FILESYSTEM_PARTS): test-filesystem-%:
 	$(CLUSTER_TEST) -run '^Test[$*]' ./test/filesystem
+
+# Without a package argument, go test prints the counts of expected failures.
+test-cases:
+	go test -C test/cases -count=1 -timeout=0 -parallel $(SCRIPT_COUNT)
 
 lint:
 	go vet ./...

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
+# Variant: --cut
 """G16: a rename between owners whose source has disappeared borrows the whole source directory.
 
 A worker at mum claims a job by moving it out of a queue directory that van owns, and a worker at van claims the same
