@@ -38,10 +38,14 @@ func setChunkListing(query *pb.Query, withChunks bool) *pb.Query {
 }
 
 // readTargetByName reads the state of the file that has the given name, if any does.
+// It fails with core.KindNotFound if the directory was removed.
 func (c *Client) readTargetByName(ctx context.Context, link Link, size int64, withChunks bool) (*observation, error) {
-	answers, index, err := c.meta.Query(ctx, setChunkListing(link.newLookupQuery(), withChunks), metaclient.NewPathsQuery(link.Parent))
+	answers, index, err := c.meta.Query(ctx, setChunkListing(link.newLookupQuery(), withChunks), metaclient.NewPathsQuery(link.Parent), metaclient.NewInodeQuery(link.Parent))
 	if err != nil {
 		return nil, err
+	}
+	if parent := answers[2].GetInode(); parent != nil && parent.GetLinkCount() == 0 {
+		return nil, core.Errorf(core.KindNotFound, "the directory of %q was removed", link.Name)
 	}
 	observed := &observation{}
 	observed.current, err = decodeEntry(link, answers[0], index)

@@ -10,16 +10,15 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// directoryHandle is an open directory. It holds one page of the listing, and
-// the offset of an entry is its index in the whole listing.
+// directoryHandle is an open directory. The offset of an entry is its index in listing, which
+// keeps every entry since the last rewind: listing again would shift the offsets that seekdir returns to.
 type directoryHandle struct {
 	node *node
 
-	mutex      sync.Mutex
-	page       []*pb.DirectoryEntry // Nil before the first READDIR.
-	pageOffset uint64
-	loader     pageLoader
-	hasMore    bool
+	mutex   sync.Mutex
+	listing listing
+	loader  pageLoader
+	hasMore bool
 
 	controlResponse []byte // The part that the caller has yet to read.
 	task            *task
@@ -47,9 +46,6 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.O
 	return fuse.OK
 }
 
-// ReadDir replies from one page only. The kernel asks again for the entries that
-// did not fit the application's buffer, and listing their page a second time
-// would shift the offsets if names had been added or removed.
 func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	handle := fs.getDirectoryHandle(input.Fh)
 	handle.mutex.Lock()
@@ -57,35 +53,31 @@ func (fs *fileSystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.D
 	if err := fs.seekDirectory(input.Pid, handle, input.Offset); err != nil {
 		return fs.reportError(input.Pid, "list", handle.node, err)
 	}
-	for _, entry := range handle.page[min(input.Offset-handle.pageOffset, uint64(len(handle.page))):] {
-		inode := entry.GetInode()
-		if !out.AddDirEntry(fuse.DirEntry{Name: string(entry.GetName()), Ino: inode.GetId(), Mode: modeByFileType[inode.GetType()]}) {
+	for offset := input.Offset; offset < handle.listing.countEntries(); offset++ {
+		if !out.AddDirEntry(handle.listing.getEntry(offset)) {
 			break
 		}
 	}
 	return fuse.OK
 }
 
-// seekDirectory loads the page that contains offset, or the last page.
+// seekDirectory loads pages until the listing contains offset or is complete.
 func (fs *fileSystem) seekDirectory(thread uint32, handle *directoryHandle, offset uint64) error {
 	ctx, cancel := fs.withCaller(thread)
 	defer cancel()
 	var prefix []*pb.DirectoryEntry
-	if handle.page == nil || offset == 0 || offset < handle.pageOffset {
+	if offset == 0 || handle.listing.countEntries() == 0 {
 		handle.loader.stopLoading()
-		handle.page, handle.pageOffset, handle.loader, handle.hasMore = nil, 0, pageLoader{}, true
+		handle.listing, handle.loader, handle.hasMore = listing{}, pageLoader{}, true
 		prefix = fs.listDotEntries(handle.node)
 	}
-	for handle.hasMore && offset >= handle.pageOffset+uint64(len(handle.page)) {
+	for handle.hasMore && offset >= handle.listing.countEntries() {
 		next := fs.takeNextPage(ctx, handle.node.inode, &handle.loader)
 		if next.err != nil {
 			return next.err
 		}
 		fs.entries.StartScan(handle.node.inode)
-		if page := slices.Concat(prefix, next.entries); len(page) > 0 {
-			handle.pageOffset += uint64(len(handle.page))
-			handle.page = page
-		}
+		handle.listing.addEntries(slices.Concat(prefix, next.entries))
 		handle.hasMore, prefix = next.hasMore, nil
 	}
 	return nil

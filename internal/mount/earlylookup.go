@@ -59,11 +59,15 @@ func (fs *fileSystem) lookUpEarly(caller fuse.Caller, parent *node) (isCurrent b
 		call = proc.ReadCall(thread)
 	}
 	var names []string
+	var credentials core.Credentials
+	if isKnownParent && call.IsTruncating {
+		credentials = readCredentials(caller)
+	}
 	fs.runLocked(func() {
 		if previous != nil && (previous.call != call || call.Operation == proc.NameOther) {
 			fs.endEarlyLookupLocked(thread)
 		} else if isKnownParent {
-			isCurrent = previous.parents[parent].repeatCheck(call, parent)
+			isCurrent = previous.parents[parent].repeatCheck(call, credentials, parent)
 			return
 		}
 		names = listLastNames(call, parent)
@@ -89,12 +93,14 @@ func (fs *fileSystem) lookUpEarly(caller fuse.Caller, parent *node) (isCurrent b
 }
 
 // repeatCheck takes a further GETATTR of parent, by the same call or by a repetition of it.
-func (p *earlyParent) repeatCheck(call proc.Call, parent *node) (isCurrent bool) {
+func (p *earlyParent) repeatCheck(call proc.Call, credentials core.Credentials, parent *node) (isCurrent bool) {
 	// If the node of a file has changed, an open takes the lock and looks it up again.
+	// But the kernel ends a call that lacks permission without a request, so its repetition would look the same.
 	repeatsLookup := call.IsTruncating && p.lookupCount == 1 && len(p.steps) == 1 && p.steps[0].Committed != nil &&
-		p.steps[0].Committed.Inode.GetType() == pb.FileType_FILE_TYPE_REGULAR
+		p.steps[0].Committed.Inode.GetType() == pb.FileType_FILE_TYPE_REGULAR && credentials.HasAccess(p.steps[0].Committed.Inode, unix.R_OK|unix.W_OK)
+	mayHaveFailedInSecondPath := call.Operation == proc.NameRename && path.Dir(call.Paths[0]) != path.Dir(call.Paths[1])
 	isCurrent, p.awaitsLockedCheck = core.HaveEqualPermissions(p.permissions, parent.attributes), false
-	if !isCurrent || p.lookupCount > 0 && !repeatsLookup {
+	if !isCurrent || mayHaveFailedInSecondPath || p.lookupCount > 0 && !repeatsLookup {
 		p.steps = nil
 	}
 	return isCurrent

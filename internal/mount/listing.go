@@ -3,6 +3,8 @@ package mount
 import (
 	"context"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -13,9 +15,37 @@ import (
 
 const (
 	listPageSize = 1024
-	// maxUnreadPageCount bounds the memory of an open directory.
+	// maxUnreadPageCount bounds how far an open directory loads ahead.
 	maxUnreadPageCount = 8
 )
+
+// listing stores directory entries in 16 bytes each, and their names.
+type listing struct {
+	entries []listingEntry
+	names   []byte
+}
+
+type listingEntry struct {
+	inode         uint64
+	mode, nameEnd uint32
+}
+
+func (l *listing) addEntries(entries []*pb.DirectoryEntry) {
+	for _, entry := range entries {
+		l.names = append(l.names, entry.GetName()...)
+		l.entries = append(l.entries, listingEntry{entry.GetInode().GetId(), modeByFileType[entry.GetInode().GetType()], uint32(len(l.names))})
+	}
+}
+
+func (l *listing) countEntries() uint64 { return uint64(len(l.entries)) }
+
+func (l *listing) getEntry(index uint64) fuse.DirEntry {
+	entry, nameStart := l.entries[index], uint32(0)
+	if index > 0 {
+		nameStart = l.entries[index-1].nameEnd
+	}
+	return fuse.DirEntry{Name: string(l.names[nameStart:entry.nameEnd]), Ino: entry.inode, Mode: entry.mode}
+}
 
 // listingPage is the result of fsclient.Client.List.
 type listingPage struct {
