@@ -112,6 +112,6 @@ func mayChangeRetention(previous *pb.PolicyDocument, state *pb.SiteState) bool {
 }
 
 func isScheduledLate(view *namespace.View, expiry namespace.Expiry) (bool, error) {
-	retention, err := view.GetRetention(expiry.Inode, time.Now().UnixNano())
+	retention, err := view.GetRetention(expiry.Inode, expiry.VersionNumber, time.Now().UnixNano())
 	return int64(retention) < expiry.Time-expiry.StartTime, err
 }

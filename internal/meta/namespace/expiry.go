@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/policy"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -44,17 +45,23 @@ func (v *View) ListExpiries(after Expiry, dueTime int64, limit int) ([]Expiry, e
 	}), nil)
 }
 
-// GetRetention returns how long the active policy keeps the versions and the history of an inode.
-func (v *View) GetRetention(id core.InodeID, now int64) (time.Duration, error) {
-	return readFromInode(v, id, func(node *inode) time.Duration { return v.getRetention(node, now) })
+// GetRetention returns how long the active policy keeps the entry of the expiry queue with id and versionNumber.
+func (v *View) GetRetention(id core.InodeID, versionNumber uint64, now int64) (time.Duration, error) {
+	return readFromInode(v, id, func(node *inode) time.Duration { return v.getRetention(node, versionNumber, now) })
 }
 
-func (v *View) getRetention(node *inode, now int64) time.Duration {
-	var paths []string // Without rules, every path has the default.
-	if v.loadPolicy() != nil {
-		paths = v.listPaths(node)
+// getRetention evaluates the conditions of rules on a superseded version's own size and modification time.
+func (v *View) getRetention(node *inode, versionNumber uint64, now int64) time.Duration {
+	rules := v.loadPolicy()
+	if rules == nil {
+		return policy.DefaultKeepVersions
 	}
-	return v.getRetentionAtPaths(paths, node, now)
+	stored := v.findRetainedVersion(node, versionNumber)
+	if stored == nil || !v.hasClusterVersion(core.ClusterVersion4) {
+		return v.getRetentionAtPaths(v.listPaths(node), node, now)
+	}
+	attributes := policy.Attributes{Size: stored.GetVersion().GetSize(), ModifyTime: *cmp.Or(stored.ModifyTime, new(stored.GetVersion().GetCommitTime()))}
+	return rules.EvaluateLinks(v.listPaths(node), attributes, now).KeepVersions
 }
 
 // getRetentionAtPaths keeps a directory for as long as anything below it, which is found only through it.
@@ -97,6 +104,7 @@ func (p *planner) planExpireVersions(request *pb.ExpireVersions) {
 	var expiredInode, expiredHistoryInode uint64
 	var isHistoryRemoved bool
 	keyCount := 0
+	predecessors := newPredecessorIndex(p, versions)
 	for _, version := range versions {
 		node, isHistory := p.findInode(version.GetInode()), version.GetVersionNumber() == historyVersion
 		if node == nil || node.id == expiredInode || (isHistory && node.id == expiredHistoryInode) || !p.isOwned(node) {
@@ -106,12 +114,16 @@ func (p *planner) planExpireVersions(request *pb.ExpireVersions) {
 		if !exists {
 			continue
 		}
-		effect, retention := &pb.ExpiryEffect{VersionNumber: version.VersionNumber}, p.getRetention(node, p.now)
+		effect, retention := &pb.ExpiryEffect{VersionNumber: version.VersionNumber}, p.getRetention(node, version.VersionNumber, p.now)
 		if expiryTime := getExpiryTime(startTime, retention); expiryTime > p.now || keyCount >= maxExpiryKeyCount {
 			if expiryTime != scheduledTime {
 				effect.ExpiryTime = expiryTime
 				p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_Reschedule{Reschedule: effect}})
 			}
+			continue
+		}
+		if endTime := predecessors.findRetentionEnd(node, version.VersionNumber); endTime != 0 {
+			keyCount += p.planEarlyExpiry(node, version.VersionNumber, endTime)
 			continue
 		}
 		// A deleted inode expires after its history, which may take several commands.
@@ -192,6 +204,9 @@ func (t *transaction) rescheduleExpiry(node *inode, effect *pb.ExpiryEffect) {
 	} else if stored := t.findRetainedVersion(node, effect.GetVersionNumber()); stored != nil {
 		t.deleteKey(makeExpiryKey(stored.ExpiryTime, node.id, effect.GetVersionNumber()))
 		stored.ExpiryTime = effect.GetExpiryTime()
+		if effect.GetRetainedPredecessor() != 0 {
+			t.applyEarlyExpiry(node, stored, effect.GetRetainedPredecessor())
+		}
 		t.writeRetainedVersion(node, stored)
 	}
 }

@@ -77,7 +77,7 @@ func (p *planner) getFirstHistoryExpiryTime(node *inode) int64 {
 	if node.hasHistory() || !p.hasClusterVersion(core.ClusterVersion3) {
 		return 0
 	}
-	return getExpiryTime(p.now, p.getRetention(node, p.now))
+	return getExpiryTime(p.now, p.getRetention(node, historyVersion, p.now))
 }
 
 // planHistoryExpiry expires about maxExpiryKeyCount of the entries that are due, and reports whether none remains.

@@ -128,6 +128,6 @@ func TestDirectoryIsRetainedAsLongAsAnythingBelowIt(t *testing.T) {
 	s.applyPolicy("{name: frames, match: /shows/**/*.exr, keep_versions: 7d}, {name: scratch, match: /shows/scratch/**, keep_versions: 1h}")
 	const week = 7 * 24 * time.Hour
 	for path, expected := range map[string]time.Duration{"/": week, "/shows": week, "/shows/scratch": time.Hour, "/other": policy.DefaultKeepVersions} {
-		require.Equal(t, expected, mustGet(s.newView().GetRetention(s.getInodeID(path), s.now)), path)
+		require.Equal(t, expected, mustGet(s.newView().GetRetention(s.getInodeID(path), historyVersion, s.now)), path)
 	}
 }

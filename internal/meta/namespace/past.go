@@ -108,6 +108,9 @@ func (v *View) exportPastVersion(node *inode, pastTime int64, withChunks bool, s
 			return nil
 		}
 		selected = cmp.Or(v.findNearestRetainedVersion(node, pastTime), selected)
+		if selected.GetRetainedPredecessor() != 0 {
+			return nil
+		}
 		status.ApproximateVersion = pastTime < selected.Version.CommitTime || pastTime >= selected.SupersedeTime
 	}
 	version := selected.Version
@@ -124,9 +127,13 @@ func (v *View) exportPastVersion(node *inode, pastTime int64, withChunks bool, s
 }
 
 // findNearestRetainedVersion returns the last retained version committed up to pastTime, or else the first, or nil.
+// If the version of pastTime has expired early, it returns that one.
 func (v *View) findNearestRetainedVersion(node *inode, pastTime int64) (nearest *pb.StoredVersion) {
 	for _, value := range v.scanAfter(tableVersion.makeKey(node.id), tableVersion.makeKey(node.id, node.ExpiredVersionNumber)) {
 		stored := decodeMessage[pb.StoredVersion](v, value)
+		if stored.GetRetainedPredecessor() != 0 && stored.GetVersion().GetCommitTime() <= pastTime && pastTime < stored.GetSupersedeTime() {
+			return stored
+		}
 		if stored.GetVersion().GetIntermediate() {
 			continue
 		}

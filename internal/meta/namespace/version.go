@@ -203,7 +203,11 @@ func (t *transaction) addVersion(node *inode, effect *pb.VersionEffect) {
 		removeExtent = t.supersedeExtent
 		superseded := node.getVersion()
 		superseded.Intermediate = node.FirstDisposableVersion != 0 // It is then stored only to expire its extents.
-		t.writeRetainedVersion(node, &pb.StoredVersion{Version: superseded, SupersedeTime: t.record.Time, ExpiryTime: effect.GetExpiryTime()})
+		stored := &pb.StoredVersion{Version: superseded, SupersedeTime: t.record.Time, ExpiryTime: effect.GetExpiryTime()}
+		if t.record.Format >= core.ClusterVersion4 && node.ModifyTime != node.CommitTime {
+			stored.ModifyTime = new(node.ModifyTime)
+		}
+		t.writeRetainedVersion(node, stored)
 	}
 	for _, e := range removed {
 		removeExtent(node, e)
