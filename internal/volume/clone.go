@@ -125,7 +125,11 @@ func (s *server) cloneAtLocation(ctx context.Context, request *pb.CloneChunkRequ
 			return struct{}{}, forwardClone(ctx, r.peer, request, scopeSite)
 		}
 		object := newInfo(clone, store.Stamp{}, stripe.Fragment{}).DescribeChunk()
-		return struct{}{}, s.network.bucket.CloneChunk(ctx, request.GetSource(), object, s3.ObjectInfo{Lease: getCloneStamp(request).Lease, Site: s.node.Site})
+		isVerified, err := s.network.bucket.CloneChunk(ctx, request.GetSource(), object, s3.ObjectInfo{Lease: getCloneStamp(request).Lease, Site: s.node.Site})
+		if err == nil && !isVerified {
+			err = s.verifyObject(ctx, object, classDemand)
+		}
+		return struct{}{}, err
 	})
 	return err
 }
@@ -175,7 +179,14 @@ func (s *server) linkOnDisk(ctx context.Context, request *pb.CloneChunkRequest) 
 	if s.repairs.isCorrupt(store.Key{ID: sourceID}) {
 		return core.Errorf(core.KindCorrupt, "the copy of chunk %v on volume %s waits for repair", sourceID, s.node.Name)
 	}
-	if err := ctx.Err(); err != nil {
+	source := newCopyRange(request.GetSource(), stripe.Fragment{})
+	if err := s.cloneMemory.Acquire(ctx, int64(source.length)); err != nil {
+		return err
+	}
+	blocks, err := s.readDurableCopy(source) // A link would share any corruption.
+	blocks.Buffer.Release()
+	s.cloneMemory.Release(int64(source.length))
+	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
 	}
 	return s.disk.store.Link(sourceID, newInfo(request.GetClone().GetChunk(), getCloneStamp(request), stripe.Fragment{}))

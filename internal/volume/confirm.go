@@ -20,6 +20,8 @@ import (
 type confirmation struct {
 	chunks []*pb.Chunk
 	verify bool
+	// bucketReader is the site that verifies the bucket's objects. Zero is this one.
+	bucketReader core.SiteID
 
 	mutex            sync.Mutex
 	locations        []uint64
@@ -94,7 +96,7 @@ func (s *server) ConfirmChunks(ctx context.Context, request *pb.ConfirmChunksReq
 		return s.confirmOnDisk(ctx, request)
 	}
 	c := &confirmation{chunks: request.GetChunks(), verify: request.GetVerify(), locations: make([]uint64, len(request.GetChunks()))}
-	c.fragments = map[int][]stripe.Fragment{}
+	c.fragments, c.bucketReader = map[int][]stripe.Fragment{}, core.SiteID(request.GetBucketReaderSite())
 	inScope := core.NewLocationSet(s.location)
 	if request.GetScope() < scopeSite {
 		inScope |= s.network.getRemoteLocations()
@@ -110,6 +112,8 @@ func (s *server) ConfirmChunks(ctx context.Context, request *pb.ConfirmChunksReq
 	for location, indexes := range indexesByLocation {
 		if location == s.location {
 			calls.Go(func() { s.confirmInSite(ctx, c, indexes) })
+		} else if location == core.LocationBucket && c.bucketReader != 0 {
+			calls.Go(func() { s.verifyThroughReader(ctx, c, indexes) })
 		} else {
 			calls.Go(func() { s.confirmRemotely(ctx, c, indexes, location, request.GetScope()) })
 		}
@@ -136,6 +140,18 @@ func (s *server) confirmRemotely(ctx context.Context, c *confirmation, indexes [
 	c.addResponse(indexes, location, response)
 }
 
+// verifyThroughReader has c.bucketReader verify the objects, whose bytes may not enter this site.
+func (s *server) verifyThroughReader(ctx context.Context, c *confirmation, indexes []int) {
+	if !s.network.getRemoteLocations().Without(core.LocationBucket).Contains(c.bucketReader.Location()) {
+		return
+	}
+	volumes := s.network.RankByHealth(c.bucketReader, c.chunks[indexes[0]].GetId())
+	response, _ := peers.Hedge(ctx, peers.NewAttempts(volumes, func(ctx context.Context, peer *peers.Peer) (*pb.ConfirmChunksResponse, error) {
+		return volumeclient.ConfirmChunks(ctx, peer.Control, c.newRequest(indexes, core.LocationBucket, scopeRelay))
+	}))
+	c.addResponse(indexes, core.LocationBucket, response)
+}
+
 func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksRequest) (*pb.ConfirmChunksResponse, error) {
 	response := &pb.ConfirmChunksResponse{Locations: make([]uint64, len(request.GetChunks()))}
 	var requests errgroup.Group
@@ -152,8 +168,15 @@ func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksR
 }
 
 func (s *server) checkObject(ctx context.Context, chunk *pb.Chunk, verify bool) error {
-	err := s.network.bucket.CheckChunk(ctx, chunk)
-	for r := newChunkRange(chunk, 0, classRepair); verify && err == nil && r.length > 0; r = r.skipBytes(volumeclient.PieceSize) {
+	if err := s.network.bucket.CheckChunk(ctx, chunk); err != nil || !verify {
+		return err
+	}
+	return s.verifyObject(ctx, chunk, classRepair)
+}
+
+// verifyObject downloads the bucket's copy of chunk and checks its checksums.
+func (s *server) verifyObject(ctx context.Context, chunk *pb.Chunk, class pb.TrafficClass) (err error) {
+	for r := newChunkRange(chunk, 0, class); err == nil && r.length > 0; r = r.skipBytes(volumeclient.PieceSize) {
 		_, err = s.network.readPiece(ctx, route{location: core.LocationBucket}, r.limitLength(volumeclient.PieceSize))
 	}
 	return err
@@ -234,7 +257,7 @@ func (s *server) listReliableCopies(ctx context.Context, chunks []*pb.Chunk, ver
 	for index, chunk := range chunks {
 		ids[index] = core.ChunkID(chunk.GetId())
 	}
-	infosByIndex, err := s.disk.store.GetInfos(ids...)
+	infosByIndex, err := s.disk.getInfos(ids...)
 	if err != nil {
 		return nil, err
 	}

@@ -35,6 +35,7 @@ type disk struct {
 	cache        *diskcache.Cache
 	pendingBytes atomic.Int64 // Of the durable copies that are being written.
 	backoff      presyncBackoff
+	operations   operationTracker // Other than the store's commits, which it times itself.
 }
 
 func openStore(node config.Node) (*store.Store, error) {
@@ -132,9 +133,14 @@ func (d *disk) findCopy(chunk *pb.Chunk, fragment stripe.Fragment) (store.Info, 
 	return info, checkContent(info, chunk)
 }
 
+func (d *disk) getInfos(ids ...core.ChunkID) ([][]store.Info, error) {
+	defer d.operations.beginOperation()()
+	return d.store.GetInfos(ids...)
+}
+
 // listCopies returns the durable copies of chunk's content, a whole one first. It returns none after an error.
 func (d *disk) listCopies(chunk *pb.Chunk) []store.Info {
-	infos, err := d.store.GetInfos(core.ChunkID(chunk.GetId()))
+	infos, err := d.getInfos(core.ChunkID(chunk.GetId()))
 	if err != nil {
 		return nil
 	}
@@ -157,6 +163,7 @@ func checkContent(info store.Info, chunk *pb.Chunk) error {
 
 // cacheBlocks is best effort: readers already have the blocks in memory.
 func (d *disk) cacheBlocks(chunk *pb.Chunk, offset int, blocks core.Blocks) {
+	defer d.operations.beginOperation()()
 	if err := d.cache.Write(chunk, offset, blocks); err != nil {
 		cacheWriteErrors.Inc()
 	}

@@ -37,11 +37,15 @@ func (s *server) downloadPiece(ctx context.Context, f *fetch) (core.Blocks, erro
 }
 
 // readFromLocations tries the listed locations, this site first, and then the
-// others: the reader may have opened the file before placement moved the chunk.
+// others: the reader may have opened the file before placement moved the chunk, and a
+// repair stays unlisted while the file's owner is unreachable.
 func (s *server) readFromLocations(ctx context.Context, f *fetch) (core.Blocks, error) {
 	listed := f.getLocations()
+	if !listed.Contains(s.location) && s.mayBeCoded(f.chunk) && len(s.disk.listCopies(f.chunk)) > 0 {
+		listed = listed.With(s.location) // Pre-sync has stored a stripe since the reader opened the file.
+	}
 	blocks, err := s.readFromLocationSet(ctx, f, listed)
-	if core.GetKind(err) != core.KindChunkMissing && core.GetKind(err) != core.KindCorrupt {
+	if err == nil || ctx.Err() != nil {
 		return blocks, err
 	}
 	others := s.network.getReachableLocations().With(s.location)
@@ -62,6 +66,9 @@ func (s *server) readFromLocationSet(ctx context.Context, f *fetch, locations co
 	sorted := s.network.sortByDelay(locations&s.network.getRemoteLocations(), 0, inbound)
 	blocks, err = hedgeRoutes(ctx, s.network, s.network.listRoutes(sorted, f.chunk.GetId(), f.allowed), func(ctx context.Context, r route) (core.Blocks, error) {
 		piece := f.getPromotedRange()
+		if r.location == core.LocationBucket && !f.getLocations().Contains(r.location) {
+			piece.chunk = volumeclient.DescribeUnlistedCopies(piece.chunk, locations)
+		}
 		if piece.class != classDemand {
 			go s.network.forwardPromotions(ctx, r, f, piece.class)
 		}

@@ -154,6 +154,7 @@ func (s *server) readFromDisk(r chunkRange) (core.Blocks, error) {
 		readBytes.WithLabelValues("store").Add(float64(len(blocks.Data)))
 		return blocks, nil
 	}
+	defer s.disk.operations.beginOperation()()
 	if blocks, ok := s.disk.cache.Read(r.chunk, r.offset, r.length); ok {
 		readBytes.WithLabelValues("cache").Add(float64(len(blocks.Data)))
 		return blocks, nil
@@ -172,6 +173,7 @@ func (s *server) readPieceFromDisk(r chunkRange) (core.Blocks, error) {
 
 // readDurableCopy reads all of r, and schedules the repair of a corrupt copy.
 func (s *server) readDurableCopy(r chunkRange) (core.Blocks, error) {
+	defer s.disk.operations.beginOperation()()
 	info, err := s.disk.findCopy(r.chunk, r.fragment)
 	if err != nil {
 		return core.Blocks{}, err
@@ -220,15 +222,26 @@ func (s *server) readRange(ctx context.Context, r chunkRange, consume func(core.
 	return nil
 }
 
+// prefetchRange copies a durable copy into the cache unless the chunk lists this site and
+// there is no pin. Placement pins only what this site does not keep, so such a copy awaits its deletion.
 func (s *server) prefetchRange(ctx context.Context, r chunkRange, pinDuration time.Duration) error {
-	if s.disk.holdsChunk(r.chunk) {
+	isReadAhead := transport.GetPeerIdentity(ctx).Role == config.RoleMount && pinDuration <= 0
+	switch {
+	case isReadAhead && s.disk.holdsChunk(r.chunk), pinDuration <= 0 && s.holdsInstance(r):
 		return nil
-	}
-	if transport.GetPeerIdentity(ctx).Role == config.RoleMount && r.class == classDemand && pinDuration <= 0 {
+	case isReadAhead && r.class == classDemand:
 		return s.fetchMissingBlocks(ctx, r)
 	}
 	r.mustCache = true
-	if err := s.readRange(ctx, r, func(core.Blocks) error { return nil }); err != nil || s.disk.holdsChunk(r.chunk) {
+	offset := r.offset
+	err := s.readRange(ctx, r, func(blocks core.Blocks) error {
+		if diskcache.NewBlockMask(offset, len(blocks.Data))&^s.disk.cache.GetBlocks(r.chunk) != 0 {
+			s.disk.cacheBlocks(r.chunk, offset, blocks)
+		}
+		offset += len(blocks.Data)
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	if err := s.checkCached(r); err != nil || pinDuration <= 0 {
@@ -237,9 +250,13 @@ func (s *server) prefetchRange(ctx context.Context, r chunkRange, pinDuration ti
 	return s.disk.cache.Pin(r.chunk, time.Now().Add(pinDuration), s.disk.getSpace().cacheLimit)
 }
 
+func (s *server) holdsInstance(r chunkRange) bool {
+	return r.getLocations().Contains(s.location) && s.disk.holdsChunk(r.chunk)
+}
+
 // checkCached fails with KindNoSpace unless this volume holds r, which it has fetched.
 func (s *server) checkCached(r chunkRange) error {
-	if s.disk.holdsChunk(r.chunk) || r.getBlocks()&^s.disk.cache.GetBlocks(r.chunk) == 0 {
+	if s.holdsInstance(r) || r.getBlocks()&^s.disk.cache.GetBlocks(r.chunk) == 0 {
 		return nil
 	}
 	return core.Errorf(core.KindNoSpace, "chunk %v does not fit in the %d bytes of cache of volume %s", r.getID(), max(s.disk.getSpace().cacheLimit, 0), s.node.Name)

@@ -8,12 +8,24 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// diskStallDelay is the duration of one commit after which callers are told to prefer other volumes.
-const diskStallDelay = time.Second
+const (
+	// diskStallDelay is the duration of one disk operation after which callers are told to prefer other volumes.
+	diskStallDelay = time.Second
+	// diskTimeout is the duration after which the volume fails its heartbeats, so that callers stop waiting for it
+	// and its copies are replaced after repair_delay.
+	diskTimeout = 15 * time.Second
+)
 
 // GetVolumeStatus implements pb.VolumeServer. It never waits for the disk.
 func (s *server) GetVolumeStatus(_ context.Context, request *pb.VolumeStatusRequest) (*pb.VolumeStatus, error) {
+	if delay := s.getDiskDelay(); delay > diskTimeout {
+		return nil, core.Errorf(core.KindUnavailable, "the disk of volume %s has not completed an operation after %v", s.node.Name, delay.Round(time.Second))
+	}
 	return s.getStatus(request.GetWithLinks()), nil
+}
+
+func (s *server) getDiskDelay() time.Duration {
+	return max(s.disk.store.GetCommitDelay(), s.disk.operations.getLongestDelay())
 }
 
 func (s *server) getStatus(withLinks bool) *pb.VolumeStatus {
@@ -34,7 +46,7 @@ func (s *server) getStatus(withLinks bool) *pb.VolumeStatus {
 		SweptPolicyRevision: s.sweptPolicyRevision.Load(),
 		DamagedChunkCount:   uint64(s.repairs.getLength()),
 		StripeLayout:        s.getSiteLayout().GetFragment(0).Pack(),
-		DiskStalled:         s.disk.store.GetCommitDelay() > diskStallDelay,
+		DiskStalled:         s.getDiskDelay() > diskStallDelay,
 	}
 	if !withLinks {
 		return status

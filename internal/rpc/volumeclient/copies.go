@@ -25,23 +25,46 @@ func (c *Client) Replicate(ctx context.Context, chunk *pb.Chunk, allowed core.Lo
 // Confirm asks the locations that each chunk lists, and returns for each chunk those
 // that hold it now. An unreachable location is left out; an inline one is kept.
 func (c *Client) Confirm(ctx context.Context, chunks []*pb.Chunk) ([]core.LocationSet, error) {
-	return c.confirmChunks(ctx, chunks, false)
+	return c.confirmChunks(ctx, chunks, false, 0)
 }
 
 // Verify is Confirm, except that a location counts only after reading an intact copy.
 func (c *Client) Verify(ctx context.Context, chunks []*pb.Chunk) ([]core.LocationSet, error) {
-	return c.confirmChunks(ctx, chunks, true)
+	return c.VerifyThrough(ctx, chunks, 0)
+}
+
+// VerifyThrough is Verify in which the site bucketReader, unless it is zero, downloads the bucket's objects.
+func (c *Client) VerifyThrough(ctx context.Context, chunks []*pb.Chunk, bucketReader core.Location) ([]core.LocationSet, error) {
+	return c.confirmChunks(ctx, chunks, true, bucketReader)
+}
+
+// DescribeUnlistedCopies is DescribeChunk for copies that Replicate has made and the namespace does not list.
+func DescribeUnlistedCopies(chunk *pb.Chunk, locations core.LocationSet) *pb.Chunk {
+	described := DescribeChunk(chunk, locations)
+	described.BucketGeneration = chunk.GetGeneration()
+	return described
+}
+
+// GetReachableLocations returns this site and the locations that one of its volumes reaches. It returns none if no volume answers.
+func (c *Client) GetReachableLocations(ctx context.Context) core.LocationSet {
+	status, err := callPrimary(ctx, c, nil, func(ctx context.Context, volume pb.VolumeClient) (*pb.VolumeStatus, error) {
+		return volume.GetVolumeStatus(ctx, &pb.VolumeStatusRequest{})
+	})
+	if err != nil {
+		return 0
+	}
+	return core.LocationSet(status.GetReachableLocations()).With(c.site.Location())
 }
 
 // maxConcurrentBatches bounds the calls in flight for one very large file.
 const maxConcurrentBatches = 8
 
-func (c *Client) confirmChunks(ctx context.Context, chunks []*pb.Chunk, verify bool) ([]core.LocationSet, error) {
+func (c *Client) confirmChunks(ctx context.Context, chunks []*pb.Chunk, verify bool, bucketReader core.Location) ([]core.LocationSet, error) {
 	confirmed := make([]core.LocationSet, len(chunks))
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxConcurrentBatches)
 	for start := 0; start < len(chunks); start += core.MaxListCount {
-		request := &pb.ConfirmChunksRequest{Chunks: describeChunks(chunks[start:min(start+core.MaxListCount, len(chunks))]), Verify: verify}
+		request := &pb.ConfirmChunksRequest{Chunks: describeChunks(chunks[start:min(start+core.MaxListCount, len(chunks))]), Verify: verify, BucketReaderSite: uint32(bucketReader)}
 		calls.Go(func() error {
 			response, err := callPrimary(ctx, c, chunks[start].GetId(), func(ctx context.Context, volume pb.VolumeClient) (*pb.ConfirmChunksResponse, error) {
 				return ConfirmChunks(ctx, volume, request)

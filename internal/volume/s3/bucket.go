@@ -40,7 +40,7 @@ func OpenBucket(endpoint *transport.Endpoint) (*Bucket, error) {
 		Creds:      credentials.New(provider),
 		Secure:     address.Scheme == "https",
 		Region:     configured.Region,
-		Transport:  b.httpTransport,
+		Transport:  stallDetector{next: b.httpTransport},
 		MaxRetries: 1, // The library cannot repeat a paced upload. See sendRequest.
 	})
 	return b, err
@@ -49,9 +49,12 @@ func OpenBucket(endpoint *transport.Endpoint) (*Bucket, error) {
 // Close closes the idle connections.
 func (b *Bucket) Close() { b.httpTransport.CloseIdleConnections() }
 
+// probeKey stands for the bucket itself.
+const probeKey = ""
+
 // Probe checks that the bucket answers.
 func (b *Bucket) Probe(ctx context.Context) error {
-	return b.sendRequest(ctx, operationHead, "", func() error {
+	return b.sendRequest(ctx, operationHead, probeKey, func() error {
 		exists, err := b.client.BucketExists(ctx, b.name)
 		if err == nil && !exists {
 			return minio.ErrorResponse{StatusCode: http.StatusNotFound, Code: minio.NoSuchBucket}

@@ -53,6 +53,8 @@ type ObjectInfo struct {
 	Table core.ChecksumTable
 	Lease core.LeaseID // Zero for a copy of a committed chunk.
 	Site  core.SiteID  // The site that wrote the object.
+
+	crc32c string // What the service computed when it stored the object. Empty if it reports none.
 }
 
 func (i ObjectInfo) encodeMetadata() map[string]string {
@@ -85,13 +87,15 @@ func (b *Bucket) PutChunk(ctx context.Context, key ObjectKey, info ObjectInfo, u
 func (b *Bucket) GetChunkInfo(ctx context.Context, key ObjectKey) (ObjectInfo, error) {
 	var object minio.ObjectInfo
 	err := b.sendRequest(ctx, operationHead, key.String(), func() (err error) {
-		object, err = b.client.StatObject(ctx, b.name, key.String(), minio.StatObjectOptions{})
+		object, err = b.client.StatObject(ctx, b.name, key.String(), minio.StatObjectOptions{Checksum: true})
 		return err
 	})
 	if err != nil {
 		return ObjectInfo{}, err
 	}
-	return decodeObjectInfo(key, object.Metadata)
+	info, err := decodeObjectInfo(key, object.Metadata)
+	info.crc32c = object.ChecksumCRC32C
+	return info, err
 }
 
 // CheckChunk succeeds if the bucket has a copy of chunk that can be read. It downloads

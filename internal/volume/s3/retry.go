@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -57,12 +58,14 @@ func getBackoffDelay(minDelay time.Duration, failureCount int) time.Duration {
 }
 
 // sendRequest calls attempt, which must return the library's error unwrapped, until its
-// outcome is not transient. That absorbs throttling of a part of the requests.
+// outcome is not transient. That absorbs throttling of a part of the requests. Repeated
+// stalls end it early, so that a save has time for another location.
 func (b *Bucket) sendRequest(ctx context.Context, kind operation, key string, attempt func() error) error {
 	attemptCount, err := b.breakers[kind].admitRequest(key)
 	if err != nil {
 		return err
 	}
+	startTime := time.Now()
 	for failureCount := 0; ; failureCount++ {
 		cause := attempt()
 		if cause != nil && ctx.Err() != nil {
@@ -73,9 +76,9 @@ func (b *Bucket) sendRequest(ctx context.Context, kind operation, key string, at
 			result = strconv.Itoa(status)
 		}
 		sentRequests.WithLabelValues(operationNames[kind], result).Inc()
-		err := b.convertError(kind, cause)
-		if core.GetKind(err) != core.KindUnavailable || failureCount+1 == attemptCount {
-			b.breakers[kind].recordOutcome(key, err, status != 0)
+		err, isStalled := b.convertError(kind, cause), errors.Is(cause, errStalled)
+		if core.GetKind(err) != core.KindUnavailable || failureCount+1 == attemptCount || isStalled && time.Since(startTime) >= 2*stallTimeout {
+			b.breakers[kind].recordOutcome(key, err, status != 0 || isStalled && key != probeKey)
 			return err
 		}
 		if core.Sleep(ctx, getBackoffDelay(minRetryDelay, failureCount)) != nil || b.breakers[kind].isOpen(key) {
@@ -122,8 +125,8 @@ func (b *breaker) admitRequest(key string) (attemptCount int, err error) {
 	return 1, nil
 }
 
-// recordOutcome leaves a bucket that does not respond to the caller's failure detector.
-func (b *breaker) recordOutcome(key string, err error, hasResponse bool) {
+// recordOutcome leaves a bucket that cannot be reached to the caller's failure detector.
+func (b *breaker) recordOutcome(key string, err error, wasReached bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	kind, now := core.GetKind(err), time.Now()
@@ -136,7 +139,7 @@ func (b *breaker) recordOutcome(key string, err error, hasResponse bool) {
 		b.logTime = now
 		slog.Warn("a request to the bucket failed", "key", key, "error", err)
 	}
-	if !hasResponse || kind == core.KindCorrupt {
+	if !wasReached || kind == core.KindCorrupt {
 		return
 	}
 	if now.After(b.trialTime) {
