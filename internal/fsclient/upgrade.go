@@ -1,15 +1,18 @@
 package fsclient
 
 import (
+	"cmp"
 	"context"
 	"path"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 	"github.com/tallowmere/shotfs/internal/policy"
+	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -22,6 +25,7 @@ type durabilityUpgrade struct {
 	client          *Client
 	durabilityRules *policy.Policy
 	tasks           *errgroup.Group
+	isStarted       map[uint64]bool // By inode, since a file can have several names.
 }
 
 func (c *Client) upgradeDurability(ctx context.Context, moved nameState, destinationPath string) error {
@@ -47,7 +51,7 @@ func (c *Client) upgradeDurability(ctx context.Context, moved nameState, destina
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(upgradeConcurrency + 1)
-	upgrade := durabilityUpgrade{client: c, durabilityRules: rules.SelectRules((*policy.Rule).HasDurability), tasks: tasks}
+	upgrade := durabilityUpgrade{client: c, durabilityRules: rules.SelectRules((*policy.Rule).HasDurability), tasks: tasks, isStarted: map[uint64]bool{}}
 	tasks.Go(func() error { return upgrade.walkDirectory(ctx, entry.ID(), moved.path, destinationPath) })
 	return tasks.Wait()
 }
@@ -61,7 +65,11 @@ func (u durabilityUpgrade) walkDirectory(ctx context.Context, directory core.Ino
 			return err
 		}
 		inode, name := entry.GetInode(), string(entry.GetName())
+		if u.isStarted[inode.GetId()] {
+			continue
+		}
 		if !core.IsDirectory(inode) {
+			u.isStarted[inode.GetId()] = true
 			u.tasks.Go(func() error { return u.client.upgradeFile(ctx, inode, path.Join(destinationPath, name)) })
 		} else if err := u.walkDirectory(ctx, core.InodeID(inode.GetId()), path.Join(sourcePath, name), path.Join(destinationPath, name)); err != nil {
 			return err
@@ -91,19 +99,64 @@ func (c *Client) upgradeFile(ctx context.Context, inode *pb.Inode, destinationPa
 			return err
 		}
 	}
+	return c.protectFile(ctx, inode, objective.PlaceOn, &core.Progress{}, hasSingleLocation)
+}
+
+// protectFile rewrites the current version of a file, starting with that of inode, until it has no chunk for which
+// isSuspect is true, or a rewrite succeeds. A rewrite confirms every chunk, and uploads the unprotected ones again.
+func (c *Client) protectFile(ctx context.Context, inode *pb.Inode, preferred core.LocationSet, progress *core.Progress, isSuspect func(*pb.Chunk) bool) error {
+	id, size := core.InodeID(inode.GetId()), int64(inode.GetVersion().GetSize())
 	store := newChunkStore(c, func(ctx context.Context) (*observation, error) {
-		observed, err := c.readTargetByInode(ctx, core.InodeID(inode.GetId()), Link{}, int64(version.GetSize()), true)
+		observed, err := c.readTargetByInode(ctx, id, Link{}, size, true)
 		if err == nil {
-			observed.objective.SiteDurability, observed.objective.PlaceOn = false, objective.PlaceOn&observed.objective.Allowed
+			observed.objective.SiteDurability, observed.objective.PlaceOn = false, preferred&observed.objective.Allowed
 			observed.objective.MayDeferOffSiteCopy = false
 		}
 		return observed, err
 	})
+	store.progress = progress
 	ctx, cancel := store.withSaveTimeout(ctx)
 	defer cancel()
-	attempt := c.sealRewrite(store, inode) // It confirms every chunk, and uploads the unprotected ones again.
-	defer attempt.content.Close()
-	return attempt.runMachine(ctx, pendingsave.FixedBase).Err
+	for slices.ContainsFunc(inode.GetVersion().GetChunks(), isSuspect) {
+		attempt := c.sealRewrite(store, inode)
+		err := attempt.runMachine(ctx, pendingsave.FixedBase).Err
+		attempt.content.Close()
+		if core.GetKind(err) != core.KindConflict {
+			return err
+		}
+		observed, readErr := store.refreshObservation(ctx)
+		if core.IsNotFound(readErr) {
+			return nil
+		} else if readErr != nil || observed.getVersion().GetId() == inode.GetVersion().GetId() {
+			return cmp.Or(readErr, err)
+		}
+		inode = observed.current.Inode
+	}
+	return nil
+}
+
+// protectCurrentVersion gives the version of the last observation the durability of its path. It may have less after
+// the end of a `durability: site` rule or the loss of a location, and a save that keeps its chunks promises them too.
+func (s *save) protectCurrentVersion(ctx context.Context) error {
+	c, observed, objective := s.store.client, s.store.observed, s.store.observed.objective
+	if observed.getVersion().GetSize() == 0 || objective.SiteDurability || objective.MayDeferOffSiteCopy {
+		return nil
+	}
+	entry, err := c.queryEntry(ctx, Link{}, metaclient.NewInodeQuery(observed.current.ID()))
+	if core.IsNotFound(err) {
+		return nil // The commit handles a deleted file.
+	} else if err != nil {
+		return err
+	}
+	getReachable := sync.OnceValue(func() core.LocationSet { return c.volumes.GetReachableLocations(ctx) })
+	suspects := slices.DeleteFunc(slices.Clone(entry.Inode.GetVersion().GetChunks()), func(chunk *pb.Chunk) bool {
+		return isInline(chunk) || (core.GetLocations(chunk) & getReachable()).SurvivesSiteLoss()
+	})
+	unprotected, err := s.findUnprotectedChunks(ctx, suspects)
+	if err != nil || len(unprotected) == 0 {
+		return err
+	}
+	return c.protectFile(ctx, entry.Inode, objective.PlaceOn, s.store.progress, func(chunk *pb.Chunk) bool { return unprotected[string(chunk.GetId())] })
 }
 
 // sealRewrite returns a save that replaces the version of inode with the same bytes. The caller closes its content.

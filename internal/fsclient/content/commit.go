@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -115,21 +116,46 @@ func (b *Buffer) ReusesChunks() bool {
 	return slices.ContainsFunc(b.getCommitSegments(), func(current *segment) bool { return current.committed != nil })
 }
 
+// readBackConcurrency is the number of chunks that ReplaceChunks reads at once.
+const readBackConcurrency = 8
+
 // ReplaceChunks reads the selected ones of ListStoredChunks back, so that the next
 // commit stores their bytes under new IDs. It returns their number.
 func (b *Buffer) ReplaceChunks(ctx context.Context, isSelected func(*pb.Chunk) bool) (count int, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for _, current := range b.getCommitSegments() {
-		if chunk := current.getChunk(); chunk != nil && isSelected(chunk) {
-			if err := b.loadSegment(ctx, current); err != nil {
-				return count, err
-			}
-			b.detachChunks(current)
-			count++
+	selected := slices.DeleteFunc(slices.Clone(b.getCommitSegments()), func(current *segment) bool {
+		chunk := current.getChunk()
+		return chunk == nil || !isSelected(chunk)
+	})
+	for batch := range slices.Chunk(selected, readBackConcurrency) {
+		if err := b.loadSegments(ctx, batch); err != nil {
+			return count, err
 		}
+		b.detachChunks(batch...)
+		count += len(batch)
 	}
 	return count, nil
+}
+
+// loadSegments is loadSegment for several segments concurrently. Each completed read is progress of the save.
+func (b *Buffer) loadSegments(ctx context.Context, segments []*segment) error {
+	remote := slices.DeleteFunc(slices.Clone(segments), (*segment).isLocal)
+	contents := make([][]byte, len(remote))
+	reads, ctx := errgroup.WithContext(ctx)
+	for index, source := range remote {
+		reads.Go(func() (err error) {
+			if contents[index], err = b.getSegmentData(ctx, source); err == nil {
+				b.store.RecordProgress()
+			}
+			return err
+		})
+	}
+	err := reads.Wait()
+	for index := 0; err == nil && index < len(remote); index++ {
+		err = b.local.writeSegment(remote[index], contents[index], 0)
+	}
+	return err
 }
 
 // UpdateLocations adopts the locations that a newer read of the file gives to its committed chunks.
