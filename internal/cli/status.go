@@ -41,6 +41,7 @@ func newStatusCommand() *cobra.Command {
 		group.Go(func() { report.Alignment = monitor.CollectAlignment(command.Context(), endpoint) })
 		report.Status = monitor.CollectStatus(command.Context(), endpoint)
 		group.Wait()
+		report.AddAlignmentProblems(report.Alignment)
 		hasAnswer := slices.ContainsFunc(report.Nodes, func(node monitor.NodeStatus) bool { return node.State != monitor.StateUnreachable })
 		return printCheckReport(command, report, !hasAnswer || *check && len(report.Problems) > 0, report.printText)
 	}

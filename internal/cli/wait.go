@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/tools/monitor"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -95,6 +96,14 @@ func (w *alignmentWaiter) pollAlignment(ctx context.Context, inode uint64) (*pb.
 	if count := survey.GetOwnerChangeCount(); count > 0 {
 		remaining = append(remaining, fmt.Sprintf("%d directories to change owner", count))
 	}
+	if unprotected := monitor.GetUnderReplicatedUsage(survey); unprotected.FileCount > 0 {
+		remaining = append(remaining, fmt.Sprintf("%s, in fewer than two locations", unprotected))
+	}
+	if len(remaining) == 0 {
+		if remaining, err = w.listPendingAudits(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if len(remaining) == 0 && survey.GetHasResidency() {
 		status, err := w.client.placement.GetStatus(ctx, &pb.PlacementStatusRequest{AllSites: true})
 		if err != nil {
@@ -110,15 +119,29 @@ func (w *alignmentWaiter) pollAlignment(ctx context.Context, inode uint64) (*pb.
 	return survey, nil
 }
 
+// listPendingAudits describes the reachable sites whose listed copies may not exist.
+func (w *alignmentWaiter) listPendingAudits(ctx context.Context) (audits []string, err error) {
+	status, err := w.client.placement.GetStatus(ctx, &pb.PlacementStatusRequest{AllSites: true, AuditPath: []byte(w.path)})
+	for _, site := range status.GetSites() {
+		if site.GetAuditPending() || site.GetError() != "" {
+			audits = append(audits, fmt.Sprintf("audit at %s: %s", w.client.getLocationName(site.GetSite()), cmp.Or(site.GetError(), "in progress")))
+		}
+	}
+	return audits, err
+}
+
 func describeResidencyBlocker(site *pb.SitePlacementStatus) string {
 	return cmp.Or(site.GetError(), site.GetResidencyBlocker(), "in progress")
 }
 
-// describeProblems returns a line for the first failure below w.path that each site reports.
+// describeProblems returns a line for each full site, and for the first failure below w.path that each site reports.
 func (w *alignmentWaiter) describeProblems(ctx context.Context) string {
 	status, _ := w.client.placement.GetStatus(ctx, &pb.PlacementStatusRequest{AllSites: true}) // The timeout is the error to report.
 	var lines strings.Builder
 	for _, site := range status.GetSites() {
+		if site.GetFull() {
+			fmt.Fprintf(&lines, "\nsite %s has no space for more instances", w.client.getLocationName(site.GetSite()))
+		}
 		for _, problem := range convertFileProblems(keepVisibleProblems(ctx, site.GetProblems())) {
 			if core.IsWithin(problem.Path, w.path) {
 				fmt.Fprintf(&lines, "\nat %s: %s", w.client.getLocationName(site.GetSite()), problem)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,45 +12,6 @@ import (
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
-
-// auditDelay lets restarted volumes check their inventory before an audit asks them.
-const auditDelay = 5 * time.Second
-
-// scheduleAuditIfDue schedules an audit once as many volumes have restarted or
-// stopped as hold one instance. Volumes restore a single lost copy from the
-// other; only the namespace knows of a chunk that has lost both. The audit
-// of each audit_interval also checks the bucket.
-func (r *reconciler) scheduleAuditIfDue(volumes []volumeclient.NodeStatus) {
-	incarnations := map[string]uint64{}
-	for _, volume := range volumes {
-		incarnations[volume.Node] = volume.Status.GetIncarnation()
-	}
-	now := time.Now().UnixNano()
-	var hasLostVolumes, isPeriodic bool
-	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) {
-		changedCount := 0
-		for name, incarnation := range checkpoint.GetVolumeIncarnations() {
-			if incarnations[name] != incarnation {
-				changedCount++
-			}
-		}
-		addedCount := max(len(incarnations)-len(checkpoint.GetVolumeIncarnations()), 0)
-		hasLostVolumes = changedCount+addedCount >= core.SiteCopyCount
-		isPeriodic = now-checkpoint.GetAuditTime() > int64(r.options.Endpoint.Config().AuditInterval)
-	})
-	if hasLostVolumes || isPeriodic {
-		task := includeDeleted(newTreeTask(core.RootInode, nil))
-		task.CheckBucket = isPeriodic
-		r.isRetryDue.Store(true)
-		r.store.scheduleTask(tableAudit, roundDueTime(now+int64(auditDelay), now), task)
-		r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) {
-			checkpoint.VolumeIncarnations = incarnations
-			if isPeriodic {
-				checkpoint.AuditTime = now
-			}
-		})
-	}
-}
 
 // listedCopies are copies of one chunk that the namespace lists.
 type listedCopies struct {
@@ -91,7 +51,7 @@ func (r *reconciler) auditFiles(ctx context.Context, task *pb.PlacementTask, fil
 			if includesBucket && topology.chooseUploader(f, plan) == topology.self {
 				locations |= bucketSet
 			}
-			locations &= plan.held & plan.desired
+			locations &= plan.getKept()
 			if locations != 0 {
 				copies = append(copies, listedCopies{f, plan, locations})
 			}
@@ -132,7 +92,7 @@ func (r *reconciler) replaceLostCopies(ctx context.Context, copies []listedCopie
 	for _, lost := range lostCopies {
 		for target := range lost.locations.All() {
 			transfers.Go(func() error {
-				recordError(lost.file, target, r.replaceCopy(ctx, lost, target))
+				recordError(lost.file, target, replaceCopy(ctx, r.volumes, lost, target))
 				return nil
 			})
 		}
@@ -142,13 +102,13 @@ func (r *reconciler) replaceLostCopies(ctx context.Context, copies []listedCopie
 }
 
 // replaceCopy restores a copy that the namespace already lists, so there is nothing to report.
-func (r *reconciler) replaceCopy(ctx context.Context, lost listedCopies, target core.Location) error {
+func replaceCopy(ctx context.Context, volumes volumeClient, lost listedCopies, target core.Location) error {
 	chunk := volumeclient.DescribeChunk(lost.plan.chunk, lost.plan.held)
 	chunk.InlineData = lost.plan.chunk.GetInlineData()
 	if target == core.LocationBucket {
 		chunk.Locations, chunk.Generation = uint64(lost.plan.held&^bucketSet), chunk.GetBucketGeneration()
 	}
-	return r.volumes.Replicate(ctx, chunk, lost.file.objective.Allowed, target, pb.TrafficClass_TRAFFIC_CLASS_REPAIR)
+	return volumes.Replicate(ctx, chunk, lost.file.objective.Allowed, target, pb.TrafficClass_TRAFFIC_CLASS_REPAIR)
 }
 
 // recordAuditOutcome is recordOutcome for an audit.

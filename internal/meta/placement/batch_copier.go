@@ -32,6 +32,8 @@ func startBatchCopier(ctx context.Context, group *sync.WaitGroup, volumes volume
 
 // replicateBatch returns no error, which would make every file of the batch fall back.
 func (c *batchCopier) replicateBatch(ctx context.Context, _ *pacer, requests []*copyRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
 	chunks := make([]*pb.Chunk, len(requests))
 	for index, request := range requests {
 		chunks[index] = request.chunk

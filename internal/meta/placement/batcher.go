@@ -68,8 +68,6 @@ func receiveBatch[T any](ctx context.Context, items <-chan T) []T {
 }
 
 func processBatch[T any](ctx context.Context, pace *pacer, batch []batchItem[T], process processFunc[T]) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	values := make([]T, len(batch))
 	for index, item := range batch {
 		values[index] = item.value

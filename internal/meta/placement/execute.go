@@ -41,6 +41,8 @@ func getTransferWeight(class workClass, byteCount uint64) int64 {
 type ownerBatchers struct {
 	additions *batcher[*pb.LocationChange]
 	transfers *batcher[uint64]
+	// verifications are those whose work.bucketReader is the site.
+	verifications *batcher[*verificationRequest]
 }
 
 // executor performs the I/O of work.
@@ -68,6 +70,9 @@ func startExecutor(ctx context.Context, group *sync.WaitGroup, service *Service,
 				transfers: startBatcher(ctx, group, func(ctx context.Context, pace *pacer, inodes []uint64) error {
 					return e.submitMutation(ctx, pace, &pb.Mutation{Operation: &pb.Mutation_SetOwner{SetOwner: &pb.SetOwner{Inodes: inodes, Site: uint32(site)}}})
 				}),
+				verifications: startBatcher(ctx, group, func(ctx context.Context, _ *pacer, requests []*verificationRequest) error {
+					return e.verifyCopies(ctx, core.Location(site), requests)
+				}),
 			}
 		})
 	}
@@ -77,6 +82,8 @@ func startExecutor(ctx context.Context, group *sync.WaitGroup, service *Service,
 // submitMutation gives pace the latency of the mutation alone. A confirmation's depends on the distance of the
 // locations that it asks, which pace would take for queueing.
 func (e *executor) submitMutation(ctx context.Context, pace *pacer, mutation *pb.Mutation) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
 	return pace.runBatch(ctx, func() error {
 		_, err := e.service.options.Submit(ctx, mutation)
 		return err
@@ -86,6 +93,12 @@ func (e *executor) submitMutation(ctx context.Context, pace *pacer, mutation *pb
 // transferChunks performs the copies and prefetches of w. It returns the copies
 // that are durable, also together with an error.
 func (e *executor) transferChunks(ctx context.Context, w work) ([]*pb.LocationChange, error) {
+	if w.isUnreportable {
+		var err error
+		if w.copies, err = e.omitExistingCopies(ctx, w.copies); err != nil {
+			return nil, err
+		}
+	}
 	if w.isBatchable() {
 		return e.copierByClass[w.class].copyChunk(ctx, w)
 	}
@@ -117,6 +130,21 @@ func (e *executor) transferChunks(ctx context.Context, w work) ([]*pb.LocationCh
 	}
 	err := transfers.Wait()
 	return changes, err
+}
+
+// omitExistingCopies returns those of copies that no earlier turn has made.
+func (e *executor) omitExistingCopies(ctx context.Context, copies []chunkAction) (missing []chunkAction, err error) {
+	chunks := make([]*pb.Chunk, len(copies))
+	for index, action := range copies {
+		chunks[index] = volumeclient.DescribeUnlistedCopies(action.chunk, core.NewLocationSet(action.location))
+	}
+	confirmations, err := e.volumes.Confirm(ctx, chunks)
+	for index, confirmed := range confirmations {
+		if confirmed == 0 {
+			missing = append(missing, copies[index])
+		}
+	}
+	return missing, err
 }
 
 // getChunkConcurrency returns how many chunks of version have about the size of chunkConcurrency full ones.
@@ -151,6 +179,8 @@ func appendChange(changes []*pb.LocationChange, f *file, action chunkAction, con
 // commitWork records the result of transferChunks and performs the rest of w.
 func (e *executor) commitWork(ctx context.Context, w work, additions []*pb.LocationChange) error {
 	switch {
+	case w.isUnreportable && len(w.copies) > 0:
+		return errOwnerUnreachable
 	case len(additions) > 0:
 		// Drops wait for the next turn, because they would void these additions.
 		return e.batchersBySite[w.file.inode.GetOwnerSite()]().additions.submitItems(ctx, additions...)
@@ -164,44 +194,4 @@ func (e *executor) commitWork(ctx context.Context, w work, additions []*pb.Locat
 		return e.batchersBySite[w.newOwner]().transfers.submitItems(ctx, w.file.inode.GetId())
 	}
 	return nil
-}
-
-type dropRequest struct {
-	work
-	err error // Set if a chunk of this file alone was not confirmed.
-}
-
-var errUnconfirmed = core.Errorf(core.KindUnprotected, "a surplus copy is kept because fewer than %d other locations confirmed theirs", core.FailureDomainCount)
-
-// dropConfirmedCopies drops each surplus copy whose chunk two of the remaining
-// locations confirm now. The namespace's list of locations is not evidence
-// enough: a listed copy may have been lost since. The generation, which was read
-// before the confirmation, makes the owner skip a drop that another has overtaken.
-func (e *executor) dropConfirmedCopies(ctx context.Context, pace *pacer, requests []*dropRequest) error {
-	var chunks []*pb.Chunk
-	for _, request := range requests {
-		for _, action := range request.drops {
-			chunks = append(chunks, volumeclient.DescribeChunk(action.chunk, action.held&action.desired))
-		}
-	}
-	confirmations, err := e.volumes.Confirm(ctx, chunks)
-	if err != nil {
-		return err
-	}
-	var changes []*pb.LocationChange
-	for _, request := range requests {
-		var fileChanges []*pb.LocationChange
-		for index, action := range request.drops {
-			if confirmed := confirmations[index]; confirmed.SurvivesSiteLoss() {
-				fileChanges = appendChange(fileChanges, request.file, action, confirmed)
-			} else {
-				request.err = errUnconfirmed
-			}
-		}
-		changes, confirmations = append(changes, fileChanges...), confirmations[len(request.drops):]
-	}
-	if len(changes) == 0 {
-		return nil
-	}
-	return e.submitMutation(ctx, pace, &pb.Mutation{Operation: &pb.Mutation_DropLocations{DropLocations: &pb.DropLocations{Changes: changes}}})
 }

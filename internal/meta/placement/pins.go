@@ -77,15 +77,23 @@ func (s *pinSet) listPinsLocked() []*pb.PrefetchPin {
 	return pins
 }
 
-// getPinDuration returns how long the volumes should keep the file at filePath cached, or zero.
-func (s *pinSet) getPinDuration(filePath string, now int64) time.Duration {
+// getPinDuration returns how long the volumes should keep f cached, or zero. A pin applies to any of its names.
+func (s *pinSet) getPinDuration(f *file) time.Duration {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	endTime := max(now, s.endTimeByPath["/"])
+	endTime := max(f.readTime, s.getEndTimeLocked(f.path))
+	for _, linkPath := range f.linkPaths {
+		endTime = max(endTime, s.getEndTimeLocked(linkPath))
+	}
+	return min(time.Duration(endTime-f.readTime), pinLeaseDuration)
+}
+
+func (s *pinSet) getEndTimeLocked(filePath string) int64 {
+	endTime := s.endTimeByPath["/"]
 	for ; len(s.endTimeByPath) > 0 && len(filePath) > 1; filePath = path.Dir(filePath) {
 		endTime = max(endTime, s.endTimeByPath[filePath])
 	}
-	return min(time.Duration(endTime-now), pinLeaseDuration)
+	return endTime
 }
 
 func (r *reconciler) renewPins(ctx context.Context) error {

@@ -65,6 +65,8 @@ type chunkPlan struct {
 
 func (p chunkPlan) getMissing() core.LocationSet { return p.desired &^ p.held }
 
+func (p chunkPlan) getKept() core.LocationSet { return p.held & p.desired }
+
 func (p chunkPlan) getSurplus() core.LocationSet { return p.held &^ p.desired }
 
 // planChunks yields a plan for each distinct chunk of f, the current version's
@@ -104,7 +106,12 @@ func (t topology) planChunk(f *file, chunk *pb.Chunk, isCurrent bool) chunkPlan 
 	// With site durability a second location is needed only to confirm a drop.
 	isUnpadded := f.objective.SiteDurability && held&^desired == 0
 	if !isUnpadded && !desired.Contains(core.LocationInline) {
-		for _, candidates := range [...]core.LocationSet{allowed &^ t.transit &^ evicted, allowed &^ t.transit, allowed & t.transit & held} {
+		// An outage does not fill a transit site. It gets new copies only where too few other locations are allowed at all.
+		transit := allowed & t.transit
+		if (allowed &^ t.transit &^ inlineSet).Len() >= core.FailureDomainCount {
+			transit &= held
+		}
+		for _, candidates := range [...]core.LocationSet{allowed &^ t.transit &^ evicted, allowed &^ t.transit, transit} {
 			desired = t.padLocations(desired, held, candidates, f.inode.GetId())
 		}
 	}

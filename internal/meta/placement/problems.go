@@ -103,9 +103,15 @@ func (r *reconciler) listProblems() (reports []*pb.FileProblem, err error) {
 	return reports, err
 }
 
+// endBackoffs makes every stored retry due.
+func (r *reconciler) endBackoffs() {
+	r.isRetryDue.Store(true)
+	r.isAuditRetryDue.Store(true)
+}
+
 // retryProblems ends the backoff of failed work, because a missing location may have become reachable.
 func (r *reconciler) retryProblems() error {
-	r.isRetryDue.Store(true)
+	r.endBackoffs()
 	return r.visitProblems(func(f *file, source problemSource, _ error) {
 		if source == sourcePlan {
 			r.scheduleVisit(tableRetry, getRetrySecond(0), f, 0)

@@ -44,14 +44,14 @@ type reconciler struct {
 	topology  atomic.Pointer[topology]
 	fullPeers atomic.Uint64 // A core.LocationSet.
 
-	// isRetryDue makes every task of tableRetry due at once.
-	isRetryDue atomic.Bool
+	// These make every task of tableRetry and of tableAudit due at once.
+	isRetryDue, isAuditRetryDue atomic.Bool
 
 	residencyRevision atomic.Uint64
 	residencyBlocker  atomic.Pointer[error]
 
 	surveyRequests chan struct{}
-	latestSurvey   atomic.Pointer[pb.PlacementStatus]
+	latestSurvey   atomic.Pointer[completedSurvey]
 	surveyed       core.Signal
 }
 
@@ -89,7 +89,7 @@ func loadReconciler(service *Service, volumes volumeClient) (*reconciler, error)
 	r.pins = newPinSet(r.store, pins)
 	r.topology.Store(newTopology(r.site.Location(), state.locations, checkpoint.GetTopology()))
 	r.fullPeers.Store(uint64(r.getTopology().full.Without(r.site.Location())))
-	r.isRetryDue.Store(true)
+	r.endBackoffs()
 	return r, nil
 }
 
@@ -106,7 +106,7 @@ func (r *reconciler) runLoops(ctx context.Context) error {
 	}
 	visitByTable := map[table]visitFunc{
 		tablePolicy: r.offerFiles, tableSubtree: r.offerFiles, tableRepair: r.offerFiles,
-		tableTimer: r.offerFiles, tableRetry: r.offerFiles, tableAudit: r.auditFiles,
+		tableTimer: r.offerFiles, tableRetry: r.offerFiles, tableAudit: r.auditFiles, tablePeriodicAudit: r.auditFiles,
 	}
 	for _, class := range workClasses {
 		r.group.Go(func() { cancel(r.dispatchQueue(ctx, class)) })
@@ -134,7 +134,7 @@ func (r *reconciler) listPendingDirectories() []uint64 {
 }
 
 func (r *reconciler) planWork(f *file) work {
-	return r.getTopology().planWork(f, r.pins.getPinDuration(f.path, f.readTime))
+	return r.getTopology().planWork(f, r.pins.getPinDuration(f))
 }
 
 func newQueueEntry(f *file, failureCount uint32) queueEntry {
@@ -174,6 +174,8 @@ func (r *reconciler) refillQueue(ctx context.Context, class workClass, task *pb.
 			if err := queue.finished.WaitUntil(ctx, func() bool { return queue.tryAdd(entry) }); err != nil {
 				return err
 			}
+		case classOwner: // An older build stores these in the backlog of classDrop.
+			r.offerFile(f, task.GetFailureCount())
 		}
 	}
 	return nil
@@ -246,6 +248,11 @@ func (r *reconciler) startEntries(ctx context.Context, class workClass, entries 
 		}
 		r.group.Go(func() {
 			additions, err := r.executor.transferChunks(ctx, w)
+			if len(additions) == 0 && len(w.drops) > 0 {
+				var verificationErr error
+				w.drops, verificationErr = r.executor.verifyDrops(ctx, w)
+				err = cmp.Or(err, verificationErr)
+			}
 			window.Release(weight)
 			r.recordOutcome(f, entry.failureCount, cmp.Or(r.executor.commitWork(ctx, w, additions), err, w.blocker))
 			queue.finishEntry(entry.inode)

@@ -53,6 +53,7 @@ type volumeClient interface {
 	Prefetch(ctx context.Context, chunk *pb.Chunk, allowed core.LocationSet, class pb.TrafficClass, pinDuration time.Duration) error
 	Confirm(context.Context, []*pb.Chunk) ([]core.LocationSet, error)
 	Verify(context.Context, []*pb.Chunk) ([]core.LocationSet, error)
+	VerifyThrough(ctx context.Context, chunks []*pb.Chunk, bucketReader core.Location) ([]core.LocationSet, error)
 	EvictFromCache(context.Context, []core.ChunkID) error
 	GetStatus(context.Context) []volumeclient.NodeStatus
 	SetNodeStates(map[string]pb.NodeState)

@@ -20,18 +20,20 @@ func (s server) GetPlacementStatus(ctx context.Context, request *pb.PlacementSta
 		if err := requireAdministrator(ctx, "survey the whole namespace"); err != nil {
 			return nil, err
 		}
-		latest := r.getLatestSurvey(ctx)
-		response.Survey, response.SurveyTime = latest.GetSurvey(), latest.GetSurveyTime()
+		response = r.getLatestSurvey(ctx)
 	}
-	status, err := r.querySite(ctx, core.Location(request.GetSite()))
+	subtree, auditPath := getCallerSubtree(ctx), string(request.GetAuditPath())
+	if auditPath != "" && !core.IsWithin(auditPath, subtree) {
+		auditPath = subtree
+	}
+	status, err := r.querySite(ctx, core.Location(request.GetSite()), auditPath)
 	if err != nil {
 		return nil, err
 	}
 	response.Sites = append(response.Sites, status)
 	if request.GetAllSites() {
-		response.Sites = append(response.Sites, r.queryPeers(ctx)...)
+		response.Sites = append(response.Sites, r.queryPeers(ctx, auditPath)...)
 	}
-	subtree := getCallerSubtree(ctx)
 	for _, site := range response.Sites {
 		site.Problems, site.Pins = keepWithinSubtree(site.Problems, subtree), keepWithinSubtree(site.Pins, subtree)
 	}
@@ -66,16 +68,21 @@ func (r *reconciler) getSiteStatus() (*pb.SitePlacementStatus, error) {
 }
 
 // queryPeers returns the status of every other site, or the error of asking for it.
-func (r *reconciler) queryPeers(ctx context.Context) []*pb.SitePlacementStatus {
+// See pb.PlacementStatusRequest for auditPath.
+func (r *reconciler) queryPeers(ctx context.Context, auditPath string) []*pb.SitePlacementStatus {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	sites := slices.Collect((r.getTopology().existing &^ bucketSet).Without(r.site.Location()).All())
+	locations := r.getTopology().existing
+	if auditPath != "" {
+		locations = r.getTopology().reachable
+	}
+	sites := slices.Collect((locations &^ bucketSet).Without(r.site.Location()).All())
 	statuses := make([]*pb.SitePlacementStatus, len(sites))
 	var calls sync.WaitGroup
 	for index, site := range sites {
 		calls.Go(func() {
 			var err error
-			statuses[index], err = r.querySite(ctx, site)
+			statuses[index], err = r.querySite(ctx, site, auditPath)
 			if err != nil {
 				statuses[index] = &pb.SitePlacementStatus{Site: uint32(site), Error: err.Error()}
 			}
@@ -85,15 +92,19 @@ func (r *reconciler) queryPeers(ctx context.Context) []*pb.SitePlacementStatus {
 	return statuses
 }
 
-func (r *reconciler) querySite(ctx context.Context, site core.Location) (*pb.SitePlacementStatus, error) {
+func (r *reconciler) querySite(ctx context.Context, site core.Location, auditPath string) (*pb.SitePlacementStatus, error) {
 	if !r.isOtherSite(uint32(site)) {
-		return r.getSiteStatus()
+		status, err := r.getSiteStatus()
+		if err == nil && auditPath != "" {
+			status.AuditPending, err = r.isAuditPending(ctx, auditPath)
+		}
+		return status, err
 	}
 	peer, err := r.getPeer(ctx, site)
 	if err != nil {
 		return nil, err
 	}
-	response, err := peer.GetStatus(ctx, &pb.PlacementStatusRequest{Site: uint32(site)})
+	response, err := peer.GetStatus(ctx, &pb.PlacementStatusRequest{Site: uint32(site), AuditPath: []byte(auditPath)})
 	if len(response.GetSites()) != 1 {
 		return nil, cmp.Or(err, core.Errorf(core.KindInternal, "response has %d sites, expected 1", len(response.GetSites())))
 	}

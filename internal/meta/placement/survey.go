@@ -12,7 +12,7 @@ import (
 
 const (
 	// The survey of the whole namespace runs every surveyInterval, and on request,
-	// but for at most 1/surveyIdleFactor of the time.
+	// but for at most 1/surveyIdleFactor of the time unless it is outdated.
 	surveyInterval   = 10 * time.Minute
 	surveyIdleFactor = 20
 )
@@ -83,6 +83,10 @@ func (b *surveyBuilder) addChunk(f *file, plan chunkPlan) {
 		b.addBytes(b.survey.Unprotected, length)
 		if f.objective.SiteDurability {
 			b.addBytes(b.survey.SiteDurability, length)
+		} else {
+			for location := range (plan.held & b.topology.counting).All() {
+				b.addBytes(b.getLocationUsage(location).Sole, length)
+			}
 		}
 	}
 	for location := range plan.held.All() {
@@ -124,7 +128,7 @@ func (b *surveyBuilder) addMisalignedPath(f *file) {
 func (b *surveyBuilder) getLocationUsage(location core.Location) *pb.LocationUsage {
 	usage := b.survey.Locations[uint32(location)]
 	if usage == nil {
-		usage = &pb.LocationUsage{Current: &pb.FileUsage{}, Retained: &pb.FileUsage{}, ToAdd: &pb.FileUsage{}, ToDrop: &pb.FileUsage{}}
+		usage = &pb.LocationUsage{Current: &pb.FileUsage{}, Retained: &pb.FileUsage{}, ToAdd: &pb.FileUsage{}, ToDrop: &pb.FileUsage{}, Sole: &pb.FileUsage{}}
 		b.survey.Locations[uint32(location)] = usage
 	}
 	return usage
@@ -161,11 +165,26 @@ func (r *reconciler) surveyTree(ctx context.Context, request *pb.SurveyRequest, 
 			walk.task = nil
 		}
 	}
-	builder := newSurveyBuilder(r.getTopology(), listVisibleRules(ctx, walk.policy), state.document.GetRevision())
+	topology := r.getTopology() // It follows a retirement only at its next poll.
+	topology.existing, topology.counting = topology.existing&state.locations, topology.counting&state.locations
+	builder := newSurveyBuilder(topology, listVisibleRules(ctx, walk.policy), state.document.GetRevision())
 	return builder.survey, r.walkTree(ctx, walk, func(files []*file) error {
 		builder.addFiles(files)
 		return report(builder.survey)
 	})
+}
+
+// completedSurvey is a survey of the whole namespace.
+type completedSurvey struct {
+	survey    *pb.Survey
+	startTime time.Time
+	counting  core.LocationSet // At startTime.
+}
+
+// isOutdated reports whether a change since the start of completed may have changed which files are protected.
+func (r *reconciler) isOutdated(completed *completedSurvey) bool {
+	state, err := r.readState()
+	return err != nil || state.document.GetRevision() != completed.survey.GetPolicyRevision() || r.getTopology().counting&state.locations != completed.counting
 }
 
 // runSurveys keeps a survey of the whole namespace for status requests and metrics.
@@ -181,7 +200,7 @@ func (r *reconciler) runSurveys(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		startTime := time.Now()
+		startTime, counting := time.Now(), r.getTopology().counting
 		survey, err := r.surveyTree(ctx, &pb.SurveyRequest{Inode: uint64(core.RootInode)}, 1, func(*pb.Survey) error { return nil })
 		if err != nil {
 			return err
@@ -189,21 +208,24 @@ func (r *reconciler) runSurveys(ctx context.Context) error {
 		misalignedBytes.Set(float64(survey.GetMisaligned().GetByteCount()))
 		unprotectedBytes.Set(float64(survey.GetUnprotected().GetByteCount() - survey.GetSiteDurability().GetByteCount()))
 		siteDurabilityBytes.Set(float64(survey.GetSiteDurability().GetByteCount()))
-		r.latestSurvey.Store(&pb.PlacementStatus{Survey: survey, SurveyTime: startTime.UnixNano()})
+		completed := &completedSurvey{survey: survey, startTime: startTime, counting: counting}
+		r.latestSurvey.Store(completed)
 		r.surveyed.Broadcast()
-		if err := core.Sleep(ctx, surveyIdleFactor*time.Since(startTime)); err != nil {
-			return err
+		for endTime := time.Now().Add(surveyIdleFactor * time.Since(startTime)); time.Now().Before(endTime) && !r.isOutdated(completed); {
+			if err := core.Sleep(ctx, min(time.Until(endTime), topologyPollInterval)); err != nil {
+				return err
+			}
 		}
 	}
 }
 
-// getLatestSurvey requests a new survey. It returns the previous one, or nil, if that takes longer than statusTimeout.
+// getLatestSurvey requests a new survey. It returns the previous one, if any, if that takes longer than statusTimeout.
 func (r *reconciler) getLatestSurvey(ctx context.Context) *pb.PlacementStatus {
-	requestTime := time.Now().UnixNano()
+	requestTime := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	_ = r.surveyed.WaitUntil(ctx, func() bool {
-		if r.latestSurvey.Load().GetSurveyTime() >= requestTime {
+		if latest := r.latestSurvey.Load(); latest != nil && !latest.startTime.Before(requestTime) {
 			return true
 		}
 		select {
@@ -212,5 +234,9 @@ func (r *reconciler) getLatestSurvey(ctx context.Context) *pb.PlacementStatus {
 		}
 		return false
 	})
-	return r.latestSurvey.Load()
+	latest := r.latestSurvey.Load()
+	if latest == nil {
+		return &pb.PlacementStatus{}
+	}
+	return &pb.PlacementStatus{Survey: latest.survey, SurveyTime: latest.startTime.UnixNano(), SurveyOutdated: r.isOutdated(latest)}
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -22,17 +23,13 @@ type visitFunc func(ctx context.Context, task *pb.PlacementTask, files []*file) 
 
 // runTable resumes the table's interrupted task, and then runs its tasks as they become due.
 func (r *reconciler) runTable(ctx context.Context, source table, visit visitFunc) error {
-	var interrupted *pb.PlacementTask
-	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) {
-		interrupted = proto.CloneOf(checkpoint.GetActiveTasks()[string(source)])
-	})
-	if err := r.runTask(ctx, source, interrupted, visit); err != nil {
+	if err := r.runTask(ctx, source, r.store.getActiveTask(source), visit); err != nil {
 		return err
 	}
 	for {
 		flushed := r.store.flushed.Next()
 		dueTime := time.Now()
-		if source == tableRetry && r.isRetryDue.Swap(false) {
+		if source == tableRetry && r.isRetryDue.Swap(false) || source == tableAudit && r.isAuditRetryDue.Swap(false) {
 			dueTime = dueTime.Add(2 * maxRetryDelay)
 		}
 		// Finished tasks must leave the table, and new ones reach it, before it is read.
@@ -63,9 +60,9 @@ func (r *reconciler) runDueTasks(ctx context.Context, source table, endKey strin
 			if afterKey >= endKey {
 				return nil
 			}
-			task := &pb.PlacementTask{}
-			if err := proto.Unmarshal(value.Value, task); err != nil {
-				return fmt.Errorf("decode task %q: %w", value.Key, err)
+			task, err := decodeTask(value)
+			if err != nil {
+				return err
 			}
 			// The key is deleted before the walk, so a task scheduled during the walk runs again.
 			r.store.setActiveTask(source, task)
@@ -75,6 +72,14 @@ func (r *reconciler) runDueTasks(ctx context.Context, source table, endKey strin
 			}
 		}
 	}
+}
+
+func decodeTask(value namespace.LocalValue) (*pb.PlacementTask, error) {
+	task := &pb.PlacementTask{}
+	if err := proto.Unmarshal(value.Value, task); err != nil {
+		return nil, fmt.Errorf("decode task %q: %w", value.Key, err)
+	}
+	return task, nil
 }
 
 func (r *reconciler) runTask(ctx context.Context, source table, task *pb.PlacementTask, visit visitFunc) error {

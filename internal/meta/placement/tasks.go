@@ -48,6 +48,8 @@ const (
 	tableTimer   table = "timer"   // Directories with a file that reaches an age.
 	tableRetry   table = "retry"   // Directories with a file that failed.
 	tableAudit   table = "audit"   // Trees whose listed copies may be lost.
+
+	tablePeriodicAudit table = "periodic-audit" // The whole namespace, with no sign of a loss.
 )
 
 func (t table) getPrefix() string { return taskKeyPrefix + string(t) + "/" }
@@ -124,6 +126,14 @@ func (s *taskStore) accessCheckpoint(access func(*pb.PlacementCheckpoint)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	access(s.checkpoint)
+}
+
+// getActiveTask returns a copy of the task that a table is running, or nil.
+func (s *taskStore) getActiveTask(source table) (task *pb.PlacementTask) {
+	s.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) {
+		task = proto.CloneOf(checkpoint.GetActiveTasks()[string(source)])
+	})
+	return task
 }
 
 // setActiveTask records the position of the task that a table is running.

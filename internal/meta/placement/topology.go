@@ -51,6 +51,7 @@ func (r *reconciler) watchTopology(ctx context.Context) error {
 	outageStartTimes := map[core.Location]time.Time{}
 	var previousStoring core.LocationSet
 	var previousVolumeCount int
+	audits := auditScheduler{reconciler: r, unchangedTime: time.Now()}
 	for core.SleepUntilTick(ctx, topologyPollInterval) == nil {
 		state, err := r.readState()
 		if err != nil {
@@ -76,7 +77,9 @@ func (r *reconciler) watchTopology(ctx context.Context) error {
 			next.full = next.full.With(next.self)
 		}
 		r.setTopology(next)
-		r.scheduleAuditIfDue(volumes)
+		if err := audits.scheduleDueAudits(volumes); err != nil {
+			return err
+		}
 		volumeCount := countAnsweringVolumes(volumes)
 		if next.reachable&^previous.reachable != 0 || storing&^previousStoring != 0 || volumeCount > previousVolumeCount {
 			if err := r.retryProblems(); err != nil {
@@ -184,7 +187,7 @@ func (r *reconciler) setTopology(next topology) {
 func (r *reconciler) watchPeerCapacity(ctx context.Context) error {
 	for core.SleepUntilTick(ctx, capacityPollInterval) == nil {
 		full := core.LocationSet(r.fullPeers.Load())
-		for _, status := range r.queryPeers(ctx) {
+		for _, status := range r.queryPeers(ctx, "") {
 			if location := core.Location(status.GetSite()); status.GetFull() {
 				full = full.With(location)
 			} else if status.GetError() == "" {

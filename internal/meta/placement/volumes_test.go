@@ -23,6 +23,7 @@ type volumeState struct {
 	generations map[copyKey]uint32
 	transfers   []copyKey
 	full        core.LocationSet
+	corrupt     core.LocationSet // Their copies fail verification.
 	incarnation uint64
 	downVolume  string // Refuses deletions.
 }
@@ -90,7 +91,15 @@ func (v simulatedVolumes) Confirm(_ context.Context, chunks []*pb.Chunk) (confir
 }
 
 func (v simulatedVolumes) Verify(ctx context.Context, chunks []*pb.Chunk) ([]core.LocationSet, error) {
-	return v.Confirm(ctx, chunks)
+	return v.VerifyThrough(ctx, chunks, 0)
+}
+
+func (v simulatedVolumes) VerifyThrough(ctx context.Context, chunks []*pb.Chunk, _ core.Location) ([]core.LocationSet, error) {
+	intact, err := v.Confirm(ctx, chunks)
+	for index := range intact {
+		v.runLocked(func() { intact[index] &^= v.corrupt })
+	}
+	return intact, err
 }
 
 func (v simulatedVolumes) DeleteFromVolume(_ context.Context, node string, deletions []*pb.ChunkDeletion) error {

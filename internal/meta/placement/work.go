@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -14,15 +15,16 @@ import (
 type workClass string
 
 const (
-	classHigh     workClass = "high"
-	classNormal   workClass = "normal"
-	classLow      workClass = "low"
-	classRepair   workClass = "repair"   // Copies that no place_on rule requests.
-	classMetadata workClass = "metadata" // Drops and owner changes, which move no bytes.
+	classHigh   workClass = "high"
+	classNormal workClass = "normal"
+	classLow    workClass = "low"
+	classRepair workClass = "repair"   // Copies that no place_on rule requests.
+	classDrop   workClass = "metadata" // Drops, which read the remaining copies. The value names a stored table.
+	classOwner  workClass = "owner"    // Owner changes, which move no bytes.
 )
 
 var (
-	workClasses = []workClass{classHigh, classNormal, classLow, classRepair, classMetadata}
+	workClasses = []workClass{classHigh, classNormal, classLow, classRepair, classDrop, classOwner}
 
 	workClassByPriority = map[policy.Priority]workClass{
 		policy.PriorityHigh: classHigh, policy.PriorityNormal: classNormal, policy.PriorityLow: classLow,
@@ -58,13 +60,17 @@ type work struct {
 	prefetches  []chunkPlan
 	pinDuration time.Duration
 	newOwner    core.SiteID
-	// blocker is the reason why an action is missing from copies, if one is.
+	// isUnreportable means that the owner is unreachable, so no report starts another turn and copies has no limit.
+	isUnreportable bool
+	// bucketReader is the site that verifies the bucket's copies before drops. Zero is this one.
+	bucketReader core.Location
+	// blocker is the reason why an action is missing from copies or drops, if one is.
 	blocker error
 }
 
 // planWork returns this site's share of the plan of f. pinDuration is positive if f is in a pinned tree.
 func (t topology) planWork(f *file, pinDuration time.Duration) work {
-	result := work{file: f, pinDuration: pinDuration}
+	result := work{file: f, pinDuration: pinDuration, isUnreportable: !t.reachable.Contains(core.Location(f.inode.GetOwnerSite()))}
 	// Only the owner drops: it alone orders the file's changes, so two drops cannot each count on the other's copy.
 	isOwner := core.Location(f.inode.GetOwnerSite()) == t.self
 	if isOwner && t.needsOwnerChange(f) {
@@ -74,19 +80,18 @@ func (t topology) planWork(f *file, pinDuration time.Duration) work {
 		}
 	}
 	for plan := range t.planChunks(f) {
-		if plan.held&(t.counting|inlineSet) == 0 {
+		if plan.held&(t.counting|inlineSet) == 0 && !mayHaveOnlyUnreportedCopies(f, plan) {
 			continue // The return of a lost location starts a repair scan, so this needs no retry.
 		}
 		for target := range t.getLocalTargets(f, plan).All() {
 			if err := t.checkCopy(f, plan, target); err != nil {
 				result.blocker = err
-			} else if len(result.copies) < maxActionCount {
+			} else if len(result.copies) < maxActionCount || result.isUnreportable {
 				result.copies = append(result.copies, chunkAction{plan, target})
 			}
 		}
 		if isOwner && plan.droppable != 0 && len(result.drops) < maxActionCount {
-			// One drop per chunk and turn, because each changes the generation.
-			result.drops = append(result.drops, chunkAction{plan, chooseLocation(plan.droppable, f.inode.GetId())})
+			t.addDrop(&result, plan)
 		}
 		if pinDuration > 0 && plan.isCurrent && plan.desired&inlineSet.With(t.self) == 0 {
 			result.prefetches = append(result.prefetches, plan)
@@ -94,6 +99,24 @@ func (t topology) planWork(f *file, pinDuration time.Duration) work {
 	}
 	result.class = result.chooseClass()
 	return result
+}
+
+// mayHaveOnlyUnreportedCopies is true once every listed location is retired. A copy then searches the unlisted ones.
+func mayHaveOnlyUnreportedCopies(f *file, plan chunkPlan) bool {
+	return plan.held == 0 && plan.isCurrent && !f.objective.SiteDurability
+}
+
+// addDrop adds one drop per chunk and turn, because each changes the generation.
+func (t topology) addDrop(w *work, plan chunkPlan) {
+	plan.desired &= t.reachable | inlineSet
+	if !plan.getKept().SurvivesSiteLoss() {
+		w.blocker = errUnconfirmed
+		return
+	}
+	if plan.getKept().Contains(core.LocationBucket) && !w.file.objective.Allowed.Contains(t.self) {
+		w.bucketReader = chooseLocation(plan.getKept()&^bucketSet, w.file.inode.GetId()) // No byte may pass through this site.
+	}
+	w.drops = append(w.drops, chunkAction{plan, chooseLocation(plan.droppable, w.file.inode.GetId())})
 }
 
 var (
@@ -106,7 +129,7 @@ var (
 // checkCopy returns the error that a copy to target is known to end with.
 func (t topology) checkCopy(f *file, plan chunkPlan, target core.Location) error {
 	switch {
-	case plan.held&(t.reachable|inlineSet) == 0:
+	case plan.held != 0 && plan.held&(t.reachable|inlineSet) == 0:
 		return errNoSource
 	case !t.reachable.Contains(target):
 		return errBucketUnreachable
@@ -125,8 +148,10 @@ func (w *work) chooseClass() workClass {
 		return workClassByPriority[w.file.objective.Priority]
 	case len(w.copies) > 0:
 		return classRepair
-	case len(w.drops) > 0 || w.newOwner != 0:
-		return classMetadata
+	case len(w.drops) > 0:
+		return classDrop
+	case w.newOwner != 0:
+		return classOwner
 	}
 	return ""
 }
@@ -156,11 +181,14 @@ func (w *work) getWeight() int64 {
 		return batchedWeight
 	}
 	var byteCount uint64
-	for _, action := range w.copies {
+	for _, action := range slices.Concat(w.copies, w.drops) {
 		byteCount += uint64(action.chunk.GetLength())
 	}
 	for _, plan := range w.prefetches {
 		byteCount += uint64(plan.chunk.GetLength())
+	}
+	if w.class == classDrop && byteCount <= batchedWeight {
+		return batchedWeight
 	}
 	return getTransferWeight(w.class, byteCount)
 }

@@ -38,6 +38,9 @@ type Alignment struct {
 	Misaligned   Usage           `json:"misaligned"`
 	Unprotected  Usage           `json:"unprotected"` // In fewer than two failure domains.
 	Rules        []RuleAlignment `json:"rules"`
+
+	underReplicated Usage
+	isOutdated      bool
 }
 
 // CollectAlignment requests a survey from the best connected site that answers. In a large
@@ -48,24 +51,42 @@ func CollectAlignment(ctx context.Context, endpoint *transport.Endpoint) *Alignm
 	probes := ProbeNodes(ctx, endpoint)
 	for _, view := range probes.SelectViews(endpoint.Config()) {
 		if response, err := requestPlacementStatus(ctx, endpoint, probes, view.Site, &pb.PlacementStatusRequest{WithSurvey: true}); err == nil {
-			return convertSurvey(view, response.GetSurvey(), time.Unix(0, response.GetSurveyTime()))
+			return convertSurvey(view, response)
 		}
 	}
 	return nil
 }
 
-func convertSurvey(view View, survey *pb.Survey, surveyTime time.Time) *Alignment {
+func convertSurvey(view View, response *pb.PlacementStatus) *Alignment {
+	survey, surveyTime := response.GetSurvey(), time.Unix(0, response.GetSurveyTime())
 	if survey == nil {
 		return nil
 	}
 	alignment := &Alignment{
 		Site: view.Site.Name, MissingSites: view.MissingSites, SurveyTime: surveyTime, Rules: []RuleAlignment{},
 		Total: ConvertUsage(survey.GetTotal()), Misaligned: ConvertUsage(survey.GetMisaligned()), Unprotected: ConvertUsage(survey.GetUnprotected()),
+		underReplicated: GetUnderReplicatedUsage(survey), isOutdated: response.GetSurveyOutdated(),
 	}
 	for _, rule := range survey.GetRules() {
 		alignment.Rules = append(alignment.Rules, RuleAlignment{rule.GetName(), ConvertUsage(rule.GetMatched()), ConvertUsage(rule.GetMisaligned())})
 	}
 	return alignment
+}
+
+// GetUnderReplicatedUsage returns the unprotected files of survey that `durability: site` does not cover.
+func GetUnderReplicatedUsage(survey *pb.Survey) Usage {
+	unprotected, permitted := ConvertUsage(survey.GetUnprotected()), ConvertUsage(survey.GetSiteDurability())
+	return Usage{FileCount: unprotected.FileCount - permitted.FileCount, Size: unprotected.Size - permitted.Size}
+}
+
+// AddAlignmentProblems adds a problem unless alignment, which may be nil, shows that every file is protected.
+func (s *Status) AddAlignmentProblems(alignment *Alignment) {
+	switch {
+	case alignment != nil && alignment.underReplicated.FileCount > 0:
+		s.addProblemf("in fewer than two locations, outside `durability: site`: %s", alignment.underReplicated)
+	case alignment == nil || alignment.isOutdated:
+		s.addProblemf("the survey of unprotected files under the current policy and locations has not completed")
+	}
 }
 
 // ConvertUsage accepts nil.

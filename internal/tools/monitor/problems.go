@@ -103,6 +103,9 @@ func (s *Status) addPlacementProblems(siteName string, placement *pb.SitePlaceme
 	if placement.GetFull() {
 		s.addProblemf("site %s has no space for more instances", siteName)
 	}
+	if placement.GetAuditPending() {
+		s.addProblemf("site %s has not finished the audit of its instances", siteName)
+	}
 	getCause := func(problem *pb.FileProblem) string {
 		return identifierPattern.ReplaceAllString(problem.GetReason(), "")
 	}

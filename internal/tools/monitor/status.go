@@ -117,13 +117,13 @@ func CollectStatus(ctx context.Context, endpoint *transport.Endpoint) *Status {
 
 // collectPlacementStatuses returns one element per site: nil if its leader does not answer.
 func collectPlacementStatuses(ctx context.Context, endpoint *transport.Endpoint, sites []config.Site, probes Probes) []*pb.SitePlacementStatus {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*probeTimeout) // The leader probes its volumes.
 	defer cancel()
 	statuses := make([]*pb.SitePlacementStatus, len(sites))
 	var group sync.WaitGroup
 	for index, site := range sites {
 		group.Go(func() {
-			if response, _ := requestPlacementStatus(ctx, endpoint, probes, site, &pb.PlacementStatusRequest{}); len(response.GetSites()) > 0 {
+			if response, _ := requestPlacementStatus(ctx, endpoint, probes, site, &pb.PlacementStatusRequest{AuditPath: []byte("/")}); len(response.GetSites()) > 0 {
 				statuses[index] = response.GetSites()[0]
 			}
 		})
@@ -168,6 +168,9 @@ func (s *Status) addSite(site config.Site, probes Probes, placement *pb.SitePlac
 	}
 	s.Sites = append(s.Sites, summary)
 	s.addNodeProblems(s.Nodes[firstNodeIndex:])
+	if placement == nil && summary.State == StateReady {
+		s.addProblemf("the placement service of site %s does not answer", site.Name)
+	}
 	s.addPlacementProblems(site.Name, placement)
 	for _, failures := range leader.Meta.GetFailedSaves() {
 		s.FailedSaves = append(s.FailedSaves, FailedSaves{

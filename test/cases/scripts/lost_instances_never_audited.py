@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
+# Variant: --three-volumes
 """S12, R21, G2: a site that lost every local copy of some chunks does not refetch them, so a later loss of one site destroys saved files.
 
 By default mum has one volume, whose disk is replaced. With --three-volumes it has three, of which two are lost in turn.
