@@ -11,7 +11,6 @@ import (
 )
 
 func TestCloneOfCorruptRecordsFails(t *testing.T) {
-	t.Parallel()
 	c := startCodedCluster(t, 1, 2)
 	source := c.saveChunk(frameSize)
 	cloneSource := func() error {
