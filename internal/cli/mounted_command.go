@@ -18,6 +18,8 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/mount"
 	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
+	"github.com/tallowmere/shotfs/internal/tools/changefeed"
+	"github.com/tallowmere/shotfs/internal/tools/restore"
 )
 
 // accessByMountedCommand lists the commands that a mount runs, with the access that each needs to a
@@ -87,6 +89,7 @@ func authorizeMountedCommand(ctx context.Context, mounted *mount.Command) error 
 }
 
 // checkCallerAccess fails if the user of a mounted command cannot reach namespacePath or, if that is a directory, lacks access to it.
+// For a file, write access is required of the file or of its directory.
 func checkCallerAccess(ctx context.Context, namespacePath string, access uint32) error {
 	mounted := getMountedCommand(ctx)
 	if mounted == nil {
@@ -108,12 +111,46 @@ func checkCallerAccess(ctx context.Context, namespacePath string, access uint32)
 	if inode := resolved.Inode; len(inode.GetSymlinkTarget()) > 0 || core.IsDirectory(inode) && !mounted.Caller.HasAccess(inode, access) {
 		return core.Errorf(core.KindPermission, "%s: permission denied for uid %d", namespacePath, mounted.Caller.UID)
 	}
+	if !mounted.Caller.HasAccess(resolved.Inode, access&unix.W_OK) {
+		return checkCallerAccess(ctx, path.Dir(namespacePath), unix.W_OK)
+	}
 	return nil
 }
 
 // isHiddenFromCaller reports whether the user of a mounted command could not list the name at namespacePath.
 func isHiddenFromCaller(ctx context.Context, namespacePath string) (bool, error) {
-	err := checkCallerAccess(ctx, path.Dir(namespacePath), listAccess)
+	return classifyAccessError(checkCallerAccess(ctx, path.Dir(namespacePath), listAccess))
+}
+
+// wasHiddenFromCaller is isHiddenFromCaller for the time of event, by the ancestors and permissions that the directory had then.
+// It does not hide the arrival of a version that is still current, which the user can see now.
+func wasHiddenFromCaller(ctx context.Context, namespacePath string, event *changefeed.Event) (bool, error) {
+	mounted := getMountedCommand(ctx)
+	if mounted == nil || mounted.Caller.UID == 0 {
+		return false, nil
+	}
+	reader := restore.Reader{Meta: mounted.Client.Meta(), Caller: mounted.Caller}
+	directory, err := reader.Meta.ResolvePath(ctx, path.Dir(namespacePath), false)
+	if err != nil {
+		return classifyAccessError(err)
+	}
+	_, err = reader.Meta.QueryOne(ctx, reader.NewAccessQuery(directory.Inode, event.Time.UnixNano(), listAccess))
+	if core.GetKind(err) == core.KindUnsupported {
+		return false, nil
+	}
+	if core.GetKind(err) != core.KindPermission || event.Type == changefeed.Removed || namespacePath != event.Path {
+		return classifyAccessError(err)
+	}
+	current, err := reader.Meta.ResolvePath(ctx, namespacePath, false)
+	if err != nil {
+		return classifyAccessError(err)
+	}
+	version := current.Inode.GetVersion()
+	return version.GetNumber() != event.Version || version.GetSize() != event.Size, nil
+}
+
+// classifyAccessError reports whether err hides a name, and returns it if it is a failure of another kind.
+func classifyAccessError(err error) (bool, error) {
 	if kind := core.GetKind(err); kind == core.KindPermission || kind == core.KindNotFound || kind == core.KindNotDirectory {
 		return true, nil
 	}

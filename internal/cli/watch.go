@@ -77,6 +77,9 @@ func filterEvent(ctx context.Context, event *changefeed.Event) (isVisible bool, 
 			continue
 		}
 		isHidden, err := isHiddenFromCaller(ctx, *eventPath)
+		if !isHidden {
+			isHidden, err = wasHiddenFromCaller(ctx, *eventPath, event)
+		}
 		if err != nil {
 			return false, err
 		}

@@ -23,7 +23,7 @@ func (c *Client) applySiteState(state *pb.SiteState) {
 	c.volumes.SetNodeStates(state.GetNodeStates())
 	c.volumes.SetClusterVersion(state.GetClusterVersion())
 	c.policy.Store(&activePolicy{isOffline: state.GetOffline(), parse: sync.OnceValues(func() (*policy.Policy, error) {
-		return policy.Parse(state.GetPolicy().GetSource(), state.GetSites())
+		return policy.ParseExcerpt(state.GetPolicy().GetSource(), state.GetSites())
 	})})
 }
 

@@ -2,7 +2,6 @@ package meta
 
 import (
 	"path"
-	"slices"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
@@ -30,8 +29,8 @@ func (a authorizer) checkAnyPath(inode uint64, isAllowed func(absolutePath strin
 	if a.identity.Subtree == "" {
 		return nil
 	}
-	paths, err := a.view.GetPaths(core.InodeID(inode))
-	if err == nil && !slices.ContainsFunc(paths, isAllowed) {
+	allowedPath, err := a.view.FindPath(core.InodeID(inode), isAllowed)
+	if err == nil && allowedPath == "" {
 		return a.newSubtreeError()
 	}
 	return err
@@ -65,6 +64,8 @@ func (a authorizer) checkQuery(query *pb.Query) error {
 	switch request := query.GetQuery().(type) {
 	case *pb.Query_GetInode:
 		return a.checkTraversal(request.GetInode, nil)
+	case *pb.Query_PastAccess:
+		return a.checkTraversal(request.PastAccess.GetInode(), nil)
 	case *pb.Query_List:
 		return a.checkInodes(request.List.GetDirectory())
 	case *pb.Query_ListDeleted:

@@ -37,6 +37,8 @@ func (e queryExecutor) executeQuery(query *pb.Query) (*pb.Answer, error) {
 		return e.listNameHistory(request.NameHistory)
 	case *pb.Query_PastInode:
 		return e.getPastInode(request.PastInode, withChunks)
+	case *pb.Query_PastAccess:
+		return &pb.Answer{}, e.view.CheckPastAccess(request.PastAccess, cmp.Or(e.identity.Subtree, "/"))
 	case *pb.Query_GetPaths:
 		return e.listPaths(request.GetPaths)
 	case *pb.Query_Resolve:

@@ -16,7 +16,7 @@ import (
 
 const (
 	// responseSizeLimit is the size after which a response takes no further answer.
-	responseSizeLimit = 4 << 20
+	responseSizeLimit = namespace.MaxPageSize
 	// waitingNoticeDelay is well below the silence after which a client tries another node.
 	waitingNoticeDelay = 150 * time.Millisecond
 	// A request that follows its client's previous response within sequenceGap may be one step
@@ -83,11 +83,16 @@ func (s *server) answerRequest(identity transport.Identity, request *pb.ReadRequ
 		responseSize := 0
 		for _, query := range request.GetQueries() {
 			answer, err := executor.executeQuery(query)
+			size := proto.Size(answer)
+			if size > namespace.MaxAnswerSize { // An oversized response would fail every query of the request.
+				err = core.Errorf(core.KindTooLarge, "the answer has %d bytes, the limit is %d", size, namespace.MaxAnswerSize)
+			}
 			if err != nil {
 				answer = &pb.Answer{Error: core.EncodeError(err)}
+				size = proto.Size(answer)
 			}
 			response.Answers = append(response.Answers, answer)
-			responseSize += proto.Size(answer)
+			responseSize += size
 			if responseSize >= responseSizeLimit {
 				break
 			}

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"context"
 	"path"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/namespace"
+	"github.com/tallowmere/shotfs/internal/policy"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -16,6 +18,7 @@ const (
 	watchHeartbeatInterval = 250 * time.Millisecond
 	watchBatchSize         = 256 << 10
 	maxWatchPatternLength  = 1024
+	maxWatchPatternCount   = 1024 // After brace expansion.
 )
 
 // watcher turns the records after a vector into the events of one WatchRequest.
@@ -24,6 +27,7 @@ type watcher struct {
 	readLocal func(viewFunc) error
 	send      func(*pb.WatchResponse) error
 	filter    watchFilter
+	subtree   string
 	// vector covers the records whose events are all sent or in events.
 	vector core.Vector
 	events []*pb.WatchEvent
@@ -46,7 +50,7 @@ func (s *server) Watch(request *pb.WatchRequest, stream pb.Meta_WatchServer) err
 			return err
 		})
 		if err == nil {
-			err = w.emitBatch(batch)
+			err = w.emitBatch(ctx, batch)
 		}
 		if err == nil && (len(w.events) > 0 || time.Since(lastSendTime) >= watchHeartbeatInterval) {
 			err, lastSendTime = w.flushEvents(), time.Now()
@@ -66,18 +70,30 @@ func (s *server) Watch(request *pb.WatchRequest, stream pb.Meta_WatchServer) err
 }
 
 func newWatcher(request *pb.WatchRequest, identity transport.Identity) (w *watcher, err error) {
-	w = &watcher{filter: watchFilter{root: path.Clean(string(request.GetPath())), pattern: request.GetMatch()}}
+	w = &watcher{filter: watchFilter{root: path.Clean(string(request.GetPath()))}, subtree: identity.Subtree}
 	switch access := (authorizer{identity: identity}); {
 	case !path.IsAbs(w.filter.root):
 		err = core.Errorf(core.KindInvalid, "watch path %.80q is not absolute", request.GetPath())
 	case !access.isInSubtree(w.filter.root):
 		err = access.newSubtreeError()
-	case len(w.filter.pattern) > maxWatchPatternLength || !doublestar.ValidatePattern(w.filter.pattern):
-		err = core.Errorf(core.KindInvalid, "match %.80q is not a valid glob of at most %d bytes", w.filter.pattern, maxWatchPatternLength)
 	case request.GetCursor() != "":
 		w.vector, err = parseCursor(request.GetCursor())
 	}
+	if err == nil && request.GetMatch() != "" {
+		w.filter.patterns, err = expandWatchPattern(request.GetMatch())
+	}
 	return w, err
+}
+
+func expandWatchPattern(pattern string) ([]string, error) {
+	if len(pattern) > maxWatchPatternLength || !doublestar.ValidatePattern(pattern) {
+		return nil, core.Errorf(core.KindInvalid, "match %.80q is not a valid glob of at most %d bytes", pattern, maxWatchPatternLength)
+	}
+	patterns := policy.ExpandBraces(pattern, maxWatchPatternCount)
+	if patterns == nil {
+		return nil, core.Errorf(core.KindInvalid, "match %.80q has more than %d brace alternatives", pattern, maxWatchPatternCount)
+	}
+	return patterns, nil
 }
 
 // recordEvents is a record with its events, not yet filtered.
@@ -96,7 +112,7 @@ func (w *watcher) readBatch(view *namespace.View) (batch []recordEvents, err err
 	if err != nil {
 		return nil, err
 	}
-	resolver := eventResolver{view: view, directoryPaths: map[uint64]string{}}
+	resolver := eventResolver{view: view, subtree: w.subtree, directoryPaths: map[uint64]string{}}
 	for _, record := range records {
 		batch = append(batch, recordEvents{record: record, events: resolver.resolveEvents(record)})
 	}
@@ -105,12 +121,12 @@ func (w *watcher) readBatch(view *namespace.View) (batch []recordEvents, err err
 
 // emitBatch gives a record's last event the cursor after the record, and its other
 // events the cursor before it. Resuming inside a record repeats events and skips none.
-func (w *watcher) emitBatch(batch []recordEvents) error {
+func (w *watcher) emitBatch(ctx context.Context, batch []recordEvents) error {
 	for _, item := range batch {
 		var lastEvent *pb.WatchEvent
 		emit := func(event *pb.WatchEvent) (err error) {
-			if !w.filter.filterEvent(event) {
-				return nil
+			if ctx.Err() != nil || !w.filter.filterEvent(event) {
+				return ctx.Err()
 			}
 			if len(w.events) >= core.MaxQueryCount {
 				err = w.flushEvents()

@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/bmatcuk/doublestar/v4"
@@ -16,6 +17,7 @@ import (
 // that a watcher can open them. The first storage error is kept in err.
 type eventResolver struct {
 	view           *namespace.View
+	subtree        string // Of the watcher's certificate, or empty.
 	directoryPaths map[uint64]string
 	err            error
 }
@@ -24,7 +26,7 @@ func (r *eventResolver) resolveEvents(record *pb.Record) []*pb.WatchEvent {
 	events := make([]*pb.WatchEvent, len(record.GetEvents()))
 	for index, event := range record.GetEvents() {
 		events[index] = &pb.WatchEvent{
-			Type: event.GetType(), Path: r.resolveLink(event.GetLink()), PreviousPath: r.resolveLink(event.GetPreviousLink()),
+			Type: event.GetType(), Path: r.resolveLink(event.GetLink(), record.GetTime()), PreviousPath: r.resolveLink(event.GetPreviousLink(), record.GetTime()),
 			Inode: event.GetInode(), FileType: event.GetFileType(), VersionNumber: event.GetVersionNumber(), Size: event.GetSize(),
 			Origin: record.GetOrigin(), Time: record.GetTime(),
 		}
@@ -32,8 +34,15 @@ func (r *eventResolver) resolveEvents(record *pb.Record) []*pb.WatchEvent {
 	return events
 }
 
-// resolveLink returns nil if link is nil, or its directory is deleted and has expired.
-func (r *eventResolver) resolveLink(link *pb.Link) []byte {
+// wasOutsideSubtree reports whether the directory of link has entered the subtree since commitTime.
+func (r *eventResolver) wasOutsideSubtree(link *pb.Link, commitTime int64) bool {
+	directoryPath, err := r.view.EstimatePastPath(core.InodeID(link.GetParent()), commitTime)
+	r.err = cmp.Or(r.err, err)
+	return !core.IsWithin(path.Join(directoryPath, string(link.GetName())), r.subtree)
+}
+
+// resolveLink returns nil if link is nil, was outside the subtree at commitTime, or its directory is deleted and has expired.
+func (r *eventResolver) resolveLink(link *pb.Link, commitTime int64) []byte {
 	if link == nil {
 		return nil
 	}
@@ -46,10 +55,11 @@ func (r *eventResolver) resolveLink(link *pb.Link) []byte {
 		directoryPath = cmp.Or(paths...)
 		r.directoryPaths[link.GetParent()] = directoryPath
 	}
-	if directoryPath == "" {
+	linkPath := path.Join(directoryPath, string(link.GetName()))
+	if directoryPath == "" || (r.subtree != "" && core.IsWithin(linkPath, r.subtree) && r.wasOutsideSubtree(link, commitTime)) {
 		return nil
 	}
-	return []byte(path.Join(directoryPath, string(link.GetName())))
+	return []byte(linkPath)
 }
 
 // newChildEvent returns the event that the rename of a directory implies for one of its entries.
@@ -64,23 +74,25 @@ func newChildEvent(parent *pb.WatchEvent, entry *pb.DirectoryEntry) *pb.WatchEve
 	}
 }
 
-// watchFilter selects the paths at or below root that match pattern, if there is one.
+// watchFilter selects the paths at or below root that match one of patterns, if there are any.
 type watchFilter struct {
-	root, pattern string
+	root     string
+	patterns []string
 }
 
 func (f watchFilter) matchesPath(absolutePath string) bool {
 	if !core.IsWithin(absolutePath, f.root) {
 		return false
 	}
-	return f.pattern == "" || doublestar.MatchUnvalidated(f.pattern, strings.TrimPrefix(absolutePath[len(f.root):], "/"))
+	relativePath := strings.TrimPrefix(absolutePath[len(f.root):], "/")
+	return f.patterns == nil || slices.ContainsFunc(f.patterns, func(pattern string) bool { return doublestar.MatchUnvalidated(pattern, relativePath) })
 }
 
 // needsDescendants reports whether the arrival of a directory at directoryPath
 // can bring selected paths that the directory's own event does not stand for.
 func (f watchFilter) needsDescendants(directoryPath string) bool {
 	if core.IsWithin(directoryPath, f.root) {
-		return f.pattern != ""
+		return f.patterns != nil
 	}
 	return core.IsWithin(f.root, directoryPath)
 }

@@ -72,3 +72,11 @@ func FuzzParseCursor(f *testing.F) {
 		require.Equal(t, vector, reparsed)
 	})
 }
+
+func TestWatchPatternHasALimitOfAlternatives(t *testing.T) {
+	patterns, err := expandWatchPattern("{a,b}/*.{exr,json}")
+	require.NoError(t, err)
+	require.True(t, watchFilter{root: "/shots", patterns: patterns}.matchesPath("/shots/b/manifest.json"))
+	_, err = expandWatchPattern(strings.Repeat("{,}", 60))
+	coretest.RequireKind(t, core.KindInvalid, err)
+}

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -46,6 +47,11 @@ func Parse(source []byte, sites []*pb.SiteInfo) (*Policy, error) {
 	if len(source) > core.MaxPolicySize {
 		return nil, core.Errorf(core.KindInvalid, "policy has %d bytes, the limit is %d", len(source), core.MaxPolicySize)
 	}
+	return ParseExcerpt(source, sites)
+}
+
+// ParseExcerpt is Parse for the result of BuildExcerpt, which can exceed core.MaxPolicySize.
+func ParseExcerpt(source []byte, sites []*pb.SiteInfo) (*Policy, error) {
 	var root yaml.Node
 	if _, err := config.DecodeYAML(source, &root); err != nil {
 		return nil, err
@@ -70,7 +76,21 @@ func ParseCandidate(source []byte, sites []*pb.SiteInfo, hasBucket bool) (*Polic
 	if candidate == nil {
 		return nil, config.NewLineError(1, `expected the key rules; write "rules: []" for a policy without rules`)
 	}
-	return candidate, candidate.CheckLocations(GetAvailableLocations(sites, hasBucket))
+	return candidate, cmp.Or(candidate.CheckExpandedSize(), candidate.CheckLocations(GetAvailableLocations(sites, hasBucket)))
+}
+
+// CheckExpandedSize fails if the patterns are too long for an excerpt or a stored tree walk. Parse accepts them, for a stored policy.
+func (p *Policy) CheckExpandedSize() error {
+	size := 0
+	for _, rule := range p.Rules() {
+		for _, segments := range rule.patterns {
+			size += len(strings.Join(segments, "/"))
+			if size > maxExpandedSize {
+				return rule.newError("takes the policy's globs past the limit of %d bytes after alias and brace expansion", maxExpandedSize)
+			}
+		}
+	}
+	return nil
 }
 
 // GetAvailableLocations returns the unretired sites and, with hasBucket, the bucket.

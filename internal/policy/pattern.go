@@ -17,6 +17,8 @@ const (
 	MaxPatternDepth = 32
 	// MaxPatternCount is the number of globs in a policy, after brace expansion.
 	MaxPatternCount = 20000
+	// maxExpandedSize is the length in bytes of all globs of a new policy, after alias and brace expansion.
+	maxExpandedSize = 4 << 20
 )
 
 var errTooManyPatterns = fmt.Errorf("the policy has more than %d patterns after brace expansion", MaxPatternCount)
@@ -27,23 +29,36 @@ func parseGlob(glob string, maxCount int) ([][]string, error) {
 	if !doublestar.ValidatePattern(glob) {
 		return nil, fmt.Errorf("pattern %q has an unbalanced bracket, brace or escape", glob)
 	}
+	alternatives := ExpandBraces(glob, maxCount)
+	if alternatives == nil {
+		return nil, errTooManyPatterns
+	}
 	var patterns [][]string
+	for _, alternative := range alternatives {
+		segments, err := splitPattern(alternative)
+		if err != nil {
+			return nil, fmt.Errorf("pattern %q %w", glob, err)
+		}
+		patterns = append(patterns, segments)
+	}
+	return patterns, nil
+}
+
+// ExpandBraces returns the brace alternatives of a valid glob, or nil if there are more than maxCount.
+// Matching a glob that has braces can take exponential time.
+func ExpandBraces(glob string, maxCount int) (expanded []string) {
 	for pending := []string{glob}; len(pending) > 0; {
-		if len(patterns)+len(pending) > maxCount {
-			return nil, errTooManyPatterns
+		if len(expanded)+len(pending) > maxCount {
+			return nil
 		}
 		next := pending[0]
 		alternatives := expandFirstBrace(next)
 		pending = append(pending[1:], alternatives...)
 		if alternatives == nil {
-			segments, err := splitPattern(next)
-			if err != nil {
-				return nil, fmt.Errorf("pattern %q %w", glob, err)
-			}
-			patterns = append(patterns, segments)
+			expanded = append(expanded, next)
 		}
 	}
-	return patterns, nil
+	return expanded
 }
 
 // expandFirstBrace returns a glob for each alternative of the first brace group

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -39,6 +40,23 @@ func (s Scope) EvaluateEntry(name string, attributes Attributes, now int64) Obje
 	var indexBuffer [typicalMatchCount]int
 	states := advanceStates(stateBuffer[:0], s.states, name, attributes.IsDirectory)
 	return s.policy.combineRules(appendRuleIndexes(indexBuffer[:0], states), isLiveByDefault(name), attributes, now)
+}
+
+// EvaluateEntries is EvaluateLinks for names that are given with the Scope of their directory.
+func (p *Policy) EvaluateEntries(entries iter.Seq2[Scope, string], attributes Attributes, now int64) Objective {
+	var ruleIndexes []int
+	defaultLive, isSiteDurable := false, true
+	for scope, name := range entries {
+		matches := appendRuleIndexes(nil, advanceStates(nil, scope.states, name, attributes.IsDirectory))
+		ruleIndexes = append(ruleIndexes, matches...)
+		slices.Sort(ruleIndexes)
+		ruleIndexes = slices.Compact(ruleIndexes)
+		defaultLive = defaultLive || isLiveByDefault(name)
+		isSiteDurable = isSiteDurable && p.combineRules(matches, false, attributes, now).SiteDurability
+	}
+	objective := p.combineRules(ruleIndexes, defaultLive, attributes, now)
+	objective.SiteDurability = objective.SiteDurability && isSiteDurable
+	return objective
 }
 
 // CanMatchBelow reports whether a rule's pattern can match a path below the directory.

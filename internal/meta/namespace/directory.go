@@ -6,14 +6,26 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // maxAncestorCount ends the walk up a corrupt, cyclic tree. It exceeds
-// core.MaxDirectoryDepth because a move checks only the depth of the moved directory itself.
+// core.MaxDirectoryDepth because a move below cluster version 4 checks only the depth of the moved directory itself.
 const maxAncestorCount = 1 << 24
+
+const (
+	// MaxPageSize is the encoded size after which a page takes no further element.
+	MaxPageSize = 4 << 20
+	// MaxAnswerSize leaves space in a message for one page and the site state.
+	MaxAnswerSize = core.MaxMessageSize - 3*MaxPageSize
+	// expansionBatchSize is the number of entries whose inodes a listing loads before it checks its size.
+	expansionBatchSize = 64
+)
 
 // Detail selects how much of each inode a listing returns.
 type Detail int
@@ -114,12 +126,18 @@ func (v *View) ListDeletedEntries(directory core.InodeID, afterName []byte, limi
 	return v.finishListing(link.Parent, entries, limit, max(detail, DetailAttributes))
 }
 
-// finishListing cuts entries to limit and loads their inodes as detail requires.
+// finishListing cuts entries to limit and to MaxPageSize, and loads their inodes as detail requires.
 func (v *View) finishListing(directory uint64, entries []*pb.DirectoryEntry, limit int, detail Detail) ([]*pb.DirectoryEntry, bool, error) {
 	hasMore := len(entries) > limit
 	entries = entries[:max(0, min(limit, len(entries)))]
-	if detail != DetailType {
-		v.expandEntries(entries, detail)
+	for index, size := 0, 0; detail != DetailType && index < len(entries); index++ {
+		if index%expansionBatchSize == 0 {
+			v.expandEntries(entries[index:min(index+expansionBatchSize, len(entries))], detail)
+		}
+		size += proto.Size(entries[index])
+		if size > MaxPageSize && index > 0 {
+			entries, hasMore = entries[:index], true
+		}
 	}
 	entries, err := finishRead(v, entries, checkDirectory(directory, v.findInode(directory)))
 	return entries, hasMore, err
@@ -178,15 +196,62 @@ func (v *View) getPath(link *pb.Link) string {
 	return string(append(path, link.GetName()...))
 }
 
-func (v *View) listPaths(node *inode) []string {
-	if !node.isLinked() {
-		return []string{string(node.Deletion.Path)}
+// scanPaths yields the path of each name of node or, if it is deleted, its path at that time.
+// All paths of one file together can have 16 GB.
+func (v *View) scanPaths(node *inode) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		if !node.isLinked() {
+			yield(string(node.Deletion.Path))
+			return
+		}
+		var parent uint64
+		var prefix string
+		for _, link := range v.listLinks(node, core.MaxLinkCount) {
+			if prefix == "" || link.Parent != parent {
+				parent, prefix = link.Parent, v.getPath(&pb.Link{Parent: link.Parent})
+			}
+			if !yield(prefix + string(link.Name)) {
+				return
+			}
+		}
 	}
-	var paths []string
-	for _, link := range v.listLinks(node, core.MaxLinkCount) {
-		paths = append(paths, v.getPath(link))
+}
+
+func (v *View) listPaths(node *inode) []string { return slices.Collect(v.scanPaths(node)) }
+
+// FindPath returns the first of the paths of GetPaths for which isSelected is true, or "".
+func (v *View) FindPath(id core.InodeID, isSelected func(path string) bool) (string, error) {
+	return readFromInode(v, id, func(node *inode) string {
+		for path := range v.scanPaths(node) {
+			if isSelected(path) {
+				return path
+			}
+		}
+		return ""
+	})
+}
+
+// GetPresentPath returns one path of an inode. A deleted inode has its last name, in the present path of its directory.
+func (v *View) GetPresentPath(id core.InodeID) (string, error) {
+	return readFromInode(v, id, v.getPresentPath)
+}
+
+func (v *View) getPresentPath(node *inode) string {
+	var names []string
+	for !node.isLinked() && len(names) < maxAncestorCount {
+		parent := v.findInode(node.Parent)
+		if parent == nil {
+			break
+		}
+		names, node = append(names, string(node.Name)), parent
 	}
-	return paths
+	if node.isLinked() {
+		names = append(names, v.getPath(node.getLink()))
+	} else {
+		names = append(names, string(node.Deletion.Path))
+	}
+	slices.Reverse(names)
+	return strings.Join(names, "/")
 }
 
 func (v *View) listLinks(node *inode, limit int) []*pb.Link {
@@ -200,7 +265,17 @@ func (v *View) listLinks(node *inode, limit int) []*pb.Link {
 
 // GetPaths returns the absolute path of each name of an inode. For a deleted
 // inode it returns the path at the time of deletion.
-func (v *View) GetPaths(id core.InodeID) ([]string, error) { return readFromInode(v, id, v.listPaths) }
+func (v *View) GetPaths(id core.InodeID) (paths []string, err error) {
+	size := 0
+	_, err = v.FindPath(id, func(path string) bool {
+		paths, size = append(paths, path), size+len(path)
+		return size > MaxAnswerSize
+	})
+	if size > MaxAnswerSize {
+		return nil, core.Errorf(core.KindTooLarge, "the paths of inode %d have more than %d bytes", id, MaxAnswerSize)
+	}
+	return finishRead(v, paths, err)
+}
 
 // ListLinks returns the names of an inode: none if it is deleted.
 func (v *View) ListLinks(id core.InodeID) ([]*pb.Link, error) {

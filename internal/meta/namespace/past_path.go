@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"path"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -16,22 +18,48 @@ type pathTracer struct {
 	*View
 	pastTime  int64
 	stepCount int
+	// skipsGaps takes a name whose rename has expired to have been in the directory that it came from.
+	skipsGaps bool
+	// isSearchable, unless nil, selects the directories through which a path may lead.
+	isSearchable func(directory uint64, path string) bool
 }
 
-// GetPastPaths returns the paths that the names of an inode had at pastTime. It omits a name that did not
-// exist then, or whose history has expired. A rename at cluster version 2 is taken not to have happened.
+// GetPastPaths returns the paths that the names of an inode had at pastTime. It omits a hard link that did not
+// exist then, and a name whose history has expired. A rename at cluster version 2 is taken not to have happened.
 func (v *View) GetPastPaths(id core.InodeID, pastTime int64) ([]string, error) {
 	return readFromInode(v, id, (&pathTracer{View: v, pastTime: pastTime}).tracePaths)
 }
 
+// EstimatePastPath is GetPastPaths for a directory. It assumes that no move preceded one whose history has expired.
+func (v *View) EstimatePastPath(directory core.InodeID, pastTime int64) (string, error) {
+	paths, err := readFromInode(v, directory, (&pathTracer{View: v, pastTime: pastTime, skipsGaps: true}).tracePaths)
+	return cmp.Or(paths...), err
+}
+
 // GetVersionPaths returns the paths that a file had when one of its versions was last current.
 func (v *View) GetVersionPaths(id core.InodeID, number uint64) ([]string, error) {
-	return readFromInode(v, id, func(node *inode) []string {
-		if stored := v.findRetainedVersion(node, number); stored != nil {
-			return (&pathTracer{View: v, pastTime: stored.SupersedeTime - 1}).tracePaths(node)
-		}
-		return v.listPaths(node)
-	})
+	if stored := v.findRetainedVersion(&inode{id: uint64(id)}, number); stored != nil {
+		return v.GetPastPaths(id, stored.SupersedeTime-1)
+	}
+	return v.GetPaths(id)
+}
+
+// CheckPastAccess answers query. It ignores the permissions of the directories above the path subtree.
+func (v *View) CheckPastAccess(query *pb.PastAccessQuery, subtree string) error {
+	user := core.DecodeCredentials(query.GetUser())
+	getPastInode := func(id uint64) *pb.Inode {
+		past, _, _ := v.GetPastInode(core.InodeID(id), query.GetTime(), false) // Nil grants nothing, and a storage error is sticky.
+		return past
+	}
+	past := getPastInode(query.GetInode())
+	tracer := &pathTracer{View: v, pastTime: query.GetTime(), skipsGaps: user.IsOwner(past), isSearchable: func(directory uint64, path string) bool {
+		return (path != subtree && core.IsWithin(subtree, path)) || user.HasAccess(getPastInode(directory), unix.X_OK)
+	}}
+	paths, err := readFromInode(v, core.InodeID(query.GetInode()), tracer.tracePaths)
+	if err == nil && (len(paths) == 0 || !user.HasAccess(past, query.GetAccess())) {
+		return core.Errorf(core.KindPermission, "user %d could not reach inode %d at time %d", user.UID, query.GetInode(), query.GetTime())
+	}
+	return err
 }
 
 func (t *pathTracer) tracePaths(node *inode) (paths []string) {
@@ -46,8 +74,8 @@ func (t *pathTracer) tracePaths(node *inode) (paths []string) {
 	default:
 		if removal := t.findRemoval(node.Parent, node.Deletion.Time, node); removal != nil {
 			return t.traceEntry(node, &pb.Link{Parent: node.Parent, Name: removal.Name}, removal.Entry)
-		} else if node.Deletion.Time <= t.readHistoryStartTime() {
-			return t.listPaths(node)
+		} else if t.skipsGaps || node.Deletion.Time <= t.readHistoryStartTime() {
+			return []string{string(node.Deletion.Path)}
 		}
 	}
 	return paths
@@ -62,17 +90,30 @@ func (t *pathTracer) traceEntry(node *inode, link *pb.Link, value []byte) []stri
 	if origin := t.decodeLinkOrigin(value); origin.Time > t.pastTime {
 		parent, removalTime := cmp.Or(origin.PreviousParent, link.Parent), origin.Time-origin.UnlinkedDuration
 		if removal := t.findRemoval(parent, removalTime, node); removal != nil {
+			defer func(pastTime int64) { t.pastTime = pastTime }(t.pastTime)
+			t.pastTime = min(t.pastTime, removalTime-1) // While it was deleted, it did not follow its directory.
 			return t.traceEntry(node, &pb.Link{Parent: parent, Name: removal.Name}, removal.Entry)
 		}
-		if wasDeletedAtVersion2 := parent == link.Parent && removalTime <= t.readHistoryStartTime(); !wasDeletedAtVersion2 {
+		if !t.skipsGaps && (parent != link.Parent || !t.isFirstName(node, parent, removalTime)) {
 			return nil
 		}
+		link = &pb.Link{Parent: parent, Name: link.Name}
 	}
 	paths := t.tracePaths(t.findInode(link.Parent))
+	if len(paths) > 0 && t.isSearchable != nil && !t.isSearchable(link.Parent, paths[0]) {
+		return nil
+	}
 	for index := range paths {
 		paths[index] = path.Join(paths[index], string(link.Name))
 	}
 	return paths
+}
+
+// isFirstName reports whether history has no name of node before the one that it got in parent at linkTime.
+// A change to an inode can precede its creation, by the clocks of two sites.
+func (v *View) isFirstName(node *inode, parent uint64, linkTime int64) bool {
+	directory := v.findInode(parent)
+	return linkTime <= v.readHistoryStartTime() || (!node.HardLinked && directory != nil && directory.History.GetExpiredRemovalTime() < linkTime)
 }
 
 // findRemoval returns the first removal of a name of node from the directory parent at removalTime, or nil.

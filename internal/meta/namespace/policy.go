@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"iter"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -68,7 +69,56 @@ func (v *View) getObjective(node *inode, now int64) policy.Objective {
 	if v.loadPolicy() == nil {
 		return v.evaluatePath("/", node, now) // Without rules, every path has the defaults.
 	}
-	return v.loadPolicy().EvaluateLinks(v.listPaths(node), node.getPolicyAttributes(), now)
+	return v.evaluateRules(v.loadPolicy(), node, now)
+}
+
+// EvaluateRules is GetObjective for any policy.
+func (v *View) EvaluateRules(rules *policy.Policy, id core.InodeID, now int64) (policy.Objective, error) {
+	return readFromInode(v, id, func(node *inode) policy.Objective { return v.evaluateRules(rules, node, now) })
+}
+
+func (v *View) evaluateRules(rules *policy.Policy, node *inode, now int64) policy.Objective {
+	attributes := node.getPolicyAttributes()
+	if node.isLinked() && node.HardLinked {
+		return rules.EvaluateEntries(v.scanScopes(rules, node), attributes, now)
+	}
+	objective := rules.Evaluate(v.getRulePath(node), attributes, now)
+	if !node.isLinked() { // A move of its directory neither frees it from residency, nor adds a copy to it.
+		atDeletion := rules.Evaluate(string(node.Deletion.Path), attributes, now)
+		objective.Allowed, objective.PlaceOn = objective.Allowed&atDeletion.Allowed, objective.PlaceOn&atDeletion.Allowed
+		objective.Confined, objective.SiteDurability = objective.Confined || atDeletion.Confined, atDeletion.SiteDurability
+	}
+	return objective
+}
+
+// getRulePath returns the path by which rules match node, which has at most one name.
+func (v *View) getRulePath(node *inode) string {
+	if !node.isLinked() && !v.hasClusterVersion(core.ClusterVersion4) {
+		return string(node.Deletion.Path)
+	}
+	return v.getPresentPath(node)
+}
+
+// scanScopes yields each name of node with the scope of its directory. It matches each ancestor once, and builds no path.
+func (v *View) scanScopes(rules *policy.Policy, node *inode) iter.Seq2[policy.Scope, string] {
+	return func(yield func(policy.Scope, string) bool) {
+		scopeByID := map[uint64]policy.Scope{rootInode: rules.GetScope("/")}
+		for _, link := range v.listLinks(node, core.MaxLinkCount) {
+			var unmatched []*inode
+			scope, isMatched := scopeByID[link.Parent]
+			for id := link.Parent; !isMatched && v.err == nil && len(unmatched) < maxAncestorCount; scope, isMatched = scopeByID[id] {
+				directory := v.loadDirectory(id)
+				unmatched, id = append(unmatched, directory), directory.Parent
+			}
+			for _, directory := range slices.Backward(unmatched) {
+				scope = scope.EnterDirectory(string(directory.Name))
+				scopeByID[directory.id] = scope
+			}
+			if !yield(scope, string(link.Name)) {
+				return
+			}
+		}
+	}
 }
 
 // GetObjective evaluates the active policy for all names of an inode, at time now.

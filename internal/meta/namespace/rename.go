@@ -144,6 +144,9 @@ func (p *planner) checkMove(node *inode, sourcePath, destinationPath string) err
 
 // needsUpgrade reports whether the move takes an unprotected file out of `durability: site`.
 func (p *planner) needsUpgrade(node *inode, sourcePath, destinationPath string) bool {
+	if !node.isLinked() {
+		sourcePath = string(node.Deletion.Path)
+	}
 	return node.UnprotectedExtentCount > 0 &&
 		p.evaluatePath(sourcePath, node, p.now).SiteDurability && !p.evaluatePath(destinationPath, node, p.now).SiteDurability
 }

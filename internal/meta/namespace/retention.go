@@ -163,7 +163,7 @@ func (p *planner) planUndeletion(node *inode, target entry) (err error) {
 	if node.isDirectory() {
 		err = p.checkDepth(target.parent)
 	}
-	if err := cmp.Or(err, p.checkMove(node, string(node.Deletion.Path), p.getPath(target.link))); err != nil {
+	if err := cmp.Or(err, p.checkMove(node, p.getRulePath(node), p.getPath(target.link))); err != nil {
 		return err
 	}
 	p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_Undelete{Undelete: true}})

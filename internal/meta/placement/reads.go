@@ -150,11 +150,12 @@ func (r fileReader) readFile(id core.InodeID) (*file, error) {
 	if err != nil {
 		return nil, ignoreNotFound(err)
 	}
-	paths, err := r.view.GetPaths(id)
-	if err != nil {
+	path, pathErr := r.view.GetPresentPath(id)
+	objective, err := r.view.EvaluateRules(r.policy, id, r.now)
+	if err := cmp.Or(pathErr, err); err != nil {
 		return nil, err
 	}
-	f := &file{inode: inode, path: paths[0], linkPaths: paths, objective: r.policy.EvaluateLinks(paths, policy.GetAttributes(inode), r.now)}
+	f := &file{inode: inode, path: path, objective: objective}
 	return f, r.attachChunks(f)
 }
 

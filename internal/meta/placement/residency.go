@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -62,8 +63,8 @@ func selectNewResidencyRules(enforced *pb.PolicyDocument, state *siteState) *pol
 		return nil
 	}
 	previous, err := policy.Parse(enforced.GetSource(), state.sites)
-	if err != nil || state.document.GetRevision() != enforced.GetRevision()+1 {
-		previous = nil // A revision in between may have withdrawn any of them.
+	if err != nil || state.document.GetRevision() != enforced.GetRevision()+1 || bytes.Equal(enforced.GetSource(), state.document.GetSource()) {
+		previous = nil // A revision in between may have withdrawn any of them, or a site's name has a new ID.
 	}
 	return policy.SelectNewResidencyRules(previous, state.policy)
 }

@@ -57,8 +57,9 @@ func (s server) openInode(ctx context.Context, inode uint64) (*reconciler, *file
 		return nil, nil, core.Errorf(core.KindNotFound, "inode %d does not exist", inode)
 	}
 	subtree := getCallerSubtree(ctx)
-	if f.selectPathWithin(subtree) {
-		return r, f, nil
+	isWithin, err := namespace.ReadView(r.options.View, func(view *namespace.View) (bool, error) { return f.selectPathWithin(view, subtree) })
+	if isWithin || err != nil {
+		return r, f, err
 	}
 	return nil, nil, core.Errorf(core.KindPermission, "inode %d is outside the certificate's subtree %q", inode, subtree)
 }

@@ -3,9 +3,9 @@ package placement
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/internal/policy"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 )
@@ -16,12 +16,10 @@ func getCallerSubtree(ctx context.Context) string {
 }
 
 // selectPathWithin makes a path in subtree the one that is reported for f. It returns false if f has none.
-func (f *file) selectPathWithin(subtree string) bool {
-	index := slices.IndexFunc(f.linkPaths, func(path string) bool { return core.IsWithin(path, subtree) })
-	if index >= 0 {
-		f.path = f.linkPaths[index]
-	}
-	return index >= 0
+func (f *file) selectPathWithin(view *namespace.View, subtree string) (bool, error) {
+	path, err := view.FindPath(core.InodeID(f.inode.GetId()), func(path string) bool { return core.IsWithin(path, subtree) })
+	f.path = cmp.Or(path, f.path)
+	return path != "", err
 }
 
 // listVisibleRules returns the names of the rules that can match in the caller's subtree.

@@ -138,8 +138,12 @@ type pageReader struct {
 	entryCount int // Listed so far.
 }
 
-func (r *pageReader) isSelected(f *file) bool {
-	return len(r.filter.Evaluate(f.path, policy.GetAttributes(f.inode), 0).Rules) > 0
+// isSelected reports whether a walk of root includes f, a deleted file. A subtree excludes what was deleted outside it.
+func (r *pageReader) isSelected(f, root *file) (bool, error) {
+	deletionPath, err := r.view.FindPath(core.InodeID(f.inode.GetId()), func(path string) bool { return core.IsWithin(path, r.subtree) })
+	return deletionPath != "" && slices.ContainsFunc([]string{f.path, deletionPath}, func(path string) bool {
+		return core.IsWithin(path, root.path) && len(r.filter.Evaluate(path, policy.GetAttributes(f.inode), 0).Rules) > 0
+	}), err
 }
 
 func (r *pageReader) readPosition(position *pb.WalkPosition) ([]*file, error) {
@@ -150,8 +154,8 @@ func (r *pageReader) readPosition(position *pb.WalkPosition) ([]*file, error) {
 	case position.GetAfterExpiry() != nil:
 		return r.readDeletedPage(root, position.GetAfterExpiry())
 	case !root.isDirectory():
-		root.selectPathWithin(r.subtree)
-		return []*file{root}, nil
+		_, err := root.selectPathWithin(r.view, r.subtree)
+		return []*file{root}, err
 	}
 	return r.readDirectoryPage(root, position.GetAfterName())
 }
@@ -201,16 +205,14 @@ func (r *pageReader) readDirectoryPage(directory *file, afterName []byte) ([]*fi
 func (r *pageReader) readEntry(scope policy.Scope, inode *pb.Inode, path, name string) (f *file, err error) {
 	f = &file{inode: inode, path: path}
 	if inode.GetLinkCount() > 1 {
-		f.linkPaths, err = r.view.GetPaths(core.InodeID(inode.GetId()))
-		f.objective = r.policy.EvaluateLinks(f.linkPaths, policy.GetAttributes(inode), r.now)
+		f.objective, err = r.view.EvaluateRules(r.policy, core.InodeID(inode.GetId()), r.now)
 	} else {
 		f.objective = scope.EvaluateEntry(name, policy.GetAttributes(inode), r.now)
 	}
 	return f, cmp.Or(err, r.attachChunks(f))
 }
 
-// readDeletedPage finds deleted files in the expiry queue. Rules match them by
-// their last path, whose directories may since have been moved or have expired.
+// readDeletedPage finds deleted files in the expiry queue, because their directories may have expired.
 func (r *pageReader) readDeletedPage(root *file, after *pb.ExpiryPosition) ([]*file, error) {
 	start := namespace.Expiry{Time: after.GetTime(), Inode: core.InodeID(after.GetInode()), VersionNumber: after.GetVersionNumber()}
 	expiries, err := r.view.ListExpiries(start, math.MaxInt64, walkPageSize)
@@ -231,7 +233,9 @@ func (r *pageReader) readDeletedPage(root *file, after *pb.ExpiryPosition) ([]*f
 		if err != nil {
 			return nil, err
 		}
-		if len(f.retained) > 0 && core.IsWithin(f.path, root.path) && r.isSelected(f) {
+		if isSelected, err := r.isSelected(f, root); err != nil {
+			return nil, err
+		} else if isSelected && len(f.retained) > 0 {
 			files = append(files, f)
 		}
 	}

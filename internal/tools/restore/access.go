@@ -29,6 +29,42 @@ func getDirectoryAccess(name string) uint32 {
 	return unix.X_OK
 }
 
+// NewAccessQuery returns the query of whether the caller could reach inode at commitTime, and had access to it.
+func (r Reader) NewAccessQuery(inode *pb.Inode, commitTime int64, access uint32) *pb.Query {
+	query := &pb.PastAccessQuery{Inode: inode.GetId(), Time: commitTime, User: r.Caller.Encode(), Access: access}
+	return &pb.Query{Query: &pb.Query_PastAccess{PastAccess: query}}
+}
+
+// selectReachable returns the states whose result of NewAccessQuery is granted. Only the servers know the
+// ancestors that a state had before a move. One without cluster version 4 cannot answer, and hides nothing.
+func selectReachable[T any](ctx context.Context, r Reader, states []T, newQuery func(T) *pb.Query) (reachable []T, err error) {
+	if r.Caller.UID == 0 {
+		return states, nil
+	}
+	answers, err := queryEach(ctx, r, states, newQuery)
+	for index, answer := range answers {
+		switch err := core.DecodeError(answer.GetError()); {
+		case err == nil, core.GetKind(err) == core.KindUnsupported:
+			reachable = append(reachable, states[index])
+		case core.GetKind(err) != core.KindPermission && !core.IsNotFound(err):
+			return nil, err
+		}
+	}
+	return reachable, err
+}
+
+// mayLink reports whether link(2) would let the caller give file a further name.
+func (r Reader) mayLink(ctx context.Context, file *pb.Inode) (bool, error) {
+	if r.Caller.UID == 0 || !r.Caller.CanLink(file) {
+		return r.Caller.UID == 0, nil
+	}
+	_, err := r.Meta.QueryOne(ctx, r.NewAccessQuery(file, presentTime, unix.F_OK))
+	if kind := core.GetKind(err); kind == core.KindPermission || kind == core.KindUnsupported {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 func (r Reader) requirePermission(isPermitted bool, path, operation string) error {
 	if isPermitted {
 		return nil

@@ -132,6 +132,12 @@ func (s *childSet) addDirectory(ctx context.Context, directory *pb.Inode) error 
 		return nil // It has moved, with its deleted entries.
 	}
 	entries, err := s.listDeletedEntries(ctx, directory.GetId(), s.name)
+	if err != nil {
+		return err
+	}
+	entries, err = selectReachable(ctx, s.Reader, entries, func(entry *pb.DirectoryEntry) *pb.Query {
+		return s.NewAccessQuery(directory, entry.GetInode().GetChangeTime()-1, getDirectoryAccess(s.name))
+	})
 	for _, entry := range entries {
 		deletionTime := entry.GetInode().GetChangeTime()
 		if !s.denied.hidesState(deletionTime) && deletionTime > s.getChild(entry.GetName()).Deleted.GetChangeTime() {

@@ -164,10 +164,17 @@ func (p *timePlan) planFile(ctx context.Context, group *fileGroup) error {
 		return err
 	}
 	isInTree := p.keptIDs[present.GetId()] || len(group.surplusNodes) > 0 || slices.ContainsFunc(group.restoredNodes, (*pathNode).keepsInode)
-	// A removed hard link of an unchanged file is linked again, wherever its other names are.
+	// A removed hard link of an unchanged file is linked again, if the caller could link one of its other names.
 	isRelinked := first.status.GetKeptAName() && !first.hasChangedInode() &&
 		!slices.ContainsFunc(group.restoredNodes, func(node *pathNode) bool { return node.interval.GetEndTime() == presentTime })
-	group.isCopied = present.GetLinkCount() > 0 && !isInTree && !isRelinked
+	group.isCopied = present.GetLinkCount() > 0 && !isInTree
+	if group.isCopied && isRelinked {
+		mayLink, err := p.mayLink(ctx, present)
+		if err != nil {
+			return err
+		}
+		group.isCopied = !mayLink
+	}
 	if group.isCopied {
 		if hasCopy, err := p.hasCopy(ctx, group); hasCopy || err != nil {
 			group.restoredNodes = nil

@@ -47,12 +47,20 @@ func (r Reader) readNameHistory(ctx context.Context, directory uint64, name stri
 
 // queryPastInodes returns the answer to a pb.PastInodeQuery for each of ids, without chunks.
 func (r Reader) queryPastInodes(ctx context.Context, ids []uint64, pastTime int64) ([]*pb.Answer, error) {
+	return queryEach(ctx, r, ids, func(id uint64) *pb.Query {
+		query := metaclient.NewPastInodeQuery(core.InodeID(id), pastTime)
+		query.OmitChunks = true
+		return query
+	})
+}
+
+// queryEach returns the answer to one query for each of items.
+func queryEach[T any](ctx context.Context, r Reader, items []T, newQuery func(T) *pb.Query) ([]*pb.Answer, error) {
 	var answers []*pb.Answer
-	for batch := range slices.Chunk(ids, core.MaxQueryCount) {
+	for batch := range slices.Chunk(items, core.MaxQueryCount) {
 		queries := make([]*pb.Query, len(batch))
-		for index, id := range batch {
-			queries[index] = metaclient.NewPastInodeQuery(core.InodeID(id), pastTime)
-			queries[index].OmitChunks = true
+		for index, item := range batch {
+			queries[index] = newQuery(item)
 		}
 		batchAnswers, _, err := r.Meta.Query(ctx, queries...)
 		if err != nil {

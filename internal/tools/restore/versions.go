@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -79,11 +81,26 @@ func (r Reader) listInodeVersions(ctx context.Context, entry *Entry, inode *pb.I
 		return []HeldVersion{{Inode: inode, StartTime: startTime, EndTime: endTime}}, nil
 	}
 	answer, err := r.Meta.QueryOne(ctx, &pb.Query{Query: &pb.Query_ListVersions{ListVersions: inode.GetId()}, OmitChunks: true})
+	if err != nil {
+		return nil, err
+	}
 	for _, version := range answer.GetVersions() {
 		if !entry.denied.hidesState(endTime) {
 			listed = append(listed, HeldVersion{Inode: inode, Version: version, StartTime: version.GetCommitTime(), EndTime: endTime})
 		}
 		endTime = version.GetCommitTime()
 	}
-	return listed, err
+	return selectReachable(ctx, r, listed, func(version HeldVersion) *pb.Query {
+		return r.NewAccessQuery(inode, entry.getEndTime(version)-1, unix.F_OK)
+	})
+}
+
+// getEndTime returns when version last left the path of e or, if it never had that path, when it was superseded.
+func (e *Entry) getEndTime(version HeldVersion) int64 {
+	for _, held := range e.holders {
+		if parts := version.clipToPeriods([]period{held.period}); len(parts) > 0 && held.inode.GetId() == version.Inode.GetId() {
+			return parts[0].EndTime
+		}
+	}
+	return version.EndTime
 }
