@@ -23,6 +23,94 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ProbeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OtherSites    bool                   `protobuf:"varint,1,opt,name=other_sites,json=otherSites,proto3" json:"other_sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeRequest) Reset() {
+	*x = ProbeRequest{}
+	mi := &file_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeRequest) ProtoMessage() {}
+
+func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
+func (*ProbeRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ProbeRequest) GetOtherSites() bool {
+	if x != nil {
+		return x.OtherSites
+	}
+	return false
+}
+
+type ProbeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reached       bool                   `protobuf:"varint,1,opt,name=reached,proto3" json:"reached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeResponse) Reset() {
+	*x = ProbeResponse{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeResponse) ProtoMessage() {}
+
+func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
+func (*ProbeResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ProbeResponse) GetReached() bool {
+	if x != nil {
+		return x.Reached
+	}
+	return false
+}
+
 type DeliverResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -31,7 +119,7 @@ type DeliverResponse struct {
 
 func (x *DeliverResponse) Reset() {
 	*x = DeliverResponse{}
-	mi := &file_peer_proto_msgTypes[0]
+	mi := &file_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +131,7 @@ func (x *DeliverResponse) String() string {
 func (*DeliverResponse) ProtoMessage() {}
 
 func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[0]
+	mi := &file_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +144,7 @@ func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
 func (*DeliverResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{0}
+	return file_peer_proto_rawDescGZIP(), []int{2}
 }
 
 type BeginRecoveryRequest struct {
@@ -67,7 +155,7 @@ type BeginRecoveryRequest struct {
 
 func (x *BeginRecoveryRequest) Reset() {
 	*x = BeginRecoveryRequest{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -79,7 +167,7 @@ func (x *BeginRecoveryRequest) String() string {
 func (*BeginRecoveryRequest) ProtoMessage() {}
 
 func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -92,7 +180,7 @@ func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*BeginRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 type BeginRecoveryResponse struct {
@@ -103,7 +191,7 @@ type BeginRecoveryResponse struct {
 
 func (x *BeginRecoveryResponse) Reset() {
 	*x = BeginRecoveryResponse{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -115,7 +203,7 @@ func (x *BeginRecoveryResponse) String() string {
 func (*BeginRecoveryResponse) ProtoMessage() {}
 
 func (x *BeginRecoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -128,7 +216,7 @@ func (x *BeginRecoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRecoveryResponse.ProtoReflect.Descriptor instead.
 func (*BeginRecoveryResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 type ReadStateRequest struct {
@@ -141,7 +229,7 @@ type ReadStateRequest struct {
 
 func (x *ReadStateRequest) Reset() {
 	*x = ReadStateRequest{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -153,7 +241,7 @@ func (x *ReadStateRequest) String() string {
 func (*ReadStateRequest) ProtoMessage() {}
 
 func (x *ReadStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -166,7 +254,7 @@ func (x *ReadStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadStateRequest.ProtoReflect.Descriptor instead.
 func (*ReadStateRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadStateRequest) GetExportId() uint64 {
@@ -194,7 +282,7 @@ type StatePiece struct {
 
 func (x *StatePiece) Reset() {
 	*x = StatePiece{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +294,7 @@ func (x *StatePiece) String() string {
 func (*StatePiece) ProtoMessage() {}
 
 func (x *StatePiece) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +307,7 @@ func (x *StatePiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatePiece.ProtoReflect.Descriptor instead.
 func (*StatePiece) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StatePiece) GetData() []byte {
@@ -259,7 +347,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +359,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +372,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Envelope) GetSource() uint32 {
@@ -435,7 +523,7 @@ type StreamHead struct {
 
 func (x *StreamHead) Reset() {
 	*x = StreamHead{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +535,7 @@ func (x *StreamHead) String() string {
 func (*StreamHead) ProtoMessage() {}
 
 func (x *StreamHead) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +548,7 @@ func (x *StreamHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHead.ProtoReflect.Descriptor instead.
 func (*StreamHead) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StreamHead) GetSite() uint32 {
@@ -494,7 +582,7 @@ type StreamSegment struct {
 
 func (x *StreamSegment) Reset() {
 	*x = StreamSegment{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +594,7 @@ func (x *StreamSegment) String() string {
 func (*StreamSegment) ProtoMessage() {}
 
 func (x *StreamSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +607,7 @@ func (x *StreamSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSegment.ProtoReflect.Descriptor instead.
 func (*StreamSegment) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamSegment) GetRecords() []*Record {
@@ -549,7 +637,7 @@ type SiteHeartbeat struct {
 
 func (x *SiteHeartbeat) Reset() {
 	*x = SiteHeartbeat{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +649,7 @@ func (x *SiteHeartbeat) String() string {
 func (*SiteHeartbeat) ProtoMessage() {}
 
 func (x *SiteHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +662,7 @@ func (x *SiteHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteHeartbeat.ProtoReflect.Descriptor instead.
 func (*SiteHeartbeat) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SiteHeartbeat) GetLeader() string {
@@ -668,7 +756,7 @@ type InboundLink struct {
 
 func (x *InboundLink) Reset() {
 	*x = InboundLink{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +768,7 @@ func (x *InboundLink) String() string {
 func (*InboundLink) ProtoMessage() {}
 
 func (x *InboundLink) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +781,7 @@ func (x *InboundLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboundLink.ProtoReflect.Descriptor instead.
 func (*InboundLink) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InboundLink) GetSite() uint32 {
@@ -755,7 +843,7 @@ type PeerRequest struct {
 
 func (x *PeerRequest) Reset() {
 	*x = PeerRequest{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +855,7 @@ func (x *PeerRequest) String() string {
 func (*PeerRequest) ProtoMessage() {}
 
 func (x *PeerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +868,7 @@ func (x *PeerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRequest.ProtoReflect.Descriptor instead.
 func (*PeerRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerRequest) GetId() uint64 {
@@ -921,7 +1009,7 @@ type PositionQuery struct {
 
 func (x *PositionQuery) Reset() {
 	*x = PositionQuery{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1021,7 @@ func (x *PositionQuery) String() string {
 func (*PositionQuery) ProtoMessage() {}
 
 func (x *PositionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1034,7 @@ func (x *PositionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionQuery.ProtoReflect.Descriptor instead.
 func (*PositionQuery) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PositionQuery) GetForRecovery() bool {
@@ -973,7 +1061,7 @@ type PeerResponse struct {
 
 func (x *PeerResponse) Reset() {
 	*x = PeerResponse{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1073,7 @@ func (x *PeerResponse) String() string {
 func (*PeerResponse) ProtoMessage() {}
 
 func (x *PeerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1086,7 @@ func (x *PeerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerResponse.ProtoReflect.Descriptor instead.
 func (*PeerResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PeerResponse) GetId() uint64 {
@@ -1076,7 +1164,7 @@ type StabilityReport struct {
 
 func (x *StabilityReport) Reset() {
 	*x = StabilityReport{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1176,7 @@ func (x *StabilityReport) String() string {
 func (*StabilityReport) ProtoMessage() {}
 
 func (x *StabilityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1189,7 @@ func (x *StabilityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StabilityReport.ProtoReflect.Descriptor instead.
 func (*StabilityReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StabilityReport) GetAppliedVector() []uint64 {
@@ -1130,7 +1218,12 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\frecord.proto\"\x11\n" +
+	"peer.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\frecord.proto\"/\n" +
+	"\fProbeRequest\x12\x1f\n" +
+	"\vother_sites\x18\x01 \x01(\bR\n" +
+	"otherSites\")\n" +
+	"\rProbeResponse\x12\x18\n" +
+	"\areached\x18\x01 \x01(\bR\areached\"\x11\n" +
 	"\x0fDeliverResponse\"\x16\n" +
 	"\x14BeginRecoveryRequest\"\x17\n" +
 	"\x15BeginRecoveryResponse\"X\n" +
@@ -1218,11 +1311,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x0eapplied_vector\x18\x01 \x03(\x04R\rappliedVector\x12\x1d\n" +
 	"\n" +
 	"pin_vector\x18\x02 \x03(\x04R\tpinVector\x12\"\n" +
-	"\x04pins\x18\x03 \x03(\v2\x0e.shotfs.v1.PinR\x04pins2\xdb\x01\n" +
+	"\x04pins\x18\x03 \x03(\v2\x0e.shotfs.v1.PinR\x04pins2\x97\x02\n" +
 	"\x04Peer\x12<\n" +
 	"\aDeliver\x12\x13.shotfs.v1.Envelope\x1a\x1a.shotfs.v1.DeliverResponse(\x01\x12R\n" +
 	"\rBeginRecovery\x12\x1f.shotfs.v1.BeginRecoveryRequest\x1a .shotfs.v1.BeginRecoveryResponse\x12A\n" +
-	"\tReadState\x12\x1b.shotfs.v1.ReadStateRequest\x1a\x15.shotfs.v1.StatePiece0\x01B'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
+	"\tReadState\x12\x1b.shotfs.v1.ReadStateRequest\x1a\x15.shotfs.v1.StatePiece0\x01\x12:\n" +
+	"\x05Probe\x12\x17.shotfs.v1.ProbeRequest\x1a\x18.shotfs.v1.ProbeResponseB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -1236,61 +1330,65 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_peer_proto_goTypes = []any{
-	(*DeliverResponse)(nil),       // 0: shotfs.v1.DeliverResponse
-	(*BeginRecoveryRequest)(nil),  // 1: shotfs.v1.BeginRecoveryRequest
-	(*BeginRecoveryResponse)(nil), // 2: shotfs.v1.BeginRecoveryResponse
-	(*ReadStateRequest)(nil),      // 3: shotfs.v1.ReadStateRequest
-	(*StatePiece)(nil),            // 4: shotfs.v1.StatePiece
-	(*Envelope)(nil),              // 5: shotfs.v1.Envelope
-	(*StreamHead)(nil),            // 6: shotfs.v1.StreamHead
-	(*StreamSegment)(nil),         // 7: shotfs.v1.StreamSegment
-	(*SiteHeartbeat)(nil),         // 8: shotfs.v1.SiteHeartbeat
-	(*InboundLink)(nil),           // 9: shotfs.v1.InboundLink
-	(*PeerRequest)(nil),           // 10: shotfs.v1.PeerRequest
-	(*PositionQuery)(nil),         // 11: shotfs.v1.PositionQuery
-	(*PeerResponse)(nil),          // 12: shotfs.v1.PeerResponse
-	(*StabilityReport)(nil),       // 13: shotfs.v1.StabilityReport
-	nil,                           // 14: shotfs.v1.SiteHeartbeat.StreamIdsEntry
-	(*KeyRange)(nil),              // 15: shotfs.v1.KeyRange
-	(*Record)(nil),                // 16: shotfs.v1.Record
-	(*Mutation)(nil),              // 17: shotfs.v1.Mutation
-	(Right)(0),                    // 18: shotfs.v1.Right
-	(*Error)(nil),                 // 19: shotfs.v1.Error
-	(*MutationResult)(nil),        // 20: shotfs.v1.MutationResult
-	(*InstallProgress)(nil),       // 21: shotfs.v1.InstallProgress
-	(*Pin)(nil),                   // 22: shotfs.v1.Pin
+	(*ProbeRequest)(nil),          // 0: shotfs.v1.ProbeRequest
+	(*ProbeResponse)(nil),         // 1: shotfs.v1.ProbeResponse
+	(*DeliverResponse)(nil),       // 2: shotfs.v1.DeliverResponse
+	(*BeginRecoveryRequest)(nil),  // 3: shotfs.v1.BeginRecoveryRequest
+	(*BeginRecoveryResponse)(nil), // 4: shotfs.v1.BeginRecoveryResponse
+	(*ReadStateRequest)(nil),      // 5: shotfs.v1.ReadStateRequest
+	(*StatePiece)(nil),            // 6: shotfs.v1.StatePiece
+	(*Envelope)(nil),              // 7: shotfs.v1.Envelope
+	(*StreamHead)(nil),            // 8: shotfs.v1.StreamHead
+	(*StreamSegment)(nil),         // 9: shotfs.v1.StreamSegment
+	(*SiteHeartbeat)(nil),         // 10: shotfs.v1.SiteHeartbeat
+	(*InboundLink)(nil),           // 11: shotfs.v1.InboundLink
+	(*PeerRequest)(nil),           // 12: shotfs.v1.PeerRequest
+	(*PositionQuery)(nil),         // 13: shotfs.v1.PositionQuery
+	(*PeerResponse)(nil),          // 14: shotfs.v1.PeerResponse
+	(*StabilityReport)(nil),       // 15: shotfs.v1.StabilityReport
+	nil,                           // 16: shotfs.v1.SiteHeartbeat.StreamIdsEntry
+	(*KeyRange)(nil),              // 17: shotfs.v1.KeyRange
+	(*Record)(nil),                // 18: shotfs.v1.Record
+	(*Mutation)(nil),              // 19: shotfs.v1.Mutation
+	(Right)(0),                    // 20: shotfs.v1.Right
+	(*Error)(nil),                 // 21: shotfs.v1.Error
+	(*MutationResult)(nil),        // 22: shotfs.v1.MutationResult
+	(*InstallProgress)(nil),       // 23: shotfs.v1.InstallProgress
+	(*Pin)(nil),                   // 24: shotfs.v1.Pin
 }
 var file_peer_proto_depIdxs = []int32{
-	15, // 0: shotfs.v1.ReadStateRequest.keys:type_name -> shotfs.v1.KeyRange
-	8,  // 1: shotfs.v1.Envelope.heartbeat:type_name -> shotfs.v1.SiteHeartbeat
-	7,  // 2: shotfs.v1.Envelope.segment:type_name -> shotfs.v1.StreamSegment
-	6,  // 3: shotfs.v1.Envelope.acknowledgement:type_name -> shotfs.v1.StreamHead
-	10, // 4: shotfs.v1.Envelope.request:type_name -> shotfs.v1.PeerRequest
-	12, // 5: shotfs.v1.Envelope.response:type_name -> shotfs.v1.PeerResponse
-	13, // 6: shotfs.v1.Envelope.stability_report:type_name -> shotfs.v1.StabilityReport
-	16, // 7: shotfs.v1.StreamSegment.records:type_name -> shotfs.v1.Record
-	6,  // 8: shotfs.v1.SiteHeartbeat.heads:type_name -> shotfs.v1.StreamHead
-	9,  // 9: shotfs.v1.SiteHeartbeat.inbound_links:type_name -> shotfs.v1.InboundLink
-	14, // 10: shotfs.v1.SiteHeartbeat.stream_ids:type_name -> shotfs.v1.SiteHeartbeat.StreamIdsEntry
-	17, // 11: shotfs.v1.PeerRequest.mutation:type_name -> shotfs.v1.Mutation
-	11, // 12: shotfs.v1.PeerRequest.position_query:type_name -> shotfs.v1.PositionQuery
-	6,  // 13: shotfs.v1.PeerRequest.fetch_after:type_name -> shotfs.v1.StreamHead
-	18, // 14: shotfs.v1.PeerRequest.borrow_right:type_name -> shotfs.v1.Right
-	19, // 15: shotfs.v1.PeerResponse.error:type_name -> shotfs.v1.Error
-	20, // 16: shotfs.v1.PeerResponse.result:type_name -> shotfs.v1.MutationResult
-	17, // 17: shotfs.v1.PeerResponse.remainder:type_name -> shotfs.v1.Mutation
-	21, // 18: shotfs.v1.PeerResponse.export:type_name -> shotfs.v1.InstallProgress
-	22, // 19: shotfs.v1.StabilityReport.pins:type_name -> shotfs.v1.Pin
-	5,  // 20: shotfs.v1.Peer.Deliver:input_type -> shotfs.v1.Envelope
-	1,  // 21: shotfs.v1.Peer.BeginRecovery:input_type -> shotfs.v1.BeginRecoveryRequest
-	3,  // 22: shotfs.v1.Peer.ReadState:input_type -> shotfs.v1.ReadStateRequest
-	0,  // 23: shotfs.v1.Peer.Deliver:output_type -> shotfs.v1.DeliverResponse
-	2,  // 24: shotfs.v1.Peer.BeginRecovery:output_type -> shotfs.v1.BeginRecoveryResponse
-	4,  // 25: shotfs.v1.Peer.ReadState:output_type -> shotfs.v1.StatePiece
-	23, // [23:26] is the sub-list for method output_type
-	20, // [20:23] is the sub-list for method input_type
+	17, // 0: shotfs.v1.ReadStateRequest.keys:type_name -> shotfs.v1.KeyRange
+	10, // 1: shotfs.v1.Envelope.heartbeat:type_name -> shotfs.v1.SiteHeartbeat
+	9,  // 2: shotfs.v1.Envelope.segment:type_name -> shotfs.v1.StreamSegment
+	8,  // 3: shotfs.v1.Envelope.acknowledgement:type_name -> shotfs.v1.StreamHead
+	12, // 4: shotfs.v1.Envelope.request:type_name -> shotfs.v1.PeerRequest
+	14, // 5: shotfs.v1.Envelope.response:type_name -> shotfs.v1.PeerResponse
+	15, // 6: shotfs.v1.Envelope.stability_report:type_name -> shotfs.v1.StabilityReport
+	18, // 7: shotfs.v1.StreamSegment.records:type_name -> shotfs.v1.Record
+	8,  // 8: shotfs.v1.SiteHeartbeat.heads:type_name -> shotfs.v1.StreamHead
+	11, // 9: shotfs.v1.SiteHeartbeat.inbound_links:type_name -> shotfs.v1.InboundLink
+	16, // 10: shotfs.v1.SiteHeartbeat.stream_ids:type_name -> shotfs.v1.SiteHeartbeat.StreamIdsEntry
+	19, // 11: shotfs.v1.PeerRequest.mutation:type_name -> shotfs.v1.Mutation
+	13, // 12: shotfs.v1.PeerRequest.position_query:type_name -> shotfs.v1.PositionQuery
+	8,  // 13: shotfs.v1.PeerRequest.fetch_after:type_name -> shotfs.v1.StreamHead
+	20, // 14: shotfs.v1.PeerRequest.borrow_right:type_name -> shotfs.v1.Right
+	21, // 15: shotfs.v1.PeerResponse.error:type_name -> shotfs.v1.Error
+	22, // 16: shotfs.v1.PeerResponse.result:type_name -> shotfs.v1.MutationResult
+	19, // 17: shotfs.v1.PeerResponse.remainder:type_name -> shotfs.v1.Mutation
+	23, // 18: shotfs.v1.PeerResponse.export:type_name -> shotfs.v1.InstallProgress
+	24, // 19: shotfs.v1.StabilityReport.pins:type_name -> shotfs.v1.Pin
+	7,  // 20: shotfs.v1.Peer.Deliver:input_type -> shotfs.v1.Envelope
+	3,  // 21: shotfs.v1.Peer.BeginRecovery:input_type -> shotfs.v1.BeginRecoveryRequest
+	5,  // 22: shotfs.v1.Peer.ReadState:input_type -> shotfs.v1.ReadStateRequest
+	0,  // 23: shotfs.v1.Peer.Probe:input_type -> shotfs.v1.ProbeRequest
+	2,  // 24: shotfs.v1.Peer.Deliver:output_type -> shotfs.v1.DeliverResponse
+	4,  // 25: shotfs.v1.Peer.BeginRecovery:output_type -> shotfs.v1.BeginRecoveryResponse
+	6,  // 26: shotfs.v1.Peer.ReadState:output_type -> shotfs.v1.StatePiece
+	1,  // 27: shotfs.v1.Peer.Probe:output_type -> shotfs.v1.ProbeResponse
+	24, // [24:28] is the sub-list for method output_type
+	20, // [20:24] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name
@@ -1304,7 +1402,7 @@ func file_peer_proto_init() {
 	file_common_proto_init()
 	file_mutation_proto_init()
 	file_record_proto_init()
-	file_peer_proto_msgTypes[5].OneofWrappers = []any{
+	file_peer_proto_msgTypes[7].OneofWrappers = []any{
 		(*Envelope_Heartbeat)(nil),
 		(*Envelope_Segment)(nil),
 		(*Envelope_Acknowledgement)(nil),
@@ -1312,7 +1410,7 @@ func file_peer_proto_init() {
 		(*Envelope_Response)(nil),
 		(*Envelope_StabilityReport)(nil),
 	}
-	file_peer_proto_msgTypes[10].OneofWrappers = []any{
+	file_peer_proto_msgTypes[12].OneofWrappers = []any{
 		(*PeerRequest_Mutation)(nil),
 		(*PeerRequest_BorrowInode)(nil),
 		(*PeerRequest_PositionQuery)(nil),
@@ -1325,7 +1423,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	Peer_Deliver_FullMethodName       = "/shotfs.v1.Peer/Deliver"
 	Peer_BeginRecovery_FullMethodName = "/shotfs.v1.Peer/BeginRecovery"
 	Peer_ReadState_FullMethodName     = "/shotfs.v1.Peer/ReadState"
+	Peer_Probe_FullMethodName         = "/shotfs.v1.Peer/Probe"
 )
 
 // PeerClient is the client API for Peer service.
@@ -36,6 +37,8 @@ type PeerClient interface {
 	BeginRecovery(ctx context.Context, in *BeginRecoveryRequest, opts ...grpc.CallOption) (*BeginRecoveryResponse, error)
 	// ReadState returns consecutive pages of the snapshot that was exported for the caller's site. Any replica answers.
 	ReadState(ctx context.Context, in *ReadStateRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StatePiece], error)
+	// Probe tests the path to a node or, with other_sites, from that node to any voter of another site.
+	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*ProbeResponse, error)
 }
 
 type peerClient struct {
@@ -88,6 +91,16 @@ func (c *peerClient) ReadState(ctx context.Context, in *ReadStateRequest, opts .
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Peer_ReadStateClient = grpc.ServerStreamingClient[StatePiece]
 
+func (c *peerClient) Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*ProbeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProbeResponse)
+	err := c.cc.Invoke(ctx, Peer_Probe_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -98,6 +111,8 @@ type PeerServer interface {
 	BeginRecovery(context.Context, *BeginRecoveryRequest) (*BeginRecoveryResponse, error)
 	// ReadState returns consecutive pages of the snapshot that was exported for the caller's site. Any replica answers.
 	ReadState(*ReadStateRequest, grpc.ServerStreamingServer[StatePiece]) error
+	// Probe tests the path to a node or, with other_sites, from that node to any voter of another site.
+	Probe(context.Context, *ProbeRequest) (*ProbeResponse, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -116,6 +131,9 @@ func (UnimplementedPeerServer) BeginRecovery(context.Context, *BeginRecoveryRequ
 }
 func (UnimplementedPeerServer) ReadState(*ReadStateRequest, grpc.ServerStreamingServer[StatePiece]) error {
 	return status.Error(codes.Unimplemented, "method ReadState not implemented")
+}
+func (UnimplementedPeerServer) Probe(context.Context, *ProbeRequest) (*ProbeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -174,6 +192,24 @@ func _Peer_ReadState_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Peer_ReadStateServer = grpc.ServerStreamingServer[StatePiece]
 
+func _Peer_Probe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProbeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).Probe(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_Probe_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).Probe(ctx, req.(*ProbeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -184,6 +220,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "BeginRecovery",
 			Handler:    _Peer_BeginRecovery_Handler,
+		},
+		{
+			MethodName: "Probe",
+			Handler:    _Peer_Probe_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
@@ -131,4 +132,20 @@ func TestRenameWhoseSourceHasVanishedBorrowsNoDirectory(t *testing.T) {
 		require.Equal(t, s.lon.id, s.lon.getOwner(s.lon.directory))
 	}
 	require.Equal(t, core.KindNotFound, core.GetKind(late.err))
+}
+
+func TestRenamesIntoOneDirectoryBorrowInParallel(t *testing.T) {
+	const fileCount = 20
+	s := newScenario(t)
+	s.van.createFiles(s.van.directory, fileCount)
+	s.runFor(roundTrip)
+	var renames []*pendingRequest
+	for index := range fileCount {
+		name := strconv.Itoa(index)
+		renames = append(renames, s.lon.startRequest(newRename(newLink(s.van.directory, name), newLink(s.lon.directory, name))))
+	}
+	s.runFor(3 * roundTrip)
+	for _, rename := range renames {
+		require.Equal(t, &pendingRequest{finished: true}, rename)
+	}
 }

@@ -50,6 +50,7 @@ type Group struct {
 	unflushedBytes          atomic.Uint64
 	flushThreshold          uint64
 	disk                    diskStatus
+	hasReadError            atomic.Bool
 	export                  checkpointExport
 	retained                retainedSnapshots
 	requiredCheckpointIndex atomic.Uint64 // Where the leader's log starts, if this node is behind that.
@@ -65,8 +66,10 @@ type Group struct {
 // Open opens or creates the node's storage and calls StateMachine.Reset. The caller
 // must then call Run, which closes the storage.
 func Open(options Options) (*Group, error) {
-	options.FileSystem = retryingFileSystem{cmp.Or(options.FileSystem, vfs.Default)}
 	g := &Group{options: options, logger: cmp.Or(options.Logger, slog.Default()), membershipWakeup: make(wakeupChannel, 1)}
+	g.lifetime, g.endLifetime = context.WithCancelCause(context.Background())
+	options.FileSystem = retryingFileSystem{readCheckingFileSystem{cmp.Or(options.FileSystem, vfs.Default), g.stopOnReadError}}
+	g.options.FileSystem = options.FileSystem
 	g.proposals.wakeup = make(wakeupChannel, 1)
 	g.retained.bySlot = map[uint32]*retainedSnapshot{}
 	g.flushThreshold = chooseFlushThreshold(maxUnflushedBytes)
@@ -84,7 +87,6 @@ func Open(options Options) (*Group, error) {
 	if err != nil {
 		return nil, errors.Join(err, g.log.database.Close())
 	}
-	g.lifetime, g.endLifetime = context.WithCancelCause(context.Background())
 	g.peers = &peerSet{
 		lifetime: g.lifetime, connect: options.Connect, logger: g.logger,
 		streams: map[streamKey]*peerStream{}, idleConnections: map[string]*grpc.ClientConn{},

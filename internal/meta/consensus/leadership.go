@@ -198,11 +198,17 @@ func (r *replica) transferLeadership(isEligible func(name string) bool) bool {
 	return true
 }
 
+// TransferLeadership starts a transfer to an eligible voter with a healthy disk. It reports whether one is in progress.
+func (g *Group) TransferLeadership(isEligible func(name string) bool) (isTransferring bool) {
+	g.updateReplica(func(r *replica) {
+		isTransferring = r.isLeader() && r.transferLeadership(func(name string) bool { return isEligible(name) && g.peers.isHealthy(name) })
+	})
+	return isTransferring
+}
+
 // resignLeadership waits until another node leads, for at most timeout.
 func (g *Group) resignLeadership(timeout time.Duration) {
-	transferring := false
-	g.updateReplica(func(r *replica) { transferring = r.isLeader() && r.transferLeadership(g.peers.isHealthy) })
-	if !transferring {
+	if !g.TransferLeadership(func(string) bool { return true }) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(g.lifetime, timeout)

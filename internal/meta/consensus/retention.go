@@ -81,5 +81,5 @@ func (g *Group) ViewRetained(slot uint32, id uint64, read func(reader pebble.Rea
 		return core.Errorf(core.KindCursorExpired, "node %s does not have snapshot %#x", g.options.Name, id)
 	}
 	defer snapshot.releaseReference()
-	return snapshot.runRead(read)
+	return g.checkReadError(snapshot.runRead(read))
 }

@@ -163,7 +163,7 @@ func (g *Group) useSnapshot(use func(*stateSnapshot) error) error {
 		return errStopped
 	}
 	defer snapshot.releaseReference()
-	return use(snapshot)
+	return g.checkReadError(use(snapshot))
 }
 
 func (g *Group) acquireSnapshot() *stateSnapshot {

@@ -70,7 +70,9 @@ func TestMoveKeepsTheWholeTreeWithinTheDepthLimit(t *testing.T) {
 // mutationFuzzer replaces fields of valid requests with boundary values, and with values that exist in the namespace.
 type mutationFuzzer struct{ *testSite }
 
-func pickElement[T any](random *rand.Rand, elements ...T) T { return elements[random.IntN(len(elements))] }
+func pickElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
 
 func (f mutationFuzzer) newOperation() proto.Message {
 	pickPath := func() string { return pickElement(f.random, "/a", "/b", "/c", "/a/a", "/a/b", "/b/a", "/a/a/c") }

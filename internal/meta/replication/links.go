@@ -135,18 +135,12 @@ func (r *Replicator) warmConnections() {
 	if self, err := endpoint.GetNode(); err != nil || self.ReadReplica {
 		return
 	}
-	cluster := endpoint.Config()
-	for _, site := range cluster.Sites {
-		if site.ID == r.site {
-			continue
+	for _, voter := range r.listRemoteVoters() {
+		if connection, err := endpoint.GetConnection(voter); err == nil {
+			connection.Connect()
 		}
-		for _, voter := range cluster.ListVoters(site.ID) {
-			if connection, err := endpoint.GetConnection(voter); err == nil {
-				connection.Connect()
-			}
-			if connection, err := endpoint.GetBulkConnection(voter); err == nil {
-				connection.Connect()
-			}
+		if connection, err := endpoint.GetBulkConnection(voter); err == nil {
+			connection.Connect()
 		}
 	}
 }

@@ -53,11 +53,13 @@ func (t *task) collectObjects(objects []namespace.Object, holds *holdList) error
 	}
 	borrowsDirectories := t.hasRemoteDirectory(objects)
 	for _, object := range objects {
+		// A hold on a directory of this site would admit one change per round trip.
+		// If the directory gets a new owner meanwhile, the next attempt forwards the mutation.
+		if !object.IsLeaf && !borrowsDirectories {
+			continue
+		}
 		if err := t.acquireHold(object.ID(), holds); err != nil {
 			return err
-		}
-		if !object.IsLeaf && !borrowsDirectories {
-			continue // If the directory has a new owner by now, the next attempt forwards the mutation.
 		}
 		if err := t.borrowObject(object.ID()); err != nil {
 			return err
@@ -115,6 +117,9 @@ func (t *task) lendObject(site core.SiteID, id namespace.ObjectID) error {
 		return err
 	}
 	_, err := t.commitCommand(newTransferCommand(id, site))
+	if id.Right == pb.Right_RIGHT_NAME {
+		t.updateBorrowerTurn(site, id.Inode)
+	}
 	return err
 }
 

@@ -27,7 +27,7 @@ type entryName struct {
 }
 
 type turn struct {
-	lease  uint64
+	lease  uint64        // Or the ID of a borrowing site, which is below every lease ID.
 	expiry time.Duration // An uptime.
 }
 
@@ -53,7 +53,7 @@ func (t *task) executeMutation(mutation *pb.Mutation) (outcome, error) {
 	case own != nil:
 		own.expiry = 0
 	case willBeReissued:
-		t.addTurn(mutation)
+		t.addTurn(t.findReplacedName(mutation), mutation.GetRequestId().GetLease())
 	}
 	return result, err
 }
@@ -70,8 +70,32 @@ func (e *Engine) findReplacedName(mutation *pb.Mutation) entryName {
 	return entryName{link.GetParent(), string(link.GetName())}
 }
 
-func (e *Engine) addTurn(mutation *pb.Mutation) {
-	name, added := e.findReplacedName(mutation), &turn{lease: mutation.GetRequestId().GetLease(), expiry: e.uptime + turnTimeout}
+// updateBorrowerTurn follows a request of site for the name right of inode. If another inode has that name
+// by now, site gets a turn, which lasts until it has asked for that one.
+func (e *Engine) updateBorrowerTurn(site core.SiteID, inode core.InodeID) {
+	var link *pb.Link
+	current, err := namespace.ReadView(e.Environment.View, func(view *namespace.View) (current *pb.Inode, err error) {
+		link, err = view.GetLatestLink(inode)
+		if err != nil {
+			return nil, err
+		}
+		return view.Lookup(core.InodeID(link.GetParent()), link.GetName(), false)
+	})
+	name := entryName{link.GetParent(), string(link.GetName())}
+	var expiry time.Duration
+	if err == nil && core.InodeID(current.GetId()) != inode {
+		e.addTurn(name, uint64(site))
+		expiry = e.uptime + turnTimeout
+	}
+	for _, own := range e.turns[name] {
+		if own.lease == uint64(site) {
+			own.expiry = expiry
+		}
+	}
+}
+
+func (e *Engine) addTurn(name entryName, lease uint64) {
+	added := &turn{lease: lease, expiry: e.uptime + turnTimeout}
 	if name.parent == 0 || slices.ContainsFunc(e.turns[name], func(other *turn) bool { return other.lease == added.lease }) {
 		return
 	}
