@@ -66,6 +66,7 @@ func (f *File) commitDraft(ctx context.Context) error {
 
 // attemptCommit returns nil on success. Otherwise it sets commitError, and returns the argument of keepFailedSave.
 func (f *File) attemptCommit(ctx context.Context) *failedSave {
+	f.compactGrownContent(ctx)
 	startTime, attempt := time.Now(), f.sealDraft()
 	if err := f.runSave(ctx, attempt); err != nil {
 		return f.recordFailure(context.WithoutCancel(ctx), attempt.state, err)

@@ -18,6 +18,8 @@ type draftState struct {
 	entry   *Entry
 	isNamed bool // Other clients can see the file.
 	isDirty bool
+	// isRewritten means that an uncommitted change is not an append.
+	isRewritten bool
 	// replacesContent is false for a create without O_TRUNC or writes, which yields to an existing file.
 	replacesContent bool
 	// contentVersionID is the committed version that has the content of a clean draft, if any does.

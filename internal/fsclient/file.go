@@ -29,6 +29,8 @@ type File struct {
 
 	failedAppends failedAppendList
 	truncation    truncationState
+	savedCount    atomic.Uint64
+	backlogEnded  core.Signal
 
 	// operations serializes everything but reads and writes, in the order of arrival.
 	// It is taken before mutex, and a commit holds it throughout.
@@ -36,6 +38,8 @@ type File struct {
 
 	// mutex guards the fields below. Reads share it.
 	mutex sync.RWMutex
+	// isAppendInProgress is nil unless the last change was an AppendPart whose call may not have ended.
+	isAppendInProgress func() bool
 	// backlog is set while a commit runs without mutex. That commit then owns the
 	// fields after backlogAttributes, but changes neither isClosed nor the bytes of content.
 	backlog           *content.Backlog
@@ -51,6 +55,7 @@ type File struct {
 	pin              metaclient.Pin
 	sourcePins       []metaclient.Pin // Of the chunks that content has borrowed.
 	contentVersionID uint64
+	appliedCount     uint64 // The GetChangeCount of the last change in content.
 	// openTime is zero once the file may differ from the lookup result of the open.
 	openTime time.Time
 	tableKey draftKey
@@ -125,7 +130,7 @@ func (f *File) publishState() {
 	if f.base != nil {
 		entry.Inode.Version, entry.allowed, entry.index = f.base.Inode.GetVersion(), f.base.allowed, f.base.index
 	}
-	if version := entry.Inode.GetVersion(); f.base == nil || f.content.IsChanged() || version.GetId() != f.contentVersionID {
+	if version := entry.Inode.GetVersion(); f.base == nil || f.content.IsChanged() || version.GetId() != f.contentVersionID || int64(version.GetSize()) != f.content.Size() {
 		entry.Inode.Version = resizeVersion(version, f.content.Size())
 	}
 	var key draftKey
@@ -140,7 +145,9 @@ func (f *File) publishState() {
 	}
 	f.state.Store(&draftState{
 		entry: entry, isNamed: f.base != nil, isDirty: f.isDirty(), replacesContent: f.content.IsChanged(), contentVersionID: f.contentVersionID,
+		isRewritten: f.content.IsRewritten(),
 	})
+	f.updateSavedCount()
 	if key != f.tableKey {
 		if link := f.tableKey.unnamedLink; link.Parent != 0 {
 			f.client.nameChanges.recordChange(link)
@@ -155,6 +162,9 @@ func (f *File) GetEntry() *Entry { return f.state.Load().entry }
 
 // IsDirty reports whether Sync has anything to commit.
 func (f *File) IsDirty() bool { return f.state.Load().isDirty && !f.truncation.isTruncated() }
+
+// IsRewritten reports whether the file has an uncommitted change other than an append.
+func (f *File) IsRewritten() bool { return f.state.Load().isRewritten }
 
 // ReadAt returns fewer bytes than len(buffer) only at the end of the file, with a nil error.
 func (f *File) ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error) {
@@ -211,6 +221,18 @@ func (f *File) Append(ctx context.Context, data []byte) error {
 	return f.changeContent(ctx, content.Change{Kind: content.KindAppend, Data: data})
 }
 
+// AppendPart is Append for data that may be followed by more of the same call. No commit starts
+// while isInProgress returns true for the time since then, so no other client's append can split that call.
+func (f *File) AppendPart(ctx context.Context, data []byte, isInProgress func(age time.Duration) bool) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	err := f.applyOrDeferChange(ctx, content.Change{Kind: content.KindAppend, Data: data})
+	if appendTime := time.Now(); err == nil {
+		f.isAppendInProgress = func() bool { return isInProgress(time.Since(appendTime)) }
+	}
+	return err
+}
+
 // Truncate sets the size of the file.
 func (f *File) Truncate(ctx context.Context, size int64) error {
 	return f.changeContent(ctx, content.Change{Kind: content.KindTruncate, Offset: size})
@@ -221,14 +243,17 @@ func (f *File) PunchHole(ctx context.Context, offset, length int64) error {
 	return f.changeContent(ctx, content.Change{Kind: content.KindPunchHole, Offset: offset, Length: length})
 }
 
-// changeContent applies change. A failure other than a refusal of its arguments
-// also fails every later commit: applications ignore write errors, and their
-// incomplete file must not replace a complete one.
+// changeContent applies change. A failure other than a refusal of its arguments also fails every later commit, as does
+// a write past the size limit: applications ignore write errors, and their incomplete file must not replace a complete one.
 func (f *File) changeContent(ctx context.Context, change content.Change) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.truncation.changeCount.Add(1)
-	if isDeferred, err := f.tryDeferChange(change); isDeferred || err != nil {
+	return f.applyOrDeferChange(ctx, change)
+}
+
+func (f *File) applyOrDeferChange(ctx context.Context, change content.Change) error {
+	defer func() { f.isAppendInProgress = nil }()
+	if isDeferred, err := f.tryDeferChange(change); isDeferred {
 		return err
 	}
 	if err := f.waitForCommit(context.WithoutCancel(ctx)); err != nil {
@@ -239,6 +264,12 @@ func (f *File) changeContent(ctx context.Context, change content.Change) error {
 }
 
 func (f *File) applyChange(ctx context.Context, change content.Change) error {
+	f.truncation.changeCount.Add(1)
+	return f.applyCountedChange(ctx, change)
+}
+
+func (f *File) applyCountedChange(ctx context.Context, change content.Change) error {
+	f.appliedCount = f.GetChangeCount()
 	switch {
 	case f.isClosed:
 		return fs.ErrClosed
@@ -252,9 +283,10 @@ func (f *File) applyChange(ctx context.Context, change content.Change) error {
 		err = f.trackChange(ctx, change)
 	}
 	if err == nil {
+		f.prepareGrowth(change)
 		err = f.content.ApplyChange(ctx, change)
 	}
-	if kind := core.GetKind(err); kind == core.KindInvalid || kind == core.KindTooLarge {
+	if kind := core.GetKind(err); kind == core.KindInvalid || kind == core.KindTooLarge && len(change.Data) == 0 {
 		return err
 	}
 	f.writeError, f.commitError, f.wasLockHeld = err, nil, f.wasLockHeld || f.client.holdsAnyLock()

@@ -2,14 +2,23 @@ package fsclient
 
 import (
 	"context"
+	"time"
 )
 
-// lockWithContext takes operations and mutex, unless ctx ends while it waits.
+const appendPollInterval = 500 * time.Microsecond
+
+// lockWithContext takes operations and mutex, between two appends, unless ctx ends while it waits for operations.
 func (f *File) lockWithContext(ctx context.Context) error {
 	if f.operations.Acquire(ctx, 1) != nil {
 		return context.Cause(ctx)
 	}
 	f.mutex.Lock()
+	for f.isAppendInProgress != nil && f.isAppendInProgress() {
+		f.mutex.Unlock()
+		time.Sleep(appendPollInterval)
+		f.mutex.Lock()
+	}
+	f.isAppendInProgress = nil
 	return nil
 }
 
@@ -32,16 +41,21 @@ func (f *File) publishAndUnlock() {
 	f.unlock()
 }
 
-// waitForCommit needs mutex, which it releases until there is no backlog.
+// waitForCommit needs mutex, which it releases until there is no backlog. It does not
+// queue for operations, whose next holder may be waiting for the caller's append.
 func (f *File) waitForCommit(ctx context.Context) error {
-	if f.backlog == nil {
-		return nil
-	}
-	f.mutex.Unlock()
-	if err := f.lockWithContext(ctx); err != nil {
+	for f.backlog != nil {
+		awaited := f.backlog
+		f.mutex.Unlock()
+		err := f.backlogEnded.WaitUntil(ctx, func() bool {
+			f.mutex.RLock()
+			defer f.mutex.RUnlock()
+			return f.backlog != awaited
+		})
 		f.mutex.Lock()
-		return err
+		if err != nil {
+			return context.Cause(ctx)
+		}
 	}
-	f.operations.Release(1)
 	return nil
 }

@@ -2,9 +2,11 @@ package fsclient
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient/content"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -26,8 +28,9 @@ const (
 
 // liveState is guarded like File.content.
 type liveState struct {
-	isSaved     bool // The content has not changed since an intermediate save.
-	appendCount int  // Since the last compaction.
+	expectsGrowth atomic.Bool
+	isSaved       bool // The content has not changed since an intermediate save.
+	appendCount   int  // Since the last compaction.
 }
 
 func computeLiveSaveInterval(siteFileCount uint64) time.Duration {
@@ -37,6 +40,23 @@ func computeLiveSaveInterval(siteFileCount uint64) time.Duration {
 // ReportLiveFiles tells the site how many live files the client has open, and returns the interval of their saves.
 func (c *Client) ReportLiveFiles(count int) time.Duration {
 	return computeLiveSaveInterval(c.lease.Load().ExchangeLiveFileCount(uint32(count)))
+}
+
+// ExpectGrowth makes writes at the end of the file start a new chunk after each commit, so that they need no volume.
+func (f *File) ExpectGrowth() { f.live.expectsGrowth.Store(true) }
+
+// prepareGrowth precedes each change of the content.
+func (f *File) prepareGrowth(change content.Change) {
+	if f.live.expectsGrowth.Load() && change.Kind == content.KindWrite && change.Offset >= f.content.Size() {
+		f.content.ExpectGrowth()
+	}
+}
+
+// compactGrownContent precedes a commit. After a failure the content merely has more chunks.
+func (f *File) compactGrownContent(ctx context.Context) {
+	if f.live.expectsGrowth.Load() && f.content.IsRewritten() && !f.canMerge() {
+		_ = f.content.CompactSegments(ctx)
+	}
 }
 
 // markIntermediate also keeps the bytes out of the inline budget, which manifests need.
@@ -60,12 +80,10 @@ func (f *File) SaveIntermediate(ctx context.Context) error {
 		f.publishAndUnlock()
 		return nil
 	}
+	f.content.ExpectGrowth()
 	f.backlog = f.content.NewBacklog()
 	f.mutex.Unlock()
 	defer f.applyBacklogAndUnlock(context.WithoutCancel(ctx))
-	if err := f.content.ExpectGrowth(ctx); err != nil {
-		return err
-	}
 	if f.content.IsRewritten() {
 		return f.saveIntermediateContent(ctx)
 	}

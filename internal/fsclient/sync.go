@@ -115,8 +115,10 @@ func (f *File) commitAndUnlock(ctx context.Context, retriesFailedSave bool) erro
 func (f *File) applyBacklogAndUnlock(ctx context.Context) {
 	f.mutex.Lock()
 	defer f.publishAndUnlock()
+	defer f.backlogEnded.Broadcast()
+	f.updateSavedCount()
 	for _, change := range f.backlog.TakeChanges() {
-		f.writeError = f.applyChange(ctx, change)
+		f.writeError = f.applyCountedChange(ctx, change)
 	}
 	if f.backlogAttributes != nil {
 		f.writeError = cmp.Or(f.writeError, f.applyAttributes(f.backlogAttributes))
@@ -129,10 +131,10 @@ func (f *File) tryDeferChange(change content.Change) (isDeferred bool, err error
 	if f.backlog == nil {
 		return false, nil
 	}
-	isDeferred, err = f.backlog.TryAdd(change)
-	if !isDeferred {
-		return false, err
+	if isDeferred, _ = f.backlog.TryAdd(change); !isDeferred { // applyChange reports invalid arguments.
+		return false, nil
 	}
+	f.truncation.changeCount.Add(1)
 	return true, f.deferAttributes(&pb.AttributeChange{ModifyTime: new(time.Now().UnixNano())})
 }
 

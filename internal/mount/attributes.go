@@ -64,7 +64,11 @@ func (fs *fileSystem) fillAttributesLocked(n *node, out *fuse.Attr) time.Duratio
 	if draft := n.getDraft(); draft != nil {
 		out.Size = inode.GetVersion().GetSize()
 		out.Blocks = countSectors(out.Size)
-		return draft.writers.getAttributeTimeout()
+		return cacheTimeout
+	}
+	out.SetTimes(nil, new(time.Unix(0, n.kernelModifyTime)), nil)
+	if opened := n.entry.Inode; opened.GetVersion().GetId() != inode.GetVersion().GetId() {
+		out.SetTimes(nil, nil, new(time.Unix(0, opened.GetChangeTime())))
 	}
 	if !n.awaitsTruncation {
 		version := n.entry.Inode.GetVersion()
@@ -116,9 +120,6 @@ func (fs *fileSystem) refreshAttributes(thread uint32, n *node, maxAge time.Dura
 // GetAttr never returns ESTALE, which fstat would pass to the application.
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := fs.getNode(input.NodeId)
-	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 {
-		fs.watchWriters(input)
-	}
 	if err := fs.refreshForGetAttr(input.Caller, n); err != nil {
 		return fs.reportError(input.Pid, "stat", n, err)
 	}
@@ -146,41 +147,23 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 	} else {
 		status = change()
 	}
-	fs.runLocked(func() { out.SetTimeout(fs.fillAttributesLocked(n, &out.Attr)) })
+	fs.runLocked(func() {
+		if status.Ok() && input.Valid&fuse.FATTR_MTIME != 0 && n.getDraft() == nil && n.attributes.GetType() == pb.FileType_FILE_TYPE_REGULAR {
+			n.kernelModifyTime = convertToNanoseconds(input.Mtime, input.Mtimensec)
+			fs.removeKeysLocked(n)
+		}
+		out.SetTimeout(fs.fillAttributesLocked(n, &out.Attr))
+	})
 	return status
 }
 
-// answerKernelUpdate answers a SETATTR that no application asked for, and reports
-// whether input is one. With the writeback cache the kernel sends a file's times
-// after writes, and also after unlink, rename, link and setxattr. Storing those
-// would cost a mutation, and could put an old version's time on a newer one.
+// answerKernelUpdate answers the SETATTR of shrinkKernelFile, and reports whether input is that.
 func (fs *fileSystem) answerKernelUpdate(n *node, input *fuse.SetAttrIn, out *fuse.AttrOut) bool {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	if n.attributes.GetType() != pb.FileType_FILE_TYPE_REGULAR {
+	if n.open == nil || n.open.shrinkingThread == 0 || n.open.shrinkingThread != input.Pid {
 		return false
 	}
-	previousTime := n.kernelModifyTime
-	if input.Valid&fuse.FATTR_MTIME != 0 {
-		n.kernelModifyTime = convertToNanoseconds(input.Mtime, input.Mtimensec)
-	}
-	if n.open != nil && n.open.shrinkingThread != 0 && n.open.shrinkingThread == input.Pid {
-		fs.fillAttributesLocked(n, &out.Attr)
-		out.Size = input.Size
-		return true
-	}
-	draft := n.getDraft()
-	if n.kernelModifyTime != previousTime && draft == nil {
-		fs.removeKeysLocked(n)
-	}
-	if input.Valid&^fuse.FATTR_FH != fuse.FATTR_MTIME|fuse.FATTR_CTIME {
-		return false
-	}
-	isAfterCommit := input.Valid&fuse.FATTR_FH != 0 && (draft == nil || draft.failure != nil || !draft.file.IsDirty())
-	if n.kernelModifyTime != previousTime && !isAfterCommit {
-		return false
-	}
-	n.expireAttributes() // The link count has probably changed.
 	fs.fillAttributesLocked(n, &out.Attr)
 	return true
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
 
 var (
@@ -17,10 +18,11 @@ var (
 
 // Flush is sent for every close of a descriptor. See closerule.go.
 func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
-	if input.Fh == watcherHandleID {
+	if input.Fh == selfAccessHandleID {
 		return fuse.OK
 	}
 	handle, _ := fs.getFileHandle(input.Fh)
+	fs.recordFlush(handle, input.Pid)
 	status := fuse.OK
 	if handle.isWriter {
 		action := fs.inspectClose(handle, input.Pid)
@@ -41,6 +43,22 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 		status = fs.reportError(input.Pid, "unlock", handle.open.node, err)
 	}
 	return status
+}
+
+// recordFlush notes what the unlocks that follow a FLUSH of thread need to know.
+func (fs *fileSystem) recordFlush(handle *fileHandle, thread uint32) {
+	var mayUnlock bool
+	fs.runLocked(func() { handle.flushID, mayUnlock = fs.lastID, len(handle.lockHolders) > 0 })
+	if mayUnlock {
+		isKilled := proc.ReadStatus(thread).IsKilled()
+		fs.runLocked(func() { handle.isCloserKilled = isKilled })
+	}
+}
+
+// hasUnreportedFailure reports whether the close of h must fail although it has nothing left to save.
+func (h *fileHandle) hasUnreportedFailure() bool {
+	_, hasUnsavedAppend := h.open.file.CheckFailedAppends(h.failedAppendCount.Load())
+	return h.failure != nil || hasUnsavedAppend && h.author.changeCount > 0
 }
 
 func (o *openFile) hasOtherWriter(handle *fileHandle) bool {
@@ -68,12 +86,15 @@ func (fs *fileSystem) abandonDraft(handle *fileHandle, cause error) {
 // commitDraft commits the changes that the kernel has sent, by calling sync.
 func (fs *fileSystem) commitDraft(thread uint32, handle *fileHandle, sync func(*fsclient.File, context.Context) error) fuse.Status {
 	open := handle.open
-	fs.abandonDraft(handle, fs.applyCachedAppends(open, open.appends.getEarlyEnd()))
 	fs.mutex.Lock()
-	file, isDraft, err := open.file, open.isDraft, open.failure
+	file, isDraft, changeCount := open.file, open.isDraft, handle.author.changeCount
 	fs.mutex.Unlock()
+	err := fs.getFailure(handle)
 	if isDraft && err == nil {
 		err = fs.runUnlessKilled(thread, func() error { return sync(file, fs.ctx) })
+		if changeCount > file.GetSavedCount() || file.GetEntry().Committed == nil { // The draft may have been abandoned meanwhile.
+			err = cmp.Or(err, fs.getFailure(handle))
+		}
 	}
 	count, hasUnsavedAppend := file.CheckFailedAppends(handle.failedAppendCount.Load())
 	handle.failedAppendCount.Store(count)
@@ -89,34 +110,34 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status 
 }
 
 func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
-	if input.Fh != watcherHandleID {
+	if input.Fh != selfAccessHandleID {
 		handle, _ := fs.getFileHandle(input.Fh)
 		fs.releaseHandle(handle)
 	}
 }
 
 // releaseHandle frees handle. Stores to a shared mapping can follow the last
-// FLUSH, so the draft's last writer commits again.
+// FLUSH, so it commits those, and whatever the draft's last writer leaves.
 func (fs *fileSystem) releaseHandle(handle *fileHandle) {
 	open := handle.open
-	var isLastWriter, isLastReference bool
+	var needsSave, isLastReference bool
 	fs.runLocked(func() {
 		handle.isClosed, handle.isReleased = true, true
 		if handle.isWriter {
-			isLastWriter = open.failure == nil && !open.hasOtherWriter(handle)
+			isDirty := open.file.IsDirty() || handle.isUnsaved(open.file.GetChangeCount())
+			needsSave = open.failure == nil && isDirty && (!open.hasOtherWriter(handle) || handle.isUnsaved(handle.author.storeCount))
 			fs.countWriteHandleLocked(handle, -1)
 		}
 	})
 	err := fs.releaseHandleLocks(handle)
-	if isLastWriter {
-		err = cmp.Or(open.appends.writeEarlyPages(fs.ctx, open.file), open.file.SyncNewChanges(fs.ctx), err)
+	if needsSave {
+		err = cmp.Or(open.file.SyncNewChanges(fs.ctx), err)
 	}
 	fs.runLocked(func() {
 		delete(open.handles, handle)
 		isLastReference = fs.dropReferenceLocked(open)
 	})
 	if isLastReference {
-		fs.collectWriters(open) // An unread event would keep the mount busy.
 		err = cmp.Or(open.closeFiles(fs.ctx), err)
 	}
 	fs.recordFailure(handle.tasks, "save", open.node, "", err)

@@ -43,6 +43,7 @@ type closeInspection struct {
 	closer       proc.Status
 	target       proc.Target
 	generation   uint64
+	savedCount   uint64
 	openers      []uint32 // One for each handle of that kind.
 	participants map[uint32]participant
 	// awaitsFirstWrite means that a save would publish only the open's own creation or truncation.
@@ -65,7 +66,7 @@ func (fs *fileSystem) startInspection(handle *fileHandle, closer proc.Status) *c
 	inspection := &closeInspection{
 		scanner: &fs.scanner, handle: handle, closer: closer, target: fs.getTarget(open.node), generation: writers.generation,
 		participants: maps.Clone(open.writers.participants), awaitsFirstWrite: !open.isWritten.Load() && open.file.IsDirty(),
-		isNewName: open.file.GetEntry().Committed == nil,
+		isNewName: open.file.GetEntry().Committed == nil, savedCount: open.file.GetSavedCount(),
 	}
 	handleCount := 0
 	for other := range open.handles {
@@ -173,12 +174,13 @@ func (i *closeInspection) findKills() closeFacts {
 	facts := closeFacts{isCloserKilled: i.closer.IsKilled()}
 	for process, state := range i.participants {
 		isOpener, isKilled := process == i.handle.opener, facts.isCloserKilled
+		hasOverwritten := state.hasOverwritten || state.overwriteCount > i.savedCount
 		if process != i.closer.Process {
-			isKilled = !state.isFinished && (isOpener || state.hasOverwritten || state.isDeferralTarget) && proc.ReadStatus(process).IsKilled()
+			isKilled = !state.isFinished && (isOpener || hasOverwritten || state.isDeferralTarget) && proc.ReadStatus(process).IsKilled()
 		}
 		if isKilled {
 			facts.isOpenerKilled = facts.isOpenerKilled || isOpener
-			facts.isWriterKilled = facts.isWriterKilled || state.hasOverwritten
+			facts.isWriterKilled = facts.isWriterKilled || hasOverwritten
 			facts.isDeferralTargetKilled = facts.isDeferralTargetKilled || state.isDeferralTarget
 		}
 	}
@@ -188,7 +190,6 @@ func (i *closeInspection) findKills() closeFacts {
 // inspectClose decides the FLUSH that thread sends for handle, and records the result of the inspection.
 func (fs *fileSystem) inspectClose(handle *fileHandle, thread uint32) closeAction {
 	open, closer := handle.open, proc.ReadStatus(thread)
-	fs.collectWriters(open)
 	var inspection *closeInspection
 	var result inspectionResult
 	for range maxInspectionCount {
@@ -207,12 +208,11 @@ func (fs *fileSystem) inspectClose(handle *fileHandle, thread uint32) closeActio
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	state := open.writers.participants[closer.Process]
-	handle.mayHaveChanges = handle.mayHaveChanges || closer.Process == 0 || state.hasWritten
 	facts.isUnusedCopy = closer.IsInExecve && closer.Process != handle.opener && !state.hasWritten && !state.isDeferralTarget
 	facts.isStillOpen = len(result.holders) > 0
 	handle.isClosed = !facts.isStillOpen && (handle.isClosed || !facts.isUnusedCopy)
 	facts.isDirty, facts.isLive = open.file.IsDirty(), hasKill && fs.isLiveLocked(open.node)
-	facts.isAppender, facts.isUnchanged = handle.isAppender, !handle.mayHaveChanges || handle.isUnrelatedToOverwrite(closer.Process)
+	facts.isAppender, facts.isUnchanged = handle.isAppender, !handle.hasUnsavedChange() && !handle.hasUnreportedFailure()
 	facts.hasOtherOpen = open.hasOtherWriter(handle)
 	facts.isSharedDatabase = facts.isWriterKilled && facts.hasOtherOpen && fs.hasOtherLockUserLocked(handle)
 	action := decideClose(facts)

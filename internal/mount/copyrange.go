@@ -15,14 +15,19 @@ const maxCopyLength = math.MaxInt32 / core.MaxChunkSize * core.MaxChunkSize
 func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	sourceHandle, source := fs.getFileHandle(input.FhIn)
 	handle, file := fs.getFileHandle(input.FhOut)
-	if sourceHandle.open.appends.isEnabled.Load() || handle.open.appends.isEnabled.Load() || source.IsDirty() {
+	if source.IsDirty() {
 		return 0, fuse.ENOTSUP
 	}
-	fs.recordWriter(handle.open.node, input.Pid)
+	if int64(input.OffIn) >= getFileSize(source) {
+		return 0, fuse.OK
+	}
 	handle.open.sizeMutex.Lock()
 	defer handle.open.sizeMutex.Unlock()
-	handle.open.isWritten.Store(true)
-	count, err := file.CopyRange(fs.ctx, source, int64(input.OffIn), int64(input.OffOut), int64(min(input.Len, maxCopyLength)))
+	var count int64
+	err := fs.changeDraft(handle, input.Pid, changeOverwrite, func() (err error) {
+		count, err = file.CopyRange(fs.ctx, source, int64(input.OffIn), int64(input.OffOut), int64(min(input.Len, maxCopyLength)))
+		return err
+	})
 	if count > 0 { // The caller continues after a short count, and then gets the error.
 		return uint32(count), fuse.OK
 	}

@@ -57,11 +57,25 @@ func (fs *fileSystem) createFile(request entryRequest, input *fuse.CreateIn) (na
 		fillReply: func(entry *fuse.EntryOut, open *fuse.OpenOut) {
 			entry.NodeId = n.id
 			fs.runLocked(func() { entry.SetAttrTimeout(fs.fillAttributesLocked(n, &entry.Attr)) })
-			fs.fillOpenReply(open, handle, input.Flags)
+			fillOpenReply(open, handle)
 		},
-		discard: func() { // As if the caller had closed the file.
+		discard: func() {
+			fs.discardCreation(handle)
 			fs.releaseHandle(handle)
 			fs.Forget(n.id, 1)
 		},
 	}, fuse.OK
+}
+
+// discardCreation drops the new file of an open that never returned, unless another open is writing it.
+func (fs *fileSystem) discardCreation(handle *fileHandle) {
+	var isShared bool
+	fs.runLocked(func() {
+		if isShared = handle.open.countHandles(func(other *fileHandle) bool { return other.isWriter }) > 1; !isShared {
+			fs.markAbandonedLocked(handle.open, errWriterKilled)
+		}
+	})
+	if !isShared {
+		handle.open.file.Discard()
+	}
 }

@@ -15,24 +15,19 @@ import (
 // features that a mount must not use. It lets tests run the code for older kernels on a new one.
 const DisabledFeaturesVariable = "SHOTFS_DISABLE_KERNEL_FEATURES"
 
-// kernelFeatures is a set of FUSE capabilities and, in bits that those do not use, of other features.
+// kernelFeatures is a set of FUSE capabilities.
 type kernelFeatures uint64
 
-const (
-	featureFanotify kernelFeatures = 1 << (63 - iota)
-	featureEvictableMarks
-)
-
 var featuresByName = map[string]kernelFeatures{
-	"fanotify":             featureFanotify,
-	"fan_mark_evictable":   featureEvictableMarks,
-	"cache_symlinks":       fuse.CAP_CACHE_SYMLINKS,
-	"max_pages":            fuse.CAP_MAX_PAGES,
-	"explicit_inval_data":  fuse.CAP_EXPLICIT_INVAL_DATA,
-	"handle_killpriv_v2":   fuse.CAP_HANDLE_KILLPRIV_V2,
-	"setxattr_ext":         fuse.CAP_SETXATTR_EXT,
-	"direct_io_allow_mmap": fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+	"cache_symlinks":      fuse.CAP_CACHE_SYMLINKS,
+	"max_pages":           fuse.CAP_MAX_PAGES,
+	"explicit_inval_data": fuse.CAP_EXPLICIT_INVAL_DATA,
+	"handle_killpriv_v2":  fuse.CAP_HANDLE_KILLPRIV_V2,
+	"setxattr_ext":        fuse.CAP_SETXATTR_EXT,
 }
+
+// unusedFeatures are the names that only earlier releases need. They are accepted, and have no effect.
+var unusedFeatures = []string{"fanotify", "fan_mark_evictable", "direct_io_allow_mmap"}
 
 // ListOptionalFeatures returns the names that DisabledFeaturesVariable accepts.
 func ListOptionalFeatures() []string { return slices.Sorted(maps.Keys(featuresByName)) }
@@ -41,16 +36,10 @@ func ListOptionalFeatures() []string { return slices.Sorted(maps.Keys(featuresBy
 func (fs *fileSystem) selectFeatures() error {
 	for name := range strings.FieldsSeq(strings.ReplaceAll(os.Getenv(DisabledFeaturesVariable), ",", " ")) {
 		feature, exists := featuresByName[strings.ToLower(name)]
-		if !exists {
+		if !exists && !slices.Contains(unusedFeatures, strings.ToLower(name)) {
 			return core.Errorf(core.KindInvalid, "%s has %q, expected some of %v", DisabledFeaturesVariable, name, ListOptionalFeatures())
 		}
 		fs.disabledFeatures |= feature
-	}
-	if fs.disabledFeatures&featureFanotify == 0 {
-		fs.writeWatcher = newWriteWatcher()
-	}
-	if fs.writeWatcher == nil { // See writerSet.
-		fs.disabledFeatures |= fuse.CAP_HANDLE_KILLPRIV_V2
 	}
 	return nil
 }

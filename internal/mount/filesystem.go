@@ -2,8 +2,7 @@
 // commits, caches and locks; this package makes the kernel's caches and request
 // order keep the same promises.
 //
-// The kernel keeps one page cache and one size per node ID, and with the writeback
-// cache it never takes a file's size or times from the server again. So there is
+// The kernel keeps one page cache and one size per node ID. So there is
 // one node for each version of a file, and another for each draft, which is a file
 // that is open for writing. The kernel never caches the entry of a file: every path
 // walk ends in a LOOKUP, which passes the read barrier or holds a delegation, and
@@ -46,8 +45,8 @@ type fileSystem struct {
 	deviceDescriptor         int // Of /dev/fuse.
 	allowsUninspectedWriters bool
 	runCommand               func(context.Context, *Command) int
-	writeWatcher             *writeWatcher // Nil if fanotify is unavailable.
 	disabledFeatures         kernelFeatures
+	selfOpeningThreads       sync.Map // See openAndClose.
 	scanner                  proc.Scanner
 
 	// directoryEpoch counts the barriers that reported changed directories.
@@ -129,7 +128,3 @@ func (fs *fileSystem) waitForHandles(ctx context.Context, condition func() bool)
 // invalidateAttributes makes the kernel forget the attributes and ACLs of n. It
 // takes no kernel lock, so any handler may call it.
 func (fs *fileSystem) invalidateAttributes(n *node) { fs.server.InodeNotify(n.id, -1, 0) }
-
-// invalidatePages makes the kernel write the dirty pages of n and drop all its
-// pages. It waits for WRITE and READ requests, so the caller must not block those.
-func (fs *fileSystem) invalidatePages(n *node) { fs.server.InodeNotify(n.id, 0, 0) }

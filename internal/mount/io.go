@@ -1,14 +1,13 @@
 package mount
 
 import (
-	"cmp"
-	"context"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/fsclient/content"
 )
 
 func getFileSize(file *fsclient.File) int64 {
@@ -19,7 +18,9 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 	handle, file := fs.getFileHandle(input.Fh)
 	ctx, cancel := fs.withCaller(input.Pid)
 	defer cancel()
-	length, err := handle.open.appends.readAt(ctx, file, buffer, int64(input.Offset))
+	offset := int64(input.Offset)
+	handle.open.node.invalidation.recordRead(content.Range{Start: offset, End: offset + int64(len(buffer))})
+	length, err := file.ReadAt(ctx, buffer, offset)
 	if err == nil && length < len(buffer) {
 		err = fs.waitForTruncation(handle.open.node, input.Pid)
 	}
@@ -27,65 +28,6 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 		return nil, fs.reportError(input.Pid, "read", handle.open.node, err)
 	}
 	return fuse.ReadResultData(buffer[:length]), fuse.OK
-}
-
-func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	handle, file := fs.getFileHandle(input.Fh)
-	handle.open.isWritten.Store(true)
-	var err error
-	if input.WriteFlags&fuse.WRITE_CACHE == 0 {
-		err = fs.writeDirect(handle, input, data)
-	} else {
-		handle.open.writebackCount.Add(1)
-		handle.open.sizeMutex.RLock()
-		err = handle.open.appends.writePages(fs.ctx, file, data, int64(input.Offset))
-		handle.open.sizeMutex.RUnlock()
-		// The kernel does not send the pages again, and write(2) has already succeeded.
-		fs.abandonDraft(handle, err)
-	}
-	return uint32(len(data)), fs.reportError(input.Pid, "save", handle.open.node, err)
-}
-
-// writeDirect handles a WRITE for which the application is waiting.
-func (fs *fileSystem) writeDirect(handle *fileHandle, input *fuse.WriteIn, data []byte) error {
-	open := handle.open
-	fs.recordWriter(open.node, input.Pid)
-	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
-		if err := fs.removePrivileges(open.node); err != nil {
-			return err
-		}
-	}
-	offset := int64(input.Offset)
-	isDirectAppender := handle.isAppender && !handle.isReadable
-	if isDirectAppender && open.appends.isEnabled.Load() {
-		if err := fs.applyCachedAppends(open, offset); err != nil {
-			return err
-		}
-	}
-	if isAppend, err := open.applyDirectWrite(fs.ctx, input, data); !isAppend || err != nil {
-		return err
-	}
-	var mayHavePages bool
-	fs.runLocked(func() { mayHavePages = handle.isAppender && open.hadCachedHandle })
-	if mayHavePages {
-		// Before Linux 6.6 a direct write leaves the cached last page as it was.
-		fs.server.InodeNotify(open.node.id, offset, int64(len(data)))
-	}
-	return nil
-}
-
-func (o *openFile) applyDirectWrite(ctx context.Context, input *fuse.WriteIn, data []byte) (isAppend bool, err error) {
-	o.appends.mutex.Lock()
-	defer o.appends.mutex.Unlock()
-	// The kernel's size is larger if it holds dirty pages of another handle.
-	if offset := int64(input.Offset); input.Flags&syscall.O_APPEND == 0 || offset != getFileSize(o.file) {
-		return false, o.file.WriteAt(ctx, data, offset)
-	}
-	return true, o.file.Append(ctx, data)
-}
-
-func (o *openFile) truncateFile(ctx context.Context, size int64) error {
-	return cmp.Or(o.appends.writeEarlyPages(ctx, o.file), o.file.Truncate(ctx, size))
 }
 
 // truncateNode sets the size of n and calls changeAttributes. Without a handle,
@@ -97,33 +39,43 @@ func (fs *fileSystem) truncateNode(n *node, input *fuse.SetAttrIn, changeAttribu
 			current.finish(status)
 		}
 	}()
-	truncate := func(open *openFile) fuse.Status {
-		open.isWritten.Store(true)
-		if int64(input.Size) < getFileSize(open.file) {
-			current = n.startTruncation(input.Pid, input.Size)
-		}
-		if err := open.truncateFile(fs.ctx, int64(input.Size)); err != nil {
+	truncate := func(handle *fileHandle) fuse.Status {
+		if err := fs.changeDraft(handle, input.Pid, changeOverwrite, func() error {
+			if int64(input.Size) < getFileSize(handle.open.file) {
+				current = n.startTruncation(input.Pid, input.Size)
+			}
+			return handle.open.file.Truncate(fs.ctx, int64(input.Size))
+		}); err != nil {
 			return fs.reportError(input.Pid, "truncate", n, err)
 		}
 		return changeAttributes()
 	}
 	if id, hasHandle := input.GetFh(); hasHandle {
-		fs.recordWriter(n, input.Pid)
 		handle, _ := fs.getFileHandle(id)
-		return truncate(handle.open)
+		return truncate(handle)
 	}
 	handle, status := fs.openNode(input.Caller, n, syscall.O_WRONLY)
 	if !status.Ok() {
 		return status
 	}
 	defer fs.releaseHandle(handle)
-	status = truncate(handle.open)
-	var hasOtherWriter bool
-	fs.runLocked(func() { hasOtherWriter = handle.open.hasOtherWriter(handle) })
-	if !status.Ok() || hasOtherWriter {
+	if status = truncate(handle); !status.Ok() || fs.joinOverwrite(handle) {
 		return status
 	}
 	return fs.commitDraft(input.Pid, handle, (*fsclient.File).SyncUnlessCutOff)
+}
+
+// joinOverwrite leaves the change of handle to the other handles that have an unsaved overwrite, and reports whether there are any.
+func (fs *fileSystem) joinOverwrite(handle *fileHandle) (isJoined bool) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for other := range handle.open.handles {
+		if other != handle && other.isActiveWriter() && other.hasUnsavedOverwrite() {
+			other.recordChange(handle.opener, changeOverwrite, handle.author.changeCount)
+			isJoined = true
+		}
+	}
+	return isJoined
 }
 
 // Fallocate reserves no space, since every write goes to new chunks.
@@ -133,16 +85,14 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse
 		return fuse.ENOTSUP
 	}
 	handle, file := fs.getFileHandle(input.Fh)
-	fs.recordWriter(handle.open.node, input.Pid)
 	handle.open.sizeMutex.Lock()
 	defer handle.open.sizeMutex.Unlock()
-	handle.open.isWritten.Store(true)
-	err := handle.open.appends.writeEarlyPages(fs.ctx, file)
-	if end := int64(input.Offset + input.Length); err == nil && input.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 && end > getFileSize(file) {
-		err = file.Truncate(fs.ctx, end)
+	var err error
+	if end := int64(input.Offset + input.Length); input.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 && end > getFileSize(file) {
+		err = fs.changeDraft(handle, input.Pid, changeOverwrite, func() error { return file.Truncate(fs.ctx, end) })
 	}
 	if err == nil && input.Mode&zeroingModes != 0 {
-		err = file.PunchHole(fs.ctx, int64(input.Offset), int64(input.Length))
+		err = fs.changeDraft(handle, input.Pid, changeOverwrite, func() error { return file.PunchHole(fs.ctx, int64(input.Offset), int64(input.Length)) })
 	}
 	return fs.reportError(input.Pid, "fallocate", handle.open.node, err)
 }
@@ -150,7 +100,7 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse
 // Lseek is sent for SEEK_DATA and SEEK_HOLE.
 func (fs *fileSystem) Lseek(_ <-chan struct{}, input *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	handle, file := fs.getFileHandle(input.Fh)
-	fs.writeDirtyPages(handle.open.node)
+	fs.evictDirtyPages(handle.open.node)
 	findOffset := file.FindData
 	if input.Whence == unix.SEEK_HOLE {
 		findOffset = file.FindHole
@@ -161,24 +111,4 @@ func (fs *fileSystem) Lseek(_ <-chan struct{}, input *fuse.LseekIn, out *fuse.Ls
 	}
 	out.Offset = uint64(offset)
 	return fuse.OK
-}
-
-// writeDirtyPages returns once the client has all that applications wrote to n.
-func (fs *fileSystem) writeDirtyPages(n *node) {
-	var draft *openFile
-	fs.runLocked(func() { draft = n.getDraft() })
-	if draft == nil {
-		return
-	}
-	fs.invalidatePages(n)
-	// Older kernels write back copies of pages, and do not wait for those that were already in flight.
-	for range maxBackgroundRequests {
-		previousCount := draft.writebackCount.Load()
-		draft.sizeMutex.Lock()
-		isIdle := draft.writebackCount.Load() == previousCount
-		draft.sizeMutex.Unlock()
-		if isIdle {
-			return
-		}
-	}
 }

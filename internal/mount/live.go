@@ -71,3 +71,14 @@ func (fs *fileSystem) saveLiveFile(ctx context.Context, open *openFile) {
 		slog.Warn("cannot save a live file; its next save covers these bytes", "name", open.file.GetEntry().Link.Name, "error", err)
 	}
 }
+
+// prepareLiveWrite precedes a write other than an append. One that extends a live file after a save must not need a volume.
+func (fs *fileSystem) prepareLiveWrite(open *openFile) {
+	open.liveCheck.Do(func() {
+		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
+		if fs.isLiveLocked(open.node) {
+			open.file.ExpectGrowth()
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -92,9 +93,11 @@ func (fs *fileSystem) setLock(handle *fileHandle, lock *pb.Lock) error {
 	holder := lockHolder{owner: lock.GetHolder(), isFlock: lock.GetFlock()}
 	fs.runLocked(func() {
 		if handle.lockHolders == nil {
-			handle.lockHolders = map[lockHolder]uint32{}
+			handle.lockHolders = map[lockHolder]lockRequest{}
 		}
-		handle.lockHolders[holder] = cmp.Or(lock.GetPid(), handle.lockHolders[holder])
+		request := handle.lockHolders[holder]
+		request.process = cmp.Or(lock.GetPid(), request.process)
+		handle.lockHolders[holder] = request
 	})
 	fs.handleChanged.Broadcast()
 	open.lockMutex.Lock()
@@ -104,14 +107,23 @@ func (fs *fileSystem) setLock(handle *fileHandle, lock *pb.Lock) error {
 		return err
 	}
 	fs.writeDirtyPages(open.node)
-	fs.reportHolderWrites(open, lockFile, holder, false)
+	var saveError error
+	if lock.GetType() != pb.LockType_LOCK_TYPE_EXCLUSIVE {
+		saveError = fs.saveHolderWrites(open, lockFile, holder)
+	}
+	if saveError != nil && lock.GetType() == pb.LockType_LOCK_TYPE_SHARED {
+		return saveError
+	}
 	previous := contentFile.GetEntry().Inode.GetVersion()
 	moved, err := lockFile.SetLock(fs.ctx, lock)
+	if err == nil {
+		fs.recordGrant(handle, holder, lock)
+	}
 	if lockFile != contentFile && err == nil && lock.GetType() != pb.LockType_LOCK_TYPE_UNLOCK {
 		moved = lockFile.GetEntry().Inode.GetVersion().GetId() != previous.GetId()
 	}
 	if !moved {
-		return err
+		return errors.Join(saveError, err)
 	}
 	moveError := lockFile.FinishMove(int64(previous.GetSize()), func(kernelSize int64) error { return fs.moveNode(open, kernelSize) })
 	if err := errors.Join(err, moveError); err != nil {
@@ -120,23 +132,38 @@ func (fs *fileSystem) setLock(handle *fileHandle, lock *pb.Lock) error {
 	return nil
 }
 
-// reportHolderWrites precedes each request that may unlock. With isFinal, the handles also forget the holder.
-func (fs *fileSystem) reportHolderWrites(open *openFile, lockFile *fsclient.File, holder lockHolder, isFinal bool) {
-	fs.collectWriters(open)
+// recordGrant follows a lock request that succeeded.
+func (fs *fileSystem) recordGrant(handle *fileHandle, holder lockHolder, lock *pb.Lock) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	var isKnown, mayHaveWritten bool
-	for handle := range open.handles {
-		if process, hasRequested := handle.lockHolders[holder]; hasRequested {
-			isKnown, mayHaveWritten = true, mayHaveWritten || !handle.isUnrelatedToOverwrite(process)
+	request := handle.lockHolders[holder]
+	if lock.GetType() == pb.LockType_LOCK_TYPE_EXCLUSIVE {
+		request.grantID = cmp.Or(request.grantID, fs.lastID)
+	} else if lock.GetStart() == 0 && lock.GetEnd() >= math.MaxInt64 {
+		request.grantID = 0
+	}
+	handle.lockHolders[holder] = request
+}
+
+// saveHolderWrites precedes each request that may release or downgrade a lock of holder.
+func (fs *fileSystem) saveHolderWrites(open *openFile, lockFile *fsclient.File, holder lockHolder) (err error) {
+	requests := map[*fileHandle]lockRequest{}
+	fs.runLocked(func() {
+		for handle := range open.handles {
+			if request := handle.lockHolders[holder]; request.grantID != 0 {
+				requests[handle] = request
+			}
 		}
-		if isFinal {
-			delete(handle.lockHolders, holder)
+	})
+	for handle, request := range requests {
+		files, selectionError := fs.selectUnlockDrafts(handle, request)
+		err = errors.Join(err, selectionError)
+		for _, file := range files {
+			err = errors.Join(err, file.SyncUnlessCutOff(fs.ctx))
 		}
 	}
-	if isKnown {
-		lockFile.SetHolderHasNoWrites(holder.owner, holder.isFlock, !mayHaveWritten)
-	}
+	lockFile.SetHolderHasNoWrites(holder.owner, holder.isFlock, len(requests) > 0)
+	return err
 }
 
 // releaseLocks releases all locks that holder took through handles of open.
@@ -150,9 +177,13 @@ func (fs *fileSystem) releaseLocks(open *openFile, holder lockHolder) error {
 	if lockFile == nil || requestCount == 0 {
 		return nil
 	}
-	fs.writeDirtyPages(open.node)
-	fs.reportHolderWrites(open, lockFile, holder, true)
-	return lockFile.ReleaseLocks(fs.ctx, holder.owner, holder.isFlock)
+	err := fs.saveHolderWrites(open, lockFile, holder)
+	fs.runLocked(func() {
+		for handle := range open.handles {
+			delete(handle.lockHolders, holder)
+		}
+	})
+	return errors.Join(err, lockFile.ReleaseLocks(fs.ctx, holder.owner, holder.isFlock))
 }
 
 // releaseHandleLocks releases the locks that no FLUSH released: flock and OFD locks.

@@ -58,11 +58,14 @@ func (fs *fileSystem) moveNode(open *openFile, kernelSize int64) error {
 	fs.runLocked(func() {
 		if !open.isDraft {
 			open.file, open.node.entry, open.node.diverged = open.lockFile, open.lockFile.GetEntry(), true
+			open.node.kernelModifyTime = open.node.entry.Inode.GetModifyTime()
+			open.node.expireAttributes()
 		}
 	})
 	defer fs.invalidatePages(open.node)
-	// With the writeback cache the kernel ignores the size in a reply. Storing a
-	// byte extends its size, and only truncate(2) reduces it.
+	open.node.truncation.Load().markApplied()
+	// An append or a page fault does not ask for the size, and the kernel ignores a reply that overlaps
+	// a write. Storing a byte extends its size, and truncate(2) reduces it.
 	switch size := getFileSize(open.lockFile); {
 	case size < kernelSize:
 		return fs.shrinkKernelFile(open, size)

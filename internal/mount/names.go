@@ -136,7 +136,7 @@ func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, o
 }
 
 func (fs *fileSystem) createLink(request entryRequest, target *node) (nameResult, fuse.Status) {
-	fs.writeDirtyPages(target)
+	fs.writeInodePages(target)
 	var inode core.InodeID
 	var isDraft bool
 	fs.runLocked(func() { inode, isDraft = core.InodeID(target.getAttributes().GetId()), target.getDraft() != nil })
@@ -204,7 +204,9 @@ func (fs *fileSystem) removeEntry(request entryRequest, child *node, isDirectory
 	}
 	ctx, cancel := fs.withCaller(request.thread)
 	defer cancel()
+	removed := fs.findAnsweredNode(request)
 	err := fs.client.Remove(ctx, request.getLink(), isDirectory)
+	fs.expireFileAttributes(request, removed)
 	fs.runLocked(func() {
 		if err == nil && isDirectory {
 			request.parent.removeChild(request.name)
@@ -218,6 +220,26 @@ func (fs *fileSystem) removeEntry(request entryRequest, child *node, isDirectory
 		}
 	})
 	return fs.reportEntryError(request, "remove", err)
+}
+
+// expireFileAttributes follows the removal or replacement of the name of request, which changes the link count
+// of its file. answered is the node that the kernel looked up for it, or nil. Open descriptors may have others.
+func (fs *fileSystem) expireFileAttributes(request entryRequest, answered *node) {
+	nodes := map[*node]struct{}{}
+	fs.runLocked(func() {
+		if answered != nil {
+			answered.expireAttributes()
+		}
+		for _, handle := range fs.fileHandles {
+			if n := handle.open.node; answered != nil && n.inode == answered.inode || n.parent == request.parent && n.name == request.name {
+				n.expireAttributes()
+				nodes[n] = struct{}{}
+			}
+		}
+	})
+	for n := range nodes {
+		fs.invalidateAttributes(n)
+	}
 }
 
 // validateRemoval checks a name that is about to be removed or renamed. The kernel

@@ -23,6 +23,8 @@ type node struct {
 	openMutex  sync.Mutex                 // Serializes opens. Taken before fileSystem.mutex.
 	truncation atomic.Pointer[truncation] // The latest that reduced the size, or nil.
 
+	invalidation invalidationState
+
 	lookupCount uint64
 	keys        []nodeKey
 	// parent and name are the link by which the kernel last reached the node.
@@ -33,7 +35,7 @@ type node struct {
 	entry          *fsclient.Entry // The content that the kernel caches, unless open has a draft.
 	attributes     *pb.Inode       // The latest known. Its version may be newer than that of entry.
 	attributesTime time.Time
-	// kernelModifyTime is the modification time that the kernel last got or sent.
+	// kernelModifyTime is the modification time that a regular file shows while it has no draft.
 	kernelModifyTime int64
 
 	open *openFile // Nil unless the node is an open regular file.

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,18 +26,17 @@ type openFile struct {
 	sizeMutex      sync.RWMutex  // Excludes writes while a request acts on the current size.
 	isWritten      atomic.Bool   // A request other than the open has changed the content.
 	writebackCount atomic.Uint64 // WRITE requests from the page cache that have arrived.
-	appends        cachedAppends
-	lockMutex      sync.Mutex // Serializes lock requests with the moves that they cause.
+	liveCheck      sync.Once     // See prepareLiveWrite.
+	lockMutex      sync.Mutex    // Serializes lock requests with the moves that they cause.
 
-	file            *fsclient.File   // Constant once isDraft is set.
-	lockFile        *fsclient.File   // Holds the locks. Nil until one is requested.
-	ownedFiles      []*fsclient.File // Every value of file and lockFile, to close.
-	isDraft         bool
-	isExclusive     bool // It was created with O_EXCL.
-	hadCachedHandle bool // A handle without O_APPEND may have left pages in the kernel.
-	handles         map[*fileHandle]struct{}
-	referenceCount  int // Handles and retries.
-	writers         writerSet
+	file           *fsclient.File   // Constant once isDraft is set.
+	lockFile       *fsclient.File   // Holds the locks. Nil until one is requested.
+	ownedFiles     []*fsclient.File // Every value of file and lockFile, to close.
+	isDraft        bool
+	isExclusive    bool // It was created with O_EXCL.
+	handles        map[*fileHandle]struct{}
+	referenceCount int // Handles and retries.
+	writers        writerSet
 	// failure is why the draft was abandoned. Every later close fails with it.
 	failure         error
 	shrinkingThread uint32 // See shrinkKernelFile.
@@ -55,14 +55,20 @@ type fileHandle struct {
 	openTime     time.Time
 	forkMark     proc.ForkMark
 	tasks        []*task // Those of opener.
+	openerThread uint32  // Set only for readers.
 
 	// failedAppendCount is that of the file at the open, or at the last commit through this handle.
 	failedAppendCount atomic.Uint64
 	// isClosed means that a FLUSH found no other descriptor. RELEASE normally follows.
-	isClosed       bool
-	isReleased     bool
-	mayHaveChanges bool                  // The file may have been changed through this handle.
-	lockHolders    map[lockHolder]uint32 // The process of each. Nil until the handle requests a lock.
+	isClosed   bool
+	isReleased bool
+	// isCloserKilled and flushID describe the last FLUSH. flushID is fileSystem.lastID at that time.
+	isCloserKilled bool
+	flushID        uint64
+	author         authorship
+	// failure is why unsaved changes of this handle were dropped from a draft that remains in use. See getFailure.
+	failure     error
+	lockHolders map[lockHolder]lockRequest // Nil until the handle requests a lock.
 }
 
 // countHandles returns the number of handles that satisfy predicate.
@@ -126,7 +132,7 @@ func (fs *fileSystem) getFileHandle(id uint64) (*fileHandle, *fsclient.File) {
 func (fs *fileSystem) newWriteHandle(caller fuse.Caller, flags uint32) *fileHandle {
 	isReadable := flags&syscall.O_ACCMODE == syscall.O_RDWR
 	return &fileHandle{
-		isWriter: true, isAppender: flags&syscall.O_APPEND != 0, isReadable: isReadable, mayHaveChanges: isReadable || flags&syscall.O_TRUNC != 0,
+		isWriter: true, isAppender: flags&syscall.O_APPEND != 0, isReadable: isReadable,
 		isTruncating: flags&syscall.O_TRUNC != 0, opener: proc.GetProcessID(caller.Pid), uid: caller.Uid, openTime: time.Now(), forkMark: proc.ReadForkMark(), tasks: fs.findTasks(caller.Pid),
 	}
 }
@@ -138,8 +144,11 @@ func (fs *fileSystem) attachHandleLocked(handle *fileHandle, open *openFile) {
 	open.referenceCount++
 	fs.fileHandles[handle.id] = handle
 	if handle.isWriter {
-		handle.mayHaveChanges = handle.mayHaveChanges || open.file.GetEntry().Committed == nil
+		handle.author.isCreator = len(open.handles) == 1 && open.file.GetEntry().Committed == nil
 		open.writers.recordOpen(handle.opener)
+		if handle.isTruncating {
+			handle.recordOpenerChange(open.file.GetChangeCount())
+		}
 		fs.countWriteHandleLocked(handle, 1)
 	}
 }
@@ -158,7 +167,6 @@ func (fs *fileSystem) attachFileLocked(n *node, file *fsclient.File, isDraft boo
 		fs.removeKeysLocked(n)
 	}
 	n.diverged = true
-	n.open.writers.watch.isNeeded = fs.hasCapability(fuse.CAP_HANDLE_KILLPRIV_V2)
 	fs.addKeyLocked(n, nodeKey{draftID: file.GetEntry().DraftID})
 	fs.drafts[n.open] = struct{}{}
 	if n.keys[0].forWriting {
@@ -174,30 +182,33 @@ func (fs *fileSystem) dropReferenceLocked(open *openFile) bool {
 		return false
 	}
 	if open.isDraft {
-		open.node.setAttributes(open.node.getAttributes())
+		n := open.node
+		n.entry, n.awaitsTruncation = open.file.GetEntry(), false // An O_PATH descriptor or a stat can outlast the draft.
+		n.kernelModifyTime = n.entry.Inode.GetModifyTime()
+		n.setAttributes(n.entry.Inode)
 		fs.removeKeysLocked(open.node)
 		delete(fs.drafts, open)
-		open.writers.watch.stopWatch()
 	}
 	open.node.open = nil
 	return true
 }
 
-// fillOpenReply selects how the kernel caches handle.
-func (fs *fileSystem) fillOpenReply(out *fuse.OpenOut, handle *fileHandle, flags uint32) {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
+// listDraftsLocked returns the drafts of the file of n, oldest first.
+func (fs *fileSystem) listDraftsLocked(n *node) (drafts []*openFile) {
+	for _, draftID := range fs.client.ListDraftIDs(core.InodeID(n.getAttributes().GetId())) {
+		if other := fs.nodesByKey[nodeKey{draftID: draftID}]; other != nil && other.getDraft() != nil {
+			drafts = append(drafts, other.open)
+		}
+	}
+	if own := n.getDraft(); own != nil && !slices.Contains(drafts, own) { // Lookups do not find an abandoned draft.
+		drafts = append(drafts, own)
+	}
+	return drafts
+}
+
+// fillOpenReply never selects FOPEN_DIRECT_IO: with a direct appender, readers of the node's page cache can get zeros.
+func fillOpenReply(out *fuse.OpenOut, handle *fileHandle) {
 	out.Fh, out.OpenFlags = handle.id, fuse.FOPEN_KEEP_CACHE
-	isAppender := flags&syscall.O_APPEND != 0 && flags&syscall.O_ACCMODE != syscall.O_RDONLY
-	if isAppender && (!handle.isReadable || fs.hasCapability(fuse.CAP_DIRECT_IO_ALLOW_MMAP)) {
-		// The page cache would turn an append into a rewrite of the last page.
-		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
-		return
-	}
-	handle.open.hadCachedHandle = true
-	if isAppender {
-		handle.open.appends.isEnabled.Store(true)
-	}
 }
 
 // checkWriter refuses a write open whose closes the mount could not interpret.
@@ -214,7 +225,8 @@ func (fs *fileSystem) checkWriter(thread, flags uint32) error {
 
 // Open passes no barrier: the LOOKUP that selected the node just did.
 func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if fs.writeWatcher.answerOpen(input, out) {
+	if _, isSelfAccess := fs.selfOpeningThreads.Load(input.Pid); isSelfAccess {
+		fillOpenReply(out, &fileHandle{id: selfAccessHandleID})
 		return fuse.OK
 	}
 	n := fs.getNode(input.NodeId)
@@ -226,14 +238,11 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		return status
 	}
 	hasKillFlag := fs.hasCapability(fuse.CAP_HANDLE_KILLPRIV_V2)
-	if handle.isWriter && hasKillFlag {
-		fs.invalidateAttributes(n) // See writerSet.
-	}
 	isUnprivilegedTruncation := input.Flags&syscall.O_TRUNC != 0 && input.Uid != 0
 	if input.Mode&fuse.OPEN_KILL_SUIDGID != 0 || !hasKillFlag && isUnprivilegedTruncation { // go-fuse calls the field open_flags Mode.
 		fs.abandonDraft(handle, fs.removePrivileges(n))
 	}
-	fs.fillOpenReply(out, handle, input.Flags)
+	fillOpenReply(out, handle)
 	return fuse.OK
 }
 
@@ -243,7 +252,7 @@ func (fs *fileSystem) openNode(caller fuse.Caller, n *node, flags uint32) (*file
 	if fs.readOnly && access != accessRead {
 		return nil, fuse.EROFS
 	}
-	handle := &fileHandle{}
+	handle := &fileHandle{openerThread: thread}
 	if access != accessRead {
 		handle = fs.newWriteHandle(caller, flags)
 	}
@@ -269,7 +278,7 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 	if handle.open != nil {
 		if access == accessTruncate {
 			defer n.startTruncation(thread, 0).finish(fuse.OK)
-			fs.abandonDraft(handle, handle.open.truncateFile(fs.ctx, 0))
+			fs.abandonDraft(handle, fs.countChange(handle.open, handle.recordOpenerChange, func() error { return handle.open.file.Truncate(fs.ctx, 0) }))
 			fs.runLocked(handle.open.writers.recordTruncation)
 			handle.open.isWritten.Store(false)
 		}

@@ -35,17 +35,27 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 }
 
 func (fs *fileSystem) renameEntry(source, destination entryRequest, options fsclient.RenameOptions, movesDirectory bool) fuse.Status {
-	drafts := fs.findDraftNodes(source.parent, source.name)
-	for _, n := range drafts {
-		fs.writeDirtyPages(n) // The client commits before it renames.
+	drafts, replacedNode := fs.findDraftNodes(source.parent, source.name), fs.findAnsweredNode(destination)
+	movedNodes := append([]*node{fs.findAnsweredNode(source)}, drafts...)
+	var exchangedDrafts []*node
+	if options.Exchange {
+		exchangedDrafts = fs.findDraftNodes(destination.parent, destination.name)
+		movedNodes = append(append(movedNodes, replacedNode), exchangedDrafts...)
+	}
+	for _, n := range movedNodes {
+		fs.writeInodePages(n) // The client commits before it renames.
 	}
 	ctx, cancel := fs.withCallerUnlessSaving(source.thread, len(drafts) > 0 || options.Exchange)
 	defer cancel()
 	if err := fs.client.Rename(ctx, source.getLink(), destination.getLink(), options); err != nil {
 		return fs.reportEntryError(source, "rename", err)
 	}
+	fs.expireFileAttributes(destination, replacedNode)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
+	for _, n := range exchangedDrafts {
+		n.setLink(source.parent, source.name)
+	}
 	for _, n := range drafts {
 		n.setLink(destination.parent, destination.name)
 	}

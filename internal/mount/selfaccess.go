@@ -12,8 +12,15 @@ import (
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
 
-// No notification reads or reduces the size that the kernel has cached for a node, or watches
-// its writers. For those, the mount makes system calls on its own file system.
+// No notification reads or reduces the size that the kernel has cached for a node, or writes its dirty
+// pages without dropping them. For those, the mount makes system calls on its own file system.
+
+const (
+	// nodeAccessTimeout bounds an access, which needs the kernel's lock of the root and may need that of its node.
+	nodeAccessTimeout = 500 * time.Millisecond
+	// selfAccessHandleID is the handle of every file that openAndClose opens. No fileHandle has it.
+	selfAccessHandleID = 0
+)
 
 // findDeviceDescriptor returns this process's descriptor of /dev/fuse, which go-fuse does not expose, or -1.
 func findDeviceDescriptor() int {
@@ -57,6 +64,28 @@ func (fs *fileSystem) startNodeAccess(n *node, access func(path string) error) <
 	})
 }
 
+// runNodeAccess returns the result of startNodeAccess, or fails after nodeAccessTimeout.
+func (fs *fileSystem) runNodeAccess(n *node, access func(path string) error) error {
+	select {
+	case err := <-fs.startNodeAccess(n, access):
+		return err
+	case <-time.After(nodeAccessTimeout):
+		return unix.ETIMEDOUT
+	}
+}
+
+// openAndClose is an access that has the effects of close(2) in the kernel, and none in the mount.
+func (fs *fileSystem) openAndClose(path string) error {
+	thread := uint32(unix.Gettid())
+	fs.selfOpeningThreads.Store(thread, nil)
+	defer fs.selfOpeningThreads.Delete(thread)
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	return unix.Close(descriptor)
+}
+
 func (fs *fileSystem) lookUpHiddenName(name string, out *fuse.EntryOut) bool {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
@@ -68,4 +97,11 @@ func (fs *fileSystem) lookUpHiddenName(name string, out *fuse.EntryOut) bool {
 	out.NodeId = n.id
 	fs.fillAttributesLocked(n, &out.Attr)
 	return true
+}
+
+// readKernelSize returns the size that the kernel has cached for the file at path.
+func readKernelSize(path string) (uint64, error) {
+	var status unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status)
+	return status.Size, err
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
 )
@@ -76,11 +75,11 @@ func (fs *fileSystem) waitForTruncation(n *node, thread uint32) error {
 // pollKernelSize returns once the kernel has applied t to n, which has the given path.
 func (t *truncation) pollKernelSize(n *node, path string) error {
 	for startTime := time.Now(); time.Since(startTime) < truncationApplyTimeout; time.Sleep(truncationPollInterval) {
-		var status unix.Statx_t
-		if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &status); err != nil {
+		size, err := readKernelSize(path)
+		if err != nil {
 			return err
 		}
-		if status.Size <= t.size || t.isApplied.Load() || n.truncation.Load() != t {
+		if size <= t.size || t.isApplied.Load() || n.truncation.Load() != t {
 			t.markApplied()
 			return nil
 		}
@@ -91,20 +90,10 @@ func (t *truncation) pollKernelSize(n *node, path string) error {
 // flushOtherDrafts precedes an open of n with O_TRUNC, which also truncates what other drafts have written so far.
 // Appends are saved now, because a later save would add them behind the truncation.
 func (fs *fileSystem) flushOtherDrafts(n *node) {
-	for _, draftID := range fs.client.ListDraftIDs(n.inode) {
-		var draft *openFile
+	for _, draft := range fs.writeInodePages(n) {
 		var hasOnlyAppenders bool
-		fs.runLocked(func() {
-			if other := fs.nodesByKey[nodeKey{draftID: draftID}]; other != nil && other != n {
-				draft = other.getDraft()
-			}
-			hasOnlyAppenders = draft != nil && draft.countHandles((*fileHandle).canOverwrite) == 0
-		})
-		if draft == nil {
-			continue
-		}
-		fs.writeDirtyPages(draft.node)
-		if hasOnlyAppenders && draft.isWritten.Load() {
+		fs.runLocked(func() { hasOnlyAppenders = draft.countHandles((*fileHandle).canOverwrite) == 0 })
+		if draft.node != n && (hasOnlyAppenders || !draft.file.IsRewritten()) && draft.isWritten.Load() {
 			_ = draft.file.SyncUnlessCutOff(fs.ctx) // The appenders learn of a failure at their next save.
 		}
 	}

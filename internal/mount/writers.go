@@ -3,11 +3,8 @@ package mount
 import (
 	"errors"
 	"maps"
-	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
 
 // minPruneCount is the number of participants below which those that have exited are kept.
@@ -19,21 +16,15 @@ type participant struct {
 	hasOverwritten   bool // Other than by appending.
 	isDeferralTarget bool // A FLUSH deferred because of its descriptor.
 	isFinished       bool // It has closed all its descriptors of the draft.
+	// overwriteCount is that of its last O_TRUNC, or of the last store that may be its own. See authorship.
+	overwriteCount uint64
 }
 
 // writerSet records the processes that write to a draft, in order to tell a killed
 // writer from a killed process that merely inherited the descriptor.
-//
-// A WRITE from the page cache names no process. But write(2) reads security.capability in the
-// writer's context: every time without HANDLE_KILLPRIV_V2, and with it only after a refresh
-// of the file's attributes. So the mount negotiates that capability only if it has a
-// writeWatcher, and then lets the kernel cache no attributes of a draft until it is watched.
 type writerSet struct {
 	participants map[uint32]participant
 	pruneCount   int // The number of participants at which those that have exited are removed.
-	watch        watchState
-	// lastNewWriterID is the ID of the latest handle when a process last wrote for the first time, other than the opener of a truncation.
-	lastNewWriterID uint64
 }
 
 func (w *writerSet) updateParticipant(process uint32, update func(*participant)) {
@@ -79,49 +70,8 @@ func (w *writerSet) recordTruncation() {
 	}
 }
 
-func (w *writerSet) getAttributeTimeout() time.Duration {
-	if w.watch.isNeeded {
-		return 0
-	}
-	return cacheTimeout
-}
-
-// isUnrelatedToOverwrite reports whether h was opened during another process's overwrite, and neither process nor any
-// that started writing since can have a share in it. Its close or unlock must not publish half of that file.
-func (h *fileHandle) isUnrelatedToOverwrite(process uint32) bool {
-	isOverwriting := func(other *fileHandle) bool {
-		return other.id < h.id && other.isTruncating && other.isActiveWriter() && other.opener != process
-	}
-	writers := &h.open.writers
-	return process != 0 && !h.isTruncating && writers.lastNewWriterID < h.id && !writers.participants[process].hasWritten && h.open.countHandles(isOverwriting) > 0
-}
-
-// recordWriter notes that thread changes n, if n is a draft.
-func (fs *fileSystem) recordWriter(n *node, thread uint32) {
-	n.truncation.Load().markApplied()
-	fs.addWriter(n.id, proc.GetProcessID(thread))
-}
-
-func (fs *fileSystem) addWriter(nodeID uint64, process uint32) {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	n := fs.nodes[nodeID]
-	if n == nil || n.getDraft() == nil {
-		return
-	}
-	draft := n.open
-	// A child may write to a descriptor that no FLUSH has found.
-	isReopened := !draft.hasOtherWriter(nil)
-	mayOverwrite, isNewWriter, latestID := false, !draft.writers.participants[process].hasWritten || process == 0, uint64(0)
-	for handle := range draft.handles {
-		handle.isClosed = handle.isClosed && (!isReopened || handle.isReleased)
-		mayOverwrite = mayOverwrite || handle.canOverwrite()
-		isNewWriter, latestID = isNewWriter && (!handle.isTruncating || handle.opener != process), max(latestID, handle.id)
-	}
-	if isNewWriter {
-		draft.writers.lastNewWriterID = max(draft.writers.lastNewWriterID, latestID)
-	}
-	draft.writers.updateParticipant(process, func(state *participant) {
-		state.hasWritten, state.hasOverwritten, state.isFinished = true, state.hasOverwritten || mayOverwrite, false
+func (w *writerSet) recordWrite(process uint32, kind changeKind) {
+	w.updateParticipant(process, func(state *participant) {
+		state.hasWritten, state.hasOverwritten, state.isFinished = true, state.hasOverwritten || kind == changeOverwrite, false
 	})
 }

@@ -10,13 +10,8 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-const capabilityXattrName = "security.capability"
-
 func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, destination []byte) (uint32, fuse.Status) {
 	n := fs.getNode(header.NodeId)
-	if name == capabilityXattrName && len(destination) == 0 { // Unlike ls, write(2) asks only for the size.
-		fs.recordWriter(n, header.Pid)
-	}
 	maxAge := n.getMaxAttributeAge()
 	if name == core.AccessACLName {
 		maxAge = cacheTimeout // Path walks ask for it, and validateAncestors checks it.

@@ -93,7 +93,8 @@ type Buffer struct {
 	size     int64
 	segments []*segment // Ordered by offset, without overlap.
 	local    localStorage
-	tail     *tail // Nil unless the file is expected to grow.
+	// isGrowing is set by ExpectGrowth.
+	isGrowing bool
 
 	// suffixOffset is where the uncommitted appends start. While isRewritten is
 	// false there is no other change, and no segment crosses it.
@@ -173,10 +174,6 @@ func (b *Buffer) readSegment(ctx context.Context, source *segment, buffer []byte
 	if source.isLocal() {
 		return b.local.readSegment(source, buffer, offset)
 	}
-	if known := b.tail.getBytesFrom(source.offset + offset); len(known) >= len(buffer) {
-		copy(buffer, known)
-		return nil
-	}
 	if source.borrowed != nil {
 		return source.borrowed.source.ReadChunk(ctx, source.borrowed.chunk, buffer, int(offset))
 	}
@@ -221,8 +218,7 @@ func (b *Buffer) WriteAt(ctx context.Context, data []byte, offset int64) error {
 		return err
 	}
 	b.isRewritten = true
-	data, offset = b.skipTail(data, offset)
-	b.invalidateTail(offset)
+	b.recordChangeAt(offset)
 	return b.writeRange(ctx, data, offset)
 }
 
@@ -262,7 +258,7 @@ func (b *Buffer) selectSegment(offset int64) (index int, limit int64) {
 	index = b.findSegment(offset)
 	if index == len(b.segments) || b.segments[index].offset > offset {
 		start := offset - offset%core.MaxChunkSize
-		if !b.isRewritten || b.tail != nil && offset >= b.suffixOffset {
+		if !b.isRewritten || b.isGrowing && offset >= b.suffixOffset {
 			start = max(start, b.suffixOffset)
 		}
 		switch {
@@ -329,7 +325,7 @@ func (b *Buffer) Truncate(ctx context.Context, size int64) error {
 	if err := validateRange(size, 0); err != nil {
 		return err
 	}
-	b.invalidateTail(size)
+	b.recordChangeAt(size)
 	index := b.findSegment(size)
 	if index < len(b.segments) && b.segments[index].offset < size {
 		last := b.segments[index]
@@ -350,7 +346,7 @@ func (b *Buffer) PunchHole(ctx context.Context, offset, length int64) error {
 	if err := validateRange(offset, length); err != nil {
 		return err
 	}
-	b.invalidateTail(offset)
+	b.recordChangeAt(offset)
 	end := offset + length
 	for index := b.findSegment(offset); index < len(b.segments) && b.segments[index].offset < end; {
 		current := b.segments[index]

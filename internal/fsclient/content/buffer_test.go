@@ -127,7 +127,7 @@ func (m *modelTest) runOperation() {
 
 func (m *modelTest) commitBuffer(expected []byte) {
 	if len(expected)%2 == 0 && m.buffer.IsRewritten() {
-		require.NoError(m, m.buffer.ExpectGrowth(m.Context()))
+		m.buffer.ExpectGrowth()
 		require.NoError(m, m.buffer.CompactSegments(m.Context()))
 	}
 	build := m.buffer.BuildInlineVersion

@@ -60,7 +60,7 @@ func (b *Buffer) TryBorrowChunk(source Source, chunk *pb.Chunk, offset int64) bo
 	if hole := b.GetExtent(offset); !hole.IsHole || hole.End < added.getEnd() {
 		return false
 	}
-	b.invalidateTail(offset)
+	b.recordChangeAt(offset)
 	b.segments, b.isRewritten = slices.Insert(b.segments, b.findSegment(offset), added), true
 	return true
 }

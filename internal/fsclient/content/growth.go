@@ -1,9 +1,7 @@
 package content
 
 import (
-	"bytes"
 	"context"
-	"os"
 	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -12,47 +10,11 @@ import (
 // A log is committed every few seconds while it grows. The methods in this file keep the
 // bytes that each commit uploads near those that were added, and the number of chunks low.
 
-// tail is a copy of the last page of a growing file. The kernel reads that page before
-// it extends it, and then writes all of it, which must cost neither a fetch nor an upload.
-type tail struct {
-	offset int64
-	data   []byte
-}
+// ExpectGrowth makes the bytes that follow each commit go into new chunks, until a write changes the existing bytes.
+func (b *Buffer) ExpectGrowth() { b.isGrowing = true }
 
-// getBytesFrom returns the bytes from offset to the end of t, or nil if t does not have offset.
-func (t *tail) getBytesFrom(offset int64) []byte {
-	if t == nil || offset < t.offset || offset >= t.offset+int64(len(t.data)) {
-		return nil
-	}
-	return t.data[offset-t.offset:]
-}
-
-// ExpectGrowth precedes a commit. Appended bytes then go into new chunks,
-// until a write changes the existing bytes.
-func (b *Buffer) ExpectGrowth(ctx context.Context) error {
-	data := make([]byte, b.size%int64(os.Getpagesize()))
-	offset := b.size - int64(len(data))
-	if _, err := b.ReadAt(ctx, data, offset); err != nil {
-		return err
-	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.tail = &tail{offset, data}
-	return nil
-}
-
-// invalidateTail precedes a change to the bytes from offset on.
-func (b *Buffer) invalidateTail(offset int64) {
-	if b.tail != nil && offset < b.tail.offset+int64(len(b.tail.data)) {
-		b.tail = nil
-	}
-}
-
-// skipTail returns a write without the prefix that repeats the tail.
-func (b *Buffer) skipTail(data []byte, offset int64) (remainder []byte, remainderOffset int64) {
-	remainder = bytes.TrimPrefix(data, b.tail.getBytesFrom(offset))
-	return remainder, offset + int64(len(data)-len(remainder))
-}
+// recordChangeAt precedes a change to the bytes from offset on.
+func (b *Buffer) recordChangeAt(offset int64) { b.isGrowing = b.isGrowing && offset >= b.suffixOffset }
 
 // CompactSegments precedes a commit of the whole file. It merges adjacent segments until each is at
 // least twice as long as the next, so a byte is uploaded a logarithmic number of times.

@@ -1,7 +1,6 @@
 package content
 
 import (
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,9 +14,8 @@ func TestGrowingFileUploadsLittleAndKeepsFewChunks(t *testing.T) {
 	buffer := NewPool(t.TempDir(), 1<<30).NewBuffer(&memoryStore{}, nil)
 	var uploadedBytes, maxChunkCount int
 	for size := 0; size < len(data); size += step {
-		pageOffset := size - size%os.Getpagesize() // The kernel writes the last page again.
-		require.NoError(t, buffer.WriteAt(t.Context(), data[pageOffset:size+step], int64(pageOffset)))
-		require.NoError(t, buffer.ExpectGrowth(t.Context()))
+		require.NoError(t, buffer.WriteAt(t.Context(), data[size:size+step], int64(size)))
+		buffer.ExpectGrowth()
 		require.NoError(t, buffer.CompactSegments(t.Context()))
 		version, err := buffer.BuildVersion(t.Context(), Target{})
 		require.NoError(t, err)

@@ -2,6 +2,7 @@ package proc
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -134,4 +135,14 @@ func ListDescendants(process uint32, maxCount int) []uint32 {
 		})
 	}
 	return processes[1:min(len(processes), 1+maxCount)]
+}
+
+// HasAncestor reports whether process descends from one of ancestors.
+func HasAncestor(process uint32, ancestors ...uint32) bool {
+	for parent := ReadStatus(process).Parent; parent != 0; parent = ReadStatus(parent).Parent {
+		if slices.Contains(ancestors, parent) {
+			return true
+		}
+	}
+	return false
 }

@@ -2,6 +2,7 @@ package proc
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path"
 	"runtime"
@@ -125,4 +126,22 @@ func readPathArgument(thread uint32, fields []string, index int) string {
 		withEntry(thread, "mem", func(descriptor int) { _, _ = unix.Pread(descriptor, buffer, address) })
 	}
 	return unix.ByteSliceToString(buffer)
+}
+
+// ReadWriteFlags returns the RWF_ flags of the pwritev2 in which thread waits, or zero.
+func ReadWriteFlags(thread uint32) (flags uint64) {
+	if fields := readSyscall(thread); getSyscallNumber(fields) == unix.SYS_PWRITEV2 {
+		flags, _ = strconv.ParseUint(fields[syscallFieldCount-1], 0, 64)
+	}
+	return flags
+}
+
+// MayBeWriting reports false if thread has gone, or is known to wait in one of the calls that save a file.
+func MayBeWriting(thread uint32) bool {
+	return !runWithTimeout(callTimeout, func() bool {
+		number := getSyscallNumber(pollSyscall(thread))
+		_, takesPath := signaturesByNumber[number]
+		return takesPath || errors.Is(unix.Kill(int(thread), 0), unix.ESRCH) ||
+			slices.Contains([]int{unix.SYS_CLOSE, unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_FLOCK, unix.SYS_FCNTL, unix.SYS_EXIT_GROUP}, number)
+	})
 }

@@ -1,0 +1,112 @@
+package mount
+
+import (
+	"cmp"
+
+	"github.com/tallowmere/shotfs/internal/mount/proc"
+)
+
+// authorship records the changes that were made through one handle. Its counts are
+// values of File.GetChangeCount: a change is unsaved while its count exceeds File.GetSavedCount.
+type authorship struct {
+	changeCount    uint64
+	overwriteCount uint64 // Of the last change other than an append.
+	storeCount     uint64 // Of the last store to a mapping, which may be that of another handle.
+	isCreator      bool
+	// countsByProcess has the count of each process's last change, since the handle last had no unsaved change.
+	countsByProcess map[uint32]uint64
+}
+
+type changeKind int
+
+const (
+	changeOverwrite changeKind = iota
+	changeAppend
+)
+
+func (h *fileHandle) mayBeMapped() bool { return h.isWriter && h.isReadable && !h.isReleased }
+
+func (h *fileHandle) isUnsaved(count uint64) bool { return count > h.open.file.GetSavedCount() }
+
+func (h *fileHandle) hasUnsavedCreation() bool {
+	return h.author.isCreator && h.open.file.GetEntry().Committed == nil
+}
+
+func (h *fileHandle) hasUnsavedChange() bool {
+	return h.isUnsaved(h.author.changeCount) || h.hasUnsavedCreation()
+}
+
+func (h *fileHandle) hasUnsavedOverwrite() bool {
+	return h.isUnsaved(h.author.overwriteCount) || h.hasUnsavedCreation() && !h.isAppender
+}
+
+// isUsedBy reports whether process opened h, or made an unsaved change through it.
+func (h *fileHandle) isUsedBy(process uint32) bool {
+	return h.opener == process || h.isUnsaved(h.author.countsByProcess[process])
+}
+
+func (h *fileHandle) recordChange(process uint32, kind changeKind, count uint64) {
+	if author := &h.author; !h.isUnsaved(author.changeCount) || author.countsByProcess == nil {
+		author.countsByProcess = map[uint32]uint64{}
+	}
+	h.author.changeCount, h.author.countsByProcess[process] = max(h.author.changeCount, count), count
+	if kind == changeOverwrite {
+		h.author.overwriteCount = h.author.changeCount
+	}
+}
+
+// recordOpenerChange records a change that is taken for one by the opener of h: its O_TRUNC, or a store.
+func (h *fileHandle) recordOpenerChange(count uint64) {
+	if h.isAppender {
+		h.recordChange(h.opener, changeAppend, count)
+		return
+	}
+	h.recordChange(h.opener, changeOverwrite, count)
+	h.open.writers.updateParticipant(h.opener, func(state *participant) { state.overwriteCount = count })
+}
+
+// recordStore counts a store for every handle that can be mapped, because its WRITE names an arbitrary one.
+func (o *openFile) recordStore(count uint64) {
+	for handle := range o.handles {
+		if handle.mayBeMapped() {
+			handle.recordOpenerChange(count)
+			handle.author.storeCount = count
+		}
+	}
+}
+
+// countChange calls change, and record with its count. It also calls record before, so that no close finds a change without an author.
+func (fs *fileSystem) countChange(open *openFile, record func(count uint64), change func() error) error {
+	var expectedCount uint64
+	fs.runLocked(func() {
+		expectedCount = open.file.GetChangeCount() + 1
+		record(expectedCount)
+	})
+	err := change()
+	if open.file.GetChangeCount() > expectedCount {
+		fs.runLocked(func() { record(open.file.GetChangeCount()) })
+	}
+	return err
+}
+
+// changeDraft calls change, by which thread changes the content through handle.
+func (fs *fileSystem) changeDraft(handle *fileHandle, thread uint32, kind changeKind, change func() error) error {
+	open, process := handle.open, proc.GetProcessID(thread)
+	open.node.truncation.Load().markApplied()
+	if err := fs.getFailure(handle); err != nil {
+		return err
+	}
+	open.isWritten.Store(true)
+	return fs.countChange(open, func(count uint64) {
+		handle.isClosed = false // A child may write to a descriptor that no FLUSH has found.
+		handle.recordChange(process, kind, count)
+		open.writers.recordWrite(process, kind)
+	}, change)
+}
+
+// getFailure returns why changes of handle were dropped, or nil. Its writes, fsyncs, unlocks and closes fail with that.
+func (fs *fileSystem) getFailure(handle *fileHandle) error {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return cmp.Or(handle.failure, handle.open.failure)
+}

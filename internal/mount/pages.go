@@ -1,0 +1,150 @@
+package mount
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/fsclient/content"
+)
+
+const (
+	// lockedPageTimeout is how long a WRITE waits for a notification, which may be waiting for a page of that WRITE.
+	lockedPageTimeout = 100 * time.Millisecond
+	// maxReadRangeCount is the number of ranges above which an invalidationState merges them into one.
+	maxReadRangeCount = 64
+)
+
+// invalidationState finds the pages that an invalidation has made outdated.
+//
+// write(2) copies its bytes into a cached page and unlocks it before it sends the WRITE. If the page is then dropped,
+// and read again before the WRITE is applied, the kernel keeps it without those bytes. It runs one write of a node at a time.
+type invalidationState struct {
+	mutex       sync.Mutex
+	activeCount int
+	// mayOverlapWrite is set from the start of an invalidation until the first WRITE after its end.
+	mayOverlapWrite bool
+	// read has the READs while mayOverlapWrite is set, and earlierRead those whose pages an active invalidation will drop.
+	read, earlierRead content.RangeSet
+}
+
+func (s *invalidationState) startInvalidation() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.activeCount == 0 {
+		s.read, s.earlierRead = nil, s.read
+	}
+	s.activeCount++
+	s.mayOverlapWrite = true
+}
+
+func (s *invalidationState) finishInvalidation() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.activeCount--
+	s.earlierRead = nil
+}
+
+// recordRead precedes a READ.
+func (s *invalidationState) recordRead(read content.Range) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.mayOverlapWrite {
+		s.read = s.read.Add(read)
+	}
+	if len(s.read) > maxReadRangeCount {
+		s.read = content.RangeSet{{Start: s.read[0].Start, End: s.read[len(s.read)-1].End}}
+	}
+}
+
+// mayLackWrite reports whether the kernel may have pages without the bytes of a WRITE that was just applied.
+func (s *invalidationState) mayLackWrite(written content.Range) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.read.Intersect(written))+len(s.earlierRead.Intersect(written)) > 0
+}
+
+func (s *invalidationState) finishWrite() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.mayOverlapWrite, s.read, s.earlierRead = s.activeCount > 0, nil, nil
+}
+
+// invalidatePages makes the kernel write the dirty pages of n and drop all its
+// pages. It waits for WRITE and READ requests, so the caller must not block those.
+func (fs *fileSystem) invalidatePages(n *node) {
+	n.invalidation.startInvalidation()
+	defer n.invalidation.finishInvalidation()
+	fs.server.InodeNotify(n.id, 0, 0)
+}
+
+// dropOutdatedPages precedes the reply to the WRITE of written.
+func (fs *fileSystem) dropOutdatedPages(n *node, written content.Range) {
+	if n.invalidation.mayLackWrite(written) {
+		fs.invalidateDuringWrite(n, func() {})
+	}
+	n.invalidation.finishWrite()
+}
+
+// invalidateDuringWrite calls prepare and drops the pages of n. Both finish after the reply if the WRITE has locked a page.
+func (fs *fileSystem) invalidateDuringWrite(n *node, prepare func()) {
+	done := make(chan struct{})
+	n.invalidation.startInvalidation()
+	go func() {
+		defer close(done)
+		defer n.invalidation.finishInvalidation()
+		prepare()
+		fs.server.InodeNotify(n.id, 0, 0)
+	}()
+	select {
+	case <-done:
+	case <-time.After(lockedPageTimeout):
+	}
+}
+
+// findMappableDraft returns the draft of n if a handle of it can be mapped for writing, or else nil.
+func (fs *fileSystem) findMappableDraft(n *node) *openFile {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if draft := n.getDraft(); draft != nil && draft.countHandles((*fileHandle).mayBeMapped) > 0 {
+		return draft
+	}
+	return nil
+}
+
+// writeDirtyPages returns once the client has all that applications stored to shared mappings of n.
+// Every kernel writes them back and waits for that when a descriptor is closed, and keeps the pages.
+func (fs *fileSystem) writeDirtyPages(n *node) {
+	if fs.findMappableDraft(n) != nil && fs.runNodeAccess(n, fs.openAndClose) != nil {
+		fs.evictDirtyPages(n)
+	}
+}
+
+// evictDirtyPages is writeDirtyPages for a caller that may hold the kernel's lock of n or of the root.
+func (fs *fileSystem) evictDirtyPages(n *node) {
+	draft := fs.findMappableDraft(n)
+	if draft == nil {
+		return
+	}
+	fs.invalidatePages(n)
+	// Older kernels write back copies of pages, and do not wait for those that were already in flight.
+	for range maxBackgroundRequests {
+		previousCount := draft.writebackCount.Load()
+		draft.sizeMutex.Lock()
+		isIdle := draft.writebackCount.Load() == previousCount
+		draft.sizeMutex.Unlock()
+		if isIdle {
+			return
+		}
+	}
+}
+
+// writeInodePages is writeDirtyPages for every draft of the file of n, which may be nil. It returns those drafts.
+func (fs *fileSystem) writeInodePages(n *node) (drafts []*openFile) {
+	if n != nil {
+		fs.runLocked(func() { drafts = fs.listDraftsLocked(n) })
+	}
+	for _, draft := range drafts {
+		fs.writeDirtyPages(draft.node)
+	}
+	return drafts
+}

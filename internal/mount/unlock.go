@@ -1,0 +1,87 @@
+package mount
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
+)
+
+// An unlock saves a draft exactly when the lock's holder has an unsaved change in it.
+
+// lockRequest is what a handle remembers of one lockHolder.
+type lockRequest struct {
+	process uint32 // The one that requested the lock.
+	// grantID is fileSystem.lastID when the holder took an exclusive lock, and zero if it has none.
+	grantID uint64
+}
+
+// selectUnlockDrafts returns the drafts that must be saved before the exclusive lock of request, which was taken through
+// locker, is released or downgraded. It discards those of killed writers. The error means that the holder's changes are lost.
+func (fs *fileSystem) selectUnlockDrafts(locker *fileHandle, request lockRequest) (files []*fsclient.File, err error) {
+	for _, draft := range fs.writeInodePages(locker.open.node) {
+		author := fs.findHolderAuthor(draft, locker, request)
+		if author == nil {
+			continue
+		}
+		switch fs.decideUnlock(author, locker) {
+		case actionDefer:
+			continue
+		case actionDiscard:
+			fs.abandonDraft(author, errWriterKilled)
+		case actionSave:
+			files = append(files, draft.file)
+		}
+		err = cmp.Or(err, fs.getFailure(author))
+	}
+	return files, err
+}
+
+// findHolderAuthor returns a handle of draft that has an unsaved change by the holder of request, or nil. That is locker, one that
+// the requester or the opener of locker has opened or written, or one that their descendant opened after the grant, as in `flock f sh -c`.
+func (fs *fileSystem) findHolderAuthor(draft *openFile, locker *fileHandle, request lockRequest) *fileHandle {
+	processes := []uint32{request.process, locker.opener}
+	if !locker.isWriter {
+		processes[1] = cmp.Or(proc.GetProcessID(locker.openerThread), request.process)
+	}
+	var author *fileHandle
+	var younger []*fileHandle
+	fs.runLocked(func() {
+		var lastID uint64 = math.MaxUint64
+		if locker.isReleased { // The lock ended with the last close, and RELEASE can be late.
+			lastID = cmp.Or(locker.flushID, lastID)
+		}
+		for handle := range draft.handles {
+			switch {
+			case !handle.hasUnsavedChange() || handle.id > lastID:
+			case handle == locker || request.process == 0 || handle.isUsedBy(processes[0]) || handle.isUsedBy(processes[1]):
+				author = handle
+			case handle.id > request.grantID:
+				younger = append(younger, handle)
+			}
+		}
+	})
+	for _, handle := range younger {
+		if author == nil && proc.HasAncestor(handle.opener, processes...) {
+			author = handle
+		}
+	}
+	return author
+}
+
+// decideUnlock applies the rule for killed writers to the draft of author.
+func (fs *fileSystem) decideUnlock(author, locker *fileHandle) closeAction {
+	isWriterKilled := fs.startInspection(author, proc.Status{}).findKills().isWriterKilled
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	switch {
+	case !isWriterKilled && !(locker.isCloserKilled && author.hasUnsavedOverwrite()),
+		fs.isLiveLocked(author.open.node), fs.hasOtherLockUserLocked(author):
+		return actionSave
+	case isWriterKilled:
+		return actionDiscard
+	default: // The holder was killed, and its child is still writing.
+		return actionDefer
+	}
+}

@@ -1,0 +1,99 @@
+package mount
+
+import (
+	"context"
+	"math"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
+)
+
+// The mount does not use the kernel's writeback cache, so when write(2) returns, the draft has its
+// bytes and knows its handle, process and flags. Only stores to a shared mapping arrive later.
+
+// maxAppendGap is how long after one WRITE a save waits for the next WRITE of the same append.
+const maxAppendGap = 3 * time.Second
+
+var pageSize = int64(os.Getpagesize())
+
+func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	handle, _ := fs.getFileHandle(input.Fh)
+	var err error
+	if input.WriteFlags&fuse.WRITE_CACHE != 0 {
+		err = fs.writeMappedPages(handle.open, data, int64(input.Offset))
+	} else {
+		err = fs.writeForCaller(handle, input, data)
+	}
+	return uint32(len(data)), fs.reportError(input.Pid, "save", handle.open.node, err)
+}
+
+// writeMappedPages applies stores to a shared mapping. After an error, every later save of open fails.
+func (fs *fileSystem) writeMappedPages(open *openFile, data []byte, offset int64) error {
+	open.isWritten.Store(true)
+	open.writebackCount.Add(1)
+	open.sizeMutex.RLock()
+	defer open.sizeMutex.RUnlock()
+	return fs.countChange(open, open.recordStore, func() error { return open.file.WriteAt(fs.ctx, data, offset) })
+}
+
+// writeForCaller handles a WRITE for which the application waits, with the kernel's lock of the node.
+func (fs *fileSystem) writeForCaller(handle *fileHandle, input *fuse.WriteIn, data []byte) error {
+	open, offset := handle.open, int64(input.Offset)
+	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+		if err := fs.removePrivileges(open.node); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := fs.withCaller(input.Pid)
+	defer cancel()
+	defer fs.dropOutdatedPages(open.node, content.Range{Start: offset, End: offset + int64(len(data))})
+	if open.isAppend(input) {
+		return fs.changeDraft(handle, input.Pid, changeAppend, func() error { return fs.appendData(ctx, open, input, data) })
+	}
+	fs.prepareLiveWrite(open)
+	return fs.changeDraft(handle, input.Pid, changeOverwrite, func() error { return open.file.WriteAt(ctx, data, offset) })
+}
+
+// isAppend reports whether the call behind input appends. The request has the descriptor's flags but not those of
+// pwritev2, which are read only where they can matter: RWF_APPEND does not once the save replaces the file anyway.
+func (o *openFile) isAppend(input *fuse.WriteIn) bool {
+	if input.Flags&syscall.O_APPEND != 0 {
+		return int64(input.Offset) == getFileSize(o.file) || proc.ReadWriteFlags(input.Pid)&unix.RWF_NOAPPEND == 0
+	}
+	return !o.file.IsRewritten() && proc.ReadWriteFlags(input.Pid)&unix.RWF_APPEND != 0
+}
+
+// appendData appends whatever the offset of input, which is outdated if a lock has just moved the file.
+func (fs *fileSystem) appendData(ctx context.Context, open *openFile, input *fuse.WriteIn, data []byte) error {
+	n, thread, end := open.node, input.Pid, int64(input.Offset)+int64(len(data))
+	finalSize := end
+	if hasUnreliableSize := int64(input.Offset) != getFileSize(open.file) || input.Flags&syscall.O_DIRECT != 0; hasUnreliableSize && end%pageSize == 0 {
+		finalSize = math.MaxInt64
+	}
+	err := open.file.AppendPart(ctx, data, func(age time.Duration) bool { return age < maxAppendGap && fs.mayBeAppending(n, thread, finalSize) })
+	if size := getFileSize(open.file); err == nil && size != end && len(data) > 0 {
+		lastByte := data[len(data)-1]
+		fs.invalidateDuringWrite(n, func() { fs.server.InodeNotifyStoreCache(n.id, size-1, []byte{lastByte}) }) // That extends the kernel's size.
+	}
+	return err
+}
+
+// mayBeAppending reports whether the append of thread may have another WRITE to come. The kernel splits a call
+// at 1 MiB and after a page that it has not read, and raises the size of n to finalSize only once the call ends.
+func (fs *fileSystem) mayBeAppending(n *node, thread uint32, finalSize int64) bool {
+	if !proc.MayBeWriting(thread) {
+		return false
+	}
+	var size uint64
+	err := fs.runNodeAccess(n, func(path string) (err error) {
+		size, err = readKernelSize(path)
+		return err
+	})
+	return err != nil || int64(size) < finalSize
+}

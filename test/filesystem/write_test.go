@@ -1,0 +1,122 @@
+package filesystem_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+func TestWrites(t *testing.T) {
+	runInParallel(t, testReaderOfAppendsGetsNoZeros, testSaveSplitsNoAppend, testUnlinkReachesEveryOpenVersion, testReaderKeepsItsTimes, testWriteFlagsSelectAppends)
+}
+
+// repeatInBackground calls action until the returned function is called.
+func repeatInBackground(t *testing.T, action func() error) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var group errgroup.Group
+	group.Go(func() (err error) {
+		for ctx.Err() == nil && err == nil {
+			err = action()
+		}
+		return err
+	})
+	return func() {
+		cancel()
+		require.NoError(t, group.Wait())
+	}
+}
+
+// A lock request makes the mount drop the cached pages of a file that can be mapped.
+func testReaderOfAppendsGetsNoZeros(t *testing.T, w workspace) {
+	line := strings.Repeat("x", 99) + "\n"
+	appender, reader := w.a.openFile(t, "f", os.O_RDWR|os.O_CREATE|os.O_APPEND), w.a.openFile(t, "f", os.O_RDONLY)
+	writeString(t, appender, line)
+	defer repeatInBackground(t, func() error { return unix.Flock(int(reader.Fd()), unix.LOCK_UN) })()
+	var offset int64
+	buffer := make([]byte, 1<<16)
+	defer repeatInBackground(t, func() error {
+		count, err := unix.Pread(int(reader.Fd()), buffer, offset)
+		if index := bytes.IndexByte(buffer[:max(count, 0)], 0); index >= 0 {
+			return fmt.Errorf("read a zero at offset %d", offset+int64(index))
+		}
+		offset += int64(count)
+		return err
+	})()
+	for range 10_000 {
+		writeString(t, appender, line)
+	}
+}
+
+// An unlock saves without the kernel's lock of the file, as a periodic save and a close do.
+func testSaveSplitsNoAppend(t *testing.T, w workspace) {
+	for name, recordSize := range map[string]int{"small": 5000, "large": 2<<20 + 1} {
+		record := []byte(generateContent(recordSize))
+		appender := w.a.openFile(t, name, os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+		for range 10 {
+			require.NoError(t, unix.Flock(int(appender.Fd()), unix.LOCK_EX))
+			writeString(t, appender, string(record))
+			var writer errgroup.Group
+			writer.Go(func() (err error) {
+				for size := 0; size < 1<<19 && err == nil; size += recordSize {
+					_, err = appender.Write(record)
+				}
+				return err
+			})
+			require.NoError(t, errors.Join(unix.Flock(int(appender.Fd()), unix.LOCK_UN), writer.Wait()))
+			info, err := os.Stat(w.b.getPath(name))
+			require.NoError(t, err)
+			require.Zero(t, info.Size()%int64(recordSize), "a version of %d bytes ends inside a record of %d", info.Size(), recordSize)
+		}
+	}
+}
+
+func getStatus(t *testing.T, file *os.File) (status syscall.Stat_t) {
+	t.Helper()
+	require.NoError(t, syscall.Fstat(int(file.Fd()), &status))
+	return status
+}
+
+func testUnlinkReachesEveryOpenVersion(t *testing.T, w workspace) {
+	w.a.runScript(t, "echo old > f; ln f second; ln f third")
+	older := w.a.openFile(t, "f", os.O_RDONLY)
+	w.a.writeFile(t, "f", "new")
+	newer := w.a.openFile(t, "f", os.O_RDONLY)
+	for index, script := range []string{"rm second", "touch other; mv other third", "rm f"} {
+		w.a.runScript(t, script)
+		for _, file := range []*os.File{older, newer} {
+			require.EqualValues(t, 2-index, getStatus(t, file).Nlink, "after %q", script)
+		}
+	}
+}
+
+func testReaderKeepsItsTimes(t *testing.T, w workspace) {
+	w.a.writeFile(t, "f", "old")
+	reader := w.a.openFile(t, "f", os.O_RDONLY)
+	opened := getStatus(t, reader)
+	w.b.writeFile(t, "f", "a newer version")
+	require.NoError(t, reader.Chmod(0o600)) // The reply has the attributes of the newer version.
+	current := getStatus(t, reader)
+	require.Equal(t, []any{opened.Size, opened.Mtim}, []any{current.Size, current.Mtim})
+}
+
+func testWriteFlagsSelectAppends(t *testing.T, w workspace) {
+	w.a.writeFile(t, "f", "first")
+	appender := w.a.openFile(t, "f", os.O_RDWR|os.O_APPEND)
+	_, err := unix.Pwritev2(int(appender.Fd()), [][]byte{[]byte("F")}, 0, unix.RWF_NOAPPEND)
+	if errors.Is(err, unix.ENOTSUP) {
+		t.Skip("RWF_NOAPPEND needs Linux 6.9")
+	}
+	_, appendError := io.WriteString(appender, " line")
+	require.NoError(t, errors.Join(err, appendError, appender.Close()))
+	w.b.requireContent(t, "f", "First line")
+}
