@@ -63,7 +63,10 @@ func LoadStoppedVolume(node config.Node, chunks iter.Seq2[core.ChunkID, core.Blo
 
 func openDisk(node config.Node) (*disk, error) {
 	d := &disk{node: node}
-	var err error
+	err := releaseBallast(node.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
 	// The store is first: its lock keeps a second process out of the directory.
 	d.store, err = openStore(node)
 	if err != nil {
@@ -74,6 +77,7 @@ func openDisk(node config.Node) (*disk, error) {
 		return nil, cmp.Or(err, d.store.Close())
 	}
 	d.trimCache()
+	allocateBallast(node.DataDirectory)
 	return d, nil
 }
 
@@ -83,14 +87,17 @@ type diskSpace struct {
 	cacheLimit int64
 }
 
+func getReservedBytes(usage vfs.DiskUsage) int64 {
+	return int64(min(maxReservedBytes, usage.TotalBytes*reservedPercent/100))
+}
+
 func (d *disk) getSpace() diskSpace {
 	usage, err := vfs.Default.GetDiskUsage(d.node.DataDirectory)
 	if err != nil {
 		return diskSpace{available: -1}
 	}
 	space := diskSpace{capacity: int64(cmp.Or(uint64(d.node.Capacity), usage.TotalBytes))}
-	reservedBytes := int64(min(maxReservedBytes, usage.TotalBytes*reservedPercent/100))
-	space.available = min(space.capacity-d.store.GetUsage().Bytes, int64(usage.AvailBytes)+d.cache.GetSize()-reservedBytes) - d.pendingBytes.Load()
+	space.available = min(space.capacity-d.store.GetUsage().Bytes, int64(usage.AvailBytes)+d.cache.GetSize()-getReservedBytes(usage)) - d.pendingBytes.Load()
 	space.cacheLimit = min(cmp.Or(int64(d.node.CacheSize), space.capacity/100*defaultCachePercent), space.available)
 	return space
 }

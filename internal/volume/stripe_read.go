@@ -85,7 +85,7 @@ func (s *server) mayBeCoded(chunk *pb.Chunk) bool {
 }
 
 // readFromSite reads piece from the site's other volumes, whatever its layout. localErr is why this volume could not.
-// Only the last two steps wait for silent volumes. The last also finds a chunk that was converted during the others.
+// Only the first step skips silent volumes. The search also finds a chunk that was converted during the earlier steps.
 func (s *server) readFromSite(ctx context.Context, piece chunkRange, localErr error) (core.Blocks, error) {
 	if !s.mayBeCoded(piece.chunk) {
 		return s.readFromSiblings(ctx, piece, localErr)
@@ -100,6 +100,14 @@ func (s *server) readFromSite(ctx context.Context, piece chunkRange, localErr er
 		return blocks, nil
 	}
 	blocks, err := s.readFromHoldings(ctx, piece, s.searchSite(ctx, false, piece.chunk))
+	if layout := s.guessLayout(piece.chunk); err != nil && layout.IsCoded() {
+		// A search omits the fragments that await repair, whose intact blocks may be the last ones.
+		reader := s.newExpectedReader(piece, layout)
+		reader.skipsSilent = false
+		if blocks, expectedErr := reader.readBlocks(ctx); expectedErr == nil {
+			return blocks, nil
+		}
+	}
 	if err != nil {
 		return core.Blocks{}, peers.SelectError(wholeErr, err)
 	}

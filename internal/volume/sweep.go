@@ -84,6 +84,7 @@ func (s *server) collectGarbage(ctx context.Context, infos []store.Info) ([]stor
 func (s *server) sweepCache(ctx context.Context) error {
 	s.disk.cache.ExpirePins(time.Now())
 	s.disk.trimCache()
+	allocateBallast(s.node.DataDirectory)
 	for ids := range slices.Chunk(s.disk.cache.ListChunks(), sweepBatchSize) {
 		stamps := make([]*pb.ChunkStamp, len(ids))
 		for index, id := range ids {

@@ -41,11 +41,16 @@ var weightByClass = [...]float64{
 type Pacer struct {
 	getBandwidth func() float64
 
+	fairQueue
+	idleTime   time.Time // When the bytes granted so far will have left.
+	isTimerSet bool
+}
+
+// fairQueue orders waiters. Its methods other than waitForGrant need mutex.
+type fairQueue struct {
 	mutex       sync.Mutex
 	classes     [len(weightByClass)]classQueue
 	virtualTime float64
-	idleTime    time.Time // When the bytes granted so far will have left.
-	isTimerSet  bool
 }
 
 type classQueue struct {
@@ -80,12 +85,20 @@ func (p *Pacer) Acquire(ctx context.Context, class pb.TrafficClass, chunkID core
 	p.enqueueWaiter(class, w)
 	p.grantWaiters()
 	p.mutex.Unlock()
+	return p.waitForGrant(ctx, w)
+}
+
+// waitForGrant fails only if w has not been granted, and then removes it.
+func (p *fairQueue) waitForGrant(ctx context.Context, w *waiter) error {
 	select {
 	case <-w.granted:
 		return nil
 	case <-ctx.Done():
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
+		if core.IsClosed(w.granted) {
+			return nil
+		}
 		p.removeWaiters(0, func(other *waiter) bool { return other == w })
 		return ctx.Err()
 	}
@@ -113,26 +126,36 @@ func (p *Pacer) promoteWaiters(class pb.TrafficClass, chunkID core.ChunkID) {
 	})
 }
 
-func (p *Pacer) removeWaiters(firstClass pb.TrafficClass, condition func(*waiter) bool) {
+func (p *fairQueue) removeWaiters(firstClass pb.TrafficClass, condition func(*waiter) bool) {
 	for class := int(firstClass); class < len(p.classes); class++ {
 		p.classes[class].waiters = slices.DeleteFunc(p.classes[class].waiters, condition)
 	}
 }
 
-func (p *Pacer) enqueueWaiter(class pb.TrafficClass, w *waiter) {
+func (p *fairQueue) enqueueWaiter(class pb.TrafficClass, w *waiter) {
 	queue := &p.classes[class]
 	queue.virtualTime = max(queue.virtualTime, p.virtualTime) // An idle class earns no credit.
 	queue.waiters = append(queue.waiters, w)
 }
 
 // selectQueue returns the backlogged class with the earliest start tag, or nil.
-func (p *Pacer) selectQueue() (selected *classQueue, weight float64) {
+func (p *fairQueue) selectQueue() (selected *classQueue, weight float64) {
 	for class := range p.classes {
 		if queue := &p.classes[class]; len(queue.waiters) > 0 && (selected == nil || queue.virtualTime < selected.virtualTime) {
 			selected, weight = queue, weightByClass[class]
 		}
 	}
 	return selected, weight
+}
+
+func (p *fairQueue) grantFirstWaiter(queue *classQueue, weight float64) (cost float64) {
+	w := queue.waiters[0]
+	queue.waiters = queue.waiters[1:]
+	cost = float64(w.byteCount + grantOverhead)
+	p.virtualTime = queue.virtualTime
+	queue.virtualTime += cost / weight
+	close(w.granted)
+	return cost
 }
 
 // grantWaiters grants while the link is idle, and sets the timer if waiters remain.
@@ -145,14 +168,9 @@ func (p *Pacer) grantWaiters() {
 			time.AfterFunc(busyDuration, p.handleTimer)
 			return
 		}
-		w := queue.waiters[0]
-		queue.waiters = queue.waiters[1:]
-		cost := float64(w.byteCount + grantOverhead)
-		p.virtualTime = queue.virtualTime
-		queue.virtualTime += cost / weight
+		cost := p.grantFirstWaiter(queue, weight)
 		transmissionTime := time.Duration(cost / (p.getBandwidth() * BulkShare) * float64(time.Second))
 		p.idleTime = now.Add(max(busyDuration, -maxTimerDelay) + transmissionTime)
-		close(w.granted)
 	}
 }
 

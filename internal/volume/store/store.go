@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/storage/pebbleio"
@@ -82,6 +83,7 @@ func Open(fileSystem vfs.FS, directory string) (*Store, error) {
 		return nil, err
 	}
 	options := &pebble.Options{FS: fileSystem, CacheSize: indexCacheSize, Logger: pebbleio.NewLogger(slog.With("database", "chunk index"))}
+	options.EventListener = &pebble.EventListener{BackgroundError: newBackgroundErrorHandler()}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	index, err := pebble.Open(fileSystem.PathJoin(directory, "index"), options)
 	if err != nil {
@@ -101,6 +103,16 @@ func Open(fileSystem vfs.FS, directory string) (*Store, error) {
 	}
 	go s.runCommitter()
 	return s, nil
+}
+
+// newBackgroundErrorHandler delays Pebble, which repeats a failed flush or compaction at once and without limit.
+func newBackgroundErrorHandler() func(error) {
+	const retryDelay = 100 * time.Millisecond
+	logLimit := rate.Sometimes{Interval: time.Minute}
+	return func(err error) {
+		logLimit.Do(func() { slog.Error("a background write of the chunk index failed and will be retried", "error", err) })
+		time.Sleep(retryDelay)
+	}
 }
 
 // checkFormat verifies the format version, or records it in a new store.

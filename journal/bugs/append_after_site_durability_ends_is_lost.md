@@ -1,0 +1,13 @@
+# An append confirmed only its suffix
+
+- **Found by:** the tester `storage`, a model.
+- **Symptom:** After a `durability: site` rule was withdrawn, an append and `fsync` succeeded, and the loss of the site removed the whole file.
+- **Cause:** Neither the client nor the owner looked at the chunks that an append keeps.
+- **Fix:** Before an append, the client lists the current version. It confirms each chunk that lists fewer than two reachable locations, and rewrites
+  the unconfirmed ones as a rename does. That also covers a location that is down or retired. A refusal by the owner was considered and dropped: it
+  sees no outage, needs a new cluster version, and would fail the appends of older mounts. Chunks that list two reachable locations are not confirmed,
+  which would cost a request per chunk in every append; audits cover them. A renamed directory is not searched for files whose rule has ended:
+  placement copies them, and `wait` waits for that.
+- **Test:** `test/cases/scripts/append_after_site_durability_ends_is_lost.py`, `TestAppendProtectsTheEarlierChunks`.
+- **Cost:** Each append reads the file's chunk list inside the site. The first one during an outage of a holder uploads that holder's chunks again and
+  adds a version. It fails if an earlier chunk is unreadable.
