@@ -1437,6 +1437,7 @@ type RemoveEntry struct {
 	Link              *Link                  `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
 	Directory         bool                   `protobuf:"varint,2,opt,name=directory,proto3" json:"directory,omitempty"`                                             // rmdir rather than unlink.
 	ExpectedVersionId uint64                 `protobuf:"fixed64,3,opt,name=expected_version_id,json=expectedVersionId,proto3" json:"expected_version_id,omitempty"` // If nonzero and not the current version, fail with KindConflict.
+	ExpectedInode     uint64                 `protobuf:"varint,4,opt,name=expected_inode,json=expectedInode,proto3" json:"expected_inode,omitempty"`                // The same for the inode of link. Ignored below cluster version 4.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1492,14 +1493,22 @@ func (x *RemoveEntry) GetExpectedVersionId() uint64 {
 	return 0
 }
 
+func (x *RemoveEntry) GetExpectedInode() uint64 {
+	if x != nil {
+		return x.ExpectedInode
+	}
+	return 0
+}
+
 type RenameEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Source        *Link                  `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	Destination   *Link                  `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
-	NoReplace     bool                   `protobuf:"varint,3,opt,name=no_replace,json=noReplace,proto3" json:"no_replace,omitempty"`
-	Exchange      bool                   `protobuf:"varint,4,opt,name=exchange,proto3" json:"exchange,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                    protoimpl.MessageState `protogen:"open.v1"`
+	Source                   *Link                  `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Destination              *Link                  `protobuf:"bytes,2,opt,name=destination,proto3" json:"destination,omitempty"`
+	NoReplace                bool                   `protobuf:"varint,3,opt,name=no_replace,json=noReplace,proto3" json:"no_replace,omitempty"`
+	Exchange                 bool                   `protobuf:"varint,4,opt,name=exchange,proto3" json:"exchange,omitempty"`
+	ExpectedDestinationInode uint64                 `protobuf:"varint,5,opt,name=expected_destination_inode,json=expectedDestinationInode,proto3" json:"expected_destination_inode,omitempty"` // As RemoveEntry.expected_inode.
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *RenameEntry) Reset() {
@@ -1558,6 +1567,13 @@ func (x *RenameEntry) GetExchange() bool {
 		return x.Exchange
 	}
 	return false
+}
+
+func (x *RenameEntry) GetExpectedDestinationInode() uint64 {
+	if x != nil {
+		return x.ExpectedDestinationInode
+	}
+	return 0
 }
 
 type LinkEntry struct {
@@ -3077,17 +3093,19 @@ const file_mutation_proto_rawDesc = "" +
 	"\x0esymlink_target\x18\x05 \x01(\fR\rsymlinkTarget\"J\n" +
 	"\vReserveName\x12#\n" +
 	"\x04link\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkR\x04link\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x80\x01\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\xa7\x01\n" +
 	"\vRemoveEntry\x12#\n" +
 	"\x04link\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkR\x04link\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\bR\tdirectory\x12.\n" +
-	"\x13expected_version_id\x18\x03 \x01(\x06R\x11expectedVersionId\"\xa4\x01\n" +
+	"\x13expected_version_id\x18\x03 \x01(\x06R\x11expectedVersionId\x12%\n" +
+	"\x0eexpected_inode\x18\x04 \x01(\x04R\rexpectedInode\"\xe2\x01\n" +
 	"\vRenameEntry\x12'\n" +
 	"\x06source\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkR\x06source\x121\n" +
 	"\vdestination\x18\x02 \x01(\v2\x0f.shotfs.v1.LinkR\vdestination\x12\x1d\n" +
 	"\n" +
 	"no_replace\x18\x03 \x01(\bR\tnoReplace\x12\x1a\n" +
-	"\bexchange\x18\x04 \x01(\bR\bexchange\"F\n" +
+	"\bexchange\x18\x04 \x01(\bR\bexchange\x12<\n" +
+	"\x1aexpected_destination_inode\x18\x05 \x01(\x04R\x18expectedDestinationInode\"F\n" +
 	"\tLinkEntry\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12#\n" +
 	"\x04link\x18\x02 \x01(\v2\x0f.shotfs.v1.LinkR\x04link\"a\n" +

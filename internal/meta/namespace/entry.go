@@ -222,12 +222,23 @@ func (p *planner) planRemoveEntry(request *pb.RemoveEntry) error {
 	if target.child == nil {
 		return newEntryNotFoundError(target.link)
 	}
+	if err := p.checkExpectedInode(target, request.ExpectedInode); err != nil {
+		return err
+	}
 	if expectedID := request.ExpectedVersionId; expectedID != 0 && expectedID != target.child.VersionId {
 		return newEntryError(core.KindConflict, target.link, "no longer has expected_version_id")
 	}
 	p.addEvent(pb.WatchEventType_WATCH_EVENT_TYPE_REMOVED, target.child, target.link)
 	p.outcome.Inode = target.child.id
 	return p.planRemoval(target, request.Directory)
+}
+
+// checkExpectedInode accepts any inode if expectedID is zero.
+func (p *planner) checkExpectedInode(target entry, expectedID uint64) error {
+	if expectedID == 0 || !p.hasClusterVersion(core.ClusterVersion4) {
+		return nil
+	}
+	return target.checkChildID(expectedID)
 }
 
 // planRemoval removes an existing name, and deletes its inode if it has no other.

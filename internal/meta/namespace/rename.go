@@ -100,7 +100,7 @@ func (p *planner) checkRenameEntries(request *pb.RenameEntry, source, destinatio
 	case request.NoReplace:
 		return cmp.Or(checkLinked(destination.parent), p.checkNameIsFree(destination))
 	}
-	return checkLinked(destination.parent)
+	return cmp.Or(checkLinked(destination.parent), p.checkExpectedInode(destination, request.ExpectedDestinationInode))
 }
 
 func (p *planner) checkRenameMove(m move) error {
