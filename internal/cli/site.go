@@ -89,21 +89,23 @@ func newSiteRetireCommand() *cobra.Command {
 		Long: "Remove a lost site for good, and hand its directories to another.\n\n" +
 			"This cannot be undone: the site can return only as a new, empty site. Every\n" +
 			"remaining site must be reachable. If several sites are lost, run the command for\n" +
-			"each, and then repeat those that failed.",
+			"each with --force, and then repeat those that failed.",
 		Args: cobra.ExactArgs(1),
 	}
 	heirName := addRequiredFlag(command, "heir", "the `SITE` that takes over the directories")
-	force := command.Flags().Bool("force", false, "retire the site even if it is reachable")
+	force := command.Flags().Bool("force", false, "retire the site even if it is reachable, or another site is not")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return runAtSite(command, *heirName, func(heir config.Site, client siteClient) error {
 			site, err := client.cluster.FindSite(arguments[0])
 			if err == nil && !*force {
 				err = checkSiteIsUnreachable(command.Context(), client, site)
+			} else if err == nil {
+				err = checkNoSoleInstances(command, client, site)
 			}
 			if err != nil {
 				return err
 			}
-			request := &pb.RetireSite{Site: uint32(site.ID), Heir: uint32(heir.ID)}
+			request := &pb.RetireSite{Site: uint32(site.ID), Heir: uint32(heir.ID), RequireUnreachable: !*force}
 			if _, err := client.meta.Mutate(command.Context(), &pb.Mutation{Operation: &pb.Mutation_RetireSite{RetireSite: request}}); err != nil {
 				return err
 			}
@@ -114,6 +116,7 @@ func newSiteRetireCommand() *cobra.Command {
 	return command
 }
 
+// checkSiteIsUnreachable is the only guard at a leader of an earlier release, which ignores RequireUnreachable.
 func checkSiteIsUnreachable(ctx context.Context, client siteClient, site config.Site) error {
 	status, err := client.meta.GetLeaderStatus(ctx)
 	for _, peer := range status.GetPeers() {

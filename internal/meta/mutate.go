@@ -25,6 +25,8 @@ func (s *server) mutateAs(ctx context.Context, identity transport.Identity, muta
 			return s.relayMutation(ctx, identity, mutation)
 		}
 		return nil, markNotExecuted(err)
+	} else if mutation.GetRetireSite() != nil {
+		execute = s.retireSite
 	}
 	startTime := time.Now()
 	operation := describeOperation(mutation)

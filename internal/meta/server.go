@@ -137,6 +137,9 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 	s.replicator = replication.New(replication.Options{
 		Endpoint: endpoint, Group: s.group, Delegations: &s.delegations, GetPinReport: s.getPinReport, Restored: options.Restored,
 		CheckStamps: func() error { return s.stamps.CheckServing() },
+		CheckRecovery: func(ctx context.Context, conditions namespace.RecoveryConditions) error {
+			return s.stamps.CheckRecovery(ctx, conditions)
+		},
 	})
 	s.stamps = s.newStampKeeper(options)
 	s.barriers = newBarrierLimiter(s.passBarrierBriefly)

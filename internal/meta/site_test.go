@@ -31,12 +31,25 @@ type testClient struct {
 	lease  *metaclient.Lease
 }
 
+// emptyVolume shows a new namespace that it replaces no earlier one.
+type emptyVolume struct{ pb.UnimplementedVolumeServer }
+
+func (emptyVolume) ReadStamp(context.Context, *pb.ReadStampRequest) (*pb.StoreStamp, error) {
+	return &pb.StoreStamp{}, nil
+}
+
 func startSite(t *testing.T, metaCount int) *testSite {
 	t.Helper()
 	site := &testSite{Cluster: transporttest.NewCluster(t, transporttest.Options{MetaCount: metaCount, VolumeCount: 2}), stopByName: map[string]func(){}}
 	for _, node := range site.Config().ListNodes(1, config.RoleMeta) {
 		endpoint := site.NewEndpoint(node.Name)
 		site.stopByName[node.Name] = site.Start(func(ctx context.Context) error { return Run(ctx, endpoint, Options{}) })
+	}
+	for _, node := range site.Config().ListNodes(1, config.RoleVolume) {
+		endpoint := site.NewEndpoint(node.Name)
+		server := endpoint.NewServer(transport.Rules{pb.Volume_ServiceDesc.ServiceName: {SameSite: []config.Role{config.RoleMeta}}})
+		pb.RegisterVolumeServer(server, emptyVolume{})
+		site.Start(func(ctx context.Context) error { return endpoint.Serve(ctx, server) })
 	}
 	site.testClient = connectClient(t, site.NewEndpoint(config.AdminName))
 	return site

@@ -17,13 +17,16 @@ import (
 func (s *server) newStampKeeper(options Options) *stamp.Keeper {
 	return stamp.NewKeeper(stamp.Options{
 		Endpoint: s.endpoint, Replicator: s.replicator, GetSiteState: s.state.siteState.Load, Restored: options.Restored,
-		View: func(ctx context.Context, read func(*namespace.View) error) error {
-			if _, err := s.group.WaitForBarrier(ctx); err != nil {
-				return err
-			}
-			return s.group.View(func(reader pebble.Reader, _ uint64) error { return read(namespace.NewView(reader)) })
-		},
+		View: s.viewAfterBarrier,
 	})
+}
+
+// viewAfterBarrier calls read after a read barrier, whether or not the site serves.
+func (s *server) viewAfterBarrier(ctx context.Context, read func(*namespace.View) error) error {
+	if _, err := s.group.WaitForBarrier(ctx); err != nil {
+		return err
+	}
+	return s.group.View(func(reader pebble.Reader, _ uint64) error { return read(namespace.NewView(reader)) })
 }
 
 func (s *server) CheckChunks(ctx context.Context, request *pb.CheckChunksRequest) (*pb.CheckChunksResponse, error) {
@@ -37,7 +40,7 @@ func (s *server) CheckChunks(ctx context.Context, request *pb.CheckChunksRequest
 		switch {
 		case err != nil || transport.GetPeerIdentity(ctx).Role != config.RoleVolume:
 		case storeStamp != nil:
-			response.DeletionRefusal, err = s.stamps.GetDeletionRefusal(view, storeStamp)
+			response.DeletionRefusal, response.ForeignStore, err = s.stamps.GetDeletionRefusal(view, storeStamp)
 			response.MayDelete = response.DeletionRefusal == ""
 		case transport.GetPeerVersion(ctx) < core.ClusterVersion3:
 			err = withholdGarbageStatuses(view, request.GetChunks(), response.Statuses)

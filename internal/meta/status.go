@@ -41,7 +41,7 @@ func (s *server) GetStatus(ctx context.Context, _ *pb.MetaStatusRequest) (*pb.Me
 		status.AppliedVector, status.StableVector = namespaceStatus.Vector, namespaceStatus.StableVector
 		status.Recovering, status.Offline = namespaceStatus.Recovering, namespaceStatus.Offline
 		if refusal := errors.Join(s.replicator.CheckServing(view), s.stamps.CheckServing()); refusal != nil {
-			status.ServingRefusal = strings.ReplaceAll(refusal.Error(), "\n", "; ")
+			status.ServingRefusal = strings.ReplaceAll(errors.Join(refusal, s.replicator.GetRecoveryFailure()).Error(), "\n", "; ")
 		}
 		status.Ready = groupStatus.Ready && status.ServingRefusal == ""
 		return err

@@ -29,6 +29,11 @@ func (a archiveStore) callBucket(ctx context.Context, call func(context.Context)
 
 func (a archiveStore) PutArchiveObject(ctx context.Context, object *pb.ArchiveObject) (*pb.VolumeAcknowledgement, error) {
 	return &pb.VolumeAcknowledgement{}, a.callBucket(ctx, func(ctx context.Context) error {
+		if len(object.GetData()) > 0 { // A rebuild writes its fences, which are empty, while the site does not serve.
+			if err := a.network.admitBucket(ctx); err != nil {
+				return err
+			}
+		}
 		bucket, upload := a.network.urgentBucket, s3.Upload{Data: object.GetData()}
 		if object.GetPaced() {
 			bucket, upload = a.network.bucket, newPacedUpload(object.GetData(), 0, func(byteCount int) error {

@@ -25,6 +25,9 @@ type readCheck struct {
 // uploadToBucket succeeds only for a copy that can be read. A further round trip in each save would
 // delay every close, so a save waits for the check only until one has passed, and after one has failed.
 func (n *network) uploadToBucket(ctx context.Context, content chunkCopy, upload s3.Upload) error {
+	if err := n.admitBucket(ctx); err != nil {
+		return err
+	}
 	chunk := content.DescribeChunk()
 	chunk.BucketGeneration = content.Stamp.Generation
 	info := s3.ObjectInfo{Table: content.Table, Lease: content.Stamp.Lease, Site: n.node.Site}

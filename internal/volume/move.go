@@ -167,6 +167,9 @@ func (s *server) handOverOrphan(ctx context.Context, p plan, batch *moveBatch) e
 // nothing. So of several volumes that rely on each other, under different views of
 // the site, the last to mark its copy sees that it must keep it.
 func (s *server) deleteIfSurplus(ctx context.Context, p plan) error {
+	if err := s.checkDeletionTarget(ctx, pb.DeletionTarget_DELETION_TARGET_VOLUME); err != nil {
+		return err
+	}
 	if _, isMarked := s.surplusCopies.LoadOrStore(p.GetKey(), nil); isMarked {
 		return nil // The other pass is deleting it.
 	}

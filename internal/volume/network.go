@@ -37,6 +37,7 @@ type network struct {
 	urgentBucket    *s3.Bucket // Has its own connections, so probes and records never wait behind chunks.
 	bucketMonitor   *peers.Monitor
 	bucketReadCheck readCheck
+	admitBucket     func(context.Context) error // Must succeed before a chunk or a record is uploaded.
 	links           [core.LocationBucket + 1]link
 	siteState       atomic.Pointer[pb.SiteState] // Nil until a meta node has answered.
 }
@@ -114,7 +115,7 @@ func (n *network) getSaveLocations() core.LocationSet {
 	for _, site := range n.endpoint.Config().Sites {
 		isSite := func(member *pb.SiteInfo) bool { return core.SiteID(member.GetId()) == site.ID }
 		isOthersTransitSite := site.TransitFor != "" && site.TransitFor != n.endpoint.Config().GetLocationName(n.node.Site.Location())
-		if isOthersTransitSite || site.Joined && !slices.ContainsFunc(n.siteState.Load().GetSites(), isSite) {
+		if members := n.siteState.Load().GetSites(); isOthersTransitSite || (site.Joined || len(members) > 0) && !slices.ContainsFunc(members, isSite) {
 			locations = locations.Without(site.ID.Location())
 		}
 	}

@@ -200,7 +200,7 @@ func (s *server) executePlans(ctx context.Context, plans []plan, batch *moveBatc
 		infos[index], layoutByInfo[p.Info] = p.Info, p.layout
 	}
 	infos, err := s.collectGarbage(ctx, infos)
-	if err != nil && !errors.Is(err, errDeletionRefused) {
+	if err != nil && !errors.Is(err, errDeletionRefused) || s.admission.isDiskForeign.Load() {
 		return err
 	}
 	var moves errgroup.Group

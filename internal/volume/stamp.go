@@ -39,6 +39,9 @@ func (s *server) ReadStamp(ctx context.Context, request *pb.ReadStampRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	if object, isBucket := storage.(stampObject); isBucket && request.GetSite() != 0 {
+		return object.readStampOfSite(ctx, core.SiteID(request.GetSite()))
+	}
 	return storage.readStamp(ctx)
 }
 
@@ -80,7 +83,28 @@ func (s *server) checkChunksForDeletion(ctx context.Context, location core.Locat
 	if err == nil && !response.GetMayDelete() {
 		err = core.Errorf(core.KindWouldBlock, "%w: %s", errDeletionRefused, cmp.Or(response.GetDeletionRefusal(), "their build keeps no stamps"))
 	}
+	if err == nil && location == core.LocationBucket {
+		err = s.checkMutualRetirement(ctx)
+	}
 	return response.GetStatuses(), err
+}
+
+// checkMutualRetirement refuses while a retired site has retired this one too. Both then use the bucket, with different namespaces.
+func (s *server) checkMutualRetirement(ctx context.Context) error {
+	for _, site := range s.network.siteState.Load().GetSites() {
+		if !site.GetRetired() {
+			continue
+		}
+		stamp, err := s.ReadStamp(ctx, &pb.ReadStampRequest{Location: uint32(core.LocationBucket), Site: site.GetId()})
+		if err != nil {
+			return err
+		}
+		if core.LocationSet(stamp.GetRetiredSites()).Contains(s.location) {
+			return core.Errorf(core.KindWouldBlock, "%w: the retired site %s has retired this site too; once it is stopped for good, delete %s%d from the bucket",
+				errDeletionRefused, site.GetName(), stampKeyPrefix, site.GetId())
+		}
+	}
+	return nil
 }
 
 // checkChunks returns one chunk status for each stamp, or an error and none.

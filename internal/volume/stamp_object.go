@@ -40,6 +40,16 @@ func (o stampObject) readStamp(ctx context.Context) (*pb.StoreStamp, error) {
 	})
 }
 
+// readStampOfSite returns an empty stamp if site has none.
+func (o stampObject) readStampOfSite(ctx context.Context, site core.SiteID) (*pb.StoreStamp, error) {
+	o.site = site
+	stamp, err := o.downloadStamp(ctx, o.getKey())
+	if core.GetKind(err) == core.KindChunkMissing {
+		return &pb.StoreStamp{}, nil
+	}
+	return stamp, err
+}
+
 // replaceStamp needs no If-Match, which not every service has. If a deposed leader's
 // write overtakes its successor's, the stamp is older, but still a lower bound.
 func (o stampObject) replaceStamp(ctx context.Context, previous, stamp *pb.StoreStamp) error {

@@ -41,6 +41,7 @@ type server struct {
 	meta        metadata
 	disk        *disk
 	stampFile   *stampFile
+	admission   storeAdmission
 	network     *network
 	fetcher     *fetcher
 	repairs     repairQueue
@@ -105,6 +106,8 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.disk.store.Close())
 	}
+	s.compareDiskIdentity()
+	s.network.admitBucket = s.admitBucket
 	s.fetcher = newFetcher(s.disk, linkMemory, s.network.getPieceSize, s.downloadPiece)
 	return s, nil
 }
@@ -114,10 +117,10 @@ func (s *server) serveRequests(ctx context.Context, periodicTasks ...func(contex
 	ctx, cancel := context.WithCancel(ctx)
 	s.fetcher.lifetime = ctx
 	var tasks sync.WaitGroup
-	for _, task := range append(periodicTasks, s.network.runHeartbeats, s.network.reportLosses, s.followSiteState, s.runRepairs) {
+	for _, task := range append(periodicTasks, s.network.runHeartbeats, s.network.reportLosses, s.followSiteState, s.runAdmission, s.runRepairs) {
 		tasks.Go(func() { task(ctx) })
 	}
-	grpcServer := s.endpoint.NewServer(newAccessRules())
+	grpcServer := s.endpoint.NewServer(newAccessRules(), s.newAdmissionInterceptors()...)
 	pb.RegisterVolumeServer(grpcServer, s)
 	pb.RegisterArchiveStoreServer(grpcServer, archiveStore{network: s.network})
 	err := s.endpoint.Serve(ctx, grpcServer)

@@ -268,9 +268,20 @@ func TestUnstampedStoresAreAdoptedOnlyByTheirNamespace(t *testing.T) {
 	c.applyAction(c.Start, slices.Concat(volumes, metaNodes)...)
 	c.waitForRefusal("lon", foreignReason)
 
-	// A recovery makes the empty namespace serve, and count the lease that wrote files as ended.
-	c.applyAction(c.Stop, "lon")
-	require.NoError(t, c.StartWithMetaFlags(t.Context(), "lon", "--restored"))
+	c.applyAction(c.Stop, metaNodes...)
+	for _, name := range metaNodes {
+		require.NoError(t, c.StartWithMetaFlags(t.Context(), name, "--restored"))
+	}
+	c.waitForRefusal("lon", foreignReason)
+
+	// On other stores the recovery ends. The empty namespace then counts the lease that wrote files as ended.
+	c.applyAction(c.Stop, slices.Concat(metaNodes, stores)...)
+	c.applyToDisks(c.BackUpDisk, stores...)
+	c.applyToDisks(c.WipeDisk, stores...)
+	c.startAndWait(devcluster.AllProcesses)
+	c.applyAction(c.Stop, "lon", "van", config.BucketName)
+	c.applyToDisks(c.RestoreDisk, stores...)
+	c.startAndWait(devcluster.AllProcesses)
 	c.WriteFiles(t, "lon", "other", slices.Repeat(shotSizes, 2)...)
 	c.applyAction(c.Stop, volumes...) // The namespace now knows most chunks, but a restart takes no new sample.
 	c.applyAction(c.Start, volumes...)

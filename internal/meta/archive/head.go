@@ -76,6 +76,17 @@ func (a *Archive) Confirm(ctx context.Context) error {
 	return err
 }
 
+// CompareLog is Confirm also for a namespace that needs no archive, at any cluster version.
+func (a *Archive) CompareLog(ctx context.Context) (err error) {
+	if a.options.Endpoint.Config().Bucket != nil {
+		_, err = a.readConfirmedHead(ctx)
+	}
+	if core.GetKind(err) == core.KindUnsupported { // A volume of 0.1.0 runs, so no archive exists yet.
+		return nil
+	}
+	return err
+}
+
 // readConfirmedHead returns the head also with a *DivergenceError.
 func (a *Archive) readConfirmedHead(ctx context.Context) (logHead, error) {
 	head, err := a.store.readHead(ctx)
@@ -99,7 +110,8 @@ func (a *Archive) compareHead(view *namespace.View, head logHead) error {
 	switch {
 	case state.IsRebuilding:
 		divergence.cause = "a rebuild from the bucket was interrupted"
-	case head.isForeign(state.StreamID):
+	// A namespace of version 2 has no stream ID. Only the bucket's stamp can identify it.
+	case head.isForeign(state.StreamID) && (state.ClusterVersion >= core.ClusterVersion3 || state.Position == 0):
 		divergence.cause = foreignCause
 	case head.getEpoch() > state.Epoch:
 		divergence.cause = "the site has been rebuilt from the bucket on other disks, or a rebuild on these is incomplete"

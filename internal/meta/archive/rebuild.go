@@ -21,7 +21,8 @@ const (
 )
 
 // CheckRebuild fails unless a rebuild is possible, and replaces nothing that only this namespace has.
-func (a *Archive) CheckRebuild(ctx context.Context) error {
+// isRollback means that the namespace is known to be an earlier state of the archive's.
+func (a *Archive) CheckRebuild(ctx context.Context, isRollback bool) error {
 	if a.options.Endpoint.Config().Bucket == nil {
 		return core.Errorf(core.KindInvalid, "the cluster has no bucket")
 	}
@@ -40,7 +41,7 @@ func (a *Archive) CheckRebuild(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if hasEntries && head.isForeign(state.StreamID) && !state.IsRebuilding {
+	if hasEntries && head.isForeign(state.StreamID) && !state.IsRebuilding && !isRollback {
 		return core.Errorf(core.KindNotEmpty, "the meta nodes of site %s have files of another namespace than the bucket's: check the bucket "+
 			"in the configuration, or move their data directories away", a.getSiteName())
 	}

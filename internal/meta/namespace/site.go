@@ -24,8 +24,10 @@ type Status struct {
 	// Bootstrapped is false until a BootstrapCommand or a complete InstallCommand.
 	Bootstrapped, Recovering bool
 	// Sites are ordered by ID, and include the retired ones.
-	Sites                []*pb.SiteInfo
-	FencedSites          core.LocationSet
+	Sites                    []*pb.SiteInfo
+	ActiveSites, FencedSites core.LocationSet
+	// StreamIDs has each stream that has an ID, by site.
+	StreamIDs            map[uint32][]byte
 	Vector, StableVector core.Vector
 	// Offline is nil unless the site is in offline mode.
 	Offline *pb.OfflineState
@@ -33,8 +35,14 @@ type Status struct {
 
 // GetStatus returns the Status of this site.
 func (v *View) GetStatus() (Status, error) {
-	local := v.loadLocalState()
+	local, streamIDs := v.loadLocalState(), map[uint32][]byte{}
+	for _, site := range v.loadSettings().Sites {
+		if len(site.StreamId) > 0 {
+			streamIDs[site.Info.GetId()] = site.StreamId
+		}
+	}
 	return finishRead(v, Status{
+		ActiveSites: v.getActiveSites(), StreamIDs: streamIDs,
 		Bootstrapped: v.isBootstrapped(), Recovering: local.Recovering,
 		Sites: v.listSites(), FencedSites: core.LocationSet(local.FencedSites),
 		Vector: v.readVector(), StableVector: local.StableVector, Offline: local.Offline,

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/policy"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -36,6 +37,7 @@ func (t *transaction) identifyStream(record *pb.Record) {
 	if site := t.loadSite(record.Site); record.Format >= core.ClusterVersion3 && len(site.StreamId) == 0 {
 		site.StreamId = bytes.Clone(record.Hash[:streamIDSize])
 		t.writeSettings()
+		t.result.ControlChanged = true
 	}
 }
 
@@ -61,6 +63,69 @@ func (v *View) BuildStamp(site core.SiteID, previous *pb.StoreStamp) (*pb.StoreS
 		stamp.WitnessChunkIds = collectPage(v.scanPrefix(tableChunk.makeKey()), witnessChunkCount, func(key, _ []byte) []byte { return getKeySuffix(key, 0) })
 	}
 	return finishRead(v, stamp, err)
+}
+
+// CompleteStamp adds the fields of cluster version 4 to a result of BuildStamp. A peer has the own stream up to replicatedPosition.
+func (v *View) CompleteStamp(stamp, previous *pb.StoreStamp, clusterID []byte, replicatedPosition uint64) error {
+	if !v.hasClusterVersion(core.ClusterVersion4) {
+		return v.err
+	}
+	stamp.ClusterId, stamp.KnownSites, stamp.RetiredSites = clusterID, uint64(v.getKnownSites()), uint64(v.getKnownSites()&^v.getActiveSites())
+	if v.isOffline() || v.getActiveSites().Len() == 1 || slices.ContainsFunc(v.loadPolicy().Rules(), (*policy.Rule).HasDurability) {
+		return v.err
+	}
+	if previous.GetEpoch() == stamp.Epoch {
+		replicatedPosition = max(replicatedPosition, getAcknowledgedPosition(previous))
+	}
+	stamp.AcknowledgedPosition = new(min(replicatedPosition, getAcknowledgedPosition(stamp)))
+	return v.err
+}
+
+func getAcknowledgedPosition(stamp *pb.StoreStamp) uint64 {
+	if stamp != nil && stamp.AcknowledgedPosition != nil {
+		return *stamp.AcknowledgedPosition
+	}
+	return core.Vector(stamp.GetAppliedVector()).Get(core.SiteID(stamp.GetSite()))
+}
+
+func (v *View) getKnownSites() (sites core.LocationSet) {
+	for _, site := range v.listSites() {
+		sites = sites.With(core.Location(site.GetId()))
+	}
+	return sites
+}
+
+// RecoveryConditions are the circumstances under which a recovery is about to end.
+type RecoveryConditions struct {
+	FencedSites core.LocationSet
+	// MayLoseRecords is an operator's consent to give up the own records that no other location has.
+	MayLoseRecords bool
+	// IsLastSite means that no peer has contributed to the recovery.
+	IsLastSite bool
+}
+
+// CheckRecoveredState fails with KindNotPermitted if stamp, of storeName at site, shows state that a recovery has not found.
+func (v *View) CheckRecoveredState(site core.SiteID, storeName string, stamp *pb.StoreStamp, conditions RecoveryConditions) error {
+	if core.SiteID(stamp.GetSite()) != site || stamp.Epoch < v.loadLocalState().MinimumLeaseNumber {
+		return v.err
+	}
+	stampedSites := core.LocationSet(stamp.KnownSites)
+	for stream, position := range stamp.AppliedVector {
+		if position > 0 {
+			stampedSites = stampedSites.With(core.Location(stream))
+		}
+	}
+	unknownSites, position := stampedSites&^(v.getKnownSites()|conditions.FencedSites|core.LocationSet(stamp.RetiredSites)), v.readVector().Get(site)
+	switch {
+	case v.err != nil:
+	case unknownSites != 0:
+		return core.Errorf(core.KindNotPermitted, "the stamp of %s names the site IDs %v, which were added after this state: "+
+			"configure those sites and make them reachable, or retire them if they are lost", storeName, slices.Collect(unknownSites.All()))
+	case position < getAcknowledgedPosition(stamp) && !conditions.MayLoseRecords:
+		return core.Errorf(core.KindNotPermitted, "the recovered namespace is behind the stamp of %s (own stream at position %d, stamped %d): "+
+			"start the meta nodes on the current directories, or with --restored to give up the saves that no other location has", storeName, position, getAcknowledgedPosition(stamp))
+	}
+	return v.err
 }
 
 // CompareStamp compares the namespace of site with a stamp that was read before v's barrier.

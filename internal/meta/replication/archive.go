@@ -47,21 +47,22 @@ func (r *Replicator) runTermWithArchive(ctx context.Context) error {
 	if err := tasks.Wait(); reportRebuild == nil {
 		return err
 	}
+	r.hasLossConsent.Store(true)
 	response, err := r.archive.Rebuild(ctx)
 	reportRebuild(response, err)
 	return err
 }
 
-// handleDivergence is called repeatedly, so it ignores errors. Options.Restored is the operator's
+// handleDivergence is called repeatedly, so it ignores errors. hasLossConsent is the operator's
 // statement that these disks replace the site's previous ones, and so requests the rebuild of a rollback.
 func (r *Replicator) handleDivergence(ctx context.Context, divergence *archive.DivergenceError) {
-	if r.RequestRecovery(ctx, divergence.Error()) == nil && divergence.IsRollback && r.options.Restored {
-		_, _ = r.rebuildSite(ctx)
+	if r.RequestRecovery(ctx, divergence.Error()) == nil && divergence.IsRollback && r.hasLossConsent.Load() {
+		_, _ = r.rebuildSite(ctx, true)
 	}
 }
 
-// rebuildSite starts a rebuild, which continues if ctx ends.
-func (r *Replicator) rebuildSite(ctx context.Context) (*pb.RebuildSiteResponse, error) {
+// rebuildSite starts a rebuild, which continues if ctx ends. See Archive.CheckRebuild for isRollback.
+func (r *Replicator) rebuildSite(ctx context.Context, isRollback bool) (*pb.RebuildSiteResponse, error) {
 	if leader := r.options.Group.GetLeader(); leader != r.options.Endpoint.Identity().Name {
 		return nil, &core.Error{Kind: core.KindNotLeader, Message: "only the leader rebuilds its site", Leader: leader}
 	}
@@ -71,7 +72,7 @@ func (r *Replicator) rebuildSite(ctx context.Context) (*pb.RebuildSiteResponse, 
 				r.options.Endpoint.Config().GetLocationName(core.Location(peer.GetSite())))
 		}
 	}
-	if err := r.archive.CheckRebuild(ctx); err != nil {
+	if err := r.archive.CheckRebuild(ctx, isRollback); err != nil {
 		return nil, err
 	}
 	var response *pb.RebuildSiteResponse
@@ -98,5 +99,5 @@ type archiveService struct {
 }
 
 func (s archiveService) RebuildSite(ctx context.Context, _ *pb.RebuildSiteRequest) (*pb.RebuildSiteResponse, error) {
-	return s.replicator.rebuildSite(ctx)
+	return s.replicator.rebuildSite(ctx, false)
 }

@@ -44,6 +44,8 @@ type Options struct {
 	Restored bool
 	// CheckStamps is archive.Options.CheckStamps.
 	CheckStamps func() error
+	// CheckRecovery fails if a stamp forbids the end of a recovery.
+	CheckRecovery func(context.Context, namespace.RecoveryConditions) error
 }
 
 // Replicator is one meta node's part in replication. It is safe for concurrent use.
@@ -53,6 +55,9 @@ type Replicator struct {
 	runner         atomic.Pointer[runner]        // Nil unless this node leads.
 	leaderStatus   atomic.Pointer[pb.MetaStatus] // The latest from pollLeader.
 	restorePending atomic.Bool                   // Options.Restored has not reached the replicated state yet.
+	// hasLossConsent means that an operator has declared the site's previous meta disks lost, by --restored at any node or by a rebuild.
+	hasLossConsent     atomic.Bool
+	replicatedPosition atomic.Uint64
 
 	archive         *archive.Archive
 	rebuildRequests chan rebuildCallback
@@ -62,6 +67,7 @@ type Replicator struct {
 func New(options Options) *Replicator {
 	r := &Replicator{options: options, site: options.Endpoint.Identity().Site}
 	r.restorePending.Store(options.Restored)
+	r.hasLossConsent.Store(options.Restored)
 	r.archive, r.rebuildRequests = r.newArchive(), make(chan rebuildCallback)
 	return r
 }
@@ -117,6 +123,9 @@ func (r *Replicator) submitToEngine(ctx context.Context, mutation *pb.Mutation, 
 		return nil, err
 	}
 	result, err := callEngine(ctx, r, func(engine *protocol.Engine, done func(*pb.MutationResult, error)) func() {
+		if mutation.GetRetireSite() != nil {
+			return engine.SubmitRetirement(mutation, timeout, done)
+		}
 		return engine.Submit(mutation, required, timeout, done)
 	})
 	if err != nil {

@@ -30,13 +30,15 @@ const (
 type runner struct {
 	*linkSet
 
-	replicator *Replicator
-	engine     *protocol.Engine
-	preparer   *preparer
-	peerStatus atomic.Pointer[[]*pb.PeerStatus] // An immutable copy of the engine's view of the other sites.
-	deliveries chan delivery
-	stopping   <-chan struct{}
-	wakeup     chan struct{}
+	replicator      *Replicator
+	engine          *protocol.Engine
+	preparer        *preparer
+	peerStatus      atomic.Pointer[[]*pb.PeerStatus] // An immutable copy of the engine's view of the other sites.
+	recoveryFailure atomic.Pointer[error]
+	deliveries      chan delivery
+	startTask       func(func(context.Context)) // Runs a goroutine that ends with the term.
+	stopping        <-chan struct{}
+	wakeup          chan struct{}
 
 	mutex  sync.Mutex
 	events []func()
@@ -90,19 +92,24 @@ func (r *Replicator) runTerm(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	links := newLinkSet(ctx, r.options.Endpoint)
 	defer links.wait()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	defer cancel()
 	current := &runner{
 		linkSet:    links,
 		replicator: r,
 		deliveries: make(chan delivery, deliveryQueueLength),
+		startTask:  func(run func(context.Context)) { tasks.Go(func() { run(ctx) }) },
 		stopping:   ctx.Done(),
 		wakeup:     make(chan struct{}, 1),
 	}
 	current.preparer = newPreparer(r.options.Delegations, current.wakeEventLoop)
 	current.peerStatus.Store(new([]*pb.PeerStatus))
+	current.recoveryFailure.Store(new(error))
 	var err error
 	current.engine, err = protocol.NewEngine(protocol.Options{
 		Environment:     current,
+		Verifier:        current,
 		Archive:         r.archive,
 		Preparer:        current.preparer,
 		Site:            r.site,
@@ -162,6 +169,8 @@ func (r *runner) runEventLoop(ctx context.Context) error {
 func (r *runner) publishPeerStatus() {
 	peers := r.engine.GetPeerStatus()
 	r.peerStatus.Store(&peers)
+	r.recoveryFailure.Store(new(r.engine.GetRecoveryFailure()))
+	r.replicator.replicatedPosition.Store(r.engine.GetReplicatedPosition())
 	recordPeerMetrics(r.endpoint.Config(), peers)
 }
 

@@ -3,6 +3,8 @@ package stamp
 import (
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -12,6 +14,7 @@ import (
 type comparison struct {
 	relation namespace.StampRelation
 	refusal  string // For an operator. Empty with namespace.StampCovered.
+	isUsed   bool   // The store has a stamp or chunks.
 }
 
 func (k *Keeper) compareStamp(view *namespace.View, storeName string, stamp *pb.StoreStamp) (comparison, error) {
@@ -19,7 +22,7 @@ func (k *Keeper) compareStamp(view *namespace.View, storeName string, stamp *pb.
 	if err != nil {
 		return comparison{}, err
 	}
-	result := comparison{relation: relation}
+	result := comparison{relation: relation, isUsed: proto.Size(stamp) > 0}
 	switch relation {
 	case namespace.StampCovered:
 	case namespace.StampUnrecognized:

@@ -5,11 +5,12 @@
 //
 // Serving. A meta process starts by refusing to serve, and then copies its leader's pb.StampStatus. So after all
 // of a site's meta nodes have restarted, as any replacement of their disks needs, the leader first compares the
-// namespace with the stamps and the peers. It waits at most evidenceTimeout for those that do not answer.
+// namespace with the stamps and the peers. If a volume's stamp shows that the namespace has served
+// here before, as after a power loss, it waits at most evidenceTimeout for those that do not answer.
 //
 // Recovery. A namespace that is behind a stamp recovers from its peers. A recovery raises the epoch, which
-// supersedes all earlier stamps of the same identity. It never supersedes a foreign one: a namespace whose
-// peers are as empty as itself recovers nothing, and must still leave the stores alone.
+// supersedes all earlier stamps of the same identity. So it ends only once CheckRecovery has compared its result
+// with them: a namespace whose peers are as old as itself recovers nothing, and must still leave the stores alone.
 //
 // Deletion. A stamp lags the namespace, so nothing is deleted until the namespace is confirmed: every stamp has been
 // read, and no peer has a record that it lacks. That lasts for as long as one voter keeps running. In addition
@@ -44,6 +45,7 @@ type Replicator interface {
 	CheckServing(*namespace.View) error
 	ConfirmState(context.Context) error
 	HasPeers() bool
+	GetReplicatedPosition() uint64
 	RequestRecovery(ctx context.Context, reason string) error
 	GetLeaderStatus(context.Context) (*pb.MetaStatus, error)
 }
@@ -86,9 +88,11 @@ func (k *Keeper) CheckServing() error {
 }
 
 // GetDeletionRefusal returns why chunk statuses from view must delete nothing from a store that has stamp, or "".
-func (k *Keeper) GetDeletionRefusal(view *namespace.View, stamp *pb.StoreStamp) (string, error) {
+// With isForeign, the store must not be used at all.
+func (k *Keeper) GetDeletionRefusal(view *namespace.View, stamp *pb.StoreStamp) (refusal string, isForeign bool, err error) {
 	result, err := k.compareStamp(view, "the store", stamp)
-	return cmp.Or(result.refusal, k.GetStatus().GetDeletionRefusal()), err
+	isForeign = result.relation == namespace.StampForeign || result.relation == namespace.StampUnrecognized && len(stamp.GetStreamIds()) > 0
+	return cmp.Or(result.refusal, k.GetStatus().GetDeletionRefusal()), isForeign, err
 }
 
 // Run copies the leader's status until ctx ends. Call it on every replica.

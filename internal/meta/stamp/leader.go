@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
@@ -54,6 +55,9 @@ func (k *Keeper) RunAsLeader(ctx context.Context) {
 			startTime, permissionTime = time.Now(), time.Now()
 		}
 		current := evidence{stores: t.reconcileStores(ctx), confirmationErr: *t.confirmation.Load(), isFinal: time.Since(startTime) >= evidenceTimeout}
+		if current.isFinal && k.CheckServing() != nil {
+			current.hasRecords, current.hasPeers = k.hasRecords(ctx), k.options.Replicator.HasPeers()
+		}
 		status := current.decideStatus(k.GetStatus())
 		if status == nil || isRecovering && status.ServingRefusal == "" {
 			return
@@ -64,6 +68,16 @@ func (k *Keeper) RunAsLeader(ctx context.Context) {
 		status.Overdue = time.Since(permissionTime) >= overdueDelay
 		k.publishStatus(status)
 	})
+}
+
+// hasRecords is false if the namespace cannot be read.
+func (k *Keeper) hasRecords(ctx context.Context) bool {
+	var vector core.Vector
+	err := k.options.View(ctx, func(view *namespace.View) (err error) {
+		vector, err = view.GetVector()
+		return err
+	})
+	return err == nil && len(vector) > 0
 }
 
 func (t *term) confirmState(ctx context.Context) {
@@ -100,9 +114,15 @@ func (t *term) reconcileStores(ctx context.Context) (stores []*store) {
 
 // evidence holds the responses of the stores and the peers in this term.
 type evidence struct {
-	stores          []*store
-	confirmationErr error
-	isFinal         bool // Serving waits no longer for the rest.
+	stores               []*store
+	confirmationErr      error
+	hasRecords, hasPeers bool
+	isFinal              bool // Serving waits no longer for the rest.
+}
+
+// areWrongDisks reports whether the foreign stores are a minority under a confirmed namespace. They must not stop the site.
+func areWrongDisks(status *pb.StampStatus, foreignCount, storeCount int) bool {
+	return status.GetDeletionRefusal() == "" && 2*foreignCount <= storeCount
 }
 
 // decideStatus returns nil if it is too early to begin serving.
@@ -119,8 +139,7 @@ func (e evidence) decideStatus(previous *pb.StampStatus) *pb.StampStatus {
 		}
 	}
 	wasConfirmed, objections := previous.GetDeletionRefusal() == "", refusals[namespace.StampAhead]
-	// Under a confirmed namespace, a minority of foreign stores are wrong disks, which must not stop the site.
-	if foreign := refusals[namespace.StampForeign]; !wasConfirmed || 2*len(foreign) > len(e.stores) {
+	if foreign := refusals[namespace.StampForeign]; !areWrongDisks(previous, len(foreign), len(e.stores)) {
 		objections = append(objections, foreign...)
 	}
 	status.ServingRefusal = cmp.Or(objections...)
@@ -134,8 +153,28 @@ func (e evidence) decideStatus(previous *pb.StampStatus) *pb.StampStatus {
 		status.DeletionRefusal = fmt.Sprintf("the namespace has not been confirmed since the meta nodes started: %v", e.confirmationErr)
 	}
 	isComplete := len(unreadStores) == 0 && status.DeletionRefusal == ""
-	if status.ServingRefusal == "" && previous.GetServingRefusal() != "" && !isComplete && !e.isFinal {
+	if status.ServingRefusal != "" || previous.GetServingRefusal() == "" || isComplete {
+		return status
+	}
+	if !e.isFinal {
 		return nil
 	}
+	if err := e.checkPartialEvidence(); err != nil && !wasConfirmed {
+		status.ServingRefusal = fmt.Sprintf("no volume shows that this namespace has served here, so it may be an empty or old one: %v", err)
+	}
 	return status
+}
+
+// checkPartialEvidence fails unless the site may begin to serve although a store or a peer is silent.
+func (e evidence) checkPartialEvidence() error {
+	hasAnswered, hasHistory := map[string]bool{}, false
+	for _, s := range e.stores {
+		result := s.result.Load()
+		hasAnswered[s.name] = result != nil || s.isUnsupported.Load()
+		hasHistory = hasHistory || s.name != config.BucketName && (result != nil && result.isUsed || s.isUnsupported.Load())
+	}
+	if hasHistory && e.hasRecords || e.confirmationErr == nil && e.hasRecords && e.hasPeers {
+		return nil
+	}
+	return cmp.Or(checkAnswers(hasAnswered, true), e.confirmationErr)
 }

@@ -25,21 +25,25 @@ const (
 	retryInterval       = 200 * time.Millisecond
 )
 
-// store is a volume or the bucket. Only its goroutine, watchStore, uses the fields after result.
+// store is a volume or the bucket. Only its goroutine, watchStore, uses the fields after isUnsupported.
 type store struct {
 	name   string // Of the volume, or config.BucketName.
 	stop   context.CancelFunc
 	result atomic.Pointer[comparison] // Nil until a stamp has been read and compared.
+	// isUnsupported means that a volume of 0.1.0 has answered, which keeps no stamp.
+	isUnsupported atomic.Bool
 
 	stamp    *pb.StoreStamp // The last one read or written.
 	readTime time.Time
 }
 
-func (s *store) describe() string {
-	if s.name == config.BucketName {
+func (s *store) describe() string { return describeStore(s.name) }
+
+func describeStore(name string) string {
+	if name == config.BucketName {
 		return "the bucket"
 	}
-	return "volume " + s.name
+	return "volume " + name
 }
 
 func (s *store) isReadDue() bool {
@@ -72,6 +76,7 @@ func (t *term) updateStore(ctx context.Context, s *store) error {
 	if isRead {
 		var stamp *pb.StoreStamp
 		stamp, readErr = t.volumes.ReadStamp(ctx, s.name)
+		s.isUnsupported.Store(core.GetKind(readErr) == core.KindUnsupported)
 		if readErr == nil {
 			s.stamp, s.readTime = stamp, time.Now()
 		}
@@ -100,7 +105,7 @@ func (t *term) updateStore(ctx context.Context, s *store) error {
 
 // hasSameIdentity reports whether two stamps differ at most in their positions and their choice of witnesses.
 func hasSameIdentity(a, b *pb.StoreStamp) bool {
-	return a.Site == b.Site && a.Epoch == b.Epoch && slices.EqualFunc(a.StreamIds, b.StreamIds, bytes.Equal) &&
+	return a.Site == b.Site && a.Epoch == b.Epoch && a.KnownSites == b.KnownSites && a.RetiredSites == b.RetiredSites && slices.EqualFunc(a.StreamIds, b.StreamIds, bytes.Equal) &&
 		(len(a.WitnessChunkIds) == 0) == (len(b.WitnessChunkIds) == 0)
 }
 
@@ -119,10 +124,14 @@ func (t *term) evaluateStore(ctx context.Context, s *store) (next *pb.StoreStamp
 		}
 		isRecovering = recoveryErr != nil
 		result, err = t.compareStamp(view, s.describe(), s.stamp)
-		if err == nil && result.relation == namespace.StampCovered && !isRecovering {
-			next, err = view.BuildStamp(t.site, s.stamp)
+		if err != nil || result.relation != namespace.StampCovered || isRecovering {
+			return err
 		}
-		return err
+		next, err = view.BuildStamp(t.site, s.stamp)
+		if err != nil {
+			return err
+		}
+		return view.CompleteStamp(next, s.stamp, t.options.Endpoint.GetClusterID(), t.options.Replicator.GetReplicatedPosition())
 	})
 	if err != nil {
 		return nil, err

@@ -102,6 +102,9 @@ func (e *Endpoint) reloadCredentials(ctx context.Context) {
 // Identity returns the identity of this process.
 func (e *Endpoint) Identity() Identity { return e.credentials.Identity() }
 
+// GetClusterID returns pki.Credentials.GetClusterID.
+func (e *Endpoint) GetClusterID() []byte { return e.credentials.GetClusterID() }
+
 // Config returns the current configuration, which the caller must not modify.
 func (e *Endpoint) Config() *config.Cluster { return e.source.Get() }
 

@@ -28,6 +28,13 @@ func (c *Client) ReadStamp(ctx context.Context, store string) (*pb.StoreStamp, e
 	})
 }
 
+// ReadBucketStamp returns the stamp that any site has in the bucket, or an empty one. It needs cluster version 4.
+func (c *Client) ReadBucketStamp(ctx context.Context, site core.SiteID) (*pb.StoreStamp, error) {
+	return callStore(ctx, c, config.BucketName, func(ctx context.Context, volume pb.VolumeClient, location core.Location) (*pb.StoreStamp, error) {
+		return volume.ReadStamp(ctx, &pb.ReadStampRequest{Location: uint32(location), Site: uint32(site)})
+	})
+}
+
 // WriteStamp replaces the stamp of one of ListStores, or fails with KindConflict if that is not previous.
 func (c *Client) WriteStamp(ctx context.Context, store string, previous, stamp *pb.StoreStamp) error {
 	_, err := callStore(ctx, c, store, func(ctx context.Context, volume pb.VolumeClient, location core.Location) (*pb.VolumeAcknowledgement, error) {

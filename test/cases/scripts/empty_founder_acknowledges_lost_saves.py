@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
+# Variant: --cut
 """G2, G7, O14: the only founding site of a cluster without a bucket, on new disks, serves an empty namespace and acknowledges saves that it then discards.
 
 The second site was added with `site add`, and is reachable throughout. With --cut it is not at first, which removes the race.

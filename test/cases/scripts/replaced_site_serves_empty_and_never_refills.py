@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
+# Variant: --mount
 """O14, G7, G2: a site that starts on new disks before its WAN link is up serves an empty namespace, and does not recover fully afterwards.
 
 By default no client connects meanwhile, and the volumes never refill. With --mount one does: it gets ENOENT, and the site never serves again.

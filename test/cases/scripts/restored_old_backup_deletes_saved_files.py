@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
+# Variant: --site-add
 """O14, G2, S14: a site that is restored with --restored from an older backup serves that backup, and deletes every later file from its volumes and the bucket.
 
 By default the only site's backup was taken under 0.1.0, and one of its five meta nodes stays down after the restore.
@@ -21,7 +21,7 @@ def change_cluster(cluster):
         stop_nodes(cluster, [name])
         start_nodes(cluster, [name])
         wait_until_healthy(cluster)
-    wait_until(lambda: get_status(cluster)["cluster_version"] == 3, 30, 0.5)
+    wait_until(lambda: get_status(cluster)["cluster_version"] >= 3, 30, 0.5)
 
 
 def check_restore():

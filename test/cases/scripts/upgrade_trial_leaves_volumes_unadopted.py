@@ -29,7 +29,7 @@ def check_upgrade_after_trial():
         time.sleep(3)  # The deletion queue is trimmed.
         write_frames(root + "/new_show", 20)
         restart_nodes(cluster, list_node_names(cluster, "lon"), BINARY)
-        wait_until(lambda: get_status(cluster)["cluster_version"] == 3, 30, 1)
+        wait_until(lambda: get_status(cluster)["cluster_version"] >= 3, 30, 1)
         shutil.rmtree(root + "/new_show")
         check_promise(wait_until(lambda: get_stored_bytes() == 0, 40, 1),
                       f"40 s after every file was deleted the volumes store {get_stored_bytes()} bytes; problems: {get_status(cluster)['problems']}")

@@ -56,6 +56,7 @@ type Preparer interface {
 // Options configures an Engine.
 type Options struct {
 	Environment Environment
+	Verifier    Verifier // Optional.
 	Archive     Archive  // Nil without one.
 	Preparer    Preparer // Optional.
 	Site        core.SiteID
@@ -80,6 +81,7 @@ type Engine struct {
 	state         siteState
 	peers         [core.MaxSiteID + 1]peer
 	knownSites    siteSet // Sites with a heartbeat in peers.
+	queriedSites  siteSet // Configured sites that get heartbeats, although they are no members, so that they answer.
 	tasks         []*task
 	failure       error // A storage error that ends the term.
 
@@ -162,6 +164,12 @@ func (e *Engine) SetUptime(uptime time.Duration) { e.uptime = uptime }
 func (e *Engine) Receive(sender core.SiteID, envelope *pb.Envelope) {
 	source, destination := core.SiteID(envelope.GetSource()), core.SiteID(envelope.GetDestination())
 	if !e.acceptsMessagesFrom(sender) || !e.acceptsMessagesFrom(source) || !destination.Location().IsSite() {
+		return
+	}
+	if heartbeat := envelope.GetHeartbeat(); heartbeat != nil {
+		e.compareStreamIDs(source, heartbeat)
+	}
+	if e.peers[source].isForeign {
 		return
 	}
 	e.peers[sender].directUntil = e.uptime + linkTimeout

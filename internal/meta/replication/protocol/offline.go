@@ -24,10 +24,15 @@ type offlineProgress struct {
 	isEnding bool
 }
 
-// findConnectedPeer returns a peer with which heartbeats pass both ways now, or zero.
+// isConnected reports whether heartbeats pass both ways now.
+func (e *Engine) isConnected(site core.SiteID) bool {
+	return e.hasHeartbeatWithin(site, 2*linkTimeout) && e.peers[site].findInboundLink(e.Site) != nil
+}
+
+// findConnectedPeer returns a peer for which isConnected holds, or zero.
 func (e *Engine) findConnectedPeer() core.SiteID {
 	for site := range e.getActivePeers().all() {
-		if e.hasHeartbeatWithin(site, 2*linkTimeout) && e.peers[site].findInboundLink(e.Site) != nil {
+		if e.isConnected(site) {
 			return site
 		}
 	}
@@ -35,17 +40,21 @@ func (e *Engine) findConnectedPeer() core.SiteID {
 }
 
 // checkOfflineMutation checks the conditions of offline mode that depend on the links.
-func (e *Engine) checkOfflineMutation(mutation *pb.Mutation) error {
-	isBegin := mutation.GetBeginOfflineMode() != nil && !e.state.offline
+func (t *task) checkOfflineMutation(mutation *pb.Mutation) error {
+	isBegin := mutation.GetBeginOfflineMode() != nil && !t.state.offline
 	if !isBegin && mutation.GetAddDeferredCopies() == nil {
 		return nil
 	}
-	switch name, connected := e.getSiteName(e.Site), e.findConnectedPeer(); {
-	case isBegin && e.isOnlySite():
+	// A new leader has had no time to hear from a peer.
+	if err := t.waitUntil(func() bool { return !isBegin || t.uptime >= 2*firstContactTimeout || t.findConnectedPeer() != 0 }); err != nil {
+		return err
+	}
+	switch name, connected := t.getSiteName(t.Site), t.findConnectedPeer(); {
+	case isBegin && t.isOnlySite():
 		return core.Errorf(core.KindNotPermitted, "site %s is the only site; use `durability: site` to save without the bucket", name)
 	case isBegin && connected != 0:
-		return core.Errorf(core.KindNotPermitted, "site %s is not cut off: it reaches site %s", name, e.getSiteName(connected))
-	case !isBegin && connected == 0 && !e.isOnlySite():
+		return core.Errorf(core.KindNotPermitted, "site %s is not cut off: it reaches site %s", name, t.getSiteName(connected))
+	case !isBegin && connected == 0 && !t.isOnlySite():
 		// Only a peer's heartbeat shows that this state is a backup, whose records have already left with other copies.
 		return core.Errorf(core.KindUnreachable, "no other site is reachable from site %s", name)
 	}

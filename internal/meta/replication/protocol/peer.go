@@ -31,6 +31,7 @@ type peer struct {
 	relay           core.SiteID // The first hop toward the peer; zero for the direct link.
 	actsAsMember    bool        // The peer has sent a change, or a heartbeat that lists it as a member.
 	forked          bool        // The peer has a different record at a position of the own stream.
+	isForeign       bool        // Its latest heartbeat came from another namespace, so its messages are discarded.
 
 	pendingReport, coveredReport *pb.StabilityReport
 }
@@ -107,8 +108,9 @@ func (e *Engine) sendHeartbeats() error {
 		Recovering:   e.state.recovering,
 		Offline:      e.state.offline,
 		Withholding:  e.state.withheldPosition != 0,
+		StreamIds:    e.state.streamIDs,
 	}
-	for site := range (e.state.members | e.state.fenced | e.knownSites).without(e.Site).all() {
+	for site := range (e.state.members | e.state.fenced | e.knownSites | e.queriedSites).without(e.Site).all() {
 		e.peers[site].unansweredCount++
 		e.transmitEnvelope(site, e.addressEnvelope(site, &pb.Envelope{Body: &pb.Envelope_Heartbeat{Heartbeat: heartbeat}}))
 	}

@@ -20,7 +20,11 @@ type recoveryState struct {
 	installing    bool // Pages of a state transfer may be in the Raft log.
 	blockedByFork bool
 	importsPaused bool
+	failure       error // Of the latest attempt.
 }
+
+// GetRecoveryFailure returns why the recovery in progress has not ended, or nil.
+func (e *Engine) GetRecoveryFailure() error { return e.recovery.failure }
 
 func (e *Engine) isRecovering() bool { return e.state.recovering || e.recovery.requested }
 
@@ -65,11 +69,17 @@ func (t *task) confirmState() error {
 	if !t.isArchiveConfirmed() {
 		return core.Errorf(core.KindUnreachable, "the records in the bucket have not been compared with the namespace")
 	}
+	if err := t.checkUnknownSites(); err != nil {
+		return err
+	}
 	// A survey costs each peer a Raft commit, so none starts that cannot succeed.
 	for site := range t.state.members.without(t.Site).all() {
 		if !t.hasHeartbeatWithin(site, linkTimeout) || !t.isReachable(site) || t.peers[site].heartbeat.GetRecovering() {
 			return t.newUnreachableError(site)
 		}
+	}
+	if !t.isMemberAtAllPeers() {
+		return core.Errorf(core.KindUnreachable, "another site does not list site %s as a member: a new site needs `joined: true`, empty data directories and `shotfs site add`", t.getSiteName(t.Site))
 	}
 	if err := t.surveyAllSites(&pb.PositionQuery{}); err != nil {
 		_ = t.sleep(stabilityInterval) // It spaces the caller's attempts, and err is the better cause.
@@ -147,6 +157,13 @@ func (t *task) recoverSite() error {
 	if err := t.waitUntil(func() bool { return t.isRecovering() && !t.isRetired() }); err != nil {
 		return err
 	}
+	err := t.attemptRecovery()
+	t.recovery.failure = err
+	return err
+}
+
+func (t *task) attemptRecovery() error {
+	t.queriedSites = t.getUnknownSites()
 	if t.recovery.requested {
 		if err := t.setRecovering(true); err != nil {
 			return err
@@ -169,14 +186,31 @@ func (t *task) recoverSite() error {
 		return err
 	}
 	t.recovery.importsPaused = false
+	if err := t.checkUnknownSites(); err != nil {
+		return err
+	}
 	if err := t.recoverStreams(); err != nil {
 		return err
 	}
+	return t.finishRecovery()
+}
+
+// finishRecovery raises the epoch and ends the leases, after which the chunks of every lost record are garbage.
+func (t *task) finishRecovery() error {
 	if err := t.waitAtMost(core.OutageTimeout, t.isMemberAtAllPeers); err != nil {
 		return err
 	}
 	if !t.isMemberAtAllPeers() {
 		return core.Errorf(core.KindUnreachable, "a new site serves only once every other site has applied its addition")
+	}
+	members := t.state.members
+	if err := t.verifyRecovery(t.state.fenced, true); err != nil {
+		t.recovery.failure = err
+		_ = t.sleep(stabilityInterval) // It spaces the surveys, and err is the better cause.
+		return err
+	}
+	if t.isRetired() || t.needsStateTransfer() || members != t.state.members {
+		return core.Errorf(core.KindUnavailable, "the membership changed during the comparison with the stamps")
 	}
 	t.resetInboxes()
 	if err := t.setRecovering(false); err != nil {

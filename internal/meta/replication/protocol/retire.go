@@ -2,6 +2,9 @@ package protocol
 
 import (
 	"cmp"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -48,19 +51,106 @@ func (e *Engine) getCoordinator() core.SiteID {
 	return e.Site
 }
 
+// SubmitRetirement is Submit for a RetireSite. Every check precedes the fence, which is permanent.
+// A recovering site accepts it too, because its recovery may be waiting for the site that is lost.
+func (e *Engine) SubmitRetirement(mutation *pb.Mutation, timeout time.Duration, done func(*pb.MutationResult, error)) (cancel func()) {
+	return e.startTask(e.uptime+min(timeout, core.RemoteTimeout), func(t *task) {
+		result, err := t.submitRetirement(mutation)
+		if site := core.SiteID(mutation.GetRetireSite().GetSite()); err != nil && t.state.fenced.contains(site) {
+			err = core.Errorf(core.GetKind(err), "site %s is fenced for good, but its retirement is incomplete; repeat the command: %w", t.getSiteName(site), err)
+		}
+		done(result, err)
+	}).cancel
+}
+
+func (t *task) submitRetirement(mutation *pb.Mutation) (*pb.MutationResult, error) {
+	retirement := mutation.GetRetireSite()
+	site := core.SiteID(retirement.GetSite())
+	if t.isRetired() {
+		return nil, errRetired
+	}
+	if err := t.validateRetirement(retirement); err != nil {
+		return nil, err
+	}
+	if retirement.GetRequireUnreachable() && !t.state.fenced.contains(site) {
+		if err := t.requireUnreachable(site); err != nil {
+			return nil, err
+		}
+	}
+	if t.isRecovering() {
+		if err := t.recoverWithoutSite(site); err != nil {
+			return nil, err
+		}
+		if !t.state.members.contains(site) { // The state predates its addition.
+			return &pb.MutationResult{}, nil
+		}
+	}
+	mutation = proto.CloneOf(mutation)
+	mutation.GetRetireSite().RequireUnreachable = false
+	return t.submitMutation(mutation, nil)
+}
+
+func (e *Engine) validateRetirement(retirement *pb.RetireSite) error {
+	switch site, heir := core.SiteID(retirement.GetSite()), core.SiteID(retirement.GetHeir()); {
+	case e.state.retired.contains(site):
+	case !e.state.members.contains(site) && (!e.isRecovering() || !(e.getUnknownSites() | e.state.fenced).contains(site)):
+		return core.Errorf(core.KindInvalid, "site %s is not a member of the cluster", e.getSiteName(site))
+	case site == e.Site:
+		return core.Errorf(core.KindInvalid, "site %s cannot retire itself; send the request to another site", e.getSiteName(site))
+	case !(e.state.members &^ e.state.fenced).without(site).contains(heir):
+		return core.Errorf(core.KindInvalid, "heir %s is not a site that remains in the cluster", e.getSiteName(heir))
+	}
+	return nil
+}
+
+// requireUnreachable needs positive evidence: a silence of core.OutageTimeout here, and
+// a heartbeat of every other remaining site which shows that it does not receive from site either.
+func (t *task) requireUnreachable(site core.SiteID) error {
+	hasAnswered := func() bool {
+		return t.hasHeartbeatWithin(site, 2*linkTimeout) || t.peers[site].contactTime > 0 && t.isReachable(site)
+	}
+	if err := t.waitUntil(func() bool { return hasAnswered() || !t.isReachable(site) }); err != nil {
+		return err
+	}
+	name, isReachable := t.getSiteName(site), hasAnswered()
+	for other := range t.getActivePeers().without(site).all() {
+		if !isReachable && !t.isConnected(other) {
+			return core.Errorf(core.KindNotPermitted, "site %s reaches neither site %s nor site %s, so it may be the one that is cut off; pass --force if several sites are lost",
+				t.getSiteName(t.Site), name, t.getSiteName(other))
+		}
+		isReachable = isReachable || t.peers[other].findInboundLink(site) != nil
+	}
+	if isReachable {
+		return core.Errorf(core.KindNotPermitted, "site %s answered within the last few seconds; pass --force to retire it anyway", name)
+	}
+	return nil
+}
+
+// recoverWithoutSite fences site and waits for the end of the recovery, unless site may have the only usable state.
+func (t *task) recoverWithoutSite(site core.SiteID) error {
+	isLastSite := t.getActivePeers().without(site) == 0
+	if t.state.incomplete || len(t.state.applied) == 0 || isLastSite && t.needsStateTransfer() {
+		return core.Errorf(core.KindNotPermitted, "site %s has no namespace to continue from: name a site that has one as the heir, or restore its meta nodes from a backup", t.getSiteName(t.Site))
+	}
+	if err := t.verifyRecovery(t.state.fenced.with(site), isLastSite && t.getUnknownSites().without(site) == 0); err != nil {
+		return core.Errorf(core.KindNotPermitted, "site %s cannot recover without site %s: %v", t.getSiteName(t.Site), t.getSiteName(site), err)
+	}
+	t.adoptFences(siteSet(0).with(site))
+	if err := t.waitUntil(func() bool { return !t.isRecovering() }); err != nil {
+		return core.Errorf(core.KindUnreachable, "site %s is still recovering: %v", t.getSiteName(t.Site), cmp.Or(t.recovery.failure, err))
+	}
+	return nil
+}
+
 // retireSite fences a site at every survivor, adopts the longest prefix of its stream
 // that any of them has, and then commits the retirement, which depends on that prefix.
 func (t *task) retireSite(retirement *pb.RetireSite) (outcome, error) {
-	site, heir := core.SiteID(retirement.GetSite()), core.SiteID(retirement.GetHeir())
-	switch {
-	case t.state.retired.contains(site):
+	site := core.SiteID(retirement.GetSite())
+	if err := t.validateRetirement(retirement); err != nil {
+		return outcome{}, err
+	}
+	if t.state.retired.contains(site) {
 		return outcome{result: &pb.MutationResult{}}, nil
-	case !t.state.members.contains(site):
-		return outcome{}, core.Errorf(core.KindInvalid, "site %s is not a member of the cluster", t.getSiteName(site))
-	case site == t.Site:
-		return outcome{}, core.Errorf(core.KindInvalid, "site %s cannot retire itself; send the request to another site", t.getSiteName(site))
-	case !(t.state.members &^ t.state.fenced).without(site).contains(heir):
-		return outcome{}, core.Errorf(core.KindInvalid, "heir %s is not a site that remains in the cluster", t.getSiteName(heir))
 	}
 	t.adoptFences(siteSet(0).with(site))
 	if coordinator := t.getCoordinator(); coordinator != t.Site {
@@ -68,7 +158,7 @@ func (t *task) retireSite(retirement *pb.RetireSite) (outcome, error) {
 	}
 	if err := t.surveySurvivors(); err != nil {
 		return outcome{}, core.Errorf(core.GetKind(err),
-			"site %s is fenced, but its retirement needs every remaining site; repeat it once they are reachable or retired: %w", t.getSiteName(site), err)
+			"every remaining site must be reachable or retired: %w", err)
 	}
 	// Without another survivor the survey ends at once, before adoptFences has proposed the fence.
 	if err := t.commitFences(); err != nil {

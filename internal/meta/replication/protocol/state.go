@@ -11,8 +11,9 @@ import (
 
 // siteState is the engine's copy of the namespace.Status.
 type siteState struct {
-	applied core.Vector
-	sites   []*pb.SiteInfo
+	applied   core.Vector
+	sites     []*pb.SiteInfo
+	streamIDs map[uint32][]byte
 	// members are the sites that are not retired. fenced includes the retired sites, and
 	// fences that are not committed yet.
 	members, retired, fenced siteSet
@@ -26,6 +27,7 @@ func newSiteState(status namespace.Status) siteState {
 	state := siteState{
 		applied:    status.Vector,
 		sites:      status.Sites,
+		streamIDs:  status.StreamIDs,
 		recovering: status.Recovering || !status.Bootstrapped,
 		incomplete: !status.Bootstrapped,
 
@@ -52,7 +54,12 @@ func (s *siteState) getSiteName(id core.SiteID) string {
 	return strconv.Itoa(int(id))
 }
 
-func (e *Engine) getSiteName(id core.SiteID) string { return e.state.getSiteName(id) }
+func (e *Engine) getSiteName(id core.SiteID) string {
+	if e.getUnknownSites().contains(id) {
+		return e.Verifier.GetConfiguredName(id)
+	}
+	return e.state.getSiteName(id)
+}
 
 func (e *Engine) formatSiteNames(sites siteSet) string {
 	var names []string

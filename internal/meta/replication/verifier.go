@@ -1,0 +1,63 @@
+package replication
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/meta/archive"
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
+)
+
+// ListConfiguredLocations implements protocol.Verifier.
+func (r *runner) ListConfiguredLocations() core.LocationSet {
+	return r.endpoint.Config().GetLocations()
+}
+
+// GetConfiguredName implements protocol.Verifier.
+func (r *runner) GetConfiguredName(site core.SiteID) string {
+	return r.endpoint.Config().GetLocationName(site.Location())
+}
+
+// VerifyRecovery implements protocol.Verifier.
+func (r *runner) VerifyRecovery(fencedSites core.LocationSet, isFinal bool, done func(error)) {
+	r.startTask(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, core.RemoteTimeout)
+		defer cancel()
+		err := r.replicator.verifyRecovery(ctx, fencedSites, isFinal)
+		r.enqueueEvent(func() { done(err) })
+	})
+}
+
+func (r *Replicator) verifyRecovery(ctx context.Context, fencedSites core.LocationSet, isFinal bool) error {
+	if !isFinal {
+		return r.options.CheckRecovery(ctx, namespace.RecoveryConditions{FencedSites: core.AllLocations, MayLoseRecords: true})
+	}
+	status, err := namespace.ReadView(r.viewNamespace, (*namespace.View).GetStatus)
+	if err != nil {
+		return err
+	}
+	conditions := namespace.RecoveryConditions{
+		FencedSites: fencedSites, MayLoseRecords: r.hasLossConsent.Load(), IsLastSite: (status.ActiveSites &^ fencedSites).Len() == 1,
+	}
+	if err := r.options.CheckRecovery(ctx, conditions); err != nil || !conditions.IsLastSite {
+		return err
+	}
+	// The state may predate the upgrade or the retirement that started the archive.
+	err = r.archive.CompareLog(ctx)
+	if divergence, isDiverged := errors.AsType[*archive.DivergenceError](err); isDiverged {
+		r.handleDivergence(ctx, divergence)
+	}
+	return err
+}
+
+// GetRecoveryFailure returns, on the leader, why the recovery in progress has not ended, or nil.
+func (r *Replicator) GetRecoveryFailure() error {
+	if current := r.runner.Load(); current != nil {
+		return *current.recoveryFailure.Load()
+	}
+	return nil
+}
+
+// GetReplicatedPosition returns, on the leader, a recent protocol.Engine.GetReplicatedPosition.
+func (r *Replicator) GetReplicatedPosition() uint64 { return r.replicatedPosition.Load() }
