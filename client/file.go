@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -173,20 +174,33 @@ func (f *File) Truncate(size int64) (err error) {
 }
 
 // Sync commits the writes so far as one version. Once it returns nil, that version
-// survives the loss of any machine or site.
+// survives the loss of any machine or site. After an outage has failed it, Sync or Close tries again.
 func (f *File) Sync() (err error) {
 	defer wrapPathError(&err, "sync", f.name)
-	return f.file.Sync(f.ctx)
+	return f.commitWrites()
+}
+
+// commitWrites also fails if an earlier append of f is missing from the file.
+func (f *File) commitWrites() error {
+	if err := f.file.Sync(f.ctx); err != nil {
+		return err
+	}
+	if _, hasUnsavedAppend := f.file.CheckFailedAppends(0); hasUnsavedAppend {
+		return core.Errorf(core.KindConflict, "the append of an earlier Sync was refused, and remains a failed save in CacheDirectory")
+	}
+	return nil
 }
 
 // Close commits like Sync and frees the file. Always check its error.
 func (f *File) Close() (err error) {
 	defer wrapPathError(&err, "close", f.name)
-	return f.file.Close(f.ctx)
+	commitError := f.commitWrites()
+	return cmp.Or(f.file.Close(f.ctx), commitError)
 }
 
 // Abort frees the file and discards the writes since the last Sync.
-func (f *File) Abort() error {
+func (f *File) Abort() (err error) {
+	defer wrapPathError(&err, "close", f.name)
 	f.file.Discard()
-	return f.Close()
+	return f.file.Close(f.ctx)
 }

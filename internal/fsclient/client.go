@@ -82,6 +82,7 @@ type Client struct {
 	drafts       draftTable
 	nameLocks    nameLockTable
 	nameChanges  nameChangeTable
+	reservations reservationTable
 	locks        lockTable
 	sequences    sequenceTable
 	upcoming     upcomingTable
@@ -94,8 +95,6 @@ type Client struct {
 
 	unsynced         unsyncedTable
 	hasUnsyncedTimer atomic.Bool // A call of expireUnsyncedChanges is scheduled.
-
-	staleReservations sync.Map // The set of each Link whose reservation is being canceled.
 
 	purgeMutex     sync.Mutex // Held while the cache is purged.
 	purgedRevision atomic.Uint64
@@ -294,6 +293,11 @@ func (c *Client) submitMutation(ctx context.Context, mutation *pb.Mutation) (*pb
 		lease, err := c.getLease(ctx)
 		if err != nil {
 			return nil, err
+		}
+		if getChangedLink(mutation) != nil || mutation.GetRenameEntry() != nil {
+			if err := c.checkCallerLocks(ctx, lease); err != nil {
+				return nil, err
+			}
 		}
 		if mutation.GetCreateInode() != nil { // Its ID must come from the lease that sends it.
 			id, err := lease.AllocateInode()

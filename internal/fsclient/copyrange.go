@@ -79,10 +79,13 @@ func (f *File) replaceRange(ctx context.Context, destination content.Range, sour
 	if extent.Chunk != nil && !f.canBorrow(ctx, extent.Chunk, destination) {
 		return false, nil
 	}
-	err := f.applyChange(ctx, content.Change{Kind: content.KindPunchHole, Offset: destination.Start, Length: destination.End - destination.Start})
-	if err == nil && destination.End > f.content.Size() {
-		err = f.applyChange(ctx, content.Change{Kind: content.KindTruncate, Offset: destination.End})
+	if destination.End > f.content.Size() {
+		if err := f.applyChange(ctx, content.Change{Kind: content.KindTruncate, Offset: destination.End}); err != nil {
+			return true, err
+		}
 	}
+	// This records destination as written. It is the last change, because it may leave the content unchanged, and the next would then reset the record.
+	err := f.applyChange(ctx, content.Change{Kind: content.KindPunchHole, Offset: destination.Start, Length: destination.End - destination.Start})
 	if err != nil || extent.IsHole {
 		return true, err
 	}

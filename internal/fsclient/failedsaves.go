@@ -198,12 +198,13 @@ type exportFunc func(context.Context, io.WriterAt) (*pb.Version, error)
 // A record without a commit precedes the bytes, so that a crash cannot let later saves pass this one unnoticed.
 func (s *failedSaveStore) keepBytes(ctx context.Context, failed *failedSave, export exportFunc) bool {
 	defer failed.unlock()
-	if s.directory == "" {
-		return false
-	}
 	incomplete := proto.CloneOf(failed.state.Load())
 	commit := incomplete.GetCommit()
 	incomplete.Commit = nil
+	if s.directory == "" {
+		failed.state.Store(incomplete)
+		return false
+	}
 	err := s.writeRecord(failed.id, incomplete)
 	if err == nil && commit != nil {
 		err = s.retryWrite(func() error { return s.writeData(ctx, failed.id, commit, export) })

@@ -20,14 +20,6 @@ import (
 // failureQueryTimeout bounds the reads that describe a failure.
 const failureQueryTimeout = 500 * time.Millisecond
 
-// holdsAnyLock covers all files and processes: a lock on one file often guards
-// another, such as a database's journal, and the writer may have inherited it.
-func (c *Client) holdsAnyLock() bool {
-	c.locks.mutex.Lock()
-	defer c.locks.mutex.Unlock()
-	return len(c.locks.holders) > 0
-}
-
 // describeFailure records cause, the path and the user in state, for the list of failed saves and for a retry.
 func (f *File) describeFailure(ctx context.Context, state *pb.PendingSave, cause error) {
 	ctx, cancel := context.WithTimeout(ctx, failureQueryTimeout)
@@ -60,8 +52,9 @@ func (f *File) recordFailure(ctx context.Context, state *pb.PendingSave, cause e
 	if pendingsave.IsTransient(cause) && !f.wasLockHeld {
 		state.RetryPolicy = pb.RetryPolicy_RETRY_POLICY_AUTOMATIC
 	}
-	state.DependsOnBase = f.content.IsRewritten() && (f.wasLockHeld || (f.base != nil && !f.options.Truncate))
-	if count := len(f.failedSaves); count > 0 {
+	state.DependsOnBase = f.content.IsRewritten() && (f.wasLockHeld || f.canMerge() || (f.base != nil && !f.options.Truncate))
+	// The version of an earlier merge has other clients' ranges, which this content lacks.
+	if count := len(f.failedSaves); count > 0 && !f.canMerge() {
 		state.PreviousVersionId = f.failedSaves[count-1].state.Load().GetCommit().GetVersion().GetId()
 	}
 	if f.writeError != nil {

@@ -1,114 +1,163 @@
 package fsclient
 
 import (
-	"bytes"
 	"context"
 	"math"
 	"slices"
 	"sync"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
-	"github.com/tallowmere/shotfs/proto/pb"
+	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 )
 
-// lockedRanges tracks whether a draft changed only bytes on which it holds exclusive fcntl locks.
-// The kernel writes whole pages, so the unlocked bytes of a write count only if they differ.
+// maxUnlockedRangeCount bounds the written ranges that are recorded for a file without range locks.
+const maxUnlockedRangeCount = 1 << 14
+
+// changedRanges describes the uncommitted changes of a draft, so that they can be applied to another version.
+type changedRanges struct {
+	written content.RangeSet
+	// keptSize is the size from which a truncation has removed the bytes, or math.MaxInt64.
+	keptSize int64
+	minSize  int64 // The size of the latest truncation or extension.
+}
+
+func (c *changedRanges) isExtension() bool { return len(c.written) == 0 && c.keptSize == math.MaxInt64 }
+
+// removeRange forgets the writes to byteRange, and a truncation or extension that reaches it.
+func (c *changedRanges) removeRange(byteRange content.Range) {
+	c.written = c.written.Remove(byteRange)
+	if c.keptSize < byteRange.End {
+		c.keptSize = math.MaxInt64
+	}
+	if c.minSize > byteRange.Start && c.minSize <= byteRange.End {
+		c.minSize = 0
+	}
+}
+
+// lockedRanges tracks the changes of a draft, and the locks under which they were made.
+// The first change after a commit resets it.
 type lockedRanges struct {
-	mutex        sync.Mutex
-	heldByHolder map[holderKey]content.RangeSet
-	held         content.RangeSet // The union of heldByHolder. It is replaced, never modified.
-	written      content.RangeSet // A subset of held. A truncation writes up to math.MaxInt64.
+	// These two are guarded like File.content.
+	changes changedRanges
+	// usesRangeLocks means that this client held a lock on a part of the file during
+	// a change. It is never reset: after a merge the content lacks the other clients' ranges.
+	usesRangeLocks bool
 
-	// These two need exclusive access to the file's content instead of mutex.
-	hasUnlockedChange bool
-	initialSize       int64
+	mutex sync.Mutex
+	// lease is that of an exclusive lock during a change, until that lock is released.
+	lease *metaclient.Lease
+	// failedUnlocks has the ranges that were unlocked although their save failed.
+	failedUnlocks content.RangeSet
 }
 
-// recordLock follows a lock request that was granted, and precedes one that releases a range.
-func (l *lockedRanges) recordLock(lock *pb.Lock) {
-	if lock.GetFlock() {
-		return
-	}
+func (l *lockedRanges) getLockState() (lease *metaclient.Lease, failedUnlocks content.RangeSet) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	key := getHolderKey(lock)
-	changed := content.Range{Start: int64(min(lock.GetStart(), math.MaxInt64)), End: int64(min(lock.GetEnd(), math.MaxInt64-1)) + 1}
-	if lock.GetType() == pb.LockType_LOCK_TYPE_EXCLUSIVE {
-		if l.heldByHolder == nil {
-			l.heldByHolder = map[holderKey]content.RangeSet{}
-		}
-		l.heldByHolder[key], l.held = l.heldByHolder[key].Add(changed), slices.Clone(l.held).Add(changed)
-		return
-	}
-	l.held = slices.Clone(l.held)
-	for _, released := range l.heldByHolder[key].Intersect(changed) {
-		l.heldByHolder[key], l.held, l.written = l.heldByHolder[key].Remove(released), l.held.Remove(released), l.written.Remove(released)
-	}
-	if len(l.heldByHolder[key]) == 0 {
-		delete(l.heldByHolder, key)
-	}
+	return l.lease, slices.Clone(l.failedUnlocks)
 }
 
-func (l *lockedRanges) getHeld() content.RangeSet {
+func (l *lockedRanges) runLocked(update func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.held
+	update()
 }
 
-func (l *lockedRanges) listWritten() content.RangeSet {
+func (l *lockedRanges) recordFailedUnlock(released content.RangeSet) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return slices.Clone(l.written)
-}
-
-// recordWrite returns the parts of changed that are not locked.
-func (l *lockedRanges) recordWrite(changed content.Range) (unlocked content.RangeSet) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, part := range l.held.Intersect(changed) {
-		l.written = l.written.Add(part)
+	for _, byteRange := range released {
+		l.failedUnlocks = l.failedUnlocks.Add(byteRange)
 	}
-	return l.held.ListGaps(changed)
 }
 
-// canMerge reports whether the next commit merges locked ranges into the current version instead of replacing it.
-func (f *File) canMerge() bool { return f.content.IsRewritten() && !f.ranges.hasUnlockedChange }
+// recordLastUnlock follows the release of the last exclusive lock of lease, which has not ended.
+func (l *lockedRanges) recordLastUnlock(lease *metaclient.Lease) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.lease == lease {
+		l.lease = nil
+	}
+}
+
+func (f *File) hasLostLockChanges(currentLease *metaclient.Lease) bool {
+	lease, _ := f.ranges.getLockState()
+	return f.content.IsChanged() && lease != nil && lease != currentLease
+}
+
+// hasFailedUnlockChanges is false for appends, which undo no other holder's work.
+func (f *File) hasFailedUnlockChanges() bool {
+	_, failedUnlocks := f.ranges.getLockState()
+	return f.content.IsRewritten() && len(failedUnlocks) > 0
+}
+
+// canMerge reports whether the next commit applies the changes to the current version instead of replacing it.
+func (f *File) canMerge() bool {
+	changes := &f.ranges.changes
+	return f.content.IsRewritten() && f.base != nil && changes.keptSize > 0 && (f.ranges.usesRangeLocks || changes.isExtension())
+}
 
 // trackChange precedes each change of the content.
-func (f *File) trackChange(ctx context.Context, change content.Change) (err error) {
-	ranges := &f.ranges
-	if !f.content.IsChanged() {
-		ranges.mutex.Lock()
-		ranges.written, ranges.hasUnlockedChange, ranges.initialSize = nil, false, f.content.Size()
-		ranges.mutex.Unlock()
+func (f *File) trackChange(ctx context.Context, change content.Change) error {
+	if change.Kind == content.KindAppend {
+		change.Offset = f.content.Size()
 	}
-	if !ranges.hasUnlockedChange {
-		ranges.hasUnlockedChange, err = f.classifyChange(ctx, change)
+	if err := change.Validate(); err != nil {
+		return err
 	}
-	return err
-}
-
-// classifyChange treats a lock on the whole file like none: its holder's version replaces the whole file.
-func (f *File) classifyChange(ctx context.Context, change content.Change) (isUnlocked bool, err error) {
-	switch held := f.ranges.getHeld(); {
-	case len(held) == 0, change.Kind == content.KindAppend, held.Contains(content.Range{End: math.MaxInt64}):
-		return true, nil
-	case change.Kind == content.KindTruncate:
-		return change.Offset < f.content.Size() && len(f.ranges.recordWrite(content.Range{Start: change.Offset, End: math.MaxInt64})) > 0, nil
-	case change.Kind == content.KindPunchHole:
-		return len(f.ranges.recordWrite(content.Range{Start: change.Offset, End: change.Offset + change.Length})) > 0, nil
-	}
-	for _, unlocked := range f.ranges.recordWrite(getWrittenRange(change)) {
-		current, err := readWithPadding(ctx, f.content, unlocked)
-		if err != nil || !bytes.HasPrefix(change.Data[unlocked.Start-change.Offset:], current) {
-			return true, err
+	ranges, changes := &f.ranges, &f.ranges.changes
+	locks := f.client.locks.getExclusiveLocks(core.InodeID(f.inode.GetId()))
+	ranges.runLocked(func() {
+		if !f.content.IsChanged() {
+			*changes, ranges.lease, ranges.failedUnlocks = changedRanges{keptSize: math.MaxInt64}, nil, nil
 		}
+		if locks.lease != nil && (ranges.lease == nil || locks.lease.HasEnded()) {
+			ranges.lease = locks.lease
+		}
+	})
+	ranges.usesRangeLocks = ranges.usesRangeLocks || len(locks.partial) > 0
+	switch {
+	case change.Kind == content.KindTruncate:
+		if change.Offset < f.content.Size() || change.Offset == 0 { // O_TRUNC also empties a version that this draft has not seen.
+			changes.keptSize = min(changes.keptSize, change.Offset)
+		}
+		changes.minSize = change.Offset
+	case change.Kind == content.KindWrite && ranges.usesRangeLocks:
+		return f.trackMappedWrite(ctx, change)
+	default:
+		changes.written = changes.written.Add(getWrittenRange(change))
 	}
-	return false, nil
+	if change.Kind == content.KindPunchHole && ranges.usesRangeLocks {
+		f.content.MarkRewritten() // The current version may have bytes where the content has a hole.
+	}
+	if !ranges.usesRangeLocks && len(changes.written) > maxUnlockedRangeCount {
+		changes.written, changes.keptSize = content.RangeSet{wholeFile}, 0
+	}
+	return nil
 }
 
-func getWrittenRange(write content.Change) content.Range {
-	return content.Range{Start: write.Offset, End: write.Offset + int64(len(write.Data))}
+// trackMappedWrite takes whole pages, of which only the bytes that differ count as written.
+func (f *File) trackMappedWrite(ctx context.Context, pages content.Change) error {
+	changes, byteRange := &f.ranges.changes, getWrittenRange(pages)
+	previous, err := readWithPadding(ctx, f.content, byteRange)
+	if err != nil {
+		return err
+	}
+	for index := 0; index < len(previous); index++ {
+		startIndex := index
+		for index < len(previous) && pages.Data[index] != previous[index] {
+			index++
+		}
+		changes.written = changes.written.Add(content.Range{Start: pages.Offset + int64(startIndex), End: pages.Offset + int64(index)})
+	}
+	if byteRange.End > f.content.Size() {
+		changes.minSize = byteRange.End
+	}
+	return nil
+}
+
+func getWrittenRange(change content.Change) content.Range {
+	return content.Range{Start: change.Offset, End: change.Offset + int64(len(change.Data)) + change.Length}
 }
 
 // readWithPadding returns the bytes of byteRange, with zeros for those beyond the end of buffer.

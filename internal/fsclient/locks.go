@@ -1,99 +1,22 @@
 package fsclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"math"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-type holderKey struct {
-	holder  uint64
-	isFlock bool
-}
-
-// lockHolder may hold locks on one inode. The owner knows which; the client only
-// remembers the holder from its first request until it unlocks the whole file.
-type lockHolder struct {
-	lease        *metaclient.Lease
-	wasExclusive bool
-	hasNoWrites  bool // See SetHolderHasNoWrites.
-	// isReleasing means that the final unlock failed, and is repeated in the background.
-	isReleasing bool
-}
-
-type lockTable struct {
-	// requestMutexes serialize the lock requests of an inode, so that a repeated
-	// unlock cannot follow the holder's next lock.
-	requestMutexes [64]sync.Mutex
-
-	mutex   sync.Mutex
-	holders map[core.InodeID]map[holderKey]lockHolder
-}
-
-func (t *lockTable) getHolder(inode core.InodeID, key holderKey) (lockHolder, bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	holder, ok := t.holders[inode][key]
-	return holder, ok
-}
-
-// setHolder stores holder, or removes the key if holder has no lease.
-func (t *lockTable) setHolder(inode core.InodeID, key holderKey, holder lockHolder) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if holder.lease == nil {
-		delete(t.holders[inode], key)
-		if len(t.holders[inode]) == 0 {
-			delete(t.holders, inode)
-		}
-		return
-	}
-	if t.holders == nil {
-		t.holders = map[core.InodeID]map[holderKey]lockHolder{}
-	}
-	if t.holders[inode] == nil {
-		t.holders[inode] = map[holderKey]lockHolder{}
-	}
-	t.holders[inode][key] = holder
-}
-
-func (t *lockTable) lockRequests(inode core.InodeID) (unlock func()) {
-	mutex := &t.requestMutexes[uint64(inode)%uint64(len(t.requestMutexes))]
-	mutex.Lock()
-	return mutex.Unlock
-}
-
-func newLostLockError(inode core.InodeID) error {
-	return core.Errorf(core.KindLeaseEnded, "the lock on inode %d was lost with the client's lease", inode)
-}
-
-// checkLocks forbids a commit under lease while an application believes that it
-// holds an exclusive lock which an earlier lease took.
-func (f *File) checkLocks(lease *metaclient.Lease) error {
-	table := &f.client.locks
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	for _, holder := range table.holders[core.InodeID(f.inode.GetId())] {
-		if holder.wasExclusive && holder.lease != lease {
-			return newLostLockError(core.InodeID(f.inode.GetId()))
-		}
-	}
-	return nil
-}
-
-func sendLock(ctx context.Context, lease *metaclient.Lease, inode core.InodeID, lock *pb.Lock, isTest bool) (conflict *pb.Lock, err error) {
+func sendLock(ctx context.Context, sender *orderedSender, inode core.InodeID, lock *pb.Lock, isTest bool) (conflict *pb.Lock, err error) {
 	lock = proto.CloneOf(lock)
-	lock.Lease = uint64(lease.ID())
+	lock.Lease = uint64(sender.lease.ID())
 	// An interrupted caller still waits for the answer, so that it knows whether it holds the lock.
-	result, err := lease.Mutate(context.WithoutCancel(ctx), &pb.Mutation{
+	result, err := sender.sendMutation(context.WithoutCancel(ctx), &pb.Mutation{
 		Operation: &pb.Mutation_SetLock{SetLock: &pb.SetLock{Inode: uint64(inode), Lock: lock, Test: isTest}},
 	})
 	return result.GetConflictingLock(), err
@@ -108,7 +31,7 @@ func (f *File) TestLock(ctx context.Context, lock *pb.Lock) (*pb.Lock, error) {
 	if err != nil {
 		return nil, err
 	}
-	return sendLock(ctx, lease, f.GetEntry().ID(), lock, true)
+	return sendLock(ctx, &orderedSender{lease: lease}, f.GetEntry().ID(), lock, true)
 }
 
 // SetLock takes or releases a lock at the file's owner. A conflict gives core.KindWouldBlock.
@@ -118,122 +41,173 @@ func (f *File) TestLock(ctx context.Context, lock *pb.Lock) (*pb.Lock, error) {
 // the caller must then call FinishMove.
 // Releasing a lock first commits what was written under it.
 func (f *File) SetLock(ctx context.Context, lock *pb.Lock) (hasMoved bool, err error) {
+	return f.SetLockWithDrafts(ctx, lock, func() ([]*File, error) {
+		return sortFiles(append([]*File{f}, f.client.drafts.findByInode(f.GetEntry().ID())...)), nil
+	})
+}
+
+// DraftSelector returns the drafts that have a lock holder's writes. They are committed even if it also returns an error.
+type DraftSelector func() ([]*File, error)
+
+// SetLockWithDrafts is SetLock for a client with several users. The end of an exclusive lock commits only the result of selectDrafts.
+func (f *File) SetLockWithDrafts(ctx context.Context, lock *pb.Lock, selectDrafts DraftSelector) (hasMoved bool, err error) {
 	if lock.GetType() == pb.LockType_LOCK_TYPE_UNLOCK {
-		return false, f.releaseLock(context.WithoutCancel(ctx), lock)
+		return false, f.releaseLock(context.WithoutCancel(ctx), lock, selectDrafts)
 	}
 	if err := f.commitName(context.WithoutCancel(ctx)); err != nil || !f.state.Load().isNamed {
 		return false, err // No other client can reach a file that was unlinked before its first commit.
 	}
 	if lock.GetType() == pb.LockType_LOCK_TYPE_SHARED { // It may downgrade an exclusive lock.
-		if err := f.commitLockedWrites(context.WithoutCancel(ctx), lock); err != nil {
+		if err := f.commitLockedWrites(context.WithoutCancel(ctx), lock, selectDrafts); err != nil {
 			return false, err
 		}
 	}
 	if err := f.client.tryLock(ctx, f.GetEntry().ID(), lock); err != nil {
 		return false, err
 	}
-	hasMoved, err = f.moveToCurrentVersion(context.WithoutCancel(ctx))
-	if err == nil {
-		f.ranges.recordLock(lock)
+	hasMoved, err = f.moveToCurrentVersion(context.WithoutCancel(ctx), lock)
+	if err != nil {
+		f.RevertLock(ctx, lock)
 	}
 	return hasMoved, err
 }
 
+// RevertLock releases what the holder's latest SetLock, whose argument was lock, added to its locks.
+func (f *File) RevertLock(ctx context.Context, lock *pb.Lock) {
+	_ = f.client.reduceLocks(ctx, f.GetEntry().ID(), getHolderKey(lock), func(holder *lockHolder) { // It repeats itself on failure.
+		for _, byteRange := range holder.addedExclusive {
+			holder.downgradeRange(byteRange)
+		}
+		for _, byteRange := range holder.added {
+			holder.releaseRange(byteRange)
+		}
+	})
+}
+
 // ReleaseLocks releases all of a holder's locks of one kind. It needs no round trip if there are none.
 func (f *File) ReleaseLocks(ctx context.Context, holder uint64, isFlock bool) error {
-	_, err := f.SetLock(ctx, newFullUnlock(holder, isFlock))
+	_, err := f.SetLock(ctx, holderKey{holder, isFlock}.newLock(pb.LockType_LOCK_TYPE_UNLOCK, wholeFile))
 	return err
 }
 
-func newFullUnlock(holder uint64, isFlock bool) *pb.Lock {
-	return &pb.Lock{Type: pb.LockType_LOCK_TYPE_UNLOCK, End: math.MaxUint64, Holder: holder, Flock: isFlock}
-}
-
-func getHolderKey(lock *pb.Lock) holderKey { return holderKey{lock.GetHolder(), lock.GetFlock()} }
-
 func (c *Client) tryLock(ctx context.Context, inode core.InodeID, lock *pb.Lock) error {
 	defer c.locks.lockRequests(inode)()
+	key := getHolderKey(lock)
+	holder := c.locks.getHolder(inode, key)
+	defer c.storeHolder(inode, key, &holder)
 	for {
 		lease, err := c.getLease(ctx)
 		if err != nil {
 			return err
 		}
-		holder, isKnown := c.locks.getHolder(inode, getHolderKey(lock))
-		if isKnown && !holder.isReleasing && holder.lease != lease {
+		if holder.sender.lease != lease && len(holder.granted) > 0 {
 			return newLostLockError(inode)
+		} else if holder.sender.lease != lease {
+			holder.sender, holder.unsettled = orderedSender{lease: lease}, nil
 		}
-		conflict, err := sendLock(ctx, lease, inode, lock, false)
+		if err := holder.settleRanges(ctx, inode, key); err != nil {
+			return err
+		}
+		conflict, err := sendLock(ctx, &holder.sender, inode, lock, false)
 		switch {
 		case core.GetKind(err) == core.KindLeaseEnded:
 			continue
 		case conflict != nil:
 			return core.Errorf(core.KindWouldBlock, "process %d of lease %x holds a conflicting lock", conflict.GetPid(), conflict.GetLease())
-		case !isRefusal(err):
-			isExclusive := lock.GetType() == pb.LockType_LOCK_TYPE_EXCLUSIVE
-			c.locks.setHolder(inode, getHolderKey(lock), lockHolder{lease: lease, wasExclusive: holder.wasExclusive || isExclusive})
+		case err == nil:
+			holder.recordGrant(lock)
+		case isInDoubt(err) && lock.GetType() == pb.LockType_LOCK_TYPE_SHARED: // Like an unlock, a downgrade cannot be taken back.
+			holder.downgradeRange(getLockRange(lock))
+		case isInDoubt(err):
+			holder.markUnsettled(getLockRange(lock))
 		}
 		return err
 	}
 }
 
-// SetHolderHasNoWrites records whether every uncommitted write is known to come from another lock owner.
-// The holder's unlock then commits nothing.
-func (f *File) SetHolderHasNoWrites(holder uint64, isFlock, hasNoWrites bool) {
-	table, key := &f.client.locks, holderKey{holder, isFlock}
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	if state, isKnown := table.holders[f.GetEntry().ID()][key]; isKnown {
-		state.hasNoWrites = hasNoWrites
-		table.holders[f.GetEntry().ID()][key] = state
+// storeHolder needs the lock of the inode's requests. It leaves unsettled ranges to a timer.
+func (c *Client) storeHolder(inode core.InodeID, key holderKey, holder *lockHolder) {
+	if len(holder.unsettled) > 0 && !holder.hasRetryTimer && c.lifetime.Err() == nil {
+		holder.hasRetryTimer = true
+		time.AfterFunc(core.LeaseRenewInterval, func() {
+			_ = c.reduceLocks(c.lifetime, inode, key, func(holder *lockHolder) { holder.hasRetryTimer = false }) // It repeats itself on failure.
+		})
 	}
+	c.locks.setHolder(inode, key, holder)
 }
 
-// commitLockedWrites commits what the holder of lock may have written under an
-// exclusive lock, through this File or through another one.
-func (f *File) commitLockedWrites(ctx context.Context, lock *pb.Lock) error {
-	inode := f.GetEntry().ID()
-	holder, _ := f.client.locks.getHolder(inode, getHolderKey(lock))
-	if !holder.wasExclusive {
-		return nil
-	}
-	files := append([]*File{f}, f.client.drafts.findByInode(inode)...)
-	var err error
-	if !holder.hasNoWrites {
-		err = syncFiles(ctx, files)
-	}
-	for _, file := range files {
-		file.ranges.recordLock(lock)
-	}
-	return err
-}
-
-// releaseLock unlocks even if the commit fails: the holder may never ask again.
-func (f *File) releaseLock(ctx context.Context, lock *pb.Lock) error {
-	inode := f.GetEntry().ID()
-	if _, isKnown := f.client.locks.getHolder(inode, getHolderKey(lock)); !isKnown {
-		return nil
-	}
-	return errors.Join(f.commitLockedWrites(ctx, lock), f.client.sendUnlock(ctx, inode, lock, false))
-}
-
-func (c *Client) sendUnlock(ctx context.Context, inode core.InodeID, lock *pb.Lock, isRepetition bool) error {
+// reduceLocks applies reduce to a holder, if that exists, and tells the owner.
+func (c *Client) reduceLocks(ctx context.Context, inode core.InodeID, key holderKey, reduce func(*lockHolder)) error {
 	defer c.locks.lockRequests(inode)()
-	holder, isKnown := c.locks.getHolder(inode, getHolderKey(lock))
-	if !isKnown || holder.isReleasing != isRepetition {
+	holder := c.locks.getHolder(inode, key)
+	if holder.sender.lease == nil {
 		return nil
 	}
-	_, err := sendLock(ctx, holder.lease, inode, lock, false)
-	if isGone := holder.lease.HasEnded() || core.IsNotFound(err); isGone {
-		err = nil
+	defer c.storeHolder(inode, key, &holder)
+	reduce(&holder)
+	return holder.settleRanges(ctx, inode, key)
+}
+
+// settleRanges reduces the owner's locks in the unsettled ranges to those of h.
+func (h *lockHolder) settleRanges(ctx context.Context, inode core.InodeID, key holderKey) error {
+	var requests []*pb.Lock
+	for _, unsettled := range h.unsettled {
+		for _, released := range h.granted.ListGaps(unsettled) {
+			requests = append(requests, key.newLock(pb.LockType_LOCK_TYPE_UNLOCK, released))
+		}
+		for _, granted := range h.granted.Intersect(unsettled) {
+			for _, shared := range h.exclusive.ListGaps(granted) {
+				requests = append(requests, key.newLock(pb.LockType_LOCK_TYPE_SHARED, shared))
+			}
+		}
 	}
-	switch isWholeFile := lock.GetFlock() || (lock.GetStart() == 0 && lock.GetEnd() >= math.MaxInt64); {
-	case isWholeFile && err == nil:
-		c.locks.setHolder(inode, getHolderKey(lock), lockHolder{})
-	case isWholeFile:
-		c.locks.setHolder(inode, getHolderKey(lock), lockHolder{lease: holder.lease, isReleasing: true})
-		time.AfterFunc(core.LeaseRenewInterval, func() { _ = c.sendUnlock(c.lifetime, inode, lock, true) }) // It repeats itself on failure.
+	for _, request := range requests {
+		request.Pid = h.process
+		if _, err := sendLock(ctx, &h.sender, inode, request, false); err != nil && !h.sender.lease.HasEnded() && !core.IsNotFound(err) {
+			return err
+		}
+	}
+	h.unsettled = nil
+	return nil
+}
+
+// commitLockedWrites precedes an unlock or a downgrade. If that ends an exclusive lock, it
+// commits what the holder may have written, through this File or through another one.
+func (f *File) commitLockedWrites(ctx context.Context, lock *pb.Lock, selectDrafts DraftSelector) error {
+	released := f.client.locks.getHolder(f.GetEntry().ID(), getHolderKey(lock)).exclusive.Intersect(getLockRange(lock))
+	if len(released) == 0 {
+		return nil
+	}
+	drafts, err := selectDrafts()
+	for _, file := range drafts {
+		syncError := file.SyncUnlessCutOff(ctx)
+		if syncError != nil && lock.GetType() == pb.LockType_LOCK_TYPE_UNLOCK {
+			file.ranges.recordFailedUnlock(released)
+		}
+		err = cmp.Or(err, syncError)
 	}
 	return err
+}
+
+// releaseLock unlocks even if the commit fails: the holder may never ask again. It fails if an exclusive lock had been lost.
+func (f *File) releaseLock(ctx context.Context, lock *pb.Lock, selectDrafts DraftSelector) error {
+	inode, key, byteRange := f.GetEntry().ID(), getHolderKey(lock), getLockRange(lock)
+	holder := f.client.locks.getHolder(inode, key)
+	if len(holder.granted.Intersect(byteRange)) == 0 {
+		return nil
+	}
+	err := f.commitLockedWrites(ctx, lock, selectDrafts)
+	unlockError := f.client.reduceLocks(ctx, inode, key, func(holder *lockHolder) { holder.releaseRange(byteRange) })
+	switch lease := holder.sender.lease; {
+	case len(holder.exclusive.Intersect(byteRange)) == 0:
+	case lease.HasEnded():
+		unlockError = newLostLockError(inode)
+	case f.client.locks.getExclusiveLocks(inode).lease == nil:
+		for _, file := range f.client.drafts.findByInode(inode) {
+			file.ranges.recordLastUnlock(lease)
+		}
+	}
+	return errors.Join(err, unlockError)
 }
 
 // commitName creates an uncommitted file, empty, at its owner, or joins the file
@@ -271,36 +245,4 @@ func (f *File) commitName(ctx context.Context) error {
 	}
 	f.inode = proto.CloneOf(f.inode)
 	return core.ApplyAttributes(f.inode, f.pendingAttributes)
-}
-
-func (f *File) moveToCurrentVersion(ctx context.Context) (hasMoved bool, err error) {
-	saveContext, cancel := f.withOutageProbe(ctx)
-	defer cancel()
-	if err := f.lockWithContext(saveContext); err != nil {
-		return false, err
-	}
-	defer f.publishAndUnlock()
-	if f.isClosed || (f.commitError == nil && f.content.IsRewritten() && (!f.canMerge() || f.isUnlinked || f.isAbandoned)) {
-		return false, nil
-	}
-	for {
-		current, err := f.client.queryEntry(ctx, f.link, setChunkListing(metaclient.NewInodeQuery(core.InodeID(f.inode.GetId())), false))
-		if err != nil || (f.commitError == nil && current.Inode.GetVersion().GetId() == f.contentVersionID) {
-			return false, err
-		}
-		if f.isDirty() && f.commitError == nil && !f.isUnlinked { // Appends, locked ranges and attributes carry over.
-			if err := f.commitDraft(saveContext); err != nil {
-				return false, err
-			}
-			continue
-		}
-		current.index = 0 // It lacks the chunks, so pinEntry must read it again.
-		current, err = f.client.pinEntry(ctx, current)
-		if err != nil {
-			return false, err
-		}
-		f.keepStaleContent()
-		f.adoptVersion(current)
-		return true, nil
-	}
 }

@@ -1,15 +1,15 @@
 package fsclient
 
 import (
+	"cmp"
 	"context"
-	"math"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 )
 
-// A draft that changed only locked ranges commits the current version with those ranges written
+// A draft that was written under range locks commits the current version with its ranges written
 // over it, on condition that this version is still current. The draft keeps its own content.
 
 // rangeMerge rebases the written ranges of a save onto the current version, each time the save reads
@@ -71,21 +71,17 @@ func (m *rangeMerge) readTargetAndMerge(ctx context.Context) (*observation, erro
 	}
 	observed.current = m.base
 	m.attempt.content, m.attempt.version = f.client.buffers.NewBuffer(f.store, m.base.Inode.GetVersion()), nil
-	return observed, f.copyLockedRanges(ctx, m.attempt.content)
+	return observed, f.copyChangedRanges(ctx, m.attempt.content)
 }
 
-// copyLockedRanges applies the draft's changes to merged.
-func (f *File) copyLockedRanges(ctx context.Context, merged *content.Buffer) error {
-	written, size := f.ranges.listWritten(), merged.Size()
-	if isTruncated := len(written) > 0 && written[len(written)-1].End == math.MaxInt64; isTruncated {
-		size = f.content.Size()
-	} else if f.content.Size() > f.ranges.initialSize {
-		size = max(size, f.content.Size())
-	}
-	if err := merged.Truncate(ctx, size); err != nil {
+// copyChangedRanges applies the draft's changes to merged.
+func (f *File) copyChangedRanges(ctx context.Context, merged *content.Buffer) error {
+	changes := &f.ranges.changes
+	keptSize := min(merged.Size(), changes.keptSize)
+	if err := cmp.Or(merged.Truncate(ctx, keptSize), merged.Truncate(ctx, max(keptSize, changes.minSize))); err != nil {
 		return err
 	}
-	for _, byteRange := range written.Intersect(content.Range{End: f.content.Size()}) {
+	for _, byteRange := range changes.written.Intersect(content.Range{End: f.content.Size()}) {
 		for offset := byteRange.Start; offset < byteRange.End; offset += core.MaxChunkSize {
 			data, err := readWithPadding(ctx, f.content, content.Range{Start: offset, End: min(offset+core.MaxChunkSize, byteRange.End)})
 			if err == nil {

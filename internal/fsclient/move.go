@@ -2,10 +2,13 @@ package fsclient
 
 import (
 	"context"
+	"math"
 	"slices"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // staleContent is a file's content before a lock moved it to a newer version. Until the mount has dropped the
@@ -16,10 +19,128 @@ type staleContent struct {
 	held    content.RangeSet // The ranges that were locked, and so did not change.
 }
 
+// moveToCurrentVersion follows the grant of lock.
+func (f *File) moveToCurrentVersion(ctx context.Context, lock *pb.Lock) (hasMoved bool, err error) {
+	saveContext, cancel := f.withOutageProbe(ctx)
+	defer cancel()
+	if err := f.lockWithContext(saveContext); err != nil {
+		return false, err
+	}
+	defer f.publishAndUnlock()
+	f.adoptRetriedSaves()
+	for {
+		rule := f.selectMoveRule(lock)
+		if rule == moveNever {
+			return false, nil
+		}
+		current, err := f.client.queryEntry(ctx, f.link, setChunkListing(metaclient.NewInodeQuery(core.InodeID(f.inode.GetId())), false))
+		if err != nil {
+			return false, err
+		}
+		version, changes := current.Inode.GetVersion(), &f.ranges.changes
+		if rule == moveWithChanges && getLockRange(lock) != wholeFile && int64(version.GetSize()) <= changes.keptSize {
+			changes.keptSize = math.MaxInt64 // The truncation removes nothing now, and must not remove ranges that are saved later.
+		}
+		isCurrent := version.GetId() == f.contentVersionID
+		if (rule == moveAfterCommit && isCurrent) || (rule == moveWithChanges && (isCurrent || changes.keptSize == 0)) {
+			return false, nil
+		}
+		if rule != moveAfterCommit || !f.isDirty() || f.isUnlinked {
+			err := f.moveContent(saveContext, current, rule, lock)
+			return err == nil, err
+		}
+		if err := f.commitDraft(saveContext); err != nil {
+			return false, err
+		}
+	}
+}
+
+// moveRule is what a lock does with the uncommitted changes of a file.
+type moveRule int
+
+const (
+	moveNever             moveRule = iota // They replace the current version, so the content stays.
+	moveAfterCommit                       // They are at most appends and attributes.
+	moveWithChanges                       // They are applied to the current version, and stay uncommitted.
+	moveWithLockedChanges                 // The same, without the ranges whose unlock failed.
+	moveWithoutChanges                    // They remain only as a failed save.
+)
+
+func (f *File) selectMoveRule(lock *pb.Lock) moveRule {
+	isWritten := func(locked content.Range) bool { return len(f.ranges.changes.written.Intersect(locked)) > 0 }
+	switch {
+	case f.isClosed, f.isAbandoned && f.content.IsRewritten():
+		return moveNever
+	case f.hasLostLockChanges(f.client.lease.Load()):
+		return moveWithoutChanges
+	case f.hasFailedUnlockChanges() && f.canMerge() && f.writeError == nil && slices.ContainsFunc(f.listEarlierRanges(lock), isWritten):
+		return moveWithLockedChanges
+	case f.hasFailedUnlockChanges(), !f.content.IsRewritten() && f.commitError != nil:
+		return moveWithoutChanges
+	case !f.content.IsRewritten(), !f.isDirty():
+		return moveAfterCommit
+	case f.isUnlinked, f.writeError != nil, lock.GetType() == pb.LockType_LOCK_TYPE_SHARED && !f.canMerge():
+		return moveNever
+	}
+	return moveWithChanges
+}
+
+// moveContent replaces the content with the version of current, or a newer one.
+func (f *File) moveContent(ctx context.Context, current *Entry, rule moveRule, lock *pb.Lock) error {
+	if rule == moveWithoutChanges {
+		_ = f.commitDraft(ctx) // checkLocks refuses it, which keeps the bytes as a failed save.
+	}
+	current.index = 0 // It lacks the chunks, so pinEntry must read it again.
+	current, err := f.client.pinEntry(ctx, current)
+	if err != nil {
+		return err
+	}
+	if rule == moveAfterCommit || rule == moveWithoutChanges {
+		f.keepStaleContent(f.listEarlierRanges(lock))
+		f.adoptVersion(current)
+		return nil
+	}
+	_, failedUnlocks := f.ranges.getLockState()
+	for _, unlocked := range failedUnlocks {
+		f.ranges.changes.removeRange(unlocked)
+	}
+	merged := f.client.buffers.NewBuffer(f.store, current.Inode.GetVersion())
+	if err := f.copyChangedRanges(ctx, merged); err != nil {
+		merged.Close()
+		f.client.pins.Remove(getPin(current.Inode))
+		return err
+	}
+	if rule == moveWithLockedChanges { // The failed saves stay listed, because the next commit lacks some of their bytes.
+		f.commitError, f.failedSaves = nil, nil
+		f.ranges.runLocked(func() { f.ranges.failedUnlocks = nil })
+	}
+	f.keepStaleContent(f.listEarlierRanges(lock))
+	if f.content != nil {
+		f.content.Close()
+	}
+	f.content, f.contentVersionID = merged, current.Inode.GetVersion().GetId()
+	f.setBase(current)
+	f.setPin(getPin(current.Inode))
+	return core.ApplyAttributes(f.inode, f.pendingAttributes)
+}
+
+// listEarlierRanges returns the exclusive range locks of this client that lock, which was just granted, did not add.
+func (f *File) listEarlierRanges(lock *pb.Lock) content.RangeSet {
+	table, inode := &f.client.locks, core.InodeID(f.inode.GetId())
+	held := table.getExclusiveLocks(inode).partial
+	if lock.GetFlock() {
+		return held
+	}
+	for _, added := range table.getHolder(inode, getHolderKey(lock)).addedExclusive {
+		held = held.Remove(added)
+	}
+	return held
+}
+
 // keepStaleContent precedes a move.
-func (f *File) keepStaleContent() {
+func (f *File) keepStaleContent(held content.RangeSet) {
 	f.dropStaleContent()
-	if held := f.ranges.getHeld(); len(held) > 0 {
+	if len(held) > 0 {
 		f.stale, f.content, f.pin = &staleContent{content: f.content, pin: f.pin, held: held}, nil, metaclient.Pin{}
 	}
 }

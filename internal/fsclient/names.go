@@ -26,13 +26,22 @@ func (c *Client) CreateLink(ctx context.Context, id core.InodeID, link Link) (*E
 	if len(drafts) > 0 {
 		id = drafts[0].GetEntry().ID() // The commit may have joined an existing file.
 	}
+	destinationPath, err := c.GetPath(ctx, link)
+	if err != nil {
+		return nil, err
+	}
+	objective, err := c.evaluatePolicy([]string{destinationPath}, 0)
+	if err != nil {
+		return nil, err
+	}
 	operation := &pb.Mutation_LinkEntry{LinkEntry: &pb.LinkEntry{Inode: uint64(id), Link: link.encode()}}
-	entry, err := c.createName(ctx, link, &pb.Mutation{Operation: operation})
+	mutation := &pb.Mutation{Durable: !objective.SiteDurability, Operation: operation}
+	entry, err := c.createName(ctx, link, mutation)
 	if core.GetKind(err) == core.KindUnprotected {
-		if err := c.upgradeForLink(ctx, id, link); err != nil {
+		if err := c.upgradeForLink(ctx, id, link, destinationPath); err != nil {
 			return nil, err
 		}
-		entry, err = c.createName(ctx, link, &pb.Mutation{Operation: operation})
+		entry, err = c.createName(ctx, link, mutation)
 	}
 	if err != nil {
 		return nil, err
@@ -44,11 +53,7 @@ func (c *Client) CreateLink(ctx context.Context, id core.InodeID, link Link) (*E
 }
 
 // upgradeForLink gives a file the durability that the path of its new name link promises.
-func (c *Client) upgradeForLink(ctx context.Context, id core.InodeID, link Link) error {
-	destinationPath, err := c.GetPath(ctx, link)
-	if err != nil {
-		return err
-	}
+func (c *Client) upgradeForLink(ctx context.Context, id core.InodeID, link Link, destinationPath string) error {
 	entry, err := c.queryEntry(ctx, link, metaclient.NewInodeQuery(id))
 	if err != nil {
 		return err

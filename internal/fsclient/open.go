@@ -123,6 +123,7 @@ func (c *Client) Create(ctx context.Context, link Link, attributes *pb.Attribute
 		if err := c.reserveName(ctx, link); err != nil {
 			return nil, err
 		}
+		c.reservations.files.Store(file, nil)
 	}
 	file.initialAttributes, file.hasReservation = attributes, options.Exclusive
 	file.content = c.buffers.NewBuffer(file.store, nil)
@@ -130,52 +131,6 @@ func (c *Client) Create(ctx context.Context, link Link, attributes *pb.Attribute
 }
 
 func newExistsError(link Link) error { return core.Errorf(core.KindExists, "%q exists", link.Name) }
-
-func newReservation(link Link, cancel bool) *pb.Mutation {
-	return &pb.Mutation{Operation: &pb.Mutation_ReserveName{ReserveName: &pb.ReserveName{Link: link.encode(), Cancel: cancel}}}
-}
-
-func (c *Client) reserveName(ctx context.Context, link Link) error {
-	_, err := c.submitMutation(ctx, newReservation(link, false))
-	if err != nil && !isRefusal(err) {
-		c.cancelReservationLater(link)
-	}
-	return err
-}
-
-// cancelReservation frees the name of an exclusive create that will not be committed.
-func (f *File) cancelReservation(ctx context.Context) {
-	if !f.hasReservation {
-		return
-	}
-	f.hasReservation = false
-	// After a failed commit the caller has already waited for save_timeout.
-	if f.commitError != nil || !f.client.tryCancelReservation(ctx, f.link) {
-		f.client.cancelReservationLater(f.link)
-	}
-}
-
-// tryCancelReservation reports whether the owner answered.
-func (c *Client) tryCancelReservation(ctx context.Context, link Link) bool {
-	_, err := c.submitMutation(ctx, newReservation(link, true))
-	return err == nil || isRefusal(err)
-}
-
-// cancelReservationLater cancels once the owner is reachable, because a mount's
-// lease would otherwise keep the name for weeks. It spares a newer draft's reservation.
-func (c *Client) cancelReservationLater(link Link) {
-	if _, isPending := c.staleReservations.LoadOrStore(link, true); isPending {
-		return
-	}
-	go func() {
-		defer c.staleReservations.Delete(link)
-		for len(c.drafts.findUnnamed(link)) > 0 || !c.tryCancelReservation(c.lifetime, link) {
-			if core.Sleep(c.lifetime, core.LeaseRenewInterval) != nil {
-				return
-			}
-		}
-	}()
-}
 
 func (f *File) finishOpen(ctx context.Context) error {
 	if f.options.Write && f.options.Truncate {

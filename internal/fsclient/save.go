@@ -108,7 +108,7 @@ func (s *save) executeStep(ctx context.Context, machine *pendingsave.Machine) er
 	}
 	step := machine.BeginStep(lease)
 	if s.checkLease != nil && step != pendingsave.StepResolve {
-		if err := s.checkLease(lease); err != nil {
+		if err := cmp.Or(s.checkLease(lease), client.checkCallerLocks(ctx, lease)); err != nil {
 			return err
 		}
 	}

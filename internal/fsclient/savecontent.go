@@ -3,6 +3,7 @@ package fsclient
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,6 +31,9 @@ func (s *save) storeContent(ctx context.Context, lease core.LeaseID, refusal err
 // have lost a location since, so they are confirmed while the others upload, and
 // uploaded again if necessary.
 func (s *save) buildVersion(ctx context.Context, lease core.LeaseID) (*pb.Version, error) {
+	if err := s.replaceMergedSuffixes(ctx); err != nil {
+		return nil, err
+	}
 	s.content.UpdateLocations(s.store.observed.getVersion())
 	stored := slices.DeleteFunc(s.content.ListStoredChunks(), isInline)
 	if len(stored) == 0 {
@@ -52,6 +56,22 @@ func (s *save) buildVersion(ctx context.Context, lease core.LeaseID) (*pb.Versio
 		return nil, err
 	}
 	return s.uploadContent(ctx, lease)
+}
+
+// replaceMergedSuffixes gives new IDs to the inline chunks that the current version does not have
+// as they were sent. The owner merges small appends into one longer chunk with the ID of the last.
+func (s *save) replaceMergedSuffixes(ctx context.Context) error {
+	getLengthByID := sync.OnceValue(func() map[string]uint32 {
+		lengthByID := map[string]uint32{}
+		for _, chunk := range s.store.observed.getVersion().GetChunks() {
+			lengthByID[string(chunk.GetId())] = chunk.GetLength()
+		}
+		return lengthByID
+	})
+	_, err := s.content.ReplaceChunks(ctx, func(chunk *pb.Chunk) bool {
+		return len(chunk.GetInlineData()) > 0 && getLengthByID()[string(chunk.GetId())] != chunk.GetLength()
+	})
+	return err
 }
 
 func (s *save) uploadContent(ctx context.Context, lease core.LeaseID) (*pb.Version, error) {

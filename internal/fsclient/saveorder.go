@@ -104,6 +104,10 @@ func (f *File) retryOwnSaves(ctx context.Context) {
 	defer cancel()
 	defer core.WatchProgress(f.client.failedSaves.progress.GetTime, f.store.progress.Record)()
 	for _, failed := range f.failedSaves {
+		state := failed.state.Load()
+		if state.GetCommit() == nil && state.GetRetryPolicy() == pb.RetryPolicy_RETRY_POLICY_AUTOMATIC && f.writeError == nil {
+			f.commitError = nil // The bytes were not kept, so the caller commits the content again.
+		}
 		if !failed.isAutomatic() || f.client.retrySave(ctx, failed, pendingsave.ManualRetry) != nil {
 			break
 		}

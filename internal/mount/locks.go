@@ -107,29 +107,22 @@ func (fs *fileSystem) setLock(handle *fileHandle, lock *pb.Lock) error {
 		return err
 	}
 	fs.writeDirtyPages(open.node)
-	var saveError error
-	if lock.GetType() != pb.LockType_LOCK_TYPE_EXCLUSIVE {
-		saveError = fs.saveHolderWrites(open, lockFile, holder)
-	}
-	if saveError != nil && lock.GetType() == pb.LockType_LOCK_TYPE_SHARED {
-		return saveError
-	}
 	previous := contentFile.GetEntry().Inode.GetVersion()
-	moved, err := lockFile.SetLock(fs.ctx, lock)
-	if err == nil {
-		fs.recordGrant(handle, holder, lock)
+	moved, err := lockFile.SetLockWithDrafts(fs.ctx, lock, fs.newDraftSelector(open, holder))
+	if err != nil {
+		return err
 	}
-	if lockFile != contentFile && err == nil && lock.GetType() != pb.LockType_LOCK_TYPE_UNLOCK {
+	fs.recordGrant(handle, holder, lock)
+	if lockFile != contentFile && lock.GetType() != pb.LockType_LOCK_TYPE_UNLOCK {
 		moved = lockFile.GetEntry().Inode.GetVersion().GetId() != previous.GetId()
 	}
-	if !moved {
-		return errors.Join(saveError, err)
+	if moved {
+		err = lockFile.FinishMove(int64(previous.GetSize()), func(kernelSize int64) error { return fs.moveNode(open, kernelSize) })
 	}
-	moveError := lockFile.FinishMove(int64(previous.GetSize()), func(kernelSize int64) error { return fs.moveNode(open, kernelSize) })
-	if err := errors.Join(err, moveError); err != nil {
-		return errors.Join(err, lockFile.ReleaseLocks(fs.ctx, holder.owner, holder.isFlock))
+	if err != nil {
+		lockFile.RevertLock(fs.ctx, lock)
 	}
-	return nil
+	return err
 }
 
 // recordGrant follows a lock request that succeeded.
@@ -145,25 +138,25 @@ func (fs *fileSystem) recordGrant(handle *fileHandle, holder lockHolder, lock *p
 	handle.lockHolders[holder] = request
 }
 
-// saveHolderWrites precedes each request that may release or downgrade a lock of holder.
-func (fs *fileSystem) saveHolderWrites(open *openFile, lockFile *fsclient.File, holder lockHolder) (err error) {
+// newDraftSelector precedes each request that may release or downgrade a lock of holder.
+func (fs *fileSystem) newDraftSelector(open *openFile, holder lockHolder) fsclient.DraftSelector {
 	requests := map[*fileHandle]lockRequest{}
 	fs.runLocked(func() {
 		for handle := range open.handles {
-			if request := handle.lockHolders[holder]; request.grantID != 0 {
+			if request, hasRequested := handle.lockHolders[holder]; hasRequested {
+				// The lock may have been taken through another node.
+				request.grantID = cmp.Or(request.grantID, fs.lastID)
 				requests[handle] = request
 			}
 		}
 	})
-	for handle, request := range requests {
-		files, selectionError := fs.selectUnlockDrafts(handle, request)
-		err = errors.Join(err, selectionError)
-		for _, file := range files {
-			err = errors.Join(err, file.SyncUnlessCutOff(fs.ctx))
+	return func() (drafts []*fsclient.File, err error) {
+		for handle, request := range requests {
+			files, selectionError := fs.selectUnlockDrafts(handle, request)
+			drafts, err = append(drafts, files...), errors.Join(err, selectionError)
 		}
+		return drafts, err
 	}
-	lockFile.SetHolderHasNoWrites(holder.owner, holder.isFlock, len(requests) > 0)
-	return err
 }
 
 // releaseLocks releases all locks that holder took through handles of open.
@@ -177,13 +170,15 @@ func (fs *fileSystem) releaseLocks(open *openFile, holder lockHolder) error {
 	if lockFile == nil || requestCount == 0 {
 		return nil
 	}
-	err := fs.saveHolderWrites(open, lockFile, holder)
+	selectDrafts := fs.newDraftSelector(open, holder)
 	fs.runLocked(func() {
 		for handle := range open.handles {
 			delete(handle.lockHolders, holder)
 		}
 	})
-	return errors.Join(err, lockFile.ReleaseLocks(fs.ctx, holder.owner, holder.isFlock))
+	unlock := &pb.Lock{Type: pb.LockType_LOCK_TYPE_UNLOCK, End: math.MaxUint64, Holder: holder.owner, Flock: holder.isFlock}
+	_, err := lockFile.SetLockWithDrafts(fs.ctx, unlock, selectDrafts)
+	return err
 }
 
 // releaseHandleLocks releases the locks that no FLUSH released: flock and OFD locks.

@@ -17,7 +17,7 @@ import (
 
 func TestLockedRanges(t *testing.T) {
 	runInParallel(t, testDisjointRangesMerge, testRangesBeyondTheEndMerge, testLockedTruncationMerges,
-		testUnlockedChangeReplacesTheFile, testSecondLockShowsAnotherWritersRange, testRecordLocksLoseNoUpdate, testRecordLocksExtendTheFile)
+		testUnlockedChangeBesideALockedRangeMerges, testSecondLockShowsAnotherWritersRange, testRecordLocksLoseNoUpdate, testRecordLocksExtendTheFile)
 }
 
 func writeLockedRange(t *testing.T, file *os.File, offset int, content string) {
@@ -67,13 +67,13 @@ func testLockedTruncationMerges(t *testing.T, w workspace) {
 	w.a.requireContent(t, "f", "AAkept")
 }
 
-func testUnlockedChangeReplacesTheFile(t *testing.T, w workspace) {
+func testUnlockedChangeBesideALockedRangeMerges(t *testing.T, w workspace) {
 	a, b := w.openAtBothMounts(t, "------")
 	writeLockedRange(t, a, 0, "AA")
 	writeLockedRange(t, b, 2, "BB")
 	_, err := b.WriteAt([]byte("bb"), 4)
 	require.NoError(t, errors.Join(err, a.Close(), b.Close()))
-	w.a.requireContent(t, "f", "--BBbb")
+	w.a.requireContent(t, "f", "AABBbb")
 }
 
 func testSecondLockShowsAnotherWritersRange(t *testing.T, w workspace) {

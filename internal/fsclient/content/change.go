@@ -34,3 +34,6 @@ func (b *Buffer) ApplyChange(ctx context.Context, change Change) error {
 		return b.WriteAt(ctx, change.Data, change.Offset)
 	}
 }
+
+// Validate checks the range of the change.
+func (c Change) Validate() error { return validateRange(c.Offset, c.Length+int64(len(c.Data))) }
