@@ -28,6 +28,9 @@ func newImportCommand() *cobra.Command {
 		Short: "Make PATH a copy of a local tree, in parallel; run it again to resume",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := checkMountWritable(command); err != nil {
+				return err
+			}
 			return runCopy(command, arguments[1], func(client *fsclient.Client, namespacePath string, statistics *treecopy.Statistics) error {
 				return treecopy.Import(command.Context(), client, arguments[0], namespacePath, statistics)
 			})

@@ -88,6 +88,14 @@ func authorizeMountedCommand(ctx context.Context, mounted *mount.Command) error 
 	}
 }
 
+// checkMountWritable fails if the user reaches the last argument of command through a read-only mount.
+func checkMountWritable(command *cobra.Command) error {
+	if mounted := getMountedCommand(command.Context()); mounted != nil {
+		return mounted.WriteRefusal
+	}
+	return mountcontrol.CheckWritable(command.Flags().Arg(command.Flags().NArg() - 1))
+}
+
 // checkCallerAccess fails if the user of a mounted command cannot reach namespacePath or, if that is a directory, lacks access to it.
 // For a file, write access is required of the file or of its directory.
 func checkCallerAccess(ctx context.Context, namespacePath string, access uint32) error {

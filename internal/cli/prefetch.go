@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
@@ -28,7 +30,7 @@ func newPrefetchCommand() *cobra.Command {
 		}
 		if command.Flags().Changed("pin") {
 			// A pin is shared by the site, and replaces the previous one.
-			if err := checkCallerAccess(command.Context(), path, unix.W_OK); err != nil {
+			if err := cmp.Or(checkMountWritable(command), checkCallerAccess(command.Context(), path, unix.W_OK)); err != nil {
 				return err
 			}
 			request.PinNanoseconds = new(int64(pinDuration))

@@ -101,6 +101,9 @@ func runRestore(command *cobra.Command, client *fsclient.Client, request restore
 	if err != nil {
 		return err
 	}
+	if err := checkMountWritable(command); err != nil && !request.DryRun {
+		return err
+	}
 	progress := startProgress(command, "Restoring")
 	request.OnProgress = func(completedCount, totalCount int64) { progress.setCompleted(completedCount, totalCount, "") }
 	report := restoreReport{DryRun: request.DryRun}

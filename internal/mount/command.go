@@ -27,11 +27,23 @@ type Command struct {
 	Subtree        string // The namespace path of the mount's root.
 	Path           string // In the namespace.
 	Arguments      []string
+	WriteRefusal   error // Unless nil, why the command may change nothing.
 	Stdout, Stderr io.Writer
 }
 
-// commandSlots has an element for each running command.
+// commandSlots has an element for each running command and tree job.
 var commandSlots = make(chan struct{}, maxCommandCount)
+
+func acquireCommandSlot() error {
+	select {
+	case commandSlots <- struct{}{}:
+		return nil
+	default:
+		return core.Errorf(core.KindUnavailable, "the mount is running %d commands, which is the limit", maxCommandCount)
+	}
+}
+
+func releaseCommandSlot() { <-commandSlots }
 
 // runningCommand blocks in a write until its caller polls, so that a stalled caller costs no memory.
 type runningCommand struct {
@@ -61,13 +73,11 @@ func (write writerFunc) Write(data []byte) (int, error) { return len(data), writ
 
 func (fs *fileSystem) startCommand(ctx context.Context, caller fuse.Caller, handle *directoryHandle, request *pb.MountRequest) error {
 	var described pb.MountResponse
-	if err := fs.describeDirectory(ctx, handle.node, &described); err != nil {
+	if err := fs.describeDirectory(ctx, handle.getControlNode(), &described); err != nil {
 		return err
 	}
-	select {
-	case commandSlots <- struct{}{}:
-	default:
-		return core.Errorf(core.KindUnavailable, "the mount is running %d commands, which is the limit", maxCommandCount)
+	if err := acquireCommandSlot(); err != nil {
+		return err
 	}
 	handle.command.stop()
 	running := &runningCommand{outputs: make(chan *pb.CommandOutput)}
@@ -79,6 +89,7 @@ func (fs *fileSystem) startCommand(ctx context.Context, caller fuse.Caller, hand
 		Stdout: writerFunc(func(data []byte) error { return running.sendOutput(&pb.CommandOutput{Stdout: data}) }),
 		Stderr: writerFunc(func(data []byte) error { return running.sendOutput(&pb.CommandOutput{Stderr: data}) }),
 	}
+	command.WriteRefusal = fs.checkCallerMount(caller, handle)
 	for _, argument := range request.GetArguments() {
 		command.Arguments = append(command.Arguments, string(argument))
 	}

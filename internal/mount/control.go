@@ -51,11 +51,11 @@ func (fs *fileSystem) Ioctl(interrupted <-chan struct{}, input *fuse.IoctlIn, in
 func (fs *fileSystem) executeControl(ctx context.Context, caller fuse.Caller, handle *directoryHandle, request *pb.MountRequest, response *pb.MountResponse) error {
 	switch request.GetOperation() {
 	case pb.MountOperation_MOUNT_OPERATION_DESCRIBE:
-		return fs.describeDirectory(ctx, handle.node, response)
+		return fs.describeDirectory(ctx, handle.getControlNode(), response)
 	case pb.MountOperation_MOUNT_OPERATION_SYNC:
-		return fs.syncEntry(ctx, handle.node, string(request.GetName()), response)
+		return fs.syncEntry(ctx, handle.getControlNode(), string(request.GetName()), response)
 	case pb.MountOperation_MOUNT_OPERATION_VERIFY:
-		return fs.verifyFile(ctx, handle.node, string(request.GetName()))
+		return fs.verifyFile(ctx, handle.getControlNode(), string(request.GetName()))
 	case pb.MountOperation_MOUNT_OPERATION_LIST_FAILED_SAVES:
 		response.Failures = fs.listFailedSaves(caller)
 		return nil
@@ -77,8 +77,10 @@ func (fs *fileSystem) executeControl(ctx context.Context, caller fuse.Caller, ha
 		return fs.startCommand(ctx, caller, handle, request)
 	case pb.MountOperation_MOUNT_OPERATION_POLL_COMMAND:
 		return handle.command.pollOutput(ctx, response)
+	case pb.MountOperation_MOUNT_OPERATION_ENTER_DIRECTORY:
+		return fs.enterDirectory(ctx, caller, handle, string(request.GetName()))
 	case pb.MountOperation_MOUNT_OPERATION_GET_TOKEN:
-		response.DirectoryToken = newDirectoryToken(handle.node.inode)
+		response.DirectoryToken = newDirectoryToken(handle.getControlNode().inode)
 		return nil
 	case pb.MountOperation_MOUNT_OPERATION_START_COPY, pb.MountOperation_MOUNT_OPERATION_START_REMOVAL:
 		return fs.startTreeJob(caller, handle, request)

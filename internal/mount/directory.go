@@ -21,6 +21,7 @@ type directoryHandle struct {
 	hasMore bool
 
 	controlResponse []byte // The part that the caller has yet to read.
+	enteredNode     *node  // Unless nil, control requests refer to it instead of node.
 	task            *task
 	job             *treeJob
 	command         *runningCommand

@@ -4,6 +4,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -56,12 +57,16 @@ func (j *treeJob) stop() {
 }
 
 func (fs *fileSystem) startTreeJob(caller fuse.Caller, handle *directoryHandle, request *pb.MountRequest) error {
-	if err := fs.endpoint.Identity().CheckWritable(); err != nil {
+	if err := cmp.Or(fs.endpoint.Identity().CheckWritable(), fs.checkCallerMount(caller, handle)); err != nil {
 		return err
 	}
 	if handle.job != nil {
-		return core.Errorf(core.KindInvalid, "this descriptor of directory %d already has a job", handle.node.inode)
+		return core.Errorf(core.KindInvalid, "this descriptor of directory %d already has a job", handle.getControlNode().inode)
 	}
+	if err := acquireCommandSlot(); err != nil {
+		return err
+	}
+	directory := handle.getControlNode()
 	ctx, cancel := context.WithCancel(fs.ctx)
 	job := &treeJob{cancel: cancel, done: make(chan struct{}), session: treecopy.Session{
 		Client: fs.client,
@@ -74,8 +79,9 @@ func (fs *fileSystem) startTreeJob(caller fuse.Caller, handle *directoryHandle, 
 	handle.job = job
 	go func() {
 		defer close(job.done)
-		job.err = errors.Join(job.executeRequest(ctx, handle.node, request), fs.client.Barrier(ctx))
-		fs.runLocked(handle.node.expireAttributes)
+		defer releaseCommandSlot()
+		job.err = errors.Join(job.executeRequest(ctx, directory, request), fs.client.Barrier(ctx))
+		fs.runLocked(directory.expireAttributes)
 	}()
 	return nil
 }

@@ -40,7 +40,9 @@ const (
 	// Run MountRequest.arguments on the relative path name, under the caller's permissions, until the directory is closed.
 	MountOperation_MOUNT_OPERATION_START_COMMAND MountOperation = 9
 	MountOperation_MOUNT_OPERATION_POLL_COMMAND  MountOperation = 10 // MountResponse.command_output
-	MountOperation_MOUNT_OPERATION_GET_TOKEN     MountOperation = 20 // MountResponse.directory_token
+	// Make the descriptor's later requests refer to the directory at the relative path name, which the caller may search but not open.
+	MountOperation_MOUNT_OPERATION_ENTER_DIRECTORY MountOperation = 15
+	MountOperation_MOUNT_OPERATION_GET_TOKEN       MountOperation = 20 // MountResponse.directory_token
 	// The next two start a tree job, which runs with the caller's permissions until the directory is closed.
 	MountOperation_MOUNT_OPERATION_START_COPY    MountOperation = 21 // Make name a copy of MountRequest.source.
 	MountOperation_MOUNT_OPERATION_START_REMOVAL MountOperation = 22 // Remove everything below the directory.
@@ -61,6 +63,7 @@ var (
 		8:  "MOUNT_OPERATION_FINISH_TASK",
 		9:  "MOUNT_OPERATION_START_COMMAND",
 		10: "MOUNT_OPERATION_POLL_COMMAND",
+		15: "MOUNT_OPERATION_ENTER_DIRECTORY",
 		20: "MOUNT_OPERATION_GET_TOKEN",
 		21: "MOUNT_OPERATION_START_COPY",
 		22: "MOUNT_OPERATION_START_REMOVAL",
@@ -78,6 +81,7 @@ var (
 		"MOUNT_OPERATION_FINISH_TASK":       8,
 		"MOUNT_OPERATION_START_COMMAND":     9,
 		"MOUNT_OPERATION_POLL_COMMAND":      10,
+		"MOUNT_OPERATION_ENTER_DIRECTORY":   15,
 		"MOUNT_OPERATION_GET_TOKEN":         20,
 		"MOUNT_OPERATION_START_COPY":        21,
 		"MOUNT_OPERATION_START_REMOVAL":     22,
@@ -706,7 +710,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x04size\x18\x06 \x01(\x04R\x04size\x12\x1b\n" +
 	"\tdata_path\x18\a \x01(\fR\bdataPath\x12\x14\n" +
 	"\x05retry\x18\b \x01(\tR\x05retry\x12\x18\n" +
-	"\aoutcome\x18\t \x01(\tR\aoutcome*\xf4\x03\n" +
+	"\aoutcome\x18\t \x01(\tR\aoutcome*\x99\x04\n" +
 	"\x0eMountOperation\x12\x1f\n" +
 	"\x1bMOUNT_OPERATION_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18MOUNT_OPERATION_DESCRIBE\x10\x01\x12\x18\n" +
@@ -719,7 +723,8 @@ const file_mount_proto_rawDesc = "" +
 	"\x1bMOUNT_OPERATION_FINISH_TASK\x10\b\x12!\n" +
 	"\x1dMOUNT_OPERATION_START_COMMAND\x10\t\x12 \n" +
 	"\x1cMOUNT_OPERATION_POLL_COMMAND\x10\n" +
-	"\x12\x1d\n" +
+	"\x12#\n" +
+	"\x1fMOUNT_OPERATION_ENTER_DIRECTORY\x10\x0f\x12\x1d\n" +
 	"\x19MOUNT_OPERATION_GET_TOKEN\x10\x14\x12\x1e\n" +
 	"\x1aMOUNT_OPERATION_START_COPY\x10\x15\x12!\n" +
 	"\x1dMOUNT_OPERATION_START_REMOVAL\x10\x16\x12\x1c\n" +

@@ -5,8 +5,10 @@ package mountcontrol
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -41,8 +43,49 @@ func DecodeRequest(buffer []byte) (*pb.MountRequest, error) {
 // Directory is an open directory of a mount. It serves one call at a time.
 type Directory struct{ file *os.File }
 
-// OpenDirectory opens the directory at path.
+// OpenDirectory opens the directory at path, which the caller must be allowed to read or to search.
 func OpenDirectory(path string) (*Directory, error) {
+	directory, err := openReadableDirectory(path)
+	if errors.Is(err, unix.EACCES) {
+		if entered := openThroughAncestor(path); entered != nil {
+			return entered, nil
+		}
+	}
+	return directory, err
+}
+
+// openThroughAncestor enters the directory at path from its nearest readable ancestor in the same mount, or returns nil.
+func openThroughAncestor(path string) *Directory {
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil
+	}
+	defer unix.Close(descriptor)
+	ancestor, err := os.Readlink(fmt.Sprint("/proc/self/fd/", descriptor))
+	for relativePath := ""; err == nil && ancestor != filepath.Dir(ancestor); {
+		ancestor, relativePath = filepath.Dir(ancestor), filepath.Join(filepath.Base(ancestor), relativePath)
+		directory, err := openReadableDirectory(ancestor)
+		if err != nil {
+			continue
+		}
+		request, response := &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_ENTER_DIRECTORY, Name: []byte(relativePath)}, &pb.MountResponse{}
+		if getMountID(ancestor) == getMountID(path) && directory.exchangeMessages(request, response) == nil && response.GetError() == nil {
+			return directory
+		}
+		_ = directory.Close()
+		break
+	}
+	return nil
+}
+
+// getMountID returns the device and, from Linux 5.8, the mount of path.
+func getMountID(path string) [2]uint64 {
+	var status unix.Statx_t
+	_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &status) // A failure gives an ID that no mount has.
+	return [2]uint64{unix.Mkdev(status.Dev_major, status.Dev_minor), status.Mnt_id}
+}
+
+func openReadableDirectory(path string) (*Directory, error) {
 	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY, 0)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -29,6 +31,18 @@ type Path struct {
 // may: the mount reports one if it could not learn the directory.
 func (p *Path) Contains(namespacePath string) bool {
 	return !path.IsAbs(namespacePath) || core.IsWithin(namespacePath, p.NamespacePath)
+}
+
+// ErrReadOnly is the refusal of a change through a read-only bind mount.
+var ErrReadOnly = core.Errorf(core.KindReadOnly, "the path is on a read-only file system")
+
+// CheckWritable returns ErrReadOnly if localPath, which need not exist, is on a read-only mount.
+func CheckWritable(localPath string) error {
+	var status unix.Statfs_t
+	if directory, _, _ := splitAtDirectory(localPath); unix.Statfs(directory, &status) == nil && status.Flags&unix.ST_RDONLY != 0 {
+		return ErrReadOnly
+	}
+	return nil // The command itself reports any other failure.
 }
 
 // Locate asks the mount that contains localPath about it. The path need not
