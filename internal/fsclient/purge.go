@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"path"
 	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -11,23 +12,70 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// getPurgedRevision returns the last policy revision that the disk cache and the uncommitted
-// uploads comply with, and starts a purge if that is not policyRevision.
+// getPurgedRevision returns the last policy revision that the caches, the open files, the failed saves and the
+// uncommitted uploads comply with, and starts a purge if that is not policyRevision.
 func (c *Client) getPurgedRevision(policyRevision uint64) uint64 {
 	if c.purgedRevision.Load() != policyRevision && c.purgeMutex.TryLock() {
 		go func() {
 			defer c.purgeMutex.Unlock()
-			if err := c.purgeForbiddenChunks(c.lifetime); err != nil {
-				slog.Warn("cannot check the disk cache against the residency rules", "error", err)
-				return
-			}
-			if !c.mayHaveForbiddenUploads(c.lifetime) {
+			if c.purgeCaches(c.lifetime) && !c.mayHaveForbiddenUploads(c.lifetime) {
 				c.waitForDiscards()
 				c.purgedRevision.Store(policyRevision)
 			}
 		}()
 	}
 	return c.purgedRevision.Load()
+}
+
+// purgeCaches reports whether the caches have no excluded byte, and no open file can refill them.
+// If a file or a failed save prevents that, it returns false once they have gone.
+func (c *Client) purgeCaches(ctx context.Context) bool {
+	isComplete := !c.mayHoldExcludedFiles(ctx)
+	if err := c.purgeForbiddenChunks(ctx); err != nil {
+		slog.Warn("cannot check the disk cache against the residency rules", "error", err)
+		return false
+	}
+	for c.mayHoldExcludedFiles(ctx) {
+		isComplete = false
+		if core.Sleep(ctx, core.LeaseRenewInterval) != nil {
+			break
+		}
+	}
+	return isComplete
+}
+
+// mayHoldExcludedFiles reports whether a residency rule excludes an open file or a failed save from this site.
+func (c *Client) mayHoldExcludedFiles(ctx context.Context) bool {
+	barrierErr := c.Barrier(ctx)
+	rules, err := c.getPolicy()
+	location := c.options.Site.Location()
+	if err := errors.Join(barrierErr, err); err != nil || !rules.Excludes(location) {
+		return err != nil
+	}
+	isExcluded := func(path string) bool {
+		return !rules.Evaluate(path, policy.Attributes{}, 0).Allowed.Contains(location)
+	}
+	var links []Link // A link without a name stands for the inode Parent.
+	for _, id := range c.pins.ListInodes() {
+		links = append(links, Link{Parent: id})
+	}
+	for _, file := range c.drafts.listAll() {
+		if state := file.state.Load(); !state.isNamed {
+			links = append(links, state.entry.Link)
+		}
+	}
+	for _, failed := range c.failedSaves.listSaves(func(state *pb.PendingSave) bool { return state.GetCommit() != nil }) {
+		state := failed.state.Load()
+		if isExcluded(string(state.GetPath())) {
+			return true
+		}
+		links = append(links, Link{Parent: core.InodeID(state.GetCommit().GetInode())},
+			Link{Parent: core.InodeID(state.GetLink().GetParent()), Name: string(state.GetLink().GetName())})
+	}
+	return slices.ContainsFunc(links, func(link Link) bool {
+		paths, err := c.meta.GetPaths(ctx, link.Parent)
+		return (err != nil && !core.IsNotFound(err)) || slices.ContainsFunc(paths, func(parent string) bool { return isExcluded(path.Join(parent, link.Name)) })
+	})
 }
 
 // mayHaveForbiddenUploads reports whether a draft has uploaded chunks under a laxer
@@ -49,10 +97,6 @@ func (c *Client) mayHaveForbiddenUploads(ctx context.Context) bool {
 
 // purgeForbiddenChunks evicts the cached chunks that a residency rule excludes from this site.
 func (c *Client) purgeForbiddenChunks(ctx context.Context) error {
-	ids := c.cache.ListChunks()
-	if len(ids) == 0 {
-		return nil
-	}
 	if err := c.Barrier(ctx); err != nil {
 		return err
 	}
@@ -60,7 +104,10 @@ func (c *Client) purgeForbiddenChunks(ctx context.Context) error {
 	if err != nil || !slices.ContainsFunc(rules.Rules(), (*policy.Rule).HasResidency) {
 		return err
 	}
-	for batch := range slices.Chunk(ids, core.MaxListCount) {
+	if rules.Excludes(c.options.Site.Location()) {
+		c.cache.ClearMemory()
+	}
+	for batch := range slices.Chunk(c.cache.ListChunks(), core.MaxListCount) {
 		stamps := make([]*pb.ChunkStamp, len(batch))
 		for index := range batch {
 			stamps[index] = &pb.ChunkStamp{Id: batch[index][:], Cached: true}

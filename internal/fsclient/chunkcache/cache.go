@@ -163,6 +163,13 @@ func (c *Cache) Evict(id core.ChunkID) error {
 	return c.disk.Remove(id)
 }
 
+// ClearMemory removes every block from memory.
+func (c *Cache) ClearMemory() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.blocks.Purge()
+}
+
 func (b *block) waitUntilLoaded(ctx context.Context) error {
 	select {
 	case <-b.loaded:

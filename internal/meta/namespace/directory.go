@@ -217,8 +217,6 @@ func (v *View) scanPaths(node *inode) iter.Seq[string] {
 	}
 }
 
-func (v *View) listPaths(node *inode) []string { return slices.Collect(v.scanPaths(node)) }
-
 // FindPath returns the first of the paths of GetPaths for which isSelected is true, or "".
 func (v *View) FindPath(id core.InodeID, isSelected func(path string) bool) (string, error) {
 	return readFromInode(v, id, func(node *inode) string {

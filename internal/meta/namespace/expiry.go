@@ -56,12 +56,14 @@ func (v *View) getRetention(node *inode, versionNumber uint64, now int64) time.D
 	if rules == nil {
 		return policy.DefaultKeepVersions
 	}
-	stored := v.findRetainedVersion(node, versionNumber)
-	if stored == nil || !v.hasClusterVersion(core.ClusterVersion4) {
-		return v.getRetentionAtPaths(v.listPaths(node), node, now)
+	if node.isDirectory() {
+		return v.getRetentionAtPaths([]string{v.getRulePath(node)}, node, now)
 	}
-	attributes := policy.Attributes{Size: stored.GetVersion().GetSize(), ModifyTime: *cmp.Or(stored.ModifyTime, new(stored.GetVersion().GetCommitTime()))}
-	return rules.EvaluateLinks(v.listPaths(node), attributes, now).KeepVersions
+	attributes := node.getPolicyAttributes()
+	if stored := v.findRetainedVersion(node, versionNumber); stored != nil && v.hasClusterVersion(core.ClusterVersion4) {
+		attributes = policy.Attributes{Size: stored.GetVersion().GetSize(), ModifyTime: *cmp.Or(stored.ModifyTime, new(stored.GetVersion().GetCommitTime()))}
+	}
+	return v.evaluateRules(rules, node, attributes, now).KeepVersions
 }
 
 // getRetentionAtPaths keeps a directory for as long as anything below it, which is found only through it.

@@ -69,16 +69,15 @@ func (v *View) getObjective(node *inode, now int64) policy.Objective {
 	if v.loadPolicy() == nil {
 		return v.evaluatePath("/", node, now) // Without rules, every path has the defaults.
 	}
-	return v.evaluateRules(v.loadPolicy(), node, now)
+	return v.evaluateRules(v.loadPolicy(), node, node.getPolicyAttributes(), now)
 }
 
 // EvaluateRules is GetObjective for any policy.
 func (v *View) EvaluateRules(rules *policy.Policy, id core.InodeID, now int64) (policy.Objective, error) {
-	return readFromInode(v, id, func(node *inode) policy.Objective { return v.evaluateRules(rules, node, now) })
+	return readFromInode(v, id, func(node *inode) policy.Objective { return v.evaluateRules(rules, node, node.getPolicyAttributes(), now) })
 }
 
-func (v *View) evaluateRules(rules *policy.Policy, node *inode, now int64) policy.Objective {
-	attributes := node.getPolicyAttributes()
+func (v *View) evaluateRules(rules *policy.Policy, node *inode, attributes policy.Attributes, now int64) policy.Objective {
 	if node.isLinked() && node.HardLinked {
 		return rules.EvaluateEntries(v.scanScopes(rules, node), attributes, now)
 	}

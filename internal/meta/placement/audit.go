@@ -22,20 +22,33 @@ type listedCopies struct {
 
 // findLostCopies asks the volumes about copies, and returns those that were not confirmed.
 func (r *reconciler) findLostCopies(ctx context.Context, copies []listedCopies, verify bool) ([]listedCopies, error) {
-	chunks := make([]*pb.Chunk, len(copies))
+	topology, indexesByReader := r.getTopology(), map[core.Location][]int{}
 	for index, listed := range copies {
-		chunks[index] = volumeclient.DescribeChunk(listed.plan.chunk, listed.locations)
+		var bucketReader core.Location
+		if allowed := listed.file.objective.Allowed; verify && listed.locations.Contains(core.LocationBucket) && !allowed.Contains(topology.self) {
+			// No byte may pass through this site.
+			bucketReader = chooseLocation(cmp.Or(allowed&topology.reachable&^bucketSet, allowed&^bucketSet, bucketSet), 0)
+		}
+		indexesByReader[bucketReader] = append(indexesByReader[bucketReader], index)
 	}
-	confirm := r.volumes.Confirm
-	if verify {
-		confirm = r.volumes.Verify
-	}
-	confirmations, err := confirm(ctx, chunks)
-	if err != nil {
-		return nil, err
-	}
-	for index, confirmed := range confirmations {
-		copies[index].locations &^= confirmed
+	for bucketReader, indexes := range indexesByReader {
+		var chunks []*pb.Chunk
+		for _, index := range indexes {
+			chunks = append(chunks, volumeclient.DescribeChunk(copies[index].plan.chunk, copies[index].locations))
+		}
+		var confirmations []core.LocationSet
+		var err error
+		if verify && bucketReader != core.LocationBucket {
+			confirmations, err = r.volumes.VerifyThrough(ctx, chunks, bucketReader)
+		} else {
+			confirmations, err = r.volumes.Confirm(ctx, chunks)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for position, confirmed := range confirmations {
+			copies[indexes[position]].locations &^= confirmed
+		}
 	}
 	return slices.DeleteFunc(copies, func(listed listedCopies) bool { return listed.locations == 0 }), nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -78,17 +79,36 @@ func (s *pinSet) listPinsLocked() []*pb.PrefetchPin {
 }
 
 // getPinDuration returns how long the volumes should keep f cached, or zero. A pin applies to any of its names.
-func (s *pinSet) getPinDuration(f *file) time.Duration {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	endTime := max(f.readTime, s.getEndTimeLocked(f.path))
-	for _, linkPath := range f.linkPaths {
-		endTime = max(endTime, s.getEndTimeLocked(linkPath))
+func (r *reconciler) getPinDuration(f *file) time.Duration {
+	endTime := max(f.readTime, r.pins.getEndTime(f.path))
+	if f.inode.GetLinkCount() > 1 && !f.isDirectory() {
+		endTime = max(endTime, r.getLinkPinEndTime(core.InodeID(f.inode.GetId())))
 	}
 	return min(time.Duration(endTime-f.readTime), pinLeaseDuration)
 }
 
-func (s *pinSet) getEndTimeLocked(filePath string) int64 {
+// getLinkPinEndTime reads one name of id at a time. After a failure, the next renewal of the pins reads them again.
+func (r *reconciler) getLinkPinEndTime(id core.InodeID) (endTime int64) {
+	pins := r.pins.listPins()
+	if len(pins) == 0 {
+		return 0
+	}
+	_, _ = namespace.ReadView(r.options.View, func(view *namespace.View) (string, error) {
+		return view.FindPath(id, func(linkPath string) bool {
+			for _, pin := range pins {
+				if core.IsWithin(linkPath, string(pin.GetPath())) {
+					endTime = max(endTime, pin.GetEndTime())
+				}
+			}
+			return false
+		})
+	})
+	return endTime
+}
+
+func (s *pinSet) getEndTime(filePath string) int64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
 	endTime := s.endTimeByPath["/"]
 	for ; len(s.endTimeByPath) > 0 && len(filePath) > 1; filePath = path.Dir(filePath) {
 		endTime = max(endTime, s.endTimeByPath[filePath])

@@ -20,8 +20,7 @@ var (
 // file is an inode together with everything that decides its placement.
 type file struct {
 	inode     *pb.Inode
-	path      string   // One of its names; for a deleted inode, its last.
-	linkPaths []string // All its names. A tree walk omits them for a file that has only one.
+	path      string // One of its names; see namespace.View.GetPresentPath.
 	objective policy.Objective
 	current   *pb.Version // Nil for a deleted inode and for anything but a regular file.
 	retained  []*pb.Chunk // The chunks that only superseded or deleted versions name.

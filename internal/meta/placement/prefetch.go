@@ -123,7 +123,7 @@ func (r *reconciler) visitRemoteFiles(ctx context.Context, root core.InodeID, re
 				reporter.addFile(f, errSiteExcluded)
 				continue
 			}
-			w := work{file: f, class: classHigh, pinDuration: r.pins.getPinDuration(f)}
+			w := work{file: f, class: classHigh, pinDuration: r.getPinDuration(f)}
 			for _, chunk := range f.current.GetChunks() {
 				if core.GetLocations(chunk)&inlineSet.With(r.site.Location()) == 0 {
 					w.prefetches = append(w.prefetches, chunkPlan{chunk: chunk})

@@ -134,7 +134,7 @@ func (r *reconciler) listPendingDirectories() []uint64 {
 }
 
 func (r *reconciler) planWork(f *file) work {
-	return r.getTopology().planWork(f, r.pins.getPinDuration(f))
+	return r.getTopology().planWork(f, r.getPinDuration(f))
 }
 
 func newQueueEntry(f *file, failureCount uint32) queueEntry {

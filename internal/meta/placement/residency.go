@@ -86,7 +86,7 @@ func (r *residencyRemoval) removeForbiddenBytes(ctx context.Context, state *site
 	}
 	// Mounts go first: until one knows the rules, its reads can refill the volumes' caches.
 	if r.options.GetPurgedPolicyRevision() < r.revision {
-		return errors.New("a mount has not yet purged its cache, or is saving a file that it opened before the rule")
+		return errors.New("a mount has not yet purged its cache, has a file open since before the rule, or keeps a failed save of one (see `shotfs errors`)")
 	}
 	if r.barrier == nil {
 		if err := r.scanConfinedFiles(ctx); err != nil {

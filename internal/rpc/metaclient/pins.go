@@ -60,6 +60,16 @@ func (s *PinSet) Remove(pin Pin) {
 	}
 }
 
+// ListInodes returns the inode of each pin.
+func (s *PinSet) ListInodes() (ids []core.InodeID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for pin := range s.counts {
+		ids = append(ids, pin.Inode)
+	}
+	return ids
+}
+
 // buildReport lists the pins, and from then on refuses others from before index.
 func (s *PinSet) buildReport(index uint64) []*pb.Pin {
 	if s == nil {
