@@ -16,7 +16,13 @@ const outageProbeInterval = 400 * time.Millisecond
 // Sync commits the file if it is dirty, and returns once the version is durable. It fails after
 // save_timeout without progress. The client then keeps the bytes as a failed save, which the next
 // Sync retries. Meanwhile the file can be read and written. Such writes belong to the next commit.
-func (f *File) Sync(ctx context.Context) error { return f.syncWithSaveTimeout(ctx, true) }
+func (f *File) Sync(ctx context.Context) error {
+	wasDirty := f.IsDirty()
+	if err := f.syncWithSaveTimeout(ctx, true); err != nil || wasDirty {
+		return err
+	}
+	return f.client.protectUnchangedFile(ctx, f.GetEntry().Inode)
+}
 
 // SyncNewChanges is Sync for the release of a descriptor, for which no application
 // waits. If nothing was written since a save failed, it returns that error again.

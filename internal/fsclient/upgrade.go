@@ -159,6 +159,22 @@ func (s *save) protectCurrentVersion(ctx context.Context) error {
 	return c.protectFile(ctx, entry.Inode, objective.PlaceOn, s.store.progress, func(chunk *pb.Chunk) bool { return unprotected[string(chunk.GetId())] })
 }
 
+// protectUnchangedFile is protectCurrentVersion for a sync that commits nothing.
+func (c *Client) protectUnchangedFile(ctx context.Context, inode *pb.Inode) error {
+	if !slices.ContainsFunc(inode.GetVersion().GetChunks(), hasSingleLocation) || c.options.Endpoint.Identity().ReadOnly {
+		return nil
+	}
+	store := newChunkStore(c, func(ctx context.Context) (*observation, error) {
+		return c.readTargetByInode(ctx, core.InodeID(inode.GetId()), Link{}, int64(inode.GetVersion().GetSize()), false)
+	})
+	if _, err := store.refreshObservation(ctx); core.IsNotFound(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return (&save{store: store}).protectCurrentVersion(ctx)
+}
+
 // sealRewrite returns a save that replaces the version of inode with the same bytes. The caller closes its content.
 func (c *Client) sealRewrite(store *chunkStore, inode *pb.Inode) *save {
 	buffer := c.buffers.NewBuffer(store, inode.GetVersion())

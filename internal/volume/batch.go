@@ -37,8 +37,8 @@ func (s *server) ReplicateBatch(ctx context.Context, batch *pb.ChunkBatch) (*pb.
 	if err := validateBatch(ctx, batch); err != nil {
 		return nil, err
 	}
-	byteCount := int64(getBatchSize(batch))
-	if err := s.replicateMemory.Acquire(ctx, byteCount); err != nil {
+	byteCount := getBatchSize(batch)
+	if err := s.replicateMemory.Acquire(ctx, batch.GetTrafficClass(), byteCount); err != nil {
 		return nil, err
 	}
 	defer s.replicateMemory.Release(byteCount)

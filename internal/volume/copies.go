@@ -211,10 +211,10 @@ func (s *server) ReplicateChunk(ctx context.Context, request *pb.ReplicateChunkR
 }
 
 func (s *server) replicateChunk(ctx context.Context, source chunkRange, target core.Location) error {
-	if err := s.replicateMemory.Acquire(ctx, int64(source.length)); err != nil {
+	if err := s.replicateMemory.Acquire(ctx, source.class, source.length); err != nil {
 		return err
 	}
-	defer s.replicateMemory.Release(int64(source.length))
+	defer s.replicateMemory.Release(source.length)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	source.retainUntil = ctx.Done()

@@ -21,10 +21,10 @@ func (s *server) CopyChunkOffSite(ctx context.Context, request *pb.SaveChunkRequ
 	}
 	// A site that a new rule excludes may move out what it holds.
 	source := newChunkRange(request.GetChunk(), allowed.With(s.location), classBacklog)
-	if err := s.replicateMemory.Acquire(ctx, int64(source.length)); err != nil {
+	if err := s.replicateMemory.Acquire(ctx, source.class, source.length); err != nil {
 		return nil, err
 	}
-	defer s.replicateMemory.Release(int64(source.length))
+	defer s.replicateMemory.Release(source.length)
 	content, err := s.readCopy(ctx, source, store.Stamp{Lease: lease})
 	if err != nil {
 		return nil, err

@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
+	"github.com/tallowmere/shotfs/internal/rpc/pacer"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/internal/volume/tracker"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -50,7 +51,9 @@ type server struct {
 	mirrors     *semaphore.Weighted
 	cloneMemory *semaphore.Weighted
 
-	saveMemory, siteStoreMemory, nodeStoreMemory, replicateMemory, stragglerMemory, rebuildMemory *semaphore.Weighted
+	saveMemory, siteStoreMemory, nodeStoreMemory, stragglerMemory, rebuildMemory *semaphore.Weighted
+
+	replicateMemory *pacer.Budget
 
 	senders        senderGate
 	rebuildMutexes [256]sync.Mutex // By core.ChunkID.GetShard.
@@ -90,7 +93,7 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 		cloneMemory:     semaphore.NewWeighted(cloneMemoryLimit),
 		siteStoreMemory: semaphore.NewWeighted(siteStoreMemoryLimit),
 		nodeStoreMemory: semaphore.NewWeighted(nodeStoreMemoryLimit),
-		replicateMemory: semaphore.NewWeighted(linkMemory * 3 / 4), // Below that of fetches, which replication retains.
+		replicateMemory: pacer.NewBudget(int(linkMemory * 3 / 4)), // Below that of fetches, which replication retains.
 		stragglerMemory: semaphore.NewWeighted(stragglerMemoryLimit),
 		rebuildMemory:   semaphore.NewWeighted(rebuildMemoryLimit),
 	}
