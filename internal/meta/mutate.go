@@ -17,6 +17,9 @@ func (s *server) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.Mutatio
 }
 
 func (s *server) mutateAs(ctx context.Context, identity transport.Identity, mutation *pb.Mutation) (*pb.MutationResult, error) {
+	if err := namespace.SanitizeMutation(mutation); err != nil {
+		return nil, markNotExecuted(err)
+	}
 	execute := s.executeMutation
 	if mutation.GetGrantLease() != nil || mutation.GetEndLease() != nil {
 		execute = s.changeLease
@@ -99,10 +102,16 @@ func (s *server) prepareMutation(view *namespace.View, mutation *pb.Mutation) er
 		if err != nil {
 			return err
 		}
+		if err := newPolicy.CheckExpandedSize(); err != nil {
+			return err
+		}
 		if err := policy.CheckClusterVersion(request.GetSource(), s.getClusterVersion()); err != nil {
 			return err
 		}
 		return newPolicy.CheckLocations(s.endpoint.Config().GetLocations())
+	}
+	if addition := mutation.GetAddSite(); addition != nil {
+		return view.CheckSiteAddition(addition)
 	}
 	if !mutation.GetDurable() {
 		return nil

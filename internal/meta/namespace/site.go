@@ -214,7 +214,10 @@ func (p *planner) planAddSite(request *pb.AddSite) error {
 		return nil
 	}
 	p.addEffect(&pb.Effect{Change: &pb.Effect_AddSite{AddSite: request}})
-	return checkNewSite(p.listSites(), request.GetSite(), request.GetName())
+	if err := checkNewSite(p.listSites(), request.GetSite(), request.GetName()); err != nil || !p.hasClusterVersion(core.ClusterVersion4) {
+		return err
+	}
+	return p.planPolicyRebinding(p.listSitesAfter(request))
 }
 
 func (t *transaction) addSite(effect *pb.AddSite) {

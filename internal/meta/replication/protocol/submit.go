@@ -123,6 +123,9 @@ func (t *task) commitAsOwner(mutation *pb.Mutation) (outcome, error) {
 	}
 	var holds holdList
 	defer t.releaseHolds(&holds)
+	if err := namespace.SanitizeMutation(mutation); err != nil { // A site with an older build forwards it unchecked.
+		return outcome{}, err
+	}
 	for {
 		if err := t.checkServing(); err != nil {
 			return outcome{}, err
