@@ -150,6 +150,12 @@ func (c *Client) checkNoUnnamedChildren(state nameState) error {
 
 // Remove implements unlink or, with isDirectory, rmdir.
 func (c *Client) Remove(ctx context.Context, link Link, isDirectory bool) error {
+	return c.RemoveExpectedInode(ctx, link, isDirectory, 0)
+}
+
+// RemoveExpectedInode is Remove that fails with core.KindConflict if expectedInode is nonzero and link names another.
+// Below cluster version 4 it is Remove.
+func (c *Client) RemoveExpectedInode(ctx context.Context, link Link, isDirectory bool, expectedInode core.InodeID) error {
 	unlockNames, err := c.nameLocks.lockNames(ctx, link)
 	if err != nil {
 		return err
@@ -176,7 +182,7 @@ func (c *Client) Remove(ctx context.Context, link Link, isDirectory bool) error 
 	defer unlock()
 	isLocalName := state.committed == nil && len(state.drafts) > 0 && !slices.ContainsFunc(state.drafts, func(file *File) bool { return file.base != nil })
 	if !isLocalName {
-		operation := &pb.Mutation_RemoveEntry{RemoveEntry: &pb.RemoveEntry{Link: link.encode(), Directory: isDirectory}}
+		operation := &pb.Mutation_RemoveEntry{RemoveEntry: &pb.RemoveEntry{Link: link.encode(), Directory: isDirectory, ExpectedInode: uint64(expectedInode)}}
 		if _, err := c.submitMutation(ctx, &pb.Mutation{Operation: operation}); err != nil {
 			return err
 		}
@@ -197,6 +203,8 @@ func (c *Client) markUnlinked(ctx context.Context, state nameState) {
 // RenameOptions are the flags of renameat2.
 type RenameOptions struct {
 	NoReplace, Exchange bool
+	// ExpectedDestination is the expectedInode of RemoveExpectedInode.
+	ExpectedDestination core.InodeID
 }
 
 // Rename commits this client's writes to source, moves it atomically, and returns
@@ -256,6 +264,7 @@ func (c *Client) commitRename(ctx context.Context, from, to nameState, options R
 	}
 	defer unlock()
 	rename := &pb.RenameEntry{Source: from.link.encode(), Destination: to.link.encode(), NoReplace: options.NoReplace, Exchange: options.Exchange}
+	rename.ExpectedDestinationInode = uint64(options.ExpectedDestination)
 	if err := c.submitRename(ctx, rename, isDurable); err != nil {
 		return err
 	}

@@ -158,12 +158,17 @@ func (fs *fileSystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name strin
 
 func (fs *fileSystem) answerRemoval(header *fuse.InHeader, name string, isDirectory bool) fuse.Status {
 	request := fs.newEntryRequest(header, name, nil)
-	child := fs.findSubdirectory(request)
+	child, removal := fs.findSubdirectory(request), directoryRemoval{}
+	if isDirectory {
+		removal = fs.planDirectoryRemoval(request)
+	}
 	return fs.changeName(nameChange{
 		operation: proc.NameRemove, caller: header.Caller, names: request.listNames(), removedDirectory: child,
 		commitsUnlocked: !isDirectory && child == nil && (fs.isRemote(request.parent) || fs.isRemote(fs.findAnsweredNode(request))),
 		validate:        func() fuse.Status { return fs.validateRemoval(request) },
-		commit:          func() (nameResult, fuse.Status) { return nameResult{}, fs.removeEntry(request, child, isDirectory) },
+		commit: func() (nameResult, fuse.Status) {
+			return nameResult{}, fs.removeEntry(request, child, isDirectory, removal)
+		},
 	}, nil, nil)
 }
 
@@ -198,14 +203,14 @@ func (fs *fileSystem) findSubdirectory(request entryRequest) *node {
 }
 
 // removeEntry takes the result of findSubdirectory as child.
-func (fs *fileSystem) removeEntry(request entryRequest, child *node, isDirectory bool) fuse.Status {
+func (fs *fileSystem) removeEntry(request entryRequest, child *node, isDirectory bool, removal directoryRemoval) fuse.Status {
 	if child != nil {
 		fs.runLocked(func() { child.directory.isBeingRemoved = true })
 	}
 	ctx, cancel := fs.withCaller(request.thread)
 	defer cancel()
 	removed := fs.findAnsweredNode(request)
-	err := fs.client.Remove(ctx, request.getLink(), isDirectory)
+	err := fs.client.RemoveExpectedInode(ctx, request.getLink(), isDirectory, removal.expectedInode)
 	fs.expireFileAttributes(request, removed)
 	fs.runLocked(func() {
 		if err == nil && isDirectory {
@@ -219,6 +224,9 @@ func (fs *fileSystem) removeEntry(request entryRequest, child *node, isDirectory
 			fs.blockEntryLocked(child) // It still has a parent if the removal failed.
 		}
 	})
+	if status := fs.finishDirectoryRemoval(request.thread, removal, err); !status.Ok() {
+		return status
+	}
 	return fs.reportEntryError(request, "remove", err)
 }
 

@@ -21,20 +21,24 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 	for _, n := range []*node{fs.findAnsweredNode(source), fs.findAnsweredNode(destination)} {
 		movesDirectory = movesDirectory || n != nil && n.directory != nil
 	}
+	var removal directoryRemoval
 	if options.Exchange {
 		replaced = nil
+	} else {
+		removal = fs.planDirectoryRemoval(destination)
+		options.ExpectedDestination = removal.expectedInode
 	}
 	return fs.changeName(nameChange{
 		operation: proc.NameRename, caller: input.Caller, names: append(source.listNames(), destination.listNames()...),
 		removedDirectory: replaced, commitsUnlocked: !movesDirectory,
 		validate: func() fuse.Status { return fs.validateRemoval(source) },
 		commit: func() (nameResult, fuse.Status) {
-			return nameResult{}, fs.renameEntry(source, destination, options, movesDirectory)
+			return nameResult{}, fs.renameEntry(source, destination, options, movesDirectory, removal)
 		},
 	}, nil, nil)
 }
 
-func (fs *fileSystem) renameEntry(source, destination entryRequest, options fsclient.RenameOptions, movesDirectory bool) fuse.Status {
+func (fs *fileSystem) renameEntry(source, destination entryRequest, options fsclient.RenameOptions, movesDirectory bool, removal directoryRemoval) fuse.Status {
 	drafts, replacedNode := fs.findDraftNodes(source.parent, source.name), fs.findAnsweredNode(destination)
 	movedNodes := append([]*node{fs.findAnsweredNode(source)}, drafts...)
 	var exchangedDrafts []*node
@@ -47,7 +51,11 @@ func (fs *fileSystem) renameEntry(source, destination entryRequest, options fscl
 	}
 	ctx, cancel := fs.withCallerUnlessSaving(source.thread, len(drafts) > 0 || options.Exchange)
 	defer cancel()
-	if err := fs.client.Rename(ctx, source.getLink(), destination.getLink(), options); err != nil {
+	err := fs.client.Rename(ctx, source.getLink(), destination.getLink(), options)
+	if status := fs.finishDirectoryRemoval(source.thread, removal, err); !status.Ok() {
+		return status
+	}
+	if err != nil {
 		return fs.reportEntryError(source, "rename", err)
 	}
 	fs.expireFileAttributes(destination, replacedNode)

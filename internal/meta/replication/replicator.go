@@ -85,6 +85,7 @@ func (r *Replicator) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { core.RunPeriodically(ctx, config.ReloadInterval, r.warmConnections) })
 	tasks.Go(func() { core.RunPeriodically(ctx, leaderPollInterval, func() { r.pollLeader(ctx) }) })
+	tasks.Go(func() { core.RunPeriodically(ctx, wanCheckInterval, func() { r.transferLeadershipIfCutOff(ctx) }) })
 	tasks.Go(func() { r.announceRestore(ctx) })
 	r.options.Group.RunWhileLeader(ctx, func(ctx context.Context) {
 		core.RunPeriodically(ctx, retryInterval, func() {
