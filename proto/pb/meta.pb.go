@@ -2136,7 +2136,8 @@ type ArchiveStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"` // A rebuild would reach this record.
 	LagRecords    uint64                 `protobuf:"varint,2,opt,name=lag_records,json=lagRecords,proto3" json:"lag_records,omitempty"`
-	Problem       string                 `protobuf:"bytes,3,opt,name=problem,proto3" json:"problem,omitempty"` // Why changes cannot be made durable, or checkpoints cannot be written.
+	Problem       string                 `protobuf:"bytes,3,opt,name=problem,proto3" json:"problem,omitempty"`                              // Why changes cannot be made durable, or checkpoints cannot be written.
+	BlocksSaves   bool                   `protobuf:"varint,10,opt,name=blocks_saves,json=blocksSaves,proto3" json:"blocks_saves,omitempty"` // Saves fail or wait because of problem.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2190,6 +2191,13 @@ func (x *ArchiveStatus) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *ArchiveStatus) GetBlocksSaves() bool {
+	if x != nil {
+		return x.BlocksSaves
+	}
+	return false
 }
 
 var File_meta_proto protoreflect.FileDescriptor
@@ -2379,12 +2387,14 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fbacklog_records\x18\a \x01(\x04R\x0ebacklogRecords\x12/\n" +
 	"\x13silence_nanoseconds\x18\b \x01(\x03R\x12silenceNanoseconds\x12-\n" +
 	"\x12outage_nanoseconds\x18\t \x01(\x03R\x11outageNanoseconds\x12\x18\n" +
-	"\aoffline\x18\x10 \x01(\bR\aofflineJ\x04\b\x06\x10\a\"f\n" +
+	"\aoffline\x18\x10 \x01(\bR\aofflineJ\x04\b\x06\x10\a\"\x89\x01\n" +
 	"\rArchiveStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1f\n" +
 	"\vlag_records\x18\x02 \x01(\x04R\n" +
 	"lagRecords\x12\x18\n" +
-	"\aproblem\x18\x03 \x01(\tR\aproblem*\x8a\x01\n" +
+	"\aproblem\x18\x03 \x01(\tR\aproblem\x12!\n" +
+	"\fblocks_saves\x18\n" +
+	" \x01(\bR\vblocksSaves*\x8a\x01\n" +
 	"\x0eWatchEventType\x12 \n" +
 	"\x1cWATCH_EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16WATCH_EVENT_TYPE_SAVED\x10\x01\x12\x1c\n" +

@@ -2284,11 +2284,12 @@ func (x *SetOwner) GetSite() uint32 {
 
 // SetNodeState drains or removes a node of the site that receives it.
 type SetNodeState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	State         NodeState              `protobuf:"varint,2,opt,name=state,proto3,enum=shotfs.v1.NodeState" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Node            string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	State           NodeState              `protobuf:"varint,2,opt,name=state,proto3,enum=shotfs.v1.NodeState" json:"state,omitempty"`
+	CheckedRevision uint64                 `protobuf:"varint,3,opt,name=checked_revision,json=checkedRevision,proto3" json:"checked_revision,omitempty"` // If set, fail with KindConflict unless SiteState.revision equals it. The leader does not store it.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SetNodeState) Reset() {
@@ -2333,6 +2334,13 @@ func (x *SetNodeState) GetState() NodeState {
 		return x.State
 	}
 	return NodeState_NODE_STATE_ACTIVE
+}
+
+func (x *SetNodeState) GetCheckedRevision() uint64 {
+	if x != nil {
+		return x.CheckedRevision
+	}
+	return 0
 }
 
 type AddSite struct {
@@ -3160,10 +3168,11 @@ const file_mutation_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\fR\x06source\"6\n" +
 	"\bSetOwner\x12\x16\n" +
 	"\x06inodes\x18\x01 \x03(\x04R\x06inodes\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\rR\x04site\"N\n" +
+	"\x04site\x18\x02 \x01(\rR\x04site\"y\n" +
 	"\fSetNodeState\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05state\"1\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05state\x12)\n" +
+	"\x10checked_revision\x18\x03 \x01(\x04R\x0fcheckedRevision\"1\n" +
 	"\aAddSite\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"e\n" +
