@@ -77,11 +77,17 @@ func (c *Client) openUnnamed(ctx context.Context, entry *Entry, options OpenOpti
 }
 
 // pinEntry pins the version of entry or, if that is no longer possible, the current version.
-func (c *Client) pinEntry(ctx context.Context, entry *Entry) (pinned *Entry, err error) {
+func (c *Client) pinEntry(ctx context.Context, entry *Entry) (*Entry, error) {
 	for entry.index == 0 || !c.pins.TryAdd(getPin(entry.Inode), entry.index) {
-		entry, err = c.queryEntry(ctx, entry.Link, metaclient.NewInodeQuery(entry.ID()))
+		reportedIndex := c.pins.GetReportedIndex()
+		current, err := c.queryEntry(ctx, entry.Link, metaclient.NewInodeQuery(entry.ID()))
 		if err != nil {
 			return nil, err
+		}
+		if current.index < reportedIndex {
+			c.pins.ResetReportedIndex()
+		} else {
+			entry = current
 		}
 	}
 	return entry, nil

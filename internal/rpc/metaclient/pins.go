@@ -35,6 +35,20 @@ func (s *PinSet) TryAdd(pin Pin, index uint64) bool {
 	return true
 }
 
+// GetReportedIndex returns the lowest index that TryAdd accepts.
+func (s *PinSet) GetReportedIndex() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.reportedIndex
+}
+
+// ResetReportedIndex follows a recovery of the site, which has ended the lease of the last report and lowered the Raft index.
+func (s *PinSet) ResetReportedIndex() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.reportedIndex = 0
+}
+
 // Add pins a version that the client has just committed. If another client
 // superseded it before the last report, the pin may come too late.
 func (s *PinSet) Add(pin Pin) {
