@@ -74,6 +74,7 @@ func (f *File) pinExtent(offset int64) (extent content.Extent, pin metaclient.Pi
 // replaceRange makes destination a hole, and fills that with the chunk of extent if it has one.
 // It returns false if the chunk must be written instead.
 func (f *File) replaceRange(ctx context.Context, destination content.Range, source content.Source, extent content.Extent, pin metaclient.Pin) (bool, error) {
+	f.saveBeforeMixing(ctx, content.Change{Kind: content.KindWrite})
 	f.lock()
 	defer f.publishAndUnlock()
 	if extent.Chunk != nil && !f.canBorrow(ctx, extent.Chunk, destination) {

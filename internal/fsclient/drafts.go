@@ -20,6 +20,7 @@ type draftState struct {
 	isDirty bool
 	// isRewritten means that an uncommitted change is not an append.
 	isRewritten bool
+	canMerge    bool
 	// replacesContent is false for a create without O_TRUNC or writes, which yields to an existing file.
 	replacesContent bool
 	// contentVersionID is the committed version that has the content of a clean draft, if any does.

@@ -145,7 +145,7 @@ func (f *File) publishState() {
 	}
 	f.state.Store(&draftState{
 		entry: entry, isNamed: f.base != nil, isDirty: f.isDirty(), replacesContent: f.content.IsChanged(), contentVersionID: f.contentVersionID,
-		isRewritten: f.content.IsRewritten(),
+		isRewritten: f.content.IsRewritten(), canMerge: f.canMerge(),
 	})
 	f.updateSavedCount()
 	if key != f.tableKey {
@@ -215,6 +215,11 @@ func (f *File) WriteAt(ctx context.Context, data []byte, offset int64) error {
 	return f.changeContent(ctx, content.Change{Kind: content.KindWrite, Offset: offset, Data: data})
 }
 
+// WriteMappedPages is WriteAt for whole pages of a shared mapping.
+func (f *File) WriteMappedPages(ctx context.Context, data []byte, offset int64) error {
+	return f.changeContent(ctx, content.Change{Kind: content.KindWrite, Offset: offset, Data: data, IsMapped: true})
+}
+
 // Append writes data at the end of the file. If appends are the only writes since
 // the last commit, the owner appends them to whichever version is current then.
 func (f *File) Append(ctx context.Context, data []byte) error {
@@ -224,9 +229,11 @@ func (f *File) Append(ctx context.Context, data []byte) error {
 // AppendPart is Append for data that may be followed by more of the same call. No commit starts
 // while isInProgress returns true for the time since then, so no other client's append can split that call.
 func (f *File) AppendPart(ctx context.Context, data []byte, isInProgress func(age time.Duration) bool) error {
+	change := content.Change{Kind: content.KindAppend, Data: data}
+	f.saveBeforeMixing(ctx, change)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	err := f.applyOrDeferChange(ctx, content.Change{Kind: content.KindAppend, Data: data})
+	err := f.applyOrDeferChange(ctx, change)
 	if appendTime := time.Now(); err == nil {
 		f.isAppendInProgress = func() bool { return isInProgress(time.Since(appendTime)) }
 	}
@@ -246,6 +253,7 @@ func (f *File) PunchHole(ctx context.Context, offset, length int64) error {
 // changeContent applies change. A failure other than a refusal of its arguments also fails every later commit, as does
 // a write past the size limit: applications ignore write errors, and their incomplete file must not replace a complete one.
 func (f *File) changeContent(ctx context.Context, change content.Change) error {
+	f.saveBeforeMixing(ctx, change)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.applyOrDeferChange(ctx, change)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
@@ -38,11 +39,11 @@ func (c *changedRanges) removeRange(byteRange content.Range) {
 // lockedRanges tracks the changes of a draft, and the locks under which they were made.
 // The first change after a commit resets it.
 type lockedRanges struct {
-	// These two are guarded like File.content.
-	changes changedRanges
+	changes changedRanges // Guarded like File.content.
 	// usesRangeLocks means that this client held a lock on a part of the file during
 	// a change. It is never reset: after a merge the content lacks the other clients' ranges.
-	usesRangeLocks bool
+	usesRangeLocks atomic.Bool
+	isAppending    atomic.Bool // The latest change was an append.
 
 	mutex sync.Mutex
 	// lease is that of an exclusive lock during a change, until that lock is released.
@@ -85,16 +86,19 @@ func (f *File) hasLostLockChanges(currentLease *metaclient.Lease) bool {
 	return f.content.IsChanged() && lease != nil && lease != currentLease
 }
 
-// hasFailedUnlockChanges is false for appends, which undo no other holder's work.
-func (f *File) hasFailedUnlockChanges() bool {
+// HasFailedUnlock reports whether an unlock has failed to save the latest changes.
+func (f *File) HasFailedUnlock() bool {
 	_, failedUnlocks := f.ranges.getLockState()
-	return f.content.IsRewritten() && len(failedUnlocks) > 0
+	return len(failedUnlocks) > 0
 }
+
+// hasFailedUnlockChanges is false for appends, which undo no other holder's work.
+func (f *File) hasFailedUnlockChanges() bool { return f.content.IsRewritten() && f.HasFailedUnlock() }
 
 // canMerge reports whether the next commit applies the changes to the current version instead of replacing it.
 func (f *File) canMerge() bool {
 	changes := &f.ranges.changes
-	return f.content.IsRewritten() && f.base != nil && changes.keptSize > 0 && (f.ranges.usesRangeLocks || changes.isExtension())
+	return f.content.IsRewritten() && f.base != nil && changes.keptSize > 0 && (f.ranges.usesRangeLocks.Load() || changes.isExtension())
 }
 
 // trackChange precedes each change of the content.
@@ -115,22 +119,23 @@ func (f *File) trackChange(ctx context.Context, change content.Change) error {
 			ranges.lease = locks.lease
 		}
 	})
-	ranges.usesRangeLocks = ranges.usesRangeLocks || len(locks.partial) > 0
+	usesRangeLocks := ranges.usesRangeLocks.Load() || len(locks.partial) > 0
+	ranges.usesRangeLocks.Store(usesRangeLocks)
 	switch {
 	case change.Kind == content.KindTruncate:
 		if change.Offset < f.content.Size() || change.Offset == 0 { // O_TRUNC also empties a version that this draft has not seen.
 			changes.keptSize = min(changes.keptSize, change.Offset)
 		}
 		changes.minSize = change.Offset
-	case change.Kind == content.KindWrite && ranges.usesRangeLocks:
+	case change.IsMapped && usesRangeLocks:
 		return f.trackMappedWrite(ctx, change)
 	default:
 		changes.written = changes.written.Add(getWrittenRange(change))
 	}
-	if change.Kind == content.KindPunchHole && ranges.usesRangeLocks {
+	if change.Kind == content.KindPunchHole && usesRangeLocks {
 		f.content.MarkRewritten() // The current version may have bytes where the content has a hole.
 	}
-	if !ranges.usesRangeLocks && len(changes.written) > maxUnlockedRangeCount {
+	if !usesRangeLocks && len(changes.written) > maxUnlockedRangeCount {
 		changes.written, changes.keptSize = content.RangeSet{wholeFile}, 0
 	}
 	return nil

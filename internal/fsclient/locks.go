@@ -36,21 +36,21 @@ func (f *File) TestLock(ctx context.Context, lock *pb.Lock) (*pb.Lock, error) {
 
 // SetLock takes or releases a lock at the file's owner. A conflict gives core.KindWouldBlock.
 //
-// Taking a lock moves the file to the current version, unless it has uncommitted
-// writes that replace that version anyway; hasMoved reports a change of content, and
-// the caller must then call FinishMove.
-// Releasing a lock first commits what was written under it.
+// Taking a lock moves the file to the current version, by the rules of selectMoveRule.
+// hasMoved reports a change of content, and the caller must then call FinishMove.
+// Releasing an exclusive lock first commits the file's drafts.
 func (f *File) SetLock(ctx context.Context, lock *pb.Lock) (hasMoved bool, err error) {
 	return f.SetLockWithDrafts(ctx, lock, func() ([]*File, error) {
 		return sortFiles(append([]*File{f}, f.client.drafts.findByInode(f.GetEntry().ID())...)), nil
-	})
+	}, func() {})
 }
 
 // DraftSelector returns the drafts that have a lock holder's writes. They are committed even if it also returns an error.
 type DraftSelector func() ([]*File, error)
 
-// SetLockWithDrafts is SetLock for a client with several users. The end of an exclusive lock commits only the result of selectDrafts.
-func (f *File) SetLockWithDrafts(ctx context.Context, lock *pb.Lock, selectDrafts DraftSelector) (hasMoved bool, err error) {
+// SetLockWithDrafts is SetLock for a client with several users. The end of an exclusive lock commits only the
+// result of selectDrafts. beforeDrop runs, with f locked, before a move drops uncommitted changes or undoes Abandon.
+func (f *File) SetLockWithDrafts(ctx context.Context, lock *pb.Lock, selectDrafts DraftSelector, beforeDrop func()) (hasMoved bool, err error) {
 	if lock.GetType() == pb.LockType_LOCK_TYPE_UNLOCK {
 		return false, f.releaseLock(context.WithoutCancel(ctx), lock, selectDrafts)
 	}
@@ -65,7 +65,7 @@ func (f *File) SetLockWithDrafts(ctx context.Context, lock *pb.Lock, selectDraft
 	if err := f.client.tryLock(ctx, f.GetEntry().ID(), lock); err != nil {
 		return false, err
 	}
-	hasMoved, err = f.moveToCurrentVersion(context.WithoutCancel(ctx), lock)
+	hasMoved, err = f.moveToCurrentVersion(context.WithoutCancel(ctx), lock, beforeDrop)
 	if err != nil {
 		f.RevertLock(ctx, lock)
 	}
@@ -222,7 +222,7 @@ func (f *File) commitName(ctx context.Context) error {
 		return err
 	}
 	defer f.publishAndUnlock()
-	if f.base != nil || f.isUnlinked {
+	if f.base != nil || f.isUnlinked || f.isAbandoned {
 		return nil
 	}
 	request := f.buildRequest(0)

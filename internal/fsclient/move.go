@@ -20,7 +20,7 @@ type staleContent struct {
 }
 
 // moveToCurrentVersion follows the grant of lock.
-func (f *File) moveToCurrentVersion(ctx context.Context, lock *pb.Lock) (hasMoved bool, err error) {
+func (f *File) moveToCurrentVersion(ctx context.Context, lock *pb.Lock, beforeDrop func()) (hasMoved bool, err error) {
 	saveContext, cancel := f.withOutageProbe(ctx)
 	defer cancel()
 	if err := f.lockWithContext(saveContext); err != nil {
@@ -46,7 +46,7 @@ func (f *File) moveToCurrentVersion(ctx context.Context, lock *pb.Lock) (hasMove
 			return false, nil
 		}
 		if rule != moveAfterCommit || !f.isDirty() || f.isUnlinked {
-			err := f.moveContent(saveContext, current, rule, lock)
+			err := f.moveContent(saveContext, current, rule, lock, beforeDrop)
 			return err == nil, err
 		}
 		if err := f.commitDraft(saveContext); err != nil {
@@ -69,9 +69,9 @@ const (
 func (f *File) selectMoveRule(lock *pb.Lock) moveRule {
 	isWritten := func(locked content.Range) bool { return len(f.ranges.changes.written.Intersect(locked)) > 0 }
 	switch {
-	case f.isClosed, f.isAbandoned && f.content.IsRewritten():
+	case f.isClosed:
 		return moveNever
-	case f.hasLostLockChanges(f.client.lease.Load()):
+	case f.isAbandoned, f.hasLostLockChanges(f.client.lease.Load()):
 		return moveWithoutChanges
 	case f.hasFailedUnlockChanges() && f.canMerge() && f.writeError == nil && slices.ContainsFunc(f.listEarlierRanges(lock), isWritten):
 		return moveWithLockedChanges
@@ -86,7 +86,7 @@ func (f *File) selectMoveRule(lock *pb.Lock) moveRule {
 }
 
 // moveContent replaces the content with the version of current, or a newer one.
-func (f *File) moveContent(ctx context.Context, current *Entry, rule moveRule, lock *pb.Lock) error {
+func (f *File) moveContent(ctx context.Context, current *Entry, rule moveRule, lock *pb.Lock, beforeDrop func()) error {
 	if rule == moveWithoutChanges {
 		_ = f.commitDraft(ctx) // checkLocks refuses it, which keeps the bytes as a failed save.
 	}
@@ -96,6 +96,11 @@ func (f *File) moveContent(ctx context.Context, current *Entry, rule moveRule, l
 		return err
 	}
 	if rule == moveAfterCommit || rule == moveWithoutChanges {
+		if f.isAbandoned || (rule == moveWithoutChanges && (f.content.IsRewritten() || f.writeError != nil)) { // CheckFailedAppends reports appends.
+			beforeDrop()
+			f.isAbandoned, f.truncation.olderDrafts = false, nil
+		}
+		f.ranges.runLocked(func() { f.ranges.failedUnlocks = nil })
 		f.keepStaleContent(f.listEarlierRanges(lock))
 		f.adoptVersion(current)
 		return nil
@@ -171,7 +176,7 @@ func (f *File) FinishMove(previousSize int64, dropCache func(previousSize int64)
 
 // refreshStaleBytes returns change with the current value of each byte that only repeats the stale content.
 func (f *File) refreshStaleBytes(ctx context.Context, change content.Change) (content.Change, error) {
-	if f.stale == nil || change.Kind != content.KindWrite {
+	if f.stale == nil || !change.IsMapped {
 		return change, nil
 	}
 	change.Data = slices.Clone(change.Data)

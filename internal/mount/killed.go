@@ -19,7 +19,7 @@ var errCallerKilled = core.Errorf(core.KindCanceled, "the caller was killed whil
 
 // withCaller returns the context of a request of thread, which ends if thread is killed. Other signals do not end it.
 func (fs *fileSystem) withCaller(thread uint32) (context.Context, context.CancelFunc) {
-	return core.CancelOnFailure(fs.ctx, killPollInterval, func() error {
+	return core.CancelOnFailure(fs.withLockCheck(thread), killPollInterval, func() error {
 		// A normal exit can leave SIGKILL pending too, and must wait for its saves.
 		if status := proc.ReadStatus(thread); status.HasPendingKill && !status.IsExiting {
 			return errCallerKilled
@@ -31,7 +31,7 @@ func (fs *fileSystem) withCaller(thread uint32) (context.Context, context.Cancel
 // withCallerUnlessSaving is withCaller for a rename or link, which must not fail the save that it may start.
 func (fs *fileSystem) withCallerUnlessSaving(thread uint32, maySave bool) (context.Context, context.CancelFunc) {
 	if maySave {
-		return fs.ctx, func() {}
+		return fs.withLockCheck(thread), func() {}
 	}
 	return fs.withCaller(thread)
 }

@@ -2,8 +2,8 @@ package mount
 
 import (
 	"cmp"
+	"context"
 	"errors"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -60,11 +60,17 @@ func (fs *fileSystem) GetLk(_ <-chan struct{}, input *fuse.LkIn, out *fuse.LkOut
 
 func (fs *fileSystem) SetLk(_ <-chan struct{}, input *fuse.LkIn) fuse.Status {
 	handle, _ := fs.getFileHandle(input.Fh)
-	n := handle.open.node
-	// close does not wait for RELEASE, but must appear to have released its locks.
-	err := fs.waitForHandles(fs.ctx, func() bool { return fs.unlockCounts[n.inode] == 0 })
+	n, lock := handle.open.node, convertLock(input)
+	err := fs.waitForHandles(fs.ctx, func() bool {
+		if fs.unlockCounts[n.inode] > 0 { // close does not wait for RELEASE, but must appear to have released its locks.
+			return false
+		}
+		handle.recordLockRequest(lock)
+		return true
+	})
 	if err == nil {
-		err = fs.setLock(handle, convertLock(input))
+		fs.handleChanged.Broadcast()
+		err = fs.setLock(fs.withLockCheck(input.Pid), handle, lock)
 	}
 	if errors.Is(err, errVersionInUse) {
 		fs.reportError(input.Pid, "lock", n, err)
@@ -86,20 +92,33 @@ func (fs *fileSystem) SetLkw(interrupted <-chan struct{}, input *fuse.LkIn) fuse
 	}
 }
 
+func getLockHolder(lock *pb.Lock) lockHolder {
+	return lockHolder{owner: lock.GetHolder(), isFlock: lock.GetFlock()}
+}
+
+func (h *fileHandle) recordLockRequest(lock *pb.Lock) {
+	if h.lockHolders == nil {
+		h.lockHolders = map[lockHolder]lockRequest{}
+	}
+	request := h.lockHolders[getLockHolder(lock)]
+	request.process = cmp.Or(lock.GetPid(), request.process)
+	h.lockHolders[getLockHolder(lock)] = request
+}
+
+// listLockersLocked returns the handles through which holder has requested a lock on inode.
+func (fs *fileSystem) listLockersLocked(inode core.InodeID, holder lockHolder) (lockers []*fileHandle) {
+	for _, handle := range fs.fileHandles {
+		if _, hasRequested := handle.lockHolders[holder]; hasRequested && handle.open.file.GetEntry().ID() == inode {
+			lockers = append(lockers, handle)
+		}
+	}
+	return lockers
+}
+
 // setLock takes, changes or releases a lock without waiting. The client commits
 // before it unlocks, and moves the file to the current version after it locks.
-func (fs *fileSystem) setLock(handle *fileHandle, lock *pb.Lock) error {
-	open := handle.open
-	holder := lockHolder{owner: lock.GetHolder(), isFlock: lock.GetFlock()}
-	fs.runLocked(func() {
-		if handle.lockHolders == nil {
-			handle.lockHolders = map[lockHolder]lockRequest{}
-		}
-		request := handle.lockHolders[holder]
-		request.process = cmp.Or(lock.GetPid(), request.process)
-		handle.lockHolders[holder] = request
-	})
-	fs.handleChanged.Broadcast()
+func (fs *fileSystem) setLock(ctx context.Context, handle *fileHandle, lock *pb.Lock) error {
+	open, holder := handle.open, getLockHolder(lock)
 	open.lockMutex.Lock()
 	defer open.lockMutex.Unlock()
 	contentFile, lockFile, err := fs.prepareLockFile(open)
@@ -108,16 +127,24 @@ func (fs *fileSystem) setLock(handle *fileHandle, lock *pb.Lock) error {
 	}
 	fs.writeDirtyPages(open.node)
 	previous := contentFile.GetEntry().Inode.GetVersion()
-	moved, err := lockFile.SetLockWithDrafts(fs.ctx, lock, fs.newDraftSelector(open, holder))
-	if err != nil {
+	moved, err := lockFile.SetLockWithDrafts(ctx, lock, fs.newDraftSelector(open, holder), func() { fs.failAuthors(open) })
+	isUnlock := lock.GetType() == pb.LockType_LOCK_TYPE_UNLOCK
+	if err == nil {
+		fs.recordGrant(handle, holder, lock)
+	} else if isUnlock {
+		fs.recordFailedUnlock(handle, err)
+	}
+	if err != nil || isUnlock {
 		return err
 	}
-	fs.recordGrant(handle, holder, lock)
-	if lockFile != contentFile && lock.GetType() != pb.LockType_LOCK_TYPE_UNLOCK {
+	if lockFile != contentFile {
 		moved = lockFile.GetEntry().Inode.GetVersion().GetId() != previous.GetId()
 	}
 	if moved {
 		err = lockFile.FinishMove(int64(previous.GetSize()), func(kernelSize int64) error { return fs.moveNode(open, kernelSize) })
+	}
+	if err == nil {
+		err = fs.clearFailure(handle)
 	}
 	if err != nil {
 		lockFile.RevertLock(fs.ctx, lock)
@@ -177,19 +204,30 @@ func (fs *fileSystem) releaseLocks(open *openFile, holder lockHolder) error {
 		}
 	})
 	unlock := &pb.Lock{Type: pb.LockType_LOCK_TYPE_UNLOCK, End: math.MaxUint64, Holder: holder.owner, Flock: holder.isFlock}
-	_, err := lockFile.SetLockWithDrafts(fs.ctx, unlock, selectDrafts)
+	_, err := lockFile.SetLockWithDrafts(fs.ctx, unlock, selectDrafts, nil)
 	return err
 }
 
 // releaseHandleLocks releases the locks that no FLUSH released: flock and OFD locks.
 func (fs *fileSystem) releaseHandleLocks(handle *fileHandle) error {
 	var holders []lockHolder
-	fs.runLocked(func() { holders = slices.Collect(maps.Keys(handle.lockHolders)) })
+	inode := handle.open.node.inode
+	fs.runLocked(func() {
+		for holder := range handle.lockHolders {
+			// The kernel names a holder by an address, which it reuses without waiting for RELEASE. A younger handle then has the lock.
+			lockers := fs.listLockersLocked(handle.open.file.GetEntry().ID(), holder)
+			if !slices.ContainsFunc(lockers, func(other *fileHandle) bool { return other.id > handle.id }) {
+				holders = append(holders, holder)
+			}
+		}
+		if len(holders) > 0 {
+			fs.unlockCounts[inode]++
+		}
+	})
 	if len(holders) == 0 {
 		return nil
 	}
-	fs.addUnlockCount(handle.open.node.inode, 1)
-	defer fs.addUnlockCount(handle.open.node.inode, -1)
+	defer fs.decrementUnlockCount(inode)
 	var err error
 	for _, holder := range holders {
 		err = errors.Join(err, fs.releaseLocks(handle.open, holder))
@@ -197,10 +235,10 @@ func (fs *fileSystem) releaseHandleLocks(handle *fileHandle) error {
 	return err
 }
 
-func (fs *fileSystem) addUnlockCount(inode core.InodeID, delta int) {
+func (fs *fileSystem) decrementUnlockCount(inode core.InodeID) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	fs.unlockCounts[inode] += delta
+	fs.unlockCounts[inode]--
 	if fs.unlockCounts[inode] == 0 {
 		delete(fs.unlockCounts, inode)
 		fs.handleChanged.Broadcast()

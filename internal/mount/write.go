@@ -39,7 +39,7 @@ func (fs *fileSystem) writeMappedPages(open *openFile, data []byte, offset int64
 	open.writebackCount.Add(1)
 	open.sizeMutex.RLock()
 	defer open.sizeMutex.RUnlock()
-	return fs.countChange(open, open.recordStore, func() error { return open.file.WriteAt(fs.ctx, data, offset) })
+	return fs.countChange(open, open.recordStore, func() error { return open.file.WriteMappedPages(fs.ctx, data, offset) })
 }
 
 // writeForCaller handles a WRITE for which the application waits, with the kernel's lock of the node.

@@ -19,6 +19,8 @@ type Change struct {
 	Offset int64  // For KindTruncate, the new size. Ignored for KindAppend.
 	Data   []byte // For KindWrite and KindAppend.
 	Length int64  // For KindPunchHole.
+	// IsMapped means that Data has whole pages of a mapping, including bytes that nobody wrote.
+	IsMapped bool
 }
 
 // ApplyChange calls the method that change stands for.

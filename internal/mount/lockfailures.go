@@ -1,0 +1,77 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
+)
+
+// A change leaves a draft by a commit. Otherwise its handle fails until it takes a new lock.
+
+var (
+	errChangesDropped = errors.New("unsaved writes of this descriptor were dropped after a kill, a lost lock or a failed unlock; see `shotfs errors`")
+	// errUnreportedDrop is errChangesDropped for a handle that may not have returned any error yet.
+	errUnreportedDrop = errors.Join(errChangesDropped)
+)
+
+// failAuthors precedes a move that drops the unsaved changes of open. An abandoned draft is in use again after it.
+func (fs *fileSystem) failAuthors(open *openFile) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for handle := range open.handles {
+		if handle.hasUnsavedChange() {
+			handle.failure = cmp.Or(handle.failure, errUnreportedDrop)
+		} else if handle.isWriter {
+			handle.failure = cmp.Or(handle.failure, open.failure)
+		}
+	}
+	if open.failure != nil {
+		open.failure = nil
+		fs.addKeyLocked(open.node, nodeKey{draftID: open.file.GetEntry().DraftID})
+	}
+}
+
+// recordFailedUnlock follows an unlock through handle that returned cause.
+func (fs *fileSystem) recordFailedUnlock(handle *fileHandle, cause error) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if handle.hasUnsavedOverwrite() && handle.open.file.HasFailedUnlock() {
+		handle.failure = cause
+	}
+}
+
+// clearFailure follows the grant of a lock through handle. It fails if that lock must report a loss instead.
+func (fs *fileSystem) clearFailure(handle *fileHandle) error {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	if errors.Is(handle.failure, errUnreportedDrop) {
+		handle.failure = errChangesDropped
+		return handle.failure
+	}
+	if handle.isWriter && handle.open.failure != nil {
+		return handle.open.failure
+	}
+	handle.failure = nil
+	return nil
+}
+
+// withLockCheck returns the context of a call of thread. Its saves and changes of names fail
+// while its process or an ancestor, such as flock(1), has requested or opened a lost lock.
+func (fs *fileSystem) withLockCheck(thread uint32) context.Context {
+	return fsclient.WithCaller(fs.ctx, func(lost fsclient.LostLock) bool {
+		var lockers []*fileHandle
+		fs.runLocked(func() {
+			lockers = fs.listLockersLocked(lost.Inode, lockHolder{owner: lost.Holder, isFlock: lost.IsFlock})
+		})
+		holders := []uint32{lost.Process}
+		for _, locker := range lockers {
+			holders = append(holders, cmp.Or(locker.opener, proc.GetProcessID(locker.openerThread)))
+		}
+		process := proc.GetProcessID(thread)
+		return slices.Contains(holders, process) || proc.HasAncestor(process, holders...)
+	})
+}
