@@ -42,6 +42,16 @@ func (c *Client) ReportLiveFiles(count int) time.Duration {
 	return computeLiveSaveInterval(c.lease.Load().ExchangeLiveFileCount(uint32(count)))
 }
 
+// ListPaths returns every path of a file whose name is committed.
+func (f *File) ListPaths(ctx context.Context) ([]string, error) {
+	entry := f.GetEntry()
+	observed, err := f.client.readTargetByInode(ctx, entry.ID(), entry.Link, 0, false)
+	if err != nil {
+		return nil, err
+	}
+	return append(observed.otherPaths, observed.path), nil
+}
+
 // ExpectGrowth makes writes at the end of the file start a new chunk after each commit, so that they need no volume.
 func (f *File) ExpectGrowth() { f.live.expectsGrowth.Store(true) }
 

@@ -13,6 +13,7 @@ type authorship struct {
 	overwriteCount uint64 // Of the last change other than an append.
 	storeCount     uint64 // Of the last store to a mapping, which may be that of another handle.
 	isCreator      bool
+	hasAppended    bool // Possibly by O_APPEND that was set after the open.
 	// countsByProcess has the count of each process's last change, since the handle last had no unsaved change.
 	countsByProcess map[uint32]uint64
 }
@@ -38,6 +39,11 @@ func (h *fileHandle) hasUnsavedChange() bool {
 
 func (h *fileHandle) hasUnsavedOverwrite() bool {
 	return h.isUnsaved(h.author.overwriteCount) || h.hasUnsavedCreation() && !h.isAppender
+}
+
+// hasUnsavedState also covers the changes that wait in the backlog of a commit.
+func (o *openFile) hasUnsavedState() bool {
+	return o.file.GetChangeCount() > o.file.GetSavedCount() && o.failure == nil || o.file.IsDirty()
 }
 
 // isUsedBy reports whether process opened h, or made an unsaved change through it.
@@ -100,6 +106,7 @@ func (fs *fileSystem) changeDraft(handle *fileHandle, thread uint32, kind change
 	return fs.countChange(open, func(count uint64) {
 		handle.isClosed = false // A child may write to a descriptor that no FLUSH has found.
 		handle.recordChange(process, kind, count)
+		handle.author.hasAppended = handle.author.hasAppended || kind == changeAppend
 		open.writers.recordWrite(process, kind)
 	}, change)
 }

@@ -13,6 +13,7 @@ import (
 
 var (
 	errWriterKilled       = errors.New("the writer was killed before it closed the file; the previous version remains")
+	errInspectionTimeout  = errors.New("/proc did not show whether this close is the last; the file is saved once no process has it open")
 	errSharedAppendFailed = errors.New("earlier appends were part of another descriptor's save, which failed; see `shotfs errors`")
 )
 
@@ -25,17 +26,7 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 	fs.recordFlush(handle, input.Pid)
 	status := fuse.OK
 	if handle.isWriter {
-		action := fs.inspectClose(handle, input.Pid)
-		if action == actionDiscard {
-			fs.abandonDraft(handle, errWriterKilled)
-		}
-		if action == actionSave {
-			// A concurrent close may have removed the last descriptor, and not yet have written its pages.
-			fs.writeDirtyPages(handle.open.node)
-		}
-		if action != actionDefer {
-			status = fs.commitDraft(input.Pid, handle, (*fsclient.File).Sync)
-		}
+		status = fs.closeDraft(handle, input.Pid)
 	}
 	// Closing any descriptor of a file releases the process's fcntl locks on it.
 	err := fs.releaseLocks(handle.open, lockHolder{owner: input.LockOwner})
@@ -45,12 +36,35 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 	return status
 }
 
+// closeDraft applies the result of decideClose to the FLUSH that thread sends for handle.
+func (fs *fileSystem) closeDraft(handle *fileHandle, thread uint32) fuse.Status {
+	action, facts := fs.inspectClose(handle, thread)
+	if facts.isSharedDatabase && facts.isCloserKilled {
+		fs.abandonDraft(handle, fs.saveDatabaseLogs(handle))
+	}
+	switch action {
+	case actionDefer:
+		return fuse.OK
+	case actionFail:
+		return fs.reportError(thread, "save", handle.open.node, errInspectionTimeout)
+	case actionDiscard:
+		fs.abandonDraft(handle, errWriterKilled)
+	case actionSave:
+		if !facts.isDirty { // A change that arrives from now on is another writer's.
+			return fs.commitDraft(thread, handle, func(*fsclient.File, context.Context) error { return nil })
+		}
+		// A concurrent close may have removed the last descriptor, and not yet have written its pages.
+		fs.writeDirtyPages(handle.open.node)
+	}
+	return fs.commitDraft(thread, handle, (*fsclient.File).Sync)
+}
+
 // recordFlush notes what the unlocks that follow a FLUSH of thread need to know.
 func (fs *fileSystem) recordFlush(handle *fileHandle, thread uint32) {
 	var mayUnlock bool
 	fs.runLocked(func() { handle.flushID, mayUnlock = fs.lastID, len(handle.lockHolders) > 0 })
 	if mayUnlock {
-		isKilled := proc.ReadStatus(thread).IsKilled()
+		isKilled := handle.isEndedAbnormallyBy(proc.ReadStatus(thread))
 		fs.runLocked(func() { handle.isCloserKilled = isKilled })
 	}
 }
@@ -120,16 +134,18 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 // FLUSH, so it commits those, and whatever the draft's last writer leaves.
 func (fs *fileSystem) releaseHandle(handle *fileHandle) {
 	open := handle.open
+	fs.discardUnflushedOverwrite(handle)
 	var needsSave, isLastReference bool
 	fs.runLocked(func() {
 		handle.isClosed, handle.isReleased = true, true
 		if handle.isWriter {
-			isDirty := open.file.IsDirty() || handle.isUnsaved(open.file.GetChangeCount())
-			needsSave = open.failure == nil && isDirty && (!open.hasOtherWriter(handle) || handle.isUnsaved(handle.author.storeCount))
 			fs.countWriteHandleLocked(handle, -1)
 		}
 	})
 	err := fs.releaseHandleLocks(handle)
+	fs.runLocked(func() { // A new writer may have joined the draft during the unlock.
+		needsSave = handle.isWriter && open.failure == nil && open.hasUnsavedState() && (!open.hasOtherWriter(handle) || handle.isUnsaved(handle.author.storeCount))
+	})
 	if needsSave {
 		err = cmp.Or(open.file.SyncNewChanges(fs.ctx), err)
 	}
@@ -143,4 +159,16 @@ func (fs *fileSystem) releaseHandle(handle *fileHandle) {
 	fs.recordFailure(handle.tasks, "save", open.node, "", err)
 	fs.runLocked(func() { delete(fs.fileHandles, handle.id) })
 	fs.handleChanged.Broadcast()
+}
+
+// discardUnflushedOverwrite applies the rule for killed writers to a handle that got no FLUSH, such as a direct descriptor of io_uring.
+func (fs *fileSystem) discardUnflushedOverwrite(handle *fileHandle) {
+	defer handle.openerExit.Close()
+	var mayBePartial bool
+	fs.runLocked(func() {
+		mayBePartial = handle.openerExit != nil && handle.flushID == 0 && handle.hasUnsavedOverwrite() && !fs.isLiveLocked(handle.open.node)
+	})
+	if mayBePartial && handle.openerExit.WasKilled() {
+		fs.abandonDraft(handle, errWriterKilled)
+	}
 }

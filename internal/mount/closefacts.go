@@ -3,27 +3,30 @@ package mount
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
 
 const (
-	// maxComparedHandleCount bounds the cost of a proof. Above it, every close of a draft saves.
-	maxComparedHandleCount = 16
-	maxDescendantCount     = 256
-	maxInspectionCount     = 3
+	// maxComparedAppenderCount bounds the cost of a close by one of many appenders. Above it, whole appends are saved without a proof.
+	maxComparedAppenderCount = 16
+	maxDescendantCount       = 256
+	maxInspectionCount       = 8
+	// receiverSearchTimeout bounds the search of all processes for a descriptor that was passed over a socket.
+	receiverSearchTimeout = 10 * time.Second
 )
 
 // inodeWriters has the write handles of all nodes of one inode.
 type inodeWriters struct {
 	handleCount int
-	generation  uint64 // Rises with each open and release.
+	latestID    uint64 // Of the handle that was opened last.
 }
 
 func (fs *fileSystem) countWriteHandleLocked(handle *fileHandle, delta int) {
 	inode := handle.open.node.inode
 	previous := fs.writersByInode[inode]
-	fs.writersByInode[inode] = inodeWriters{handleCount: previous.handleCount + delta, generation: previous.generation + 1}
+	fs.writersByInode[inode] = inodeWriters{handleCount: previous.handleCount + delta, latestID: max(previous.latestID, handle.id)}
 	if previous.handleCount+delta == 0 {
 		delete(fs.writersByInode, inode)
 	}
@@ -42,20 +45,28 @@ type closeInspection struct {
 	handle       *fileHandle
 	closer       proc.Status
 	target       proc.Target
-	generation   uint64
+	writers      inodeWriters
 	savedCount   uint64
 	openers      []uint32 // One for each handle of that kind.
 	participants map[uint32]participant
 	// awaitsFirstWrite means that a save would publish only the open's own creation or truncation.
 	awaitsFirstWrite bool
 	isNewName        bool
+	erasesContent    bool // The save would only replace a version that has bytes with an empty one.
+	hasOnlyAppends   bool // The draft has no other unsaved change.
+	// publishesOverwrite means that a save would show other mounts what the handle has overwritten.
+	publishesOverwrite bool
 }
 
 // inspectionResult is what the descriptor tables showed. The zero value proves nothing.
 type inspectionResult struct {
 	holders          []uint32 // The processes whose descriptors prove that the handle is still open.
 	descendants      []uint32 // Of the closer. They cannot be listed once it has exited.
+	outputHolders    []uint32 // The holders that were given the file to write it: as a standard output or error, or over a socket.
 	isCloserFinished bool
+	isComplete       bool // The inspection did not time out.
+	// isJobStart and isJobExit mean that the closer is a child of the opener, and starts or exits with the unwritten file as its output.
+	isJobStart, isJobExit bool
 }
 
 func (fs *fileSystem) startInspection(handle *fileHandle, closer proc.Status) *closeInspection {
@@ -64,10 +75,14 @@ func (fs *fileSystem) startInspection(handle *fileHandle, closer proc.Status) *c
 	open := handle.open
 	writers := fs.writersByInode[open.node.inode]
 	inspection := &closeInspection{
-		scanner: &fs.scanner, handle: handle, closer: closer, target: fs.getTarget(open.node), generation: writers.generation,
+		scanner: &fs.scanner, handle: handle, closer: closer, target: fs.getTarget(open.node), writers: writers,
 		participants: maps.Clone(open.writers.participants), awaitsFirstWrite: !open.isWritten.Load() && open.file.IsDirty(),
 		isNewName: open.file.GetEntry().Committed == nil, savedCount: open.file.GetSavedCount(),
 	}
+	entry := open.file.GetEntry()
+	inspection.erasesContent = inspection.awaitsFirstWrite && handle.isTruncating && !inspection.isNewName && entry.Committed.Inode.GetVersion().GetSize() > 0
+	inspection.hasOnlyAppends = handle.isAppender && !open.file.IsRewritten()
+	inspection.publishesOverwrite = handle.hasUnsavedOverwrite() && entry.Inode.GetLinkCount() > 0
 	handleCount := 0
 	for other := range open.handles {
 		if !other.isWriter || other.isReleased {
@@ -88,7 +103,7 @@ func (i *closeInspection) readStatus(process uint32) proc.Status {
 	if process == i.closer.Process {
 		return i.closer
 	}
-	return proc.ReadStatus(process)
+	return proc.ReadProcessStatus(process)
 }
 
 // listFinishers returns the processes that are expected to close the file once it is complete.
@@ -112,6 +127,8 @@ type descriptorSearch struct {
 	descriptorsByProcess map[uint32][]proc.Descriptor // Of the draft, with any access mode.
 	evidence             []proc.Descriptor
 	holders              []uint32
+	outputHolders        []uint32
+	ignoresIndexes       bool // See proc.Scanner.
 	requiresOutput       bool // Only a standard output or error counts.
 }
 
@@ -123,7 +140,11 @@ func (s *descriptorSearch) searchProcesses(processes []uint32) bool {
 		}
 		owner, previousCount := s.readStatus(process), len(s.evidence)
 		isStartingProgram := process != s.closer.Process && owner.IsStartingProgram()
-		s.descriptorsByProcess[process] = s.scanner.FindWriteDescriptors(owner, s.target, s.handle.openTime)
+		oldestTime := s.handle.openTime
+		if s.ignoresIndexes {
+			oldestTime = time.Now()
+		}
+		s.descriptorsByProcess[process] = s.scanner.FindWriteDescriptors(owner, s.target, oldestTime)
 		for _, descriptor := range s.descriptorsByProcess[process] {
 			isLeaked := descriptor.IsCloseOnExec && isStartingProgram || s.requiresOutput && !descriptor.IsOutput()
 			if descriptor.IsReadable == s.handle.isReadable && !isLeaked {
@@ -134,6 +155,9 @@ func (s *descriptorSearch) searchProcesses(processes []uint32) bool {
 			continue
 		}
 		s.holders = append(s.holders, process)
+		if slices.ContainsFunc(s.evidence[previousCount:], proc.Descriptor.IsOutput) {
+			s.outputHolders = append(s.outputHolders, process)
+		}
 		if proc.HaveDescriptions(s.evidence, len(s.openers)) {
 			return true
 		}
@@ -141,10 +165,24 @@ func (s *descriptorSearch) searchProcesses(processes []uint32) bool {
 	return false
 }
 
+// searchReceivers looks in every process for a descriptor that the closer has passed over a socket.
+func (s *descriptorSearch) searchReceivers() bool {
+	if !s.erasesContent || !proc.HasSocket(s.closer.Thread, "UNIX") {
+		return false
+	}
+	startTime := time.Now()
+	isProven := slices.ContainsFunc(proc.ListProcesses(), func(process uint32) bool {
+		return time.Since(startTime) < receiverSearchTimeout && s.searchProcesses([]uint32{process})
+	})
+	s.outputHolders = s.holders
+	return isProven
+}
+
 // inspectDescriptors may block.
-func (i *closeInspection) inspectDescriptors() (result inspectionResult) {
-	search := descriptorSearch{closeInspection: i, descriptorsByProcess: map[uint32][]proc.Descriptor{}}
-	isProvable := len(i.openers) <= maxComparedHandleCount
+func (i *closeInspection) inspectDescriptors() inspectionResult {
+	result := inspectionResult{isComplete: true}
+	search := descriptorSearch{closeInspection: i, descriptorsByProcess: map[uint32][]proc.Descriptor{}, ignoresIndexes: i.publishesOverwrite}
+	isProvable := !i.hasOnlyAppends || len(i.openers) <= maxComparedAppenderCount
 	isProven := isProvable && search.searchProcesses(i.listFinishers())
 	if isProvable && i.awaitsFirstWrite && (!isProven || i.closer.IsExiting) {
 		// The opener may have passed the file to a child that has yet to write it. An empty new file
@@ -153,10 +191,10 @@ func (i *closeInspection) inspectDescriptors() (result inspectionResult) {
 		if i.closer.MayHaveForkedSince(i.handle.forkMark) {
 			result.descendants = proc.ListDescendants(i.closer.Process, maxDescendantCount)
 		}
-		isProven = isProven || search.searchProcesses(slices.AppendSeq(slices.Clone(result.descendants), maps.Keys(i.participants)))
+		isProven = isProven || search.searchProcesses(slices.AppendSeq(slices.Clone(result.descendants), maps.Keys(i.participants))) || search.searchReceivers()
 	}
 	if isProven {
-		result.holders = search.holders
+		result.holders, result.outputHolders = search.holders, search.outputHolders
 	}
 	if _, isParticipant := i.participants[i.closer.Process]; isParticipant {
 		descriptors, isSearched := search.descriptorsByProcess[i.closer.Process]
@@ -165,79 +203,106 @@ func (i *closeInspection) inspectDescriptors() (result inspectionResult) {
 		}
 		result.isCloserFinished = isProvable && len(descriptors) == 0 || i.closer.IsExiting
 	}
+	if i.awaitsFirstWrite && i.closer.Parent == i.handle.opener {
+		i.inspectJob(&result)
+	}
 	return result
+}
+
+// inspectJob follows a child of an opener that keeps the unwritten file open while the child runs, as dash does. It may block.
+func (i *closeInspection) inspectJob(result *inspectionResult) {
+	if !i.closer.IsExiting {
+		result.isJobStart = slices.ContainsFunc(i.scanner.FindWriteDescriptors(i.closer, i.target, i.handle.openTime), proc.Descriptor.IsOutput)
+		return
+	}
+	// It no longer shows its descriptors. One that survived execve was meant for the program.
+	result.isJobExit = i.participants[i.closer.Process].hasOutput || slices.Contains(result.outputHolders, i.handle.opener) ||
+		i.erasesContent && !i.closer.IsExitingFork()
 }
 
 // findKills returns the facts about killed processes. A killed participant that is not
 // finished is still in /proc, because it waits for its own FLUSH.
 func (i *closeInspection) findKills() closeFacts {
-	facts := closeFacts{isCloserKilled: i.closer.IsKilled()}
+	facts := closeFacts{isCloserKilled: i.handle.isEndedAbnormallyBy(i.closer)}
 	for process, state := range i.participants {
 		isOpener, isKilled := process == i.handle.opener, facts.isCloserKilled
 		hasOverwritten := state.hasOverwritten || state.overwriteCount > i.savedCount
 		if process != i.closer.Process {
-			isKilled = !state.isFinished && (isOpener || hasOverwritten || state.isDeferralTarget) && proc.ReadStatus(process).IsKilled()
+			isKilled = !state.isFinished && (isOpener || hasOverwritten || state.isDeferralTarget) && proc.ReadProcessStatus(process).IsKilled()
 		}
 		if isKilled {
 			facts.isOpenerKilled = facts.isOpenerKilled || isOpener
 			facts.isWriterKilled = facts.isWriterKilled || hasOverwritten
-			facts.isDeferralTargetKilled = facts.isDeferralTargetKilled || state.isDeferralTarget
+			facts.isDeferralTargetKilled = facts.isDeferralTargetKilled || state.isDeferralTarget && (state.hasOutput || !i.awaitsFirstWrite)
 		}
 	}
 	return facts
 }
 
-// inspectClose decides the FLUSH that thread sends for handle, and records the result of the inspection.
-func (fs *fileSystem) inspectClose(handle *fileHandle, thread uint32) closeAction {
-	open, closer := handle.open, proc.ReadStatus(thread)
-	var inspection *closeInspection
-	var result inspectionResult
+// isEndedAbnormallyBy reports whether closer is killed, or is an smbd that closes h because it has lost its client.
+func (h *fileHandle) isEndedAbnormallyBy(closer proc.Status) bool {
+	return closer.IsKilled() || h.isOpenedBySamba && closer.Process == h.opener && proc.RunProbe(func() bool { return proc.IsDisconnected(h.opener) })
+}
+
+// inspectProcesses repeats an inspection whose result a concurrent open or release may have changed.
+func (fs *fileSystem) inspectProcesses(handle *fileHandle, closer proc.Status) (inspection *closeInspection, result inspectionResult) {
 	for range maxInspectionCount {
 		inspection = fs.startInspection(handle, closer)
-		result = proc.RunProbe(inspection.inspectDescriptors)
-		var isCurrent bool
-		fs.runLocked(func() { isCurrent = fs.writersByInode[open.node.inode].generation == inspection.generation })
-		if isCurrent {
-			break
+		result = proc.RunProbeFor(closer, inspection.inspectDescriptors)
+		var writers inodeWriters
+		fs.runLocked(func() { writers = fs.writersByInode[handle.open.node.inode] })
+		switch isProven := len(result.holders) > 0; {
+		case isProven && writers.latestID != inspection.writers.latestID:
+			result.holders = nil // They may be those of a new handle.
+		case isProven || !result.isComplete || writers == inspection.writers || inspection.hasOnlyAppends:
+			return inspection, result
 		}
-		result.holders = nil // They may be those of a new handle.
 	}
+	return inspection, result
+}
+
+// isUnusedCopy is that field of closeFacts. mayHaveStored means that the handle has an unsaved store to a mapping.
+func (i *closeInspection) isUnusedCopy(isKilled, mayHaveStored bool) bool {
+	state := i.participants[i.closer.Process]
+	return i.closer.Process != i.handle.opener && !state.hasWritten && !state.isDeferralTarget &&
+		(i.closer.IsClosingToStartProgram() || !isKilled && !mayHaveStored && i.closer.IsExitingFork())
+}
+
+// inspectClose decides the FLUSH that thread sends for handle, and records the result of the inspection.
+func (fs *fileSystem) inspectClose(handle *fileHandle, thread uint32) (closeAction, closeFacts) {
+	open, closer := handle.open, proc.ReadStatus(thread)
+	inspection, result := fs.inspectProcesses(handle, closer)
 	facts := inspection.findKills()
-	hasKill := facts != closeFacts{}
+	var mayHaveStored bool
+	fs.runLocked(func() { mayHaveStored = handle.isUnsaved(handle.author.storeCount) })
+	isUnusedCopy := inspection.isUnusedCopy(facts.isCloserKilled, mayHaveStored)
 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	state := open.writers.participants[closer.Process]
-	facts.isUnusedCopy = closer.IsInExecve && closer.Process != handle.opener && !state.hasWritten && !state.isDeferralTarget
-	facts.isStillOpen = len(result.holders) > 0
-	handle.isClosed = !facts.isStillOpen && (handle.isClosed || !facts.isUnusedCopy)
-	facts.isDirty, facts.isLive = open.file.IsDirty(), hasKill && fs.isLiveLocked(open.node)
-	facts.isAppender, facts.isUnchanged = handle.isAppender, !handle.hasUnsavedChange() && !handle.hasUnreportedFailure()
+	facts.isTimedOut = !result.isComplete
+	// An opener that exits is itself the job, and may have ended its own workers.
+	facts.isJobKilled = inspection.awaitsFirstWrite && handle.isLastJobKilled && closer.Process == handle.opener && !closer.IsExiting
+	if mayBeUnfinished := (facts != closeFacts{}); mayBeUnfinished {
+		facts.isLive, facts.isDatabaseLog = fs.isLiveLocked(open.node), facts.isOpenerKilled && fs.isDatabaseLogLocked(handle)
+	}
+	facts.isUnusedCopy, facts.isStillOpen = isUnusedCopy, len(result.holders) > 0
+	handle.isClosed = !facts.isStillOpen && (handle.isClosed || !facts.isUnusedCopy && !facts.isTimedOut)
+	facts.isDirty, facts.isAppender = open.hasUnsavedState(), handle.isAppender || handle.author.hasAppended && !handle.isUnsaved(handle.author.overwriteCount)
+	facts.isUnchanged = !handle.hasUnsavedChange() && !handle.hasUnreportedFailure()
 	facts.hasOtherOpen = open.hasOtherWriter(handle)
 	facts.isSharedDatabase = facts.isWriterKilled && facts.hasOtherOpen && fs.hasOtherLockUserLocked(handle)
 	action := decideClose(facts)
 	if action == actionDiscard {
 		fs.markAbandonedLocked(open, errWriterKilled) // Before a concurrent FLUSH can see the closer as finished.
 	}
-	open.writers.recordInspection(closer.Process, result)
-	return action
-}
-
-// hasOtherLockUserLocked reports whether another process writes the draft of handle, and uses fcntl locks
-// on a file of the same directory, where a database keeps its log.
-func (fs *fileSystem) hasOtherLockUserLocked(handle *fileHandle) bool {
-	usesLocks := map[uint32]bool{}
-	for _, other := range fs.fileHandles {
-		if other.open != handle.open && other.open.node.parent != handle.open.node.parent {
-			continue
-		}
-		for holder := range other.lockHolders {
-			usesLocks[other.opener] = usesLocks[other.opener] || !holder.isFlock
-		}
+	if result.isJobExit {
+		handle.isLastJobKilled = facts.isCloserKilled
 	}
-	return handle.open.countHandles(func(other *fileHandle) bool {
-		return other.opener != handle.opener && other.isActiveWriter() && usesLocks[other.opener]
-	}) > 0
+	if isUnusedCopy && !slices.Contains(result.outputHolders, closer.Process) { // No save depends on its other copies either.
+		result.holders = slices.DeleteFunc(slices.Clone(result.holders), func(process uint32) bool { return process == closer.Process })
+	}
+	open.writers.recordInspection(closer.Process, result)
+	return action, facts
 }
 
 // hasInheritedDraft reports whether thread has the dirty draft of n as its output or from its parent.

@@ -11,19 +11,22 @@ const (
 	actionSave    closeAction = iota
 	actionDefer               // A later FLUSH decides or, if none comes, RELEASE saves.
 	actionDiscard             // The unsaved changes never become current. `shotfs errors` lists them.
+	actionFail                // The close returns EIO. Otherwise like actionDefer.
 )
 
 // closeFacts describe one FLUSH. Each is false unless it is proven, and the zero value saves.
 type closeFacts struct {
-	isDirty bool // The draft has unsaved changes.
-	isLive  bool // A rule saves the file while it grows.
+	isDirty       bool // The draft has unsaved changes.
+	isLive        bool // A rule saves the file while it grows.
+	isDatabaseLog bool // The killed opener's database needs the file to recover. See isSharedDatabase.
+	isTimedOut    bool // The inspection of processes did not finish, so a save might be partial.
 
 	isAppender  bool // The handle has O_APPEND.
-	isUnchanged bool // Nothing was created, truncated or written through the handle.
+	isUnchanged bool // No unsaved change was made through the handle.
 	// isStillOpen means that a process which will finish the file has a descriptor of the same handle.
 	isStillOpen bool
-	// isUnusedCopy means that execve closes an inherited descriptor on which no save depends.
-	// Saving would make a new program wait for its parent's files.
+	// isUnusedCopy means that no save depends on an inherited descriptor, which is closed by execve, by a child
+	// of vfork or by the exit of an idle fork. Saving would make the child wait for its parent's files.
 	isUnusedCopy bool
 
 	hasOtherOpen bool // Another write handle of the draft awaits its last close.
@@ -32,15 +35,18 @@ type closeFacts struct {
 	isSharedDatabase bool
 
 	isCloserKilled bool
+	// isJobKilled means that the opener closes a file to which nothing was written, and that the last
+	// of its children to exit with the file as its output was killed. dash runs `job > f` in that way.
+	isJobKilled bool
 	// These cover every process that is exiting, because a signal can end several at once.
 	isWriterKilled         bool // One that changed the draft, other than by appending.
 	isOpenerKilled         bool // The one that opened the handle.
-	isDeferralTargetKilled bool // One whose descriptor made an earlier FLUSH defer.
+	isDeferralTargetKilled bool // One whose descriptor made an earlier FLUSH defer, unless the file is unwritten and not its output.
 }
 
 func decideClose(facts closeFacts) closeAction {
-	mayBePartial := facts.isDirty && !facts.isLive
-	isInterrupted := facts.isOpenerKilled || facts.isCloserKilled && facts.isDeferralTargetKilled && !facts.isStillOpen
+	mayBePartial := facts.isDirty && !facts.isLive && !facts.isDatabaseLog
+	isInterrupted := facts.isOpenerKilled || (facts.isJobKilled || facts.isCloserKilled && facts.isDeferralTargetKilled) && !facts.isStillOpen
 	switch {
 	case mayBePartial && facts.isWriterKilled && !facts.isSharedDatabase,
 		mayBePartial && isInterrupted && !facts.isAppender && !facts.hasOtherOpen:
@@ -49,6 +55,8 @@ func decideClose(facts closeFacts) closeAction {
 		facts.isUnchanged && facts.hasOtherOpen,
 		mayBePartial && facts.isCloserKilled && !facts.isAppender:
 		return actionDefer
+	case mayBePartial && facts.isTimedOut && !facts.isAppender:
+		return actionFail
 	default:
 		return actionSave
 	}

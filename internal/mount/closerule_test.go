@@ -32,6 +32,9 @@ func TestDecideClose(t *testing.T) {
 		{"killed child, one of several", closeFacts{isCloserKilled: true, isDeferralTargetKilled: true, isStillOpen: true}, actionDefer},
 		{"writer's close while an idle child is killed", closeFacts{isDeferralTargetKilled: true}, actionSave},
 		{"killed idle child", closeFacts{isCloserKilled: true}, actionDefer},
+		{"killed job of a shell that keeps its output", closeFacts{isJobKilled: true}, actionDiscard},
+		{"journal of a killed database peer", closeFacts{isCloserKilled: true, isOpenerKilled: true, isWriterKilled: true, isDatabaseLog: true}, actionSave},
+		{"/proc does not answer", closeFacts{isTimedOut: true}, actionFail},
 		{"killed appender", closeFacts{isCloserKilled: true, isOpenerKilled: true, isAppender: true}, actionSave},
 		{"killed writer of a live file", closeFacts{isCloserKilled: true, isOpenerKilled: true, isWriterKilled: true, isLive: true}, actionSave},
 	} {

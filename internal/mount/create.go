@@ -48,10 +48,10 @@ func (fs *fileSystem) createFile(request entryRequest, input *fuse.CreateIn) (na
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	n := fs.addNodeLocked(file.GetEntry())
+	fs.setChildLocked(request.parent, request.name, n)
 	fs.attachFileLocked(n, file, true)
 	n.open.isExclusive = input.Flags&syscall.O_EXCL != 0
 	fs.attachHandleLocked(handle, n.open)
-	fs.setChildLocked(request.parent, request.name, n)
 	n.lookupCount++ // That of the reply. Other threads can find the node before it.
 	return nameResult{
 		fillReply: func(entry *fuse.EntryOut, open *fuse.OpenOut) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +23,28 @@ type liveSchedule struct {
 }
 
 // isLiveLocked reports whether the file of n is saved while it grows, and when its writer is killed.
-func (fs *fileSystem) isLiveLocked(n *node) bool { return fs.client.IsLivePath(n.getPath()) }
+// A hard-linked file matches by any name.
+func (fs *fileSystem) isLiveLocked(n *node) bool {
+	paths := []string{n.getPath()}
+	if draft := n.getDraft(); draft != nil {
+		paths = append(paths, draft.otherPaths...)
+	}
+	return slices.ContainsFunc(paths, fs.client.IsLivePath)
+}
+
+// mayHaveOtherPaths reports whether the file has several names, or the kernel has reached it by a path that otherPaths lacks.
+func (o *openFile) mayHaveOtherPaths() bool {
+	return o.file.GetEntry().Inode.GetLinkCount() > 1 || !slices.Contains(o.otherPaths, o.node.getPath())
+}
+
+// refreshOtherPaths keeps the earlier paths if the site does not answer.
+func (fs *fileSystem) refreshOtherPaths(ctx context.Context, open *openFile) {
+	ctx, cancel := context.WithTimeout(ctx, fsclient.MinLiveSaveInterval)
+	defer cancel()
+	if paths, err := open.file.ListPaths(ctx); err == nil {
+		fs.runLocked(func() { open.otherPaths = paths })
+	}
+}
 
 // saveLiveFiles saves each live file once per interval of the site, until ctx ends.
 func (fs *fileSystem) saveLiveFiles(ctx context.Context) {
@@ -56,6 +78,9 @@ func (fs *fileSystem) updateLiveSchedules(schedules map[*openFile]*liveSchedule,
 		schedule := schedules[open]
 		if now.Sub(schedule.checkTime) >= fsclient.MinLiveSaveInterval { // A rename or a new policy may have changed it.
 			schedule.isLive, schedule.checkTime = fs.isLiveLocked(open.node), now
+			if open.mayHaveOtherPaths() {
+				go fs.refreshOtherPaths(fs.ctx, open)
+			}
 		}
 		if schedule.isLive {
 			liveCount++

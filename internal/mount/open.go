@@ -35,7 +35,8 @@ type openFile struct {
 	isDraft        bool
 	isExclusive    bool // It was created with O_EXCL.
 	handles        map[*fileHandle]struct{}
-	referenceCount int // Handles and retries.
+	referenceCount int      // Handles and retries.
+	otherPaths     []string // The path of the first write open, until refreshOtherPaths reads all.
 	writers        writerSet
 	// failure is why the draft was abandoned. Every later close fails with it.
 	failure         error
@@ -44,18 +45,20 @@ type openFile struct {
 
 // fileHandle is one open file description.
 type fileHandle struct {
-	id           uint64
-	open         *openFile
-	isWriter     bool
-	isAppender   bool
-	isTruncating bool
-	isReadable   bool   // It has O_RDWR, and so can be mapped for writing.
-	opener       uint32 // The process that opened it. Set only for writers, like the next four.
-	uid          uint32
-	openTime     time.Time
-	forkMark     proc.ForkMark
-	tasks        []*task // Those of opener.
-	openerThread uint32  // Set only for readers.
+	id              uint64
+	open            *openFile
+	isWriter        bool
+	isAppender      bool
+	isTruncating    bool
+	isReadable      bool   // It has O_RDWR, and so can be mapped for writing.
+	opener          uint32 // The process that opened it. Set only for writers, like the next four.
+	uid             uint32
+	openTime        time.Time
+	forkMark        proc.ForkMark
+	tasks           []*task // Those of opener.
+	isOpenedBySamba bool
+	openerExit      *proc.ExitWatch // Nil if the handle is certain to get a FLUSH.
+	openerThread    uint32          // Set only for readers.
 
 	// failedAppendCount is that of the file at the open, or at the last commit through this handle.
 	failedAppendCount atomic.Uint64
@@ -63,9 +66,10 @@ type fileHandle struct {
 	isClosed   bool
 	isReleased bool
 	// isCloserKilled and flushID describe the last FLUSH. flushID is fileSystem.lastID at that time.
-	isCloserKilled bool
-	flushID        uint64
-	author         authorship
+	isCloserKilled  bool
+	isLastJobKilled bool // See closeFacts.isJobKilled.
+	flushID         uint64
+	author          authorship
 	// failure is why unsaved changes of this handle were dropped from a draft that remains in use. See getFailure.
 	failure     error
 	lockHolders map[lockHolder]lockRequest // Nil until the handle requests a lock.
@@ -131,10 +135,12 @@ func (fs *fileSystem) getFileHandle(id uint64) (*fileHandle, *fsclient.File) {
 // newWriteHandle returns a handle that is not yet attached to a file.
 func (fs *fileSystem) newWriteHandle(caller fuse.Caller, flags uint32) *fileHandle {
 	isReadable := flags&syscall.O_ACCMODE == syscall.O_RDWR
-	return &fileHandle{
+	handle := &fileHandle{
 		isWriter: true, isAppender: flags&syscall.O_APPEND != 0, isReadable: isReadable,
 		isTruncating: flags&syscall.O_TRUNC != 0, opener: proc.GetProcessID(caller.Pid), uid: caller.Uid, openTime: time.Now(), forkMark: proc.ReadForkMark(), tasks: fs.findTasks(caller.Pid),
 	}
+	handle.isOpenedBySamba, handle.openerExit = proc.IsConnectedSamba(handle.opener), proc.WatchIndirectOpener(handle.opener, caller.Pid)
+	return handle
 }
 
 func (fs *fileSystem) attachHandleLocked(handle *fileHandle, open *openFile) {
@@ -166,7 +172,7 @@ func (fs *fileSystem) attachFileLocked(n *node, file *fsclient.File, isDraft boo
 	if len(n.keys) > 0 && !n.keys[0].forWriting {
 		fs.removeKeysLocked(n)
 	}
-	n.diverged = true
+	n.diverged, n.open.otherPaths = true, []string{n.getPath()}
 	fs.addKeyLocked(n, nodeKey{draftID: file.GetEntry().DraftID})
 	fs.drafts[n.open] = struct{}{}
 	if n.keys[0].forWriting {
@@ -257,6 +263,9 @@ func (fs *fileSystem) openNode(caller fuse.Caller, n *node, flags uint32) (*file
 		handle = fs.newWriteHandle(caller, flags)
 	}
 	err := fs.attachToNode(handle, thread, n, access)
+	if err != nil {
+		handle.openerExit.Close()
+	}
 	fs.mutex.Lock()
 	if errors.Is(err, errUnsuitableNode) {
 		defer fs.mutex.Unlock()

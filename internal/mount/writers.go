@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"maps"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,6 +16,7 @@ type participant struct {
 	hasWritten       bool
 	hasOverwritten   bool // Other than by appending.
 	isDeferralTarget bool // A FLUSH deferred because of its descriptor.
+	hasOutput        bool // It was given the file to write it. See inspectionResult.outputHolders.
 	isFinished       bool // It has closed all its descriptors of the draft.
 	// overwriteCount is that of its last O_TRUNC, or of the last store that may be its own. See authorship.
 	overwriteCount uint64
@@ -55,7 +57,12 @@ func (w *writerSet) recordInspection(closer uint32, result inspectionResult) {
 		w.updateParticipant(process, func(*participant) {})
 	}
 	for _, process := range result.holders {
-		w.updateParticipant(process, func(state *participant) { state.isDeferralTarget = true })
+		w.updateParticipant(process, func(state *participant) {
+			state.isDeferralTarget, state.hasOutput = true, state.hasOutput || slices.Contains(result.outputHolders, process)
+		})
+	}
+	if result.isJobStart {
+		w.updateParticipant(closer, func(state *participant) { state.hasOutput = true })
 	}
 	if result.isCloserFinished {
 		w.updateParticipant(closer, func(state *participant) { state.isFinished = true })

@@ -99,22 +99,24 @@ func (t *table) identifyFileAt(number, directory int, path string) FileID {
 	return file
 }
 
-// runCheck returns the result of a check that needs the lock of execve, or false if the kernel makes it wait.
-func (t *table) runCheck(check func() bool) bool {
+// runCheck returns the result of a check of t that needs the lock of execve, or the zero value if the kernel makes it wait.
+func runCheck[Result any](t *table, check func() Result) (zero Result) {
 	if !t.isInExecve() {
 		return check()
 	}
 	if t.hasBlocked {
-		return false
+		return zero
 	}
-	result := runWithTimeout(execveTimeout, func() *bool { return new(check()) })
-	t.hasBlocked = result == nil
-	return result != nil && *result
+	if result := runWithTimeout(execveTimeout, func() *Result { return new(check()) }); result != nil {
+		return *result
+	}
+	t.hasBlocked = true
+	return zero
 }
 
 // hasNodeID reads the file handle of descriptor number, which on FUSE starts with the node ID.
 func (t *table) hasNodeID(number int, nodeID uint64) bool {
-	return t.runCheck(func() bool {
+	return runCheck(t, func() bool {
 		handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, t.getPath(number), unix.AT_SYMLINK_FOLLOW)
 		var halves [2]uint32
 		if err == nil {
@@ -144,21 +146,32 @@ func (d Descriptor) hasChanged() bool {
 	return !matches || current != d
 }
 
-// mayShareDescription is false only if kcmp shows two different open file descriptions.
-func (d Descriptor) mayShareDescription(other Descriptor) bool {
+// compareDescription orders the open file descriptions of two descriptors. It returns zero unless kcmp shows different ones.
+func (d Descriptor) compareDescription(other Descriptor) int {
 	blockingTable := d.table
 	if other.table.isInExecve() {
 		blockingTable = other.table
 	}
-	return !blockingTable.runCheck(func() bool {
+	return runCheck(blockingTable, func() int {
+		const less = 1
 		order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(d.table.thread), uintptr(other.table.thread),
 			compareFile, uintptr(d.Number), uintptr(other.Number), 0)
-		return errno == 0 && order != 0
+		switch {
+		case errno != 0 || order == 0:
+			return 0
+		case order == less:
+			return -1
+		default:
+			return 1
+		}
 	})
 }
 
 // HaveDescriptions reports whether descriptors provably refer to at least count open file descriptions. It may block.
 func HaveDescriptions(descriptors []Descriptor, count int) bool {
+	if len(descriptors) < count {
+		return false
+	}
 	var distinct, first, last []Descriptor
 	for _, descriptor := range descriptors {
 		if descriptor.table.isInExecve() { // If it cannot be compared, no later one counts.
@@ -168,18 +181,28 @@ func HaveDescriptions(descriptors []Descriptor, count int) bool {
 		}
 	}
 	for _, descriptor := range append(first, last...) {
-		if !slices.ContainsFunc(distinct, descriptor.mayShareDescription) {
-			distinct = append(distinct, descriptor)
+		if index, mayBeShared := slices.BinarySearchFunc(distinct, descriptor, Descriptor.compareDescription); !mayBeShared {
+			distinct = slices.Insert(distinct, index, descriptor)
 		}
 		if len(distinct) == count {
 			// A number that was reused for another file before kcmp ran has also compared as different.
 			distinct = slices.DeleteFunc(distinct, Descriptor.hasChanged)
 		}
 		if len(distinct) == count {
-			return true
+			return isStrictlyAscending(distinct)
 		}
 	}
 	return false
+}
+
+// isStrictlyAscending repeats the comparison of neighbors, because one that failed may have misled a binary search.
+func isStrictlyAscending(descriptors []Descriptor) bool {
+	for index := 1; index < len(descriptors); index++ {
+		if descriptors[index-1].compareDescription(descriptors[index]) >= 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // IsStartingProgram reports whether the thread is in execve, or is a child of vfork and so
@@ -189,5 +212,19 @@ func (s Status) IsStartingProgram() bool {
 		return s.IsInExecve
 	}
 	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(s.Thread), uintptr(s.Parent), compareMemory, 0, 0, 0)
-	return errno == 0 && order == 0 || ReadStatus(s.Thread).IsInExecve
+	return errno == 0 && order == 0 || ReadStatus(s.Thread).IsInExecve || isExecveCall(pollSyscall(s.Thread))
+}
+
+// IsClosingToStartProgram is IsStartingProgram for a thread that waits for a FLUSH. On recent kernels
+// execve sends those before it gives up the old program, so that only the system call shows it.
+func (s Status) IsClosingToStartProgram() bool {
+	if s.IsInExecve || s.IsExiting {
+		return s.IsInExecve
+	}
+	return isExecveCall(readSyscall(s.Thread)) || RunProbe(s.IsStartingProgram)
+}
+
+// isExecveCall takes the result of readSyscall.
+func isExecveCall(fields []string) bool {
+	return slices.Contains([]int{unix.SYS_EXECVE, unix.SYS_EXECVEAT}, getSyscallNumber(fields))
 }

@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	probeTimeout = 2 * time.Second
+	probeTimeout     = 2 * time.Second
+	slowProbeTimeout = 20 * time.Second
 	// execveTimeout bounds one call that is expected to block, so that the rest of its probe still counts.
 	execveTimeout  = 250 * time.Millisecond
 	readBufferSize = 2048
@@ -34,6 +35,15 @@ var Self = uint32(os.Getpid())
 // RunProbe returns the result of probe, or the zero value after probeTimeout. A probe
 // that has timed out continues until the request that it waits for is answered.
 func RunProbe[Result any](probe func() Result) Result { return runWithTimeout(probeTimeout, probe) }
+
+// RunProbeFor is RunProbe for a request of caller whose outcome depends on the result. Only a caller
+// in execve can be part of a deadlock, so for any other it waits until slowProbeTimeout.
+func RunProbeFor[Result any](caller Status, probe func() Result) Result {
+	if caller.IsInExecve {
+		return RunProbe(probe)
+	}
+	return runWithTimeout(slowProbeTimeout, probe)
+}
 
 func runWithTimeout[Result any](timeout time.Duration, probe func() Result) (result Result) {
 	results := make(chan Result, 1)

@@ -1,7 +1,6 @@
 package proc
 
 import (
-	"fmt"
 	"sync"
 	"time"
 
@@ -55,13 +54,7 @@ func (f *registerFile) readContent(thread uint32) string {
 }
 
 // walksPathsUnderExecveLock is true before Linux 5.7. Since then execve takes the lock only after it has opened the program.
-var walksPathsUnderExecveLock = sync.OnceValue(func() bool {
-	var name unix.Utsname
-	var major, minor int
-	_ = unix.Uname(&name)
-	_, _ = fmt.Sscanf(unix.ByteSliceToString(name.Release[:]), "%d.%d", &major, &minor)
-	return major < 5 || major == 5 && minor < 7
-})
+var walksPathsUnderExecveLock = sync.OnceValue(func() bool { return IsKernelOlderThan(5, 7) })
 
 // probePathWalk is runWithTimeout for a probe of a thread that waits for a request of a path walk.
 func probePathWalk[Result any](timeout time.Duration, probe func() Result) Result {

@@ -17,10 +17,11 @@ const (
 	statFieldExitCode = 52
 )
 
-// PF_EXITING and PF_SIGNALED of <linux/sched.h>.
+// PF_EXITING, PF_FORKNOEXEC and PF_SIGNALED of <linux/sched.h>.
 const (
-	flagExiting  = 0x4
-	flagSignaled = 0x400
+	flagExiting         = 0x4
+	flagForkWithoutExec = 0x40
+	flagSignaled        = 0x400
 )
 
 // Status describes a thread. Process is zero if the thread is not visible.
@@ -50,6 +51,24 @@ func parseNumber(text string) uint32 {
 
 // ReadStatus reads /proc/thread/status.
 func ReadStatus(thread uint32) Status { return parseStatus(thread, readFile(thread, "status")) }
+
+// ReadProcessStatus is ReadStatus for a thread of process that has not exited, if there is one. The first may have called pthread_exit.
+func ReadProcessStatus(process uint32) Status {
+	status := ReadStatus(process)
+	if status.IsExiting && status.ThreadCount > 1 {
+		withEntry(process, "task", func(directory int) {
+			for _, name := range listDirectory(directory) {
+				if other := ReadStatus(parseNumber(name)); other.Process == process {
+					status = other
+				}
+				if !status.IsExiting {
+					return
+				}
+			}
+		})
+	}
+	return status
+}
 
 func parseStatus(thread uint32, content string) Status {
 	pendingSignals, _ := strconv.ParseUint(findField(content, "SigPnd"), 16, 64)
@@ -90,6 +109,11 @@ func (s Status) IsKilled() bool {
 			return unix.WaitStatus(getField(statFieldExitCode)).Signaled()
 		}
 	})
+}
+
+// IsExitingFork reports whether the thread is exiting, and its process has started no program since its fork.
+func (s Status) IsExitingFork() bool {
+	return s.IsExiting && RunProbe(func() bool { return readStat(s.Process)(statFieldFlags)&flagForkWithoutExec != 0 })
 }
 
 // readStat returns a function that gives the numeric fields of /proc/thread/stat. It may block.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
+# Variant: --fsync
 """G14, B10: after one save of an O_APPEND descriptor fails in an outage, its next save replaces the whole file and erases other mounts' lines.
 
 By default the file is a log and the failed save a periodic one, so no call returns an error. With --fsync it is a plain
