@@ -77,12 +77,13 @@ func (c Credentials) CanLink(inode *pb.Inode) bool {
 	return inode.GetLinkCount() > 0 && (c.IsOwner(inode) || isPlainFile && c.HasAccess(inode, unix.R_OK|unix.W_OK))
 }
 
-// RemovePrivileges returns mode as it is after a write by an unprivileged user, or a change of owner.
-func RemovePrivileges(mode uint32) uint32 {
-	if mode&unix.S_IXGRP != 0 {
+// RemovePrivileges returns the mode of inode without the setuid and setgid bits that a write or a change of owner by c clears.
+func (c Credentials) RemovePrivileges(inode *pb.Inode) uint32 {
+	mode := inode.GetMode() &^ unix.S_ISUID
+	if mode&unix.S_IXGRP != 0 || (c.UID != 0 && !slices.Contains(c.GIDs, inode.GetGid())) {
 		mode &^= unix.S_ISGID
 	}
-	return mode &^ unix.S_ISUID
+	return mode
 }
 
 // IsOwner reports whether c is root or the owner of inode.

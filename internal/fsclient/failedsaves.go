@@ -356,6 +356,11 @@ func (c *Client) HasFailedSave(link Link) bool {
 	return len(c.failedSaves.listSavesOfLink(link, mayBeRetried)) > 0
 }
 
+// HasFailedSaveOfOtherUser is HasFailedSave for the saves that are not those of uid.
+func (c *Client) HasFailedSaveOfOtherUser(link Link, uid uint32) bool {
+	return len(c.failedSaves.listSavesOfLink(link, func(state *pb.PendingSave) bool { return mayBeRetried(state) && state.GetUid() != uid })) > 0
+}
+
 // RecordUnlink ends the retries of link, which an application has tried to remove before it existed.
 func (c *Client) RecordUnlink(link Link) { c.failedSaves.markUnlinked(link) }
 

@@ -22,6 +22,8 @@ type OpenOptions struct {
 	Uncached bool
 	// UID is the writer, who owns the file's failed saves.
 	UID uint32
+	// Writer, unless nil, is checked against the file that the commit changes.
+	Writer *pb.Writer
 	// Path, if set, is the file's only path as of a barrier or delegation just before the call.
 	// It spares a barrier to a commit that follows at once.
 	Path string

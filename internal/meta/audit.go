@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -52,27 +53,37 @@ func (l *auditLog) appendEntry(entry auditEntry, event string, cause error) erro
 	return nil
 }
 
-// submitAudited submits an administrative mutation, unless refusal is set. The
-// request is on disk before it can take effect. Failing to record what happened
-// to it does not change its result.
-func (s *server) submitAudited(ctx context.Context, identity transport.Identity, mutation *pb.Mutation, refusal error) (*pb.MutationResult, error) {
+// submitAudited submits an administrative mutation, unless refusal is set.
+func (s *server) submitAudited(ctx context.Context, identity transport.Identity, mutation *pb.Mutation, refusal error) (result *pb.MutationResult, err error) {
 	entry := auditEntry{Certificate: identity.Name, Action: describeOperation(mutation).name}
 	if refusal != nil {
 		_ = s.auditLog.appendEntry(entry, "refused", refusal)
 		return nil, refusal
 	}
-	request, err := protojson.Marshal(mutation)
+	err = s.auditLog.runAction(entry, mutation, func() (err error) {
+		result, err = s.replicator.Submit(ctx, mutation)
+		return err
+	})
+	return result, err
+}
+
+func (l *auditLog) auditRebuild(ctx context.Context, request *pb.RebuildSiteRequest, rebuild func() error) error {
+	return l.runAction(auditEntry{Certificate: transport.GetPeerIdentity(ctx).Name, Action: "rebuild_site"}, request, rebuild)
+}
+
+// runAction calls execute once request is on disk. Failing to record the outcome does not change it.
+func (l *auditLog) runAction(entry auditEntry, request proto.Message, execute func() error) error {
+	encoded, err := protojson.Marshal(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if err := s.auditLog.appendEntry(auditEntry{Certificate: entry.Certificate, Action: entry.Action, Request: request}, "requested", nil); err != nil {
-		return nil, err
+	if err := l.appendEntry(auditEntry{Certificate: entry.Certificate, Action: entry.Action, Request: encoded}, "requested", nil); err != nil {
+		return err
 	}
-	result, err := s.replicator.Submit(ctx, mutation)
-	event := "succeeded"
+	event, err := "succeeded", execute()
 	if err != nil {
 		event = "failed"
 	}
-	_ = s.auditLog.appendEntry(entry, event, err)
-	return result, err
+	_ = l.appendEntry(entry, event, err)
+	return err
 }

@@ -138,7 +138,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 	}
 	change := func() fuse.Status {
 		return fs.changeAttributes(input.Pid, n, func(inode *pb.Inode) (*pb.AttributeChange, error) {
-			return newAttributeChange(inode, input)
+			return fs.newAttributeChange(inode, input)
 		})
 	}
 	var status fuse.Status
@@ -204,10 +204,10 @@ func (fs *fileSystem) applyAttributeChange(ctx context.Context, n *node, makeCha
 	return err
 }
 
-func newAttributeChange(inode *pb.Inode, input *fuse.SetAttrIn) (*pb.AttributeChange, error) {
+func (fs *fileSystem) newAttributeChange(inode *pb.Inode, input *fuse.SetAttrIn) (*pb.AttributeChange, error) {
 	change := &pb.AttributeChange{}
 	if input.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
-		change = newPrivilegeRemoval(inode)
+		change = fs.newPrivilegeRemoval(input.Caller, inode)
 	}
 	if uid, ok := input.GetUID(); ok {
 		change.Uid = &uid

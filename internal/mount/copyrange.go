@@ -21,6 +21,9 @@ func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRange
 	if int64(input.OffIn) >= getFileSize(source) {
 		return 0, fuse.OK
 	}
+	if err := fs.removePrivilegesUnlessRoot(input.Caller, handle.open.node); err != nil {
+		return 0, fs.reportError(input.Pid, "copy", handle.open.node, err)
+	}
 	handle.open.sizeMutex.Lock()
 	defer handle.open.sizeMutex.Unlock()
 	var count int64

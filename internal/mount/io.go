@@ -85,6 +85,9 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse
 		return fuse.ENOTSUP
 	}
 	handle, file := fs.getFileHandle(input.Fh)
+	if err := fs.removePrivilegesUnlessRoot(input.Caller, handle.open.node); err != nil {
+		return fs.reportError(input.Pid, "fallocate", handle.open.node, err)
+	}
 	handle.open.sizeMutex.Lock()
 	defer handle.open.sizeMutex.Unlock()
 	var err error

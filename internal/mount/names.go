@@ -181,11 +181,12 @@ func (fs *fileSystem) checkUnsavedName(caller fuse.Caller, request entryRequest)
 	call, credentials := proc.WaitForCall(request.thread), readCredentials(caller)
 	fs.mutex.Lock()
 	mayRemove := credentials.HasAccess(request.parent.attributes, unix.W_OK|unix.X_OK) // The kernel has not checked it.
+	isRestricted := request.parent.attributes.GetMode()&unix.S_ISVTX != 0 && !credentials.IsOwner(request.parent.attributes)
 	hasSourceElsewhere := fs.intents.answers.HasFoundElsewhere(request.thread, request.parent.id, request.name)
 	fs.mutex.Unlock()
 	switch {
 	case path.Base(call.Paths[0]) != request.name:
-	case call.Operation == proc.NameRemove && mayRemove:
+	case call.Operation == proc.NameRemove && mayRemove && (!isRestricted || !fs.client.HasFailedSaveOfOtherUser(request.getLink(), caller.Uid)):
 		fs.client.RecordUnlink(request.getLink())
 	case call.Operation == proc.NameRename && (path.Base(call.Paths[1]) != request.name || !hasSourceElsewhere):
 		if err := fs.client.CheckRename(request.getLink()); err != nil {

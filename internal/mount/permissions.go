@@ -130,16 +130,27 @@ func newInitialAttributes(parent *pb.Inode, creator fuse.Owner, mode, umask uint
 
 // newPrivilegeRemoval returns the change that clears setuid and setgid after a
 // write or a change of owner.
-func newPrivilegeRemoval(inode *pb.Inode) *pb.AttributeChange {
-	mode := core.RemovePrivileges(inode.GetMode())
-	if mode == inode.GetMode() {
-		return &pb.AttributeChange{}
+func (fs *fileSystem) newPrivilegeRemoval(caller fuse.Caller, inode *pb.Inode) *pb.AttributeChange {
+	if inode.GetMode()&(syscall.S_ISUID|syscall.S_ISGID) != 0 {
+		if mode := fs.getCredentials(caller).RemovePrivileges(inode); mode != inode.GetMode() {
+			return &pb.AttributeChange{Mode: &mode}
+		}
 	}
-	return &pb.AttributeChange{Mode: &mode}
+	return &pb.AttributeChange{}
 }
 
-func (fs *fileSystem) removePrivileges(n *node) error {
-	return fs.applyAttributeChange(fs.ctx, n, func(inode *pb.Inode) (*pb.AttributeChange, error) { return newPrivilegeRemoval(inode), nil })
+func (fs *fileSystem) removePrivileges(n *node) error { return fs.removePrivilegesAs(fuse.Caller{}, n) }
+
+func (fs *fileSystem) removePrivilegesAs(caller fuse.Caller, n *node) error {
+	return fs.applyAttributeChange(fs.ctx, n, func(inode *pb.Inode) (*pb.AttributeChange, error) { return fs.newPrivilegeRemoval(caller, inode), nil })
+}
+
+// removePrivilegesUnlessRoot precedes the changes whose requests have no flag that says whether to remove them.
+func (fs *fileSystem) removePrivilegesUnlessRoot(caller fuse.Caller, n *node) error {
+	if caller.Uid == 0 && !fs.endpoint.Identity().RootSquash {
+		return nil
+	}
+	return fs.removePrivilegesAs(caller, n)
 }
 
 // getOpenAccess returns the access, a mask as in access(2), that an open with flags requires.

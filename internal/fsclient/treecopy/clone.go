@@ -170,7 +170,8 @@ func (t *cloneTask) visitFile(ctx context.Context) (isChanged bool, err error) {
 	}
 	defer func() { err = errors.Join(err, input.Close(ctx)) }()
 	var output *fsclient.File
-	if options := (fsclient.OpenOptions{Write: true, Truncate: true, Hidden: true, UID: t.Caller.UID}); existing != nil {
+	writer := &pb.Writer{Credentials: t.Caller.Encode(), Access: unix.W_OK}
+	if options := (fsclient.OpenOptions{Write: true, Truncate: true, Hidden: true, UID: t.Caller.UID, Writer: writer}); existing != nil {
 		output, err = t.openFile(ctx, &fsclient.Entry{Link: t.link, Inode: existing}, options)
 	} else {
 		output, err = t.Client.Create(ctx, t.link, attributes, options)

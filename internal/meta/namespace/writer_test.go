@@ -34,4 +34,10 @@ func TestCommitByNameChecksTheWriter(t *testing.T) {
 	lon.requireSuccess(newSave("/shot/file"))
 	require.Equal(t, "new", lon.readInline("/shot/file"))
 	require.EqualValues(t, 0o770, lon.statPath("/shot/file").Mode)
+
+	byInode := newSave("/shot/file")
+	byInode.Inode, byInode.Link, byInode.Attributes = lon.statPath("/shot/file").Id, nil, nil
+	setMode("/shot/file", 0o4770)
+	lon.requireSuccess(byInode)
+	require.EqualValues(t, 0o770, lon.statPath("/shot/file").Mode, "setuid was set after the open")
 }

@@ -98,6 +98,14 @@ type archiveService struct {
 	replicator *Replicator
 }
 
-func (s archiveService) RebuildSite(ctx context.Context, _ *pb.RebuildSiteRequest) (*pb.RebuildSiteResponse, error) {
-	return s.replicator.rebuildSite(ctx, false)
+func (s archiveService) RebuildSite(ctx context.Context, request *pb.RebuildSiteRequest) (response *pb.RebuildSiteResponse, err error) {
+	options := s.replicator.options
+	if options.AuditRebuild == nil || options.Group.GetLeader() != options.Endpoint.Identity().Name {
+		return s.replicator.rebuildSite(ctx, false)
+	}
+	err = options.AuditRebuild(ctx, request, func() (err error) {
+		response, err = s.replicator.rebuildSite(ctx, false)
+		return err
+	})
+	return response, err
 }

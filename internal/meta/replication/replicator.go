@@ -42,6 +42,8 @@ type Options struct {
 	GetPinReport func() (core.Vector, []*pb.Pin)
 	// Restored means that the site's state comes from a backup.
 	Restored bool
+	// AuditRebuild, unless nil, runs a requested rebuild and records it.
+	AuditRebuild func(ctx context.Context, request *pb.RebuildSiteRequest, rebuild func() error) error
 	// CheckStamps is archive.Options.CheckStamps.
 	CheckStamps func() error
 	// CheckRecovery fails if a stamp forbids the end of a recovery.
