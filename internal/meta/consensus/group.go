@@ -68,7 +68,7 @@ type Group struct {
 func Open(options Options) (*Group, error) {
 	g := &Group{options: options, logger: cmp.Or(options.Logger, slog.Default()), membershipWakeup: make(wakeupChannel, 1)}
 	g.lifetime, g.endLifetime = context.WithCancelCause(context.Background())
-	options.FileSystem = retryingFileSystem{readCheckingFileSystem{cmp.Or(options.FileSystem, vfs.Default), g.stopOnReadError}}
+	options.FileSystem = retryingFileSystem{&readCheckingFileSystem{cmp.Or(options.FileSystem, vfs.Default), g.stopOnReadError}}
 	g.options.FileSystem = options.FileSystem
 	g.proposals.wakeup = make(wakeupChannel, 1)
 	g.retained.bySlot = map[uint32]*retainedSnapshot{}
@@ -245,7 +245,7 @@ func (g *Group) restartReplica(prepare func(stopped *replica) (id uint64, member
 
 // GetStatus returns this node's view of the group. It waits for neither disk nor network.
 func (g *Group) GetStatus() Status {
-	status := Status{DiskBytes: g.disk.usedBytes.Load()}
+	status := Status{DiskBytes: g.disk.usedBytes.Load(), IsDiskFull: g.disk.nearlyFull.Load()}
 	if snapshot := g.snapshot.Load(); snapshot != nil {
 		status.AppliedIndex = snapshot.position.GetIndex()
 		status.Voters, status.Learners = getSortedNames(snapshot.membership.GetVoters()), getSortedNames(snapshot.membership.GetLearners())

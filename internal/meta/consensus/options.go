@@ -69,6 +69,7 @@ type Status struct {
 	Term         uint64
 	AppliedIndex uint64
 	DiskBytes    uint64
+	IsDiskFull   bool // As leader, the node refuses proposals.
 	Voters       []string
 	Learners     []string
 }
