@@ -57,6 +57,7 @@ type save struct {
 
 	version         *pb.Version    // The content as last stored.
 	target          content.Target // Of version, without a lease.
+	lease           core.LeaseID   // Under which the content was last stored.
 	isInlineRefused bool
 }
 

@@ -8,14 +8,22 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 func (s *save) storeContent(ctx context.Context, lease core.LeaseID, refusal error) (version *pb.Version, err error) {
+	if s.version != nil && s.lease != lease && pendingsave.GetOutcome(s.state) == pendingsave.Unknown {
+		s.content.RetainUploads() // Below cluster version 3 the doubt outlasts its lease, and the owner may have committed them.
+	}
+	s.lease = lease
 	if s.content == nil {
 		s.content, err = s.store.client.loadContent(ctx, s.stored, s.store)
 	} else if refusal != nil {
 		err = s.recoverFromRefusal(ctx, refusal)
+	}
+	if err == nil && s.state.GetCommit().GetMode() == pb.CommitMode_COMMIT_MODE_APPEND {
+		err = s.protectCurrentVersion(ctx)
 	}
 	if err != nil {
 		return nil, err

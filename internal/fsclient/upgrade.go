@@ -26,6 +26,7 @@ type durabilityUpgrade struct {
 	durabilityRules *policy.Policy
 	tasks           *errgroup.Group
 	isStarted       map[uint64]bool // By inode, since a file can have several names.
+	hasForeignOwner bool            // Another site owns a part of the tree.
 }
 
 func (c *Client) upgradeDurability(ctx context.Context, moved nameState, destinationPath string) error {
@@ -49,14 +50,35 @@ func (c *Client) upgradeDurability(ctx context.Context, moved nameState, destina
 	if !core.IsDirectory(entry.Inode) {
 		return c.upgradeFile(ctx, entry.Inode, destinationPath)
 	}
-	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.SetLimit(upgradeConcurrency + 1)
-	upgrade := durabilityUpgrade{client: c, durabilityRules: rules.SelectRules((*policy.Rule).HasDurability), tasks: tasks, isStarted: map[uint64]bool{}}
-	tasks.Go(func() error { return upgrade.walkDirectory(ctx, entry.ID(), moved.path, destinationPath) })
-	return tasks.Wait()
+	upgrade := &durabilityUpgrade{client: c, durabilityRules: rules.SelectRules((*policy.Rule).HasDurability)}
+	upgrade.recordOwner(entry.Inode)
+	if err := upgrade.upgradeTree(ctx, entry.ID(), moved.path, destinationPath); err != nil {
+		return err
+	}
+	source := upgrade.durabilityRules.GetScope(moved.path)
+	if !upgrade.hasForeignOwner || !source.CanMatchBelow() || source.IsEquivalent(upgrade.durabilityRules.GetScope(destinationPath)) {
+		return nil
+	}
+	// A save under `durability: site` waits for no second site, so only its owner may know of it.
+	if err := c.meta.Sync(ctx, entry.ID()); err != nil {
+		return err
+	}
+	return upgrade.upgradeTree(ctx, entry.ID(), moved.path, destinationPath)
 }
 
-func (u durabilityUpgrade) walkDirectory(ctx context.Context, directory core.InodeID, sourcePath, destinationPath string) error {
+func (u *durabilityUpgrade) recordOwner(inode *pb.Inode) {
+	u.hasForeignOwner = u.hasForeignOwner || core.SiteID(inode.GetOwnerSite()) != u.client.options.Site
+}
+
+func (u *durabilityUpgrade) upgradeTree(ctx context.Context, directory core.InodeID, sourcePath, destinationPath string) error {
+	u.tasks, ctx = errgroup.WithContext(ctx)
+	u.tasks.SetLimit(upgradeConcurrency + 1)
+	u.isStarted = map[uint64]bool{}
+	u.tasks.Go(func() error { return u.walkDirectory(ctx, directory, sourcePath, destinationPath) })
+	return u.tasks.Wait()
+}
+
+func (u *durabilityUpgrade) walkDirectory(ctx context.Context, directory core.InodeID, sourcePath, destinationPath string) error {
 	if !u.durabilityRules.CanMatchBelow(sourcePath) {
 		return nil
 	}
@@ -65,6 +87,7 @@ func (u durabilityUpgrade) walkDirectory(ctx context.Context, directory core.Ino
 			return err
 		}
 		inode, name := entry.GetInode(), string(entry.GetName())
+		u.recordOwner(inode)
 		if u.isStarted[inode.GetId()] {
 			continue
 		}

@@ -6,9 +6,8 @@ All were judged by reading the code. None was reproduced.
 | --- | --- |
 | Fragments of different generations combine | No wrong bytes: a generation changes no byte, and each result is verified against the chunk's checksum. A site is listed only once all fragments but one have the new generation, so a late deletion takes at most that one. An old fragment completes a confirmation only if two new ones are lost before that deletion arrives. Putting the generation into the fragment's key would change the store's format for that case alone, and was not done |
 | A released chunk is committed again while its deletion is queued | It needs a commit that names a once-committed chunk as new. A mount uploads again after a commit in doubt or a new lease, and within one request the owner deduplicates |
-| A directory leaves `durability: site` while a subdirectory's owner is cut off | Open. The rename cannot see that owner's latest files. Placement copies them when the owner applies the rename, and `wait` and `status --check` fail from their arrival until then |
 | A stripe's missed last fragment waits for the next rebalancing pass, up to 6 h | Open. Meanwhile the stripe survives one machine, not two. The repair queue cannot take it: it would restamp an uncommitted chunk, which a sweep would then delete |
-| A flipped bit in a segment's last 8 MiB and a crash discard that volume's later records | They are still discarded. The restart starts a rebalancing pass and now also an audit, which restore them from other copies |
-| A lost chunk index is not rebuilt | Unchanged. The volume starts empty, and the same two restore it |
+| A lost chunk index is not rebuilt | Unchanged. The volume starts empty, and rebalancing and the audit restore it |
 | `TestInstancesOfASilentLocationAreReplacedWithoutAnOperator/site` gave EIO for 90 s | The test destroys the source as soon as an object is in the bucket, possibly before its upload is reported. Reads did not find such a copy; see [repair_without_owner_protects_nothing](repair_without_owner_protects_nothing.md) |
 | `TestSavesAvoidAStalledVolumeDisk` took 29 s | When every disk takes over 1 s, all volumes count as equally degraded, and a save deliberately starts no further copy. It then waits for the stalled disk, now for at most 15 s per operation |
+| At cluster version 2, a lease change discards the chunks of a commit in doubt | Possible: the upload under the new lease discarded the earlier chunks, which a remote owner may have committed unseen. The client now leaves them to the collector. No test shows it |
