@@ -631,6 +631,7 @@ type SiteHeartbeat struct {
 	Offline       bool                   `protobuf:"varint,16,opt,name=offline,proto3" json:"offline,omitempty"`                                                                                                // The site is in offline mode.
 	Withholding   bool                   `protobuf:"varint,17,opt,name=withholding,proto3" json:"withholding,omitempty"`                                                                                        // Its own stream continues after the position in heads.
 	StreamIds     map[uint32][]byte      `protobuf:"bytes,18,rep,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // Each StoredSite.stream_id, by site. Earlier builds neither send nor read it.
+	DiskFull      bool                   `protobuf:"varint,19,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                                                                              // The site cannot import records.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,6 +741,13 @@ func (x *SiteHeartbeat) GetStreamIds() map[uint32][]byte {
 		return x.StreamIds
 	}
 	return nil
+}
+
+func (x *SiteHeartbeat) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
 }
 
 // InboundLink describes the heartbeats that arrive from one site, directly or through a relay.
@@ -1254,7 +1262,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\"<\n" +
 	"\rStreamSegment\x12+\n" +
-	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"\xe5\x03\n" +
+	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"\x82\x04\n" +
 	"\rSiteHeartbeat\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -1269,7 +1277,8 @@ const file_peer_proto_rawDesc = "" +
 	"\aoffline\x18\x10 \x01(\bR\aoffline\x12 \n" +
 	"\vwithholding\x18\x11 \x01(\bR\vwithholding\x12F\n" +
 	"\n" +
-	"stream_ids\x18\x12 \x03(\v2'.shotfs.v1.SiteHeartbeat.StreamIdsEntryR\tstreamIds\x1a<\n" +
+	"stream_ids\x18\x12 \x03(\v2'.shotfs.v1.SiteHeartbeat.StreamIdsEntryR\tstreamIds\x12\x1b\n" +
+	"\tdisk_full\x18\x13 \x01(\bR\bdiskFull\x1a<\n" +
 	"\x0eStreamIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9f\x01\n" +

@@ -10,6 +10,7 @@ import (
 
 // readCheckingFileSystem reports each failed read of a table. Pebble ends the process if a block
 // is corrupt, but passes an I/O error to the one reader, so the node would go on failing its clients.
+// Pass it as a pointer, because Pebble compares file systems.
 type readCheckingFileSystem struct {
 	vfs.FS
 	onReadError func(error)

@@ -74,7 +74,9 @@ func (v *View) getObjective(node *inode, now int64) policy.Objective {
 
 // EvaluateRules is GetObjective for any policy.
 func (v *View) EvaluateRules(rules *policy.Policy, id core.InodeID, now int64) (policy.Objective, error) {
-	return readFromInode(v, id, func(node *inode) policy.Objective { return v.evaluateRules(rules, node, node.getPolicyAttributes(), now) })
+	return readFromInode(v, id, func(node *inode) policy.Objective {
+		return v.evaluateRules(rules, node, node.getPolicyAttributes(), now)
+	})
 }
 
 func (v *View) evaluateRules(rules *policy.Policy, node *inode, attributes policy.Attributes, now int64) policy.Objective {

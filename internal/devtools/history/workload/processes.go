@@ -69,25 +69,13 @@ func newCommand(input []byte, name string, arguments ...string) *exec.Cmd {
 
 // killFrameWriter overwrites a frame in a process that is killed before its last close.
 func (c *client) killFrameWriter() {
-	const script = `echo; exec 3>"$0" && cat >&3; kill -KILL $$`
+	const script = `exec 3>"$0" && cat >&3; kill -KILL $$`
 	c.recordSaveBy(newOperation(history.KindKilledSave, c.index, framesDirectory, rand.N(coldFrame+1)), func(c call) error {
 		command := newCommand(content{Version: c.Version, Size: c.Size}.encode(), "sh", "-c", script, c.getPath())
-		var output bytes.Buffer
-		command.Stderr = &output
-		c.beginSave() // execve closes the copies of this process's write descriptors, whose files a save may have locked.
-		started, err := command.StdoutPipe()
-		if err != nil {
-			return err
-		}
-		if err := command.Start(); err != nil {
-			return err
-		}
-		_, _ = started.Read(make([]byte, 1)) // Start can return before execve has closed them all. Wait reports a failure.
-		c.beginCall()
-		err = command.Wait()
+		output, err := command.CombinedOutput()
 		if command.ProcessState != nil && !command.ProcessState.Exited() {
 			return errKilled
 		}
-		return fmt.Errorf("%w: %s", err, &output)
+		return fmt.Errorf("%w: %s", err, output)
 	})
 }

@@ -86,7 +86,8 @@ type Engine struct {
 	failure       error // A storage error that ends the term.
 
 	inboxes          [core.MaxSiteID + 1]inbox
-	streams          siteSet // Streams whose inbox has been used.
+	streams          siteSet       // Streams whose inbox has been used.
+	diskFullUntil    time.Duration // An uptime. See isDiskFull.
 	importsInFlight  int
 	unsentRecords    []*pb.Record
 	newLeaderSites   siteSet // See resendToNewLeaders.

@@ -6,7 +6,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
-// An outage of a peer starts with a silence of minOutageSilence, the peer's recovery, or offline mode at either site.
+// An outage of a peer starts with a silence of minOutageSilence, the peer's recovery or full disks, or offline mode at either site.
 // It does not end when messages pass again, but when both sites have caught up, because a forwarded change waits for
 // both backlogs. Once it has lasted for core.OutageTimeout it is known, and a change that needs the peer fails without being sent.
 
@@ -38,7 +38,21 @@ type peerOutage struct {
 }
 
 func (e *Engine) isServing(site core.SiteID) bool {
-	return e.isReachable(site) && !e.peers[site].heartbeat.GetRecovering()
+	return e.isReachable(site) && !e.peers[site].heartbeat.GetRecovering() && !e.peers[site].heartbeat.GetDiskFull()
+}
+
+// isDiskFull reports whether the latest import has just failed for lack of space.
+func (e *Engine) isDiskFull() bool { return e.uptime < e.diskFullUntil }
+
+func (e *Engine) updateDiskState(importError error) {
+	e.diskFullUntil = 0
+	if core.GetKind(importError) == core.KindNoSpace {
+		e.diskFullUntil = e.uptime + core.RemoteTimeout // Its records are fetched and imported again well before that.
+	}
+}
+
+func (e *Engine) newDiskFullError(site core.SiteID) error {
+	return core.Errorf(core.KindNoSpace, "the meta disks of site %s are nearly full", e.getSiteName(site))
 }
 
 func (e *Engine) updateOutages() {
@@ -110,6 +124,8 @@ func (e *Engine) newUnreachableError(site core.SiteID) error {
 		return core.NewOutageError(duration, "site %s is unreachable from site %s", name, ownName)
 	case e.findOfflineEnd(site) != 0:
 		return core.NewOutageError(duration, "site %s is in offline mode until its backlog has drained", e.getSiteName(e.findOfflineEnd(site)))
+	case p.heartbeat.GetDiskFull():
+		return e.newDiskFullError(site)
 	case p.heartbeat.GetRecovering():
 		return core.NewOutageError(duration, "site %s accepts no changes until it has recovered", name)
 	}

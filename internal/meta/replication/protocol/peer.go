@@ -107,6 +107,7 @@ func (e *Engine) sendHeartbeats() error {
 		FencedSites:  uint64(e.state.fenced),
 		Recovering:   e.state.recovering,
 		Offline:      e.state.offline,
+		DiskFull:     e.isDiskFull(),
 		Withholding:  e.state.withheldPosition != 0,
 		StreamIds:    e.state.streamIDs,
 	}

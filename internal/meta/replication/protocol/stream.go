@@ -148,6 +148,7 @@ func (e *Engine) areDependenciesProposed(record *pb.Record) bool {
 }
 
 func (e *Engine) finishImport(records []*pb.Record, err error) {
+	e.updateDiskState(err)
 	if err != nil {
 		e.Logger.Warn("an import failed; its records will be fetched again", "error", err)
 	}

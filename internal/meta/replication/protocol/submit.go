@@ -78,6 +78,9 @@ func (t *task) executeAt(site core.SiteID, mutation *pb.Mutation) (outcome, erro
 		}
 		return local, t.waitUntilDurable(mutation)
 	}
+	if t.isDiskFull() { // The owner would apply a change that this site cannot show.
+		return outcome{}, t.newDiskFullError(t.Site)
+	}
 	vector, err := namespace.ReadView(t.Environment.View, (*namespace.View).GetVector) // Clients can see a commit before the engine does.
 	if err != nil {
 		return outcome{}, err
