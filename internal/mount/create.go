@@ -40,6 +40,7 @@ func (fs *fileSystem) createFile(request entryRequest, input *fuse.CreateIn) (na
 		Exclusive: input.Flags&syscall.O_EXCL != 0,
 		Path:      path,
 		UID:       input.Uid,
+		Writer:    fs.describeWriter(input.Caller, input.Flags),
 	})
 	if err != nil {
 		return nameResult{}, fs.reportEntryError(request, "create", err)

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // errUnsuitableNode means that an open has to be repeated on another node.
@@ -45,6 +46,8 @@ type openFile struct {
 
 // fileHandle is one open file description.
 type fileHandle struct {
+	writer *pb.Writer // For the draft that this open may start.
+
 	id              uint64
 	open            *openFile
 	isWriter        bool
@@ -246,7 +249,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	hasKillFlag := fs.hasCapability(fuse.CAP_HANDLE_KILLPRIV_V2)
 	isUnprivilegedTruncation := input.Flags&syscall.O_TRUNC != 0 && input.Uid != 0
 	if input.Mode&fuse.OPEN_KILL_SUIDGID != 0 || !hasKillFlag && isUnprivilegedTruncation { // go-fuse calls the field open_flags Mode.
-		fs.abandonDraft(handle, fs.removePrivileges(n))
+		fs.abandonDraft(handle, fs.removePrivileges(input.Caller, n))
 	}
 	fillOpenReply(out, handle)
 	return fuse.OK
@@ -261,6 +264,7 @@ func (fs *fileSystem) openNode(caller fuse.Caller, n *node, flags uint32) (*file
 	handle := &fileHandle{openerThread: thread}
 	if access != accessRead {
 		handle = fs.newWriteHandle(caller, flags)
+		handle.writer = fs.describeWriter(caller, flags)
 	}
 	err := fs.attachToNode(handle, thread, n, access)
 	if err != nil {
@@ -296,7 +300,7 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 	if access == accessTruncate {
 		fs.flushOtherDrafts(n)
 	}
-	options := fsclient.OpenOptions{Write: handle.isWriter, Truncate: access == accessTruncate, UID: handle.uid}
+	options := fsclient.OpenOptions{Write: handle.isWriter, Truncate: access == accessTruncate, UID: handle.uid, Writer: handle.writer}
 	fs.runLocked(func() {
 		if n.awaitsTruncation && entry.Inode.GetLinkCount() == 1 { // This open has just looked it up.
 			options.Path = fs.getVerifiedPathLocked(n.parent, n.name)

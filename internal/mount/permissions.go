@@ -139,9 +139,7 @@ func (fs *fileSystem) newPrivilegeRemoval(caller fuse.Caller, inode *pb.Inode) *
 	return &pb.AttributeChange{}
 }
 
-func (fs *fileSystem) removePrivileges(n *node) error { return fs.removePrivilegesAs(fuse.Caller{}, n) }
-
-func (fs *fileSystem) removePrivilegesAs(caller fuse.Caller, n *node) error {
+func (fs *fileSystem) removePrivileges(caller fuse.Caller, n *node) error {
 	return fs.applyAttributeChange(fs.ctx, n, func(inode *pb.Inode) (*pb.AttributeChange, error) { return fs.newPrivilegeRemoval(caller, inode), nil })
 }
 
@@ -150,7 +148,7 @@ func (fs *fileSystem) removePrivilegesUnlessRoot(caller fuse.Caller, n *node) er
 	if caller.Uid == 0 && !fs.endpoint.Identity().RootSquash {
 		return nil
 	}
-	return fs.removePrivilegesAs(caller, n)
+	return fs.removePrivileges(caller, n)
 }
 
 // getOpenAccess returns the access, a mask as in access(2), that an open with flags requires.

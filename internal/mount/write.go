@@ -46,7 +46,7 @@ func (fs *fileSystem) writeMappedPages(open *openFile, data []byte, offset int64
 func (fs *fileSystem) writeForCaller(handle *fileHandle, input *fuse.WriteIn, data []byte) error {
 	open, offset := handle.open, int64(input.Offset)
 	if input.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
-		if err := fs.removePrivileges(open.node); err != nil {
+		if err := fs.removePrivileges(input.Caller, open.node); err != nil {
 			return err
 		}
 	}
