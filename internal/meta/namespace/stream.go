@@ -138,7 +138,7 @@ func (v *View) attachInlineData(record *pb.Record, recipient core.SiteID) (size 
 	}
 	for _, chunk := range listInlineChunks(record) {
 		var data []byte
-		if !v.isWithheld(chunk.inode, chunk.Id, recipient) {
+		if !v.isWithheld(chunk.inode, chunk.Id, recipient, record.Events...) {
 			data = v.readBytes(makeInlineKey(chunk.inode, chunk.Id))
 		}
 		record.InlineData = append(record.InlineData, data)
@@ -150,7 +150,7 @@ func (v *View) attachInlineData(record *pb.Record, recipient core.SiteID) (size 
 // isWithheld reports whether a residency rule keeps a chunk's inline bytes from recipient.
 // They are sent for as long as the chunk lists the inline location: until placement has
 // moved it, they may be its only copy, and recipient may be the only relay.
-func (v *View) isWithheld(id uint64, chunkID []byte, recipient core.SiteID) bool {
+func (v *View) isWithheld(id uint64, chunkID []byte, recipient core.SiteID, events ...*pb.RecordEvent) bool {
 	if v.loadPolicy() == nil {
 		return false
 	}
@@ -158,10 +158,18 @@ func (v *View) isWithheld(id uint64, chunkID []byte, recipient core.SiteID) bool
 		node := v.findInode(id)
 		return node == nil || !v.getObjective(node, 0).Allowed.Contains(core.LocationBucket)
 	}
-	if indexed := v.findChunk(chunkID); indexed == nil || isInline(v.loadChunk(indexed)) {
+	if indexed := v.findChunk(chunkID); indexed != nil && isInline(v.loadChunk(indexed)) {
 		return false
 	}
-	return !v.getObjective(v.loadInode(id), 0).Allowed.Contains(recipient.Location())
+	if node := v.findInode(id); node != nil {
+		return !v.getObjective(node, 0).Allowed.Contains(recipient.Location())
+	}
+	for _, event := range events { // The inode has expired, so only the events of its record have its name.
+		if parent := v.findInode(event.Link.GetParent()); event.Inode == id && parent != nil {
+			return !v.getObjective(parent, 0).Allowed.Contains(recipient.Location())
+		}
+	}
+	return v.loadPolicy().Excludes(recipient.Location())
 }
 
 // trimStream removes records up to stablePosition that were applied before
