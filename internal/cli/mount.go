@@ -56,6 +56,9 @@ func newMountCommand() *cobra.Command {
 				return err
 			}
 		}
+		if err := endpoint.PersistRevocations(*cacheDirectory); err != nil {
+			return err
+		}
 		addReaderProcessors()
 		if err := startDaemon(command.Context(), *metricsAddress); err != nil {
 			return err

@@ -31,6 +31,9 @@ func newServerCommand(role config.Role, description string, run func(context.Con
 		if node.Role != role {
 			return core.Errorf(core.KindInvalid, "node %s has role %s, not %s", node.Name, node.Role, role)
 		}
+		if err := endpoint.PersistRevocations(node.DataDirectory); err != nil {
+			return err
+		}
 		if err := startDaemon(ctx, node.MetricsAddress); err != nil {
 			return err
 		}

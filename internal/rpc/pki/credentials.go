@@ -27,6 +27,7 @@ type Credentials struct {
 	roots          *x509.CertPool
 	certificate    atomic.Pointer[tls.Certificate]
 	revokedSerials sync.Map
+	persisted      revocationFile
 	infoByPath     map[string]os.FileInfo // Of each file when Reload last read it.
 }
 
@@ -102,6 +103,7 @@ func (c *Credentials) Reload() error {
 	return errors.Join(
 		c.loadIfChanged(filepath.Join(c.directory, RevocationListFileName), c.loadRevocations),
 		c.loadIfChanged(GetCertificatePath(c.directory, c.identity.Name), c.loadRenewedCertificate),
+		c.storeRevocations(),
 	)
 }
 

@@ -102,6 +102,11 @@ func (e *Endpoint) reloadCredentials(ctx context.Context) {
 // Identity returns the identity of this process.
 func (e *Endpoint) Identity() Identity { return e.credentials.Identity() }
 
+// PersistRevocations is pki.Credentials.PersistRevocations.
+func (e *Endpoint) PersistRevocations(directory string) error {
+	return e.credentials.PersistRevocations(directory)
+}
+
 // GetClusterID returns pki.Credentials.GetClusterID.
 func (e *Endpoint) GetClusterID() []byte { return e.credentials.GetClusterID() }
 

@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""A8 (known bug 23): an older ca.crl, as from the backup of certificates/, and a restart make the nodes accept a revoked certificate again."""
+from operator_helpers import *
+
+
+def check_revocation():
+    with Cluster(mount_count=0, **ONE_SITE) as cluster:
+        cluster.run_cli("cert", "issue", "alice", "--role", "admin")
+        bundle, list_path = cluster.work_directory + "/alice", cluster.directory + "/certificates/ca.crl"
+        shutil.copytree(cluster.directory + "/bundles/alice", bundle)
+        previous_list = read_file(list_path)
+
+        def is_accepted():
+            env = dict(cluster.env, SHOTFS_CONFIG=bundle + "/shotfs.yaml", SHOTFS_CERTIFICATE="alice")
+            return cluster.run_cli("status", env=env, check=False).returncode == 0
+
+        assert is_accepted()
+        cluster.run_cli("cert", "revoke", "alice")
+        assert wait_until(lambda: not is_accepted(), 15, 0.5)
+        if not IS_CONTROL:
+            write_file(list_path, previous_list)
+        time.sleep(2)
+        assert not is_accepted()
+        for name in list_node_names(cluster, "lon"):
+            stop_nodes(cluster, [name])
+            start_nodes(cluster, [name])
+        check_promise(not wait_until(is_accepted, 5, 0.5), "after a rolling restart the nodes serve the revoked administrator certificate")
+
+
+run_case(check_revocation)
