@@ -37,7 +37,7 @@ func newNodeCommand() *cobra.Command {
 	drain.Flags().BoolVar(&isCanceled, "cancel", false, "return a drained or removed node to service")
 	remove := newNodeStateCommand("remove NODE", "Drain a node and remove it from its site", func(n managedNode) (pb.NodeState, error) {
 		if isForced {
-			return pb.NodeState_NODE_STATE_REMOVED, n.checkRemainingMachines(pb.NodeState_NODE_STATE_REMOVED)
+			return pb.NodeState_NODE_STATE_REMOVED, n.setCheckedState(pb.NodeState_NODE_STATE_REMOVED)
 		}
 		return pb.NodeState_NODE_STATE_REMOVED, n.drainNode(pb.NodeState_NODE_STATE_REMOVED)
 	})
@@ -70,7 +70,7 @@ func newNodeStateCommand(usage, description string, prepare func(managedNode) (p
 		defer n.meta.Close()
 		state, err := prepare(n)
 		if err == nil {
-			err = n.setState(state)
+			err = n.setState(state, 0)
 		}
 		if err != nil {
 			return err
@@ -84,17 +84,32 @@ func newNodeStateCommand(usage, description string, prepare func(managedNode) (p
 	return command
 }
 
-func (n managedNode) setState(state pb.NodeState) error {
-	operation := &pb.Mutation_SetNodeState{SetNodeState: &pb.SetNodeState{Node: n.Name, State: state}}
+func (n managedNode) setState(state pb.NodeState, checkedRevision uint64) error {
+	operation := &pb.Mutation_SetNodeState{SetNodeState: &pb.SetNodeState{Node: n.Name, State: state, CheckedRevision: checkedRevision}}
 	_, err := n.meta.Mutate(n.command.Context(), &pb.Mutation{Operation: operation})
 	return err
 }
 
+// setCheckedState sets the first of newStates, if checkRemainingMachines passes for the state that it changes.
+func (n managedNode) setCheckedState(newStates ...pb.NodeState) error {
+	for {
+		state, err := n.meta.GetSiteState(n.command.Context())
+		if err == nil {
+			err = n.checkRemainingMachines(state, newStates)
+		}
+		if err == nil {
+			err = n.setState(newStates[0], state.GetRevision())
+		}
+		if core.GetKind(err) != core.KindConflict {
+			return err
+		}
+	}
+}
+
 // checkRemainingMachines fails unless the site can do without the node in each of newStates.
-func (n managedNode) checkRemainingMachines(newStates ...pb.NodeState) error {
-	state, err := n.meta.GetSiteState(n.command.Context())
-	if err != nil || n.ReadReplica {
-		return err
+func (n managedNode) checkRemainingMachines(state *pb.SiteState, newStates []pb.NodeState) error {
+	if n.ReadReplica {
+		return nil
 	}
 	machines := map[string]bool{}
 	for _, other := range n.endpoint.Config().ListNodes(n.Site, n.Role) {
@@ -114,14 +129,11 @@ func (n managedNode) checkRemainingMachines(newStates ...pb.NodeState) error {
 // drainNode starts draining and waits for its end. Draining continues if the command is interrupted.
 func (n managedNode) drainNode(finalState pb.NodeState) error {
 	ctx := n.command.Context()
-	if err := n.checkRemainingMachines(pb.NodeState_NODE_STATE_DRAINING, finalState); err != nil {
-		return err
-	}
 	initial := monitor.ProbeNode(ctx, n.endpoint, n.Node)
 	if initial.Err != nil {
 		return fmt.Errorf("cannot drain %s; if it is lost, run `shotfs node remove --force %s`: %w", n.Name, n.Name, initial.Err)
 	}
-	if err := n.setState(pb.NodeState_NODE_STATE_DRAINING); err != nil {
+	if err := n.setCheckedState(pb.NodeState_NODE_STATE_DRAINING, finalState); err != nil {
 		return err
 	}
 	return n.waitUntilDrained(ctx, int64(initial.Volume.GetStoredBytes()))

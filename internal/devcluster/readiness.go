@@ -42,6 +42,9 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 			if err := c.checkNodeReady(probe, locationsByRole[probe.Node.Role]); err != nil {
 				return err
 			}
+			if locationsByRole[config.RoleVolume].Contains(core.LocationBucket) && probe.Meta.GetArchive().GetBlocksSaves() {
+				return fmt.Errorf("%s has no checkpoint in the bucket: %s", probe.Node.Name, probe.Meta.GetArchive().GetProblem())
+			}
 		}
 		return nil
 	})

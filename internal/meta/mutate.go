@@ -30,6 +30,8 @@ func (s *server) mutateAs(ctx context.Context, identity transport.Identity, muta
 		return nil, markNotExecuted(err)
 	} else if mutation.GetRetireSite() != nil {
 		execute = s.retireSite
+	} else if mutation.GetSetNodeState() != nil {
+		execute = s.setNodeState
 	}
 	startTime := time.Now()
 	operation := describeOperation(mutation)

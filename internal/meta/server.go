@@ -66,11 +66,11 @@ type server struct {
 	leases atomic.Pointer[leaseTable]
 	// Renewals have their own batches, which wait for no commit.
 	renewals, leaseChanges leaseRelay
+	nodeStateMutex         sync.Mutex
 	idleViews              sync.Pool // Of *checkedView.
 }
 
-// Run runs the meta node of endpoint until ctx ends.
-func Run(ctx context.Context, endpoint *transport.Endpoint, options Options) error {
+func runServer(ctx context.Context, endpoint *transport.Endpoint, options Options) error {
 	s, err := openServer(endpoint, options)
 	if err != nil {
 		return err
@@ -93,7 +93,9 @@ func Run(ctx context.Context, endpoint *transport.Endpoint, options Options) err
 	})
 	for _, task := range []func(){
 		func() { s.replicator.Run(ctx) },
+		func() { s.replicator.GetArchive().WatchConfiguration(ctx) },
 		func() { s.stamps.Run(ctx) },
+		func() { s.storeClusterID(ctx) },
 		func() { s.group.RunWhileLeader(ctx, s.stamps.RunAsLeader) },
 		func() { s.group.RunWhileLeader(ctx, s.maintainLeases) },
 		func() { s.group.RunWhileLeader(ctx, s.maintainClusterVersion) },

@@ -25,6 +25,7 @@ func (s *server) GetStatus(ctx context.Context, _ *pb.MetaStatusRequest) (*pb.Me
 		Voter:        groupStatus.Voter,
 		AppliedIndex: groupStatus.AppliedIndex,
 		DiskBytes:    groupStatus.DiskBytes,
+		DiskFull:     groupStatus.IsDiskFull,
 		Archive:      s.replicator.GetArchive().GetStatus(),
 		Peers:        s.replicator.GetPeerStatus(),
 		SiteState:    siteState,

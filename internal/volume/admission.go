@@ -6,8 +6,6 @@ import (
 	"log/slog"
 	"sync/atomic"
 
-	"google.golang.org/grpc"
-
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -79,21 +77,4 @@ func (s *server) checkDiskAdmission(method string) error {
 	}
 	return core.Errorf(core.KindUnavailable, "the data directory %s of volume %s belongs to another namespace or site: configure the right one, or empty it",
 		s.node.DataDirectory, s.node.Name)
-}
-
-func (s *server) newAdmissionInterceptors() []grpc.ServerOption {
-	return []grpc.ServerOption{
-		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-			if err := s.checkDiskAdmission(info.FullMethod); err != nil {
-				return nil, err
-			}
-			return handle(ctx, request)
-		}),
-		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-			if err := s.checkDiskAdmission(info.FullMethod); err != nil {
-				return err
-			}
-			return handle(service, stream)
-		}),
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/storage/pebbleio"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -44,6 +46,16 @@ func openStampFile(d *disk) (*stampFile, error) {
 	stamp, err := decodeStamp(f.path, encoded)
 	if err != nil {
 		slog.Warn("the volume counts as unstamped", "error", err)
+		return f, f.sampleStore(d)
+	}
+	// Release 0.1.0 ignores the stamp, and may have deleted the sample since.
+	sampleSize := len(stamp.Sample)
+	stamp.Sample = slices.DeleteFunc(stamp.Sample, func(chunk *pb.ChunkStamp) bool {
+		id, parseErr := core.ParseChunkID(chunk.GetId())
+		infos, err := d.store.GetInfos(id)
+		return parseErr != nil || err == nil && len(infos[0]) == 0
+	})
+	if 2*len(stamp.Sample) < sampleSize {
 		return f, f.sampleStore(d)
 	}
 	f.stamp.Store(stamp)

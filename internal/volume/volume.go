@@ -123,7 +123,7 @@ func (s *server) serveRequests(ctx context.Context, periodicTasks ...func(contex
 	for _, task := range append(periodicTasks, s.network.runHeartbeats, s.network.reportLosses, s.followSiteState, s.runAdmission, s.runRepairs) {
 		tasks.Go(func() { task(ctx) })
 	}
-	grpcServer := s.endpoint.NewServer(newAccessRules(), s.newAdmissionInterceptors()...)
+	grpcServer := s.endpoint.NewServer(newAccessRules(), transport.WithPrecondition(s.checkDiskAdmission)...)
 	pb.RegisterVolumeServer(grpcServer, s)
 	pb.RegisterArchiveStoreServer(grpcServer, archiveStore{network: s.network})
 	err := s.endpoint.Serve(ctx, grpcServer)

@@ -21,6 +21,7 @@ import (
 	"math"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -50,7 +51,9 @@ type Archive struct {
 
 	mutex    sync.Mutex
 	progress progress
-	changed  core.Signal // Of progress.
+	changed  core.Signal // Of progress and configurationResult.
+
+	configurationResult atomic.Pointer[error] // Of compareConfiguration. Nil until a volume has answered.
 }
 
 // progress is the state of one term of leadership.
@@ -62,6 +65,7 @@ type progress struct {
 
 	head               *pb.ArchiveSegment // The last segment, without records.
 	checkpointSequence uint64
+	hasBegunCheckpoint bool
 	requestedPosition  uint64 // The highest for which a caller has waited.
 
 	failure, checkpointFailure error
@@ -126,6 +130,9 @@ func (a *Archive) MakeDurable(ctx context.Context, timeout time.Duration, failsE
 	if err := initial.checkOutage(); err != nil && failsEarly && initial.isRequired {
 		return err
 	}
+	if err := a.confirmConfiguration(ctx, deadline); err != nil {
+		return err
+	}
 	if err := commit(); err != nil || a.options.Endpoint.Config().Bucket == nil {
 		return err
 	}
@@ -162,7 +169,7 @@ func (a *Archive) waitForPosition(ctx context.Context, position uint64) (err err
 // GetStablePosition returns the last record of the own stream that the archive allows to become stable.
 func (a *Archive) GetStablePosition() uint64 {
 	current := a.getProgress()
-	if current.isRunning && !current.isRequired {
+	if current.isRunning && !current.isRequired && a.getConfigurationError() == nil {
 		return math.MaxUint64
 	}
 	return current.head.GetPosition()
@@ -185,6 +192,9 @@ func (a *Archive) CheckRemoved() error {
 
 // GetStatus returns nil unless this node leads a site that depends on the archive.
 func (a *Archive) GetStatus() *pb.ArchiveStatus {
+	if err := a.getConfigurationError(); err != nil {
+		return &pb.ArchiveStatus{Problem: err.Error(), BlocksSaves: true}
+	}
 	current := a.getProgress()
 	if !current.isRequired && current.failure == nil && !isDivergence(current.checkpointFailure) {
 		return nil
@@ -198,7 +208,10 @@ func (a *Archive) GetStatus() *pb.ArchiveStatus {
 		status.Problem = current.failure.Error()
 	} else if current.checkpointFailure != nil {
 		status.Problem = current.checkpointFailure.Error()
+	} else if current.hasBegunCheckpoint && !current.hasCheckpoint() {
+		status.Problem = "the first checkpoint is still being written, and saves wait for it"
 	}
+	status.BlocksSaves = current.checkOutage() != nil || current.isRequired && !current.hasCheckpoint()
 	status.Problem = strings.ToValidUTF8(status.Problem, "?")
 	return status
 }

@@ -84,6 +84,7 @@ func (w *logWriter) renewCheckpoint(ctx context.Context, firstSequence uint64) (
 	}
 	pause := max(inspectionPauseFactor*time.Since(startTime), minInspectionPause)
 	if err == nil && isDue {
+		w.updateProgress(func(p *progress) { p.hasBegunCheckpoint = true })
 		err = w.writeCheckpoint(ctx)
 	}
 	if err != nil {

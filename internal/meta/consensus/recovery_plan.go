@@ -32,12 +32,18 @@ func newRecoveryPlan(own *pb.RaftReport, peerReports []*pb.RaftReport, membershi
 		plan.voters = configuredVoters
 	}
 	plan.reports = selectReports(all, slices.Concat(plan.voters, plan.outgoingVoters))
+	quorumErr := cmp.Or(checkRecoveryQuorum(plan.voters, all, isFounding), checkRecoveryQuorum(plan.outgoingVoters, all, isFounding))
+	for _, report := range all {
+		if quorumErr != nil && report.GetForceRecovery() && !slices.Contains(plan.reports, report) { // A learner may have the last log.
+			plan.reports = append(plan.reports, report)
+		}
+	}
 	if !slices.Contains(plan.reports, own) {
 		return nil, fmt.Errorf("node %s is not a voter and waits for the voters %v", own.GetName(), plan.voters)
 	}
-	if err := cmp.Or(checkRecoveryQuorum(plan.voters, all, isFounding), checkRecoveryQuorum(plan.outgoingVoters, all, isFounding)); err != nil {
+	if quorumErr != nil {
 		if !slices.ContainsFunc(plan.reports, (*pb.RaftReport).GetForceRecovery) {
-			return nil, err
+			return nil, quorumErr
 		}
 		plan.voters, plan.outgoingVoters, plan.forced = listReportNames(plan.reports), nil, true
 	}

@@ -163,3 +163,16 @@ func TestFencedNodeHonorsOnlyTheLatestRecovery(t *testing.T) {
 	_, err := c.getProcess("a").fenceReplica(term + 1)
 	require.ErrorContains(t, err, "already reached")
 }
+
+func TestJoinerAheadOfTheLeadersDiskHasNotDiverged(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1)
+	c.commitCommand("first")
+	leader := c.getProcess("a")
+	report, err := leader.getReport()
+	require.NoError(t, err)
+	report.Committed = &pb.RaftPosition{Term: report.GetTerm(), Index: report.GetLast().GetIndex() + 100}
+	response, err := leader.acceptJoinRequest(report)
+	require.ErrorContains(t, err, "has not yet written")
+	require.False(t, response.GetDiverged())
+}

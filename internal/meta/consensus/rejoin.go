@@ -21,6 +21,9 @@ const (
 var errDiverged = core.Errorf(core.KindCorrupt, "this node has committed entries that the site's Raft group does not have, "+
 	"because the group was recovered or restored without it: move its data directory away and start it again")
 
+// IsDiverged reports whether Run ended because the group lacks entries that this node has committed.
+func IsDiverged(err error) bool { return errors.Is(err, errDiverged) }
+
 // leaderSearch connects a node that has no leader with one: it joins the leader
 // that a peer reports, or else attempts a recovery.
 type leaderSearch struct {
@@ -169,12 +172,16 @@ func (g *Group) acceptJoinRequest(joiner *pb.RaftReport) (*pb.RaftJoinResponse, 
 	if !slices.Contains(listNames(g.options.GetMembers(), false), joiner.GetName()) {
 		return nil, core.Errorf(core.KindNotPermitted, "node %s is removed, or missing from the configuration of leader %s", joiner.GetName(), g.options.Name)
 	}
-	if own, err := g.getReport(); err != nil || !own.GetIsLeader() || own.GetTerm() < joiner.GetCommitted().GetTerm() {
+	own, err := g.getReport()
+	if err != nil || !own.GetIsLeader() || own.GetTerm() < joiner.GetCommitted().GetTerm() {
 		return nil, g.newNotLeaderError()
 	}
 	found, err := g.containsPosition(joiner.GetCommitted())
 	if err != nil {
 		return nil, err
+	}
+	if !found && joiner.GetCommitted().GetTerm() == own.GetTerm() { // The followers can commit an entry before their leader has written it.
+		return nil, core.Errorf(core.KindUnavailable, "leader %s has not yet written entry %d", g.options.Name, joiner.GetCommitted().GetIndex())
 	}
 	g.updateReplica(func(r *replica) {
 		if found && r.leadership != nil {

@@ -25,6 +25,7 @@ const (
 	StateCutOff        State = "cut off"
 	StateOffline       State = "in offline mode"
 	StateTooFewVolumes State = "short of volumes"
+	StateOutOfSpace    State = "out of space"
 	StateRelayed       State = "relayed"
 	StateUnreachable   State = "unreachable"
 	StateUnknown       State = "unknown"
@@ -192,12 +193,15 @@ func (s *SiteStatus) addVolume(volume *pb.VolumeStatus) {
 // getSiteState returns StateReady only for a site that can both serve and save.
 func (p Probes) getSiteState(site core.SiteID) State {
 	leader, hasLeader := p.FindLeader(site)
-	machines, workingMachines := map[string]bool{}, map[string]bool{}
+	machines, workingMachines, machinesWithSpace := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, probe := range p {
-		if probe.Node.Site == site && probe.Node.Role == config.RoleVolume && p.GetNodeState(probe.Node) != pb.NodeState_NODE_STATE_REMOVED {
+		if probe.Node.Site == site && probe.Node.Role == config.RoleVolume && p.GetNodeState(probe.Node) == pb.NodeState_NODE_STATE_ACTIVE {
 			machines[probe.Node.Machine] = true
 			if probe.Err == nil {
 				workingMachines[probe.Node.Machine] = true
+			}
+			if probe.Volume.GetAvailableBytes() > core.MaxInlineSize {
+				machinesWithSpace[probe.Node.Machine] = true
 			}
 		}
 	}
@@ -210,8 +214,12 @@ func (p Probes) getSiteState(site core.SiteID) State {
 		return StateOffline
 	case len(leader.Meta.GetPeers()) > 0 && leader.getConnectedSites().Len() == 1:
 		return StateCutOff
+	case len(leader.Meta.GetPeers()) == 0 && leader.Meta.GetArchive().GetBlocksSaves() && leader.Meta.GetArchive().GetProblem() != "":
+		return StateNotReady
 	case len(workingMachines) < min(core.SiteCopyCount, len(machines)):
 		return StateTooFewVolumes
+	case leader.Meta.GetDiskFull(), len(machinesWithSpace) < min(core.SiteCopyCount, len(machines)):
+		return StateOutOfSpace
 	}
 	return StateReady
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
+# Variant: --backups
 """O14, O12: with a read replica, the documented recovery of a site does not end.
 
 By default the three voters lose their disks and the replica survives. With --backups every meta node is restored from its own backup.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail.
+# Variant: --drained
 """M2, M1: `status` calls a site `ready` although every save there fails.
 
 By default all its meta disks are full (needs root, for a tmpfs), and `status --check` passes too.

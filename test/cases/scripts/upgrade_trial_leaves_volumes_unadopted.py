@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """U1, U2: volumes that tried the new release and returned to 0.1.0 never free space after the real upgrade."""
 from operator_helpers import *
 

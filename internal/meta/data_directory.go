@@ -1,0 +1,86 @@
+package meta
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"google.golang.org/grpc"
+
+	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/meta/consensus"
+	"github.com/tallowmere/shotfs/internal/meta/placement"
+	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
+	"github.com/tallowmere/shotfs/internal/rpc/transport"
+)
+
+const clusterIDInterval = 200 * time.Millisecond
+
+// Run runs the meta node of endpoint until ctx ends.
+func Run(ctx context.Context, endpoint *transport.Endpoint, options Options) error {
+	node, err := endpoint.GetNode()
+	if err != nil {
+		return err
+	}
+	// The node with the latest Raft term recovers a group, so one foreign directory could replace all the others.
+	storedID, err := os.ReadFile(getClusterIDPath(node))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err == nil && string(storedID) != hex.EncodeToString(endpoint.GetClusterID()) {
+		return serveRefusal(ctx, endpoint, core.Errorf(core.KindUnavailable,
+			"the data directory of %s belongs to another cluster: correct it; if only the certificate authority was replaced, delete %s", node.Name, getClusterIDPath(node)))
+	}
+	err = runServer(ctx, endpoint, options)
+	// Under a group that does not serve, this node may be the one with the right directory.
+	if !consensus.IsDiverged(err) || !options.Restored && !isSiteServing(ctx, endpoint) {
+		return err
+	}
+	newPath := fmt.Sprintf("%s.diverged-%d", GetRaftDirectory(node), time.Now().Unix())
+	slog.Warn("the site was recovered without some entries of this node, which moves them away and copies the site's state", "moved_to", newPath)
+	if err := os.Rename(GetRaftDirectory(node), newPath); err != nil {
+		return err
+	}
+	return runServer(ctx, endpoint, Options{Restored: options.Restored})
+}
+
+func getClusterIDPath(node config.Node) string {
+	return filepath.Join(GetRaftDirectory(node), "cluster-id")
+}
+
+// serveRefusal answers every call with refusal until ctx ends, so that `shotfs status` shows it.
+func serveRefusal(ctx context.Context, endpoint *transport.Endpoint, refusal error) error {
+	slog.Error("the node does not serve", "reason", refusal)
+	handler := grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error { return refusal })
+	return endpoint.Serve(ctx, endpoint.NewServer(buildAccessRules(placement.AccessRules), handler))
+}
+
+func isSiteServing(ctx context.Context, endpoint *transport.Endpoint) bool {
+	ctx, cancel := context.WithTimeout(ctx, core.RemoteTimeout)
+	defer cancel()
+	client := metaclient.New(endpoint, endpoint.Identity().Site, metaclient.Options{})
+	defer client.Close()
+	status, err := client.GetLeaderStatus(ctx)
+	return err == nil && status.GetServingRefusal() == ""
+}
+
+// storeClusterID marks the directory as this cluster's, once the stamps let its namespace serve.
+func (s *server) storeClusterID(ctx context.Context) {
+	for s.getClusterVersion() < core.ClusterVersion4 || s.stamps.CheckServing() != nil {
+		if core.SleepUntilTick(ctx, clusterIDInterval) != nil {
+			return
+		}
+	}
+	content := hex.AppendEncode(nil, s.endpoint.GetClusterID())
+	if err := renameio.WriteFile(getClusterIDPath(s.node), content, 0o600, renameio.WithTempDir(GetRaftDirectory(s.node))); err != nil {
+		slog.Warn("cannot store the cluster ID", "error", err)
+	}
+}
