@@ -34,6 +34,8 @@ type senderSlot struct {
 // drive TCP's retransmission timeouts to many seconds. Connections get slots in FIFO order, and
 // all uploads of one connection share its slot. The zero value is ready for concurrent use.
 type senderGate struct {
+	uploadShares uploadShares // A save takes its share before it waits for memory and a slot.
+
 	mutex        sync.Mutex
 	slotBySender map[netip.AddrPort]*senderSlot
 	queue        []*senderSlot // Those not yet granted. Ended ones are skipped.

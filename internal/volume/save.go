@@ -43,7 +43,11 @@ func (s *server) SaveChunk(stream pb.Volume_SaveChunkServer) error {
 	startTime := time.Now()
 	reportQueue := func() (stop func()) { return s.reportQueueProgress(stream, candidates, startTime) }
 	stopReports := reportQueue()
-	err = s.saveMemory.Acquire(ctx, int64(chunk.GetLength()))
+	progress, releaseShare, err := s.senders.uploadShares.reserveBytes(ctx, int64(chunk.GetLength()))
+	if err == nil {
+		defer releaseShare()
+		err = s.saveMemory.Acquire(ctx, int64(chunk.GetLength()))
+	}
 	stopReports()
 	if err != nil {
 		return err
@@ -54,7 +58,13 @@ func (s *server) SaveChunk(stream pb.Volume_SaveChunkServer) error {
 	if err := stream.Send(&pb.SaveChunkResponse{}); err != nil {
 		return err
 	}
-	content, err := receiveCopy(&pb.StoreChunkRequest{Chunk: chunk}, store.Stamp{Lease: lease}, stream, &pb.SaveChunkRequest{}, releaseSlot)
+	content, err := receiveUnlessIdle(ctx, progress, func() (chunkCopy, error) {
+		return receiveCopy(&pb.StoreChunkRequest{Chunk: chunk}, store.Stamp{Lease: lease}, stream, &pb.SaveChunkRequest{}, func() {
+			releaseSlot()
+			progress.Record()
+		})
+	})
+	releaseShare()
 	if err != nil {
 		return err
 	}
