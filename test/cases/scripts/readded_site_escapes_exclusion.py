@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """R10: a site that is retired and added again under its name is no longer covered by `exclude_from`, although `policy show` still names it."""
 from operator_helpers import *
 
@@ -19,9 +18,7 @@ def check_exclusion_after_site_returns():
             if name.startswith("mum-"):
                 os.remove(f"{cluster.directory}/certificates/{name}")
         start_nodes(cluster, add_site_to_config(cluster, "mum", 4))
-        addition = cluster.run_cli("site", "add", "mum", check=False)
-        if addition.returncode != 0:
-            return "site add is refused: " + addition.stderr.strip()
+        cluster.run_cli("site", "add", "mum")
         if IS_CONTROL:  # Applying the unchanged policy again binds the name to the new ID.
             cluster.apply_policy(rules)
         cluster.run_dev("start", "mum")
