@@ -27,6 +27,9 @@ type Service struct {
 	// OpenLeaderStream calls HoldForMounts at the leader, which may be this node, and receives
 	// the first response. The stream must end with ctx, and once another node leads.
 	OpenLeaderStream func(ctx context.Context) (pb.Delegation_HoldForMountsClient, error)
+	// IsConfined, unless nil, reports whether the caller in ctx may see only a subtree. It gets no
+	// key: a recall tells that a name changes, and a key does not show which name it stands for.
+	IsConfined func(ctx context.Context) bool
 
 	opening singleflight.Group
 	relay   *relay // Used only by the calls of opening.
@@ -44,7 +47,9 @@ func (s *Service) Hold(stream pb.Delegation_HoldServer) error {
 		return err
 	}
 	current := opened.(*relay)
-	return serveSession(current.lifetime, stream, &current.table, current.confirmRenewal)
+	holder := newSession()
+	holder.refusesKeys = s.IsConfined != nil && s.IsConfined(stream.Context())
+	return serveSession(current.lifetime, stream, holder, &current.table, current.confirmRenewal)
 }
 
 // HoldForMounts serves the session of one relay.
@@ -64,7 +69,7 @@ func (s *Service) HoldForMounts(stream pb.Delegation_HoldForMountsServer) error 
 	if _, err := confirmRenewal(stream.Context()); err != nil {
 		return err
 	}
-	return serveSession(stream.Context(), stream, s.Table, confirmRenewal)
+	return serveSession(stream.Context(), stream, newSession(), s.Table, confirmRenewal)
 }
 
 // confirmFunc returns a Raft index after which every change recalls the keys that were in the table before the call.
@@ -72,10 +77,10 @@ type confirmFunc func(ctx context.Context) (index uint64, err error)
 
 // serveSession confirms each renewal after its keys were registered. So a command
 // either finds a key in the table, or is applied before the holder may use that key.
-func serveSession(ctx context.Context, stream pb.Delegation_HoldServer, table *Table, confirmRenewal confirmFunc) error {
+func serveSession(ctx context.Context, stream pb.Delegation_HoldServer, holder *session, table *Table, confirmRenewal confirmFunc) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	holder, renewals, response := newSession(), make(chan struct{}, 1), &pb.DelegationResponse{}
+	renewals, response := make(chan struct{}, 1), &pb.DelegationResponse{}
 	go func() {
 		for range renewals {
 			index, err := confirmRenewal(ctx)

@@ -34,6 +34,8 @@ type Table struct {
 
 // session is the grantor's state of one holder.
 type session struct {
+	refusesKeys bool // Each key is recalled at once.
+
 	keys       map[Key]struct{}
 	expiryTime time.Time
 	unsent     *pb.DelegationResponse // Never nil.
@@ -93,7 +95,7 @@ func (t *Table) applyRequest(holder *session, request *pb.DelegationRequest) err
 	}
 	t.forgetOldRecallsLocked()
 	for _, key := range request.GetKeys() {
-		if t.recallsByKey[key] != nil {
+		if holder.refusesKeys || t.recallsByKey[key] != nil {
 			holder.sendRecall(key)
 		} else if _, isHeld := holder.keys[key]; !isHeld {
 			holder.keys[key] = struct{}{}
