@@ -39,7 +39,7 @@ type File struct {
 	// mutex guards the fields below. Reads share it.
 	mutex sync.RWMutex
 	// isAppendInProgress is nil unless the last change was an AppendPart whose call may not have ended.
-	isAppendInProgress func() bool
+	isAppendInProgress func(waitTime time.Duration) bool
 	// backlog is set while a commit runs without mutex. That commit then owns the
 	// fields after backlogAttributes, but changes neither isClosed nor the bytes of content.
 	backlog           *content.Backlog
@@ -227,15 +227,15 @@ func (f *File) Append(ctx context.Context, data []byte) error {
 }
 
 // AppendPart is Append for data that may be followed by more of the same call. No commit starts
-// while isInProgress returns true for the time since then, so no other client's append can split that call.
-func (f *File) AppendPart(ctx context.Context, data []byte, isInProgress func(age time.Duration) bool) error {
+// while isInProgress returns true, so no other client's append can split that call. It gets the age of data, and how long the commit has waited.
+func (f *File) AppendPart(ctx context.Context, data []byte, isInProgress func(age, waitTime time.Duration) bool) error {
 	change := content.Change{Kind: content.KindAppend, Data: data}
 	f.saveBeforeMixing(ctx, change)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	err := f.applyOrDeferChange(ctx, change)
 	if appendTime := time.Now(); err == nil {
-		f.isAppendInProgress = func() bool { return isInProgress(time.Since(appendTime)) }
+		f.isAppendInProgress = func(waitTime time.Duration) bool { return isInProgress(time.Since(appendTime), waitTime) }
 	}
 	return err
 }

@@ -13,7 +13,7 @@ func (f *File) lockWithContext(ctx context.Context) error {
 		return context.Cause(ctx)
 	}
 	f.mutex.Lock()
-	for f.isAppendInProgress != nil && f.isAppendInProgress() {
+	for startTime := time.Now(); f.isAppendInProgress != nil && f.isAppendInProgress(time.Since(startTime)); {
 		f.mutex.Unlock()
 		time.Sleep(appendPollInterval)
 		f.mutex.Lock()

@@ -13,8 +13,6 @@ const (
 	maxComparedAppenderCount = 16
 	maxDescendantCount       = 256
 	maxInspectionCount       = 8
-	// receiverSearchTimeout bounds the search of all processes for a descriptor that was passed over a socket.
-	receiverSearchTimeout = 10 * time.Second
 )
 
 // inodeWriters has the write handles of all nodes of one inode.
@@ -170,10 +168,7 @@ func (s *descriptorSearch) searchReceivers() bool {
 	if !s.erasesContent || !proc.HasSocket(s.closer.Thread, "UNIX") {
 		return false
 	}
-	startTime := time.Now()
-	isProven := slices.ContainsFunc(proc.ListProcesses(), func(process uint32) bool {
-		return time.Since(startTime) < receiverSearchTimeout && s.searchProcesses([]uint32{process})
-	})
+	isProven := s.searchProcesses(s.scanner.FindHolders(s.target, slices.Collect(maps.Keys(s.descriptorsByProcess)), len(s.openers)))
 	s.outputHolders = s.holders
 	return isProven
 }

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"math"
 	"os"
 	"syscall"
 	"time"
@@ -72,11 +71,17 @@ func (o *openFile) isAppend(input *fuse.WriteIn) bool {
 // appendData appends whatever the offset of input, which is outdated if a lock has just moved the file.
 func (fs *fileSystem) appendData(ctx context.Context, open *openFile, input *fuse.WriteIn, data []byte) error {
 	n, thread, end := open.node, input.Pid, int64(input.Offset)+int64(len(data))
-	finalSize := end
-	if hasUnreliableSize := int64(input.Offset) != getFileSize(open.file) || input.Flags&syscall.O_DIRECT != 0; hasUnreliableSize && end%pageSize == 0 {
-		finalSize = math.MaxInt64
-	}
-	err := open.file.AppendPart(ctx, data, func(age time.Duration) bool { return age < maxAppendGap && fs.mayBeAppending(n, thread, finalSize) })
+	hasReliableSize := int64(input.Offset) == getFileSize(open.file) && input.Flags&syscall.O_DIRECT == 0
+	err := open.file.AppendPart(ctx, data, func(age, waitTime time.Duration) bool {
+		if age > maxAppendGap || !proc.MayBeWriting(thread) {
+			return false
+		}
+		// The kernel splits a call at 1 MiB and after a page that it has not read, and raises its size only once the call ends.
+		if size, err := fs.getKernelSize(n); hasReliableSize && err == nil {
+			return size < end
+		}
+		return end%pageSize == 0 && waitTime < maxAppendGap
+	})
 	if size := getFileSize(open.file); err == nil && size != end && len(data) > 0 {
 		lastByte := data[len(data)-1]
 		fs.invalidateDuringWrite(n, func() { fs.server.InodeNotifyStoreCache(n.id, size-1, []byte{lastByte}) }) // That extends the kernel's size.
@@ -84,16 +89,13 @@ func (fs *fileSystem) appendData(ctx context.Context, open *openFile, input *fus
 	return err
 }
 
-// mayBeAppending reports whether the append of thread may have another WRITE to come. The kernel splits a call
-// at 1 MiB and after a page that it has not read, and raises the size of n to finalSize only once the call ends.
-func (fs *fileSystem) mayBeAppending(n *node, thread uint32, finalSize int64) bool {
-	if !proc.MayBeWriting(thread) {
-		return false
-	}
+func (fs *fileSystem) getKernelSize(n *node) (int64, error) {
 	var size uint64
-	err := fs.runNodeAccess(n, func(path string) (err error) {
+	if err := fs.runNodeAccess(n, func(path string) (err error) {
 		size, err = readKernelSize(path)
 		return err
-	})
-	return err != nil || int64(size) < finalSize
+	}); err != nil {
+		return 0, err
+	}
+	return int64(size), nil
 }

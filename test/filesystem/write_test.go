@@ -14,10 +14,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/shotfs/test/harness"
 )
 
 func TestWrites(t *testing.T) {
-	runInParallel(t, testReaderOfAppendsGetsNoZeros, testSaveSplitsNoAppend, testUnlinkReachesEveryOpenVersion, testReaderKeepsItsTimes, testWriteFlagsSelectAppends)
+	runInParallel(t, testReaderOfAppendsGetsNoZeros, testSaveSplitsNoAppend, testUnlinkReachesEveryOpenVersion, testReaderKeepsItsTimes, testWriteFlagsSelectAppends,
+		testDetachedMountSavesABusyLog)
 }
 
 // repeatInBackground calls action until the returned function is called.
@@ -119,4 +122,16 @@ func testWriteFlagsSelectAppends(t *testing.T, w workspace) {
 	_, appendError := io.WriteString(appender, " line")
 	require.NoError(t, errors.Join(err, appendError, appender.Close()))
 	w.b.requireContent(t, "f", "First line")
+}
+
+// Such a mount cannot read the kernel's size, which shows whether an append has ended.
+func testDetachedMountSavesABusyLog(t *testing.T, w workspace) {
+	m := startExtraMount(t, w, false)
+	log := m.openFile(t, "task.log", os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	require.NoError(t, unix.Unmount(string(m.directory), unix.MNT_DETACH))
+	defer repeatInBackground(t, func() error {
+		_, err := log.WriteString("x")
+		return err
+	})()
+	harness.WaitUntil(t, func() error { return unix.Access(w.b.getPath("task.log"), unix.F_OK) })
 }

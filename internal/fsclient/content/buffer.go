@@ -62,7 +62,7 @@ type segment struct {
 func (s *segment) getEnd() int64 { return s.offset + s.length }
 
 // updateGapSize precedes a write, and reports whether that write fills the last gap. The
-// kernel's concurrent writeback can deliver the end of a chunk before its other bytes.
+// kernel's concurrent writeback of a mapping can deliver the end of a chunk before its other bytes.
 func (s *segment) updateGapSize(offset, length int64) bool {
 	hadGap := s.gapSize > 0
 	s.gapSize = max(s.gapSize+max(offset-s.getEnd(), -length), 0)

@@ -3,20 +3,31 @@ package proc
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// ListProcesses returns the ID of every process, in descending order.
-func ListProcesses() (processes []uint32) {
-	withEntry(Self, "..", func(directory int) {
-		for _, name := range slices.Backward(listDirectory(directory)) {
-			if process := parseNumber(name); process != 0 {
-				processes = append(processes, process)
+// holderSearchTimeout bounds the search of all processes.
+const holderSearchTimeout = 5 * time.Second
+
+// FindHolders returns up to maxCount processes, other than the excluded ones, that have target open for writing.
+func (s *Scanner) FindHolders(target Target, excluded []uint32, maxCount int) []uint32 {
+	startTime := time.Now()
+	return runWithTimeout(holderSearchTimeout, func() (holders []uint32) {
+		var names []string
+		withEntry(Self, "..", func(directory int) { names = listDirectory(directory) })
+		for _, name := range slices.Backward(names) {
+			if len(holders) == maxCount || time.Since(startTime) > holderSearchTimeout {
+				break
+			}
+			process := parseNumber(name)
+			if process != 0 && !slices.Contains(excluded, process) && len(s.FindWriteDescriptors(ReadProcessStatus(process), target, startTime)) > 0 {
+				holders = append(holders, process)
 			}
 		}
+		return holders
 	})
-	return processes
 }
 
 // HasSocket reports whether thread has a socket of protocol, which is "UNIX" or "TCP". It may block.
