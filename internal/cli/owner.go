@@ -72,7 +72,7 @@ func transferTree(ctx context.Context, meta *metaclient.Client, top uint64, site
 		for _, next := range batch {
 			request.Inodes = append(request.Inodes, next.inode)
 		}
-		if _, err := meta.Mutate(ctx, &pb.Mutation{Operation: &pb.Mutation_SetOwner{SetOwner: request}}); err != nil {
+		if _, err := meta.Mutate(ctx, &pb.Mutation{Durable: true, Operation: &pb.Mutation_SetOwner{SetOwner: request}}); err != nil {
 			return err
 		}
 		for _, next := range batch {

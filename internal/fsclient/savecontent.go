@@ -130,12 +130,23 @@ func (s *save) recoverFromRefusal(ctx context.Context, refusal error) error {
 			return nil
 		}
 		if !s.target.SiteOnly { // Only a new chunk enters the backlog of offline mode, and only until the mode ends.
+			state, err := s.store.client.meta.GetSiteState(ctx)
+			if err != nil {
+				return err
+			}
 			return s.replaceChunks(ctx, refusal, func(chunk *pb.Chunk) bool {
-				return hasSingleLocation(chunk) && (!chunk.GetNew() || !s.target.MayDeferOffSiteCopy)
+				return hasSingleLocation(chunk) && (!chunk.GetNew() || !s.target.MayDeferOffSiteCopy) || chunk.GetNew() && listsRetiredSite(chunk, state)
 			})
 		}
 	}
 	return refusal
+}
+
+// listsRetiredSite can be true for a new chunk, because volumes learn of a retirement up to a second late.
+func listsRetiredSite(chunk *pb.Chunk, state *pb.SiteState) bool {
+	return slices.ContainsFunc(state.GetSites(), func(site *pb.SiteInfo) bool {
+		return site.GetRetired() && core.GetLocations(chunk).Contains(core.Location(site.GetId()))
+	})
 }
 
 func (s *save) replaceChunks(ctx context.Context, refusal error, isSelected func(*pb.Chunk) bool) error {

@@ -176,5 +176,8 @@ func (e evidence) checkPartialEvidence() error {
 	if hasHistory && e.hasRecords || e.confirmationErr == nil && e.hasRecords && e.hasPeers {
 		return nil
 	}
-	return cmp.Or(checkAnswers(hasAnswered, true), e.confirmationErr)
+	if err := checkAnswers(hasAnswered, true); err != nil || e.confirmationErr == nil || !e.hasRecords {
+		return cmp.Or(err, e.confirmationErr)
+	}
+	return fmt.Errorf("%w; to retire a lost site, first start the meta nodes with --restored", e.confirmationErr)
 }

@@ -29,6 +29,9 @@ func (e *Engine) Submit(mutation *pb.Mutation, required []namespace.Object, time
 	if !isDurableSave(mutation) {
 		timeout = min(timeout, core.RemoteTimeout)
 	}
+	if mutation.GetSetOwner() != nil && mutation.GetDurable() {
+		return e.startTask(e.uptime+timeout, func(t *task) { done(t.submitOwnerChange(mutation)) }).cancel
+	}
 	return e.startTask(e.uptime+timeout, func(t *task) { done(t.submitMutation(mutation, required)) }).cancel
 }
 
