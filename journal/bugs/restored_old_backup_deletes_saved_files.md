@@ -1,0 +1,10 @@
+# A restored backup deleted every later file
+
+- **Found by:** the tester `operator`, a model.
+- **Symptom:** After `--restored` on a backup from before the upgrade or `site add`, the site served old frames and swept all later chunks.
+- **Cause:** The backup decided whom to ask. It knew no archive and no peer, so the recovery found nothing and superseded every stamp.
+- **Fix:** A recovery also waits for each configured site that the namespace lacks. Before it raises the epoch it reads the stamps, and stops if one
+  names an unknown site. Without a peer it compares the archive at any cluster version, and rebuilds from it. A lost unknown site can be retired.
+- **Test:** `test/cases/scripts/restored_old_backup_deletes_saved_files.py`, `TestWrongDisksNeitherServeNorDelete`, `TestBackupFromBefore*`. The
+  script now accepts a cluster version above 3.
+- **Cost:** A recovery needs half of the volumes, and waits up to 3 s for a silent store.

@@ -1,0 +1,7 @@
+# Open: adding the second site stops saves
+
+- **Found by:** the tester `operator`, a model.
+- **Symptom:** Saves fail until the new site has copied the namespace.
+- **Cause:** The archive stops counting when the addition commits.
+- **Fix:** None was built. The archive must stay sufficient until the new site has a state, and a recovery must then consult both.
+- **Test:** `test/cases/scripts/site_add_stops_saves.py`, expected to fail.
