@@ -110,13 +110,13 @@ func (f *File) runSave(ctx context.Context, attempt *save) error {
 	if err := cmp.Or(f.writeError, err); err != nil {
 		return err
 	}
-	isRewritten := f.content.IsRewritten()
+	isRewritten, replacedSize := f.content.IsRewritten(), f.getReplacedSize()
 	if result := f.commitContent(ctx, attempt); result.Outcome != pendingsave.Committed && !errors.Is(result.Err, errUnlinked) {
 		return result.Err
 	}
 	f.removeCoveredSaves(isRewritten)
 	f.truncateOlderDrafts()
-	f.client.failedSaves.markSuperseded(f.link, attempt.state.GetSequence())
+	f.client.failedSaves.markSuperseded(f.link, attempt.state.GetSequence(), replacedSize)
 	f.wasLockHeld = false
 	return nil
 }

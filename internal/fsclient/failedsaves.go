@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -110,7 +111,7 @@ func (s *failedSaveStore) loadRecord(id string) error {
 		return err
 	}
 	state := &pb.PendingSave{}
-	if err := proto.Unmarshal(encoded, state); err != nil {
+	if err := decodeRecord(encoded, state); err != nil {
 		state = &pb.PendingSave{Error: core.EncodeError(fmt.Errorf("the record beside %q is corrupt: %w", s.getDataPath(id), err))}
 	}
 	if state.GetFormatVersion() == 1 {
@@ -244,7 +245,7 @@ func (s *failedSaveStore) writeData(ctx context.Context, id string, commit *pb.C
 }
 
 func (s *failedSaveStore) writeRecord(id string, state *pb.PendingSave) error {
-	encoded, err := proto.Marshal(state)
+	encoded, err := encodeRecord(state)
 	if err != nil {
 		return err
 	}
@@ -320,13 +321,18 @@ func (s *failedSaveStore) listSavesOfLink(link Link, isSelected func(*pb.Pending
 	return s.listSaves(func(state *pb.PendingSave) bool { return decodeLink(state.GetLink()) == link && isSelected(state) })
 }
 
-// markSuperseded records that link was saved or created after the failed saves below sequence.
-func (s *failedSaveStore) markSuperseded(link Link, sequence uint64) {
+// markSuperseded records that link was saved or created after the failed saves below sequence, with replacedSize
+// new bytes at its start. Longer saves still block a rename: an append or a patch does not complete their file.
+func (s *failedSaveStore) markSuperseded(link Link, sequence, replacedSize uint64) {
 	for _, failed := range s.listSavesOfLink(link, func(state *pb.PendingSave) bool { return state.GetBlocksRename() && state.GetSequence() < sequence }) {
-		logUpdateError(s.updateSave(failed, func(state *pb.PendingSave) {
-			state.BlocksRename = false
-			stopAutomaticRetry(state)
-		}))
+		commit := failed.state.Load().GetCommit()
+		isReplaced := replacedSize == math.MaxUint64 || (commit.GetMode() == pb.CommitMode_COMMIT_MODE_REPLACE && commit != nil && replacedSize >= commit.GetVersion().GetSize())
+		if isReplaced || failed.isAutomatic() {
+			logUpdateError(s.updateSave(failed, func(state *pb.PendingSave) {
+				state.BlocksRename = !isReplaced
+				stopAutomaticRetry(state)
+			}))
+		}
 	}
 }
 

@@ -57,6 +57,10 @@ func (f *File) recordFailure(ctx context.Context, state *pb.PendingSave, cause e
 	if count := len(f.failedSaves); count > 0 && !f.canMerge() {
 		state.PreviousVersionId = f.failedSaves[count-1].state.Load().GetCommit().GetVersion().GetId()
 	}
+	if f.unkeptSave != nil && f.content.IsRewritten() && !f.canMerge() {
+		state.IncludedSave = proto.CloneOf(f.unkeptSave.state)
+		state.IncludedSave.IncludedSave = nil
+	}
 	if f.writeError != nil {
 		state.Commit = nil // The content is incomplete.
 	}

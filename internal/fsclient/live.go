@@ -86,7 +86,7 @@ func (f *File) SaveIntermediate(ctx context.Context) error {
 		return err
 	}
 	f.adoptRetriedSaves()
-	if !f.needsCommit() || f.live.isSaved || len(f.failedSaves) > 0 || f.canMerge() {
+	if !f.needsCommit() || f.live.isSaved || len(f.failedSaves) > 0 {
 		f.publishAndUnlock()
 		return nil
 	}
@@ -101,6 +101,9 @@ func (f *File) SaveIntermediate(ctx context.Context) error {
 }
 
 func (f *File) saveIntermediateContent(ctx context.Context) error {
+	if f.canMerge() {
+		return f.commitIntermediate(ctx)
+	}
 	if err := f.content.CompactSegments(ctx); err != nil {
 		return err
 	}

@@ -101,6 +101,18 @@ func (f *File) canMerge() bool {
 	return f.content.IsRewritten() && f.base != nil && changes.keptSize > 0 && (f.ranges.usesRangeLocks.Load() || changes.isExtension())
 }
 
+// getReplacedSize returns the number of leading bytes that the uncommitted changes overwrite, or math.MaxUint64 if they emptied the file.
+func (f *File) getReplacedSize() uint64 {
+	switch changes := &f.ranges.changes; {
+	case !f.content.IsRewritten():
+	case changes.keptSize == 0:
+		return math.MaxUint64
+	case len(changes.written) > 0 && changes.written[0].Start == 0:
+		return uint64(changes.written[0].End)
+	}
+	return 0
+}
+
 // trackChange precedes each change of the content.
 func (f *File) trackChange(ctx context.Context, change content.Change) error {
 	if change.Kind == content.KindAppend {

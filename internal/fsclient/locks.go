@@ -31,7 +31,11 @@ func (f *File) TestLock(ctx context.Context, lock *pb.Lock) (*pb.Lock, error) {
 	if err != nil {
 		return nil, err
 	}
-	return sendLock(ctx, &orderedSender{lease: lease}, f.GetEntry().ID(), lock, true)
+	conflict, err := sendLock(ctx, &orderedSender{lease: lease}, f.GetEntry().ID(), lock, true)
+	if err == nil && conflict.GetLease() != uint64(lease.ID()) {
+		err = f.checkWALUser(ctx, lock, conflict != nil)
+	}
+	return conflict, err
 }
 
 // SetLock takes or releases a lock at the file's owner. A conflict gives core.KindWouldBlock.
@@ -196,7 +200,7 @@ func (f *File) releaseLock(ctx context.Context, lock *pb.Lock, selectDrafts Draf
 	if len(holder.granted.Intersect(byteRange)) == 0 {
 		return nil
 	}
-	err := f.commitLockedWrites(ctx, lock, selectDrafts)
+	err := errors.Join(f.commitWAL(ctx, holder.granted.Intersect(byteRange)), f.commitLockedWrites(ctx, lock, selectDrafts))
 	unlockError := f.client.reduceLocks(ctx, inode, key, func(holder *lockHolder) { holder.releaseRange(byteRange) })
 	switch lease := holder.sender.lease; {
 	case len(holder.exclusive.Intersect(byteRange)) == 0:

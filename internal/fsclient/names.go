@@ -1,6 +1,7 @@
 package fsclient
 
 import (
+	"bytes"
 	"context"
 	"math"
 	"slices"
@@ -25,6 +26,9 @@ func (c *Client) CreateLink(ctx context.Context, id core.InodeID, link Link) (*E
 	}
 	if len(drafts) > 0 {
 		id = drafts[0].GetEntry().ID() // The commit may have joined an existing file.
+	}
+	if err := c.checkLinkSource(ctx, id); err != nil {
+		return nil, err
 	}
 	destinationPath, err := c.GetPath(ctx, link)
 	if err != nil {
@@ -52,6 +56,30 @@ func (c *Client) CreateLink(ctx context.Context, id core.InodeID, link Link) (*E
 	return overlayDrafts(drafts, entry), nil
 }
 
+// checkLinkSource is CheckRename for each name of a file.
+func (c *Client) checkLinkSource(ctx context.Context, id core.InodeID) error {
+	blocking := c.failedSaves.listSaves((*pb.PendingSave).GetBlocksRename)
+	if len(blocking) == 0 {
+		return nil
+	}
+	answer, err := c.meta.QueryOne(ctx, metaclient.NewPathsQuery(id))
+	if err != nil {
+		return err
+	}
+	for _, failed := range blocking {
+		link := decodeLink(failed.state.Load().GetLink())
+		if !slices.ContainsFunc(answer.GetPaths(), func(sourcePath []byte) bool { return bytes.HasSuffix(sourcePath, []byte("/"+link.Name)) }) {
+			continue
+		}
+		if entry, err := c.queryEntry(ctx, link, link.newLookupQuery()); err == nil && entry.ID() == id {
+			return c.failedSaves.checkRename(link)
+		} else if err != nil && !core.IsNotFound(err) {
+			return err
+		}
+	}
+	return nil
+}
+
 // upgradeForLink gives a file the durability that the path of its new name link promises.
 func (c *Client) upgradeForLink(ctx context.Context, id core.InodeID, link Link, destinationPath string) error {
 	entry, err := c.queryEntry(ctx, link, metaclient.NewInodeQuery(id))
@@ -74,7 +102,7 @@ func (c *Client) createName(ctx context.Context, link Link, mutation *pb.Mutatio
 	if err != nil {
 		return nil, err
 	}
-	c.failedSaves.markSuperseded(link, math.MaxUint64)
+	c.failedSaves.markSuperseded(link, math.MaxUint64, math.MaxUint64)
 	return &Entry{Link: link, Inode: result.GetInode()}, nil
 }
 

@@ -63,6 +63,9 @@ func (c *Client) retrySave(ctx context.Context, failed *failedSave, trigger pend
 
 // runStoredSave runs failed, which must be locked, and removes it if it is committed.
 func (c *Client) runStoredSave(ctx context.Context, failed *failedSave, trigger pendingsave.Trigger) error {
+	if err := c.resolveIncludedSave(ctx, failed); err != nil {
+		return err
+	}
 	state := proto.CloneOf(failed.state.Load())
 	request, link := state.GetCommit(), decodeLink(state.GetLink())
 	store := newChunkStore(c, func(ctx context.Context) (*observation, error) {
@@ -89,6 +92,22 @@ func (c *Client) runStoredSave(ctx context.Context, failed *failedSave, trigger 
 		logUpdateError(c.failedSaves.storeProgress(failed, state, result.Err))
 	}
 	return result.Err
+}
+
+// resolveIncludedSave keeps failed from conflicting with a version that its own file saved.
+func (c *Client) resolveIncludedSave(ctx context.Context, failed *failedSave) error {
+	included := proto.CloneOf(failed.state.Load().GetIncludedSave())
+	if included == nil {
+		return nil
+	}
+	store := newChunkStore(c, nil)
+	ctx, cancel := store.withSaveTimeout(ctx)
+	defer cancel()
+	result := (&save{state: included, store: store}).runMachine(ctx, pendingsave.ResolveOnly)
+	if isInDoubt(result.Err) {
+		return result.Err
+	}
+	return c.failedSaves.updateSave(failed, func(state *pb.PendingSave) { pendingsave.RebaseOnIncludedSave(state, result.Commit) })
 }
 
 func (c *Client) loadContent(ctx context.Context, failed *failedSave, store *chunkStore) (*content.Buffer, error) {

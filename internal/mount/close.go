@@ -105,7 +105,7 @@ func (fs *fileSystem) commitDraft(thread uint32, handle *fileHandle, sync func(*
 	fs.mutex.Unlock()
 	err := fs.getFailure(handle)
 	if isDraft && err == nil {
-		err = fs.runUnlessKilled(thread, func() error { return sync(file, fs.ctx) })
+		err = fs.runUnlessKilled(thread, func() error { return sync(file, fs.withLockCheck(thread)) })
 		if changeCount > file.GetSavedCount() || file.GetEntry().Committed == nil { // The draft may have been abandoned meanwhile.
 			err = cmp.Or(err, fs.getFailure(handle))
 		}

@@ -1,10 +1,13 @@
 package mount
 
 import (
+	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
 
@@ -46,7 +49,7 @@ func (fs *fileSystem) takeLockSlot(thread uint32, parent *node, operation proc.N
 	queue := fs.lockQueues[key]
 	queue.userCount++
 	fs.mutex.Unlock()
-	hasSlot := fs.waitForLockSlot(thread, parent, queue)
+	hasSlot := queue.waitForSlot(thread, &parent.directory.lockedRequestCount)
 	timer := time.AfterFunc(lockSlotTimeout, sync.OnceFunc(func() {
 		if hasSlot {
 			<-queue.slots
@@ -61,17 +64,34 @@ func (fs *fileSystem) takeLockSlot(thread uint32, parent *node, operation proc.N
 	return func() { timer.Reset(0) }
 }
 
-func (fs *fileSystem) waitForLockSlot(thread uint32, parent *node, queue *lockQueue) (hasSlot bool) {
-	previousCount := parent.directory.lockedRequestCount.Load()
-	for timeout := lockProgressTimeout; ; timeout = killPollInterval {
-		select {
-		case queue.slots <- struct{}{}:
-			return true
-		case <-time.After(timeout):
-		}
-		count := parent.directory.lockedRequestCount.Load()
+// waitForSlot blocks on the slots only once, because each further attempt would start at the end of the channel's queue.
+func (q *lockQueue) waitForSlot(thread uint32, lockedRequestCount *atomic.Uint64) (hasSlot bool) {
+	select {
+	case q.slots <- struct{}{}:
+		return true
+	default:
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		waitWhileLockAdvances(ctx, thread, lockedRequestCount)
+		cancel()
+	}()
+	select {
+	case q.slots <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// waitWhileLockAdvances also returns once ctx ends or thread is killed.
+func waitWhileLockAdvances(ctx context.Context, thread uint32, lockedRequestCount *atomic.Uint64) {
+	previousCount := lockedRequestCount.Load()
+	for timeout := lockProgressTimeout; core.Sleep(ctx, timeout) == nil; timeout = killPollInterval {
+		count := lockedRequestCount.Load()
 		if count == previousCount || timeout == killPollInterval && proc.ReadStatus(thread).HasPendingKill {
-			return false
+			return
 		}
 		previousCount = count
 	}

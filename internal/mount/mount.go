@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -166,12 +167,18 @@ func raiseDirtyPageLimit(device uint64) {
 	}
 }
 
+// saveReplyDelay lets the call that started a save, such as an fsync or a rename, return before the mount exits.
+const saveReplyDelay = 2 * time.Second
+
 // shutDown lets the commits in progress finish and detaches the mount, even if it
 // is in use. A file that is still open is half written, so it is not committed.
 func (fs *fileSystem) shutDown() error {
 	var pending []*fileHandle
 	fs.runLocked(func() { pending = slices.Collect(maps.Values(fs.fileHandles)) })
 	fs.waitForReleases(fs.ctx, func(handle *fileHandle) bool { return slices.Contains(pending, handle) })
+	if fs.client.WaitForSaves() {
+		time.Sleep(saveReplyDelay)
+	}
 	return mountpoint.Detach(fs.mountPoint)
 }
 

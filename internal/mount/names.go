@@ -125,11 +125,11 @@ func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, o
 	request, target := fs.newEntryRequest(&input.InHeader, name, nil), fs.getNode(input.Oldnodeid)
 	target = cmp.Or(target.original, target)
 	fs.mutex.Lock()
-	source, isDraft := changedName{parent: target.parent, name: target.name, node: target}, target.getDraft() != nil
+	source := changedName{parent: target.parent, name: target.name, node: target}
 	fs.mutex.Unlock()
 	return fs.changeName(nameChange{
 		operation: proc.NameLink, caller: input.Caller, names: request.listNames(), linkSource: source,
-		commitsUnlocked: isDraft || fs.isRemote(request.parent) || fs.isRemote(target),
+		commitsUnlocked: true,
 		validate:        func() fuse.Status { return fs.validateCreation(request) },
 		commit:          func() (nameResult, fuse.Status) { return fs.createLink(request, target) },
 	}, out, nil)

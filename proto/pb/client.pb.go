@@ -96,8 +96,12 @@ type PendingSave struct {
 	DataSize              uint64      `protobuf:"varint,17,opt,name=data_size,json=dataSize,proto3" json:"data_size,omitempty"`                               // The bytes in the data file.
 	DependsOnBase         bool        `protobuf:"varint,18,opt,name=depends_on_base,json=dependsOnBase,proto3" json:"depends_on_base,omitempty"`              // The content may derive from the base version: it changes a part, or a lock was held.
 	PreviousVersionId     uint64      `protobuf:"fixed64,19,opt,name=previous_version_id,json=previousVersionId,proto3" json:"previous_version_id,omitempty"` // Of the preceding failed save of the same open file, which this content includes.
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// A save in doubt of the same open file, such as a periodic one, whose bytes only this content has.
+	IncludedSave *PendingSave `protobuf:"bytes,30,opt,name=included_save,json=includedSave,proto3" json:"included_save,omitempty"`
+	// The CRC-32C of the record's bytes before this field, which is stored last. Earlier releases wrote none.
+	Checksum      *uint32 `protobuf:"fixed32,31,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PendingSave) Reset() {
@@ -263,11 +267,25 @@ func (x *PendingSave) GetPreviousVersionId() uint64 {
 	return 0
 }
 
+func (x *PendingSave) GetIncludedSave() *PendingSave {
+	if x != nil {
+		return x.IncludedSave
+	}
+	return nil
+}
+
+func (x *PendingSave) GetChecksum() uint32 {
+	if x != nil && x.Checksum != nil {
+		return *x.Checksum
+	}
+	return 0
+}
+
 var File_client_proto protoreflect.FileDescriptor
 
 const file_client_proto_rawDesc = "" +
 	"\n" +
-	"\fclient.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\"\x8b\x06\n" +
+	"\fclient.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\"\xf6\x06\n" +
 	"\vPendingSave\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12#\n" +
@@ -289,8 +307,11 @@ const file_client_proto_rawDesc = "" +
 	"\fis_abandoned\x18\x10 \x01(\bR\visAbandoned\x12\x1b\n" +
 	"\tdata_size\x18\x11 \x01(\x04R\bdataSize\x12&\n" +
 	"\x0fdepends_on_base\x18\x12 \x01(\bR\rdependsOnBase\x12.\n" +
-	"\x13previous_version_id\x18\x13 \x01(\x06R\x11previousVersionIdB\x06\n" +
-	"\x04_uid*Z\n" +
+	"\x13previous_version_id\x18\x13 \x01(\x06R\x11previousVersionId\x12;\n" +
+	"\rincluded_save\x18\x1e \x01(\v2\x16.shotfs.v1.PendingSaveR\fincludedSave\x12\x1f\n" +
+	"\bchecksum\x18\x1f \x01(\aH\x01R\bchecksum\x88\x01\x01B\x06\n" +
+	"\x04_uidB\v\n" +
+	"\t_checksum*Z\n" +
 	"\vRetryPolicy\x12\x17\n" +
 	"\x13RETRY_POLICY_MANUAL\x10\x00\x12\x1a\n" +
 	"\x16RETRY_POLICY_AUTOMATIC\x10\x01\x12\x16\n" +
@@ -325,11 +346,12 @@ var file_client_proto_depIdxs = []int32{
 	5, // 3: shotfs.v1.PendingSave.request_id:type_name -> shotfs.v1.RequestId
 	5, // 4: shotfs.v1.PendingSave.unresolved_request:type_name -> shotfs.v1.RequestId
 	0, // 5: shotfs.v1.PendingSave.retry_policy:type_name -> shotfs.v1.RetryPolicy
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1, // 6: shotfs.v1.PendingSave.included_save:type_name -> shotfs.v1.PendingSave
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_client_proto_init() }

@@ -29,8 +29,22 @@ func Rebase(next, previous *pb.PendingSave, result *pb.MutationResult) {
 		return
 	}
 	next.Commit.BaseVersionId, next.BaseVersionNumber = commit.GetBaseVersionId(), previous.GetBaseVersionNumber()
+	if result != nil {
+		rebaseOnResult(next, previous, result)
+	}
+}
+
+func rebaseOnResult(next, previous *pb.PendingSave, result *pb.MutationResult) {
 	// An append or a join may have followed a version of another client.
-	if result != nil && (commit.GetMode() == pb.CommitMode_COMMIT_MODE_REPLACE || result.GetVersionNumber() == previous.GetBaseVersionNumber()+1) {
+	if commit := previous.GetCommit(); commit.GetMode() == pb.CommitMode_COMMIT_MODE_REPLACE || result.GetVersionNumber() == previous.GetBaseVersionNumber()+1 {
 		next.Commit.BaseVersionId, next.BaseVersionNumber = commit.GetVersion().GetId(), result.GetVersionNumber()
 	}
+}
+
+// RebaseOnIncludedSave updates save once the doubt of its IncludedSave has ended. result is nil unless that was committed.
+func RebaseOnIncludedSave(save *pb.PendingSave, result *pb.MutationResult) {
+	if result != nil && save.GetCommit().GetBaseVersionId() == save.GetOriginalBaseVersionId() {
+		rebaseOnResult(save, save.GetIncludedSave(), result)
+	}
+	save.IncludedSave = nil
 }

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """E1, G11, G13: the record of a failed save has no checksum, so one flipped bit on the mount's disk saves a frame under another name.
 
 --control restarts the mount without the flip.

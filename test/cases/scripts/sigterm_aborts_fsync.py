@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """F12, E1: on SIGTERM the mount does not finish an fsync in progress. The call fails, and its bytes are neither saved nor kept.
 
 --control has a close in progress instead.
