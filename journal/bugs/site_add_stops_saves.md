@@ -4,4 +4,5 @@
 - **Symptom:** Saves fail until the new site has copied the namespace.
 - **Cause:** The archive stops counting when the addition commits.
 - **Fix:** None was built. The archive must stay sufficient until the new site has a state, and a recovery must then consult both.
+  Otherwise the loss of the first site just after the copy would lose acknowledged saves, which is worse than this error.
 - **Test:** `test/cases/scripts/site_add_stops_saves.py`, expected to fail.

@@ -50,21 +50,41 @@ func (c cluster) getProcess(name string) devcluster.Process {
 	return processes[0]
 }
 
-// waitForMetaStatus waits until check accepts the status of each meta node of siteName.
-func (c cluster) waitForMetaStatus(siteName string, check func(*pb.MetaStatus) bool) {
+// listMetaStatuses has nil for each meta node of siteName that does not answer.
+func (c cluster) listMetaStatuses(siteName string) (statuses []*pb.MetaStatus) {
 	c.t.Helper()
 	endpoint, err := c.OpenAdminEndpoint()
 	require.NoError(c.t, err)
 	defer endpoint.Close()
 	site, err := c.Config().FindSite(siteName)
 	require.NoError(c.t, err)
+	for _, probe := range monitor.ProbeNodes(c.t.Context(), endpoint, site) {
+		if probe.Node.Role == config.RoleMeta {
+			statuses = append(statuses, probe.Meta)
+		}
+	}
+	return statuses
+}
+
+// waitForMetaStatus waits until check accepts the status of each meta node of siteName.
+func (c cluster) waitForMetaStatus(siteName string, check func(*pb.MetaStatus) bool) {
+	c.t.Helper()
 	harness.WaitUntil(c.t, func() error {
-		for _, probe := range monitor.ProbeNodes(c.t.Context(), endpoint, site) {
-			if probe.Node.Role == config.RoleMeta && (probe.Err != nil || !check(probe.Meta)) {
-				return fmt.Errorf("unexpected status of %s: %+v", probe.Node.Name, probe)
+		for index, status := range c.listMetaStatuses(siteName) {
+			if status == nil || !check(status) {
+				return fmt.Errorf("unexpected status of meta node %d of %s: %v", index+1, siteName, status)
 			}
 		}
 		return nil
+	})
+}
+
+// waitForMetaLeaderRefusal is waitForRefusal for a reason that only the leader knows.
+func (c cluster) waitForMetaLeaderRefusal(site, reason string) {
+	c.t.Helper()
+	c.waitForMetaStatus(site, func(status *pb.MetaStatus) bool {
+		require.False(c.t, status.GetReady(), "%s serves", status.GetNode())
+		return status.GetLeader() != "" && (status.GetLeader() != status.GetNode() || strings.Contains(status.GetServingRefusal(), reason))
 	})
 }
 

@@ -70,7 +70,8 @@ func (k *Keeper) CheckRecovery(ctx context.Context, conditions namespace.Recover
 		if len(foreignRefusals) > 0 && !areWrongDisks(k.GetStatus(), len(foreignRefusals), len(names)) {
 			return core.Errorf(core.KindNotPermitted, "%s", foreignRefusals[0])
 		}
-		return checkAnswers(hasAnswered, conditions.IsLastSite)
+		vector, err := view.GetVector()
+		return cmp.Or(err, checkAnswers(hasAnswered, conditions.IsLastSite || len(vector) == 0))
 	})
 }
 
