@@ -138,7 +138,8 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 	}
 	s.replicator = replication.New(replication.Options{
 		Endpoint: endpoint, Group: s.group, Delegations: &s.delegations, GetPinReport: s.getPinReport, Restored: options.Restored,
-		CheckStamps: func() error { return s.stamps.CheckServing() },
+		AuditRebuild: s.auditLog.auditRebuild,
+		CheckStamps:  func() error { return s.stamps.CheckServing() },
 		CheckRecovery: func(ctx context.Context, conditions namespace.RecoveryConditions) error {
 			return s.stamps.CheckRecovery(ctx, conditions)
 		},

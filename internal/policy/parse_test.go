@@ -106,3 +106,8 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestNewPolicyHasALimitOnExpandedBytes(t *testing.T) {
+	rules := mustParse(t, "rules: [{place_on: van, match: '/"+strings.Repeat("a", 3000)+strings.Repeat("{a,b}", 11)+"'}]")
+	require.ErrorContains(t, rules.CheckExpandedSize(), "after alias and brace expansion")
+}

@@ -106,5 +106,7 @@ func TestRootIsSquashed(t *testing.T) {
 	root.requireRefusal(t,
 		"cat private/open/secret", "ls private", "echo 2 > f", "echo 2 >> f", "truncate -s 0 f", "chmod 777 f", "chown 0 f", "touch -d 2001-01-01 f", "rm -f f", "mv f g",
 		"ln f g", "rm -f shared/f", "touch shared/g", "mkdir shared/g", "ln -s f shared/g", "echo 2 > own; mv -f own f", "chown 0 own", "shotfs rm shared")
+	artist.runScript(t, "echo 1 > setuid; chmod 4777 setuid")
+	root.requireRefusal(t, "ln setuid g")
 	require.Equal(t, "1\n1\n", artist.runScript(t, "cat f shared/f"))
 }

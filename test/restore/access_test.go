@@ -51,6 +51,11 @@ func checkPermissions(w workspace) {
 	w.restorePath(".", "--at", goodTime)
 	w.requireSubtree(good, ".")
 	require.Contains(w.t, harness.RunProgram(w.t, "getfacl", "-n", w.getPath("acl")), "user:1001:r--")
+
+	w.runScript(`mkdir -m 700 closed; mkdir -m 755 open
+		for name in closed open; do echo old > $name/a; chmod 666 $name/a; echo new > $name/a; mv $name/a from_$name; done`)
+	artist.requireRefusal("is not retained", "from_closed", "--version", "1")
+	artist.restorePath("from_open", "--version", "1")
 }
 
 func (w workspace) connectClient(certificateName string) *fsclient.Client {

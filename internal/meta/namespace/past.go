@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -17,15 +19,15 @@ func (v *View) ListNameHistory(query *pb.NameHistoryQuery) (*pb.NameHistory, err
 		return finishRead[*pb.NameHistory](v, nil, err)
 	}
 	page := &pb.NameHistory{StartTime: v.readHistoryStartTime(), ExpiredTime: directory.History.GetExpiredRemovalTime()}
-	scanCount := 0
+	scanCount, size := 0, 0
 	for _, keys := range listNameHistoryRanges(directory, query) {
 		for key, value := range v.scanRange(slices.MaxFunc([][]byte{keys.Start, query.Cursor}, bytes.Compare), keys.End) {
-			if scanCount == core.MaxListCount {
+			if scanCount == core.MaxListCount || size > MaxPageSize {
 				page.Cursor = bytes.Clone(key)
 				return finishRead(v, page, nil)
 			}
 			scanCount++
-			v.addToNameHistory(page, query.Name, key, value)
+			size += len(value) + v.addToNameHistory(page, query.Name, key, value)
 		}
 	}
 	return finishRead(v, page, nil)
@@ -53,24 +55,26 @@ func listNameHistoryRanges(directory *inode, query *pb.NameHistoryQuery) []*pb.K
 }
 
 // addToNameHistory adds a pair of listNameHistoryRanges, unless name is set and the pair is of another name.
-func (v *View) addToNameHistory(page *pb.NameHistory, name, key, value []byte) {
+// It returns the encoded size of the interval that it adds.
+func (v *View) addToNameHistory(page *pb.NameHistory, name, key, value []byte) int {
 	interval := &pb.NameInterval{Name: getKeySuffix(key, 1), EndTime: math.MaxInt64}
 	if table(key[0]) != tableEntry {
 		entry, endTime := decodeMessage[pb.StoredHistoryEntry](v, value), int64(getKeyNumber(key, 1))
 		if entry.GetRemoval() == nil {
 			page.Permissions = append(page.Permissions, &pb.PastPermissions{Inode: entry.GetPermissions(), EndTime: endTime})
-			return
+			return 0
 		}
 		interval.Name, interval.EndTime, value = entry.GetRemoval().Name, endTime, entry.GetRemoval().Entry
 	}
 	if len(name) > 0 && !bytes.Equal(name, interval.Name) {
-		return
+		return 0
 	}
 	interval.InodeId, interval.StartTime = getTrailingNumber(value), v.decodeLinkOrigin(value).Time
 	if node := v.findInode(interval.InodeId); node != nil {
 		interval.Inode = v.exportInode(node, false)
 	}
 	page.Intervals = append(page.Intervals, interval)
+	return proto.Size(interval)
 }
 
 // GetPastInode answers a pb.PastInodeQuery. The inode must have existed at pastTime.

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"strings"
@@ -178,4 +179,21 @@ func FuzzMutations(f *testing.F) {
 		}
 		cluster.requireConvergence()
 	})
+}
+
+func TestPagesAreBoundedByBytes(t *testing.T) {
+	const fileCount = 2 * MaxPageSize / core.MaxXattrValueSize
+	lon := newTestCluster(t).lon
+	for index := range fileCount {
+		commit := lon.newSave(fmt.Sprint("/", index), "content")
+		commit.Attributes = &pb.AttributeChange{SetXattrs: []*pb.Xattr{{Name: []byte("user.a"), Value: make([]byte, core.MaxXattrValueSize)}}}
+		lon.requireSuccess(commit)
+	}
+	entries, hasMore, err := lon.newView().ListEntries(core.RootInode, nil, fileCount, DetailAttributes)
+	require.NoError(t, err)
+	require.True(t, hasMore)
+	require.LessOrEqual(t, len(entries), fileCount/2)
+	history := mustGet(lon.newView().ListNameHistory(&pb.NameHistoryQuery{Directory: rootInode}))
+	require.NotEmpty(t, history.Cursor)
+	require.LessOrEqual(t, len(history.Intervals), fileCount/2)
 }

@@ -168,10 +168,32 @@ func (r *reconciler) surveyTree(ctx context.Context, request *pb.SurveyRequest, 
 	topology := r.getTopology() // It follows a retirement only at its next poll.
 	topology.existing, topology.counting = topology.existing&state.locations, topology.counting&state.locations
 	builder := newSurveyBuilder(topology, listVisibleRules(ctx, walk.policy), state.document.GetRevision())
-	return builder.survey, r.walkTree(ctx, walk, func(files []*file) error {
+	err = r.walkTree(ctx, walk, func(files []*file) error {
 		builder.addFiles(files)
 		return report(builder.survey)
 	})
+	if err == nil && !builder.survey.HasResidency && !request.GetWithDeleted() && request.PolicySource == nil {
+		err = r.visitConfinedDeletedFiles(ctx, core.InodeID(request.GetInode()), state.policy, func(files []*file) error {
+			builder.survey.HasResidency = builder.survey.HasResidency || len(files) > 0
+			return report(builder.survey)
+		})
+	}
+	return builder.survey, err
+}
+
+// visitConfinedDeletedFiles is walkTree for the deleted files below id that a residency rule matches.
+func (r *reconciler) visitConfinedDeletedFiles(ctx context.Context, id core.InodeID, rules *policy.Policy, visit func([]*file) error) error {
+	root, err := r.loadFile(id)
+	if root == nil || err != nil {
+		return err
+	}
+	patterns := rules.SelectRules(func(rule *policy.Rule) bool { return rule.HasResidency() && rule.CanMatchWithin(root.path) }).EncodePatterns()
+	if len(patterns) == 0 {
+		return nil
+	}
+	task := includeDeleted(newTreeTask(id, patterns))
+	task.Stack = slices.DeleteFunc(task.Stack, func(position *pb.WalkPosition) bool { return position.GetAfterExpiry() == nil })
+	return r.walkTree(ctx, treeWalk{task: task, policy: rules}, visit)
 }
 
 // completedSurvey is a survey of the whole namespace.
