@@ -843,7 +843,7 @@ type CommitFile struct {
 	ResolvedRequest   *RequestId      `protobuf:"bytes,17,opt,name=resolved_request,json=resolvedRequest,proto3" json:"resolved_request,omitempty"`
 	RetryCondition    *RetryCondition `protobuf:"bytes,19,opt,name=retry_condition,json=retryCondition,proto3" json:"retry_condition,omitempty"`          // Present if no caller waits for the save.
 	AcknowledgedSaves []*SaveId       `protobuf:"bytes,20,rep,name=acknowledged_saves,json=acknowledgedSaves,proto3" json:"acknowledged_saves,omitempty"` // Committed saves whose outcomes the client no longer needs.
-	Writer            *Writer         `protobuf:"bytes,28,opt,name=writer,proto3" json:"writer,omitempty"`                                                // Used only with link, and ignored below cluster version 4.
+	Writer            *Writer         `protobuf:"bytes,28,opt,name=writer,proto3" json:"writer,omitempty"`                                                // Ignored below cluster version 4.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -962,8 +962,8 @@ func (x *CommitFile) GetWriter() *Writer {
 	return nil
 }
 
-// Writer is the user of a commit by name. The kernel has checked only the inode that this user opened,
-// so the owner checks any other inode that has the name.
+// Writer is the user of a commit. The kernel has checked only the inode that this user opened,
+// so the owner checks any other inode that has the name, and clears the present setuid and setgid bits.
 type Writer struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Credentials     *Credentials           `protobuf:"bytes,1,opt,name=credentials,proto3" json:"credentials,omitempty"`

@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"path"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -249,7 +249,7 @@ func (v *View) getPresentPath(node *inode) string {
 		names = append(names, string(node.Deletion.Path))
 	}
 	slices.Reverse(names)
-	return strings.Join(names, "/")
+	return path.Join(names...)
 }
 
 func (v *View) listLinks(node *inode, limit int) []*pb.Link {
