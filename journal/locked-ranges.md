@@ -14,7 +14,8 @@ Two mounts locked disjoint ranges of a file, wrote them and called fsync. Both c
 | Commit the current version with the locked ranges over it, from a second buffer | Chosen. The commit is conditional, and is merged again after a conflict. |
 
 The kernel writes whole pages, so a write's range does not say what the application changed. Its unlocked bytes are compared
-with the content. If one differs, the writer is not following a range protocol, and its version replaces the file as before.
+with the content. If one differs, the writer is not following a range protocol, and its version replaced the file.
+That [lost other mounts' ranges](bugs/unlocked_byte_erases_locked_ranges.md), so such bytes are now merged too.
 
 A lock moves the file to the current version while another process of the mount may be writing to an old page. Until the kernel has
 dropped its pages, the file keeps its earlier content, and ignores unlocked bytes that only repeat it. Seven processes on three mounts,

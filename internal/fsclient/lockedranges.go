@@ -113,6 +113,13 @@ func (f *File) getReplacedSize() uint64 {
 	return 0
 }
 
+// hasSealedAppend reports whether a save of the whole file must have the bytes of an earlier, uncommitted append.
+func (f *File) hasSealedAppend() bool {
+	return f.unkeptSave != nil || slices.ContainsFunc(f.failedSaves, func(failed *failedSave) bool {
+		return failed.state.Load().GetCommit().GetVersion().GetSize() > 0
+	})
+}
+
 // trackChange precedes each change of the content.
 func (f *File) trackChange(ctx context.Context, change content.Change) error {
 	if change.Kind == content.KindAppend {
@@ -125,7 +132,10 @@ func (f *File) trackChange(ctx context.Context, change content.Change) error {
 	locks := f.client.locks.getExclusiveLocks(core.InodeID(f.inode.GetId()))
 	ranges.runLocked(func() {
 		if !f.content.IsChanged() {
-			*changes, ranges.lease, ranges.failedUnlocks = changedRanges{keptSize: math.MaxInt64}, nil, nil
+			changes.keptSize, changes.minSize, ranges.lease, ranges.failedUnlocks = math.MaxInt64, 0, nil, nil
+			if !f.hasSealedAppend() {
+				changes.written = nil
+			}
 		}
 		if locks.lease != nil && (ranges.lease == nil || locks.lease.HasEnded()) {
 			ranges.lease = locks.lease

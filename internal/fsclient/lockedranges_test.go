@@ -155,3 +155,16 @@ func TestLostLockFailsItsCallersChangesOfOtherFiles(t *testing.T) {
 	require.NoError(t, f.writer.Remove(holder, getRootLink("staged"), false))
 	f.remote.requireAbsent("data")
 }
+
+func TestExtensionKeepsAFailedAppend(t *testing.T) {
+	f := newFixture(t)
+	f.writer.writeFile("journal", []byte("1"))
+	file := f.writer.openFile("journal", OpenOptions{Write: true, Hidden: true})
+	require.NoError(t, file.Append(t.Context(), []byte("A")))
+	f.writer.loseNextCommit(false)
+	require.Error(t, file.Sync(t.Context()))
+	f.neighbor.writeFile("journal", []byte("2"))
+	require.NoError(t, file.Truncate(t.Context(), 3))
+	require.NoError(t, file.Close(t.Context()))
+	f.remote.requireContent("journal", []byte("1A\x00"))
+}
