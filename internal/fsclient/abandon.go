@@ -27,8 +27,11 @@ func (f *File) Discard() {
 func (f *File) Abandon() {
 	f.lock()
 	defer f.publishAndUnlock()
-	hasChanges := f.needsCommit() && f.content.IsChanged() && !f.isUnlinked
+	hasChanges := f.needsCommit() && f.content.IsChanged() && !f.isDeleted()
 	f.isAbandoned = true
+	if f.hasReservation { // A killed writer must not wait for the owner.
+		go f.cancelAbandonedReservation()
+	}
 	if !hasChanges {
 		return
 	}
@@ -41,6 +44,12 @@ func (f *File) Abandon() {
 	}
 	store.keepBytes(ctx, store.addSave(state), f.content.Export)
 	store.trimAbandonedSaves(ctx)
+}
+
+func (f *File) cancelAbandonedReservation() {
+	f.lock()
+	defer f.unlock()
+	f.cancelReservation(f.client.lifetime)
 }
 
 func (s *failedSaveStore) trimAbandonedSaves(ctx context.Context) {

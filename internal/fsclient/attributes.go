@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -12,45 +13,53 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// SetAttributes changes an inode. If this client has uncommitted writes to it,
-// the change becomes part of their commit and needs no round trip.
+// SetAttributes changes an inode. A change of times while this client has uncommitted writes, and any change
+// of a file whose name is uncommitted, becomes part of their commit and needs no round trip.
 func (c *Client) SetAttributes(ctx context.Context, id core.InodeID, change *pb.AttributeChange) (*Entry, error) {
-	drafts := c.drafts.findByInode(id)
+	return c.setAttributes(ctx, c.drafts.findByInode(id), func() core.InodeID { return id }, change)
+}
+
+// SetAttributes is Client.SetAttributes for the file's inode.
+func (f *File) SetAttributes(ctx context.Context, change *pb.AttributeChange) error {
+	others := slices.DeleteFunc(slices.Clone(f.client.drafts.findByInode(f.GetEntry().ID())), func(other *File) bool { return other == f })
+	_, err := f.client.setAttributes(ctx, append(others, f), func() core.InodeID { return f.GetEntry().ID() }, change)
+	return err
+}
+
+// setAttributes calls getID once the commits in progress of drafts, which can change the ID, have ended.
+func (c *Client) setAttributes(ctx context.Context, drafts []*File, getID func() core.InodeID, change *pb.AttributeChange) (*Entry, error) {
 	for _, file := range slices.Backward(drafts) {
 		if isFolded, err := file.foldAttributes(ctx, change); isFolded || err != nil {
 			return file.GetEntry(), err
 		}
 	}
-	operation := &pb.Mutation_SetAttributes{SetAttributes: &pb.SetAttributes{Inode: uint64(id), Attributes: change}}
+	operation := &pb.Mutation_SetAttributes{SetAttributes: &pb.SetAttributes{Inode: uint64(getID()), Attributes: change}}
 	result, err := c.submitMutation(ctx, &pb.Mutation{Operation: operation})
 	if err != nil {
 		return nil, err
 	}
 	for _, file := range drafts {
+		file.repeatInCommit(change)
 		file.refreshAttributes(result.GetInode())
 	}
 	return overlayDrafts(drafts, &Entry{Inode: result.GetInode()}), nil
 }
 
-// SetAttributes is Client.SetAttributes for the file's inode.
-func (f *File) SetAttributes(ctx context.Context, change *pb.AttributeChange) error {
-	if isFolded, err := f.foldAttributes(ctx, change); isFolded || err != nil {
-		return err
-	}
-	entry, err := f.client.SetAttributes(ctx, f.GetEntry().ID(), change)
-	if err == nil {
-		f.refreshAttributes(entry.Inode)
-	}
-	return err
+func hasOnlyTimes(change *pb.AttributeChange) bool {
+	return change == nil || proto.Equal(change, &pb.AttributeChange{AccessTime: change.AccessTime, ModifyTime: change.ModifyTime})
 }
 
-// foldAttributes adds change to the next commit, if the file needs one anyway.
+// foldAttributes adds change to the next commit, if it must share the fate of the uncommitted content.
 func (f *File) foldAttributes(ctx context.Context, change *pb.AttributeChange) (isFolded bool, err error) {
+	if pending := f.state.Load().pendingAttributes; len(pending.GetSetXattrs())+len(pending.GetRemoveXattrs()) >= core.MaxListCount { // One commit has no room for more.
+		if err := f.SyncUnlessCutOff(ctx); err != nil {
+			return false, err
+		}
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.backlog != nil {
-		// The kernel sends the time of a write apart from its bytes, which the commit in progress may have.
-		if isWriteTime := proto.Equal(change, &pb.AttributeChange{ModifyTime: change.ModifyTime}); isWriteTime || !f.backlog.IsEmpty() {
+		if hasOnlyTimes(change) && !f.backlog.IsEmpty() {
 			return true, f.deferAttributes(change)
 		}
 		ctx, cancel := f.withOutageProbe(ctx)
@@ -59,11 +68,30 @@ func (f *File) foldAttributes(ctx context.Context, change *pb.AttributeChange) (
 			return false, err
 		}
 	}
-	if isDeleted := f.inode.GetLinkCount() == 0 && f.options.Write; !f.isDirty() && !isDeleted {
+	isPrivate := f.base == nil || f.options.Hidden // No other caller knows the draft.
+	if isDeleted := f.inode.GetLinkCount() == 0 && f.options.Write; !isDeleted && (!f.isDirty() || !isPrivate && !hasOnlyTimes(change)) {
 		return false, nil
 	}
 	defer f.publishState()
 	return true, f.applyAttributes(change)
+}
+
+// repeatInCommit adds a committed change to the next commit, if that would undo it: by its
+// pending attributes, or because the owner removes setuid and setgid from a written file.
+func (f *File) repeatInCommit(change *pb.AttributeChange) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	state := f.state.Load()
+	if !state.isDirty || change.ModifyTime == nil && change.GetMode()&(syscall.S_ISUID|syscall.S_ISGID) == 0 && hasOnlyTimes(state.pendingAttributes) {
+		return
+	}
+	unconditional := mergeAttributeChanges(nil, change)
+	if f.backlog != nil {
+		_ = f.deferAttributes(unconditional) // The owner has accepted it.
+		return
+	}
+	_ = f.applyAttributes(unconditional)
+	f.publishState()
 }
 
 func (f *File) applyAttributes(change *pb.AttributeChange) error {
@@ -80,9 +108,10 @@ func (f *File) refreshAttributes(inode *pb.Inode) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.backlog == nil && !f.isDirty() {
-		f.inode = copyAttributes(inode)
+		f.inode, f.committedChangeTime = copyAttributes(inode), inode.GetChangeTime()
 		f.publishState()
 	}
+	f.observeAttributes(inode)
 }
 
 // copyAttributes returns a shallow copy of inode without its version.

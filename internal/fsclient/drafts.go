@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // A draft is a File that is open for writing. Lookups on the same client show it.
@@ -25,6 +26,10 @@ type draftState struct {
 	replacesContent bool
 	// contentVersionID is the committed version that has the content of a clean draft, if any does.
 	contentVersionID uint64
+
+	committedChangeTime int64
+	pendingAttributes   *pb.AttributeChange
+	failedSave          *failedSave // The one that has all uncommitted changes, or nil.
 }
 
 // draftTable indexes a client's drafts. Lock order: File.mutex, then mutex.
@@ -117,21 +122,32 @@ func (t *draftTable) listUnnamed(directory core.InodeID) multimap[string] {
 	return maps.Clone(t.unnamed[directory])
 }
 
+// hidesEntry reports whether lookups show f, in state, instead of committed, which may be nil.
+func (f *File) hidesEntry(state *draftState, committed *Entry) bool {
+	if isRetriedOrDiscarded := state.failedSave != nil && state.failedSave.isRemoved.Load(); f.truncation.isTruncated() || committed != nil && isRetriedOrDiscarded {
+		return false
+	}
+	return committed == nil || state.isDirty && (state.isNamed || state.replacesContent) && !f.isBehind(state, committed)
+}
+
 // overlayDrafts returns what this client shows for a file, given its drafts and
 // what other clients see. The result is nil if there is neither.
 func overlayDrafts(drafts []*File, committed *Entry) *Entry {
 	result := committed
 	for _, file := range slices.Backward(drafts) {
 		state := file.state.Load()
-		if committed == nil || (state.isDirty && !file.truncation.isTruncated() && (state.isNamed || state.replacesContent)) {
-			overlay := *state.entry
+		if committed != nil {
+			file.observeAttributes(committed.Inode)
+		}
+		if file.hidesEntry(state, committed) {
+			overlay := *file.getEntry(state)
 			overlay.Committed = committed
 			if committed != nil && committed.Link.Parent != 0 {
 				overlay.Link = committed.Link
 			}
 			return &overlay
 		}
-		if result == committed && state.isNamed && state.contentVersionID == committed.Inode.GetVersion().GetId() {
+		if committed != nil && result == committed && state.failedSave == nil && state.isNamed && state.contentVersionID == committed.Inode.GetVersion().GetId() {
 			overlay := *committed
 			overlay.DraftID, overlay.Committed = file.draftID, committed
 			result = &overlay

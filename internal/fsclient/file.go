@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
@@ -29,6 +30,7 @@ type File struct {
 
 	failedAppends failedAppendList
 	truncation    truncationState
+	observedInode atomic.Pointer[pb.Inode] // See observeAttributes.
 	savedCount    atomic.Uint64
 	backlogEnded  core.Signal
 
@@ -50,6 +52,8 @@ type File struct {
 	live    liveState
 	link    Link
 	inode   *pb.Inode // The attributes as this client shows them; no version.
+	// committedChangeTime is that of the committed attributes on which inode is based.
+	committedChangeTime int64
 	// base is the last version that was opened or committed; nil while the name is uncommitted.
 	base             *Entry
 	pin              metaclient.Pin
@@ -66,6 +70,8 @@ type File struct {
 	isCreationInDoubt bool // A commit with an unknown outcome may have used the inode ID.
 
 	isUnlinked, isAbandoned, isClosed bool
+	// isFinished means that the file is only read from now on. See FinishWriting.
+	isFinished bool
 	// writeError means that the content lacks bytes that the application wrote.
 	writeError error
 	// commitError is the result of every commit until the next write, or until a retry succeeds.
@@ -103,7 +109,7 @@ func (f *File) adoptVersion(entry *Entry) {
 }
 
 func (f *File) setBase(entry *Entry) {
-	f.base, f.inode = entry, copyAttributes(entry.Inode)
+	f.base, f.inode, f.committedChangeTime = entry, copyAttributes(entry.Inode), entry.Inode.GetChangeTime()
 	f.store.inode.Store(uint64(entry.ID()))
 	f.store.allowed.Store(uint64(entry.allowed))
 }
@@ -118,6 +124,9 @@ func (f *File) setPin(pin metaclient.Pin) {
 func (f *File) isDirty() bool {
 	return !f.isAbandoned && !f.isClosed && !f.truncation.isTruncated() && (f.base == nil || f.pendingAttributes != nil || f.content.IsChanged())
 }
+
+// isDeleted reports whether this client has removed the last name of the file.
+func (f *File) isDeleted() bool { return f.isUnlinked && (f.base == nil || f.inode.GetLinkCount() == 0) }
 
 // resizeVersion describes uncommitted content of the given size that is based on version.
 func resizeVersion(version *pb.Version, size int64) *pb.Version {
@@ -136,7 +145,7 @@ func (f *File) publishState() {
 	var key draftKey
 	if f.options.Write {
 		entry.Committed = f.base
-		if !f.options.Hidden && !f.isAbandoned && !f.isClosed {
+		if !f.options.Hidden && !f.isFinished && !f.isAbandoned && !f.isClosed {
 			key.inode = entry.ID()
 			if f.base == nil && !f.isUnlinked {
 				key.unnamedLink = f.link
@@ -146,6 +155,7 @@ func (f *File) publishState() {
 	f.state.Store(&draftState{
 		entry: entry, isNamed: f.base != nil, isDirty: f.isDirty(), replacesContent: f.content.IsChanged(), contentVersionID: f.contentVersionID,
 		isRewritten: f.content.IsRewritten(), canMerge: f.canMerge(),
+		committedChangeTime: f.committedChangeTime, pendingAttributes: proto.CloneOf(f.pendingAttributes), failedSave: f.getWholeFailedSave(),
 	})
 	f.updateSavedCount()
 	if key != f.tableKey {
@@ -158,7 +168,25 @@ func (f *File) publishState() {
 }
 
 // GetEntry returns the file as its own writes have left it, without a round trip.
-func (f *File) GetEntry() *Entry { return f.state.Load().entry }
+func (f *File) GetEntry() *Entry { return f.getEntry(f.state.Load()) }
+
+func (f *File) getEntry(state *draftState) *Entry {
+	observed := f.observedInode.Load()
+	if observed == nil || !state.isOlderThan(observed) {
+		return state.entry
+	}
+	entry := *state.entry
+	entry.Inode = state.mergeAttributes(observed)
+	return &entry
+}
+
+// getWholeFailedSave returns the failed save that has all uncommitted changes, or nil.
+func (f *File) getWholeFailedSave() *failedSave {
+	if f.commitError == nil || len(f.failedSaves) == 0 {
+		return nil
+	}
+	return f.failedSaves[len(f.failedSaves)-1]
+}
 
 // IsDirty reports whether Sync has anything to commit.
 func (f *File) IsDirty() bool { return f.state.Load().isDirty && !f.truncation.isTruncated() }
@@ -277,7 +305,7 @@ func (f *File) applyChange(ctx context.Context, change content.Change) error {
 }
 
 func (f *File) applyCountedChange(ctx context.Context, change content.Change) error {
-	f.appliedCount = f.GetChangeCount()
+	f.appliedCount, f.truncation.lastDraftID = f.GetChangeCount(), f.client.drafts.lastDraftID.Load()
 	switch {
 	case f.isClosed:
 		return fs.ErrClosed
@@ -320,6 +348,23 @@ func (f *File) Close(ctx context.Context) error {
 	f.cancelReservation(ctx)
 	f.releaseResources()
 	return err
+}
+
+// FinishWriting is Close for a file that is still being read. Lookups no longer show it.
+func (f *File) FinishWriting(ctx context.Context) {
+	saveContext, cancel := f.store.withSaveTimeout(ctx)
+	defer cancel()
+	f.lock()
+	defer f.publishAndUnlock()
+	if f.isClosed {
+		return
+	}
+	if f.commitDraft(saveContext) != nil { // The failed save has the changes.
+		f.isAbandoned = true
+	}
+	f.isFinished, f.isUnlinked = true, f.isUnlinked || f.base == nil
+	f.publishState()
+	f.cancelReservation(ctx)
 }
 
 func (f *File) releaseResources() {

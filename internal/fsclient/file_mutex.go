@@ -19,6 +19,7 @@ func (f *File) lockWithContext(ctx context.Context) error {
 		f.mutex.Lock()
 	}
 	f.isAppendInProgress = nil
+	f.adoptObservedAttributes()
 	return nil
 }
 

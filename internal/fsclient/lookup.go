@@ -81,8 +81,10 @@ func (c *Client) lookUpWithDrafts(link Link, lookUpCommitted func() (*Entry, err
 	switch {
 	case err == nil:
 		return overlayDrafts(slices.Concat(c.drafts.findByInode(committed.ID()), unnamed), committed), nil
-	case core.IsNotFound(err) && len(unnamed) > 0:
-		return overlayDrafts(unnamed, nil), nil
+	case core.IsNotFound(err):
+		if entry := overlayDrafts(unnamed, nil); entry != nil {
+			return entry, nil
+		}
 	}
 	return nil, err
 }
@@ -91,8 +93,8 @@ func (c *Client) lookUpWithDrafts(link Link, lookUpCommitted func() (*Entry, err
 func (c *Client) GetEntry(ctx context.Context, id core.InodeID) (*Entry, error) {
 	drafts := c.drafts.findByInode(id)
 	committed, err := c.queryEntry(ctx, Link{}, metaclient.NewInodeQuery(id))
-	if err == nil || (core.IsNotFound(err) && len(drafts) > 0) {
-		return overlayDrafts(drafts, committed), nil
+	if entry := overlayDrafts(drafts, committed); err == nil || core.IsNotFound(err) && entry != nil {
+		return entry, nil
 	}
 	return nil, err
 }
@@ -140,8 +142,9 @@ func (c *Client) List(
 		index, isListed := slices.BinarySearchFunc(entries, []byte(name), func(entry *pb.DirectoryEntry, name []byte) int {
 			return bytes.Compare(entry.GetName(), name)
 		})
-		if isInPage := name > afterName && (index < len(entries) || !hasMore); isInPage && !isListed {
-			entries = slices.Insert(entries, index, &pb.DirectoryEntry{Name: []byte(name), Inode: overlayDrafts(drafts, nil).Inode})
+		shown := overlayDrafts(drafts, nil)
+		if isInPage := name > afterName && (index < len(entries) || !hasMore); isInPage && !isListed && shown != nil {
+			entries = slices.Insert(entries, index, &pb.DirectoryEntry{Name: []byte(name), Inode: shown.Inode})
 		}
 	}
 	return entries[:min(len(entries), limit)], hasMore || len(entries) > limit, nil

@@ -37,6 +37,7 @@ func (f *File) moveToCurrentVersion(ctx context.Context, lock *pb.Lock, beforeDr
 		if err != nil {
 			return false, err
 		}
+		f.observeAttributes(current.Inode)
 		version, changes := current.Inode.GetVersion(), &f.ranges.changes
 		if rule == moveWithChanges && getLockRange(lock) != wholeFile && int64(version.GetSize()) <= changes.keptSize {
 			changes.keptSize = math.MaxInt64 // The truncation removes nothing now, and must not remove ranges that are saved later.
@@ -45,7 +46,7 @@ func (f *File) moveToCurrentVersion(ctx context.Context, lock *pb.Lock, beforeDr
 		if (rule == moveAfterCommit && isCurrent) || (rule == moveWithChanges && (isCurrent || changes.keptSize == 0)) {
 			return false, nil
 		}
-		if rule != moveAfterCommit || !f.isDirty() || f.isUnlinked {
+		if rule != moveAfterCommit || !f.isDirty() || f.isDeleted() {
 			err := f.moveContent(saveContext, current, rule, lock, beforeDrop)
 			return err == nil, err
 		}
@@ -79,7 +80,7 @@ func (f *File) selectMoveRule(lock *pb.Lock) moveRule {
 		return moveWithoutChanges
 	case !f.content.IsRewritten(), !f.isDirty():
 		return moveAfterCommit
-	case f.isUnlinked, f.writeError != nil, lock.GetType() == pb.LockType_LOCK_TYPE_SHARED && !f.canMerge():
+	case f.isDeleted(), f.writeError != nil, lock.GetType() == pb.LockType_LOCK_TYPE_SHARED && !f.canMerge():
 		return moveNever
 	}
 	return moveWithChanges

@@ -48,6 +48,7 @@ func (c *Client) Open(ctx context.Context, entry *Entry, options OpenOptions) (*
 	}
 	file := c.newFile(entry.Link, options)
 	file.adoptVersion(entry)
+	file.isUnlinked = entry.Inode.GetLinkCount() == 0 // Its name may be another file's by now.
 	if err := c.checkResidency(entry.allowed, entry.Link.Name); err != nil {
 		file.releaseResources()
 		return nil, err
@@ -125,7 +126,7 @@ func (c *Client) Create(ctx context.Context, link Link, attributes *pb.Attribute
 			return nil, err
 		}
 		defer unlockNames()
-		if len(c.drafts.findUnnamed(link)) > 0 {
+		if overlayDrafts(c.drafts.findUnnamed(link), nil) != nil {
 			return nil, newExistsError(link)
 		}
 		if err := c.reserveName(ctx, link); err != nil {

@@ -63,6 +63,7 @@ type save struct {
 
 // sealSave starts the save of buffer, whose bytes must not change until it has run.
 func (c *Client) sealSave(store *chunkStore, buffer *content.Buffer, request *pb.CommitFile) *save {
+	store.sealedVersionID.Store(request.GetVersion().GetId())
 	state := pendingsave.Seal(request, &pb.SaveId{Time: time.Now().UnixNano(), Nonce: core.NewVersionID()})
 	state.Sequence = c.failedSaves.lastSequence.Add(1)
 	return &save{state: state, store: store, content: buffer, targetReader: store.refreshObservation}

@@ -19,6 +19,8 @@ import (
 // chunkStore implements content.Store for one file. Its plain fields change only
 // under the exclusive access that the content.Buffer needs.
 type chunkStore struct {
+	sealedVersionID atomic.Uint64 // That of the latest save.
+
 	client       *Client
 	targetReader func(context.Context) (*observation, error)
 	isUncached   bool

@@ -153,6 +153,7 @@ func (f *File) deferAttributes(change *pb.AttributeChange) error {
 		return err
 	}
 	entry.Inode.Version = resizeVersion(state.entry.Inode.GetVersion(), f.backlog.Size())
+	state.pendingAttributes = mergeAttributeChanges(state.pendingAttributes, change)
 	state.entry, state.replacesContent = &entry, state.replacesContent || !f.backlog.IsEmpty()
 	f.state.Store(&state)
 	f.backlogAttributes = mergeAttributeChanges(f.backlogAttributes, change)

@@ -18,6 +18,8 @@ type truncationState struct {
 	truncatedCount atomic.Uint64
 	// olderDrafts has the changeCount of each at this File's open, until its first commit.
 	olderDrafts map[*File]uint64
+	// lastDraftID is that of the client's newest draft at this File's last change.
+	lastDraftID uint64
 }
 
 func (t *truncationState) isTruncated() bool {
@@ -41,6 +43,18 @@ func (f *File) truncateOlderDrafts() {
 		}
 	}
 	f.truncation.olderDrafts = nil
+	if f.options.Truncate && f.content.Size() > 0 {
+		f.cancelEarlierTruncations()
+	}
+}
+
+// cancelEarlierTruncations follows a commit. It cancels each draft that has only truncated the file, and did so before the last write to f.
+func (f *File) cancelEarlierTruncations() {
+	for _, other := range slices.Concat(f.client.drafts.findByInode(core.InodeID(f.inode.GetId())), f.client.drafts.findUnnamed(f.link)) {
+		if other.draftID > f.draftID && other.draftID <= f.truncation.lastDraftID && other.options.Truncate && other.GetChangeCount() == 1 {
+			other.truncation.truncatedCount.Store(1)
+		}
+	}
 }
 
 // ListDraftIDs returns the Entry.DraftID of each draft of an inode.

@@ -145,6 +145,9 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 	if input.Valid&fuse.FATTR_SIZE != 0 {
 		status = fs.truncateNode(n, input, change)
 	} else {
+		if input.Valid&fuse.FATTR_MTIME != 0 { // An earlier store would otherwise set the time again.
+			fs.evictDirtyPages(n)
+		}
 		status = change()
 	}
 	fs.runLocked(func() {

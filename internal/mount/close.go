@@ -105,7 +105,14 @@ func (fs *fileSystem) commitDraft(thread uint32, handle *fileHandle, sync func(*
 	fs.mutex.Unlock()
 	err := fs.getFailure(handle)
 	if isDraft && err == nil {
-		err = fs.runUnlessKilled(thread, func() error { return sync(file, fs.withLockCheck(thread)) })
+		err = fs.runUnlessKilled(thread, func() error {
+			wasDirty := file.IsDirty()
+			err := sync(file, fs.withLockCheck(thread))
+			if err == nil && wasDirty && handle.isTruncating {
+				fs.moveOlderDrafts(handle)
+			}
+			return err
+		})
 		if changeCount > file.GetSavedCount() || file.GetEntry().Committed == nil { // The draft may have been abandoned meanwhile.
 			err = cmp.Or(err, fs.getFailure(handle))
 		}
@@ -120,7 +127,26 @@ func (fs *fileSystem) commitDraft(thread uint32, handle *fileHandle, sync func(*
 
 func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	handle, _ := fs.getFileHandle(input.Fh)
+	for _, writer := range fs.listLaterWriters(handle) {
+		if status := fs.commitDraft(input.Pid, writer, (*fsclient.File).Sync); !status.Ok() {
+			return status
+		}
+	}
 	return fs.commitDraft(input.Pid, handle, (*fsclient.File).Sync)
+}
+
+// listLaterWriters returns, for a reader that shares no draft, a handle of each draft of its file. Those handles are not attached.
+func (fs *fileSystem) listLaterWriters(reader *fileHandle) (writers []*fileHandle) {
+	var isDraft bool
+	if fs.runLocked(func() { isDraft = reader.open.isDraft }); isDraft {
+		return nil
+	}
+	for _, draft := range fs.writeInodePages(reader.open.node) {
+		writer := &fileHandle{open: draft}
+		writer.failedAppendCount.Store(draft.file.GetFailedAppendCount())
+		writers = append(writers, writer)
+	}
+	return writers
 }
 
 func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {

@@ -300,12 +300,14 @@ func (fs *fileSystem) inspectClose(handle *fileHandle, thread uint32) (closeActi
 	return action, facts
 }
 
-// hasInheritedDraft reports whether thread has the dirty draft of n as its output or from its parent.
+// hasInheritedDraft reports whether thread has the draft of n as its output or, if it is dirty, from its parent.
 // Its open with O_TRUNC then joins that draft, which would otherwise replace the result when it is closed.
 func (fs *fileSystem) hasInheritedDraft(thread uint32, n *node) bool {
 	var handles []*fileHandle
+	var isDirty bool
 	fs.runLocked(func() {
-		if draft := n.getDraft(); draft != nil && draft.file.IsDirty() {
+		if draft := n.getDraft(); draft != nil {
+			isDirty = draft.file.IsDirty()
 			handles = slices.DeleteFunc(slices.Collect(maps.Keys(draft.handles)), (*fileHandle).isReader)
 		}
 	})
@@ -313,6 +315,6 @@ func (fs *fileSystem) hasInheritedDraft(thread uint32, n *node) bool {
 		caller := proc.ReadStatus(thread)
 		isOpener := slices.ContainsFunc(handles, func(handle *fileHandle) bool { return handle.opener == caller.Process })
 		return slices.ContainsFunc(fs.scanner.FindWriteDescriptors(caller, fs.getTarget(n), handles[0].openTime),
-			func(descriptor proc.Descriptor) bool { return !isOpener || descriptor.IsOutput() })
+			func(descriptor proc.Descriptor) bool { return isDirty && !isOpener || descriptor.IsOutput() })
 	})
 }

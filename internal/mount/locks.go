@@ -137,12 +137,9 @@ func (fs *fileSystem) setLock(ctx context.Context, handle *fileHandle, lock *pb.
 	if err != nil || isUnlock {
 		return err
 	}
-	if lockFile != contentFile {
-		moved = lockFile.GetEntry().Inode.GetVersion().GetId() != previous.GetId()
-	}
-	if moved {
-		err = lockFile.FinishMove(int64(previous.GetSize()), func(kernelSize int64) error { return fs.moveNode(open, kernelSize) })
-	}
+	fs.runLocked(open.node.expireAttributes) // The previous holder may have unlinked the file, or changed its mode.
+	fs.invalidateAttributes(open.node)
+	err = errors.Join(fs.finishMove(open, contentFile, lockFile, previous, moved), fs.moveDatabaseReaders(handle, lock.GetPid()))
 	if err == nil {
 		err = fs.clearFailure(handle)
 	}

@@ -95,6 +95,7 @@ func (fs *fileSystem) lookUpEntry(request entryRequest, isLastAttempt bool) (sta
 	if err == nil && core.IsDirectory(entry.Inode) && callKind == proc.CallUnknown {
 		callKind = proc.ReadCallKind(request.thread)
 	}
+	isPrivate := err == nil && fs.needsPrivateNode(request.thread, entry)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	var n *node
@@ -104,6 +105,8 @@ func (fs *fileSystem) lookUpEntry(request entryRequest, isLastAttempt bool) (sta
 		n = fs.getOrAddNodeLocked(newNodeKey(entry.Inode), entry)
 	case entry.DraftID != 0 && fs.nodesByKey[nodeKey{draftID: entry.DraftID}] == nil && !isLastAttempt:
 		return fuse.OK, true
+	case isPrivate:
+		n = fs.addNodeLocked(entry)
 	default:
 		n = fs.reserveFileNodeLocked(request, entry)
 	}
@@ -152,6 +155,7 @@ func (fs *fileSystem) selectFileNodeLocked(entry *fsclient.Entry, access accessM
 func (fs *fileSystem) fillEntryLocked(request entryRequest, n *node) {
 	fs.setChildLocked(request.parent, request.name, n)
 	n.lookupCount++
+	n.lookupTime = time.Now()
 	request.out.NodeId = n.id
 	request.out.SetAttrTimeout(fs.fillAttributesLocked(n, &request.out.Attr))
 	if n.directory != nil {

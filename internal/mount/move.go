@@ -7,7 +7,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // A lock moves its descriptor to the current version. The descriptor cannot leave
@@ -37,15 +39,31 @@ func (fs *fileSystem) prepareLockFile(open *openFile) (contentFile, lockFile *fs
 	}
 	contentFile, lockFile = open.file, open.lockFile
 	entry := open.node.entry
+	needsOwnFile := lockFile == contentFile && open.keepsVersion() // A writer has locked it, and left it to its readers.
 	fs.mutex.Unlock()
-	if lockFile != nil {
+	if lockFile != nil && !needsOwnFile {
 		return contentFile, lockFile, nil
 	}
 	lockFile, err = fs.client.Open(fs.ctx, entry, fsclient.OpenOptions{})
+	if core.IsNotFound(err) && entry.DraftID != 0 { // A draft that has no name has no other version either.
+		fs.runLocked(func() { open.lockFile = contentFile })
+		return contentFile, contentFile, nil
+	}
 	if err == nil {
 		fs.runLocked(func() { open.lockFile, open.ownedFiles = lockFile, append(open.ownedFiles, lockFile) })
 	}
 	return contentFile, lockFile, err
+}
+
+// finishMove follows a call that may have moved lockFile. previous is the version that contentFile had before it.
+func (fs *fileSystem) finishMove(open *openFile, contentFile, lockFile *fsclient.File, previous *pb.Version, moved bool) error {
+	if lockFile != contentFile {
+		moved = !contentFile.HasVersion(lockFile.GetEntry().Inode.GetVersion().GetId())
+	}
+	if !moved {
+		return nil
+	}
+	return lockFile.FinishMove(int64(previous.GetSize()), func(kernelSize int64) error { return fs.moveNode(open, kernelSize) })
 }
 
 // moveNode gives the kernel the size and the pages of the version that open.lockFile has.

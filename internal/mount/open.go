@@ -20,6 +20,9 @@ import (
 // errUnsuitableNode means that an open has to be repeated on another node.
 var errUnsuitableNode = errors.New("the node does not allow this access")
 
+// releaseTimeout is how long RELEASE may take to follow the last close.
+const releaseTimeout = time.Second
+
 // openFile is the client's file behind a node. All handles of the node share it,
 // as they share the page cache: the kernel writes dirty pages through any of them.
 type openFile struct {
@@ -30,8 +33,9 @@ type openFile struct {
 	liveCheck      sync.Once     // See prepareLiveWrite.
 	lockMutex      sync.Mutex    // Serializes lock requests with the moves that they cause.
 
-	file           *fsclient.File   // Constant once isDraft is set.
+	file           *fsclient.File   // Constant while isDraft is set.
 	lockFile       *fsclient.File   // Holds the locks. Nil until one is requested.
+	finishedFile   *fsclient.File   // The draft, once only readers have it.
 	ownedFiles     []*fsclient.File // Every value of file and lockFile, to close.
 	isDraft        bool
 	isExclusive    bool // It was created with O_EXCL.
@@ -66,8 +70,10 @@ type fileHandle struct {
 	// failedAppendCount is that of the file at the open, or at the last commit through this handle.
 	failedAppendCount atomic.Uint64
 	// isClosed means that a FLUSH found no other descriptor. RELEASE normally follows.
-	isClosed   bool
-	isReleased bool
+	isClosed bool
+	// outlivesClose means that RELEASE did not follow: a mapping or an idle child can still write.
+	outlivesClose bool
+	isReleased    bool
 	// isCloserKilled and flushID describe the last FLUSH. flushID is fileSystem.lastID at that time.
 	isCloserKilled  bool
 	isLastJobKilled bool // See closeFacts.isJobKilled.
@@ -91,6 +97,10 @@ func (o *openFile) countHandles(predicate func(*fileHandle) bool) int {
 
 func (h *fileHandle) isActiveWriter() bool { return h.isWriter && !h.isClosed }
 
+func (h *fileHandle) mayStillWrite() bool {
+	return h.isActiveWriter() || h.outlivesClose && !h.isReleased
+}
+
 func (h *fileHandle) canOverwrite() bool { return h.isWriter && !h.isAppender }
 
 func (h *fileHandle) isReader() bool { return !h.isWriter }
@@ -103,9 +113,9 @@ func (o *openFile) allowsAccess(access accessMode) bool {
 	case o.failure != nil || access == accessTruncate:
 		return false
 	case access == accessWrite:
-		return o.isDraft && (o.countHandles((*fileHandle).isActiveWriter) > 0 || o.countHandles((*fileHandle).isReader) == 0)
+		return o.isDraft && (o.countHandles((*fileHandle).mayStillWrite) > 0 || o.countHandles((*fileHandle).isReader) == 0)
 	default:
-		return o.isDraft || o.lockFile == nil
+		return o.isDraft || o.lockFile == nil || o.lockFile == o.finishedFile
 	}
 }
 
@@ -187,16 +197,19 @@ func (fs *fileSystem) attachFileLocked(n *node, file *fsclient.File, isDraft boo
 // the caller must call closeFiles.
 func (fs *fileSystem) dropReferenceLocked(open *openFile) bool {
 	open.referenceCount--
-	if open.referenceCount > 0 {
-		return false
-	}
-	if open.isDraft {
-		n := open.node
-		n.entry, n.awaitsTruncation = open.file.GetEntry(), false // An O_PATH descriptor or a stat can outlast the draft.
-		n.kernelModifyTime = n.entry.Inode.GetModifyTime()
-		n.setAttributes(n.entry.Inode)
+	if open.isDraft && open.referenceCount == open.countHandles((*fileHandle).isReader) {
+		// Its readers keep their content, as does an O_PATH descriptor, but it must not hide later versions.
+		file := open.file
+		open.node.adoptEntry(file.GetEntry())
+		open.isDraft, open.failure, open.finishedFile = false, nil, file
 		fs.removeKeysLocked(open.node)
 		delete(fs.drafts, open)
+		if open.referenceCount > 0 {
+			go file.FinishWriting(fs.ctx)
+		}
+	}
+	if open.referenceCount > 0 {
+		return false
 	}
 	open.node.open = nil
 	return true
@@ -232,7 +245,7 @@ func (fs *fileSystem) checkWriter(thread, flags uint32) error {
 	return nil
 }
 
-// Open passes no barrier: the LOOKUP that selected the node just did.
+// Open passes no barrier if the LOOKUP that selected the node just did.
 func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	if _, isSelfAccess := fs.selfOpeningThreads.Load(input.Pid); isSelfAccess {
 		fillOpenReply(out, &fileHandle{id: selfAccessHandleID})
@@ -282,8 +295,14 @@ func (fs *fileSystem) openNode(caller fuse.Caller, n *node, flags uint32) (*file
 }
 
 func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, access accessMode) error {
+	if access == accessWrite {
+		fs.waitForClosedWriters(n)
+	}
 	n.openMutex.Lock()
 	defer n.openMutex.Unlock()
+	if err := fs.refreshNodeForOpen(thread, n, access); err != nil {
+		return err
+	}
 	entry, err := fs.joinOpenFile(handle, thread, n, access)
 	if err != nil {
 		return err
@@ -328,10 +347,31 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 	return nil
 }
 
+// waitForClosedWriters precedes a write open of a draft that has readers. If its closed writers are released, those
+// readers have a finished version. Otherwise the open must share the draft, or its saves and theirs would undo each other.
+func (fs *fileSystem) waitForClosedWriters(n *node) {
+	ctx, cancel := context.WithTimeout(fs.ctx, releaseTimeout)
+	defer cancel()
+	isUnreleased := func(handle *fileHandle) bool { return handle.isWriter && !handle.isReleased }
+	var draft *openFile
+	if fs.waitForHandles(ctx, func() bool {
+		draft = n.getDraft()
+		return draft == nil || draft.failure != nil || draft.allowsAccess(accessWrite) || draft.countHandles(isUnreleased) == 0
+	}) == nil {
+		return
+	}
+	fs.runLocked(func() {
+		for handle := range draft.handles {
+			handle.outlivesClose = isUnreleased(handle)
+		}
+	})
+}
+
 // joinOpenFile attaches handle to the open file of n if it can. Otherwise it
 // returns the entry to open, or errUnsuitableNode.
 func (fs *fileSystem) joinOpenFile(handle *fileHandle, thread uint32, n *node, access accessMode) (*fsclient.Entry, error) {
 	isInherited := access == accessTruncate && fs.hasInheritedDraft(thread, n)
+	ownsEveryReader := access != accessRead && fs.ownsEveryReader(thread, n)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	r := fs.retriesByThread[thread]
@@ -347,8 +387,8 @@ func (fs *fileSystem) joinOpenFile(handle *fileHandle, thread uint32, n *node, a
 	case n.diverged || n.awaitsTruncation && access != accessTruncate:
 	case n.open == nil && (access == accessRead || isRepeated || isPrivate):
 		return n.entry, nil
-	case n.open != nil && isRepeated && len(n.open.handles) == 1 && n.open.lockFile == nil:
-		return n.entry, nil // The only reader reopens its descriptor for writing.
+	case n.open != nil && isRepeated && ownsEveryReader && n.open.lockFile == nil:
+		return n.entry, nil // The reader reopens its descriptor for writing.
 	}
 	return nil, errUnsuitableNode
 }

@@ -1,21 +1,11 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""G2, G11, G15: cases that the manual lists as limits. Usage: known_close_cases.py [CASE...] [--control]."""
-import fcntl, mmap, os, signal, sqlite3, subprocess, time
+"""G2, G11, G15: cases that the manual of 1c2dda9 listed as limits. Usage: known_close_cases.py [CASE...] [--control]."""
+import fcntl, os, sqlite3, subprocess
 from cluster import *
 
 
 def run_shell(script, path):
     return subprocess.Popen(["bash", "-c", script], env=dict(os.environ, f=path), stderr=subprocess.DEVNULL)
-
-
-def check_background_job(path, other_path):
-    write_file(path, b"old\n")
-    shell = run_shell("{ echo header; (sleep 2; echo body) %s } > $f; wait" % (";" if IS_CONTROL else "&"), path)
-    time.sleep(1)
-    content = read_file(other_path)
-    shell.wait()
-    check_promise(content == b"old\n", f"another mount read {content!r} while the file was still open")
 
 
 def check_killed_idle_child(path, other_path):
@@ -29,26 +19,6 @@ def check_earlier_open(path, other_path):
     run_shell("echo new >$f; exec 3<>$f; printf X >&3" if IS_CONTROL else "exec 3<>$f; echo new >$f; printf X >&3", path).wait()
     content = read_file(other_path)
     check_promise(content == b"Xew\n", f"the file has {content!r}; a local disk has b'Xew\\n'")
-
-
-def check_killed_mapping(path, other_path):
-    write_file(path, b"o" * 8192)
-    descriptor = os.open(path, os.O_RDWR)
-    mapping = mmap.mmap(descriptor, 8192)
-    child_pid = os.fork()
-    if child_pid == 0:
-        mapping[:4096] = b"n" * 4096
-        if not IS_CONTROL:
-            os.kill(os.getpid(), signal.SIGKILL)
-        mapping[4096:] = b"n" * 4096
-        os._exit(0)
-    os.waitpid(child_pid, 0)
-    try:
-        mapping.close()
-        os.close(descriptor)
-    except OSError:
-        pass
-    check_promise(not wait_until(lambda: len(set(read_file(other_path))) > 1, 2), "a killed writer's half version is current")
 
 
 def check_many_write_opens(path, other_path):

@@ -1,0 +1,65 @@
+package fsclient
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// This file handles the drafts whose content lacks a version that was committed after they were opened.
+
+// isBehind reports whether f, in state, has at most appends, and lacks committed. Its save will add them to that version, so it must not hide it.
+func (f *File) isBehind(state *draftState, committed *Entry) bool {
+	version := committed.Inode.GetVersion()
+	isLookupOlder := state.isNamed && state.contentVersionID != 0 && version.GetNumber() < state.entry.Inode.GetVersion().GetNumber()
+	isOwnCommit := version.GetId() == f.store.sealedVersionID.Load() && (state.contentVersionID != 0 || !state.isNamed) &&
+		version.GetNumber() == state.entry.Inode.GetVersion().GetNumber()+1
+	return !state.isRewritten && version.GetId() != state.contentVersionID && !isLookupOlder && !isOwnCommit
+}
+
+// SaveHiddenAppends precedes an open of committed. It saves this client's appends that lookups do not show,
+// as intermediate versions, and reports whether it saved any. After a failure they remain with their drafts.
+func (c *Client) SaveHiddenAppends(ctx context.Context, committed *Entry) (hasSaved bool) {
+	for _, file := range slices.Concat(c.drafts.findByInode(committed.ID()), c.drafts.findUnnamed(committed.Link)) {
+		if state := file.state.Load(); state.replacesContent && file.isBehind(state, committed) {
+			_ = file.SaveIntermediate(ctx)
+			hasSaved = hasSaved || file.GetEntry().Inode.GetVersion().GetNumber() > committed.Inode.GetVersion().GetNumber()
+		}
+	}
+	return hasSaved
+}
+
+// HasVersion reports whether the content of f is that of the committed version with the given ID.
+func (f *File) HasVersion(versionID uint64) bool {
+	state := f.state.Load()
+	return state.contentVersionID == versionID && !state.replacesContent
+}
+
+// MoveIfUnchanged moves f to the current version as a lock does, unless it has uncommitted content or was
+// opened to replace the file: two overwrites must not mix. If it reports true, the caller must call FinishMove.
+func (f *File) MoveIfUnchanged(ctx context.Context) (hasMoved bool, err error) {
+	if f.options.Truncate || f.state.Load().replacesContent {
+		return false, nil
+	}
+	ctx, cancel := f.withOutageProbe(ctx)
+	defer cancel()
+	if err := f.lockWithContext(ctx); err != nil {
+		return false, err
+	}
+	defer f.publishAndUnlock()
+	if f.isClosed || f.isAbandoned || f.isUnlinked && f.base == nil || f.content.IsChanged() || f.commitError != nil {
+		return false, nil
+	}
+	if err := f.commitDraft(ctx); err != nil { // An uncommitted name joins the file that has it.
+		return false, err
+	}
+	current, err := f.client.queryEntry(ctx, f.link, setChunkListing(metaclient.NewInodeQuery(core.InodeID(f.inode.GetId())), false))
+	if err != nil || current.Inode.GetVersion().GetId() == f.contentVersionID {
+		return false, err
+	}
+	err = f.moveContent(ctx, current, moveAfterCommit, &pb.Lock{Flock: true}, nil)
+	return err == nil, err
+}

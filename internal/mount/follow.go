@@ -1,0 +1,88 @@
+package mount
+
+import (
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/tallowmere/shotfs/internal/mount/proc"
+)
+
+// Some descriptors follow a save of their own mount without a lock on their file, as they would on a local disk.
+
+// olderDraftTimeout ends the wait for a move, which needs the lock of the root. Its holder may wait for the file that an fsync has locked.
+const olderDraftTimeout = 9 * time.Second
+
+// moveOpenFiles moves to the current version each unchanged file that has a handle for which isSelected, which runs with the mutex, is true.
+func (fs *fileSystem) moveOpenFiles(isSelected func(*fileHandle) bool) (err error) {
+	references := map[*openFile]*retry{} // Each keeps its file open.
+	fs.runLocked(func() {
+		for _, handle := range fs.fileHandles {
+			if !handle.isReleased && references[handle.open] == nil && isSelected(handle) {
+				references[handle.open] = &retry{}
+				fs.holdFileLocked(references[handle.open], handle.open)
+			}
+		}
+	})
+	for open := range references {
+		err = errors.Join(err, fs.moveIfUnchanged(open))
+		fs.runLocked(func() { fs.holdFileLocked(references[open], nil) })
+	}
+	return err
+}
+
+func (fs *fileSystem) moveIfUnchanged(open *openFile) error {
+	open.lockMutex.Lock()
+	defer open.lockMutex.Unlock()
+	contentFile, lockFile, err := fs.prepareLockFile(open)
+	if err != nil {
+		return err
+	}
+	fs.writeDirtyPages(open.node)
+	previous := contentFile.GetEntry().Inode.GetVersion()
+	moved, err := lockFile.MoveIfUnchanged(fs.ctx)
+	if err != nil {
+		return err
+	}
+	return fs.finishMove(open, contentFile, lockFile, previous, moved)
+}
+
+// moveOlderDrafts follows a save through saver. An open with O_TRUNC has a draft of its own, and a later write
+// through an earlier open must not restore the old bytes. A draft with a reader keeps its content.
+func (fs *fileSystem) moveOlderDrafts(saver *fileHandle) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		fs.recordFailure(nil, "refresh", saver.open.node, "", fs.moveOpenFiles(saver.replacesContentOf))
+	}()
+	select {
+	case <-done:
+	case <-time.After(olderDraftTimeout):
+	}
+}
+
+func (h *fileHandle) replacesContentOf(older *fileHandle) bool {
+	open, n := older.open, h.open.node
+	if !older.canOverwrite() || open == h.open {
+		return false
+	}
+	entry := open.file.GetEntry()
+	return (entry.ID() == h.open.file.GetEntry().ID() || entry.Committed == nil && open.node.parent == n.parent && open.node.name == n.name) &&
+		open.countHandles(func(other *fileHandle) bool { return other.isReader() && !other.isReleased }) == 0
+}
+
+// moveDatabaseReaders follows a lock through locker. In SQLite's WAL mode the locks
+// on db-shm guard db, which a read-only connection must then read as checkpoints have left it.
+func (fs *fileSystem) moveDatabaseReaders(locker *fileHandle, process uint32) error {
+	var parent *node
+	var name string
+	fs.runLocked(func() { parent, name = locker.open.node.parent, locker.open.node.name })
+	name, isIndex := strings.CutSuffix(name, "-shm")
+	if !isIndex {
+		return nil
+	}
+	return fs.moveOpenFiles(func(handle *fileHandle) bool {
+		n := handle.open.node
+		return !handle.open.isDraft && handle.lockHolders != nil && n.parent == parent && n.name == name && proc.IsThreadOf(process, handle.openerThread)
+	})
+}

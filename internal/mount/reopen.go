@@ -1,0 +1,121 @@
+package mount
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
+)
+
+// An open through /proc/PID/fd, a bind-mounted file or a file handle sends no LOOKUP, so it passes no barrier and cannot reach another node.
+
+// maxLookupAge is how long after the LOOKUP of a node its OPEN is taken for part of the same call.
+const maxLookupAge = 50 * time.Millisecond
+
+// adoptEntry makes entry the content that n shows while it has no draft.
+func (n *node) adoptEntry(entry *fsclient.Entry) {
+	n.entry, n.awaitsTruncation, n.kernelModifyTime = entry, false, entry.Inode.GetModifyTime()
+	n.setAttributes(entry.Inode)
+}
+
+// refreshNodeForOpen gives n the current version if its LOOKUP may not have that. It returns
+// errUnsuitableNode if another handle keeps an older version. It needs node.openMutex.
+func (fs *fileSystem) refreshNodeForOpen(thread uint32, n *node, access accessMode) error {
+	fs.mutex.Lock()
+	r, entry, hasDraft := fs.retriesByThread[thread], n.entry, n.getDraft() != nil
+	isSelected, isRepeated := r != nil && r.node == n, r != nil && r.access == access
+	isCurrent := isSelected && (n.open != nil || !n.diverged) || !isRepeated && time.Since(n.lookupTime) < maxLookupAge
+	fs.mutex.Unlock()
+	if willBeRepeated := access != accessRead && !isRepeated && !isSelected; hasDraft || willBeRepeated {
+		return nil
+	}
+	ctx, cancel := fs.withCaller(thread)
+	defer cancel()
+	if hasSaved := access != accessTruncate && fs.client.SaveHiddenAppends(ctx, entry); isCurrent && !hasSaved {
+		return nil
+	}
+	current, err := fs.client.GetEntry(ctx, entry.ID())
+	if core.IsNotFound(err) {
+		current, err = &fsclient.Entry{Inode: proto.CloneOf(entry.Inode)}, nil
+		current.Inode.LinkCount = 0
+	}
+	if err != nil {
+		return err
+	}
+	committed := *cmp.Or(current.Committed, current)
+	committed.Link = entry.Link
+	if fs.updateNode(n, &committed) || isSelected || access == accessTruncate || access == accessRead && isReopeningDescriptor(thread) {
+		return nil
+	}
+	return errUnsuitableNode
+}
+
+// updateNode reports whether n now has the version of current.
+func (fs *fileSystem) updateNode(n *node, current *fsclient.Entry) bool {
+	versionID := current.Inode.GetVersion().GetId()
+	fs.mutex.Lock()
+	hasVersion, isIdle := !n.diverged && !n.awaitsTruncation && n.entry.Inode.GetVersion().GetId() == versionID, n.open == nil
+	if !isIdle {
+		hasVersion = n.open.file.HasVersion(versionID)
+	}
+	if hasVersion || isIdle {
+		n.adoptEntry(current)
+		n.diverged = false
+	}
+	if !hasVersion {
+		fs.removeKeysLocked(n)
+	}
+	fs.mutex.Unlock()
+	if !hasVersion && isIdle {
+		n.truncation.Store(nil)
+		fs.invalidatePages(n)
+		_, _ = fs.getKernelSize(n) // Its LOOKUP sets the size, for which an append would not ask.
+	}
+	return hasVersion || isIdle
+}
+
+// isReopeningDescriptor reports whether thread opens a path such as /dev/stdin, which reads what the descriptor reads.
+func isReopeningDescriptor(thread uint32) bool {
+	path := proc.WaitForCall(thread).Paths[0]
+	return strings.HasPrefix(path, "/dev/") || strings.HasPrefix(path, "/proc/")
+}
+
+// ownsEveryReader reports whether the process of thread has opened, or may have inherited, each handle of n.
+func (fs *fileSystem) ownsEveryReader(thread uint32, n *node) bool {
+	var openerThreads []uint32
+	fs.runLocked(func() {
+		if r := fs.retriesByThread[thread]; r != nil && n.open != nil && !n.open.isDraft {
+			for handle := range n.open.handles {
+				openerThreads = append(openerThreads, handle.openerThread)
+			}
+		}
+	})
+	return len(openerThreads) > 0 && !slices.ContainsFunc(openerThreads, func(openerThread uint32) bool {
+		opener, process := proc.GetProcessID(openerThread), proc.GetProcessID(thread)
+		if opener == 0 { // It has exited.
+			return len(openerThreads) > 1
+		}
+		return opener != process && !proc.HasAncestor(process, opener)
+	})
+}
+
+// needsPrivateNode reports whether thread opens entry with O_PATH while it has readers. Samba then reopens it, possibly for writing.
+func (fs *fileSystem) needsPrivateNode(thread uint32, entry *fsclient.Entry) bool {
+	var hasReaders bool
+	fs.runLocked(func() {
+		n := fs.nodesByKey[newNodeKey(entry.Inode)]
+		hasReaders = entry.DraftID == 0 && n != nil && n.open != nil && fs.retriesByThread[thread] == nil
+	})
+	if !hasReaders {
+		return false
+	}
+	flags, _ := proc.ReadOpenFlags(thread)
+	return flags&unix.O_PATH != 0
+}
