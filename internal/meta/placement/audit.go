@@ -53,11 +53,10 @@ func (r *reconciler) findLostCopies(ctx context.Context, copies []listedCopies, 
 	return slices.DeleteFunc(copies, func(listed listedCopies) bool { return listed.locations == 0 }), nil
 }
 
-// auditFiles replaces the listed copies that this site is responsible for and has lost.
-func (r *reconciler) auditFiles(ctx context.Context, task *pb.PlacementTask, files []*file) error {
+// listAuditedCopies returns the listed copies of files that this site is responsible for in task.
+func (r *reconciler) listAuditedCopies(task *pb.PlacementTask, files ...*file) (copies []listedCopies, includesBucket bool) {
 	topology := r.getTopology()
-	includesBucket := task.GetVerify() || task.GetCheckBucket() && topology.reachable.Contains(core.LocationBucket)
-	var copies []listedCopies
+	includesBucket = task.GetVerify() || task.GetCheckBucket() && topology.reachable.Contains(core.LocationBucket)
 	for _, f := range files {
 		for plan := range topology.planChunks(f) {
 			locations := core.NewLocationSet(topology.self)
@@ -70,6 +69,12 @@ func (r *reconciler) auditFiles(ctx context.Context, task *pb.PlacementTask, fil
 			}
 		}
 	}
+	return copies, includesBucket
+}
+
+// auditFiles replaces those of listAuditedCopies that are lost.
+func (r *reconciler) auditFiles(ctx context.Context, task *pb.PlacementTask, files []*file) error {
+	copies, includesBucket := r.listAuditedCopies(task, files...)
 	errorByKey := r.replaceLostCopies(ctx, copies, task.GetVerify())
 	for _, f := range files {
 		id := core.InodeID(f.inode.GetId())

@@ -121,12 +121,35 @@ func (r *reconciler) hasAuditTask(ctx context.Context, treePath string) (bool, e
 		tasks = append(tasks, task)
 	}
 	for _, task := range tasks {
-		for _, position := range task.GetStack() {
-			root, err := r.loadFile(core.InodeID(position.GetInode()))
-			if err != nil || task.GetRecursive() || root != nil && (core.IsWithin(root.path, treePath) || root.path == path.Dir(treePath)) {
-				return true, err
-			}
+		if isAffected, err := r.affectsTree(ctx, task, treePath); isAffected || err != nil {
+			return true, err
 		}
 	}
 	return false, nil
+}
+
+// affectsTree is hasAuditTask for one task, which may be nil.
+func (r *reconciler) affectsTree(ctx context.Context, task *pb.PlacementTask, treePath string) (bool, error) {
+	if len(task.GetStack()) == 0 || task.GetRecursive() {
+		return task.GetRecursive(), nil
+	}
+	directory, err := r.loadFile(core.InodeID(task.GetStack()[0].GetInode()))
+	if directory == nil || err != nil {
+		return false, err
+	}
+	if isWithin := core.IsWithin(directory.path, treePath); isWithin || directory.path != path.Dir(treePath) {
+		return isWithin, nil
+	}
+	// The task may be due to another entry of the directory.
+	id, err := r.resolvePath(treePath)
+	if id == 0 || err != nil {
+		return false, err
+	}
+	entry, err := r.loadFile(id)
+	if entry == nil || err != nil {
+		return false, err
+	}
+	copies, _ := r.listAuditedCopies(task, entry)
+	lostCopies, err := r.findLostCopies(ctx, copies, false)
+	return len(lostCopies) > 0, err
 }

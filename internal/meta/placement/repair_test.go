@@ -20,12 +20,14 @@ func (c *testCluster) isAuditPending(location core.Location, treePath string) bo
 func TestAuditIsPendingUntilEveryLostCopyIsReplaced(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		id := c.saveFile("/shot/frame", lon, van)
+		c.saveFile("/shot/intact", lon, van)
+		c.saveFile("/shot/pass/intact", lon, van)
 		require.False(t, c.isAuditPending(van, "/"))
 		c.destroyCopy(id, van)
 		c.runLocked(func() { c.incarnation, c.unreachable = c.incarnation+1, core.NewLocationSet(lon) })
 		require.True(t, c.isAuditPending(van, "/"), "before the next poll of the volumes")
 		advanceTime(5 * time.Minute)
-		for treePath, expected := range map[string]bool{"/": true, "/shot": true, "/shot/frame": true, "/other": false} {
+		for treePath, expected := range map[string]bool{"/": true, "/shot": true, "/shot/frame": true, "/shot/intact": false, "/shot/pass": false, "/other": false} {
 			require.Equal(t, expected, c.isAuditPending(van, treePath), treePath)
 		}
 		c.runLocked(func() { c.unreachable = 0 })
