@@ -204,11 +204,12 @@ func (a *Archive) GetStatus() *pb.ArchiveStatus {
 		status.Position = current.head.GetPosition()
 	}
 	status.LagRecords = current.Position - min(status.Position, current.Position)
-	if current.checkOutage() != nil {
+	switch {
+	case current.checkOutage() != nil:
 		status.Problem = current.failure.Error()
-	} else if current.checkpointFailure != nil {
+	case current.checkpointFailure != nil:
 		status.Problem = current.checkpointFailure.Error()
-	} else if current.hasBegunCheckpoint && !current.hasCheckpoint() {
+	case current.hasBegunCheckpoint && !current.hasCheckpoint():
 		status.Problem = "the first checkpoint is still being written, and saves wait for it"
 	}
 	status.BlocksSaves = current.checkOutage() != nil || current.isRequired && !current.hasCheckpoint()

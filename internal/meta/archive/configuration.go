@@ -41,8 +41,8 @@ func (a *Archive) compareConfiguration(ctx context.Context) {
 	var result *error
 	for _, volume := range a.store.volumes.GetStatus(ctx) {
 		if slices.ContainsFunc(volume.Status.GetLinks(), func(link *pb.VolumeLinkStatus) bool { return core.Location(link.GetLocation()) == core.LocationBucket }) {
-			result = new(error(core.Errorf(core.KindUnreachable, "volume %s uses a bucket, but the configuration of %s has none: give both the same file",
-				volume.Node, a.options.Endpoint.Identity().Name)))
+			result = new(core.Errorf(core.KindUnreachable, "volume %s uses a bucket, but the configuration of %s has none: give both the same file",
+				volume.Node, a.options.Endpoint.Identity().Name))
 		} else if volume.Err == nil && result == nil {
 			result = new(error)
 		}

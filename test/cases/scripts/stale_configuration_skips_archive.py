@@ -1,13 +1,17 @@
 #!/usr/bin/env python3
+# Variant: --single-meta-node
 """S18, G2, M1: a meta leader whose shotfs.yaml predates the bucket acknowledges saves that the bucket's archive lacks, and `status --check` passes.
 
-The rebuild after the loss of the site succeeds without those files."""
+The rebuild after the loss of the site succeeds without those files. With --single-meta-node that node is certain to lead."""
+import sys
 from operator_helpers import *
+
+META_NODE_COUNT = 1 if "--single-meta-node" in sys.argv else 3
 
 
 def check_archive():
-    with Cluster(mount_count=1, **ONE_SITE) as cluster:
-        shot, node = cluster.get_mount("lon") + "/shot", "lon-meta-3"
+    with Cluster(mount_count=1, meta_nodes=META_NODE_COUNT, **ONE_SITE) as cluster:
+        shot, node = cluster.get_mount("lon") + "/shot", f"lon-meta-{META_NODE_COUNT}"
         frames = write_frames(shot, 2, prefix="early")
         text = read_file(cluster.directory + "/shotfs.yaml").decode()
         if not IS_CONTROL:
