@@ -35,12 +35,18 @@ func (fs *fileSystem) failAuthors(open *openFile) {
 	}
 }
 
-// recordFailedUnlock follows an unlock through handle that returned cause.
-func (fs *fileSystem) recordFailedUnlock(handle *fileHandle, cause error) {
+// recordFailedUnlock follows an unlock of holder that returned cause. Handles without
+// a lock of their own fail too, because they may have written under that of holder.
+func (fs *fileSystem) recordFailedUnlock(open *openFile, holder lockHolder, cause error) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	if handle.hasUnsavedOverwrite() && handle.open.file.HasFailedUnlock() {
-		handle.failure = cause
+	if cause == nil || !open.file.HasFailedUnlock() {
+		return
+	}
+	for handle := range open.handles {
+		if _, isLocker := handle.lockHolders[holder]; handle.hasUnsavedOverwrite() && (isLocker || len(handle.lockHolders) == 0) {
+			handle.failure = cause
+		}
 	}
 }
 

@@ -132,7 +132,7 @@ func (fs *fileSystem) setLock(ctx context.Context, handle *fileHandle, lock *pb.
 	if err == nil {
 		fs.recordGrant(handle, holder, lock)
 	} else if isUnlock {
-		fs.recordFailedUnlock(handle, err)
+		fs.recordFailedUnlock(open, holder, err)
 	}
 	if err != nil || isUnlock {
 		return err
@@ -202,6 +202,7 @@ func (fs *fileSystem) releaseLocks(open *openFile, holder lockHolder) error {
 	})
 	unlock := &pb.Lock{Type: pb.LockType_LOCK_TYPE_UNLOCK, End: math.MaxUint64, Holder: holder.owner, Flock: holder.isFlock}
 	_, err := lockFile.SetLockWithDrafts(fs.ctx, unlock, selectDrafts, nil)
+	fs.recordFailedUnlock(open, holder, err)
 	return err
 }
 
