@@ -213,6 +213,9 @@ func (f *File) adoptCommit(request *pb.CommitFile, result *pb.MutationResult) {
 	if version.GetId() == request.GetVersion().GetId() && version.GetSize() == uint64(f.content.Size()) && (isReplacement || followsContent) {
 		f.contentVersionID, version.Chunks = version.GetId(), f.content.ListCommittedChunks() // For read-ahead.
 	}
+	if f.contentVersionID == 0 && !isReplacement {
+		f.retainPin()
+	}
 	f.adoptName(result)
 	f.pendingAttributes = nil
 }

@@ -31,6 +31,8 @@ type File struct {
 	failedAppends failedAppendList
 	truncation    truncationState
 	observedInode atomic.Pointer[pb.Inode] // See observeAttributes.
+	moveCount     atomic.Uint64
+	retainedPins  sync.Map // The IDs of the chunks that only each *metaclient.Pin protects, or nil. See retainPin.
 	savedCount    atomic.Uint64
 	backlogEnded  core.Signal
 
@@ -103,6 +105,7 @@ func (f *File) adoptVersion(entry *Entry) {
 	f.pendingAttributes, f.writeError, f.commitError, f.failedSaves, f.unkeptSave = nil, nil, nil, nil, nil
 	f.setBase(entry)
 	f.setPin(getPin(entry.Inode))
+	f.releaseRetainedPins()
 	if !f.options.Write && entry.allowed.Contains(f.client.options.Site.Location()) {
 		f.store.rememberChunks(entry.Inode.GetVersion().GetChunks()...)
 	}
@@ -126,7 +129,9 @@ func (f *File) isDirty() bool {
 }
 
 // isDeleted reports whether this client has removed the last name of the file.
-func (f *File) isDeleted() bool { return f.isUnlinked && (f.base == nil || f.inode.GetLinkCount() == 0) }
+func (f *File) isDeleted() bool {
+	return f.isUnlinked && (f.base == nil || f.inode.GetLinkCount() == 0)
+}
 
 // resizeVersion describes uncommitted content of the given size that is based on version.
 func resizeVersion(version *pb.Version, size int64) *pb.Version {
@@ -374,4 +379,5 @@ func (f *File) releaseResources() {
 	f.content.Close()
 	f.setPin(metaclient.Pin{})
 	f.releaseSourcePins()
+	f.releaseRetainedPins()
 }

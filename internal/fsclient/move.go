@@ -145,6 +145,7 @@ func (f *File) listEarlierRanges(lock *pb.Lock) content.RangeSet {
 
 // keepStaleContent precedes a move.
 func (f *File) keepStaleContent(held content.RangeSet) {
+	f.moveCount.Add(1)
 	f.dropStaleContent()
 	if len(held) > 0 {
 		f.stale, f.content, f.pin = &staleContent{content: f.content, pin: f.pin, held: held}, nil, metaclient.Pin{}
@@ -158,6 +159,9 @@ func (f *File) dropStaleContent() {
 		f.stale = nil
 	}
 }
+
+// GetMoveCount rises before GetEntry shows the size of a version to which the file has moved.
+func (f *File) GetMoveCount() uint64 { return f.moveCount.Load() }
 
 // FinishMove follows a SetLock that moved the file. It calls dropCache to drop the caller's cache of
 // the earlier content. previousSize is that content's size as the caller last knew it.

@@ -2,6 +2,7 @@ package fsclient
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -62,4 +63,50 @@ func (f *File) MoveIfUnchanged(ctx context.Context) (hasMoved bool, err error) {
 	}
 	err = f.moveContent(ctx, current, moveAfterCommit, &pb.Lock{Flock: true}, nil)
 	return err == nil, err
+}
+
+// retainPin precedes the move of the pin to a version that has another client's changes. If that client has replaced
+// the file, the content of f still needs the earlier pin, which therefore stays until a later version is seen to have its chunks.
+func (f *File) retainPin() {
+	pin, chunks := new(f.pin), slices.DeleteFunc(f.content.ListCommittedChunks(), isInline)
+	if pin.Inode == 0 || len(chunks) == 0 {
+		return
+	}
+	f.client.pins.Add(*pin)
+	f.retainedPins.Store(pin, nil)
+	chunkIDs := map[string]bool{}
+	for _, chunk := range chunks {
+		chunkIDs[string(chunk.GetId())] = true
+	}
+	go func() {
+		current, err := f.client.queryEntry(f.client.lifetime, Link{}, metaclient.NewInodeQuery(pin.Inode))
+		if err != nil {
+			return
+		}
+		for _, chunk := range current.Inode.GetVersion().GetChunks() {
+			delete(chunkIDs, string(chunk.GetId()))
+		}
+		for other, protectedIDs := range f.retainedPins.Range {
+			if ids, isKnown := protectedIDs.(map[string]bool); isKnown && other != pin {
+				maps.DeleteFunc(chunkIDs, func(id string, _ bool) bool { return ids[id] })
+			}
+		}
+		if len(chunkIDs) == 0 {
+			f.releaseRetainedPin(pin)
+		} else {
+			f.retainedPins.CompareAndSwap(pin, nil, chunkIDs)
+		}
+	}()
+}
+
+func (f *File) releaseRetainedPin(pin *metaclient.Pin) {
+	if _, isRetained := f.retainedPins.LoadAndDelete(pin); isRetained {
+		f.client.pins.Remove(*pin)
+	}
+}
+
+func (f *File) releaseRetainedPins() {
+	for pin := range f.retainedPins.Range {
+		f.releaseRetainedPin(pin.(*metaclient.Pin))
+	}
 }

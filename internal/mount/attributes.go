@@ -128,6 +128,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 		fs.countPermissionCheckLocked(input.Pid, n)
 		out.SetTimeout(fs.fillAttributesLocked(n, &out.Attr))
 	})
+	fs.dropMovedPages(n.id)
 	return fuse.OK
 }
 
@@ -148,6 +149,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 		if input.Valid&fuse.FATTR_MTIME != 0 { // An earlier store would otherwise set the time again.
 			fs.evictDirtyPages(n)
 		}
+		defer fs.dropMovedPages(n.id)
 		status = change()
 	}
 	fs.runLocked(func() {

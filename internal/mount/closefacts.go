@@ -98,7 +98,7 @@ func (fs *fileSystem) startInspection(handle *fileHandle, closer proc.Status) *c
 }
 
 func (i *closeInspection) readStatus(process uint32) proc.Status {
-	if process == i.closer.Process {
+	if process == i.closer.Process && !i.closer.IsExiting { // Otherwise it may be a thread with a table of its own.
 		return i.closer
 	}
 	return proc.ReadProcessStatus(process)
@@ -196,7 +196,7 @@ func (i *closeInspection) inspectDescriptors() inspectionResult {
 		if !isSearched && isProvable {
 			descriptors = i.scanner.FindWriteDescriptors(i.closer, i.target, i.handle.openTime)
 		}
-		result.isCloserFinished = isProvable && len(descriptors) == 0 || i.closer.IsExiting
+		result.isCloserFinished = len(descriptors) == 0 && (isProvable || i.closer.IsExiting)
 	}
 	if i.awaitsFirstWrite && i.closer.Parent == i.handle.opener {
 		i.inspectJob(&result)
@@ -208,6 +208,9 @@ func (i *closeInspection) inspectDescriptors() inspectionResult {
 func (i *closeInspection) inspectJob(result *inspectionResult) {
 	if !i.closer.IsExiting {
 		result.isJobStart = slices.ContainsFunc(i.scanner.FindWriteDescriptors(i.closer, i.target, i.handle.openTime), proc.Descriptor.IsOutput)
+		return
+	}
+	if i.closer.HasBrokenPipe() {
 		return
 	}
 	// It no longer shows its descriptors. One that survived execve was meant for the program.

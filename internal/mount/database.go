@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"slices"
 	"strings"
 )
 
@@ -24,11 +25,12 @@ func (fs *fileSystem) hasOtherLockUserLocked(handle *fileHandle) bool {
 	}) > 0
 }
 
-// isLogOf reports whether h and database have one opener, and the name of h extends that of database, as db-journal does.
+// isLogOf reports whether h and database have one opener, and h is one of the files that SQLite keeps beside database.
 func (h *fileHandle) isLogOf(database *fileHandle) bool {
 	n, databaseNode := h.open.node, database.open.node
+	suffix, hasPrefix := strings.CutPrefix(n.name, databaseNode.name)
 	return h.isWriter && database.isWriter && h.opener == database.opener &&
-		n.parent == databaseNode.parent && n.name != databaseNode.name && strings.HasPrefix(n.name, databaseNode.name)
+		n.parent == databaseNode.parent && hasPrefix && slices.Contains([]string{"-journal", "-wal", "-shm"}, suffix)
 }
 
 func (fs *fileSystem) isDatabaseLogLocked(handle *fileHandle) bool {

@@ -33,6 +33,7 @@ func (fs *fileSystem) newEntryRequest(header *fuse.InHeader, name string, out *f
 func (r entryRequest) getLink() fsclient.Link { return r.parent.getChildLink(r.name) }
 
 func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	defer func() { fs.dropMovedPages(out.NodeId) }()
 	if header.NodeId == fuse.FUSE_ROOT_ID && fs.lookUpHiddenName(name, out) {
 		return fuse.OK
 	}

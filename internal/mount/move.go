@@ -80,6 +80,7 @@ func (fs *fileSystem) moveNode(open *openFile, kernelSize int64) error {
 			open.node.expireAttributes()
 		}
 	})
+	defer open.droppedMoveCount.Store(open.lockFile.GetMoveCount())
 	defer fs.invalidatePages(open.node)
 	open.node.truncation.Load().markApplied()
 	// An append or a page fault does not ask for the size, and the kernel ignores a reply that overlaps
@@ -88,11 +89,34 @@ func (fs *fileSystem) moveNode(open *openFile, kernelSize int64) error {
 	case size < kernelSize:
 		return fs.shrinkKernelFile(open, size)
 	case size > kernelSize:
-		if status := fs.server.InodeNotifyStoreCache(open.node.id, size-1, []byte{0}); !status.Ok() {
-			return os.NewSyscallError("FUSE_NOTIFY_STORE", syscall.Errno(status))
-		}
+		fs.invalidatePages(open.node)
+		fs.growKernelFile(open.node, open.lockFile, size)
 	}
 	return nil
+}
+
+// growKernelFile stores the last byte of file, whose size it takes. If that cannot be read, the kernel gets the size when it asks.
+func (fs *fileSystem) growKernelFile(n *node, file *fsclient.File, size int64) {
+	ctx, cancel := context.WithTimeout(fs.ctx, moveTimeout)
+	defer cancel()
+	lastByte := make([]byte, 1)
+	if count, _ := file.ReadAt(ctx, lastByte, size-1); count == len(lastByte) {
+		fs.server.InodeNotifyStoreCache(n.id, size-1, lastByte)
+	}
+}
+
+// dropMovedPages precedes a reply that has the size of the node with nodeID. Until a
+// move has dropped it, the cached last page has zeros where the new version has bytes.
+func (fs *fileSystem) dropMovedPages(nodeID uint64) {
+	var moved *node
+	fs.runLocked(func() {
+		if n := fs.nodes[nodeID]; n != nil && n.open != nil && n.open.file.GetMoveCount() != n.open.droppedMoveCount.Load() {
+			moved = n
+		}
+	})
+	if moved != nil {
+		fs.invalidatePages(moved)
+	}
 }
 
 // shrinkKernelFile calls truncate(2) on the node. answerKernelUpdate recognizes the calling

@@ -26,12 +26,13 @@ const releaseTimeout = time.Second
 // openFile is the client's file behind a node. All handles of the node share it,
 // as they share the page cache: the kernel writes dirty pages through any of them.
 type openFile struct {
-	node           *node
-	sizeMutex      sync.RWMutex  // Excludes writes while a request acts on the current size.
-	isWritten      atomic.Bool   // A request other than the open has changed the content.
-	writebackCount atomic.Uint64 // WRITE requests from the page cache that have arrived.
-	liveCheck      sync.Once     // See prepareLiveWrite.
-	lockMutex      sync.Mutex    // Serializes lock requests with the moves that they cause.
+	node             *node
+	sizeMutex        sync.RWMutex  // Excludes writes while a request acts on the current size.
+	isWritten        atomic.Bool   // A request other than the open has changed the content.
+	droppedMoveCount atomic.Uint64 // The GetMoveCount of file whose earlier pages the kernel has dropped.
+	writebackCount   atomic.Uint64 // WRITE requests from the page cache that have arrived.
+	liveCheck        sync.Once     // See prepareLiveWrite.
+	lockMutex        sync.Mutex    // Serializes lock requests with the moves that they cause.
 
 	file           *fsclient.File   // Constant while isDraft is set.
 	lockFile       *fsclient.File   // Holds the locks. Nil until one is requested.

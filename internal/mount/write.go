@@ -83,8 +83,10 @@ func (fs *fileSystem) appendData(ctx context.Context, open *openFile, input *fus
 		return end%pageSize == 0 && waitTime < maxAppendGap
 	})
 	if size := getFileSize(open.file); err == nil && size != end && len(data) > 0 {
-		lastByte := data[len(data)-1]
-		fs.invalidateDuringWrite(n, func() { fs.server.InodeNotifyStoreCache(n.id, size-1, []byte{lastByte}) }) // That extends the kernel's size.
+		fs.invalidateDuringWrite(n, func() {
+			fs.invalidatePages(n)
+			fs.growKernelFile(n, open.file, size)
+		})
 	}
 	return err
 }

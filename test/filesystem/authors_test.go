@@ -19,7 +19,8 @@ func TestAuthors(t *testing.T) {
 	runInParallel(t, testTruncationBesideIdleChild, testDiscardedTruncationIsListed, testParentOutlivesJobWithoutOutput,
 		testJobContinuesAfterHeader, testCopiesAmongManyOpens,
 		testUnlockSavesALaterOpenOfItsHolder, testEarlierLockPublishesNoOverwrite, testLockedRewritesKeepEveryByte,
-		testCopyInALargeDescriptorTable, testKilledAppenderByFcntl, testSavesHaveMappedPagesInFlight, testLateReleaseOfALockPublishesNoOverwrite)
+		testCopyInALargeDescriptorTable, testKilledAppenderByFcntl, testSavesHaveMappedPagesInFlight, testLateReleaseOfALockPublishesNoOverwrite,
+		testExitOfAThreadWithItsOwnTable)
 }
 
 func testTruncationBesideIdleChild(t *testing.T, w workspace) {
@@ -219,4 +220,16 @@ os.close(locker)
 os.write(os.open("f", os.O_WRONLY | os.O_TRUNC), b"half")
 receiver.close()
 subprocess.run(["flock", sys.argv[1], "cat", sys.argv[1]])' %q`, w.b.getPath("f"))))
+}
+
+func testExitOfAThreadWithItsOwnTable(t *testing.T, w workspace) {
+	w.a.writeFile(t, "f", "old")
+	require.Equal(t, "old\n", w.a.runScript(t, fmt.Sprintf(`python3 -c '
+import ctypes, os, sys, threading, time
+os.write(os.open("f", os.O_WRONLY | os.O_TRUNC), b"half")
+threading.Thread(target=ctypes.CDLL(None).unshare, args=[%d]).start()
+while len(os.listdir("/proc/self/task")) > 1:
+    time.sleep(0.01)
+print(open(sys.argv[1]).read())' %q`, unix.CLONE_FILES, w.b.getPath("f"))))
+	w.b.requireContent(t, "f", "half")
 }

@@ -111,6 +111,11 @@ func (s Status) IsKilled() bool {
 	})
 }
 
+// HasBrokenPipe reports whether the thread is exiting because of SIGPIPE, the usual end of a producer in a pipeline. It may block.
+func (s Status) HasBrokenPipe() bool {
+	return unix.WaitStatus(readStat(s.Thread)(statFieldExitCode)).Signal() == unix.SIGPIPE
+}
+
 // IsExitingFork reports whether the thread is exiting, and its process has started no program since its fork.
 func (s Status) IsExitingFork() bool {
 	return s.IsExiting && RunProbe(func() bool { return readStat(s.Process)(statFieldFlags)&flagForkWithoutExec != 0 })

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """G11, G21: a descriptor with O_RDWR and O_APPEND can no longer read its content once it saves after another mount's overwrite.
 
 --control does not append.
