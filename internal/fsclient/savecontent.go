@@ -60,10 +60,23 @@ func (s *save) buildVersion(ctx context.Context, lease core.LeaseID) (*pb.Versio
 	if err != nil || len(unprotected) == 0 {
 		return version, err
 	}
-	if _, err := s.content.ReplaceChunks(ctx, func(chunk *pb.Chunk) bool { return unprotected[string(chunk.GetId())] }); err != nil {
-		return nil, err
+	// One chunk goes first, so that a site that can store none fails without reading a large file back.
+	for _, maxCount := range []int{1, len(unprotected)} {
+		_, err = s.content.ReplaceChunks(ctx, func(chunk *pb.Chunk) bool {
+			if !unprotected[string(chunk.GetId())] {
+				return false
+			}
+			maxCount--
+			return maxCount >= 0
+		})
+		if err == nil {
+			version, err = s.uploadContent(ctx, lease)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	return s.uploadContent(ctx, lease)
+	return version, nil
 }
 
 // replaceMergedSuffixes gives new IDs to the inline chunks that the current version does not have

@@ -110,11 +110,12 @@ func (s *server) ConfirmChunks(ctx context.Context, request *pb.ConfirmChunksReq
 	}
 	var calls sync.WaitGroup
 	for location, indexes := range indexesByLocation {
-		if location == s.location {
+		switch {
+		case location == s.location:
 			calls.Go(func() { s.confirmInSite(ctx, c, indexes) })
-		} else if location == core.LocationBucket && c.bucketReader != 0 {
+		case location == core.LocationBucket && c.bucketReader != 0:
 			calls.Go(func() { s.verifyThroughReader(ctx, c, indexes) })
-		} else {
+		default:
 			calls.Go(func() { s.confirmRemotely(ctx, c, indexes, location, request.GetScope()) })
 		}
 	}

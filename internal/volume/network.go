@@ -109,17 +109,26 @@ func (n *network) getRemoteLocations() core.LocationSet {
 	return locations
 }
 
-// getSaveLocations is getRemoteLocations without the sites that `site add` has not yet admitted, and other sites' transit sites.
+// getSaveLocations is getRemoteLocations without the sites that `site add` has not yet admitted.
 func (n *network) getSaveLocations() core.LocationSet {
 	locations := n.getRemoteLocations()
 	for _, site := range n.endpoint.Config().Sites {
 		isSite := func(member *pb.SiteInfo) bool { return core.SiteID(member.GetId()) == site.ID }
-		isOthersTransitSite := site.TransitFor != "" && site.TransitFor != n.endpoint.Config().GetLocationName(n.node.Site.Location())
-		if members := n.siteState.Load().GetSites(); isOthersTransitSite || (site.Joined || len(members) > 0) && !slices.ContainsFunc(members, isSite) {
+		if members := n.siteState.Load().GetSites(); (site.Joined || len(members) > 0) && !slices.ContainsFunc(members, isSite) {
 			locations = locations.Without(site.ID.Location())
 		}
 	}
 	return locations
+}
+
+// getForeignTransitSites returns the transit sites of other sites.
+func (n *network) getForeignTransitSites() (sites core.LocationSet) {
+	for _, site := range n.endpoint.Config().Sites {
+		if site.TransitFor != "" && site.TransitFor != n.endpoint.Config().GetLocationName(n.node.Site.Location()) {
+			sites = sites.With(site.ID.Location())
+		}
+	}
+	return sites
 }
 
 // countVolumes returns the number of volumes that share the work of site. It is at least 1.

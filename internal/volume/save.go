@@ -139,7 +139,7 @@ func (s *server) saveCopy(ctx context.Context, content chunkCopy, candidates, pr
 }
 
 // sortSaveLocations orders candidates by delay, except that a site whose heartbeats
-// show that it cannot store its copies goes last.
+// show that it cannot store its copies goes last, after the transit sites of other sites.
 func (s *server) sortSaveLocations(candidates, preferred core.LocationSet) []core.Location {
 	var unable core.LocationSet
 	for location := range candidates.Without(core.LocationBucket).All() {
@@ -148,7 +148,8 @@ func (s *server) sortSaveLocations(candidates, preferred core.LocationSet) []cor
 			unable = unable.With(location)
 		}
 	}
-	return slices.AppendSeq(s.network.sortByDelay(candidates&^unable, preferred, outbound), unable.All())
+	transit := candidates & s.network.getForeignTransitSites() &^ unable
+	return slices.Concat(s.network.sortByDelay(candidates&^unable&^transit, preferred, outbound), slices.Collect(transit.All()), slices.Collect(unable.All()))
 }
 
 func isUnableToStore(peer *peers.Peer) bool { return peer.IsSuspected() || isFull(peer) }
