@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -17,12 +18,16 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/consensus"
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/internal/meta/placement"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 )
 
-const clusterIDInterval = 200 * time.Millisecond
+const (
+	servingPollInterval = 200 * time.Millisecond
+	divergedPrefix      = "group.diverged-"
+)
 
 // Run runs the meta node of endpoint until ctx ends.
 func Run(ctx context.Context, endpoint *transport.Endpoint, options Options) error {
@@ -44,7 +49,7 @@ func Run(ctx context.Context, endpoint *transport.Endpoint, options Options) err
 	if !consensus.IsDiverged(err) || !options.Restored && !isSiteServing(ctx, endpoint) {
 		return err
 	}
-	newPath := fmt.Sprintf("%s.diverged-%d", GetRaftDirectory(node), time.Now().Unix())
+	newPath := filepath.Join(node.DataDirectory, fmt.Sprint(divergedPrefix, time.Now().Unix()))
 	slog.Warn("the site was recovered without some entries of this node, which moves them away and copies the site's state", "moved_to", newPath)
 	if err := os.Rename(GetRaftDirectory(node), newPath); err != nil {
 		return err
@@ -75,12 +80,31 @@ func isSiteServing(ctx context.Context, endpoint *transport.Endpoint) bool {
 // storeClusterID marks the directory as this cluster's, once the stamps let its namespace serve.
 func (s *server) storeClusterID(ctx context.Context) {
 	for s.getClusterVersion() < core.ClusterVersion4 || s.stamps.CheckServing() != nil {
-		if core.SleepUntilTick(ctx, clusterIDInterval) != nil {
+		if core.SleepUntilTick(ctx, servingPollInterval) != nil {
 			return
 		}
 	}
 	content := hex.AppendEncode(nil, s.endpoint.GetClusterID())
 	if err := renameio.WriteFile(getClusterIDPath(s.node), content, 0o600, renameio.WithTempDir(GetRaftDirectory(s.node))); err != nil {
 		slog.Warn("cannot store the cluster ID", "error", err)
+	}
+}
+
+// removeDivergedDirectories waits until the site serves, and so has given up their entries. No residency rule would reach their inline bytes.
+func (s *server) removeDivergedDirectories(ctx context.Context) {
+	entries, err := os.ReadDir(s.node.DataDirectory)
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), divergedPrefix) {
+			continue
+		}
+		for s.readAfterBarrier(ctx, func(*namespace.View, uint64) error { return nil }) != nil {
+			if core.SleepUntilTick(ctx, servingPollInterval) != nil {
+				return
+			}
+		}
+		err = errors.Join(err, os.RemoveAll(filepath.Join(s.node.DataDirectory, entry.Name())))
+	}
+	if err != nil {
+		slog.Error("cannot remove the diverged Raft directories", "data_directory", s.node.DataDirectory, "error", err)
 	}
 }

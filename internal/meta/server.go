@@ -96,6 +96,7 @@ func runServer(ctx context.Context, endpoint *transport.Endpoint, options Option
 		func() { s.replicator.GetArchive().WatchConfiguration(ctx) },
 		func() { s.stamps.Run(ctx) },
 		func() { s.storeClusterID(ctx) },
+		func() { s.removeDivergedDirectories(ctx) },
 		func() { s.group.RunWhileLeader(ctx, s.stamps.RunAsLeader) },
 		func() { s.group.RunWhileLeader(ctx, s.maintainLeases) },
 		func() { s.group.RunWhileLeader(ctx, s.maintainClusterVersion) },

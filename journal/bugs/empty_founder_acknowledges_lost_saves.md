@@ -6,4 +6,4 @@
 - **Fix:** Confirmation sends heartbeats to every configured site, and needs an answer that shows no further records. An empty namespace serves only
   once confirmed.
 - **Test:** `test/cases/scripts/empty_founder_acknowledges_lost_saves.py`.
-- **Cost:** A configured site that has never started keeps a new cluster from serving, and a restarted site from deleting.
+- **Cost:** A configured site that has never started keeps a new cluster from serving, and a restarted single site from deleting.

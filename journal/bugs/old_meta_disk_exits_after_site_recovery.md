@@ -6,4 +6,4 @@
 - **Fix:** The node renames its Raft directory and joins as an empty one, if the site serves or it has `--restored`. Otherwise it may have the right
   disk, and still exits. A leader answers a joiner of its own term with a retry.
 - **Test:** `test/cases/scripts/old_meta_disk_exits_after_site_recovery.py`, `TestJoinerAheadOfTheLeadersDiskHasNotDiverged`.
-- **Cost:** The renamed directory stays, with its inline bytes, until an operator deletes it.
+- **Cost:** The diverged entries are [deleted](residency_misses_diverged_meta_directory.md) once the site serves.

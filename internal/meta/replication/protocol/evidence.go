@@ -40,8 +40,14 @@ func (e *Engine) getUnknownSites() siteSet {
 }
 
 // checkUnknownSites fails until each of getUnknownSites has shown that it has no record that this
-// site lacks. The state may predate that site's addition.
+// site lacks. The state may predate that site's addition. A peer that serves records stands in for them:
+// a new site serves only once every member has applied its addition, so the survey of that peer reveals it.
 func (e *Engine) checkUnknownSites() error {
+	for site := range e.getActivePeers().all() {
+		if p := &e.peers[site]; e.isConnected(site) && !p.heartbeat.GetRecovering() && countBacklog(nil, p.applied) > 0 {
+			return nil
+		}
+	}
 	e.queriedSites = e.getUnknownSites()
 	for site := range e.queriedSites.all() {
 		switch name := e.getSiteName(site); {
