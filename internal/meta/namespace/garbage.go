@@ -154,6 +154,7 @@ func (c garbageCollector) disposeGarbage(key []byte, garbage *pb.StoredGarbage) 
 	site, locations := c.machine.site, core.LocationSet(garbage.Locations)
 	if locations.Contains(core.LocationInline) {
 		c.deleteKey(makeInlineKey(garbage.Inode, garbage.Deletion.Id))
+		c.releaseExpiredPath(garbage.Inode)
 	}
 	isCacheable := garbage.Deletion.BelowGeneration == 0 && locations.Without(core.LocationInline) != 0
 	c.enqueueDeletion(&pb.StoredQueuedDeletion{

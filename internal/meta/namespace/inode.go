@@ -138,6 +138,7 @@ func (t *transaction) createInode(id uint64, effect *pb.CreateEffect) {
 
 // removeInode erases a deleted inode whose retention has ended.
 func (t *transaction) removeInode(node *inode) {
+	t.keepExpiredPath(node)
 	node.isExpired = true
 	delete(t.cache.inodes, node.id)
 	t.deleteKey(tableInode.makeKey(node.id))

@@ -138,7 +138,7 @@ func (v *View) attachInlineData(record *pb.Record, recipient core.SiteID) (size 
 	}
 	for _, chunk := range listInlineChunks(record) {
 		var data []byte
-		if !v.isWithheld(chunk.inode, chunk.Id, recipient, record.Events...) {
+		if !v.isWithheld(chunk.inode, chunk.Id, recipient) {
 			data = v.readBytes(makeInlineKey(chunk.inode, chunk.Id))
 		}
 		record.InlineData = append(record.InlineData, data)
@@ -150,7 +150,7 @@ func (v *View) attachInlineData(record *pb.Record, recipient core.SiteID) (size 
 // isWithheld reports whether a residency rule keeps a chunk's inline bytes from recipient.
 // They are sent for as long as the chunk lists the inline location: until placement has
 // moved it, they may be its only copy, and recipient may be the only relay.
-func (v *View) isWithheld(id uint64, chunkID []byte, recipient core.SiteID, events ...*pb.RecordEvent) bool {
+func (v *View) isWithheld(id uint64, chunkID []byte, recipient core.SiteID) bool {
 	if v.loadPolicy() == nil {
 		return false
 	}
@@ -164,12 +164,21 @@ func (v *View) isWithheld(id uint64, chunkID []byte, recipient core.SiteID, even
 	if node := v.findInode(id); node != nil {
 		return !v.getObjective(node, 0).Allowed.Contains(recipient.Location())
 	}
-	for _, event := range events { // The inode has expired, so only the events of its record have its name.
-		if parent := v.findInode(event.Link.GetParent()); event.Inode == id && parent != nil {
-			return !v.getObjective(parent, 0).Allowed.Contains(recipient.Location())
-		}
+	path := v.readBytes(tableExpiredPath.makeKey(id))
+	return path != nil && !v.evaluatePath(string(path), nil, 0).Allowed.Contains(recipient.Location())
+}
+
+// keepExpiredPath lets isWithheld judge the inline bytes that outlive node, because a site has yet to apply its records.
+func (t *transaction) keepExpiredPath(node *inode) {
+	if t.record.Format >= core.ClusterVersion4 && t.hasPrefix(tableInline.makeKey(node.id)) {
+		t.writeBytes(tableExpiredPath.makeKey(node.id), []byte(t.getPresentPath(node)))
 	}
-	return v.loadPolicy().Excludes(recipient.Location())
+}
+
+func (t *transaction) releaseExpiredPath(id uint64) {
+	if key := tableExpiredPath.makeKey(id); t.hasKey(key) && !t.hasPrefix(tableInline.makeKey(id)) {
+		t.deleteKey(key)
+	}
 }
 
 // trimStream removes records up to stablePosition that were applied before
