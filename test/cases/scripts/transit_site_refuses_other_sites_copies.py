@@ -7,6 +7,7 @@ TOPOLOGY = dict(sites=["lon", "van", "annex"], round_trip_ms=dict(lon=dict(van=8
 
 def check_save():
     with Cluster(mount_count=1, **TOPOLOGY) as cluster:
+        cluster.run_dev("kill", "bucket")
         remove_location_from_config(cluster, "bucket")
         if not IS_CONTROL:
             edit_config(cluster, lambda text: text.replace("    name: annex\n", "    name: annex\n    transit_for: lon\n"))
