@@ -1,0 +1,8 @@
+# Closes and unlocks missed written pages on Linux 6.1
+
+- **Found by:** a model that ran the tests under QEMU.
+- **Symptom:** A close of a duplicate published an empty file, and record locks lost updates.
+- **Cause:** That kernel writes back copies of pages, and did not wait for them where the mount assumed so.
+- **Fix:** Writes reach the draft during their call. For mapped stores the mount closes a descriptor of its own, which waits on every kernel.
+- **Test:** `CloseOfCopyRacesWithLastClose`, `RecordLocksLoseNoUpdate` and `SavesHaveMappedPagesInFlight`, with `test/kernels/run.sh`.
+- **Cost:** See [the writeback cache](../draft-authorship.md#the-writeback-cache).

@@ -1,0 +1,8 @@
+# A late RELEASE saved the next writer's file
+
+- **Found by:** the tester `mount and clients`, a model.
+- **Symptom:** Another mount read 0 bytes during an overwrite.
+- **Cause:** RELEASE decided to save before its unlock's round trip.
+- **Fix:** It decides afterwards. A close that finds nothing unsaved starts no save either.
+- **Test:** `test/cases/scripts/late_release_saves_partial_file.py`.
+- **Cost:** None.

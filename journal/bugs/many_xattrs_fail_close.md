@@ -1,0 +1,8 @@
+# A new file with over 4,096 xattrs could not be saved
+
+- **Found by:** the tester `mount and clients`, a model.
+- **Symptom:** The close gave EFBIG.
+- **Cause:** All were merged into one change, past its limit.
+- **Fix:** At that limit the file is saved, and further xattrs are changes of their own.
+- **Test:** `test/cases/scripts/many_xattrs_fail_close.py`.
+- **Cost:** Such a file is visible before its close.

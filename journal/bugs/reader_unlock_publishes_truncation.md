@@ -1,0 +1,8 @@
+# A reader's unlock published another's truncation
+
+- **Found by:** the tester `saves`, a model.
+- **Symptom:** Other mounts read an empty frame.
+- **Cause:** An unlock saved every draft of the file.
+- **Fix:** It saves those that its holder has changed.
+- **Test:** `test/cases/scripts/reader_unlock_publishes_truncation.py`, `TestAuthors/EarlierLockPublishesNoOverwrite`, `LateReleaseOfALockPublishesNoOverwrite`.
+- **Cost:** See [authors](../draft-authorship.md#unsaved-changes-have-authors).

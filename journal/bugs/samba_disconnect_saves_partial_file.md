@@ -1,0 +1,8 @@
+# A disconnected SMB client's partial file was saved
+
+- **Found by:** the tester `mount and clients`, a model.
+- **Symptom:** A third of a frame became the current version.
+- **Cause:** `smbd` closes such files normally.
+- **Fix:** If the opener is an `smbd` that had a TCP socket at the open and has none at the close, it counts as killed. One with another TCP connection, such as to a directory server, is not recognized.
+- **Test:** `test/cases/scripts/samba_disconnect_saves_partial_file.py`.
+- **Cost:** Each write open reads the opener's command name.
