@@ -76,7 +76,7 @@ func (fs *fileSystem) decideUnlock(author, locker *fileHandle) closeAction {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	switch {
-	case !isWriterKilled && !(locker.isCloserKilled && author.hasUnsavedOverwrite()),
+	case !isWriterKilled && (!locker.isCloserKilled || !author.hasUnsavedOverwrite()),
 		fs.isLiveLocked(author.open.node), fs.hasOtherLockUserLocked(author):
 		return actionSave
 	case isWriterKilled:
