@@ -126,6 +126,10 @@ func (f *File) commitContent(ctx context.Context, attempt *save) pendingsave.Res
 		return f.runMerge(ctx, attempt)
 	}
 	result := attempt.runMachine(ctx, pendingsave.WaitingCaller)
+	if f.yieldReservation(ctx, result.Err) {
+		attempt.state.Commit.Attributes = f.pendingAttributes
+		result = attempt.runMachine(ctx, pendingsave.WaitingCaller)
+	}
 	if result.Outcome == pendingsave.Committed {
 		f.adoptCommit(attempt.state.GetCommit(), result.Commit)
 	}

@@ -237,9 +237,12 @@ func (f *File) commitName(ctx context.Context) error {
 	if _, err := f.store.refreshObservation(ctx); err != nil {
 		return err
 	}
-	result, err := f.client.submitMutation(ctx, &pb.Mutation{
-		Durable: !f.store.observed.objective.SiteDurability, Operation: &pb.Mutation_CommitFile{CommitFile: request},
-	})
+	mutation := &pb.Mutation{Durable: !f.store.observed.objective.SiteDurability, Operation: &pb.Mutation_CommitFile{CommitFile: request}}
+	result, err := f.client.submitMutation(ctx, mutation)
+	if f.yieldReservation(ctx, err) {
+		request.Mode = pb.CommitMode_COMMIT_MODE_CREATE_OR_JOIN
+		result, err = f.client.submitMutation(ctx, mutation)
+	}
 	if err != nil {
 		return err
 	}

@@ -120,23 +120,40 @@ func (c *Client) Create(ctx context.Context, link Link, attributes *pb.Attribute
 	if err := core.ApplyAttributes(file.inode, attributes); err != nil {
 		return nil, err
 	}
+	unlockNames, err := c.nameLocks.lockNames(ctx, link)
+	if err != nil {
+		return nil, err
+	}
+	defer unlockNames()
 	if options.Exclusive {
-		unlockNames, err := c.nameLocks.lockNames(ctx, link)
-		if err != nil {
-			return nil, err
-		}
-		defer unlockNames()
 		if overlayDrafts(c.drafts.findUnnamed(link), nil) != nil {
 			return nil, newExistsError(link)
 		}
+		lease := c.lease.Load()
 		if err := c.reserveName(ctx, link); err != nil {
 			return nil, err
 		}
-		c.reservations.files.Store(file, nil)
+		c.reservations.files.Store(file, lease)
+	} else if err := c.checkConcurrentCreation(ctx, link); err != nil {
+		return nil, err
 	}
 	file.initialAttributes, file.hasReservation = attributes, options.Exclusive
 	file.content = c.buffers.NewBuffer(file.store, nil)
 	return file, file.finishOpen(ctx)
+}
+
+// checkConcurrentCreation fails if this client has made link anything but a regular file since the caller's lookup.
+func (c *Client) checkConcurrentCreation(ctx context.Context, link Link) error {
+	if !c.nameChanges.wasJustCreated(link) {
+		return nil
+	}
+	entry, err := c.queryEntry(ctx, link, link.newLookupQuery())
+	if core.IsNotFound(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return checkRegularFile(entry)
 }
 
 func newExistsError(link Link) error { return core.Errorf(core.KindExists, "%q exists", link.Name) }

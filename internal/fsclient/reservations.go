@@ -10,7 +10,7 @@ import (
 
 // reservationTable tracks the names that exclusive creates have reserved at their owners.
 type reservationTable struct {
-	files sync.Map // The set of each open *File whose name was reserved.
+	files sync.Map // The *metaclient.Lease of each open *File whose name was reserved.
 	// stale has the *orderedSender of each Link whose reservation is being canceled. Its use needs the name's lock.
 	stale sync.Map
 }
@@ -54,6 +54,24 @@ func (c *Client) reserveName(ctx context.Context, link Link) error {
 		}
 		return err
 	}
+}
+
+// yieldReservation follows a commit that returned refusal, and reports whether to repeat it as a plain create. Only exclusive
+// operations respect a reservation, so a touch can take the name. The file never joins another user's, and keeps its own mode.
+func (f *File) yieldReservation(ctx context.Context, refusal error) bool {
+	if core.GetKind(refusal) != core.KindExists || !f.hasReservation {
+		return false
+	}
+	current, err := f.client.queryEntry(ctx, f.link, f.link.newLookupQuery())
+	if err != nil || checkRegularFile(current) != nil || current.Inode.GetUid() != f.inode.GetUid() {
+		return false
+	}
+	if lease, _ := f.client.reservations.files.Load(f); lease != any(f.client.lease.Load()) {
+		return false // Another exclusive create may have won the name.
+	}
+	f.cancelReservation(ctx)
+	f.pendingAttributes = mergeAttributeChanges(&pb.AttributeChange{Mode: new(f.inode.GetMode())}, f.pendingAttributes)
+	return true
 }
 
 // cancelReservation frees the name of an exclusive create that will not be committed.

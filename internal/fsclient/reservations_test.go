@@ -26,3 +26,17 @@ func TestDelayedCancellationSparesTheNextReservation(t *testing.T) {
 	_, err = f.writer.Create(t.Context(), link, nil, exclusive)
 	coretest.RequireKind(t, core.KindExists, err)
 }
+
+func TestExclusiveCreateJoinsOnlyWhileItsReservationLasts(t *testing.T) {
+	f := newFixture(t)
+	exclusive := OpenOptions{Write: true, Exclusive: true}
+	reserved, lost := f.writer.openFile("reserved", exclusive), f.writer.openFile("lost", exclusive)
+	require.NoError(t, reserved.WriteAt(t.Context(), []byte("pixels"), 0))
+	f.remote.writeFile("reserved", nil)
+	require.NoError(t, reserved.Close(t.Context()))
+	f.remote.requireContent("reserved", []byte("pixels"))
+
+	f.writer.expireLease()
+	require.NoError(t, f.remote.openFile("lost", exclusive).Close(t.Context()))
+	coretest.RequireKind(t, core.KindExists, lost.Close(t.Context()))
+}
