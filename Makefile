@@ -13,7 +13,7 @@ CORE_COUNT := $(shell nproc)
 CLUSTER_PACKAGE_COUNT ?= $(shell expr 1 + $(CORE_COUNT) / 12)
 CLUSTER_JOB_COUNT ?= $(shell expr 1 + $(CORE_COUNT) / 16)
 CLUSTER_TEST_COUNT ?= $(shell expr 2 + $(CORE_COUNT) / 5)
-SCRIPT_COUNT ?= $(shell expr 1 + $(CORE_COUNT) / 3)
+SCRIPT_COUNT ?= $(shell expr 1 + $(CORE_COUNT) / 2)
 
 .PHONY: build test test-unit test-cluster test-cases test-other-packages lint generate dist clean
 
@@ -38,7 +38,7 @@ test-cluster:
 	$(MAKE) --keep-going --jobs $(CLUSTER_JOB_COUNT) test-other-packages $(FILESYSTEM_PARTS)
 
 test-other-packages:
-	$(CLUSTER_TEST) -p $(CLUSTER_PACKAGE_COUNT) $$(go list ./test/... | grep -v /filesystem$$)
+	$(CLUSTER_TEST) -p $(CLUSTER_PACKAGE_COUNT) $$(go list ./test/... | grep -Ev '/(filesystem|cases)$$')
 
 $(FILESYSTEM_PARTS): test-filesystem-%:
 	$(CLUSTER_TEST) -run '^Test[$*]' ./test/filesystem
