@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
@@ -249,7 +250,7 @@ func (fs *fileSystem) validateWalk(thread uint32, directory *node, name string) 
 			return fs.reportError(thread, "lookup", ancestor, err)
 		}
 	}
-	displacements, isExempt := fs.listDisplacements(thread, append(unverified, directory))
+	displacements, isExempt := fs.listDisplacements(thread, append(unverified, directory), fs.listPermittedAncestors(thread, directory, name))
 	switch {
 	case isExempt:
 		// The thread's next walk must not find the false entry.
@@ -288,14 +289,52 @@ func (fs *fileSystem) listUnverifiedAncestors(thread uint32, directory *node) (u
 	return unverified, false
 }
 
-// listDisplacements examines the given directories and their ancestors.
-func (fs *fileSystem) listDisplacements(thread uint32, directories []*node) (displacements []*displacement, isExempt bool) {
+// listPermittedAncestors returns the directories whose permissions have just changed, but still allow the request of validateWalk.
+// Failing it anyway would spend the call's one retry, and a failed LOOKUP makes the kernel detach every mount below that name.
+func (fs *fileSystem) listPermittedAncestors(thread uint32, directory *node, name string) (permitted []*node) {
+	fs.runLocked(func() {
+		for ancestor := range directory.walkToRoot() {
+			if found := ancestor.directory.getDisplacement(); found != nil && found.entryDropped == nil {
+				permitted = append(permitted, ancestor)
+			}
+		}
+	})
+	if len(permitted) == 0 {
+		return nil
+	}
+	uid, gid, isKnown := proc.ReadFileSystemIDs(thread)
+	if !isKnown {
+		return nil
+	}
+	credentials := readCredentials(fuse.Caller{Owner: fuse.Owner{Uid: uid, Gid: gid}, Pid: thread})
+	if uid == 0 && fs.endpoint.Identity().RootSquash {
+		credentials = nobody
+	}
+	mayCreate := proc.MayBeCreatingFile(thread) // Other calls check write permission after their LOOKUP.
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return slices.DeleteFunc(permitted, func(ancestor *node) bool {
+		access, needsOwnership := uint32(unix.X_OK), false
+		switch {
+		case name == "" && ancestor == directory:
+			access, needsOwnership = unix.R_OK|unix.W_OK|unix.X_OK, true
+		case name == "" && ancestor == directory.parent:
+			access, needsOwnership = unix.W_OK|unix.X_OK, ancestor.attributes.GetMode()&unix.S_ISVTX != 0
+		case ancestor == directory && mayCreate && directory.directory.children[name] == nil:
+			access = unix.W_OK | unix.X_OK
+		}
+		return !credentials.HasAccess(ancestor.attributes, access) || needsOwnership && !credentials.IsOwner(ancestor.attributes)
+	})
+}
+
+// listDisplacements examines the given directories and their ancestors. It ignores changed permissions of those in permitted.
+func (fs *fileSystem) listDisplacements(thread uint32, directories, permitted []*node) (displacements []*displacement, isExempt bool) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	isExempt = true
 	for _, directory := range directories {
 		for ancestor := range directory.walkToRoot() {
-			if found := ancestor.directory.getDisplacement(); found != nil {
+			if found := ancestor.directory.getDisplacement(); found != nil && (found.entryDropped != nil || !slices.Contains(permitted, ancestor)) {
 				displacements, isExempt = append(displacements, found), isExempt && found.exemptThreads[thread]
 			}
 		}
