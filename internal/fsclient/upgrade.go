@@ -125,6 +125,9 @@ func (c *Client) upgradeFile(ctx context.Context, inode *pb.Inode, destinationPa
 	return c.protectFile(ctx, inode, objective.PlaceOn, &core.Progress{}, hasSingleLocation)
 }
 
+// maxRewriteConflictCount bounds protectFile, whose uploads keep restarting the save timeout.
+const maxRewriteConflictCount = 8
+
 // protectFile rewrites the current version of a file, starting with that of inode, until it has no chunk for which
 // isSuspect is true, or a rewrite succeeds. A rewrite confirms every chunk, and uploads the unprotected ones again.
 func (c *Client) protectFile(ctx context.Context, inode *pb.Inode, preferred core.LocationSet, progress *core.Progress, isSuspect func(*pb.Chunk) bool) error {
@@ -140,7 +143,10 @@ func (c *Client) protectFile(ctx context.Context, inode *pb.Inode, preferred cor
 	store.progress = progress
 	ctx, cancel := store.withSaveTimeout(ctx)
 	defer cancel()
-	for slices.ContainsFunc(inode.GetVersion().GetChunks(), isSuspect) {
+	for conflictCount := 0; slices.ContainsFunc(inode.GetVersion().GetChunks(), isSuspect); conflictCount++ {
+		if conflictCount == maxRewriteConflictCount { // With this kind, a failed save is retried later.
+			return core.Errorf(core.KindInternal, "other saves changed the file during each of %d attempts to give it a second location", conflictCount)
+		}
 		attempt := c.sealRewrite(store, inode)
 		err := attempt.runMachine(ctx, pendingsave.FixedBase).Err
 		attempt.content.Close()

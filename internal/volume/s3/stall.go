@@ -37,7 +37,7 @@ func (d stallDetector) RoundTrip(request *http.Request) (*http.Response, error) 
 	stopTimer()
 	request = request.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { restartTimer() }}))
 	if request.Body != nil && request.Body != http.NoBody {
-		request.Body = &requestBody{ReadCloser: request.Body, stopTimer: stopTimer, restartTimer: restartTimer}
+		request.Body = observedBody{ReadCloser: request.Body, beforeRead: stopTimer, afterRead: restartTimer}
 	}
 	release := func() {
 		stopTimer()
@@ -48,33 +48,29 @@ func (d stallDetector) RoundTrip(request *http.Request) (*http.Response, error) 
 		defer release()
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
-	response.Body = &responseBody{ReadCloser: response.Body, restartTimer: restartTimer, release: release}
+	stopTimer()
+	response.Body = responseBody{observedBody{ReadCloser: response.Body, beforeRead: restartTimer, afterRead: stopTimer}, release}
 	return response, nil
 }
 
-type requestBody struct {
+// observedBody calls a function before and after each read.
+type observedBody struct {
 	io.ReadCloser
-	stopTimer, restartTimer func()
+	beforeRead, afterRead func()
 }
 
-func (b *requestBody) Read(buffer []byte) (int, error) {
-	b.stopTimer()
-	defer b.restartTimer()
+func (b observedBody) Read(buffer []byte) (int, error) {
+	b.beforeRead()
+	defer b.afterRead()
 	return b.ReadCloser.Read(buffer)
 }
 
 type responseBody struct {
-	io.ReadCloser
-	restartTimer, release func()
+	observedBody
+	release func()
 }
 
-// Read fails with the cause of the request's cancellation, as net/http reports it.
-func (b *responseBody) Read(buffer []byte) (int, error) {
-	b.restartTimer()
-	return b.ReadCloser.Read(buffer)
-}
-
-func (b *responseBody) Close() error {
+func (b responseBody) Close() error {
 	defer b.release()
 	return b.ReadCloser.Close()
 }
