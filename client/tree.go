@@ -40,8 +40,12 @@ func getCopyLink(entry *fsclient.Entry) fsclient.Link {
 func (c *Client) RemoveAll(ctx context.Context, name string) (err error) {
 	defer wrapPathError(&err, "remove", name)
 	entry, err := c.inodes.Resolve(ctx, name, false)
-	if core.IsNotFound(err) {
-		return nil
+	if core.IsNotFound(err) { // An earlier call may have removed it at this site only.
+		walk, err := c.inodes.Meta().WalkPath(ctx, name, false)
+		if err != nil {
+			return err
+		}
+		return c.inodes.SyncDirectory(ctx, walk.Last.Parent)
 	} else if err != nil {
 		return err
 	}

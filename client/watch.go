@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"path"
 
 	"github.com/tallowmere/shotfs/internal/tools/changefeed"
 )
@@ -37,6 +38,15 @@ type WatchOptions struct {
 // readable at this site, with no gap when a node fails. The first event is a
 // checkpoint, and so is any later progress that has no matching change: store
 // every cursor. The sequence ends with an error, at the latest when ctx ends.
+// Symbolic links in name are resolved at the start, and the paths of events have none.
 func (c *Client) Watch(ctx context.Context, name string, options WatchOptions) iter.Seq2[Event, error] {
-	return changefeed.Follow(ctx, c.inodes.Meta(), changefeed.Request{Path: name, Match: options.Match, Cursor: options.Cursor})
+	return func(yield func(Event, error) bool) {
+		walk, err := c.inodes.Meta().WalkPath(ctx, name, true)
+		if err != nil {
+			yield(Event{}, err)
+			return
+		}
+		request := changefeed.Request{Path: path.Join(walk.Last.Path, walk.Remainder), Match: options.Match, Cursor: options.Cursor}
+		changefeed.Follow(ctx, c.inodes.Meta(), request)(yield)
+	}
 }

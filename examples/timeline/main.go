@@ -14,13 +14,18 @@ import (
 	"log"
 	"os"
 	"path"
+	"syscall"
+	"time"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/tallowmere/shotfs/client"
 )
 
-const manifestName = "manifest.json"
+const (
+	manifestName  = "manifest.json"
+	retryInterval = time.Second
+)
 
 type timeline struct {
 	studio           *client.Client
@@ -69,7 +74,9 @@ func (t timeline) followManifests(ctx context.Context, cursor string) error {
 			return err
 		}
 		if event.Type == client.EventSaved || event.Type == client.EventRenamed {
-			t.printShot(ctx, event.Path)
+			if err := t.printShot(ctx, event.Path); err != nil {
+				return err
+			}
 		}
 		cursor = event.Cursor
 		if err := renameio.WriteFile(t.cursorPath, []byte(cursor), 0o644); err != nil {
@@ -85,22 +92,29 @@ func (t timeline) scanManifests(ctx context.Context) error {
 			return nil
 		}
 		if err == nil && entry.Name() == manifestName {
-			t.printShot(ctx, "/"+name)
+			return t.printShot(ctx, "/"+name)
 		}
 		return err
 	})
 }
 
-func (t timeline) printShot(ctx context.Context, manifestPath string) {
-	frameCount, byteCount, err := t.measureShot(ctx, manifestPath)
-	if err != nil {
+// printShot retries while the shot is unreachable, so that the cursor does not pass it. It only logs an invalid or removed one.
+func (t timeline) printShot(ctx context.Context, manifestPath string) error {
+	for ; ctx.Err() == nil; time.Sleep(retryInterval) {
+		frameCount, byteCount, err := t.measureShot(ctx, manifestPath)
+		if err == nil {
+			fmt.Printf("%q: %d frames, %d bytes\n", manifestPath, frameCount, byteCount)
+			return nil
+		}
 		log.Printf("%q: %v", manifestPath, err)
-		return
+		if !errors.Is(err, syscall.EIO) {
+			break
+		}
 	}
-	fmt.Printf("%q: %d frames, %d bytes\n", manifestPath, frameCount, byteCount)
+	return ctx.Err()
 }
 
-// measureShot needs no retry: a site that shows a manifest also shows its frames.
+// measureShot never waits for a frame to appear: a site that shows a manifest also shows its frames.
 func (t timeline) measureShot(ctx context.Context, manifestPath string) (frameCount int, byteCount int64, err error) {
 	encoded, err := t.studio.ReadFile(ctx, manifestPath)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/fsclient/treecopy"
+	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
 )
 
 const copyProgressInterval = 200 * time.Millisecond
@@ -90,6 +91,10 @@ func runWithFileClient(command *cobra.Command, mountPath string, followsLast boo
 
 // runCopy copies through the kernel, which checks permissions, if the user can read no key.
 func runCopy(command *cobra.Command, mountPath string, copyTree func(*fsclient.Client, string, *treecopy.Statistics) error) error {
+	source, destination := command.Flags().Arg(0), command.Flags().Arg(1)
+	if mountcontrol.IsWithin(command.Context(), destination, source) {
+		return core.Errorf(core.KindInvalid, "cannot copy %q to %q, which is itself or inside it", source, destination)
+	}
 	err := runWithFileClient(command, mountPath, true, func(client *fsclient.Client, namespacePath string) error {
 		return reportCopy(command, func(statistics *treecopy.Statistics) error { return copyTree(client, namespacePath, statistics) })
 	})
@@ -97,7 +102,7 @@ func runCopy(command *cobra.Command, mountPath string, copyTree func(*fsclient.C
 		return err
 	}
 	return reportCopy(command, func(statistics *treecopy.Statistics) error {
-		return treecopy.CopyLocalTree(command.Context(), command.Flags().Arg(0), command.Flags().Arg(1), statistics)
+		return treecopy.CopyLocalTree(command.Context(), source, destination, statistics)
 	})
 }
 

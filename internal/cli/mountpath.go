@@ -43,5 +43,5 @@ func splitFinalSymlink(localPath string) (remainingPath, linkName string) {
 	if _, err := os.Readlink(localPath); err != nil {
 		return localPath, ""
 	}
-	return path.Dir(localPath), path.Base(localPath)
+	return path.Split(localPath) // path.Dir would remove ".." lexically.
 }

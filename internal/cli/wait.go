@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
 	"github.com/tallowmere/shotfs/internal/tools/monitor"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -33,15 +35,41 @@ func newWaitCommand() *cobra.Command {
 			defer cancel()
 			command.SetContext(ctx)
 		}
-		if getMountedCommand(command.Context()) == nil {
-			if err := syncPath(command.Context(), command, arguments[0]); err != nil {
-				return err
-			}
+		if getMountedCommand(command.Context()) != nil {
+			return waitAtPath(command, arguments)
 		}
-		return waitAtPath(command, arguments)
+		return runAtStablePath(command, arguments[0], func() error { return waitAtPath(command, arguments) })
 	}
 	command.Flags().Var(&timeout, "timeout", "fail after this `DURATION` (default: no limit)")
 	return command
+}
+
+// runAtStablePath syncs localPath and calls run, until no symbolic link of the path was redirected meanwhile. It prints the last output.
+func runAtStablePath(command *cobra.Command, localPath string, run func() error) error {
+	ctx, output := command.Context(), command.OutOrStdout()
+	defer command.SetOut(output)
+	for {
+		if err := syncPath(ctx, command, localPath); err != nil {
+			return err
+		}
+		before, err := mountcontrol.Locate(ctx, localPath)
+		if err != nil {
+			return err
+		}
+		var report bytes.Buffer
+		command.SetOut(&report)
+		if err = run(); err == nil {
+			after, err := mountcontrol.Locate(ctx, localPath)
+			if err != nil {
+				return err
+			}
+			if after.NamespacePath != before.NamespacePath {
+				continue
+			}
+		}
+		_, writeErr := report.WriteTo(output)
+		return cmp.Or(err, writeErr)
+	}
 }
 
 type alignmentWaiter struct {
@@ -67,14 +95,18 @@ func runWait(command *cobra.Command, client siteClient, path string, timeout tim
 	return printReport(command, total, func(output io.Writer) { fmt.Fprintln(output, "aligned:", total) })
 }
 
+// waitForAlignment resolves the path again after each survey, because a rename may have replaced its inode.
 func (w *alignmentWaiter) waitForAlignment(ctx context.Context) (*pb.Survey, error) {
 	inode, err := w.client.resolveInode(ctx, w.path)
 	for err == nil {
-		startTime := time.Now()
-		var survey *pb.Survey
-		survey, err = w.pollAlignment(ctx, inode)
-		if err != nil || w.remaining == "" {
-			return survey, err
+		startTime, surveyedInode := time.Now(), inode
+		survey, surveyErr := w.pollAlignment(ctx, inode)
+		if inode, err = w.client.resolveInode(ctx, w.path); err != nil || inode != surveyedInode {
+			w.remaining = cmp.Or(w.remaining, "the path was replaced")
+			continue
+		}
+		if surveyErr != nil || w.remaining == "" {
+			return survey, surveyErr
 		}
 		total := int64(survey.GetTotal().GetFileCount())
 		w.progress.setCompleted(total-int64(survey.GetMisaligned().GetFileCount()), total, w.remaining)

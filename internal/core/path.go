@@ -5,6 +5,9 @@ import (
 	"strings"
 )
 
+// MaxSymlinkCount is the number of symbolic links that one path may traverse, as on Linux.
+const MaxSymlinkCount = 40
+
 // IsWithin reports whether path is directory or lies below it. It is false unless
 // both are absolute. Neither may have redundant elements or slashes.
 func IsWithin(path, directory string) bool {

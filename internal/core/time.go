@@ -2,8 +2,15 @@ package core
 
 import (
 	"context"
+	"math"
 	"time"
 )
+
+// ConvertToNanoseconds clamps a time to the range of int64 nanoseconds, the years 1678 to 2262.
+func ConvertToNanoseconds(seconds, nanoseconds int64) int64 {
+	const limit = math.MaxInt64/int64(time.Second) - 1
+	return min(max(seconds, -limit), limit)*int64(time.Second) + nanoseconds
+}
 
 // Sleep waits for duration. It returns ctx.Err() if ctx ends first.
 func Sleep(ctx context.Context, duration time.Duration) error {

@@ -8,7 +8,6 @@ import (
 	"path"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
@@ -45,9 +44,10 @@ func (s *Session) Copy(ctx context.Context, source, destination fsclient.Link) e
 	if core.IsWithin(destinationPath, root.sourcePath) {
 		return core.Errorf(core.KindInvalid, "cannot copy %q to %q, which is itself or inside it", root.sourcePath, destinationPath)
 	}
-	if err := walkTree(ctx, "copy", root, &s.Statistics); err != nil || !root.needsSync.Load() {
+	if err := walkTree(ctx, "copy", root, &s.Statistics); err != nil {
 		return err
 	}
+	// Even if this call changed nothing: an earlier one may have left entries that only this site has.
 	return s.Client.SyncDirectory(ctx, destination.Parent)
 }
 
@@ -75,8 +75,6 @@ func (s *Session) lookUpChild(ctx context.Context, parent *pb.Inode, name string
 type cloner struct {
 	*Session
 	contentSlots *semaphore.Weighted
-	// needsSync is set by a change that is committed at one site only.
-	needsSync atomic.Bool
 	// createdDirectories is a set of inode IDs. A concurrent rename may move one into the source.
 	createdDirectories sync.Map
 }
@@ -112,7 +110,6 @@ func (t *cloneTask) prepareDestination(ctx context.Context) (existing *pb.Inode,
 }
 
 func (t *cloneTask) createInode(ctx context.Context, attributes *pb.AttributeChange) (*pb.Inode, error) {
-	t.needsSync.Store(true)
 	entry, err := t.Client.CreateInode(ctx, t.link, t.source.GetType(), attributes, string(t.source.GetSymlinkTarget()))
 	if err != nil {
 		return nil, err

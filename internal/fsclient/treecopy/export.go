@@ -3,14 +3,13 @@ package treecopy
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"iter"
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -25,12 +24,21 @@ func Export(ctx context.Context, client *fsclient.Client, source, destination st
 	if err != nil {
 		return err
 	}
-	return exportTree(ctx, namespaceSource{client}, exportedEntry{source, entry.Inode, localID{inode: entry.Inode.GetId()}}, destination, statistics)
+	return exportTree(ctx, namespaceSource{client}, newNamespaceEntry(source, entry.Inode), destination, statistics)
 }
 
 func exportTree(ctx context.Context, source exportSource, root exportedEntry, destination string, statistics *Statistics) error {
 	if resolved, err := filepath.EvalSymlinks(destination); err == nil {
 		destination = resolved
+	} else { // Joining a child's name would remove ".." lexically.
+		parent, name := filepath.Split(strings.TrimRight(destination, "/"))
+		if name == "" {
+			return err
+		}
+		if parent, err = filepath.EvalSymlinks(parent + "."); err != nil {
+			return err
+		}
+		destination = filepath.Join(parent, name)
 	}
 	return walkTree(ctx, "copy", &exportTask{&exporter{tree: source, statistics: statistics}, root, destination}, statistics)
 }
@@ -43,17 +51,26 @@ type exportSource interface {
 }
 
 type exportedEntry struct {
-	sourcePath string
-	source     *pb.Inode
-	sourceID   localID
+	sourcePath  string
+	source      *pb.Inode
+	sourceID    localID
+	sourceError error // Why source could not be read.
 }
+
+func newNamespaceEntry(sourcePath string, source *pb.Inode) exportedEntry {
+	return exportedEntry{sourcePath: sourcePath, source: source, sourceID: localID{inode: source.GetId()}}
+}
+
+func (e *exportedEntry) getSourcePath() string { return e.sourcePath }
+
+func (e *exportedEntry) isDirectory() bool { return e.sourceError == nil && core.IsDirectory(e.source) }
 
 type namespaceSource struct{ client *fsclient.Client }
 
 func (s namespaceSource) listEntries(ctx context.Context, directory exportedEntry) iter.Seq2[exportedEntry, error] {
 	return func(yield func(exportedEntry, error) bool) {
 		for entry, err := range s.client.Meta().ListAll(ctx, core.InodeID(directory.source.GetId()), true) {
-			if !yield(exportedEntry{path.Join(directory.sourcePath, string(entry.GetName())), entry.GetInode(), localID{inode: entry.GetInode().GetId()}}, err) {
+			if !yield(newNamespaceEntry(path.Join(directory.sourcePath, string(entry.GetName())), entry.GetInode()), err) {
 				return
 			}
 		}
@@ -72,7 +89,9 @@ func (s namespaceSource) openContent(ctx context.Context, file *exportedEntry, w
 type exporter struct {
 	tree       exportSource
 	statistics *Statistics
-	links      linkTable[localID, string]
+	links      onceTable[localID, string]
+	// leftovers has, by destination directory, the temporary names that preceded this export.
+	leftovers onceTable[string, []string]
 }
 
 type exportTask struct {
@@ -80,10 +99,6 @@ type exportTask struct {
 	exportedEntry
 	destinationPath string
 }
-
-func (t *exportTask) getSourcePath() string { return t.sourcePath }
-
-func (t *exportTask) isDirectory() bool { return core.IsDirectory(t.source) }
 
 // enterDirectory refuses a symbolic link, which would lead outside the destination tree.
 func (t *exportTask) enterDirectory(context.Context) error {
@@ -109,6 +124,9 @@ func (t *exportTask) finishDirectory(context.Context) error {
 }
 
 func (t *exportTask) visitFile(ctx context.Context) (isCopied bool, err error) {
+	if t.sourceError != nil {
+		return false, t.sourceError
+	}
 	existing, existingID, err := readLocalInode(t.destinationPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
@@ -124,7 +142,7 @@ func (t *exportTask) visitFile(ctx context.Context) (isCopied bool, err error) {
 		_, err = updateInode()
 		return isCopied, err
 	}
-	firstPath, err := t.links.copyOnce(t.sourceID, updateInode)
+	firstPath, err := t.links.computeOnce(t.sourceID, updateInode)
 	if err != nil {
 		return false, err
 	}
@@ -134,14 +152,17 @@ func (t *exportTask) visitFile(ctx context.Context) (isCopied bool, err error) {
 	return true, t.replaceDestination(func(temporaryPath string) error { return os.Link(firstPath, temporaryPath) })
 }
 
-// replaceDestination renames the result of create into place. The temporary name
-// is deterministic, so that a resumed export removes what a killed one left.
+// replaceDestination renames the result of create into place. It first removes what a killed export of the same file left.
 func (t *exportTask) replaceDestination(create func(temporaryPath string) error) error {
 	directory, name := filepath.Split(t.destinationPath)
-	temporaryPath := fmt.Sprintf("%s.shotfs-export-%016x", directory, xxhash.Sum64String(name))
-	if err := os.Remove(temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	// A directory that cannot be listed may still be writable.
+	leftovers, _ := t.leftovers.computeOnce(directory, func() ([]string, error) { return listTemporaryNames(directory + ".") })
+	for _, leftover := range leftovers {
+		if strings.HasPrefix(leftover, getTemporaryPrefix(name)) {
+			_ = os.Remove(directory + leftover) // One that stays does no harm.
+		}
 	}
+	temporaryPath := directory + newTemporaryName(name)
 	defer os.Remove(temporaryPath)
 	if err := create(temporaryPath); err != nil {
 		return err

@@ -6,10 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"iter"
-	"os"
 	"path/filepath"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
@@ -40,28 +37,19 @@ func Import(ctx context.Context, client *fsclient.Client, source, destination st
 type importer struct {
 	client     *fsclient.Client
 	statistics *Statistics
-	links      linkTable[localID, core.InodeID]
+	links      onceTable[localID, core.InodeID]
 }
 
 type importTask struct {
 	*importer
-	sourcePath  string
-	source      *pb.Inode
-	sourceID    localID
-	sourceError error
-	link        fsclient.Link // Zero for the root of the namespace.
-	directory   core.InodeID  // Set by enterDirectory.
+	exportedEntry
+	link      fsclient.Link // Zero for the root of the namespace.
+	directory core.InodeID  // Set by enterDirectory.
 }
 
 func (i *importer) newTask(sourcePath string, link fsclient.Link) *importTask {
-	created := &importTask{importer: i, sourcePath: sourcePath, link: link}
-	created.source, created.sourceID, created.sourceError = readLocalInode(sourcePath)
-	return created
+	return &importTask{importer: i, exportedEntry: readLocalEntry(sourcePath), link: link}
 }
-
-func (t *importTask) getSourcePath() string { return t.sourcePath }
-
-func (t *importTask) isDirectory() bool { return t.sourceError == nil && core.IsDirectory(t.source) }
 
 // findDestination returns nil if the destination does not exist.
 func (t *importTask) findDestination(ctx context.Context) (*pb.Inode, error) {
@@ -140,47 +128,59 @@ func (t *importTask) visitFile(ctx context.Context) (isCopied bool, err error) {
 		_, err = updateInode()
 		return isCopied, err
 	}
-	id, err := t.links.copyOnce(t.sourceID, updateInode)
+	id, err := t.links.computeOnce(t.sourceID, updateInode)
 	if err != nil || isCopied || uint64(id) == existing.GetId() {
 		return isCopied, err
 	}
-	if err := t.removeDestination(ctx, existing); err != nil {
-		return false, err
-	}
-	_, err = t.client.CreateLink(ctx, id, t.link)
-	return true, err
+	return true, t.replaceDestination(ctx, existing, func(link fsclient.Link) error {
+		_, err := t.client.CreateLink(ctx, id, link)
+		return err
+	})
 }
 
-func (t *importTask) removeDestination(ctx context.Context, existing *pb.Inode) error {
+// replaceDestination gives the result of create the destination's name. It replaces existing, unless that is nil, in one step.
+func (t *importTask) replaceDestination(ctx context.Context, existing *pb.Inode, create func(fsclient.Link) error) error {
 	if existing == nil {
-		return nil
+		return create(t.link)
 	}
-	return t.client.Remove(ctx, t.link, false)
+	if core.IsDirectory(existing) {
+		return core.Errorf(core.KindIsDirectory, "the destination %q is a directory", t.link.Name)
+	}
+	temporary := fsclient.Link{Parent: t.link.Parent, Name: newTemporaryName(t.link.Name)}
+	if err := create(temporary); err != nil {
+		return err
+	}
+	if err := t.client.Rename(ctx, temporary, t.link, fsclient.RenameOptions{}); err != nil {
+		return errors.Join(err, t.client.Remove(context.WithoutCancel(ctx), temporary, false))
+	}
+	return nil
 }
 
-func (t *importTask) writeInode(ctx context.Context, existing *pb.Inode) (core.InodeID, error) {
+func (t *importTask) writeInode(ctx context.Context, existing *pb.Inode) (id core.InodeID, err error) {
 	fileType := t.source.GetType()
 	if fileType == pb.FileType_FILE_TYPE_UNSPECIFIED {
 		return 0, errDeviceFile
 	}
 	isRegular := fileType == pb.FileType_FILE_TYPE_REGULAR
-	if isNextVersion := isRegular && existing.GetType() == fileType && existing.GetLinkCount() == 1; !isNextVersion {
-		if err := t.removeDestination(ctx, existing); err != nil {
-			return 0, err
+	if isNextVersion := isRegular && existing.GetType() == fileType && existing.GetLinkCount() == 1; isNextVersion {
+		return t.writeRegularFile(ctx, t.link, existing)
+	}
+	err = t.replaceDestination(ctx, existing, func(link fsclient.Link) (err error) {
+		if isRegular {
+			id, err = t.writeRegularFile(ctx, link, nil)
+			return err
 		}
-	}
-	if isRegular {
-		return t.writeRegularFile(ctx, existing)
-	}
-	entry, err := t.client.CreateInode(ctx, t.link, fileType, t.buildAttributes(nil), string(t.source.GetSymlinkTarget()))
-	if err != nil {
-		return 0, err
-	}
-	return entry.ID(), nil
+		entry, err := t.client.CreateInode(ctx, link, fileType, t.buildAttributes(nil), string(t.source.GetSymlinkTarget()))
+		if err == nil {
+			id = entry.ID()
+		}
+		return err
+	})
+	return id, err
 }
 
-func (t *importTask) writeRegularFile(ctx context.Context, existing *pb.Inode) (core.InodeID, error) {
-	file, err := t.client.Create(ctx, t.link, nil, fsclient.OpenOptions{Truncate: true, Hidden: true})
+func (t *importTask) writeRegularFile(ctx context.Context, link fsclient.Link, existing *pb.Inode) (core.InodeID, error) {
+	file, err := t.client.Create(ctx, link, nil, fsclient.OpenOptions{Truncate: true, Hidden: true})
 	if err != nil {
 		return 0, err
 	}
@@ -196,14 +196,12 @@ func (t *importTask) writeRegularFile(ctx context.Context, existing *pb.Inode) (
 }
 
 func (t *importTask) copyContent(ctx context.Context, output *fsclient.File) error {
-	input, err := os.OpenFile(t.sourcePath, os.O_RDONLY|unix.O_NOFOLLOW, 0)
+	content, closeInput, err := localSource{}.openContent(ctx, &t.exportedEntry, func(buffer []byte, offset int64) error { return output.WriteAt(ctx, buffer, offset) })
 	if err != nil {
 		return err
 	}
-	defer input.Close()
-	size := int64(t.source.GetVersion().GetSize())
-	if err := output.Truncate(ctx, size); err != nil {
-		return err
+	if err = output.Truncate(ctx, content.size); err == nil {
+		err = content.run(t.statistics)
 	}
-	return newLocalCopy(input, size, func(buffer []byte, offset int64) error { return output.WriteAt(ctx, buffer, offset) }).run(t.statistics)
+	return errors.Join(err, closeInput())
 }

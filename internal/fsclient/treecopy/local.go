@@ -32,13 +32,7 @@ func readLocalInode(path string) (*pb.Inode, localID, error) {
 	if err := unix.Lstat(path, &status); err != nil {
 		return nil, localID{}, &os.PathError{Op: "lstat", Path: path, Err: err}
 	}
-	inode := &pb.Inode{
-		Type: fileTypeByFormat[status.Mode&unix.S_IFMT], Mode: status.Mode & core.ModeMask, Uid: status.Uid, Gid: status.Gid,
-		LinkCount: uint32(status.Nlink), AccessTime: status.Atim.Nano(), ModifyTime: status.Mtim.Nano(),
-	}
-	if inode.GetType() == pb.FileType_FILE_TYPE_REGULAR {
-		inode.Version = &pb.Version{Size: uint64(status.Size)}
-	}
+	inode := convertStatus(&status)
 	if inode.GetType() == pb.FileType_FILE_TYPE_SYMLINK {
 		target, err := os.Readlink(path)
 		if err != nil {
@@ -49,6 +43,29 @@ func readLocalInode(path string) (*pb.Inode, localID, error) {
 	var err error
 	inode.Xattrs, err = readLocalXattrs(path)
 	return inode, localID{status.Dev, status.Ino}, err
+}
+
+// readOpenInode is readLocalInode for a descriptor.
+func readOpenInode(file *os.File) (inode *pb.Inode, err error) {
+	var status unix.Stat_t
+	descriptor := int(file.Fd())
+	if err := unix.Fstat(descriptor, &status); err != nil {
+		return nil, &os.PathError{Op: "fstat", Path: file.Name(), Err: err}
+	}
+	inode = convertStatus(&status)
+	inode.Xattrs, err = readXattrs(descriptor, unix.Flistxattr, unix.Fgetxattr)
+	return inode, err
+}
+
+func convertStatus(status *unix.Stat_t) *pb.Inode {
+	inode := &pb.Inode{
+		Type: fileTypeByFormat[status.Mode&unix.S_IFMT], Mode: status.Mode & core.ModeMask, Uid: status.Uid, Gid: status.Gid,
+		LinkCount: uint32(status.Nlink), AccessTime: core.ConvertToNanoseconds(status.Atim.Unix()), ModifyTime: core.ConvertToNanoseconds(status.Mtim.Unix()),
+	}
+	if inode.GetType() == pb.FileType_FILE_TYPE_REGULAR {
+		inode.Version = &pb.Version{Size: uint64(status.Size)}
+	}
+	return inode
 }
 
 // readSized calls an xattr system call twice: for the size, and for the value.
@@ -62,13 +79,17 @@ func readSized(read func(buffer []byte) (int, error)) ([]byte, error) {
 	return buffer[:max(size, 0)], err
 }
 
-func readLocalXattrs(path string) (xattrs []*pb.Xattr, err error) {
-	list, err := readSized(func(buffer []byte) (int, error) { return unix.Llistxattr(path, buffer) })
+func readLocalXattrs(path string) ([]*pb.Xattr, error) {
+	return readXattrs(path, unix.Llistxattr, unix.Lgetxattr)
+}
+
+func readXattrs[File any](file File, listNames func(File, []byte) (int, error), getValue func(File, string, []byte) (int, error)) (xattrs []*pb.Xattr, err error) {
+	list, err := readSized(func(buffer []byte) (int, error) { return listNames(file, buffer) })
 	if err != nil && !errors.Is(err, unix.ENOTSUP) {
 		return nil, fmt.Errorf("list xattrs: %w", err)
 	}
 	for _, name := range slices.Sorted(strings.FieldsFuncSeq(string(list), func(character rune) bool { return character == 0 })) {
-		value, err := readSized(func(buffer []byte) (int, error) { return unix.Lgetxattr(path, name, buffer) })
+		value, err := readSized(func(buffer []byte) (int, error) { return getValue(file, name, buffer) })
 		if err != nil {
 			return nil, fmt.Errorf("read xattr %q: %w", name, err)
 		}

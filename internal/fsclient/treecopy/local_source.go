@@ -21,40 +21,53 @@ func CopyLocalTree(ctx context.Context, source, destination string, statistics *
 	if err != nil {
 		return err
 	}
-	root, err := readLocalEntry(source)
-	if err != nil {
-		return err
-	}
-	return exportTree(ctx, localSource{}, root, destination, statistics)
+	return exportTree(ctx, localSource{}, readLocalEntry(source), destination, statistics)
 }
 
 type localSource struct{}
 
-func readLocalEntry(path string) (exportedEntry, error) {
+func readLocalEntry(path string) exportedEntry {
 	inode, id, err := readLocalInode(path)
-	return exportedEntry{path, inode, id}, err
+	return exportedEntry{path, inode, id, err}
 }
 
 func (localSource) listEntries(_ context.Context, directory exportedEntry) iter.Seq2[exportedEntry, error] {
 	return func(yield func(exportedEntry, error) bool) {
-		for name, listErr := range listLocalNames(directory.sourcePath) {
-			entry, err := readLocalEntry(filepath.Join(directory.sourcePath, name))
-			if !yield(entry, cmp.Or(listErr, err)) {
+		for name, err := range listLocalNames(directory.sourcePath) {
+			if !yield(readLocalEntry(filepath.Join(directory.sourcePath, name)), err) {
 				return
 			}
 		}
 	}
 }
 
+// openContent takes the size and the attributes from the descriptor. Closing it fails if the content has changed since.
 func (localSource) openContent(_ context.Context, file *exportedEntry, writeAt func([]byte, int64) error) (sparseCopy, func() error, error) {
 	if file.source.GetType() != pb.FileType_FILE_TYPE_REGULAR {
 		return sparseCopy{}, nil, errDeviceFile
 	}
 	input, err := os.OpenFile(file.sourcePath, os.O_RDONLY|unix.O_NOFOLLOW, 0)
-	return newLocalCopy(input, int64(file.source.GetVersion().GetSize()), writeAt), input.Close, err
+	if err != nil {
+		return sparseCopy{}, nil, err
+	}
+	opened, err := readOpenInode(input)
+	if err != nil || opened.GetType() != pb.FileType_FILE_TYPE_REGULAR {
+		return sparseCopy{}, nil, errors.Join(cmp.Or(err, errSourceChanged), input.Close())
+	}
+	file.source = opened
+	return newLocalCopy(input, int64(opened.GetVersion().GetSize()), writeAt), func() error {
+		copied, err := readOpenInode(input)
+		if err == nil && (copied.GetModifyTime() != opened.GetModifyTime() || copied.GetVersion().GetSize() != opened.GetVersion().GetSize()) {
+			err = errSourceChanged
+		}
+		return errors.Join(err, input.Close())
+	}, nil
 }
 
-var errDeviceFile = core.Errorf(core.KindUnsupported, "device files are not supported")
+var (
+	errDeviceFile    = core.Errorf(core.KindUnsupported, "device files are not supported")
+	errSourceChanged = core.Errorf(core.KindConflict, "the file changed while it was copied")
+)
 
 func listLocalNames(directoryPath string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {

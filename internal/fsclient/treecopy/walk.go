@@ -136,15 +136,15 @@ func (w *walker) visitChildren(ctx context.Context, directory task) error {
 	return nil
 }
 
-// linkTable copies each hard-linked file once, under the first of its names.
-type linkTable[Source comparable, Destination any] struct {
-	copies sync.Map // Source to func() (Destination, error)
+// onceTable computes one value for each key, such as the copy of a hard-linked file under the first of its names.
+type onceTable[Key comparable, Value any] struct {
+	results sync.Map // Key to func() (Value, error)
 }
 
-// copyOnce returns the result of the first copyFile that was passed for source.
-func (t *linkTable[Source, Destination]) copyOnce(source Source, copyFile func() (Destination, error)) (Destination, error) {
-	getCopy, _ := t.copies.LoadOrStore(source, sync.OnceValues(copyFile))
-	return getCopy.(func() (Destination, error))()
+// computeOnce returns the result of the first compute that was passed for key.
+func (t *onceTable[Key, Value]) computeOnce(key Key, compute func() (Value, error)) (Value, error) {
+	getResult, _ := t.results.LoadOrStore(key, sync.OnceValues(compute))
+	return getResult.(func() (Value, error))()
 }
 
 // sparseCopy copies the data of a file and skips its holes.

@@ -1,12 +1,12 @@
 package mountcontrol
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -39,7 +39,7 @@ var ErrReadOnly = core.Errorf(core.KindReadOnly, "the path is on a read-only fil
 // CheckWritable returns ErrReadOnly if localPath, which need not exist, is on a read-only mount.
 func CheckWritable(localPath string) error {
 	var status unix.Statfs_t
-	if directory, _, _ := splitAtDirectory(localPath); unix.Statfs(directory, &status) == nil && status.Flags&unix.ST_RDONLY != 0 {
+	if target, _, _ := resolvePath(localPath); unix.Statfs(target.directory, &status) == nil && status.Flags&unix.ST_RDONLY != 0 {
 		return ErrReadOnly
 	}
 	return nil // The command itself reports any other failure.
@@ -48,11 +48,14 @@ func CheckWritable(localPath string) error {
 // Locate asks the mount that contains localPath about it. The path need not
 // exist. One outside every mount gives core.KindInvalid.
 func Locate(ctx context.Context, localPath string) (*Path, error) {
-	directory, remainder, err := splitAtDirectory(localPath)
+	target, _, err := resolvePath(localPath)
 	if err != nil {
 		return nil, err
 	}
-	response, err := Call(ctx, directory, &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_DESCRIBE})
+	if slices.Contains(core.SplitPath(target.remainder), "..") {
+		return nil, &os.PathError{Op: "resolve", Path: localPath, Err: unix.ENOENT}
+	}
+	response, err := Call(ctx, target.directory, &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_DESCRIBE})
 	if err != nil {
 		return nil, err
 	}
@@ -61,29 +64,37 @@ func Locate(ctx context.Context, localPath string) (*Path, error) {
 		ConfigPath:      string(description.GetConfigPath()),
 		CertificateName: description.GetCertificateName(),
 		Site:            core.SiteID(description.GetSite()),
-		NamespacePath:   path.Join(string(description.GetDirectoryPath()), remainder),
-		Directory:       directory,
-		Remainder:       remainder,
+		NamespacePath:   path.Join(string(description.GetDirectoryPath()), target.remainder),
+		Directory:       target.directory,
+		Remainder:       target.remainder,
 	}, nil
 }
 
-// SyncTree returns once the mount shows everything that was saved at or below localPath, at any
-// site, before the call. The path need not be visible yet, and one that still does not exist is not
-// an error. unreachableSite, unless empty, owns an ancestor: see metaclient.Client.SyncTree.
+// SyncTree returns once the mount shows everything that was saved at or below localPath, at any site, before
+// the call. The path need not be visible yet, and one that still does not exist is not an error.
+// unreachableSite, unless empty, owns an ancestor or a symbolic link on the way: see metaclient.Client.SyncTree.
 func SyncTree(ctx context.Context, localPath string) (unreachableSite string, err error) {
 	// Catching up can reveal more of the path, or redirect one of its symbolic links.
-	synced := map[[2]string]bool{}
+	isSynced := map[splitPath]bool{}
 	for range core.MaxDirectoryDepth {
-		directory, remainder, err := splitAtDirectory(localPath)
-		if err != nil || synced[[2]string{directory, remainder}] {
+		target, symlinks, err := resolvePath(localPath)
+		unsynced := slices.DeleteFunc(append(symlinks, target), func(step splitPath) bool { return isSynced[step] })
+		if err != nil || len(unsynced) == 0 {
 			return unreachableSite, err
 		}
-		name, _, _ := strings.Cut(remainder, "/")
-		response, err := Call(ctx, directory, &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_SYNC, Name: []byte(name)})
+		step := unsynced[0]
+		isSynced[step] = true
+		if step.device != target.device {
+			if _, err := getToken(ctx, step.directory); err != nil {
+				continue // The symbolic link is outside every mount.
+			}
+		}
+		name, _, _ := strings.Cut(step.remainder, "/")
+		response, err := Call(ctx, step.directory, &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_SYNC, Name: []byte(name)})
 		if err != nil {
 			return "", err
 		}
-		synced[[2]string{directory, remainder}], unreachableSite = true, response.GetUnreachableSite()
+		unreachableSite = cmp.Or(response.GetUnreachableSite(), unreachableSite)
 	}
 	return "", core.Errorf(core.KindLoop, "sync %s: the path was redirected %d times", localPath, core.MaxDirectoryDepth)
 }
@@ -94,26 +105,16 @@ func Sync(ctx context.Context, localPath string) error {
 	return err
 }
 
-// splitAtDirectory returns the deepest existing directory of localPath, with
-// symbolic links resolved, and the rest of the path.
-func splitAtDirectory(localPath string) (directory, remainder string, err error) {
-	directory, err = filepath.Abs(localPath)
-	if err != nil {
-		return "", "", err
+// IsWithin reports whether localPath, which need not exist, is at or below the local path root, also through another mount of its cluster.
+func IsWithin(ctx context.Context, localPath, root string) bool {
+	inner, innerErr := Locate(ctx, localPath)
+	outer, outerErr := Locate(ctx, root)
+	if innerErr == nil && outerErr == nil && inner.ConfigPath == outer.ConfigPath {
+		return outer.Contains(inner.NamespacePath)
 	}
-	for {
-		var info fs.FileInfo
-		resolved, err := filepath.EvalSymlinks(directory)
-		if err == nil {
-			directory = resolved
-			info, err = os.Stat(directory)
-		}
-		if err == nil && info.IsDir() {
-			return directory, remainder, nil
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return "", "", err
-		}
-		directory, remainder = filepath.Dir(directory), filepath.Join(filepath.Base(directory), remainder)
+	getPhysicalPath := func(localPath string) string {
+		target, _, _ := resolvePath(localPath) // A failure gives the empty path, which core.IsWithin rejects.
+		return filepath.Join(target.directory, target.remainder)
 	}
+	return core.IsWithin(getPhysicalPath(localPath), getPhysicalPath(root))
 }

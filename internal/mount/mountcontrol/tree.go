@@ -64,8 +64,12 @@ func RemoveTree(ctx context.Context, localPath string, onProgress func(*pb.JobPr
 	if name == "" {
 		return core.Errorf(core.KindInvalid, "cannot remove %q: the path must end in a name", localPath)
 	}
+	expectsDirectory := strings.HasSuffix(localPath, "/")
 	localPath = strings.TrimRight(localPath, "/")
 	info, err := os.Lstat(localPath)
+	if err == nil && expectsDirectory {
+		_, err = os.Stat(localPath + "/")
+	}
 	if err != nil {
 		return err
 	}

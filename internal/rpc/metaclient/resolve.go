@@ -1,15 +1,14 @@
 package metaclient
 
 import (
+	"cmp"
 	"context"
 	"path"
+	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
-
-// maxSymlinkCount is the number of symbolic links that one path may traverse, as on Linux.
-const maxSymlinkCount = 40
 
 // Resolved is the inode that a path leads to.
 type Resolved struct {
@@ -35,29 +34,46 @@ func (c *Client) ResolvePath(ctx context.Context, absolutePath string, followLas
 // ResolveName is ResolvePath for a path whose last element need not exist. If it
 // does not, the result has a nil Inode.
 func (c *Client) ResolveName(ctx context.Context, absolutePath string, followLast bool) (*Resolved, error) {
-	current := path.Join("/", absolutePath)
-	for range maxSymlinkCount + 1 {
-		resolved, remainder, err := c.resolvePrefix(ctx, current)
-		if err != nil {
-			return nil, err
-		}
-		isSymlink := resolved.Inode.GetType() == pb.FileType_FILE_TYPE_SYMLINK
-		switch {
-		case isSymlink && (followLast || remainder != ""):
-			target := string(resolved.Inode.GetSymlinkTarget())
-			if !path.IsAbs(target) {
-				target = path.Join(path.Dir(resolved.Path), target)
-			}
-			current = path.Join(target, remainder)
-		case remainder == "":
-			return resolved, nil
-		case resolved.Inode == nil:
-			return nil, newNotFoundError(resolved.Path)
-		default:
-			return nil, core.Errorf(core.KindNotDirectory, "%q is not a directory", resolved.Path)
-		}
+	walk, err := c.WalkPath(ctx, absolutePath, followLast)
+	switch {
+	case err != nil:
+		return nil, err
+	case walk.Remainder == "":
+		return walk.Last, nil
+	case walk.Last.Inode == nil:
+		return nil, newNotFoundError(walk.Last.Path)
+	default:
+		return nil, core.Errorf(core.KindNotDirectory, "%q is not a directory", walk.Last.Path)
 	}
-	return nil, core.Errorf(core.KindLoop, "%q traverses more than %d symbolic links", absolutePath, maxSymlinkCount)
+}
+
+// GetDeepestInode returns the resolved inode or, if the name does not exist, its directory.
+func (r *Resolved) GetDeepestInode() core.InodeID {
+	return cmp.Or(core.InodeID(r.Inode.GetId()), r.Parent)
+}
+
+// PathWalk is a path that is resolved up to its first element that is missing or not a directory.
+type PathWalk struct {
+	Symlinks  []*Resolved // Those that were followed.
+	Last      *Resolved
+	Remainder string // The elements after Last.
+}
+
+// WalkPath is ResolvePath for a path of which no element need exist.
+func (c *Client) WalkPath(ctx context.Context, absolutePath string, followLast bool) (walk PathWalk, err error) {
+	current := path.Join("/", absolutePath)
+	for range core.MaxSymlinkCount + 1 {
+		walk.Last, walk.Remainder, err = c.resolvePrefix(ctx, current)
+		if err != nil || walk.Last.Inode.GetType() != pb.FileType_FILE_TYPE_SYMLINK || (!followLast && walk.Remainder == "") {
+			return walk, err
+		}
+		target := string(walk.Last.Inode.GetSymlinkTarget())
+		if !path.IsAbs(target) {
+			target = path.Join(path.Dir(walk.Last.Path), target)
+		}
+		current, walk.Symlinks = path.Join(target, walk.Remainder), append(walk.Symlinks, walk.Last)
+	}
+	return walk, core.Errorf(core.KindLoop, "%q traverses more than %d symbolic links", absolutePath, core.MaxSymlinkCount)
 }
 
 // resolvePrefix follows a clean absolute path up to its first element that is
@@ -110,17 +126,30 @@ func newNotFoundError(absolutePath string) error {
 	return core.Errorf(core.KindNotFound, "%q does not exist", absolutePath)
 }
 
-// SyncPath is Sync for a path that this site may not have imported yet.
+// SyncPath is Sync for a path, and for each symbolic link on the way. Catching up can reveal more of the path, or redirect it.
 func (c *Client) SyncPath(ctx context.Context, absolutePath string) error {
-	resolved, err := c.ResolvePath(ctx, absolutePath, true)
-	if parent := path.Dir(path.Join("/", absolutePath)); core.IsNotFound(err) && parent != absolutePath {
-		if err := c.SyncPath(ctx, parent); err != nil {
+	// A file has the owner of its directory, so one that is replaced again and again needs only one Sync.
+	getDirectory := func(step *Resolved) core.InodeID {
+		if core.IsDirectory(step.Inode) {
+			return step.GetDeepestInode()
+		}
+		return step.Parent
+	}
+	syncedDirectoryByPath := map[string]core.InodeID{}
+	for range core.MaxDirectoryDepth {
+		walk, err := c.WalkPath(ctx, absolutePath, true)
+		if err != nil {
 			return err
 		}
-		resolved, err = c.ResolvePath(ctx, absolutePath, true)
+		unsynced := slices.DeleteFunc(append(walk.Symlinks, walk.Last), func(step *Resolved) bool { return syncedDirectoryByPath[step.Path] == getDirectory(step) })
+		if len(unsynced) == 0 {
+			_, err := c.ResolvePath(ctx, absolutePath, true)
+			return err
+		}
+		if err := c.Sync(ctx, unsynced[0].GetDeepestInode()); err != nil && !core.IsNotFound(err) {
+			return err
+		}
+		syncedDirectoryByPath[unsynced[0].Path] = getDirectory(unsynced[0])
 	}
-	if err != nil {
-		return err
-	}
-	return c.Sync(ctx, core.InodeID(resolved.Inode.GetId()))
+	return core.Errorf(core.KindLoop, "%q was redirected %d times", absolutePath, core.MaxDirectoryDepth)
 }

@@ -28,6 +28,7 @@ func (e *Engine) Sync(timeout time.Duration, done func(unreachable []core.SiteID
 //
 // The exception is a site that owns only ancestors and is the only unreachable one. It can redirect the path by
 // a rename, but a second site had applied each that it acknowledged, and so has this one. CheckSynced returns its name.
+// A symbolic link counts as an ancestor of the paths that lead through it.
 func CheckSynced(ctx context.Context, view *namespace.View, inode core.InodeID, unsynced []core.SiteID, peers []*pb.PeerStatus) (unreachableSite string, err error) {
 	if len(unsynced) == 0 {
 		return "", nil
@@ -35,8 +36,12 @@ func CheckSynced(ctx context.Context, view *namespace.View, inode core.InodeID, 
 	subtreeOwners, subtreeErr := view.GetSubtreeOwners(ctx, inode)
 	ancestorOwners, ancestorErr := view.GetAncestorOwners(inode)
 	status, statusErr := view.GetStatus()
-	if err := cmp.Or(subtreeErr, ancestorErr, statusErr); err != nil {
+	attributes, inodeErr := view.GetInode(inode, false)
+	if err := cmp.Or(subtreeErr, ancestorErr, statusErr, inodeErr); err != nil {
 		return "", err
+	}
+	if attributes.GetType() == pb.FileType_FILE_TYPE_SYMLINK {
+		subtreeOwners, ancestorOwners = 0, ancestorOwners|subtreeOwners
 	}
 	state := newSiteState(status)
 	for _, site := range unsynced {
