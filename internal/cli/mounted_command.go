@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
 	"github.com/tallowmere/shotfs/internal/tools/changefeed"
 	"github.com/tallowmere/shotfs/internal/tools/restore"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // accessByMountedCommand lists the commands that a mount runs, with the access that each needs to a
@@ -130,21 +131,35 @@ func isHiddenFromCaller(ctx context.Context, namespacePath string) (bool, error)
 	return classifyAccessError(checkCallerAccess(ctx, path.Dir(namespacePath), listAccess))
 }
 
-// wasHiddenFromCaller is isHiddenFromCaller for the time of event, by the ancestors and permissions that the directory had then.
+// wasHiddenFromCaller is isHiddenFromCaller for the ancestors that still exist, and for those that the directory had at the time of event.
 // It does not hide the arrival of a version that is still current, which the user can see now.
 func wasHiddenFromCaller(ctx context.Context, namespacePath string, event *changefeed.Event) (bool, error) {
 	mounted := getMountedCommand(ctx)
-	if mounted == nil || mounted.Caller.UID == 0 {
+	if mounted == nil {
 		return false, nil
+	}
+	isHidden, err := isAncestorHidden(ctx, mounted, path.Dir(namespacePath))
+	if isHidden || mounted.Caller.UID == 0 {
+		return isHidden, err
 	}
 	reader := restore.Reader{Meta: mounted.Client.Meta(), Caller: mounted.Caller}
-	directory, err := reader.Meta.ResolvePath(ctx, path.Dir(namespacePath), false)
-	if err != nil {
-		return classifyAccessError(err)
+	directory, accessTime := &pb.Inode{Id: changefeed.GetDirectory(event, namespacePath)}, event.Time.UnixNano()
+	if directory.GetId() == 0 || reader.Meta.GetClusterVersion() < core.ClusterVersion4 {
+		resolved, err := reader.Meta.ResolvePath(ctx, path.Dir(namespacePath), false)
+		if err != nil {
+			return classifyAccessError(err)
+		}
+		directory = resolved.Inode
 	}
-	_, err = reader.Meta.QueryOne(ctx, reader.NewAccessQuery(directory.Inode, event.Time.UnixNano(), listAccess))
+	if event.Type == changefeed.Removed || namespacePath != event.Path {
+		accessTime-- // The event may be the move of the directory itself.
+	}
+	_, err = reader.Meta.QueryOne(ctx, reader.NewAccessQuery(directory, accessTime, listAccess))
 	if core.GetKind(err) == core.KindUnsupported {
 		return false, nil
+	}
+	if core.IsNotFound(err) {
+		return true, fmt.Errorf("%w: the permissions of a removed directory are no longer retained", changefeed.ErrCursorExpired)
 	}
 	if core.GetKind(err) != core.KindPermission || event.Type == changefeed.Removed || namespacePath != event.Path {
 		return classifyAccessError(err)
@@ -155,6 +170,18 @@ func wasHiddenFromCaller(ctx context.Context, namespacePath string, event *chang
 	}
 	version := current.Inode.GetVersion()
 	return version.GetNumber() != event.Version || version.GetSize() != event.Size, nil
+}
+
+// isAncestorHidden reports whether the user cannot list directoryPath or, if that is no longer a directory, search its deepest ancestor that is.
+func isAncestorHidden(ctx context.Context, mounted *mount.Command, directoryPath string) (bool, error) {
+	walk, err := mounted.Client.Meta().WalkPath(ctx, directoryPath, false)
+	if err != nil && len(walk.Symlinks) == 0 {
+		return classifyAccessError(err)
+	}
+	if end := append(walk.Symlinks, walk.Last)[0]; !core.IsDirectory(end.Inode) {
+		return classifyAccessError(checkCallerAccess(ctx, path.Dir(end.Path), unix.X_OK))
+	}
+	return classifyAccessError(checkCallerAccess(ctx, directoryPath, listAccess))
 }
 
 // classifyAccessError reports whether err hides a name, and returns it if it is a failure of another kind.

@@ -76,10 +76,7 @@ func filterEvent(ctx context.Context, event *changefeed.Event) (isVisible bool, 
 		if *eventPath == "" {
 			continue
 		}
-		isHidden, err := isHiddenFromCaller(ctx, *eventPath)
-		if !isHidden {
-			isHidden, err = wasHiddenFromCaller(ctx, *eventPath, event)
-		}
+		isHidden, err := wasHiddenFromCaller(ctx, *eventPath, event)
 		if err != nil {
 			return false, err
 		}

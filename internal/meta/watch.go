@@ -1,8 +1,10 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/bmatcuk/doublestar/v4"
@@ -28,9 +30,13 @@ type watcher struct {
 	send      func(*pb.WatchResponse) error
 	filter    watchFilter
 	subtree   string
-	// vector covers the records whose events are all sent or in events.
-	vector core.Vector
-	events []*pb.WatchEvent
+	// position covers the records whose events are all sent or in events.
+	position watchPosition
+	// records follow position. They were read but are not yet resolved.
+	records      []*pb.Record
+	names        *pendingNames
+	lastSendTime time.Time
+	events       []*pb.WatchEvent
 }
 
 func (s *server) Watch(request *pb.WatchRequest, stream pb.Meta_WatchServer) error {
@@ -40,7 +46,6 @@ func (s *server) Watch(request *pb.WatchRequest, stream pb.Meta_WatchServer) err
 		return err
 	}
 	w.readLocal, w.send = s.readLocal, stream.Send
-	var lastSendTime time.Time
 	for ctx.Err() == nil {
 		recordsApplied := s.state.recordsApplied.Next()
 		var batch []recordEvents
@@ -52,13 +57,13 @@ func (s *server) Watch(request *pb.WatchRequest, stream pb.Meta_WatchServer) err
 		if err == nil {
 			err = w.emitBatch(ctx, batch)
 		}
-		if err == nil && (len(w.events) > 0 || time.Since(lastSendTime) >= watchHeartbeatInterval) {
-			err, lastSendTime = w.flushEvents(), time.Now()
+		if err == nil && (len(w.events) > 0 || w.isHeartbeatDue()) {
+			err = w.flushEvents()
 		}
 		if err != nil {
 			return err
 		}
-		if len(batch) == 0 {
+		if len(batch) == 0 && len(w.records) == 0 {
 			select {
 			case <-recordsApplied:
 			case <-time.After(watchHeartbeatInterval):
@@ -77,11 +82,13 @@ func newWatcher(request *pb.WatchRequest, identity transport.Identity) (w *watch
 	case !access.isInSubtree(w.filter.root):
 		err = access.newSubtreeError()
 	case request.GetCursor() != "":
-		w.vector, err = parseCursor(request.GetCursor())
+		w.position, err = parseWatchPosition(request.GetCursor())
 	}
 	if err == nil && request.GetMatch() != "" {
 		w.filter.patterns, err = expandWatchPattern(request.GetMatch())
 	}
+	w.names = newPendingNames(w.filter.matchesName)
+	w.names.vector = w.position.vector
 	return w, err
 }
 
@@ -102,20 +109,34 @@ type recordEvents struct {
 	events []*pb.WatchEvent
 }
 
+// readBatch ends a batch with the rename of a directory, which expandEvent must list at that position.
 func (w *watcher) readBatch(view *namespace.View) (batch []recordEvents, err error) {
-	if w.vector == nil {
-		vector, err := view.GetVector()
-		w.vector = append(core.Vector{}, vector...)
-		return nil, err
+	if w.position.vector == nil {
+		if w.names.vector, err = view.GetVector(); err != nil {
+			return nil, err
+		}
+		w.position.vector = append(core.Vector{}, w.names.vector...)
 	}
-	records, err := view.GetRecordsAfter(w.vector, watchBatchSize, 0)
+	if err = w.position.verifyRecords(view); err == nil && len(w.records) == 0 {
+		w.records, err = view.GetRecordsAfter(w.position.vector, watchBatchSize, 0)
+		w.names.addRecords(w.records)
+	}
 	if err != nil {
 		return nil, err
 	}
-	resolver := eventResolver{view: view, subtree: w.subtree, directoryPaths: map[uint64]string{}}
-	for _, record := range records {
-		batch = append(batch, recordEvents{record: record, events: resolver.resolveEvents(record)})
+	if isComplete, err := w.names.scanRecords(view); !isComplete {
+		return nil, err
 	}
+	resolver := eventResolver{view: view, names: w.names, subtree: w.subtree, directoryPaths: map[uint64]string{uint64(core.RootInode): "/"}}
+	for _, record := range w.records {
+		w.names.removeRecord(record)
+		events := resolver.resolveEvents(record)
+		batch = append(batch, recordEvents{record: record, events: events})
+		if slices.ContainsFunc(events, isDirectoryRename) {
+			break
+		}
+	}
+	w.records = w.records[len(batch):]
 	return batch, resolver.err
 }
 
@@ -126,12 +147,12 @@ func (w *watcher) emitBatch(ctx context.Context, batch []recordEvents) error {
 		var lastEvent *pb.WatchEvent
 		emit := func(event *pb.WatchEvent) (err error) {
 			if ctx.Err() != nil || !w.filter.filterEvent(event) {
-				return ctx.Err()
+				return cmp.Or(ctx.Err(), w.sendHeartbeat())
 			}
 			if len(w.events) >= core.MaxQueryCount {
 				err = w.flushEvents()
 			}
-			event.Cursor, lastEvent = formatCursor(w.vector), event
+			event.Cursor, lastEvent = w.position.String(), event
 			w.events = append(w.events, event)
 			return err
 		}
@@ -140,31 +161,38 @@ func (w *watcher) emitBatch(ctx context.Context, batch []recordEvents) error {
 				return err
 			}
 		}
-		w.vector = w.vector.With(core.SiteID(item.record.GetSite()), item.record.GetPosition())
+		w.position.addRecord(item.record)
 		if lastEvent != nil {
-			lastEvent.Cursor = formatCursor(w.vector)
+			lastEvent.Cursor = w.position.String()
 		}
 	}
 	return nil
 }
 
-// expandEvent emits event. If it renames a directory and the watch has a pattern,
-// it also emits a rename of everything below: a manifest can be published that way.
+// expandEvent emits event. If it renames a directory and the watch has a pattern, it also
+// emits a rename of everything below: a manifest can be published or withdrawn that way.
 func (w *watcher) expandEvent(event *pb.WatchEvent, emit func(*pb.WatchEvent) error) error {
-	hasMore := event.GetType() == pb.WatchEventType_WATCH_EVENT_TYPE_RENAMED &&
-		event.GetFileType() == pb.FileType_FILE_TYPE_DIRECTORY && w.filter.needsDescendants(string(event.GetPath()))
+	isArrival := w.filter.needsDescendants(string(event.GetPath()))
+	hasMore := isDirectoryRename(event) && (isArrival || w.filter.needsDescendants(string(event.GetPreviousPath())))
 	for afterName := []byte(nil); hasMore; {
 		var entries []*pb.DirectoryEntry
-		err := w.readLocal(func(view *namespace.View, _ uint64) (err error) {
-			entries, hasMore, err = view.ListEntries(core.InodeID(event.GetInode()), afterName, core.MaxQueryCount, namespace.DetailAttributes)
+		err := w.readLocal(func(view *namespace.View, _ uint64) error {
+			isComplete, err := w.names.scanRecords(view)
+			if isComplete {
+				entries, afterName, err = w.names.listEntries(view, event.GetInode(), afterName)
+				hasMore = afterName != nil
+			}
 			return err
 		})
-		if err != nil && !core.IsNotFound(err) {
+		if err := cmp.Or(err, w.sendHeartbeat()); err != nil {
 			return err
 		}
 		for _, entry := range entries {
-			afterName = entry.GetName()
-			if err := w.expandEvent(newChildEvent(event, entry), emit); err != nil {
+			child := newChildEvent(event, entry)
+			if !isArrival { // Its present version may be from outside the subtree.
+				child.VersionNumber, child.Size = 0, 0
+			}
+			if err := w.expandEvent(child, emit); err != nil {
 				return err
 			}
 		}
@@ -172,8 +200,18 @@ func (w *watcher) expandEvent(event *pb.WatchEvent, emit func(*pb.WatchEvent) er
 	return emit(event)
 }
 
+func (w *watcher) isHeartbeatDue() bool { return time.Since(w.lastSendTime) >= watchHeartbeatInterval }
+
+// sendHeartbeat keeps the client from taking a long expansion for a failed node.
+func (w *watcher) sendHeartbeat() error {
+	if !w.isHeartbeatDue() {
+		return nil
+	}
+	return w.flushEvents()
+}
+
 func (w *watcher) flushEvents() error {
 	events := w.events
-	w.events = nil
-	return w.send(&pb.WatchResponse{Events: events, Cursor: formatCursor(w.vector)})
+	w.events, w.lastSendTime = nil, time.Now()
+	return w.send(&pb.WatchResponse{Events: events, Cursor: w.position.String()})
 }

@@ -7,59 +7,87 @@ import (
 	"strings"
 
 	"github.com/bmatcuk/doublestar/v4"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// eventResolver gives events the paths that their directories have in view, so
-// that a watcher can open them. The first storage error is kept in err.
+// eventResolver gives events the paths that they had at the watcher's position. The first storage error is kept in err.
 type eventResolver struct {
 	view           *namespace.View
-	subtree        string // Of the watcher's certificate, or empty.
-	directoryPaths map[uint64]string
+	names          *pendingNames
+	subtree        string            // Of the watcher's certificate, or empty.
+	directoryPaths map[uint64]string // Valid until a directory is renamed.
 	err            error
 }
 
-func (r *eventResolver) resolveEvents(record *pb.Record) []*pb.WatchEvent {
-	events := make([]*pb.WatchEvent, len(record.GetEvents()))
-	for index, event := range record.GetEvents() {
-		events[index] = &pb.WatchEvent{
-			Type: event.GetType(), Path: r.resolveLink(event.GetLink(), record.GetTime()), PreviousPath: r.resolveLink(event.GetPreviousLink(), record.GetTime()),
-			Inode: event.GetInode(), FileType: event.GetFileType(), VersionNumber: event.GetVersionNumber(), Size: event.GetSize(),
-			Origin: record.GetOrigin(), Time: record.GetTime(),
+// resolveEvents reports a new version under every name of its file.
+func (r *eventResolver) resolveEvents(record *pb.Record) (events []*pb.WatchEvent) {
+	for _, event := range record.GetEvents() {
+		links := []*pb.Link{event.GetLink()}
+		if event.GetType() == pb.WatchEventType_WATCH_EVENT_TYPE_SAVED && slices.Contains(listOverwrittenInodes(record), event.GetInode()) {
+			links = append(links, slices.DeleteFunc(r.listLinks(event.GetInode()), func(link *pb.Link) bool { return proto.Equal(link, event.GetLink()) })...)
+		}
+		for _, link := range links {
+			events = append(events, &pb.WatchEvent{
+				Type: event.GetType(), Path: r.resolveLink(link, record.GetTime()), PreviousPath: r.resolveLink(event.GetPreviousLink(), record.GetTime()),
+				Directory: link.GetParent(), PreviousDirectory: event.GetPreviousLink().GetParent(),
+				Inode: event.GetInode(), FileType: event.GetFileType(), VersionNumber: event.GetVersionNumber(), Size: event.GetSize(),
+				Origin: record.GetOrigin(), Time: record.GetTime(),
+			})
 		}
 	}
 	return events
 }
 
+func (r *eventResolver) listLinks(inode uint64) []*pb.Link {
+	links, err := r.names.listLinks(r.view, inode)
+	r.err = cmp.Or(r.err, err)
+	return links
+}
+
 // wasOutsideSubtree reports whether the directory of link has entered the subtree since commitTime.
+// The watcher's position does not tell, because the client chooses its cursor.
 func (r *eventResolver) wasOutsideSubtree(link *pb.Link, commitTime int64) bool {
 	directoryPath, err := r.view.EstimatePastPath(core.InodeID(link.GetParent()), commitTime)
+	if core.IsNotFound(err) {
+		return false
+	}
 	r.err = cmp.Or(r.err, err)
 	return !core.IsWithin(path.Join(directoryPath, string(link.GetName())), r.subtree)
 }
 
-// resolveLink returns nil if link is nil, was outside the subtree at commitTime, or its directory is deleted and has expired.
+// getPath returns the empty string if a directory above link had no name.
+func (r *eventResolver) getPath(link *pb.Link) string {
+	directory := link.GetParent()
+	if _, isCached := r.directoryPaths[directory]; !isCached {
+		r.directoryPaths[directory] = "" // This ends a cycle, which a cursor that is not causally closed can produce.
+		for _, directoryLink := range r.listLinks(directory) {
+			r.directoryPaths[directory] = r.getPath(directoryLink)
+		}
+	}
+	if r.directoryPaths[directory] == "" {
+		return ""
+	}
+	return path.Join(r.directoryPaths[directory], string(link.GetName()))
+}
+
+// resolveLink returns nothing if link is nil or was outside the subtree at commitTime.
 func (r *eventResolver) resolveLink(link *pb.Link, commitTime int64) []byte {
 	if link == nil {
 		return nil
 	}
-	directoryPath, isCached := r.directoryPaths[link.GetParent()]
-	if !isCached {
-		paths, err := r.view.GetPaths(core.InodeID(link.GetParent()))
-		if !core.IsNotFound(err) {
-			r.err = cmp.Or(r.err, err)
-		}
-		directoryPath = cmp.Or(paths...)
-		r.directoryPaths[link.GetParent()] = directoryPath
-	}
-	linkPath := path.Join(directoryPath, string(link.GetName()))
-	if directoryPath == "" || (r.subtree != "" && core.IsWithin(linkPath, r.subtree) && r.wasOutsideSubtree(link, commitTime)) {
+	linkPath := r.getPath(link)
+	if core.IsWithin(linkPath, r.subtree) && r.wasOutsideSubtree(link, commitTime) {
 		return nil
 	}
 	return []byte(linkPath)
+}
+
+func isDirectoryRename(event *pb.WatchEvent) bool {
+	return event.GetType() == pb.WatchEventType_WATCH_EVENT_TYPE_RENAMED && event.GetFileType() == pb.FileType_FILE_TYPE_DIRECTORY
 }
 
 // newChildEvent returns the event that the rename of a directory implies for one of its entries.
@@ -69,7 +97,8 @@ func newChildEvent(parent *pb.WatchEvent, entry *pb.DirectoryEntry) *pb.WatchEve
 		Type: parent.GetType(), Origin: parent.GetOrigin(), Time: parent.GetTime(),
 		Path:         []byte(path.Join(string(parent.GetPath()), name)),
 		PreviousPath: []byte(path.Join(string(parent.GetPreviousPath()), name)),
-		Inode:        inode.GetId(), FileType: inode.GetType(),
+		Directory:    parent.GetInode(), PreviousDirectory: parent.GetInode(),
+		Inode: inode.GetId(), FileType: inode.GetType(),
 		VersionNumber: inode.GetVersion().GetNumber(), Size: inode.GetVersion().GetSize(),
 	}
 }
@@ -88,8 +117,14 @@ func (f watchFilter) matchesPath(absolutePath string) bool {
 	return f.patterns == nil || slices.ContainsFunc(f.patterns, func(pattern string) bool { return doublestar.MatchUnvalidated(pattern, relativePath) })
 }
 
-// needsDescendants reports whether the arrival of a directory at directoryPath
-// can bring selected paths that the directory's own event does not stand for.
+// matchesName reports whether the expansion of a directory's rename can select a file with this name.
+func (f watchFilter) matchesName(name []byte) bool {
+	return string(name) == path.Base(f.root) ||
+		slices.ContainsFunc(f.patterns, func(pattern string) bool { return doublestar.MatchUnvalidated(path.Base(pattern), string(name)) })
+}
+
+// needsDescendants reports whether the move of a directory to or from directoryPath
+// can change selected paths that the directory's own event does not stand for.
 func (f watchFilter) needsDescendants(directoryPath string) bool {
 	if core.IsWithin(directoryPath, f.root) {
 		return f.patterns != nil
@@ -108,6 +143,7 @@ func (f watchFilter) filterEvent(event *pb.WatchEvent) bool {
 		return true
 	case f.matchesPath(string(event.GetPreviousPath())):
 		event.Type, event.Path, event.PreviousPath = pb.WatchEventType_WATCH_EVENT_TYPE_REMOVED, event.GetPreviousPath(), nil
+		event.Directory = event.GetPreviousDirectory()
 		return true
 	default:
 		return false

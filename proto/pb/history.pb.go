@@ -231,14 +231,15 @@ func (x *PastPermissions) GetEndTime() int64 {
 
 // NameInterval is a period during which a name referred to one inode.
 type NameInterval struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	InodeId       uint64                 `protobuf:"varint,2,opt,name=inode_id,json=inodeId,proto3" json:"inode_id,omitempty"`
-	Inode         *Inode                 `protobuf:"bytes,3,opt,name=inode,proto3" json:"inode,omitempty"`                           // Its present state, without chunks. Absent if it has expired or left the caller's subtree.
-	StartTime     int64                  `protobuf:"varint,4,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"` // Zero if the name was created at cluster version 2.
-	EndTime       int64                  `protobuf:"varint,5,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`       // Exclusive. The maximum value if the name still refers to the inode.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	InodeId         uint64                 `protobuf:"varint,2,opt,name=inode_id,json=inodeId,proto3" json:"inode_id,omitempty"`
+	Inode           *Inode                 `protobuf:"bytes,3,opt,name=inode,proto3" json:"inode,omitempty"`                                               // Its present state, without chunks. Absent if it has expired or left the caller's subtree.
+	StartTime       int64                  `protobuf:"varint,4,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`                     // Zero if the name was created at cluster version 2.
+	EndTime         int64                  `protobuf:"varint,5,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`                           // Exclusive. The maximum value if the name still refers to the inode.
+	RemovedHardLink bool                   `protobuf:"varint,6,opt,name=removed_hard_link,json=removedHardLink,proto3" json:"removed_hard_link,omitempty"` // StoredRemoval.removed_hard_link
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NameInterval) Reset() {
@@ -304,6 +305,13 @@ func (x *NameInterval) GetEndTime() int64 {
 		return x.EndTime
 	}
 	return 0
+}
+
+func (x *NameInterval) GetRemovedHardLink() bool {
+	if x != nil {
+		return x.RemovedHardLink
+	}
+	return false
 }
 
 // PastInodeQuery returns an inode with the version, mode, owner, group and ACLs that it had at time.
@@ -522,14 +530,15 @@ const file_history_proto_rawDesc = "" +
 	"\vpermissions\x18\x06 \x03(\v2\x1a.shotfs.v1.PastPermissionsR\vpermissions\"T\n" +
 	"\x0fPastPermissions\x12&\n" +
 	"\x05inode\x18\x01 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\x12\x19\n" +
-	"\bend_time\x18\x02 \x01(\x03R\aendTime\"\x9f\x01\n" +
+	"\bend_time\x18\x02 \x01(\x03R\aendTime\"\xcb\x01\n" +
 	"\fNameInterval\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x19\n" +
 	"\binode_id\x18\x02 \x01(\x04R\ainodeId\x12&\n" +
 	"\x05inode\x18\x03 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\x04 \x01(\x03R\tstartTime\x12\x19\n" +
-	"\bend_time\x18\x05 \x01(\x03R\aendTime\":\n" +
+	"\bend_time\x18\x05 \x01(\x03R\aendTime\x12*\n" +
+	"\x11removed_hard_link\x18\x06 \x01(\bR\x0fremovedHardLink\":\n" +
 	"\x0ePastInodeQuery\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\"\xbc\x01\n" +

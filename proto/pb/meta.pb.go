@@ -1502,19 +1502,21 @@ func (x *WatchRequest) GetCursor() string {
 }
 
 type WatchEvent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Type          WatchEventType         `protobuf:"varint,1,opt,name=type,proto3,enum=shotfs.v1.WatchEventType" json:"type,omitempty"`
-	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	PreviousPath  []byte                 `protobuf:"bytes,3,opt,name=previous_path,json=previousPath,proto3" json:"previous_path,omitempty"`
-	Inode         uint64                 `protobuf:"varint,4,opt,name=inode,proto3" json:"inode,omitempty"`
-	FileType      FileType               `protobuf:"varint,5,opt,name=file_type,json=fileType,proto3,enum=shotfs.v1.FileType" json:"file_type,omitempty"`
-	VersionNumber uint64                 `protobuf:"varint,6,opt,name=version_number,json=versionNumber,proto3" json:"version_number,omitempty"`
-	Size          uint64                 `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
-	Origin        uint32                 `protobuf:"varint,8,opt,name=origin,proto3" json:"origin,omitempty"`
-	Time          int64                  `protobuf:"varint,9,opt,name=time,proto3" json:"time,omitempty"`
-	Cursor        string                 `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"` // Resumes after this event, on any replica of the same site.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Type              WatchEventType         `protobuf:"varint,1,opt,name=type,proto3,enum=shotfs.v1.WatchEventType" json:"type,omitempty"`
+	Path              []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	PreviousPath      []byte                 `protobuf:"bytes,3,opt,name=previous_path,json=previousPath,proto3" json:"previous_path,omitempty"`
+	Inode             uint64                 `protobuf:"varint,4,opt,name=inode,proto3" json:"inode,omitempty"`
+	FileType          FileType               `protobuf:"varint,5,opt,name=file_type,json=fileType,proto3,enum=shotfs.v1.FileType" json:"file_type,omitempty"`
+	VersionNumber     uint64                 `protobuf:"varint,6,opt,name=version_number,json=versionNumber,proto3" json:"version_number,omitempty"`
+	Size              uint64                 `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
+	Origin            uint32                 `protobuf:"varint,8,opt,name=origin,proto3" json:"origin,omitempty"`
+	Time              int64                  `protobuf:"varint,9,opt,name=time,proto3" json:"time,omitempty"`
+	Cursor            string                 `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`        // Resumes after this event, on any replica of the same site.
+	Directory         uint64                 `protobuf:"varint,11,opt,name=directory,proto3" json:"directory,omitempty"` // The inode that contained path. Zero from an older server.
+	PreviousDirectory uint64                 `protobuf:"varint,12,opt,name=previous_directory,json=previousDirectory,proto3" json:"previous_directory,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WatchEvent) Reset() {
@@ -1615,6 +1617,20 @@ func (x *WatchEvent) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *WatchEvent) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *WatchEvent) GetPreviousDirectory() uint64 {
+	if x != nil {
+		return x.PreviousDirectory
+	}
+	return 0
 }
 
 // WatchResponse is sent at least once a second, with or without events.
@@ -2319,7 +2335,7 @@ const file_meta_proto_rawDesc = "" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05match\x18\x02 \x01(\tR\x05match\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"\xbb\x02\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"\x88\x03\n" +
 	"\n" +
 	"WatchEvent\x12-\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x19.shotfs.v1.WatchEventTypeR\x04type\x12\x12\n" +
@@ -2332,7 +2348,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x06origin\x18\b \x01(\rR\x06origin\x12\x12\n" +
 	"\x04time\x18\t \x01(\x03R\x04time\x12\x16\n" +
 	"\x06cursor\x18\n" +
-	" \x01(\tR\x06cursor\"V\n" +
+	" \x01(\tR\x06cursor\x12\x1c\n" +
+	"\tdirectory\x18\v \x01(\x04R\tdirectory\x12-\n" +
+	"\x12previous_directory\x18\f \x01(\x04R\x11previousDirectory\"V\n" +
 	"\rWatchResponse\x12-\n" +
 	"\x06events\x18\x01 \x03(\v2\x15.shotfs.v1.WatchEventR\x06events\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\x97\x01\n" +

@@ -489,11 +489,12 @@ func (*StoredHistoryEntry_Permissions) isStoredHistoryEntry_State() {}
 
 // StoredRemoval is a former entry of a directory.
 type StoredRemoval struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Entry         []byte                 `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"` // The value that the entry's key had.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Entry           []byte                 `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`                                               // The value that the entry's key had.
+	RemovedHardLink bool                   `protobuf:"varint,3,opt,name=removed_hard_link,json=removedHardLink,proto3" json:"removed_hard_link,omitempty"` // From cluster version 4: the inode was hard-linked, and the name was removed or replaced, not renamed.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoredRemoval) Reset() {
@@ -538,6 +539,13 @@ func (x *StoredRemoval) GetEntry() []byte {
 		return x.Entry
 	}
 	return nil
+}
+
+func (x *StoredRemoval) GetRemovedHardLink() bool {
+	if x != nil {
+		return x.RemovedHardLink
+	}
+	return false
 }
 
 // StoredLinkOrigin is the part of a directory entry that says when and from where its inode arrived.
@@ -1597,10 +1605,11 @@ const file_storage_proto_rawDesc = "" +
 	"\x12StoredHistoryEntry\x124\n" +
 	"\aremoval\x18\x01 \x01(\v2\x18.shotfs.v1.StoredRemovalH\x00R\aremoval\x124\n" +
 	"\vpermissions\x18\x02 \x01(\v2\x10.shotfs.v1.InodeH\x00R\vpermissionsB\a\n" +
-	"\x05state\"9\n" +
+	"\x05state\"e\n" +
 	"\rStoredRemoval\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05entry\x18\x02 \x01(\fR\x05entry\"|\n" +
+	"\x05entry\x18\x02 \x01(\fR\x05entry\x12*\n" +
+	"\x11removed_hard_link\x18\x03 \x01(\bR\x0fremovedHardLink\"|\n" +
 	"\x10StoredLinkOrigin\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12'\n" +
 	"\x0fprevious_parent\x18\x02 \x01(\x06R\x0epreviousParent\x12+\n" +

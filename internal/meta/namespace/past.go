@@ -65,6 +65,7 @@ func (v *View) addToNameHistory(page *pb.NameHistory, name, key, value []byte) i
 			return 0
 		}
 		interval.Name, interval.EndTime, value = entry.GetRemoval().Name, endTime, entry.GetRemoval().Entry
+		interval.RemovedHardLink = entry.GetRemoval().RemovedHardLink
 	}
 	if len(name) > 0 && !bytes.Equal(name, interval.Name) {
 		return 0

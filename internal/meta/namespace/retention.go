@@ -156,7 +156,23 @@ func (p *planner) planRestoreEntry(request *pb.RestoreEntry) error {
 	if node.isLinked() {
 		return core.Errorf(core.KindExists, "inode %d is not deleted", node.id)
 	}
+	if err := p.checkContentExists(node); err != nil {
+		return err
+	}
 	return p.planUndeletion(node, target)
+}
+
+// checkContentExists fails if the current version of node has a chunk that only retired sites held.
+func (p *planner) checkContentExists(node *inode) error {
+	if !node.isRegular() || !p.hasClusterVersion(core.ClusterVersion4) {
+		return nil
+	}
+	for _, current := range p.listCurrentExtents(node) {
+		if core.GetLocations(current.Chunk)&p.getActiveLocations() == 0 {
+			return core.Errorf(core.KindUnprotected, "no active location holds the chunk at offset %d of %q", current.Chunk.Offset, node.Name)
+		}
+	}
+	return nil
 }
 
 func (p *planner) planUndeletion(node *inode, target entry) (err error) {

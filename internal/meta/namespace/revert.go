@@ -73,6 +73,9 @@ func (p *planner) planRevertedName(request *pb.RevertEntry, node *inode, source,
 	if node.isLinked() {
 		return p.planHardLink(node, target)
 	}
+	if err := p.checkContentExists(node); err != nil && request.VersionNumber == 0 {
+		return err
+	}
 	return p.planUndeletion(node, target)
 }
 

@@ -49,6 +49,16 @@ type Event struct {
 	Site         string    `json:"site,omitzero"` // Where the change was made.
 	Time         time.Time `json:"time,omitzero"`
 	Cursor       string    `json:"cursor"` // Resumes after this event.
+
+	directory, previousDirectory uint64
+}
+
+// GetDirectory returns the inode that contained eventPath, which is a path of event, or zero if the server did not say.
+func GetDirectory(event *Event, eventPath string) uint64 {
+	if eventPath == event.Path {
+		return event.directory
+	}
+	return event.previousDirectory
 }
 
 // Request has the fields of pb.WatchRequest.
@@ -95,5 +105,7 @@ func decodeEvent(meta *metaclient.Client, event *pb.WatchEvent) Event {
 		Site:         meta.Config().GetLocationName(core.Location(event.GetOrigin())),
 		Time:         time.Unix(0, event.GetTime()),
 		Cursor:       event.GetCursor(),
+
+		directory: event.GetDirectory(), previousDirectory: event.GetPreviousDirectory(),
 	}
 }

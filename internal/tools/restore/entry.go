@@ -24,7 +24,9 @@ type Entry struct {
 
 type holder struct {
 	period
-	inode *pb.Inode
+	inode, directory *pb.Inode
+	// interval is that of the last name of the path, which period is a part of. It is nil for the root.
+	interval *pb.NameInterval
 }
 
 // GetLatest returns the live inode, or else the deleted one. It is nil if every holder was renamed.
@@ -56,7 +58,7 @@ func (r Reader) resolveEntries(ctx context.Context, path string) ([]*Entry, erro
 	if err != nil {
 		return nil, err
 	}
-	entries := []*Entry{{Path: "/", Live: root, holders: []holder{{period{0, presentTime}, root}}}}
+	entries := []*Entry{{Path: "/", Live: root, holders: []holder{{period: period{0, presentTime}, inode: root}}}}
 	for _, name := range core.SplitPath(path) {
 		if err := core.ValidateName([]byte(name)); err != nil {
 			return nil, err
@@ -165,7 +167,7 @@ func (s *childSet) addHistory(directory *pb.Inode, history *pb.NameHistory) {
 			overlap := period{max(held.startTime, interval.GetStartTime()), min(held.endTime, interval.GetEndTime())}
 			if interval.GetInode() != nil && overlap.startTime < overlap.endTime && !s.denied.hidesState(overlap.endTime) {
 				child := s.getChild(interval.GetName())
-				child.holders = append(child.holders, holder{overlap, interval.GetInode()})
+				child.holders = append(child.holders, holder{overlap, interval.GetInode(), directory, interval})
 			}
 		}
 	}

@@ -32,10 +32,14 @@ func newPastAttributes(past *pb.Inode) *pb.AttributeChange {
 	return attributes
 }
 
-// needsTemporaryName reports whether the live inode of node must move to a temporary name, because the restored one cannot replace it.
+// needsTemporaryName reports whether the live inode of node needs a temporary name: the restored one cannot replace it, or another path needs it.
 func (p *timePlan) needsTemporaryName(node *pathNode) bool {
-	return node.action == ActionReplace && !node.keepsInode() &&
-		(core.IsDirectory(node.live) || core.IsDirectory(node.past) || len(p.fileByID[node.live.GetId()].restoredNodes) > 0)
+	return node.action == ActionReplace && !node.keepsInode() && (!node.isReplacedInPlace() || len(p.fileByID[node.live.GetId()].restoredNodes) > 0)
+}
+
+// isReplacedInPlace reports whether the live inode of n keeps the path until the restored one replaces it.
+func (n *pathNode) isReplacedInPlace() bool {
+	return !core.IsDirectory(n.live) && !core.IsDirectory(n.past)
 }
 
 // restoreDirectories restores the directories at and below node, and frees the names that files need.
@@ -43,7 +47,11 @@ func (p *timePlan) restoreDirectories(ctx context.Context, node *pathNode) error
 	if p.needsTemporaryName(node) {
 		source := node.liveLink
 		node.liveLink, node.hasTemporaryName = newTemporaryLink(source.GetParent()), true
-		if err := p.submitMutation(ctx, node.path, newRename(source, node.liveLink)); err != nil {
+		mutation := newRename(source, node.liveLink)
+		if node.isReplacedInPlace() {
+			mutation.Operation = &pb.Mutation_LinkEntry{LinkEntry: &pb.LinkEntry{Inode: node.live.GetId(), Link: node.liveLink}}
+		}
+		if err := p.submitMutation(ctx, node.path, mutation); err != nil {
 			return err
 		}
 	}
@@ -98,7 +106,7 @@ func (p *timePlan) restoreFile(ctx context.Context, group *fileGroup) (err error
 			}
 		}
 		id, node.restoredID = request.Inode, request.Inode
-		if !node.hasTemporaryName {
+		if node.isReplacedInPlace() {
 			request.ExpectedInode = node.live.GetId()
 		}
 		if !node.keepsInode() && len(group.surplusNodes) > 0 {

@@ -3,6 +3,7 @@ package restore
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -79,18 +80,44 @@ func (p *timePlan) prepare(ctx context.Context) (err error) {
 	if p.target.status.GetPermissionsExpired() && p.target.keepsInode() && !p.target.status.GetContentChanged() {
 		return p.newExpiredError(p.target.path, "its permissions of that time have")
 	}
-	return nil
+	return p.probeOwners(ctx, p.root, map[uint32]bool{})
 }
 
 // syncPath catches up with the other sites, whose latest changes may precede the time to restore.
 func (p *timePlan) syncPath(ctx context.Context) error {
-	resolved, err := p.Meta.ResolvePath(ctx, p.request.Path, false)
-	if kind := core.GetKind(err); kind == core.KindNotFound || kind == core.KindNotDirectory {
-		return nil
-	} else if err != nil {
+	walk, err := p.Meta.WalkPath(ctx, p.request.Path, false)
+	if err == nil && walk.Last.Inode == nil {
+		// An unreachable site may own only other entries of the ancestor. probeOwners checks the owners that matter.
+		if err := p.Meta.Sync(ctx, walk.Last.Parent); err != nil && core.GetKind(err) != core.KindUnreachable {
+			return err
+		}
+		walk, err = p.Meta.WalkPath(ctx, p.request.Path, false)
+	}
+	if err != nil || walk.Last.Inode == nil {
 		return err
 	}
-	return p.Meta.Sync(ctx, core.InodeID(resolved.Inode.GetId()))
+	return p.Meta.Sync(ctx, walk.Last.GetDeepestInode())
+}
+
+// probeOwners fails if an unreachable site owns a deleted inode that returns at or below node, or its directory. syncPath covers neither.
+func (p *timePlan) probeOwners(ctx context.Context, node *pathNode, isProbed map[uint32]bool) error {
+	for _, child := range node.children {
+		for _, inode := range []*pb.Inode{node.live, child.interval.GetInode()} {
+			isNeeded := inode != nil && child.action != "" && child.past != nil && !child.keepsInode() && (inode == node.live || inode.GetLinkCount() == 0)
+			if !isNeeded || isProbed[inode.GetOwnerSite()] {
+				continue
+			}
+			isProbed[inode.GetOwnerSite()] = true
+			_, err := p.Meta.Mutate(ctx, &pb.Mutation{Operation: &pb.Mutation_Flush{Flush: &pb.Flush{Inode: inode.GetId(), Probe: true}}})
+			if core.GetKind(err) == core.KindUnreachable {
+				return fmt.Errorf("cannot restore %s: %w", child.path, err)
+			}
+		}
+		if err := p.probeOwners(ctx, child, isProbed); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (p *timePlan) planAncestors() error {

@@ -3,6 +3,7 @@ package restore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -82,8 +83,9 @@ type restorer struct {
 	lease   *metaclient.Lease
 	workers *semaphore.Weighted
 
-	mutex          sync.Mutex // Guards report, and the maps of a plan.
+	mutex          sync.Mutex // Guards report, failures and the maps of a plan.
 	report         Report
+	failures       []error // Of files that cannot be restored, and do not stop the others.
 	completedCount atomic.Int64
 }
 
@@ -102,11 +104,15 @@ func Run(ctx context.Context, client *fsclient.Client, request Request) (Report,
 	}
 	slices.SortFunc(r.report.Changes, func(a, b Change) int { return cmp.Compare(a.Path, b.Path) })
 	slices.Sort(r.report.ApproximatePaths)
-	if request.DryRun || len(r.report.Changes) == 0 {
+	if request.DryRun {
 		return r.report, nil
 	}
+	// Even without changes: an interrupted restore may have left some that only this site has.
 	if err := r.executePlan(ctx, selected); err != nil {
 		return Report{}, fmt.Errorf("stopped after %d of %d changes: %w", r.completedCount.Load(), len(r.report.Changes), err)
+	}
+	if len(r.failures) > 0 {
+		return Report{}, fmt.Errorf("made %d of %d changes: %w", r.completedCount.Load(), len(r.report.Changes), errors.Join(r.failures...))
 	}
 	return r.report, nil
 }

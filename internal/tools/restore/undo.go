@@ -8,12 +8,14 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // undoPlan restores without a time: it undoes a file's last change, or the deletions in a tree.
-// It needs no history, so it also reaches what was retained at cluster version 2.
+// It also reaches what was retained at cluster version 2, which has no history.
 type undoPlan struct {
 	*restorer
 	root, target *undoNode
@@ -27,10 +29,43 @@ type undoNode struct {
 	*Entry
 	parent   *pb.Inode
 	children []*undoNode
+	// relinked, unless nil, is the hard-linked file that lost the path. It may be deleted, or have other names.
+	relinked *pb.Inode
+	// pastTime, unless zero, leaves the path to a timePlan: the file that it held has moved or changed since.
+	pastTime int64
 }
 
 func (n *undoNode) getLink() *pb.Link {
 	return &pb.Link{Parent: n.parent.GetId(), Name: []byte(path.Base(n.Path))}
+}
+
+func (n *undoNode) isDirectory() bool {
+	return core.IsDirectory(n.GetLatest()) && n.findRemovedHardLink() == nil
+}
+
+// findRemovedHardLink returns the last holder of e, if that is a hard link which was removed.
+func (e *Entry) findRemovedHardLink() *holder {
+	if e.Live != nil || len(e.holders) == 0 {
+		return nil
+	}
+	last := &e.holders[0]
+	if !last.interval.GetRemovedHardLink() || last.endTime != last.interval.GetEndTime() || !e.isLastHolder(last) {
+		return nil
+	}
+	return last
+}
+
+// isLastHolder reports whether no other inode was deleted under the name of e after held ended.
+func (e *Entry) isLastHolder(held *holder) bool {
+	return held.inode.GetId() == e.Deleted.GetId() || held.endTime > e.Deleted.GetChangeTime()
+}
+
+// wasRenamed reports whether a rename, not a removal, has left the path of e free.
+func (e *Entry) wasRenamed() bool {
+	if e.Live != nil || core.IsDirectory(e.Deleted) || e.findRemovedHardLink() != nil {
+		return false
+	}
+	return e.Deleted == nil || (len(e.holders) > 0 && e.holders[0].endTime > e.Deleted.GetChangeTime())
 }
 
 func (p *undoPlan) prepare(ctx context.Context) error {
@@ -41,16 +76,16 @@ func (p *undoPlan) prepare(ctx context.Context) error {
 	p.root = &undoNode{Entry: entries[0]}
 	p.target = p.root
 	for _, entry := range entries[1:] {
-		if entry.GetLatest() == nil || !core.IsDirectory(p.target.GetLatest()) {
+		if entry.wasRenamed() || !p.target.isDirectory() {
 			return core.Errorf(core.KindNotFound, "%s was renamed, or its directory was replaced: restore it with --at", entry.Path)
 		}
-		if err := p.addChild(p.target, entry); err != nil {
+		if err := p.addChild(ctx, p.target, entry); err != nil {
 			return err
 		}
 		p.target = p.target.children[0]
 	}
 	switch {
-	case core.IsDirectory(p.target.GetLatest()) && p.request.VersionNumber == 0:
+	case p.target.isDirectory() && p.request.VersionNumber == 0:
 		err = p.prepareTree(ctx, p.target)
 	case p.target.Live != nil || p.request.VersionNumber != 0:
 		err = p.prepareContent(ctx)
@@ -61,23 +96,62 @@ func (p *undoPlan) prepare(ctx context.Context) error {
 	return err
 }
 
-func (p *undoPlan) addChild(parent *undoNode, entry *Entry) error {
-	parent.children = append(parent.children, &undoNode{Entry: entry, parent: parent.GetLatest()})
-	if entry.Live != nil {
-		return nil
+func (p *undoPlan) addChild(ctx context.Context, parent *undoNode, entry *Entry) error {
+	node := &undoNode{Entry: entry, parent: parent.GetLatest()}
+	if entry.Live == nil {
+		if err := cmp.Or(p.prepareUndeletion(ctx, node), p.checkNameWritable(entry.Path, node.parent, nil)); err != nil {
+			return err
+		}
+		p.addChange(entry.Path, ActionCreate)
 	}
-	p.addChange(entry.Path, ActionCreate)
-	return cmp.Or(p.checkRestorable(entry.Path, entry.Deleted, entry.Deleted), p.checkNameWritable(entry.Path, parent.GetLatest(), nil))
+	parent.children = append(parent.children, node)
+	return nil
+}
+
+func (p *undoPlan) prepareUndeletion(ctx context.Context, node *undoNode) (err error) {
+	held := node.findRemovedHardLink()
+	if held == nil {
+		return p.checkRestorable(node.Path, node.Deleted, node.Deleted)
+	}
+	reachable, err := selectReachable(ctx, p.Reader, []*holder{held}, func(held *holder) *pb.Query {
+		return p.NewAccessQuery(held.directory, held.endTime-1, unix.X_OK)
+	})
+	if len(reachable) == 0 {
+		return cmp.Or(err, core.Errorf(core.KindNotFound, "%s does not exist and is not retained", node.Path))
+	}
+	canLink := held.inode.GetVersion().GetCommitTime() <= held.endTime
+	if canLink && held.inode.GetLinkCount() > 0 {
+		if canLink, err = p.mayLink(ctx, held.inode); err != nil {
+			return err
+		}
+	}
+	if !canLink {
+		node.pastTime = held.endTime - 1
+		return p.runTimePlan(ctx, node, true)
+	}
+	node.relinked = held.inode
+	return p.checkVersionRestorable(ctx, node.Path, held.inode, held.endTime)
+}
+
+// runTimePlan returns the path of node to node.pastTime.
+func (p *undoPlan) runTimePlan(ctx context.Context, node *undoNode, isDryRun bool) error {
+	_, err := Run(ctx, p.client, Request{Path: node.Path, Caller: p.Caller, Time: time.Unix(0, node.pastTime), DryRun: isDryRun})
+	if err == nil && !isDryRun {
+		p.countCompletedChange()
+	}
+	return err
 }
 
 func (p *undoPlan) prepareTree(ctx context.Context, node *undoNode) error {
-	if !core.IsDirectory(node.GetLatest()) {
+	if !node.isDirectory() {
 		return nil
 	}
 	entries, err := p.ListChildren(ctx, node.Entry, "")
 	for _, entry := range entries {
 		if err == nil && (core.IsDirectory(entry.Live) || p.isUndeleted(entry)) {
-			err = p.addChild(node, entry)
+			if err = p.addChild(ctx, node, entry); core.IsNotFound(err) {
+				err = nil // The version that it held is no longer retained.
+			}
 		}
 	}
 	if err != nil {
@@ -87,8 +161,34 @@ func (p *undoPlan) prepareTree(ctx context.Context, node *undoNode) error {
 }
 
 func (p *undoPlan) isUndeleted(entry *Entry) bool {
-	isRecent := p.request.MaxAge == 0 || time.Since(time.Unix(0, entry.Deleted.GetChangeTime())) <= p.request.MaxAge
-	return entry.Live == nil && entry.Deleted != nil && isRecent && !strings.HasPrefix(path.Base(entry.Path), temporaryNamePrefix)
+	removalTime := entry.Deleted.GetChangeTime()
+	if held := entry.findRemovedHardLink(); held != nil {
+		removalTime = held.endTime
+	}
+	isRecent := p.request.MaxAge == 0 || time.Since(time.Unix(0, removalTime)) <= p.request.MaxAge
+	return entry.Live == nil && removalTime != 0 && isRecent && !strings.HasPrefix(path.Base(entry.Path), temporaryNamePrefix)
+}
+
+// findReplacedHolder returns what the path of the live entry e held before its current version. It returns
+// nil if that version was committed under the path, or if history has nothing earlier.
+func (e *Entry) findReplacedHolder() *holder {
+	commitTime := e.Live.GetVersion().GetCommitTime()
+	for _, held := range e.holders {
+		if held.inode.GetId() != e.Live.GetId() || held.endTime <= commitTime {
+			return &held
+		}
+		if held.startTime < commitTime {
+			break
+		}
+	}
+	return nil
+}
+
+// precedesName reports whether a version of the live file was superseded before that file first had the name of e.
+func (e *Entry) precedesName(version HeldVersion) bool {
+	return len(e.holders) > 0 && !slices.ContainsFunc(e.holders, func(held holder) bool {
+		return held.inode.GetId() == e.Live.GetId() && held.interval.GetStartTime() < version.EndTime
+	})
 }
 
 // wasReplacedByRename reports whether a replacement by rename, not an overwrite in place, is the last change of a live entry.
@@ -99,7 +199,22 @@ func (e *Entry) wasReplacedByRename() bool {
 
 func (p *undoPlan) prepareContent(ctx context.Context) error {
 	target, file, requestedNumber := p.target, p.target.GetLatest(), p.request.VersionNumber
-	if requestedNumber == 0 && target.wasReplacedByRename() {
+	if requestedNumber != 0 && (target.pastTime != 0 || cmp.Or(target.relinked, file).GetId() != file.GetId()) {
+		return core.Errorf(core.KindInvalid, "%s is a removed hard link: restore it without --version, or with --at", target.Path)
+	}
+	isReplaced := requestedNumber == 0 && target.wasReplacedByRename()
+	if held := target.findReplacedHolder(); held != nil && requestedNumber == 0 && target.isLastHolder(held) {
+		if core.IsDirectory(held.inode) {
+			return core.Errorf(core.KindInvalid, "%s has replaced a directory: restore it with --at", target.Path)
+		}
+		isReplaced = held.inode.GetId() == target.Deleted.GetId() && held.inode.GetVersion().GetCommitTime() <= held.endTime
+		if !isReplaced {
+			target.pastTime = held.endTime - 1
+			p.addChange(target.Path, ActionReplace)
+			return p.runTimePlan(ctx, target, true)
+		}
+	}
+	if isReplaced {
 		p.replacedFile = target.Deleted
 		p.addChange(target.Path, ActionReplace)
 		return cmp.Or(p.checkRestorable(target.Path, target.Deleted, target.Deleted), p.checkNameWritable(target.Path, target.parent, target.Live))
@@ -115,16 +230,19 @@ func (p *undoPlan) prepareContent(ctx context.Context) error {
 		return err
 	}
 	p.versionNumber = versions[index].Version.GetNumber()
+	if requestedNumber == 0 && target.precedesName(versions[index]) {
+		return core.Errorf(core.KindNotFound, "%s had another name at its version %d: restore that with --version", target.Path, p.versionNumber)
+	}
 	p.addChange(target.Path, ActionReplace)
 	return cmp.Or(p.checkContentWritable(target.Path, file), p.checkVersionRestorable(ctx, target.Path, file, versions[index].EndTime))
 }
 
 func (p *undoPlan) execute(ctx context.Context) (uint64, error) {
-	id, err := p.target.GetLatest().GetId(), p.undeleteTree(ctx, p.root)
+	id, err := cmp.Or(p.target.GetLatest(), p.target.parent).GetId(), p.undeleteTree(ctx, p.root)
 	switch {
 	case err == nil && p.replacedFile != nil:
 		err = p.restoreReplacedFile(ctx)
-	case err == nil && p.versionNumber != 0:
+	case err == nil && p.versionNumber != 0 && !p.undeletesVersion(p.target):
 		request := &pb.RestoreVersion{Inode: id, VersionNumber: p.versionNumber, NewVersionId: core.NewVersionID()}
 		err = p.submitChange(ctx, p.target.Path, &pb.Mutation{Operation: &pb.Mutation_RestoreVersion{RestoreVersion: request}})
 	}
@@ -135,16 +253,42 @@ func newUndeletion(link *pb.Link, inode *pb.Inode) *pb.Mutation {
 	return &pb.Mutation{Operation: &pb.Mutation_RestoreEntry{RestoreEntry: &pb.RestoreEntry{Link: link, Inode: inode.GetId()}}}
 }
 
-func (p *undoPlan) undeleteTree(ctx context.Context, node *undoNode) error {
-	if node.Live == nil {
-		if err := p.submitChange(ctx, node.Path, newUndeletion(node.getLink(), node.Deleted)); err != nil {
-			if core.GetKind(err) == core.KindExists && core.IsWithin(path.Dir(node.Path), p.target.Path) {
-				return nil // The name is no longer free.
-			}
-			return err
-		}
+// undeletesVersion reports whether the undeletion of node also commits p.versionNumber. The last version may be unreadable.
+func (p *undoPlan) undeletesVersion(node *undoNode) bool {
+	return node == p.target && node.Live == nil && p.versionNumber != 0 && p.hasHistory()
+}
+
+func (p *undoPlan) restoreNode(ctx context.Context, node *undoNode) error {
+	// A RevertEntry undeletes its inode, or else links it, so the names of one file can be restored in any order.
+	request := &pb.RevertEntry{Link: node.getLink(), Inode: cmp.Or(node.relinked, node.Deleted).GetId()}
+	switch {
+	case node.pastTime != 0:
+		return p.runTimePlan(ctx, node, false)
+	case node.Live != nil:
+		return nil
+	case p.undeletesVersion(node):
+		request.VersionNumber, request.NewVersionId = p.versionNumber, core.NewVersionID()
+	case node.relinked == nil:
+		return p.submitChange(ctx, node.Path, newUndeletion(node.getLink(), node.Deleted))
 	}
-	return visitConcurrently(ctx, p.workers, node.children, p.undeleteTree)
+	return p.submitChange(ctx, node.Path, &pb.Mutation{Operation: &pb.Mutation_RevertEntry{RevertEntry: request}})
+}
+
+func (p *undoPlan) undeleteTree(ctx context.Context, node *undoNode) error {
+	err := p.restoreNode(ctx, node)
+	switch kind := core.GetKind(err); {
+	case err == nil:
+		return visitConcurrently(ctx, p.workers, node.children, p.undeleteTree)
+	case !core.IsWithin(path.Dir(node.Path), p.target.Path):
+	case kind == core.KindExists || (kind == core.KindConflict && node.relinked != nil):
+		return nil // The name is no longer free.
+	case kind == core.KindUnprotected:
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.failures = append(p.failures, err)
+		return nil
+	}
+	return err
 }
 
 // restoreReplacedFile goes through a temporary name, so that readers never find the name missing.
