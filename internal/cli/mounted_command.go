@@ -174,14 +174,16 @@ func wasHiddenFromCaller(ctx context.Context, namespacePath string, event *chang
 
 // isAncestorHidden reports whether the user cannot list directoryPath or, if that is no longer a directory, search its deepest ancestor that is.
 func isAncestorHidden(ctx context.Context, mounted *mount.Command, directoryPath string) (bool, error) {
-	walk, err := mounted.Client.Meta().WalkPath(ctx, directoryPath, false)
-	if err != nil && len(walk.Symlinks) == 0 {
-		return classifyAccessError(err)
+	walk, err := mounted.Client.Meta().WalkPath(ctx, directoryPath, true)
+	if len(walk.Symlinks) > 0 {
+		err = checkCallerAccess(ctx, path.Dir(walk.Symlinks[0].Path), unix.X_OK)
+	} else if err == nil {
+		err = checkCallerAccess(ctx, directoryPath, listAccess)
 	}
-	if end := append(walk.Symlinks, walk.Last)[0]; !core.IsDirectory(end.Inode) {
-		return classifyAccessError(checkCallerAccess(ctx, path.Dir(end.Path), unix.X_OK))
+	if kind := core.GetKind(err); kind == core.KindNotFound || kind == core.KindNotDirectory {
+		return false, nil // checkCallerAccess starts at the root, so every existing ancestor has passed.
 	}
-	return classifyAccessError(checkCallerAccess(ctx, directoryPath, listAccess))
+	return classifyAccessError(err)
 }
 
 // classifyAccessError reports whether err hides a name, and returns it if it is a failure of another kind.
