@@ -3,6 +3,7 @@ package mountcontrol
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"path"
 	"path/filepath"
@@ -48,7 +49,7 @@ func CheckWritable(localPath string) error {
 // Locate asks the mount that contains localPath about it. The path need not
 // exist. One outside every mount gives core.KindInvalid.
 func Locate(ctx context.Context, localPath string) (*Path, error) {
-	target, _, err := resolvePath(localPath)
+	target, symlinks, err := resolvePath(localPath)
 	if err != nil {
 		return nil, err
 	}
@@ -56,6 +57,9 @@ func Locate(ctx context.Context, localPath string) (*Path, error) {
 		return nil, &os.PathError{Op: "resolve", Path: localPath, Err: unix.ENOENT}
 	}
 	response, err := Call(ctx, target.directory, &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_DESCRIBE})
+	if core.GetKind(err) == core.KindInvalid && len(symlinks) > 0 {
+		return nil, fmt.Errorf("the symbolic links of %s may not lead outside a mount: %w", localPath, err)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """G3, R20: after a retirement has removed a `durability: site` file, `restore` exits with 0 and makes it visible again, with no copy anywhere.
 
 The control saves the file with global durability, and deletes it."""
