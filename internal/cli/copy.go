@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -101,8 +102,12 @@ func runCopy(command *cobra.Command, mountPath string, copyTree func(*fsclient.C
 	if !errors.Is(err, errNoKey) {
 		return err
 	}
+	var checkFile func(context.Context, string) error
+	if _, err := mountcontrol.Locate(command.Context(), source); core.GetKind(err) != core.KindInvalid && !errors.Is(err, fs.ErrPermission) {
+		checkFile = mountcontrol.CheckSaved // A mount shows its own writers' unsaved bytes.
+	}
 	return reportCopy(command, func(statistics *treecopy.Statistics) error {
-		return treecopy.CopyLocalTree(command.Context(), source, destination, statistics)
+		return treecopy.CopyLocalTree(command.Context(), source, destination, checkFile, statistics)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strconv"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -73,15 +74,46 @@ func runFarmTask(command *cobra.Command, mountPath string, arguments []string) (
 	if _, err := directory.Call(ctx, &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_START_TASK}); err != nil {
 		return nil, err
 	}
+	outputs, err := listInheritedOutputs(located.Directory)
+	if err != nil {
+		return nil, err
+	}
 	exitCode, err := runChildProcess(command, arguments)
 	if err != nil {
 		return nil, err
 	}
+	var syncErr error
+	if exitCode == exitSuccess {
+		for _, descriptor := range outputs {
+			syncErr = errors.Join(syncErr, os.NewSyscallError("fsync", unix.Fsync(descriptor)))
+		}
+	}
 	response, err := directory.Call(context.WithoutCancel(ctx), &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_FINISH_TASK})
+	if err == nil && len(response.GetFailures()) == 0 { // The mount normally lists a failed fsync.
+		err = syncErr
+	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot confirm the task's reads and saves: %w", err)
 	}
 	return &execReport{ExitCode: exitCode, Failures: convertMountFailures(response), OmittedFailureCount: response.GetOmittedFailureCount()}, nil
+}
+
+// listInheritedOutputs returns the writable descriptors that this process has in the mount of mountDirectory, such as
+// a redirected standard output. The task's close of one is not the last, and so saves nothing.
+func listInheritedOutputs(mountDirectory string) (descriptors []int, err error) {
+	var mountStatus, status unix.Stat_t
+	if err := unix.Stat(mountDirectory, &mountStatus); err != nil {
+		return nil, os.NewSyscallError("stat", err)
+	}
+	entries, err := os.ReadDir("/proc/self/fd")
+	for _, entry := range entries {
+		descriptor, _ := strconv.Atoi(entry.Name())
+		flags, _ := unix.FcntlInt(uintptr(descriptor), unix.F_GETFL, 0) // If it is closed, Fstat fails too.
+		if flags&unix.O_ACCMODE != unix.O_RDONLY && unix.Fstat(descriptor, &status) == nil && status.Dev == mountStatus.Dev && status.Mode&unix.S_IFMT == unix.S_IFREG {
+			descriptors = append(descriptors, descriptor)
+		}
+	}
+	return descriptors, err
 }
 
 func runChildProcess(command *cobra.Command, arguments []string) (exitCode int, err error) {

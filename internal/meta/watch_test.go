@@ -57,6 +57,27 @@ func TestWatchResumesWithoutGapsAfterTheLeaderStops(t *testing.T) {
 	require.Equal(t, []string{"SAVED /shots/sh010/v2/c.json"}, events)
 }
 
+func TestResumedWatchGivesThePathsOfEachEventsTime(t *testing.T) {
+	t.Parallel()
+	site := startSite(t, 1)
+	site.createDirectories("/shots", "/shots/a", "/shots/a/v1")
+	site.createFiles("/shots/a/v1/old.json")
+	request := &pb.WatchRequest{Path: []byte("/shots"), Match: "**/*.json"}
+	_, cursors := site.readEvents(request, 0)
+
+	site.createFiles("/shots/a/new.json")
+	require.NoError(t, site.submitMutation(site.newRename("/shots/a", "/archive")))
+	require.NoError(t, site.submitMutation(site.newRename("/archive/v1/old.json", "/old.json")))
+	site.createFiles("/archive/outside.json", "/shots/end.json")
+	request.Cursor = cursors[0]
+	events, _ := site.readEvents(request, 4)
+	require.Equal(t, []string{"SAVED /shots/a/new.json", "REMOVED /shots/a/new.json", "REMOVED /shots/a/v1/old.json", "SAVED /shots/end.json"}, events)
+
+	for _, request.Cursor = range []string{cursors[0] + "0", "v1.0.1000000"} {
+		coretest.RequireKind(t, core.KindCursorExpired, site.client.Watch(site.ctx, request, func(*pb.WatchResponse) error { return io.EOF }))
+	}
+}
+
 func FuzzParseCursor(f *testing.F) {
 	for _, cursor := range []string{formatCursor(core.Vector{0, 12, 7}), "v1", "v2.1", "v1..", "v1.-1"} {
 		f.Add(cursor)

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"math"
 	"syscall"
 	"time"
 
@@ -129,6 +128,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 		out.SetTimeout(fs.fillAttributesLocked(n, &out.Attr))
 	})
 	fs.dropMovedPages(n.id)
+	fs.recordDeniedSearch(input.Caller, n)
 	return fuse.OK
 }
 
@@ -232,8 +232,6 @@ func (fs *fileSystem) newAttributeChange(inode *pb.Inode, input *fuse.SetAttrIn)
 	return change, nil
 }
 
-// convertToNanoseconds clamps a time to the range of int64 nanoseconds, the years 1678 to 2262.
 func convertToNanoseconds(seconds uint64, nanoseconds uint32) int64 {
-	const limit = math.MaxInt64/int64(time.Second) - 1
-	return min(max(int64(seconds), -limit), limit)*int64(time.Second) + int64(nanoseconds)
+	return core.ConvertToNanoseconds(int64(seconds), int64(nanoseconds))
 }

@@ -56,6 +56,8 @@ func (fs *fileSystem) executeControl(ctx context.Context, caller fuse.Caller, ha
 		return fs.syncEntry(ctx, handle.getControlNode(), string(request.GetName()), response)
 	case pb.MountOperation_MOUNT_OPERATION_VERIFY:
 		return fs.verifyFile(ctx, handle.getControlNode(), string(request.GetName()))
+	case pb.MountOperation_MOUNT_OPERATION_CHECK_SAVED:
+		return fs.checkSaved(ctx, handle.getControlNode(), string(request.GetName()))
 	case pb.MountOperation_MOUNT_OPERATION_LIST_FAILED_SAVES:
 		response.Failures = fs.listFailedSaves(caller)
 		return nil
@@ -126,6 +128,14 @@ func (fs *fileSystem) syncEntry(ctx context.Context, directory *node, name strin
 	}
 	response.UnreachableSite = unreachableSite
 	return fs.refreshDirectories(ctx)
+}
+
+func (fs *fileSystem) checkSaved(ctx context.Context, directory *node, name string) error {
+	entry, err := fs.client.Lookup(ctx, directory.getChildLink(name))
+	if err == nil && entry.DraftID != 0 && (entry.Committed == nil || entry.Inode != entry.Committed.Inode) { // A clean draft shows the committed inode.
+		return core.Errorf(core.KindConflict, "%q has changes on this mount that are not saved", name)
+	}
+	return err
 }
 
 func (fs *fileSystem) verifyFile(ctx context.Context, directory *node, name string) error {

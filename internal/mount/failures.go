@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"path"
 	"slices"
@@ -16,7 +17,12 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-const maxTaskFailureCount = 1000
+const (
+	maxTaskFailureCount = 1000
+	unsavedPollInterval = 20 * time.Millisecond
+)
+
+var errStillOpen = errors.New("a process of the task still has the file open, with unsaved changes")
 
 // failureLogLimiter keeps an outage from flooding the log.
 var failureLogLimiter = rate.NewLimiter(10, 100)
@@ -124,11 +130,32 @@ func (fs *fileSystem) startTask(handle *directoryHandle, process uint32) error {
 	return nil
 }
 
+// listUnsavedNodes returns the files that descendants of t still have open, with unsaved changes.
+func (fs *fileSystem) listUnsavedNodes(t *task) (nodes []*node) {
+	fs.runLocked(func() {
+		for _, handle := range fs.fileHandles {
+			if handle.isWriter && !handle.isReleased && slices.Contains(handle.tasks, t) && handle.open.failure == nil && handle.open.hasUnsavedState() {
+				nodes = append(nodes, handle.open.node)
+			}
+		}
+	})
+	return nodes
+}
+
 func (fs *fileSystem) finishTask(ctx context.Context, finished *task, response *pb.MountResponse) error {
 	if finished == nil {
 		return core.Errorf(core.KindInvalid, "this descriptor has no task")
 	}
+	deadline := time.Now().Add(time.Duration(fs.endpoint.Config().SaveTimeout))
+	for len(fs.listUnsavedNodes(finished)) > 0 && time.Now().Before(deadline) {
+		if err := core.Sleep(ctx, unsavedPollInterval); err != nil {
+			return err
+		}
+	}
 	fs.waitForReleases(ctx, func(handle *fileHandle) bool { return slices.Contains(handle.tasks, finished) })
+	for _, unsaved := range fs.listUnsavedNodes(finished) {
+		fs.recordFailure([]*task{finished}, "save", unsaved, "", errStillOpen)
+	}
 	fs.runLocked(func() {
 		response.Failures, response.OmittedFailureCount = finished.failures, finished.omittedFailureCount
 	})

@@ -46,6 +46,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		fs.startProbe(request)
 	}
 	fs.finishLookup(header.Pid, status)
+	fs.recordDeniedOpen(header.Caller, request, status)
 	return status
 }
 

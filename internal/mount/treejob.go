@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"syscall"
 	"time"
 
@@ -41,6 +42,16 @@ func decodeCopySource(source *pb.CopySource) (fsclient.Link, error) {
 		return fsclient.Link{}, core.Errorf(core.KindInvalid, "the source and the destination must be in the same mount")
 	}
 	return fsclient.Link{Parent: core.InodeID(directory), Name: string(source.GetName())}, nil
+}
+
+var jobNameByOperation = map[pb.MountOperation]string{
+	pb.MountOperation_MOUNT_OPERATION_START_COPY: "copy", pb.MountOperation_MOUNT_OPERATION_START_REMOVAL: "removal",
+}
+
+// containsFailure is isFailure for any of the errors that err joins.
+func containsFailure(err error) bool {
+	var joined interface{ Unwrap() []error }
+	return err != nil && (isFailure(err) || errors.As(err, &joined) && slices.ContainsFunc(joined.Unwrap(), containsFailure))
 }
 
 type treeJob struct {
@@ -77,11 +88,15 @@ func (fs *fileSystem) startTreeJob(caller fuse.Caller, handle *directoryHandle, 
 		},
 	}}
 	handle.job = job
+	tasks := fs.findTasks(caller.Pid)
 	go func() {
 		defer close(job.done)
 		defer releaseCommandSlot()
 		job.err = errors.Join(job.executeRequest(ctx, directory, request), fs.client.Barrier(ctx))
 		fs.runLocked(directory.expireAttributes)
+		if containsFailure(job.err) {
+			fs.recordFailure(tasks, jobNameByOperation[request.GetOperation()], directory, string(request.GetName()), job.err)
+		}
 	}()
 	return nil
 }

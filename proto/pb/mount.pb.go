@@ -42,6 +42,7 @@ const (
 	MountOperation_MOUNT_OPERATION_POLL_COMMAND  MountOperation = 10 // MountResponse.command_output
 	// Make the descriptor's later requests refer to the directory at the relative path name, which the caller may search but not open.
 	MountOperation_MOUNT_OPERATION_ENTER_DIRECTORY MountOperation = 15
+	MountOperation_MOUNT_OPERATION_CHECK_SAVED     MountOperation = 16 // Fail with KindConflict if this mount shows unsaved changes in the file name.
 	MountOperation_MOUNT_OPERATION_GET_TOKEN       MountOperation = 20 // MountResponse.directory_token
 	// The next two start a tree job, which runs with the caller's permissions until the directory is closed.
 	MountOperation_MOUNT_OPERATION_START_COPY    MountOperation = 21 // Make name a copy of MountRequest.source.
@@ -64,6 +65,7 @@ var (
 		9:  "MOUNT_OPERATION_START_COMMAND",
 		10: "MOUNT_OPERATION_POLL_COMMAND",
 		15: "MOUNT_OPERATION_ENTER_DIRECTORY",
+		16: "MOUNT_OPERATION_CHECK_SAVED",
 		20: "MOUNT_OPERATION_GET_TOKEN",
 		21: "MOUNT_OPERATION_START_COPY",
 		22: "MOUNT_OPERATION_START_REMOVAL",
@@ -82,6 +84,7 @@ var (
 		"MOUNT_OPERATION_START_COMMAND":     9,
 		"MOUNT_OPERATION_POLL_COMMAND":      10,
 		"MOUNT_OPERATION_ENTER_DIRECTORY":   15,
+		"MOUNT_OPERATION_CHECK_SAVED":       16,
 		"MOUNT_OPERATION_GET_TOKEN":         20,
 		"MOUNT_OPERATION_START_COPY":        21,
 		"MOUNT_OPERATION_START_REMOVAL":     22,
@@ -710,7 +713,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x04size\x18\x06 \x01(\x04R\x04size\x12\x1b\n" +
 	"\tdata_path\x18\a \x01(\fR\bdataPath\x12\x14\n" +
 	"\x05retry\x18\b \x01(\tR\x05retry\x12\x18\n" +
-	"\aoutcome\x18\t \x01(\tR\aoutcome*\x99\x04\n" +
+	"\aoutcome\x18\t \x01(\tR\aoutcome*\xba\x04\n" +
 	"\x0eMountOperation\x12\x1f\n" +
 	"\x1bMOUNT_OPERATION_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18MOUNT_OPERATION_DESCRIBE\x10\x01\x12\x18\n" +
@@ -724,7 +727,8 @@ const file_mount_proto_rawDesc = "" +
 	"\x1dMOUNT_OPERATION_START_COMMAND\x10\t\x12 \n" +
 	"\x1cMOUNT_OPERATION_POLL_COMMAND\x10\n" +
 	"\x12#\n" +
-	"\x1fMOUNT_OPERATION_ENTER_DIRECTORY\x10\x0f\x12\x1d\n" +
+	"\x1fMOUNT_OPERATION_ENTER_DIRECTORY\x10\x0f\x12\x1f\n" +
+	"\x1bMOUNT_OPERATION_CHECK_SAVED\x10\x10\x12\x1d\n" +
 	"\x19MOUNT_OPERATION_GET_TOKEN\x10\x14\x12\x1e\n" +
 	"\x1aMOUNT_OPERATION_START_COPY\x10\x15\x12!\n" +
 	"\x1dMOUNT_OPERATION_START_REMOVAL\x10\x16\x12\x1c\n" +

@@ -90,6 +90,36 @@ func TestUserWithoutAKeyRunsTheDailyCommands(t *testing.T) {
 		require.Equal(t, 1, exitCode)
 		require.Regexp(t, "expected a command|does not run", output.String())
 	}
+
+	// The mount itself refuses a symbolic link that the command has not resolved.
+	var output strings.Builder
+	located.Remainder = "own/link"
+	_, err = located.RunCommand(t.Context(), []string{"du"}, &output, &output)
+	require.NoError(t, err)
+	require.Contains(t, output.String(), "permission denied")
+
+	checkTaskPermissions(t, artist)
+	checkUnsavedFrame(t, artist)
+}
+
+func checkTaskPermissions(t *testing.T, artist userShell) {
+	for script, path := range map[string]string{"cat private/open/secret": "/private", "echo 1 > shared/f": "/shared/f", "echo 1 > shared/new": "/shared/new"} {
+		result := harness.RunCommand(t, artist.newCommand("shotfs exec --mount . -- sh -c '"+script+"; true'"))
+		require.Equal(t, 1, result.ExitCode, script)
+		require.Contains(t, result.Stderr, "open of "+path+" failed")
+	}
+	artist.runScript(t, "shotfs exec --mount . -- sh -c 'cat shared/f shared/missing; ls -l . private; test -w shared/f; true' > own/output")
+}
+
+func checkUnsavedFrame(t *testing.T, artist userShell) {
+	artist.runScript(t, "mkdir own/work own/publish; echo old > own/work/a.1001.exr; ln -s ../work own/publish/beauty; ln -s .. own/publish/up")
+	require.Contains(t, artist.runScript(t, "shotfs verify own/publish --frames 1001"), "Files: 1 ")
+	for _, command := range []string{"export own/work own/exported", "verify own/publish --frames 1001"} {
+		result := harness.RunCommand(t, artist.newCommand("exec 3> own/work/a.1001.exr; echo half >&3; shotfs "+command+" 2>&1"))
+		require.Equal(t, 1, result.ExitCode, command)
+		require.Contains(t, result.Stdout, "not saved")
+	}
+	artist.runScript(t, "shotfs rm own/work/a.1001.exr/ || true; test -f own/work/a.1001.exr")
 }
 
 func TestRootIsSquashed(t *testing.T) {

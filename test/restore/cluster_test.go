@@ -35,6 +35,7 @@ func TestHistory(t *testing.T) {
 		"RecreatedDirectory": checkRecreatedDirectory,
 		"MovedDirectory":     checkMovedDirectory,
 		"Links":              checkLinks,
+		"UndoWithLinks":      checkUndoWithLinks,
 		"GrowingFile":        checkGrowingFile,
 		"Interruption":       checkInterruptedRestore,
 		"InvalidInput":       checkInvalidInput,

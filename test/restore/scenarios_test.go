@@ -144,3 +144,25 @@ func checkExpiry(w workspace) {
 	w.restorePath("frames/v1/a.exr", "--at", goodTime)
 	require.Equal(w.t, "1\n", w.readFile("frames/v1/a.exr"))
 }
+
+func checkUndoWithLinks(w workspace) {
+	w.runScript("echo 1 > scene; echo 2 > new; mv new scene; echo 3 > new; mv scene backup; mv new scene")
+	for _, expected := range []string{"2\n", "3\n"} {
+		require.Equal(w.t, []string{"replace scene"}, w.restorePath("scene"))
+		require.Equal(w.t, []string{expected, "2\n"}, []string{w.readFile("scene"), w.readFile("backup")})
+	}
+	w.runScript("mv scene renamed")
+	w.requireRefusal("was renamed", "scene")
+
+	w.runScript("echo old > frame; rm frame; for name in frame first; do echo half > new; echo whole > new; mv new $name; done")
+	w.restorePath("frame")
+	require.Equal(w.t, "old\n", w.readFile("frame"))
+	w.requireRefusal("--version", "first")
+
+	w.runScript(`mkdir work; echo a > work/a; echo b > work/b; cp -al work publish; echo c > publish/tmp; ln publish/tmp publish/d
+		mv publish/tmp publish/c; rm -r publish; echo later > work/b`)
+	require.Equal(w.t, []string{"create publish", "create publish/c"}, w.restorePath("publish/c"))
+	require.Equal(w.t, []string{"create publish/a", "create publish/b", "create publish/d"}, w.restorePath("publish"))
+	w.runScript("test publish/a -ef work/a; test publish/c -ef publish/d")
+	require.Equal(w.t, []string{"b\n", "later\n"}, []string{w.readFile("publish/b"), w.readFile("work/b")})
+}

@@ -162,7 +162,9 @@ func (t *cloneTask) visitFile(ctx context.Context) (isChanged bool, err error) {
 		return true, err
 	}
 	input, err := t.openFile(ctx, &fsclient.Entry{Link: fsclient.Link{Name: path.Base(t.sourcePath)}, Inode: t.source}, fsclient.OpenOptions{})
-	if err != nil {
+	if core.IsNotFound(err) {
+		return false, core.Errorf(core.KindNotFound, "the file was removed, or has never been saved")
+	} else if err != nil {
 		return false, err
 	}
 	defer func() { err = errors.Join(err, input.Close(ctx)) }()

@@ -16,15 +16,18 @@ import (
 )
 
 // CopyLocalTree is Export from a local path. With a path inside a mount it needs no key, since the kernel checks permissions.
-func CopyLocalTree(ctx context.Context, source, destination string, statistics *Statistics) error {
+// checkFile, unless nil, can refuse each regular file of source once it is open.
+func CopyLocalTree(ctx context.Context, source, destination string, checkFile func(context.Context, string) error, statistics *Statistics) error {
 	source, err := filepath.EvalSymlinks(source)
 	if err != nil {
 		return err
 	}
-	return exportTree(ctx, localSource{}, readLocalEntry(source), destination, statistics)
+	return exportTree(ctx, localSource{checkFile}, readLocalEntry(source), destination, statistics)
 }
 
-type localSource struct{}
+type localSource struct {
+	checkFile func(ctx context.Context, path string) error
+}
 
 func readLocalEntry(path string) exportedEntry {
 	inode, id, err := readLocalInode(path)
@@ -42,7 +45,7 @@ func (localSource) listEntries(_ context.Context, directory exportedEntry) iter.
 }
 
 // openContent takes the size and the attributes from the descriptor. Closing it fails if the content has changed since.
-func (localSource) openContent(_ context.Context, file *exportedEntry, writeAt func([]byte, int64) error) (sparseCopy, func() error, error) {
+func (s localSource) openContent(ctx context.Context, file *exportedEntry, writeAt func([]byte, int64) error) (sparseCopy, func() error, error) {
 	if file.source.GetType() != pb.FileType_FILE_TYPE_REGULAR {
 		return sparseCopy{}, nil, errDeviceFile
 	}
@@ -51,6 +54,9 @@ func (localSource) openContent(_ context.Context, file *exportedEntry, writeAt f
 		return sparseCopy{}, nil, err
 	}
 	opened, err := readOpenInode(input)
+	if err == nil && s.checkFile != nil {
+		err = s.checkFile(ctx, file.sourcePath)
+	}
 	if err != nil || opened.GetType() != pb.FileType_FILE_TYPE_REGULAR {
 		return sparseCopy{}, nil, errors.Join(cmp.Or(err, errSourceChanged), input.Close())
 	}

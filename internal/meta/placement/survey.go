@@ -24,10 +24,12 @@ type surveyBuilder struct {
 	ruleByName map[string]*pb.RuleAlignment
 	// counted are the usages whose file count already includes the file being added.
 	counted []*pb.FileUsage
+	// isAdded has the IDs of the files with several names that were added.
+	isAdded map[uint64]bool
 }
 
 func newSurveyBuilder(topology topology, ruleNames []string, revision uint64) *surveyBuilder {
-	b := &surveyBuilder{topology: topology, ruleByName: map[string]*pb.RuleAlignment{}, survey: &pb.Survey{
+	b := &surveyBuilder{topology: topology, isAdded: map[uint64]bool{}, ruleByName: map[string]*pb.RuleAlignment{}, survey: &pb.Survey{
 		PolicyRevision: revision, Locations: map[uint32]*pb.LocationUsage{},
 		Total: &pb.FileUsage{}, Misaligned: &pb.FileUsage{}, Unprotected: &pb.FileUsage{}, SiteDurability: &pb.FileUsage{},
 	}}
@@ -44,8 +46,11 @@ func (b *surveyBuilder) addFiles(files []*file) {
 		if b.topology.needsOwnerChange(f) {
 			b.survey.OwnerChangeCount++
 			b.addMisalignedPath(f)
-		} else if !f.isDirectory() {
+		} else if id := f.inode.GetId(); !f.isDirectory() && !b.isAdded[id] {
 			b.addFile(f)
+			if f.inode.GetLinkCount() > 1 {
+				b.isAdded[id] = true
+			}
 		}
 	}
 }

@@ -46,6 +46,16 @@ func CheckWritable(localPath string) error {
 	return nil // The command itself reports any other failure.
 }
 
+// CheckSaved fails if the mount shows unsaved changes in the file at localPath. A missing file and an older mount pass.
+func CheckSaved(ctx context.Context, localPath string) error {
+	directory, name := splitEntry(localPath)
+	_, err := Call(ctx, directory, &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_CHECK_SAVED, Name: []byte(name)})
+	if kind := core.GetKind(err); kind == core.KindNotFound || kind == core.KindUnsupported {
+		return nil
+	}
+	return err
+}
+
 // Locate asks the mount that contains localPath about it. The path need not
 // exist. One outside every mount gives core.KindInvalid.
 func Locate(ctx context.Context, localPath string) (*Path, error) {

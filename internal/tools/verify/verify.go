@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -59,13 +60,16 @@ type checker struct {
 	frames     FrameRange
 	onProgress func(fileCount int, byteCount uint64)
 	workers    errgroup.Group
+	rootPath   string
+	// linkedDirectories are the targets outside rootPath that were checked.
+	linkedDirectories []string
 
 	mutex  sync.Mutex
 	report Report
 }
 
 // CheckTree syncs the file or directory at path, which is inside a mount, and
-// checks it. It follows no symbolic link below path. If frames is zero, a
+// checks it. It follows symbolic links, except out of every mount. If frames is zero, a
 // sequence must have every frame from its first to its last.
 func CheckTree(ctx context.Context, path string, frames FrameRange, onProgress func(fileCount int, byteCount uint64)) (*Report, error) {
 	unreachableSite, err := mountcontrol.SyncTree(ctx, path)
@@ -80,7 +84,7 @@ func CheckTree(ctx context.Context, path string, frames FrameRange, onProgress f
 	if err != nil {
 		return nil, err
 	}
-	c := &checker{frames: frames, onProgress: onProgress, report: Report{Problems: []Problem{}, UnreachableSite: unreachableSite}}
+	c := &checker{rootPath: path, frames: frames, onProgress: onProgress, report: Report{Problems: []Problem{}, UnreachableSite: unreachableSite}}
 	c.workers.SetLimit(concurrentFileCount)
 	sequences := sequenceSet{}
 	c.checkEntry(ctx, path, info, sequences)
@@ -131,30 +135,76 @@ func (c *checker) checkEntry(ctx context.Context, path string, info fs.FileInfo,
 		return content
 	}
 	isRequired := sequences.addFile(info.Name(), c.frames)
-	if isRequired {
-		c.checkFrameSize(path, info)
+	if info.Mode()&fs.ModeSymlink != 0 {
+		if target, err := os.Stat(path); err == nil && target.IsDir() {
+			return c.checkLinkedDirectory(ctx, path)
+		}
 	}
-	if info.Mode().IsRegular() {
-		c.workers.Go(func() error {
-			c.checkContent(ctx, path, info.Size(), isRequired)
-			return nil
-		})
-	}
+	c.workers.Go(func() error {
+		c.checkFile(ctx, path, info, isRequired)
+		return nil
+	})
 	if transientNamePattern.MatchString(info.Name()) {
 		return contentNone
 	}
 	return contentFiles
 }
 
-func (c *checker) checkFrameSize(path string, info fs.FileInfo) {
-	var err error
-	if !info.Mode().IsRegular() { // A held frame is often a link to another.
-		info, err = os.Stat(path)
+// followSymlink syncs the symbolic link at path, and returns its target. That is empty if it is outside every mount.
+func (c *checker) followSymlink(ctx context.Context, path string) (targetPath string, isInTree bool, err error) {
+	if _, err := mountcontrol.Locate(ctx, path); core.GetKind(err) == core.KindInvalid {
+		return "", false, nil
 	}
-	if err != nil {
+	// The sync of the tree covers a link to a regular file beside it, as for a held frame.
+	target, _ := os.Readlink(path)
+	if info, err := os.Lstat(filepath.Join(filepath.Dir(path), target)); err != nil || !info.Mode().IsRegular() || target != filepath.Base(target) {
+		if err := mountcontrol.Sync(ctx, path); err != nil {
+			return "", false, err
+		}
+	}
+	targetPath, err = filepath.EvalSymlinks(path)
+	return targetPath, err == nil && mountcontrol.IsWithin(ctx, targetPath, c.rootPath), err
+}
+
+func (c *checker) checkLinkedDirectory(ctx context.Context, path string) treeContent {
+	targetPath, isInTree, err := c.followSymlink(ctx, path)
+	c.addError(path, err)
+	// A link to an ancestor of the tree is no part of the delivery.
+	if targetPath == "" || isInTree || slices.Contains(c.linkedDirectories, targetPath) || mountcontrol.IsWithin(ctx, c.rootPath, targetPath) {
+		return contentFiles
+	}
+	c.linkedDirectories = append(c.linkedDirectories, targetPath)
+	content, err := c.checkDirectory(ctx, path)
+	c.addError(path, err)
+	return content
+}
+
+// checkFile checks anything but a directory or a link to one.
+func (c *checker) checkFile(ctx context.Context, path string, info fs.FileInfo, isRequired bool) {
+	var err error
+	targetPath, isCheckedElsewhere := path, false
+	if info.Mode()&fs.ModeSymlink != 0 {
+		targetPath, isCheckedElsewhere, err = c.followSymlink(ctx, path)
+	}
+	if err == nil && isRequired && targetPath != "" {
+		err = mountcontrol.CheckSaved(ctx, targetPath)
+	}
+	if err == nil && (isRequired || targetPath != path) {
+		info, err = os.Stat(path) // After CheckSaved, this is the size of a saved version.
+	}
+	switch isMissing := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP); {
+	case isMissing && isRequired:
 		c.addProblem(KindMissing, path, err.Error())
-	} else if info.Mode().IsRegular() && info.Size() == 0 {
-		c.addProblem(KindEmpty, path, "")
+	case isMissing:
+	case err != nil:
+		c.addError(path, err)
+	case info.Mode().IsRegular():
+		if isRequired && info.Size() == 0 {
+			c.addProblem(KindEmpty, path, "")
+		}
+		if targetPath != "" && !isCheckedElsewhere {
+			c.checkContent(ctx, path, targetPath, info.Size(), isRequired)
+		}
 	}
 }
 
@@ -197,9 +247,9 @@ func (c *checker) checkDirectory(ctx context.Context, path string) (treeContent,
 }
 
 // checkContent skips a file that has been removed since it was listed, unless isRequired.
-func (c *checker) checkContent(ctx context.Context, path string, size int64, isRequired bool) {
-	request := &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_VERIFY, Name: []byte(filepath.Base(path))}
-	_, err := mountcontrol.Call(ctx, filepath.Dir(path), request)
+func (c *checker) checkContent(ctx context.Context, path, targetPath string, size int64, isRequired bool) {
+	request := &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_VERIFY, Name: []byte(filepath.Base(targetPath))}
+	_, err := mountcontrol.Call(ctx, filepath.Dir(targetPath), request)
 	if !isRequired && (core.GetKind(err) == core.KindNotFound || errors.Is(err, fs.ErrNotExist)) {
 		return
 	}

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """C2: `shotfs exec` exits with 0 and names nothing after a descendant's `shotfs cp` failed to read and save a frame.
 
 --control uses cp(1).

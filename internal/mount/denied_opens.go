@@ -1,0 +1,91 @@
+// The kernel checks permissions, so the mount gets no request for an open that fails with EACCES. It does get the
+// lookup of the file, and a GETATTR of a directory before the kernel refuses it. For a task, this file repeats the check there.
+
+package mount
+
+import (
+	"path"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
+	"github.com/tallowmere/shotfs/proto/pb"
+)
+
+// bytecodeDirectoryName is where Python tries to cache every module that it imports, and expects to be refused.
+const bytecodeDirectoryName = "__pycache__"
+
+var accessByOpenMode = map[uint64]uint32{unix.O_RDONLY: unix.R_OK, unix.O_WRONLY: unix.W_OK, unix.O_RDWR: unix.R_OK | unix.W_OK}
+
+// findRestrictedInode returns the attributes of the node nodeID if caller may be in a task and may lack access to it. It reads nothing from /proc.
+func (fs *fileSystem) findRestrictedInode(caller fuse.Caller, nodeID uint64, access uint32) (inode *pb.Inode) {
+	if caller.Uid == 0 {
+		return nil
+	}
+	fs.runLocked(func() {
+		if n := fs.nodes[nodeID]; n != nil && len(fs.tasksByProcess) > 0 && n.name != bytecodeDirectoryName {
+			inode = n.attributes
+		}
+	})
+	if inode == nil || (core.Credentials{UID: caller.Uid, GIDs: []uint32{caller.Gid}}).HasAccess(inode, access) {
+		return nil
+	}
+	return inode
+}
+
+// readFileOpenFlags returns false unless thread is opening a file for its content.
+func readFileOpenFlags(thread uint32) (flags uint64, isOpening bool) {
+	flags, isOpening = proc.ReadOpenFlags(thread)
+	return flags, isOpening && flags&(unix.O_PATH|unix.O_DIRECTORY) == 0
+}
+
+func (fs *fileSystem) recordDenial(caller fuse.Caller, inode *pb.Inode, access uint32, n *node, name string) {
+	if fs.getCredentials(caller).HasAccess(inode, access) {
+		return
+	}
+	if tasks := fs.findTasks(caller.Pid); len(tasks) > 0 {
+		fs.recordFailure(tasks, "open", n, name, core.Errorf(core.KindPermission, "permission denied for uid %d", caller.Uid))
+	}
+}
+
+func (fs *fileSystem) recordDeniedSearch(caller fuse.Caller, n *node) {
+	if n.directory == nil {
+		return
+	}
+	if inode := fs.findRestrictedInode(caller, n.id, unix.X_OK); inode != nil {
+		if _, isOpening := readFileOpenFlags(caller.Pid); isOpening {
+			fs.recordDenial(caller, inode, unix.X_OK, n, "")
+		}
+	}
+}
+
+// recordDeniedOpen follows a lookup that was answered with status.
+func (fs *fileSystem) recordDeniedOpen(caller fuse.Caller, request entryRequest, status fuse.Status) {
+	if status == fuse.ENOENT {
+		fs.recordDeniedCreation(caller, request)
+	}
+	if !status.Ok() || request.out.Mode&unix.S_IFMT != unix.S_IFREG {
+		return
+	}
+	inode := fs.findRestrictedInode(caller, request.out.NodeId, unix.R_OK|unix.W_OK)
+	if inode == nil {
+		return
+	}
+	if flags, isOpening := readFileOpenFlags(caller.Pid); isOpening && flags&unix.O_EXCL == 0 {
+		fs.recordDenial(caller, inode, accessByOpenMode[flags&unix.O_ACCMODE], request.parent, request.name)
+	}
+}
+
+func (fs *fileSystem) recordDeniedCreation(caller fuse.Caller, request entryRequest) {
+	if fs.findRestrictedInode(caller, request.parent.id, unix.W_OK) == nil {
+		return
+	}
+	if call := proc.WaitForCall(caller.Pid); call.Operation != proc.NameOpen || path.Base(call.GetLastPath()) != request.name {
+		return
+	}
+	if parent, err := fs.client.Meta().GetInode(fs.ctx, request.parent.inode); err == nil { // The kernel too refreshes it before it refuses.
+		fs.recordDenial(caller, parent, unix.W_OK, request.parent, request.name)
+	}
+}
