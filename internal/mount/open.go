@@ -99,7 +99,12 @@ func (o *openFile) countHandles(predicate func(*fileHandle) bool) int {
 func (h *fileHandle) isActiveWriter() bool { return h.isWriter && !h.isClosed }
 
 func (h *fileHandle) mayStillWrite() bool {
-	return h.isActiveWriter() || h.outlivesClose && !h.isReleased
+	return h.isActiveWriter() || h.outlivesClose && h.mayStillSave()
+}
+
+// mayStillSave also covers a RELEASE that is saving stores.
+func (h *fileHandle) mayStillSave() bool {
+	return h.isWriter && (!h.isReleased || h.isUnsaved(h.author.storeCount))
 }
 
 func (h *fileHandle) canOverwrite() bool { return h.isWriter && !h.isAppender }
@@ -353,17 +358,16 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 func (fs *fileSystem) waitForClosedWriters(n *node) {
 	ctx, cancel := context.WithTimeout(fs.ctx, releaseTimeout)
 	defer cancel()
-	isUnreleased := func(handle *fileHandle) bool { return handle.isWriter && !handle.isReleased }
 	var draft *openFile
 	if fs.waitForHandles(ctx, func() bool {
 		draft = n.getDraft()
-		return draft == nil || draft.failure != nil || draft.allowsAccess(accessWrite) || draft.countHandles(isUnreleased) == 0
+		return draft == nil || draft.failure != nil || draft.allowsAccess(accessWrite) || draft.countHandles((*fileHandle).mayStillSave) == 0
 	}) == nil {
 		return
 	}
 	fs.runLocked(func() {
 		for handle := range draft.handles {
-			handle.outlivesClose = isUnreleased(handle)
+			handle.outlivesClose = handle.mayStillSave()
 		}
 	})
 }
