@@ -376,7 +376,7 @@ func (fs *fileSystem) waitForClosedWriters(n *node) {
 // returns the entry to open, or errUnsuitableNode.
 func (fs *fileSystem) joinOpenFile(handle *fileHandle, thread uint32, n *node, access accessMode) (*fsclient.Entry, error) {
 	isInherited := access == accessTruncate && fs.hasInheritedDraft(thread, n)
-	ownsEveryReader := access != accessRead && fs.ownsEveryReader(thread, n)
+	ownsOnlyReader := access != accessRead && fs.ownsOnlyReader(thread, n)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	r := fs.retriesByThread[thread]
@@ -392,8 +392,8 @@ func (fs *fileSystem) joinOpenFile(handle *fileHandle, thread uint32, n *node, a
 	case n.diverged || n.awaitsTruncation && access != accessTruncate:
 	case n.open == nil && (access == accessRead || isRepeated || isPrivate):
 		return n.entry, nil
-	case n.open != nil && isRepeated && ownsEveryReader && n.open.lockFile == nil:
-		return n.entry, nil // The reader reopens its descriptor for writing.
+	case n.open != nil && isRepeated && len(n.open.handles) == 1 && ownsOnlyReader && n.open.lockFile == nil:
+		return n.entry, nil // The only reader reopens its descriptor for writing.
 	}
 	return nil, errUnsuitableNode
 }

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 	"time"
 
@@ -87,23 +86,21 @@ func isReopeningDescriptor(thread uint32) bool {
 	return strings.HasPrefix(path, "/dev/") || strings.HasPrefix(path, "/proc/")
 }
 
-// ownsEveryReader reports whether the process of thread has opened, or may have inherited, each handle of n.
-func (fs *fileSystem) ownsEveryReader(thread uint32, n *node) bool {
-	var openerThreads []uint32
+// ownsOnlyReader reports whether n has one handle, a reader that the process of thread has opened or may have inherited.
+func (fs *fileSystem) ownsOnlyReader(thread uint32, n *node) bool {
+	var reader *fileHandle
 	fs.runLocked(func() {
-		if r := fs.retriesByThread[thread]; r != nil && n.open != nil && !n.open.isDraft {
+		if fs.retriesByThread[thread] != nil && n.open != nil && !n.open.isDraft && len(n.open.handles) == 1 {
 			for handle := range n.open.handles {
-				openerThreads = append(openerThreads, handle.openerThread)
+				reader = handle
 			}
 		}
 	})
-	return len(openerThreads) > 0 && !slices.ContainsFunc(openerThreads, func(openerThread uint32) bool {
-		opener, process := proc.GetProcessID(openerThread), proc.GetProcessID(thread)
-		if opener == 0 { // It has exited.
-			return len(openerThreads) > 1
-		}
-		return opener != process && !proc.HasAncestor(process, opener)
-	})
+	if reader == nil {
+		return false
+	}
+	opener, process := proc.GetProcessID(reader.openerThread), proc.GetProcessID(thread)
+	return opener == 0 || opener == process || proc.HasAncestor(process, opener) // Zero means that it has exited.
 }
 
 // needsPrivateNode reports whether thread opens entry with O_PATH while it has readers. Samba then reopens it, possibly for writing.
