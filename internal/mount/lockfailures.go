@@ -44,8 +44,10 @@ func (fs *fileSystem) recordFailedUnlock(open *openFile, holder lockHolder, caus
 		return
 	}
 	for handle := range open.handles {
-		if _, isLocker := handle.lockHolders[holder]; handle.hasUnsavedOverwrite() && (isLocker || len(handle.lockHolders) == 0) {
+		if _, isLocker := handle.lockHolders[holder]; isLocker && handle.hasUnsavedOverwrite() {
 			handle.failure = cause
+		} else if len(handle.lockHolders) == 0 && handle.hasUnsavedOverwrite() {
+			handle.failure = cmp.Or(handle.failure, errUnreportedDrop)
 		}
 	}
 }
