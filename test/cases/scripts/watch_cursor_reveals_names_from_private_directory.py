@@ -29,8 +29,11 @@ def check_resumed_watch():
         if not IS_CONTROL:
             os.rename(mount + "/private/shot", mount + "/shot")
         write_file(mount + "/last", b"")
-        paths = {event.get("path") for event in read_events(mount, lambda event: event.get("path") == "/last", "--cursor", cursor)}
-        check_promise("/shot/hero_dies.mov" not in paths and (IS_CONTROL or "/shot/manifest.json" in paths), f"the watch printed {paths}")
+        # Without --match, the event of a directory's arrival stands for its content.
+        for flags, arrival in (((), "/shot"), (("--match", "**"), "/shot/manifest.json")):
+            paths = {event.get("path", "") for event in read_events(mount, lambda event: event.get("path") == "/last", "--cursor", cursor, *flags)}
+            is_revealed = any("hero_dies" in path or path.startswith("/private/") for path in paths)
+            check_promise(not is_revealed and (IS_CONTROL or arrival in paths), f"the watch with {flags} printed {paths}")
 
 
 run_case(check_resumed_watch)
