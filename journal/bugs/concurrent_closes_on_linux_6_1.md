@@ -6,3 +6,7 @@
 - **Fix:** Writes reach the draft during their call. For mapped stores the mount closes a descriptor of its own, which waits on every kernel.
 - **Test:** `CloseOfCopyRacesWithLastClose`, `RecordLocksLoseNoUpdate` and `SavesHaveMappedPagesInFlight`, with `test/kernels/run.sh`.
 - **Cost:** See [the writeback cache](../draft-authorship.md#the-writeback-cache).
+
+Those three passed once on Linux 6.1.197, among 35 subtests. An earlier run, which shared its cores with other tests, failed two: one close
+timed out without an answer from the meta node, and `LockedRewritesKeepEveryByte` got EIO from an unlock and was not repeated there.
+`TestWrites` has no result on that kernel: I stopped one run, and in another the cluster did not start, because its requests to the bucket timed out.
