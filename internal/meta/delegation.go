@@ -3,6 +3,8 @@ package meta
 import (
 	"context"
 
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/internal/rpc/delegation"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -10,8 +12,27 @@ import (
 
 func (s *server) newDelegationService() *delegation.Service {
 	return &delegation.Service{
-		Table: &s.delegations, ConfirmLeadership: s.group.ConfirmLeadership, OpenLeaderStream: s.openDelegationStream,
-		IsConfined: func(ctx context.Context) bool { return transport.GetPeerIdentity(ctx).Subtree != "" },
+		Table: &s.delegations, ConfirmLeadership: s.group.ConfirmLeadership, OpenLeaderStream: s.openDelegationStream, GetAuthorizer: s.getDelegationAuthorizer,
+	}
+}
+
+// getDelegationAuthorizer passes no barrier: a needless refusal only makes the mount ask again.
+func (s *server) getDelegationAuthorizer(ctx context.Context) delegation.AuthorizeFunc {
+	identity := transport.GetPeerIdentity(ctx)
+	if identity.Subtree == "" {
+		return nil
+	}
+	return func(names []*pb.Link) ([]bool, error) {
+		isAllowedByIndex := make([]bool, len(names))
+		if s.getClusterVersion() < core.ClusterVersion4 { // An older leader would not recall the keys of a confined session.
+			return isAllowedByIndex, nil
+		}
+		return isAllowedByIndex, s.readLocal(func(view *namespace.View, _ uint64) error {
+			for index, name := range names {
+				isAllowedByIndex[index] = authorizer{view: view, identity: identity}.checkTraversal(name.GetParent(), name.GetName()) == nil
+			}
+			return nil
+		})
 	}
 }
 

@@ -17,6 +17,7 @@ const kernelTimeoutMargin = 40 * time.Millisecond
 func (fs *fileSystem) holdDelegations(ctx context.Context) {
 	fs.delegations.Run(ctx, delegation.HolderOptions{
 		OpenSession: fs.client.Meta().OpenDelegationSession, PassBarrier: fs.client.Barrier, OnRecall: fs.recallDirectories,
+		IsConfined: fs.endpoint.Identity().Subtree != "",
 	})
 }
 

@@ -31,6 +31,7 @@ type DelegationRequest struct {
 	// Further keys given up, by their position among the session's recalled keys, from 1.
 	AcknowledgedPositions []uint64 `protobuf:"varint,4,rep,packed,name=acknowledged_positions,json=acknowledgedPositions,proto3" json:"acknowledged_positions,omitempty"`
 	ReleasedKeys          []uint64 `protobuf:"fixed64,5,rep,packed,name=released_keys,json=releasedKeys,proto3" json:"released_keys,omitempty"` // Keys given up without a recall.
+	Names                 []*Link  `protobuf:"bytes,6,rep,name=names,proto3" json:"names,omitempty"`                                            // What each of keys is the hash of. A certificate with a subtree gets no key without it.
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -100,6 +101,13 @@ func (x *DelegationRequest) GetReleasedKeys() []uint64 {
 	return nil
 }
 
+func (x *DelegationRequest) GetNames() []*Link {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type DelegationResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	RecalledKeys []uint64               `protobuf:"fixed64,1,rep,packed,name=recalled_keys,json=recalledKeys,proto3" json:"recalled_keys,omitempty"` // These take effect before the renewal.
@@ -157,13 +165,14 @@ var File_delegation_proto protoreflect.FileDescriptor
 
 const file_delegation_proto_rawDesc = "" +
 	"\n" +
-	"\x10delegation.proto\x12\tshotfs.v1\"\xc8\x01\n" +
+	"\x10delegation.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\xef\x01\n" +
 	"\x11DelegationRequest\x12\x14\n" +
 	"\x05renew\x18\x01 \x01(\bR\x05renew\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12-\n" +
 	"\x12acknowledged_count\x18\x03 \x01(\x04R\x11acknowledgedCount\x125\n" +
 	"\x16acknowledged_positions\x18\x04 \x03(\x04R\x15acknowledgedPositions\x12#\n" +
-	"\rreleased_keys\x18\x05 \x03(\x06R\freleasedKeys\"^\n" +
+	"\rreleased_keys\x18\x05 \x03(\x06R\freleasedKeys\x12%\n" +
+	"\x05names\x18\x06 \x03(\v2\x0f.shotfs.v1.LinkR\x05names\"^\n" +
 	"\x12DelegationResponse\x12#\n" +
 	"\rrecalled_keys\x18\x01 \x03(\x06R\frecalledKeys\x12#\n" +
 	"\rrenewed_index\x18\x02 \x01(\x04R\frenewedIndex2\xa7\x01\n" +
@@ -188,17 +197,19 @@ var file_delegation_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_delegation_proto_goTypes = []any{
 	(*DelegationRequest)(nil),  // 0: shotfs.v1.DelegationRequest
 	(*DelegationResponse)(nil), // 1: shotfs.v1.DelegationResponse
+	(*Link)(nil),               // 2: shotfs.v1.Link
 }
 var file_delegation_proto_depIdxs = []int32{
-	0, // 0: shotfs.v1.Delegation.Hold:input_type -> shotfs.v1.DelegationRequest
-	0, // 1: shotfs.v1.Delegation.HoldForMounts:input_type -> shotfs.v1.DelegationRequest
-	1, // 2: shotfs.v1.Delegation.Hold:output_type -> shotfs.v1.DelegationResponse
-	1, // 3: shotfs.v1.Delegation.HoldForMounts:output_type -> shotfs.v1.DelegationResponse
-	2, // [2:4] is the sub-list for method output_type
-	0, // [0:2] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: shotfs.v1.DelegationRequest.names:type_name -> shotfs.v1.Link
+	0, // 1: shotfs.v1.Delegation.Hold:input_type -> shotfs.v1.DelegationRequest
+	0, // 2: shotfs.v1.Delegation.HoldForMounts:input_type -> shotfs.v1.DelegationRequest
+	1, // 3: shotfs.v1.Delegation.Hold:output_type -> shotfs.v1.DelegationResponse
+	1, // 4: shotfs.v1.Delegation.HoldForMounts:output_type -> shotfs.v1.DelegationResponse
+	3, // [3:5] is the sub-list for method output_type
+	1, // [1:3] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_delegation_proto_init() }
@@ -206,6 +217,7 @@ func file_delegation_proto_init() {
 	if File_delegation_proto != nil {
 		return
 	}
+	file_common_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -21,7 +21,7 @@ func (s *clientStream) sendRequest(request *pb.DelegationRequest) error {
 
 // receiveResponses reports a renewal only after onRecall has returned for all that preceded it.
 // previousCount is the number of keys that the session recalled before keys.
-func (s *clientStream) receiveResponses(renewedIndexes chan<- uint64, onRecall func(keys []Key, previousCount uint64) error) error {
+func (s *clientStream) receiveResponses(renewedIndexes chan<- uint64, onRecall func(keys []keyHash, previousCount uint64) error) error {
 	var recalledCount uint64
 	for {
 		response, err := s.stream.Recv()

@@ -67,7 +67,7 @@ var frameKey = MakeNameKey(core.RootInode, "frame")
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Hour) }) // The fake clock stops with the test.
-		f := &fixture{t: t, service: &Service{Table: &Table{}}}
+		f := &fixture{t: t, service: &Service{Table: &Table{}, GetAuthorizer: func(context.Context) AuthorizeFunc { return nil }}}
 		f.service.ConfirmLeadership = func(ctx context.Context) (uint64, uint64, error) {
 			f.confirmationCount.Add(1)
 			return 1, 1 + f.term.Load(), core.Sleep(ctx, time.Duration(f.confirmationDelay.Load()))
@@ -204,12 +204,13 @@ func TestGrantsDoNotSurviveTheirTerm(t *testing.T) {
 func TestFullSessionIsReplaced(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		first := f.waitForGrant(MakeInodeKey(2))
-		for key := range Key(2 * maxSessionKeyCount) {
-			f.holder.AcquireGrant(key)
+		for inode := range core.InodeID(2 * maxSessionKeyCount) {
+			f.holder.AcquireGrant(MakeInodeKey(inode))
 		}
 		f.waitForGrant(frameKey)
 		require.False(t, first.IsValid())
-		err := f.service.relay.table.applyRequest(newSession(), &pb.DelegationRequest{Keys: make([]Key, maxSessionKeyCount+1)})
+		keys := make([]keyHash, maxSessionKeyCount+1)
+		err := f.service.relay.table.applyRequest(newSession(), &pb.DelegationRequest{Keys: keys}, keys)
 		require.Equal(t, core.KindTooLarge, core.GetKind(err))
 	})
 }

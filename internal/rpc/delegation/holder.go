@@ -12,6 +12,7 @@ import (
 // Grant is the delegation of one key. What a read that began after AcquireGrant
 // returned it says about that key is current while the lease and the grant are valid.
 type Grant struct {
+	key       Key
 	isActive  bool // Guarded by Holder.mutex.
 	isRevoked atomic.Bool
 }
@@ -33,8 +34,8 @@ type Holder struct {
 	isAwaited chan struct{} // Has an element if WaitForGrants needs a renewal.
 
 	mutex                sync.Mutex
-	grants               map[Key]*Grant
-	unrequested          map[Key]*Grant
+	grants               map[keyHash]*Grant
+	unrequested          map[keyHash]*Grant
 	unrequestedActivated chan struct{} // Closed once the grants that are now unrequested are active.
 }
 
@@ -44,7 +45,7 @@ func NewHolder() *Holder {
 		unrequestedActivated: make(chan struct{}),
 		isAwaited:            make(chan struct{}, 1),
 		isUsed:               make(chan struct{}, 1),
-		grants:               map[Key]*Grant{}, unrequested: map[Key]*Grant{},
+		grants:               map[keyHash]*Grant{}, unrequested: map[keyHash]*Grant{},
 	}
 }
 
@@ -76,15 +77,16 @@ func (h *Holder) readLease() (remaining time.Duration, index uint64) {
 
 // AcquireGrant returns the grant of key. If there is none yet it returns nil, and the next renewal requests it.
 func (h *Holder) AcquireGrant(key Key) *Grant {
+	hash := key.computeHash()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	grant := h.grants[key]
-	if grant != nil && grant.isActive {
+	grant := h.grants[hash]
+	if grant != nil && grant.isActive && grant.key == key {
 		return grant
 	}
 	if grant == nil && len(h.grants) < maxSessionKeyCount {
-		grant = &Grant{}
-		h.grants[key], h.unrequested[key] = grant, grant
+		grant = &Grant{key: key}
+		h.grants[hash], h.unrequested[hash] = grant, grant
 	}
 	return nil
 }
@@ -109,18 +111,18 @@ func (h *Holder) WaitForGrants(ctx context.Context) error {
 }
 
 // takeUnrequestedGrants also returns a channel for the caller to close once they are active.
-func (h *Holder) takeUnrequestedGrants() (map[Key]*Grant, chan<- struct{}, error) {
+func (h *Holder) takeUnrequestedGrants() (map[keyHash]*Grant, chan<- struct{}, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if len(h.grants) == maxSessionKeyCount {
 		return nil, nil, core.Errorf(core.KindTooLarge, "the session has reached its limit of %d keys", maxSessionKeyCount)
 	}
 	grants, activated := h.unrequested, h.unrequestedActivated
-	h.unrequested, h.unrequestedActivated = map[Key]*Grant{}, make(chan struct{})
+	h.unrequested, h.unrequestedActivated = map[keyHash]*Grant{}, make(chan struct{})
 	return grants, activated, nil
 }
 
-func (h *Holder) activateGrants(grants map[Key]*Grant) {
+func (h *Holder) activateGrants(grants map[keyHash]*Grant) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, grant := range grants {
@@ -128,16 +130,18 @@ func (h *Holder) activateGrants(grants map[Key]*Grant) {
 	}
 }
 
-func (h *Holder) revokeGrants(keys []Key) {
+func (h *Holder) revokeGrants(hashes []keyHash) (revoked []Key) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for _, key := range keys {
-		if grant := h.grants[key]; grant != nil {
+	for _, hash := range hashes {
+		if grant := h.grants[hash]; grant != nil {
 			grant.isRevoked.Store(true)
-			delete(h.grants, key)
-			delete(h.unrequested, key)
+			delete(h.grants, hash)
+			delete(h.unrequested, hash)
+			revoked = append(revoked, grant.key)
 		}
 	}
+	return revoked
 }
 
 func (h *Holder) revokeAllGrants() {

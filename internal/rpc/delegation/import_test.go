@@ -15,5 +15,8 @@ func TestImportRecallsTheKeysOfPackedAndVersion2Records(t *testing.T) {
 	records := []*pb.Record{{Body: body}, {Effects: []*pb.Effect{{Inode: 8}}}}
 	var changes changeSet
 	changes.addCommand(&pb.Command{Step: &pb.Command_Import{Import: &pb.ImportCommand{Records: records}}})
-	require.Equal(t, []Key{MakeInodeKey(7), MakeInodeKey(8)}, changes.keys)
+	var expected changeSet
+	expected.addKey(MakeInodeKey(7))
+	expected.addKey(MakeInodeKey(8))
+	require.Equal(t, expected, changes)
 }

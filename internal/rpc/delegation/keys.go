@@ -13,6 +13,7 @@
 package delegation
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"time"
 
@@ -32,15 +33,34 @@ const (
 	maxSessionKeyCount = 1 << 16
 )
 
-// Key is the hash of a name or of an inode. A collision causes only a needless recall.
-type Key = uint64
+// Key identifies what a delegation covers.
+type Key struct {
+	inode core.InodeID
+	name  string
+}
+
+// keyHash stands for a Key in messages and tables. A collision there causes only a needless recall.
+type keyHash = uint64
+
+func (k Key) appendEncoding(buffer []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(buffer, uint64(k.inode)), k.name...)
+}
+
+func (k Key) computeHash() keyHash {
+	var buffer [8 + core.MaxNameLength]byte
+	return xxhash.Sum64(k.appendEncoding(buffer[:0]))
+}
+
+// computeSecureHash is for confined sessions. A client could choose a name whose computeHash equals that of any other Key.
+func (k Key) computeSecureHash() keyHash {
+	var buffer [8 + core.MaxNameLength]byte
+	digest := sha256.Sum256(k.appendEncoding(buffer[:0]))
+	return binary.BigEndian.Uint64(digest[:])
+}
 
 // MakeNameKey returns the key that covers which inode, if any, name in parent refers
 // to. Together with the key of that inode it covers a file's version and attributes.
-func MakeNameKey(parent core.InodeID, name string) Key {
-	var buffer [8 + core.MaxNameLength]byte
-	return xxhash.Sum64(append(binary.BigEndian.AppendUint64(buffer[:0], uint64(parent)), name...))
-}
+func MakeNameKey(parent core.InodeID, name string) Key { return Key{inode: parent, name: name} }
 
 // MakeInodeKey returns the key that covers changes which address a file by its inode.
 // It does not cover those made through another name of a hard-linked file.
@@ -49,23 +69,28 @@ func MakeInodeKey(inode core.InodeID) Key { return MakeNameKey(inode, "") }
 // MakeEntriesKey returns the key that covers every name in directory, and so its modification time.
 func MakeEntriesKey(directory core.InodeID) Key { return MakeNameKey(directory, "/") }
 
-// changeSet is what a command may change. It follows from the command alone, so it
+// changeSet is the set of keys that a command may change. It follows from the command alone, so it
 // does not depend on the commands that are still in flight.
 type changeSet struct {
-	keys      []Key
+	keys      []keyHash
 	coversAll bool
+}
+
+func (s *changeSet) addKey(key Key) {
+	s.keys = append(s.keys, key.computeHash(), key.computeSecureHash())
 }
 
 func (s *changeSet) addLink(link *pb.Link) {
 	if link != nil {
 		parent := core.InodeID(link.GetParent())
-		s.keys = append(s.keys, MakeNameKey(parent, string(link.GetName())), MakeEntriesKey(parent))
+		s.addKey(MakeNameKey(parent, string(link.GetName())))
+		s.addKey(MakeEntriesKey(parent))
 	}
 }
 
 func (s *changeSet) addInode(inode uint64) {
 	if inode != 0 {
-		s.keys = append(s.keys, MakeInodeKey(core.InodeID(inode)))
+		s.addKey(MakeInodeKey(core.InodeID(inode)))
 	}
 }
 
@@ -132,8 +157,8 @@ func (s *changeSet) addMutation(mutation *pb.Mutation) {
 		s.addLocationChanges(operation.AddLocations.GetChanges())
 	case *pb.Mutation_DropLocations:
 		s.addLocationChanges(operation.DropLocations.GetChanges())
-	case *pb.Mutation_ReserveName, *pb.Mutation_SetLock, *pb.Mutation_Flush, *pb.Mutation_GrantLease, *pb.Mutation_EndLease,
-		*pb.Mutation_ExpireSaveOutcomes,
+	case *pb.Mutation_ReserveName, *pb.Mutation_SetLock, *pb.Mutation_GrantLease, *pb.Mutation_EndLease, *pb.Mutation_ExpireSaveOutcomes,
+		*pb.Mutation_Flush,
 		*pb.Mutation_SetOwner, *pb.Mutation_SetNodeState, *pb.Mutation_ExpireVersions, *pb.Mutation_AcknowledgeDeletions, *pb.Mutation_SetLocalValue:
 	case *pb.Mutation_AddDeferredCopies:
 		for _, deferred := range mutation.GetAddDeferredCopies().GetCopies() {

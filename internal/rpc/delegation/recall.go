@@ -16,7 +16,7 @@ const regrantDelay = MaxRecallDuration + 100*time.Millisecond
 
 // recall is the recall of one key from all its holders.
 type recall struct {
-	key         Key
+	key         keyHash
 	startTime   time.Time
 	holderCount int      // Of those that may still use the key.
 	callbacks   []func() // They run when holderCount reaches zero.
@@ -106,14 +106,15 @@ func (t *Table) startRecalls(addChanges func(*changeSet), onDone func()) (isPend
 }
 
 // recallKeyLocked returns the recall of key, or nil if it has had no holder recently.
-func (t *Table) recallKeyLocked(key Key) *recall {
+func (t *Table) recallKeyLocked(key keyHash) *recall {
 	if len(t.sessionsByKey[key]) == 0 {
 		return t.recallsByKey[key]
 	}
 	started := &recall{key: key, startTime: time.Now()}
 	t.recallsByKey[key], t.recallQueue = started, append(t.recallQueue, started)
 	for _, holder := range t.sessionsByKey[key] {
-		holder.sendRecall(key)
+		holder.sendRecall(holder.keys[key])
+		delete(holder.keys, key)
 		if started.startTime.Before(holder.expiryTime) {
 			started.holderCount++
 			holder.unacknowledged = append(holder.unacknowledged, sessionRecall{started, holder.recalledCount, holder.expiryTime})

@@ -34,7 +34,7 @@ type sharedRenewal struct {
 
 // openRelay returns once the leader has accepted the session. The relay runs until that ends.
 func openRelay(openStream func(context.Context) (pb.Delegation_HoldForMountsClient, error)) (*relay, error) {
-	r := &relay{table: Table{unreportedKeys: map[Key]bool{}}, renewedIndexes: make(chan uint64, 1)}
+	r := &relay{table: Table{unreportedKeys: map[keyHash]bool{}}, renewedIndexes: make(chan uint64, 1)}
 	r.lifetime, r.endLifetime = context.WithCancelCause(context.Background())
 	defer r.startTimeout().Stop()
 	stream, err := openStream(r.lifetime)
@@ -122,10 +122,10 @@ func (r *relay) sendRenewal(renewal *sharedRenewal) error {
 
 // receiveResponses acknowledges each key by itself, so that a silent mount delays only the keys that it holds.
 func (r *relay) receiveResponses() error {
-	return r.stream.receiveResponses(r.renewedIndexes, func(keys []Key, previousCount uint64) error {
+	return r.stream.receiveResponses(r.renewedIndexes, func(keys []keyHash, previousCount uint64) error {
 		for offset, key := range keys {
 			acknowledge := func() { r.addAcknowledgment(previousCount + uint64(offset) + 1) }
-			if !r.table.startRecalls(func(changes *changeSet) { changes.keys = []Key{key} }, acknowledge) {
+			if !r.table.startRecalls(func(changes *changeSet) { changes.keys = []keyHash{key} }, acknowledge) {
 				acknowledge()
 			}
 		}

@@ -3,9 +3,7 @@ package delegation
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,6 +32,8 @@ type HolderOptions struct {
 	PassBarrier func(ctx context.Context) error
 	// OnRecall runs after the grants of keys are revoked and before the meta node is told so.
 	OnRecall func(keys []Key)
+	// IsConfined means that the client's certificate has a subtree.
+	IsConfined bool
 }
 
 // Run holds one session after another until ctx ends.
@@ -89,9 +89,8 @@ func (h *Holder) runSession(ctx context.Context, options HolderOptions) error {
 }
 
 func (s *holderSession) receiveResponses() error {
-	return s.stream.receiveResponses(s.renewedIndexes, func(keys []Key, previousCount uint64) error {
-		s.holder.revokeGrants(keys)
-		s.options.OnRecall(keys)
+	return s.stream.receiveResponses(s.renewedIndexes, func(keys []keyHash, previousCount uint64) error {
+		s.options.OnRecall(s.holder.revokeGrants(keys))
 		return s.stream.sendRequest(&pb.DelegationRequest{AcknowledgedCount: previousCount + uint64(len(keys))})
 	})
 }
@@ -128,7 +127,14 @@ func (s *holderSession) renewLease(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.stream.sendRequest(&pb.DelegationRequest{Renew: true, Keys: slices.Collect(maps.Keys(grants))}); err != nil {
+	request := &pb.DelegationRequest{Renew: true}
+	for hash, grant := range grants {
+		request.Keys = append(request.Keys, hash)
+		if s.options.IsConfined {
+			request.Names = append(request.Names, &pb.Link{Parent: uint64(grant.key.inode), Name: []byte(grant.key.name)})
+		}
+	}
+	if err := s.stream.sendRequest(request); err != nil {
 		return err
 	}
 	if err := s.options.PassBarrier(ctx); err != nil {

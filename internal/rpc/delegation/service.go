@@ -27,9 +27,8 @@ type Service struct {
 	// OpenLeaderStream calls HoldForMounts at the leader, which may be this node, and receives
 	// the first response. The stream must end with ctx, and once another node leads.
 	OpenLeaderStream func(ctx context.Context) (pb.Delegation_HoldForMountsClient, error)
-	// IsConfined, unless nil, reports whether the caller in ctx may see only a subtree. It gets no
-	// key: a recall tells that a name changes, and a key does not show which name it stands for.
-	IsConfined func(ctx context.Context) bool
+	// GetAuthorizer returns nil unless the certificate of the caller in ctx has a subtree.
+	GetAuthorizer func(ctx context.Context) AuthorizeFunc
 
 	opening singleflight.Group
 	relay   *relay // Used only by the calls of opening.
@@ -47,9 +46,14 @@ func (s *Service) Hold(stream pb.Delegation_HoldServer) error {
 		return err
 	}
 	current := opened.(*relay)
-	holder := newSession()
-	holder.refusesKeys = s.IsConfined != nil && s.IsConfined(stream.Context())
-	return serveSession(current.lifetime, stream, holder, &current.table, current.confirmRenewal)
+	ctx, authorize := current.lifetime, s.GetAuthorizer(stream.Context())
+	if authorize != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, maxConfinedSessionDuration,
+			core.Errorf(core.KindTooLarge, "the session has reached its limit of %v", maxConfinedSessionDuration))
+		defer cancel()
+	}
+	return serveSession(ctx, stream, &current.table, current.confirmRenewal, authorize)
 }
 
 // HoldForMounts serves the session of one relay.
@@ -69,7 +73,7 @@ func (s *Service) HoldForMounts(stream pb.Delegation_HoldForMountsServer) error 
 	if _, err := confirmRenewal(stream.Context()); err != nil {
 		return err
 	}
-	return serveSession(stream.Context(), stream, newSession(), s.Table, confirmRenewal)
+	return serveSession(stream.Context(), stream, s.Table, confirmRenewal, nil)
 }
 
 // confirmFunc returns a Raft index after which every change recalls the keys that were in the table before the call.
@@ -77,10 +81,10 @@ type confirmFunc func(ctx context.Context) (index uint64, err error)
 
 // serveSession confirms each renewal after its keys were registered. So a command
 // either finds a key in the table, or is applied before the holder may use that key.
-func serveSession(ctx context.Context, stream pb.Delegation_HoldServer, holder *session, table *Table, confirmRenewal confirmFunc) error {
+func serveSession(ctx context.Context, stream pb.Delegation_HoldServer, table *Table, confirmRenewal confirmFunc, authorize AuthorizeFunc) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	renewals, response := make(chan struct{}, 1), &pb.DelegationResponse{}
+	holder, renewals, response := newSession(), make(chan struct{}, 1), &pb.DelegationResponse{}
 	go func() {
 		for range renewals {
 			index, err := confirmRenewal(ctx)
@@ -93,7 +97,7 @@ func serveSession(ctx context.Context, stream pb.Delegation_HoldServer, holder *
 	}()
 	go func() {
 		defer close(renewals)
-		cancel(receiveRequests(stream, table, holder, renewals))
+		cancel(receiveRequests(stream, table, holder, renewals, authorize))
 		// The holder may not know that the stream has ended.
 		time.AfterFunc(MaxRecallDuration, func() { table.removeSession(holder) })
 	}()
@@ -111,13 +115,17 @@ func serveSession(ctx context.Context, stream pb.Delegation_HoldServer, holder *
 }
 
 // receiveRequests never waits for a command, which may be waiting for an acknowledgment on stream.
-func receiveRequests(stream pb.Delegation_HoldServer, table *Table, holder *session, renewals chan<- struct{}) error {
+func receiveRequests(stream pb.Delegation_HoldServer, table *Table, holder *session, renewals chan<- struct{}, authorize AuthorizeFunc) error {
 	for {
 		request, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		if err := table.applyRequest(holder, request); err != nil {
+		tableKeys, err := listTableKeys(request, authorize)
+		if err != nil {
+			return err
+		}
+		if err := table.applyRequest(holder, request, tableKeys); err != nil {
 			return err
 		}
 		if !request.GetRenew() {

@@ -23,20 +23,18 @@ const (
 // The zero value is an empty table of a leader.
 type Table struct {
 	mutex         sync.Mutex // Also guards the fields of each session and recall.
-	sessionsByKey map[Key][]*session
+	sessionsByKey map[keyHash][]*session
 	keyCount      int
 	// recallsByKey has the keys that cannot be granted now. recallQueue has its values, oldest first.
-	recallsByKey map[Key]*recall
+	recallsByKey map[keyHash]*recall
 	recallQueue  []*recall
 	// unreportedKeys is nil except at a relay. It has the keys that gained their first session (true) or lost their last.
-	unreportedKeys map[Key]bool
+	unreportedKeys map[keyHash]bool
 }
 
 // session is the grantor's state of one holder.
 type session struct {
-	refusesKeys bool // Each key is recalled at once.
-
-	keys       map[Key]struct{}
+	keys       map[keyHash]keyHash // From the table's hash of each held key to the holder's.
 	expiryTime time.Time
 	unsent     *pb.DelegationResponse // Never nil.
 	changed    core.Signal            // Broadcast when unsent changes.
@@ -47,11 +45,11 @@ type session struct {
 }
 
 func newSession() *session {
-	return &session{keys: map[Key]struct{}{}, unsent: &pb.DelegationResponse{}}
+	return &session{keys: map[keyHash]keyHash{}, unsent: &pb.DelegationResponse{}}
 }
 
-func (s *session) sendRecall(key Key) {
-	delete(s.keys, key)
+// sendRecall takes the holder's hash of a key.
+func (s *session) sendRecall(key keyHash) {
 	s.unsent.RecalledKeys = append(s.unsent.RecalledKeys, key)
 	s.recalledCount++
 	s.changed.Broadcast()
@@ -59,7 +57,7 @@ func (s *session) sendRecall(key Key) {
 
 func (t *Table) isRelay() bool { return t.unreportedKeys != nil }
 
-func (t *Table) setSessionsLocked(key Key, sessions []*session) {
+func (t *Table) setSessionsLocked(key keyHash, sessions []*session) {
 	previousCount := len(t.sessionsByKey[key])
 	t.keyCount += len(sessions) - previousCount
 	if t.isRelay() {
@@ -73,13 +71,13 @@ func (t *Table) setSessionsLocked(key Key, sessions []*session) {
 		return
 	}
 	if t.sessionsByKey == nil {
-		t.sessionsByKey, t.recallsByKey = map[Key][]*session{}, map[Key]*recall{}
+		t.sessionsByKey, t.recallsByKey = map[keyHash][]*session{}, map[keyHash]*recall{}
 	}
 	t.sessionsByKey[key] = sessions
 }
 
-// applyRequest records the acknowledgments, the keys and the renewal of request.
-func (t *Table) applyRequest(holder *session, request *pb.DelegationRequest) error {
+// applyRequest records the acknowledgments, the keys and the renewal of request. tableKeys has the table's hash of each of its keys.
+func (t *Table) applyRequest(holder *session, request *pb.DelegationRequest, tableKeys []keyHash) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	holder.applyAcknowledgments(request)
@@ -94,11 +92,11 @@ func (t *Table) applyRequest(holder *session, request *pb.DelegationRequest) err
 		return core.Errorf(core.KindTooLarge, "%d more keys exceed the session's limit of %d", addedCount, limit)
 	}
 	t.forgetOldRecallsLocked()
-	for _, key := range request.GetKeys() {
-		if holder.refusesKeys || t.recallsByKey[key] != nil {
-			holder.sendRecall(key)
+	for index, key := range tableKeys {
+		if key == refusedKey || t.recallsByKey[key] != nil {
+			holder.sendRecall(request.Keys[index])
 		} else if _, isHeld := holder.keys[key]; !isHeld {
-			holder.keys[key] = struct{}{}
+			holder.keys[key] = request.Keys[index]
 			t.setSessionsLocked(key, append(t.sessionsByKey[key], holder))
 		}
 	}
@@ -108,7 +106,7 @@ func (t *Table) applyRequest(holder *session, request *pb.DelegationRequest) err
 	return nil
 }
 
-func (t *Table) releaseKeyLocked(holder *session, key Key) {
+func (t *Table) releaseKeyLocked(holder *session, key keyHash) {
 	delete(holder.keys, key)
 	t.setSessionsLocked(key, slices.DeleteFunc(t.sessionsByKey[key], func(other *session) bool { return other == holder }))
 }
