@@ -86,7 +86,10 @@ func (v *View) evaluateRules(rules *policy.Policy, node *inode, attributes polic
 	objective := rules.Evaluate(v.getRulePath(node), attributes, now)
 	if !node.isLinked() { // A move of its directory neither frees it from residency, nor adds a copy to it.
 		atDeletion := rules.Evaluate(string(node.Deletion.Path), attributes, now)
-		objective.Allowed, objective.PlaceOn = objective.Allowed&atDeletion.Allowed, objective.PlaceOn&atDeletion.Allowed
+		// No policy check can see that the rules of the two paths conflict. The present path then decides.
+		if allowed := objective.Allowed & atDeletion.Allowed; (allowed & v.getActiveSites().With(core.LocationBucket)).Len() >= core.FailureDomainCount {
+			objective.Allowed, objective.PlaceOn = allowed, objective.PlaceOn&allowed
+		}
 		objective.Confined, objective.SiteDurability = objective.Confined || atDeletion.Confined, atDeletion.SiteDurability
 	}
 	return objective

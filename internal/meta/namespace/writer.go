@@ -32,7 +32,9 @@ func (p *planner) authorizeCommit(request *pb.CommitFile, target entry) (*pb.Att
 	}
 	// The mount clears only the bits that it knows of, and another client may have set them since the open.
 	changesContent := request.Mode == pb.CommitMode_COMMIT_MODE_REPLACE || request.Version.Size > 0
-	if mode := user.RemovePrivileges(node.getPermissions()); changesContent && change.Mode == nil && mode != node.Mode {
+	// An intermediate save may have carried the owner's chmod, and the close repeats its content.
+	mayFollowOwnChmod := node.FirstDisposableVersion != 0 && user.IsOwner(node.getPermissions())
+	if mode := user.RemovePrivileges(node.getPermissions()); changesContent && !mayFollowOwnChmod && change.Mode == nil && mode != node.Mode {
 		change.Mode = &mode
 	}
 	if proto.Size(change) == 0 {
