@@ -37,7 +37,7 @@ type PeerClient interface {
 	BeginRecovery(ctx context.Context, in *BeginRecoveryRequest, opts ...grpc.CallOption) (*BeginRecoveryResponse, error)
 	// ReadState returns consecutive pages of the snapshot that was exported for the caller's site. Any replica answers.
 	ReadState(ctx context.Context, in *ReadStateRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StatePiece], error)
-	// Probe tests the path to a node or, with other_sites, from that node to any voter of another site.
+	// Probe tests whether a node leads its site or, with other_sites, whether it reaches the leader of another.
 	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*ProbeResponse, error)
 }
 
@@ -111,7 +111,7 @@ type PeerServer interface {
 	BeginRecovery(context.Context, *BeginRecoveryRequest) (*BeginRecoveryResponse, error)
 	// ReadState returns consecutive pages of the snapshot that was exported for the caller's site. Any replica answers.
 	ReadState(*ReadStateRequest, grpc.ServerStreamingServer[StatePiece]) error
-	// Probe tests the path to a node or, with other_sites, from that node to any voter of another site.
+	// Probe tests whether a node leads its site or, with other_sites, whether it reaches the leader of another.
 	Probe(context.Context, *ProbeRequest) (*ProbeResponse, error)
 	mustEmbedUnimplementedPeerServer()
 }

@@ -88,7 +88,9 @@ func replayRecordedLogs(t *testing.T, version core.ClusterVersion) {
 				command := &pb.Command{}
 				require.NoError(t, proto.Unmarshal(entry.Command, command))
 				if command.GetMutation().GetRaiseClusterVersion().GetVersion() > version {
-					break // The release refused it. No leader proposes it while a server runs that release.
+					// The release refused it, and this build would not. No leader proposes it while a server runs that release.
+					require.Equal(t, "TestRaiseCommutesWithConcurrentRecords", log.Test)
+					break
 				}
 				result := site.commitCommand(command)
 				require.Equal(t, entry.StoreChecksum, site.computeStoreChecksum(),

@@ -21,7 +21,10 @@ const (
 )
 
 func (s peerService) Probe(ctx context.Context, request *pb.ProbeRequest) (*pb.ProbeResponse, error) {
-	return &pb.ProbeResponse{Reached: !request.GetOtherSites() || s.replicator.reachesOtherSite(ctx)}, nil
+	if request.GetOtherSites() {
+		return &pb.ProbeResponse{Reached: s.replicator.reachesOtherSite(ctx)}, nil
+	}
+	return &pb.ProbeResponse{Reached: s.replicator.runner.Load() != nil}, nil
 }
 
 func (r *Replicator) probeNode(ctx context.Context, node config.Node, request *pb.ProbeRequest) (isReached bool) {
@@ -33,7 +36,7 @@ func (r *Replicator) probeNode(ctx context.Context, node config.Node, request *p
 	return err == nil && response.GetReached()
 }
 
-// reachesOtherSite reports whether any voter of another site answers this node.
+// reachesOtherSite reports whether the leader of another site answers this node.
 func (r *Replicator) reachesOtherSite(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, wanProbeTimeout)
 	defer cancel()
