@@ -1,0 +1,7 @@
+# fchmod of an overwritten new file fails
+
+- **Found by:** the tester `save and lock fixes`, a model.
+- **Symptom:** `fchmod`, `futimens` and `fsetxattr` of a new, unsaved file give ENOENT once another open of the mount has overwritten it. 1c2dda9 has it too.
+- **Cause:** Probably the cancelled draft is no longer dirty, so the change goes to the owner for an inode that was never committed.
+- **Open:** No fix was tried.
+- **Test:** `test/cases/scripts/fchmod_of_overwritten_new_file_fails.py`, expected to fail.

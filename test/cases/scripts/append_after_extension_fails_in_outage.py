@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""F15, F9: at a cut-off site, an append to a log that follows fallocate waits for save_timeout, and it and all later writes fail.
+
+--control omits fallocate.
+"""
+from cluster import *
+
+
+def check_append():
+    with Cluster(mount_count=1) as cluster:
+        path, failed_steps = cluster.get_mount("lon") + "/task.log", []
+        write_file(path, b"start\n")
+        descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
+
+        def run_step(name, step):
+            try:
+                step()
+            except OSError as error:
+                failed_steps.append(f"{name}: {error}")
+
+        cluster.run_dev("partition", "lon")
+        if not IS_CONTROL:
+            os.posix_fallocate(descriptor, 0, 99)
+        run_step("write in the outage", lambda: os.write(descriptor, b"during\n"))
+        cluster.run_dev("heal")
+        time.sleep(3)
+        run_step("write after the outage", lambda: os.write(descriptor, b"after\n"))
+        run_step("close", lambda: os.close(descriptor))
+        check_promise(not failed_steps, "; ".join(failed_steps))
+
+
+run_case(check_append)
