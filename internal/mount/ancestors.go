@@ -42,6 +42,10 @@ type directoryState struct {
 	uncachedUntil time.Time // Applies to children.
 	displacement  *displacement
 
+	kernelParent      *node        // Of the latest link. Unlike node.parent, it outlasts a displacement.
+	formerEntry       *kernelEntry // See dropFormerEntry.
+	isMoveUnconfirmed bool         // The kernel may have failed to move its entry to kernelParent.
+
 	attributeGrants       attributeGrants
 	attributesIndex       uint64    // The Raft index of the newest attributes that a barrier gave.
 	childrenCachedUntil   time.Time // The latest cachedUntil of any child.
@@ -134,13 +138,16 @@ func (fs *fileSystem) setChildLocked(parent *node, name string, child *node) {
 	if child.directory != nil && child.parent != nil && previous != child {
 		fs.dropEntryLocked(child)
 	}
+	if d := child.directory; d != nil && d.kernelParent != nil && d.kernelParent != parent {
+		d.formerEntry, d.isMoveUnconfirmed = &kernelEntry{d.kernelParent.id, child.name}, true
+	}
 	child.setLink(parent, name)
 }
 
 func (n *node) setLink(parent *node, name string) {
 	n.parent, n.name = parent, name
 	if n.directory != nil {
-		parent.directory.children[name], n.directory.grant = n, nil
+		parent.directory.children[name], n.directory.grant, n.directory.kernelParent = n, nil, parent
 	}
 }
 

@@ -116,11 +116,16 @@ func (fs *fileSystem) refreshAttributes(thread uint32, n *node, maxAge time.Dura
 	return entry.Inode, nil
 }
 
-// GetAttr never returns ESTALE, which fstat would pass to the application.
+// GetAttr returns ESTALE only to a call with a path, because fstat would pass it to the application.
 func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := fs.getNode(input.NodeId)
 	if err := fs.refreshForGetAttr(input.Caller, n); err != nil {
 		return fs.reportError(input.Pid, "stat", n, err)
+	}
+	if n.directory != nil {
+		if status := fs.updateKernelParent(input.Pid, n); !status.Ok() {
+			return status
+		}
 	}
 	fs.waitUntilUnblocked(n)
 	fs.runLocked(func() {

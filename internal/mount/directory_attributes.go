@@ -121,6 +121,8 @@ func (fs *fileSystem) needsBarrier(caller fuse.Caller, directory *node) bool {
 		return true
 	case lookupKind == proc.CallWalk:
 		return false
+	case hasDotDotPath(caller.Pid): // The next request names the parent, and does not validate directory.
+		return true
 	case fs.delegations.GetRemainingDuration() > 0: // The next request may pass no barrier.
 		return !grant.IsValid()
 	}

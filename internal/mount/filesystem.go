@@ -51,6 +51,8 @@ type fileSystem struct {
 
 	// directoryEpoch counts the barriers that reported changed directories.
 	directoryEpoch atomic.Uint64
+	// crossDirectoryRenameCount counts the RENAME requests in progress that hold the kernel's rename mutex.
+	crossDirectoryRenameCount atomic.Int32
 	// handleChanged is broadcast when a handle is released, locks or unlocks.
 	handleChanged core.Signal
 

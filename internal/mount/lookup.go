@@ -44,6 +44,8 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 	status := fs.answerLookup(request)
 	if status == statusStale {
 		fs.startProbe(request)
+	} else if status.Ok() {
+		fs.dropFormerEntry(request)
 	}
 	fs.finishLookup(header.Pid, status)
 	fs.recordDeniedOpen(header.Caller, request, status)

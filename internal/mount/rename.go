@@ -13,6 +13,10 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 	if input.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return fuse.EINVAL
 	}
+	if input.NodeId != input.Newdir {
+		fs.crossDirectoryRenameCount.Add(1)
+		defer fs.crossDirectoryRenameCount.Add(-1)
+	}
 	options := fsclient.RenameOptions{NoReplace: input.Flags&unix.RENAME_NOREPLACE != 0, Exchange: input.Flags&unix.RENAME_EXCHANGE != 0}
 	source := fs.newEntryRequest(&input.InHeader, sourceName, nil)
 	destination := entryRequest{thread: input.Pid, parent: fs.getNode(input.Newdir), name: destinationName}

@@ -66,8 +66,12 @@ func (fs *fileSystem) startNodeAccess(n *node, access func(path string) error) <
 
 // runNodeAccess returns the result of startNodeAccess, or fails after nodeAccessTimeout.
 func (fs *fileSystem) runNodeAccess(n *node, access func(path string) error) error {
+	return waitForAccess(fs.startNodeAccess(n, access))
+}
+
+func waitForAccess(result <-chan error) error {
 	select {
-	case err := <-fs.startNodeAccess(n, access):
+	case err := <-result:
 		return err
 	case <-time.After(nodeAccessTimeout):
 		return unix.ETIMEDOUT

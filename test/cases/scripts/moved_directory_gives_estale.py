@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """G16, F18, G5: after another mount has moved a directory to another parent, once and however long ago, a mount that
 knew its old path gets ESTALE from each rename(2) of it to another parent, and from stat while any other directory is being moved.
 

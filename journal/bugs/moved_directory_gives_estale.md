@@ -1,0 +1,11 @@
+# Renaming a directory that another mount had moved gave ESTALE
+
+- **Found by** the tester "core history", a model.
+- **Symptom.** A mount that knew the old path failed each rename to another parent, and a `stat` during any other such rename (G16, F18).
+- **Cause.** The kernel kept the expired entry under the old parent, and cannot move it while a rename holds the rename mutex.
+- **Fix.** If the caller is renaming, or a rename between directories is in progress, the LOOKUP first removes the former entry.
+  It does so only then, because that detaches mounts below the directory. Answering with a new node was considered and dropped: a
+  working directory would keep the old one.
+- **What remains.** By reading: an entry that is in use, as a working directory is, survives, so the error lasts until a `stat` of the new path.
+- **Test.** The script.
+- **Cost.** That LOOKUP waits 0.5 s if the former parent is locked.
