@@ -137,11 +137,10 @@ func (s *simulation) addSite() *site {
 // injectRestore takes a backup now and restores it later.
 func (s *site) injectRestore() {
 	backup, position := s.createCheckpoint(), s.getStatus().Vector.Get(s.id)
-	isEmpty := len(s.getStatus().Vector) == 0 // Package stamp, which is not simulated, lets it serve only after its peers have answered.
 	s.scheduleEvent(s.drawDuration(drawElement(s.simulation, []time.Duration{2 * time.Second, faultDuration / 2})), func() {
 		// An unannounced restore is repairable only if no peer can accept the branch that it starts.
 		couldForkPeers := slices.ContainsFunc(s.sites, func(peer *site) bool { return peer.getStatus().Vector.Get(s.id) <= position })
-		s.restoreBackup(backup, couldForkPeers || s.drawChance(0.5) || isEmpty)
+		s.restoreBackup(backup, couldForkPeers || s.drawChance(0.5))
 	})
 }
 
