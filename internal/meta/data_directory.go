@@ -44,17 +44,28 @@ func Run(ctx context.Context, endpoint *transport.Endpoint, options Options) err
 		return serveRefusal(ctx, endpoint, core.Errorf(core.KindUnavailable,
 			"the data directory of %s belongs to another cluster: correct it; if only the certificate authority was replaced, delete %s", node.Name, getClusterIDPath(node)))
 	}
-	err = runServer(ctx, endpoint, options)
-	// Under a group that does not serve, this node may be the one with the right directory.
-	if !consensus.IsDiverged(err) || !options.Restored && !isSiteServing(ctx, endpoint) {
+	s, err := openServer(endpoint, options)
+	if err != nil {
 		return err
+	}
+	err = s.runServer(ctx)
+	if !consensus.IsDiverged(err) {
+		return err
+	}
+	if refusal := s.checkStateReplaceable(ctx, options.Restored); refusal != nil {
+		return core.Errorf(core.KindCorrupt, "%w; it keeps them, because %v; check the data directories of the other meta nodes, "+
+			"and if those are the right ones, move this node's data directory away and start it again", err, refusal)
 	}
 	newPath := filepath.Join(node.DataDirectory, fmt.Sprint(divergedPrefix, time.Now().Unix()))
 	slog.Warn("the site was recovered without some entries of this node, which moves them away and copies the site's state", "moved_to", newPath)
 	if err := os.Rename(GetRaftDirectory(node), newPath); err != nil {
 		return err
 	}
-	return runServer(ctx, endpoint, Options{Restored: options.Restored})
+	s, err = openServer(endpoint, Options{Restored: options.Restored})
+	if err != nil {
+		return err
+	}
+	return s.runServer(ctx)
 }
 
 func getClusterIDPath(node config.Node) string {
@@ -68,13 +79,25 @@ func serveRefusal(ctx context.Context, endpoint *transport.Endpoint, refusal err
 	return endpoint.Serve(ctx, endpoint.NewServer(buildAccessRules(placement.AccessRules), handler))
 }
 
-func isSiteServing(ctx context.Context, endpoint *transport.Endpoint) bool {
+// checkStateReplaceable fails if this diverged node may have the only copy of acknowledged saves.
+func (s *server) checkStateReplaceable(ctx context.Context, isRestored bool) error {
 	ctx, cancel := context.WithTimeout(ctx, core.RemoteTimeout)
 	defer cancel()
-	client := metaclient.New(endpoint, endpoint.Identity().Site, metaclient.Options{})
+	client := metaclient.New(s.endpoint, s.node.Site, metaclient.Options{})
 	defer client.Close()
 	status, err := client.GetLeaderStatus(ctx)
-	return err == nil && status.GetServingRefusal() == ""
+	switch own := s.state.summary.Load(); {
+	case err != nil:
+		return fmt.Errorf("the leader has not answered: %w", err)
+	case !own.SharesStreamID(status.GetStreamIds()):
+		return errors.New("the group may have another namespace")
+	case isRestored:
+	case status.GetServingRefusal() != "":
+		return errors.New("the group does not serve")
+	case own.MayHaveUnreplicatedSaves:
+		return errors.New("they may include saves that no other site has")
+	}
+	return nil
 }
 
 // storeClusterID marks the directory as this cluster's, once the stamps let its namespace serve.

@@ -41,7 +41,7 @@ func (s *server) mutateAs(ctx context.Context, identity transport.Identity, muta
 }
 
 func (s *server) executeMutation(ctx context.Context, identity transport.Identity, mutation *pb.Mutation, operation operationInfo) (*pb.MutationResult, error) {
-	startTime := time.Now()
+	startTime, wasDurable := time.Now(), mutation.GetDurable()
 	err := s.checkState(ctx, func(view *namespace.View, _ uint64) error {
 		if err := (authorizer{view: view, identity: identity}).checkMutation(mutation, operation); err != nil {
 			return err
@@ -50,7 +50,11 @@ func (s *server) executeMutation(ctx context.Context, identity transport.Identit
 	})
 	err = markNotExecuted(err)
 	if operation.class == classAdministrative {
-		return s.submitAudited(ctx, identity, mutation, err)
+		result, err := s.submitAudited(ctx, identity, mutation, err)
+		if err == nil && mutation.GetBeginOfflineMode() != nil {
+			s.stamps.WaitForOfflineStamps(ctx)
+		}
+		return result, err
 	} else if err != nil {
 		return nil, err
 	}
@@ -70,9 +74,17 @@ func (s *server) executeMutation(ctx context.Context, identity transport.Identit
 	defer release()
 	admissionTime := time.Now()
 	result, err := s.replicator.Submit(ctx, mutation)
+	if !mutation.GetDurable() && (wasDurable || isSave(mutation)) {
+		s.stamps.RecordSiteDurableSave()
+	}
 	tracing.RecordMutation(mutation, result, tracing.StageAdmission, startTime, admissionTime)
 	tracing.RecordMutation(mutation, result, tracing.StageReplication, admissionTime, time.Now())
 	return result, err
+}
+
+// isSave reports whether a client may have left out mutation.Durable because of `durability: site`.
+func isSave(mutation *pb.Mutation) bool {
+	return mutation.GetCommitFile() != nil || mutation.GetRenameEntry() != nil || mutation.GetLinkEntry() != nil
 }
 
 // markNotExecuted lets a client whose lease then ends repeat the mutation under its next one.

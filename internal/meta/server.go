@@ -70,13 +70,9 @@ type server struct {
 	idleViews              sync.Pool // Of *checkedView.
 }
 
-func runServer(ctx context.Context, endpoint *transport.Endpoint, options Options) error {
-	s, err := openServer(endpoint, options)
-	if err != nil {
-		return err
-	}
+func (s *server) runServer(ctx context.Context) error {
 	tracing.KeepRecentSpans()
-	grpcServer := endpoint.NewServer(buildAccessRules(placement.AccessRules))
+	grpcServer := s.endpoint.NewServer(buildAccessRules(placement.AccessRules))
 	pb.RegisterMetaServer(grpcServer, s)
 	pb.RegisterDelegationServer(grpcServer, s.newDelegationService())
 	s.group.Register(grpcServer)
@@ -86,7 +82,7 @@ func runServer(ctx context.Context, endpoint *transport.Endpoint, options Option
 	// The listener outlives ctx, because the group needs it to transfer leadership.
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return endpoint.Serve(serveContext, grpcServer) })
+	tasks.Go(func() error { return s.endpoint.Serve(serveContext, grpcServer) })
 	tasks.Go(func() error {
 		defer stopServing()
 		return s.group.Run(ctx)

@@ -19,6 +19,7 @@ type stateMachine struct {
 	machine      *namespace.Machine
 	directoryLog directoryLog
 	siteState    atomic.Pointer[pb.SiteState]
+	summary      atomic.Pointer[namespace.Summary]
 	// recordsApplied fires just before the records become readable: pass a barrier after it.
 	recordsApplied core.Signal
 	onResults      func([]*namespace.Result)
@@ -74,8 +75,14 @@ func (m *stateMachine) Reset(reader pebble.Reader, index uint64) error {
 }
 
 func (m *stateMachine) loadSiteState(reader pebble.Reader) error {
-	siteState, err := namespace.NewView(reader).GetSiteState()
+	view := namespace.NewView(reader)
+	summary, err := view.GetSummary()
+	if err != nil {
+		return err
+	}
+	siteState, err := view.GetSiteState()
 	if err == nil {
+		m.summary.Store(&summary)
 		m.siteState.Store(siteState)
 		m.onClusterVersion(siteState.GetClusterVersion())
 	}

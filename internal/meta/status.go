@@ -40,7 +40,7 @@ func (s *server) GetStatus(ctx context.Context, _ *pb.MetaStatusRequest) (*pb.Me
 		view := namespace.NewView(reader)
 		namespaceStatus, err := view.GetStatus()
 		status.AppliedVector, status.StableVector = namespaceStatus.Vector, namespaceStatus.StableVector
-		status.Recovering, status.Offline = namespaceStatus.Recovering, namespaceStatus.Offline
+		status.Recovering, status.Offline, status.StreamIds = namespaceStatus.Recovering, namespaceStatus.Offline, namespaceStatus.StreamIDs
 		if refusal := errors.Join(s.replicator.CheckServing(view), s.stamps.CheckServing()); refusal != nil {
 			status.ServingRefusal = strings.ReplaceAll(errors.Join(refusal, s.replicator.GetRecoveryFailure()).Error(), "\n", "; ")
 		}

@@ -167,8 +167,12 @@ func (s *server) handOverOrphan(ctx context.Context, p plan, batch *moveBatch) e
 // nothing. So of several volumes that rely on each other, under different views of
 // the site, the last to mark its copy sees that it must keep it.
 func (s *server) deleteIfSurplus(ctx context.Context, p plan) error {
-	if err := s.checkDeletionTarget(ctx, pb.DeletionTarget_DELETION_TARGET_VOLUME); err != nil {
-		return err
+	// The targets confirm their copies, so the namespace need not be confirmed. It must only be this disk's.
+	if !s.admission.isDiskAccepted.Load() {
+		s.admitDisk(ctx)
+	}
+	if !s.admission.isDiskAccepted.Load() {
+		return core.Errorf(core.KindWouldBlock, "%w: they have not accepted the disk of volume %s", errDeletionRefused, s.node.Name)
 	}
 	if _, isMarked := s.surplusCopies.LoadOrStore(p.GetKey(), nil); isMarked {
 		return nil // The other pass is deleting it.

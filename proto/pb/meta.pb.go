@@ -1867,6 +1867,7 @@ type MetaStatus struct {
 	FailedSaves    []*FailedSaveSummary   `protobuf:"bytes,13,rep,name=failed_saves,json=failedSaves,proto3" json:"failed_saves,omitempty"`          // On the leader only, for administrators.
 	ServingRefusal string                 `protobuf:"bytes,30,opt,name=serving_refusal,json=servingRefusal,proto3" json:"serving_refusal,omitempty"` // Why this node's namespace does not serve. Empty if it does.
 	Stamps         *StampStatus           `protobuf:"bytes,31,opt,name=stamps,proto3" json:"stamps,omitempty"`
+	StreamIds      map[uint32][]byte      `protobuf:"bytes,32,rep,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // Each StoredSite.stream_id, by site. Earlier builds neither send nor read it.
 	Archive        *ArchiveStatus         `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
 	Offline        *OfflineState          `protobuf:"bytes,50,opt,name=offline,proto3" json:"offline,omitempty"`                                     // Present in offline mode.
 	BacklogProblem []byte                 `protobuf:"bytes,51,opt,name=backlog_problem,json=backlogProblem,proto3" json:"backlog_problem,omitempty"` // On the leader only: why a chunk of the backlog cannot be copied.
@@ -2006,6 +2007,13 @@ func (x *MetaStatus) GetServingRefusal() string {
 func (x *MetaStatus) GetStamps() *StampStatus {
 	if x != nil {
 		return x.Stamps
+	}
+	return nil
+}
+
+func (x *MetaStatus) GetStreamIds() map[uint32][]byte {
+	if x != nil {
+		return x.StreamIds
 	}
 	return nil
 }
@@ -2365,7 +2373,7 @@ const file_meta_proto_rawDesc = "" +
 	"may_delete\x18\x02 \x01(\bR\tmayDelete\x12)\n" +
 	"\x10deletion_refusal\x18\x03 \x01(\tR\x0fdeletionRefusal\x12#\n" +
 	"\rforeign_store\x18\x04 \x01(\bR\fforeignStore\"\x13\n" +
-	"\x11MetaStatusRequest\"\xde\x05\n" +
+	"\x11MetaStatusRequest\"\xe1\x06\n" +
 	"\n" +
 	"MetaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2388,11 +2396,16 @@ const file_meta_proto_rawDesc = "" +
 	"recovering\x12?\n" +
 	"\ffailed_saves\x18\r \x03(\v2\x1c.shotfs.v1.FailedSaveSummaryR\vfailedSaves\x12'\n" +
 	"\x0fserving_refusal\x18\x1e \x01(\tR\x0eservingRefusal\x12.\n" +
-	"\x06stamps\x18\x1f \x01(\v2\x16.shotfs.v1.StampStatusR\x06stamps\x122\n" +
+	"\x06stamps\x18\x1f \x01(\v2\x16.shotfs.v1.StampStatusR\x06stamps\x12C\n" +
+	"\n" +
+	"stream_ids\x18  \x03(\v2$.shotfs.v1.MetaStatus.StreamIdsEntryR\tstreamIds\x122\n" +
 	"\aarchive\x18( \x01(\v2\x18.shotfs.v1.ArchiveStatusR\aarchive\x121\n" +
 	"\aoffline\x182 \x01(\v2\x17.shotfs.v1.OfflineStateR\aoffline\x12'\n" +
 	"\x0fbacklog_problem\x183 \x01(\fR\x0ebacklogProblem\x12\x1b\n" +
-	"\tdisk_full\x18< \x01(\bR\bdiskFull\"\xdd\x02\n" +
+	"\tdisk_full\x18< \x01(\bR\bdiskFull\x1a<\n" +
+	"\x0eStreamIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xdd\x02\n" +
 	"\n" +
 	"PeerStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1c\n" +
@@ -2450,7 +2463,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_meta_proto_goTypes = []any{
 	(WatchEventType)(0),         // 0: shotfs.v1.WatchEventType
 	(ChunkStatus)(0),            // 1: shotfs.v1.ChunkStatus
@@ -2481,95 +2494,97 @@ var file_meta_proto_goTypes = []any{
 	(*PeerStatus)(nil),          // 26: shotfs.v1.PeerStatus
 	(*ArchiveStatus)(nil),       // 27: shotfs.v1.ArchiveStatus
 	nil,                         // 28: shotfs.v1.SiteState.NodeStatesEntry
-	(*Mutation)(nil),            // 29: shotfs.v1.Mutation
-	(*Error)(nil),               // 30: shotfs.v1.Error
-	(*PolicyDocument)(nil),      // 31: shotfs.v1.PolicyDocument
-	(*SiteInfo)(nil),            // 32: shotfs.v1.SiteInfo
-	(*Link)(nil),                // 33: shotfs.v1.Link
-	(*NameHistoryQuery)(nil),    // 34: shotfs.v1.NameHistoryQuery
-	(*PastInodeQuery)(nil),      // 35: shotfs.v1.PastInodeQuery
-	(*PastAccessQuery)(nil),     // 36: shotfs.v1.PastAccessQuery
-	(*Inode)(nil),               // 37: shotfs.v1.Inode
-	(*Version)(nil),             // 38: shotfs.v1.Version
-	(*NameHistory)(nil),         // 39: shotfs.v1.NameHistory
-	(*PastInodeStatus)(nil),     // 40: shotfs.v1.PastInodeStatus
-	(*Pin)(nil),                 // 41: shotfs.v1.Pin
-	(*GrantLease)(nil),          // 42: shotfs.v1.GrantLease
-	(*MutationResult)(nil),      // 43: shotfs.v1.MutationResult
-	(FileType)(0),               // 44: shotfs.v1.FileType
-	(*ChunkStamp)(nil),          // 45: shotfs.v1.ChunkStamp
-	(*StoreStamp)(nil),          // 46: shotfs.v1.StoreStamp
-	(*StampStatus)(nil),         // 47: shotfs.v1.StampStatus
-	(*OfflineState)(nil),        // 48: shotfs.v1.OfflineState
-	(NodeState)(0),              // 49: shotfs.v1.NodeState
+	nil,                         // 29: shotfs.v1.MetaStatus.StreamIdsEntry
+	(*Mutation)(nil),            // 30: shotfs.v1.Mutation
+	(*Error)(nil),               // 31: shotfs.v1.Error
+	(*PolicyDocument)(nil),      // 32: shotfs.v1.PolicyDocument
+	(*SiteInfo)(nil),            // 33: shotfs.v1.SiteInfo
+	(*Link)(nil),                // 34: shotfs.v1.Link
+	(*NameHistoryQuery)(nil),    // 35: shotfs.v1.NameHistoryQuery
+	(*PastInodeQuery)(nil),      // 36: shotfs.v1.PastInodeQuery
+	(*PastAccessQuery)(nil),     // 37: shotfs.v1.PastAccessQuery
+	(*Inode)(nil),               // 38: shotfs.v1.Inode
+	(*Version)(nil),             // 39: shotfs.v1.Version
+	(*NameHistory)(nil),         // 40: shotfs.v1.NameHistory
+	(*PastInodeStatus)(nil),     // 41: shotfs.v1.PastInodeStatus
+	(*Pin)(nil),                 // 42: shotfs.v1.Pin
+	(*GrantLease)(nil),          // 43: shotfs.v1.GrantLease
+	(*MutationResult)(nil),      // 44: shotfs.v1.MutationResult
+	(FileType)(0),               // 45: shotfs.v1.FileType
+	(*ChunkStamp)(nil),          // 46: shotfs.v1.ChunkStamp
+	(*StoreStamp)(nil),          // 47: shotfs.v1.StoreStamp
+	(*StampStatus)(nil),         // 48: shotfs.v1.StampStatus
+	(*OfflineState)(nil),        // 49: shotfs.v1.OfflineState
+	(NodeState)(0),              // 50: shotfs.v1.NodeState
 }
 var file_meta_proto_depIdxs = []int32{
-	29, // 0: shotfs.v1.RelayedMutation.mutation:type_name -> shotfs.v1.Mutation
+	30, // 0: shotfs.v1.RelayedMutation.mutation:type_name -> shotfs.v1.Mutation
 	7,  // 1: shotfs.v1.ReadRequest.queries:type_name -> shotfs.v1.Query
 	11, // 2: shotfs.v1.ReadResponse.answers:type_name -> shotfs.v1.Answer
 	6,  // 3: shotfs.v1.ReadResponse.site_state:type_name -> shotfs.v1.SiteState
-	30, // 4: shotfs.v1.ReadResponse.error:type_name -> shotfs.v1.Error
-	31, // 5: shotfs.v1.SiteState.policy:type_name -> shotfs.v1.PolicyDocument
-	32, // 6: shotfs.v1.SiteState.sites:type_name -> shotfs.v1.SiteInfo
+	31, // 4: shotfs.v1.ReadResponse.error:type_name -> shotfs.v1.Error
+	32, // 5: shotfs.v1.SiteState.policy:type_name -> shotfs.v1.PolicyDocument
+	33, // 6: shotfs.v1.SiteState.sites:type_name -> shotfs.v1.SiteInfo
 	28, // 7: shotfs.v1.SiteState.node_states:type_name -> shotfs.v1.SiteState.NodeStatesEntry
-	33, // 8: shotfs.v1.Query.lookup:type_name -> shotfs.v1.Link
+	34, // 8: shotfs.v1.Query.lookup:type_name -> shotfs.v1.Link
 	8,  // 9: shotfs.v1.Query.list:type_name -> shotfs.v1.ListQuery
 	8,  // 10: shotfs.v1.Query.list_deleted:type_name -> shotfs.v1.ListQuery
 	9,  // 11: shotfs.v1.Query.resolve:type_name -> shotfs.v1.ResolveQuery
-	34, // 12: shotfs.v1.Query.name_history:type_name -> shotfs.v1.NameHistoryQuery
-	35, // 13: shotfs.v1.Query.past_inode:type_name -> shotfs.v1.PastInodeQuery
-	36, // 14: shotfs.v1.Query.past_access:type_name -> shotfs.v1.PastAccessQuery
-	37, // 15: shotfs.v1.DirectoryEntry.inode:type_name -> shotfs.v1.Inode
-	30, // 16: shotfs.v1.Answer.error:type_name -> shotfs.v1.Error
-	37, // 17: shotfs.v1.Answer.inode:type_name -> shotfs.v1.Inode
+	35, // 12: shotfs.v1.Query.name_history:type_name -> shotfs.v1.NameHistoryQuery
+	36, // 13: shotfs.v1.Query.past_inode:type_name -> shotfs.v1.PastInodeQuery
+	37, // 14: shotfs.v1.Query.past_access:type_name -> shotfs.v1.PastAccessQuery
+	38, // 15: shotfs.v1.DirectoryEntry.inode:type_name -> shotfs.v1.Inode
+	31, // 16: shotfs.v1.Answer.error:type_name -> shotfs.v1.Error
+	38, // 17: shotfs.v1.Answer.inode:type_name -> shotfs.v1.Inode
 	10, // 18: shotfs.v1.Answer.entries:type_name -> shotfs.v1.DirectoryEntry
-	38, // 19: shotfs.v1.Answer.versions:type_name -> shotfs.v1.Version
-	39, // 20: shotfs.v1.Answer.name_history:type_name -> shotfs.v1.NameHistory
-	40, // 21: shotfs.v1.Answer.past_status:type_name -> shotfs.v1.PastInodeStatus
-	41, // 22: shotfs.v1.RenewLeaseRequest.pins:type_name -> shotfs.v1.Pin
+	39, // 19: shotfs.v1.Answer.versions:type_name -> shotfs.v1.Version
+	40, // 20: shotfs.v1.Answer.name_history:type_name -> shotfs.v1.NameHistory
+	41, // 21: shotfs.v1.Answer.past_status:type_name -> shotfs.v1.PastInodeStatus
+	42, // 22: shotfs.v1.RenewLeaseRequest.pins:type_name -> shotfs.v1.Pin
 	13, // 23: shotfs.v1.RenewLeaseRequest.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
 	12, // 24: shotfs.v1.RelayLeasesRequest.renewals:type_name -> shotfs.v1.RenewLeaseRequest
-	42, // 25: shotfs.v1.RelayLeasesRequest.grants:type_name -> shotfs.v1.GrantLease
+	43, // 25: shotfs.v1.RelayLeasesRequest.grants:type_name -> shotfs.v1.GrantLease
 	14, // 26: shotfs.v1.RelayLeasesResponse.common:type_name -> shotfs.v1.RenewLeaseResponse
-	43, // 27: shotfs.v1.RelayLeasesResponse.grants:type_name -> shotfs.v1.MutationResult
+	44, // 27: shotfs.v1.RelayLeasesResponse.grants:type_name -> shotfs.v1.MutationResult
 	0,  // 28: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
-	44, // 29: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
+	45, // 29: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
 	20, // 30: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
-	45, // 31: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
-	46, // 32: shotfs.v1.CheckChunksRequest.store_stamp:type_name -> shotfs.v1.StoreStamp
+	46, // 31: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
+	47, // 32: shotfs.v1.CheckChunksRequest.store_stamp:type_name -> shotfs.v1.StoreStamp
 	1,  // 33: shotfs.v1.CheckChunksResponse.statuses:type_name -> shotfs.v1.ChunkStatus
 	26, // 34: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
 	6,  // 35: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
 	13, // 36: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
-	47, // 37: shotfs.v1.MetaStatus.stamps:type_name -> shotfs.v1.StampStatus
-	27, // 38: shotfs.v1.MetaStatus.archive:type_name -> shotfs.v1.ArchiveStatus
-	48, // 39: shotfs.v1.MetaStatus.offline:type_name -> shotfs.v1.OfflineState
-	49, // 40: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	4,  // 41: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
-	29, // 42: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
-	3,  // 43: shotfs.v1.Meta.RelayMutation:input_type -> shotfs.v1.RelayedMutation
-	2,  // 44: shotfs.v1.Meta.Ping:input_type -> shotfs.v1.PingMessage
-	12, // 45: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
-	15, // 46: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
-	17, // 47: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
-	19, // 48: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
-	22, // 49: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
-	24, // 50: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
-	5,  // 51: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
-	43, // 52: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
-	43, // 53: shotfs.v1.Meta.RelayMutation:output_type -> shotfs.v1.MutationResult
-	2,  // 54: shotfs.v1.Meta.Ping:output_type -> shotfs.v1.PingMessage
-	14, // 55: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
-	16, // 56: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
-	18, // 57: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
-	21, // 58: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
-	23, // 59: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
-	25, // 60: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
-	51, // [51:61] is the sub-list for method output_type
-	41, // [41:51] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	48, // 37: shotfs.v1.MetaStatus.stamps:type_name -> shotfs.v1.StampStatus
+	29, // 38: shotfs.v1.MetaStatus.stream_ids:type_name -> shotfs.v1.MetaStatus.StreamIdsEntry
+	27, // 39: shotfs.v1.MetaStatus.archive:type_name -> shotfs.v1.ArchiveStatus
+	49, // 40: shotfs.v1.MetaStatus.offline:type_name -> shotfs.v1.OfflineState
+	50, // 41: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	4,  // 42: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
+	30, // 43: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
+	3,  // 44: shotfs.v1.Meta.RelayMutation:input_type -> shotfs.v1.RelayedMutation
+	2,  // 45: shotfs.v1.Meta.Ping:input_type -> shotfs.v1.PingMessage
+	12, // 46: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
+	15, // 47: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
+	17, // 48: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
+	19, // 49: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
+	22, // 50: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
+	24, // 51: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
+	5,  // 52: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
+	44, // 53: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
+	44, // 54: shotfs.v1.Meta.RelayMutation:output_type -> shotfs.v1.MutationResult
+	2,  // 55: shotfs.v1.Meta.Ping:output_type -> shotfs.v1.PingMessage
+	14, // 56: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
+	16, // 57: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
+	18, // 58: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
+	21, // 59: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
+	23, // 60: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
+	25, // 61: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
+	52, // [52:62] is the sub-list for method output_type
+	42, // [42:52] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -2599,7 +2614,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -39,6 +39,8 @@ type StoreStamp struct {
 	RetiredSites uint64 `protobuf:"varint,10,opt,name=retired_sites,json=retiredSites,proto3" json:"retired_sites,omitempty"` // core.LocationSet
 	// No save that was acknowledged is in a later record of site. Without this field, any record may hold one.
 	AcknowledgedPosition *uint64 `protobuf:"varint,11,opt,name=acknowledged_position,json=acknowledgedPosition,proto3,oneof" json:"acknowledged_position,omitempty"`
+	Offline              bool    `protobuf:"varint,12,opt,name=offline,proto3" json:"offline,omitempty"`                                              // The site is in offline mode, so records after applied_vector may hold acknowledged saves too.
+	UnreplicatedSaves    bool    `protobuf:"varint,13,opt,name=unreplicated_saves,json=unreplicatedSaves,proto3" json:"unreplicated_saves,omitempty"` // No peer has confirmed some saves of offline mode or with `durability: site`.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -148,6 +150,20 @@ func (x *StoreStamp) GetAcknowledgedPosition() uint64 {
 		return *x.AcknowledgedPosition
 	}
 	return 0
+}
+
+func (x *StoreStamp) GetOffline() bool {
+	if x != nil {
+		return x.Offline
+	}
+	return false
+}
+
+func (x *StoreStamp) GetUnreplicatedSaves() bool {
+	if x != nil {
+		return x.UnreplicatedSaves
+	}
+	return false
 }
 
 type ReadStampRequest struct {
@@ -335,7 +351,7 @@ var File_stamp_proto protoreflect.FileDescriptor
 
 const file_stamp_proto_rawDesc = "" +
 	"\n" +
-	"\vstamp.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\xad\x03\n" +
+	"\vstamp.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\xf6\x03\n" +
 	"\n" +
 	"StoreStamp\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1d\n" +
@@ -352,7 +368,9 @@ const file_stamp_proto_rawDesc = "" +
 	"knownSites\x12#\n" +
 	"\rretired_sites\x18\n" +
 	" \x01(\x04R\fretiredSites\x128\n" +
-	"\x15acknowledged_position\x18\v \x01(\x04H\x00R\x14acknowledgedPosition\x88\x01\x01B\x18\n" +
+	"\x15acknowledged_position\x18\v \x01(\x04H\x00R\x14acknowledgedPosition\x88\x01\x01\x12\x18\n" +
+	"\aoffline\x18\f \x01(\bR\aoffline\x12-\n" +
+	"\x12unreplicated_saves\x18\r \x01(\bR\x11unreplicatedSavesB\x18\n" +
 	"\x16_acknowledged_position\"B\n" +
 	"\x10ReadStampRequest\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\rR\blocation\x12\x12\n" +

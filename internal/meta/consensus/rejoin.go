@@ -19,7 +19,7 @@ const (
 )
 
 var errDiverged = core.Errorf(core.KindCorrupt, "this node has committed entries that the site's Raft group does not have, "+
-	"because the group was recovered or restored without it: move its data directory away and start it again")
+	"because the group was recovered or restored without it")
 
 // IsDiverged reports whether Run ended because the group lacks entries that this node has committed.
 func IsDiverged(err error) bool { return errors.Is(err, errDiverged) }
@@ -151,7 +151,8 @@ func (g *Group) joinLeader(leader *pb.RaftReport, memberID uint64) error {
 	response, err := callPeer(g.peers, leader.GetName(), probeTimeout, func(ctx context.Context, client pb.RaftClient) (*pb.RaftJoinResponse, error) {
 		return client.Join(ctx, report)
 	})
-	if response.GetDiverged() {
+	// The caller of Run judges the diverged entries by the state machine, so it must have replayed them.
+	if response.GetDiverged() && g.snapshot.Load().position.GetIndex() >= report.GetCommitted().GetIndex() {
 		return errDiverged
 	}
 	return err

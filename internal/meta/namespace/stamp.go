@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -50,6 +51,34 @@ func (v *View) listStreamIDs() (ids [][]byte) {
 	return ids
 }
 
+// Summary describes what would be lost with a site's state.
+type Summary struct {
+	streamIDs [][]byte
+	// MayHaveUnreplicatedSaves means that the site acknowledges some saves without a second site.
+	MayHaveUnreplicatedSaves bool
+}
+
+// GetSummary returns a value that changes only with Result.ControlChanged.
+func (v *View) GetSummary() (Summary, error) {
+	summary := Summary{streamIDs: v.listStreamIDs(), MayHaveUnreplicatedSaves: v.isOffline() || v.getActiveSites().Len() == 1 || v.hasDurabilityRule()}
+	return finishRead(v, summary, nil)
+}
+
+// SharesStreamID reports whether streamIDs, a Status.StreamIDs, belong to the same namespace.
+func (s Summary) SharesStreamID(streamIDs map[uint32][]byte) bool {
+	return hasCommonID(s.streamIDs, slices.Collect(maps.Values(streamIDs)))
+}
+
+func hasCommonID(ids, otherIDs [][]byte) bool {
+	return slices.ContainsFunc(ids, func(id []byte) bool {
+		return slices.ContainsFunc(otherIDs, func(other []byte) bool { return bytes.Equal(id, other) })
+	})
+}
+
+func (v *View) hasDurabilityRule() bool {
+	return slices.ContainsFunc(v.loadPolicy().Rules(), (*policy.Rule).HasDurability)
+}
+
 // BuildStamp returns the stamp that replaces previous, which must be StampCovered, in a store of site.
 func (v *View) BuildStamp(site core.SiteID, previous *pb.StoreStamp) (*pb.StoreStamp, error) {
 	vector := v.readVector()
@@ -66,18 +95,24 @@ func (v *View) BuildStamp(site core.SiteID, previous *pb.StoreStamp) (*pb.StoreS
 }
 
 // CompleteStamp adds the fields of cluster version 4 to a result of BuildStamp. A peer has the own stream up to replicatedPosition.
-func (v *View) CompleteStamp(stamp, previous *pb.StoreStamp, clusterID []byte, replicatedPosition uint64) error {
+// No save with `durability: site` was acknowledged after siteDurablePosition.
+func (v *View) CompleteStamp(stamp, previous *pb.StoreStamp, clusterID []byte, replicatedPosition, siteDurablePosition uint64) error {
 	if !v.hasClusterVersion(core.ClusterVersion4) {
 		return v.err
 	}
 	stamp.ClusterId, stamp.KnownSites, stamp.RetiredSites = clusterID, uint64(v.getKnownSites()), uint64(v.getKnownSites()&^v.getActiveSites())
-	if v.isOffline() || v.getActiveSites().Len() == 1 || slices.ContainsFunc(v.loadPolicy().Rules(), (*policy.Rule).HasDurability) {
+	stamp.Offline, stamp.UnreplicatedSaves = v.isOffline(), v.loadLocalState().Offline.GetWithheldPosition() != 0
+	if stamp.Offline || v.getActiveSites().Len() == 1 {
 		return v.err
 	}
-	if previous.GetEpoch() == stamp.Epoch {
+	if previous.GetEpoch() == stamp.Epoch && !previous.GetUnreplicatedSaves() {
 		replicatedPosition = max(replicatedPosition, getAcknowledgedPosition(previous))
 	}
-	stamp.AcknowledgedPosition = new(min(replicatedPosition, getAcknowledgedPosition(stamp)))
+	acknowledgedPosition := replicatedPosition
+	if (v.hasDurabilityRule() || previous.GetUnreplicatedSaves()) && siteDurablePosition > replicatedPosition {
+		acknowledgedPosition, stamp.UnreplicatedSaves = siteDurablePosition, true
+	}
+	stamp.AcknowledgedPosition = new(min(acknowledgedPosition, getAcknowledgedPosition(stamp)))
 	return v.err
 }
 
@@ -95,6 +130,10 @@ func (v *View) getKnownSites() (sites core.LocationSet) {
 	return sites
 }
 
+// ErrUnreplicatedBranch stops a recovery that would discard acknowledged saves.
+var ErrUnreplicatedBranch = core.Errorf(core.KindNotPermitted, "this state may have saves that no other site has, but the site has since run on other meta directories: "+
+	"to keep the saves, stop and retire the other sites; to give them up, start the meta nodes with --restored")
+
 // RecoveryConditions are the circumstances under which a recovery is about to end.
 type RecoveryConditions struct {
 	FencedSites core.LocationSet
@@ -102,6 +141,10 @@ type RecoveryConditions struct {
 	MayLoseRecords bool
 	// IsLastSite means that no peer has contributed to the recovery.
 	IsLastSite bool
+	// DiscardsOwnRecords means that a peer's state, with another branch of the own stream, is about to replace this one.
+	DiscardsOwnRecords bool
+	// RetiredStreamEnd, if not nil, is the last record that the remaining sites have of a site that is about to be fenced.
+	RetiredStreamEnd *pb.StreamHead
 }
 
 // CheckRecoveredState fails with KindNotPermitted if stamp, of storeName at site, shows state that a recovery has not found.
@@ -116,14 +159,23 @@ func (v *View) CheckRecoveredState(site core.SiteID, storeName string, stamp *pb
 		}
 	}
 	unknownSites, position := stampedSites&^(v.getKnownSites()|conditions.FencedSites|core.LocationSet(stamp.RetiredSites)), v.readVector().Get(site)
-	switch {
+	switch end := conditions.RetiredStreamEnd; {
 	case v.err != nil:
+	case conditions.DiscardsOwnRecords && stamp.UnreplicatedSaves:
+		return ErrUnreplicatedBranch
+	case end.GetPosition() < core.Vector(stamp.AppliedVector).Get(core.SiteID(end.GetSite())):
+		return core.Errorf(core.KindNotPermitted, "the stamp of %s shows records of that site after position %d, which no remaining site has: make it reachable, "+
+			"or start the meta nodes on the current directories; to give up those records, start them with --restored and pass --force", storeName, end.GetPosition())
 	case unknownSites != 0:
 		return core.Errorf(core.KindNotPermitted, "the stamp of %s names the site IDs %v, which were added after this state: "+
 			"configure those sites and make them reachable, or retire them if they are lost", storeName, slices.Collect(unknownSites.All()))
 	case position < getAcknowledgedPosition(stamp) && !conditions.MayLoseRecords:
 		return core.Errorf(core.KindNotPermitted, "the recovered namespace is behind the stamp of %s (own stream at position %d, stamped %d): "+
 			"start the meta nodes on the current directories, or with --restored to give up the saves that no other location has", storeName, position, getAcknowledgedPosition(stamp))
+	// The stamp may predate the first offline save. Recovered records that it withheld, or later ones, show that the links have returned since.
+	case stamp.Offline && !stamp.UnreplicatedSaves && position == getAcknowledgedPosition(stamp) && !v.isOffline() && !conditions.MayLoseRecords:
+		return core.Errorf(core.KindNotPermitted, "the recovered namespace is behind the stamp of %s, which shows offline mode: "+
+			"start the meta nodes on the current directories, or with --restored to give up the saves that no other location has", storeName)
 	}
 	return v.err
 }
@@ -177,12 +229,7 @@ func (v *View) compareProvisionalStamp(site core.SiteID, stamp *pb.StoreStamp) S
 
 // sharesIdentity relies on stream IDs and chunk IDs being unique across all namespaces.
 func (v *View) sharesIdentity(stamp *pb.StoreStamp) bool {
-	for _, own := range v.listStreamIDs() {
-		if slices.ContainsFunc(stamp.StreamIds, func(id []byte) bool { return bytes.Equal(id, own) }) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(stamp.WitnessChunkIds, v.isChunkKnown)
+	return hasCommonID(v.listStreamIDs(), stamp.StreamIds) || slices.ContainsFunc(stamp.WitnessChunkIds, v.isChunkKnown)
 }
 
 func (v *View) isChunkKnown(id []byte) bool {

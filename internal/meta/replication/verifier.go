@@ -7,6 +7,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/archive"
 	"github.com/tallowmere/shotfs/internal/meta/namespace"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // ListConfiguredLocations implements protocol.Verifier.
@@ -21,17 +22,50 @@ func (r *runner) GetConfiguredName(site core.SiteID) string {
 
 // VerifyRecovery implements protocol.Verifier.
 func (r *runner) VerifyRecovery(fencedSites core.LocationSet, isFinal bool, done func(error)) {
+	r.startVerification(done, func(ctx context.Context) error { return r.replicator.verifyRecovery(ctx, fencedSites, isFinal) })
+}
+
+// VerifyDiscard implements protocol.Verifier.
+func (r *runner) VerifyDiscard(isOffline bool, done func(error)) {
+	r.startVerification(done, func(ctx context.Context) error {
+		switch {
+		case r.replicator.hasLossConsent.Load():
+			return nil
+		case isOffline:
+			return namespace.ErrUnreplicatedBranch
+		}
+		return r.replicator.checkUnfinishedRecovery(ctx, namespace.RecoveryConditions{DiscardsOwnRecords: true})
+	})
+}
+
+// VerifyStreamEnd implements protocol.Verifier.
+func (r *runner) VerifyStreamEnd(end *pb.StreamHead, isForced bool, done func(error)) {
+	r.startVerification(done, func(ctx context.Context) error {
+		if isForced && r.replicator.hasLossConsent.Load() {
+			return nil
+		}
+		return r.replicator.checkUnfinishedRecovery(ctx, namespace.RecoveryConditions{RetiredStreamEnd: end})
+	})
+}
+
+func (r *runner) startVerification(done func(error), verify func(context.Context) error) {
 	r.startTask(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, core.RemoteTimeout)
 		defer cancel()
-		err := r.replicator.verifyRecovery(ctx, fencedSites, isFinal)
+		err := verify(ctx)
 		r.enqueueEvent(func() { done(err) })
 	})
 }
 
+// checkUnfinishedRecovery accepts missing sites and own records, which a peer may still supply.
+func (r *Replicator) checkUnfinishedRecovery(ctx context.Context, conditions namespace.RecoveryConditions) error {
+	conditions.FencedSites, conditions.MayLoseRecords = core.AllLocations, true
+	return r.options.CheckRecovery(ctx, conditions)
+}
+
 func (r *Replicator) verifyRecovery(ctx context.Context, fencedSites core.LocationSet, isFinal bool) error {
 	if !isFinal {
-		return r.options.CheckRecovery(ctx, namespace.RecoveryConditions{FencedSites: core.AllLocations, MayLoseRecords: true})
+		return r.checkUnfinishedRecovery(ctx, namespace.RecoveryConditions{})
 	}
 	status, err := namespace.ReadView(r.viewNamespace, (*namespace.View).GetStatus)
 	if err != nil {

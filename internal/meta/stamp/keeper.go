@@ -67,6 +67,10 @@ type Keeper struct {
 	site      core.SiteID
 	status    atomic.Pointer[pb.StampStatus]
 	isLeading atomic.Bool
+	// hasSiteDurableSave is set by RecordSiteDurableSave, and cleared before the read barrier of the next stamp.
+	hasSiteDurableSave atomic.Bool
+	// isOfflineStamped means that the stamps of most volumes show offline mode.
+	isOfflineStamped atomic.Bool
 }
 
 // NewKeeper returns a Keeper that refuses everything until Run or RunAsLeader has a status.
@@ -93,6 +97,20 @@ func (k *Keeper) GetDeletionRefusal(view *namespace.View, stamp *pb.StoreStamp) 
 	result, err := k.compareStamp(view, "the store", stamp)
 	isForeign = result.relation == namespace.StampForeign || result.relation == namespace.StampUnrecognized && len(stamp.GetStreamIds()) > 0
 	return cmp.Or(result.refusal, k.GetStatus().GetDeletionRefusal()), isForeign, err
+}
+
+// RecordSiteDurableSave must be called on the leader after the commit of a save that waits for no second site.
+func (k *Keeper) RecordSiteDurableSave() { k.hasSiteDurableSave.Store(true) }
+
+// WaitForOfflineStamps waits, for at most evidenceTimeout, until a recovery would learn of offline mode from the stamps.
+func (k *Keeper) WaitForOfflineStamps(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
+	defer cancel()
+	for k.options.GetSiteState().GetClusterVersion() >= core.ClusterVersion4 && !k.isOfflineStamped.Load() {
+		if core.Sleep(ctx, shortPollInterval) != nil {
+			return
+		}
+	}
 }
 
 // Run copies the leader's status until ctx ends. Call it on every replica.

@@ -35,6 +35,8 @@ type term struct {
 	tasks           sync.WaitGroup
 	evaluationMutex sync.Mutex
 	confirmation    atomic.Pointer[error] // The last result of Replicator.ConfirmState.
+	// siteDurablePosition covers the saves with `durability: site`, and so all records of earlier terms. evaluationMutex guards it.
+	siteDurablePosition *uint64
 }
 
 // RunAsLeader reads and writes the stamps, and decides the status, until ctx ends with the term.
@@ -55,6 +57,7 @@ func (k *Keeper) RunAsLeader(ctx context.Context) {
 			startTime, permissionTime = time.Now(), time.Now()
 		}
 		current := evidence{stores: t.reconcileStores(ctx), confirmationErr: *t.confirmation.Load(), isFinal: time.Since(startTime) >= evidenceTimeout}
+		k.isOfflineStamped.Store(hasOfflineStampMajority(current.stores))
 		if current.isFinal && k.CheckServing() != nil {
 			current.hasRecords, current.hasPeers = k.hasRecords(ctx), k.options.Replicator.HasPeers()
 		}
@@ -68,6 +71,12 @@ func (k *Keeper) RunAsLeader(ctx context.Context) {
 		status.Overdue = time.Since(permissionTime) >= overdueDelay
 		k.publishStatus(status)
 	})
+}
+
+func hasOfflineStampMajority(stores []*store) bool {
+	volumes := slices.DeleteFunc(slices.Clone(stores), func(s *store) bool { return s.name == config.BucketName })
+	volumeCount := len(volumes)
+	return 2*len(slices.DeleteFunc(volumes, func(s *store) bool { return !s.hasOfflineStamp.Load() })) > volumeCount
 }
 
 // hasRecords is false if the namespace cannot be read.

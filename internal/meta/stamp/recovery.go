@@ -67,7 +67,7 @@ func (k *Keeper) CheckRecovery(ctx context.Context, conditions namespace.Recover
 				return err
 			}
 		}
-		if len(foreignRefusals) > 0 && !areWrongDisks(k.GetStatus(), len(foreignRefusals), len(names)) {
+		if len(foreignRefusals) > 0 && !conditions.DiscardsOwnRecords && !areWrongDisks(k.GetStatus(), len(foreignRefusals), len(names)) {
 			return core.Errorf(core.KindNotPermitted, "%s", foreignRefusals[0])
 		}
 		vector, err := view.GetVector()

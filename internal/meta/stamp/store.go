@@ -27,9 +27,10 @@ const (
 
 // store is a volume or the bucket. Only its goroutine, watchStore, uses the fields after isUnsupported.
 type store struct {
-	name   string // Of the volume, or config.BucketName.
-	stop   context.CancelFunc
-	result atomic.Pointer[comparison] // Nil until a stamp has been read and compared.
+	name            string // Of the volume, or config.BucketName.
+	stop            context.CancelFunc
+	result          atomic.Pointer[comparison] // Nil until a stamp has been read and compared.
+	hasOfflineStamp atomic.Bool
 	// isUnsupported means that a volume of 0.1.0 has answered, which keeps no stamp.
 	isUnsupported atomic.Bool
 
@@ -59,6 +60,7 @@ func (t *term) watchStore(ctx context.Context, s *store) {
 		} else if time.Since(successTime) >= overdueDelay {
 			logLimit.Do(func() { slog.Warn("cannot update a stamp", "store", s.describe(), "error", err) })
 		}
+		s.hasOfflineStamp.Store(s.stamp.GetOffline())
 		pause = volumeStampInterval
 		if t.CheckServing() != nil {
 			pause = retryInterval
@@ -106,7 +108,7 @@ func (t *term) updateStore(ctx context.Context, s *store) error {
 // hasSameIdentity reports whether two stamps differ at most in their positions and their choice of witnesses.
 func hasSameIdentity(a, b *pb.StoreStamp) bool {
 	return a.Site == b.Site && a.Epoch == b.Epoch && a.KnownSites == b.KnownSites && a.RetiredSites == b.RetiredSites && slices.EqualFunc(a.StreamIds, b.StreamIds, bytes.Equal) &&
-		(len(a.WitnessChunkIds) == 0) == (len(b.WitnessChunkIds) == 0)
+		a.Offline == b.Offline && (len(a.WitnessChunkIds) == 0) == (len(b.WitnessChunkIds) == 0)
 }
 
 // evaluateStore sets s.result, and returns the next stamp if the namespace covers s.stamp.
@@ -114,6 +116,9 @@ func (t *term) evaluateStore(ctx context.Context, s *store) (next *pb.StoreStamp
 	// Otherwise each store could ask for a recovery of its own, on the evidence of the same state.
 	t.evaluationMutex.Lock()
 	defer t.evaluationMutex.Unlock()
+	if t.hasSiteDurableSave.Swap(false) {
+		t.siteDurablePosition = nil
+	}
 	var result comparison
 	var isRecovering bool
 	err = t.options.View(ctx, func(view *namespace.View) error {
@@ -131,7 +136,10 @@ func (t *term) evaluateStore(ctx context.Context, s *store) (next *pb.StoreStamp
 		if err != nil {
 			return err
 		}
-		return view.CompleteStamp(next, s.stamp, t.options.Endpoint.GetClusterID(), t.options.Replicator.GetReplicatedPosition())
+		if t.siteDurablePosition == nil {
+			t.siteDurablePosition = new(status.Vector.Get(t.site))
+		}
+		return view.CompleteStamp(next, s.stamp, t.options.Endpoint.GetClusterID(), t.options.Replicator.GetReplicatedPosition(), *t.siteDurablePosition)
 	})
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -17,14 +18,55 @@ type Verifier interface {
 	// VerifyRecovery compares the state with the stamps and the archive, as if fencedSites were fenced. With
 	// isFinal, no peer will add to that state. The caller of the Engine's methods later calls done.
 	VerifyRecovery(fencedSites core.LocationSet, isFinal bool, done func(error))
+	// VerifyDiscard fails if own records that no peer has may hold acknowledged saves, unless an operator has given them up.
+	VerifyDiscard(isOffline bool, done func(error))
+	// VerifyStreamEnd fails if a stamp shows a record after end, unless an operator has given it up.
+	VerifyStreamEnd(end *pb.StreamHead, isForced bool, done func(error))
 }
 
 func (t *task) verifyRecovery(fenced siteSet, isFinal bool) error {
+	return t.callVerifier(func(done func(error)) { t.Verifier.VerifyRecovery(core.LocationSet(fenced), isFinal, done) })
+}
+
+// verifyDiscard precedes the replacement of the own stream by that of source. It passes if that continues this one.
+func (t *task) verifyDiscard(source core.SiteID) error {
+	position := t.state.applied.Get(t.Site)
+	if t.state.incomplete || t.replicatedPrefix >= position {
+		return nil
+	}
+	hash, err := t.readHash(t.Site, position)
+	if err != nil || slices.ContainsFunc(t.peers[source].heartbeat.GetHeads(), func(head *pb.StreamHead) bool { return bytes.Equal(head.GetHash(), hash) }) {
+		return err
+	}
+	refusal := t.callVerifier(func(done func(error)) { t.Verifier.VerifyDiscard(t.state.offline, done) })
+	if refusal != nil && !t.recovery.brokenChain && t.peers[source].applied.Get(t.Site) > position {
+		// The next attempt finds the result of compareOwnSuccessor, or repeats this call.
+		t.recovery.awaitsSuccessor = true
+		_, _ = t.callSite(source, &pb.PeerRequest{Body: &pb.PeerRequest_FetchAfter{FetchAfter: &pb.StreamHead{Site: uint32(t.Site), Position: position}}})
+	}
+	return refusal
+}
+
+// verifyStreamEnd precedes the fence of site by a recovering site, which may have lost records of it.
+func (t *task) verifyStreamEnd(site core.SiteID, isForced bool) error {
+	if t.state.fenced.contains(site) {
+		return nil
+	}
+	end := &pb.StreamHead{Site: uint32(site), Position: t.state.applied.Get(site)}
+	for other := range (t.knownSites &^ t.state.fenced).without(site).all() {
+		if t.isConnected(other) {
+			end.Position = max(end.Position, t.peers[other].applied.Get(site))
+		}
+	}
+	return t.callVerifier(func(done func(error)) { t.Verifier.VerifyStreamEnd(end, isForced, done) })
+}
+
+func (t *task) callVerifier(start func(done func(error))) error {
 	if t.Verifier == nil {
 		return nil
 	}
 	var result *error
-	t.Verifier.VerifyRecovery(core.LocationSet(fenced), isFinal, func(err error) { result = &err })
+	start(func(err error) { result = &err })
 	if err := t.waitUntil(func() bool { return result != nil }); err != nil {
 		return err
 	}

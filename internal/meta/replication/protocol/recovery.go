@@ -14,13 +14,14 @@ var (
 
 // recoveryState is the part of a recovery that the next leader can rediscover.
 type recoveryState struct {
-	requested     bool // The durable flag is not set yet.
-	needsState    bool // Streams cannot bring this site up to date.
-	brokenChain   bool // The peers' records of the own stream do not continue this site's.
-	installing    bool // Pages of a state transfer may be in the Raft log.
-	blockedByFork bool
-	importsPaused bool
-	failure       error // Of the latest attempt.
+	requested       bool // The durable flag is not set yet.
+	needsState      bool // Streams cannot bring this site up to date.
+	brokenChain     bool // The peers' records of the own stream do not continue this site's.
+	installing      bool // Pages of a state transfer may be in the Raft log.
+	awaitsSuccessor bool // Segments are compared with the own stream although imports are paused.
+	blockedByFork   bool
+	importsPaused   bool
+	failure         error // Of the latest attempt.
 }
 
 // GetRecoveryFailure returns why the recovery in progress has not ended, or nil.

@@ -78,7 +78,7 @@ func (t *task) submitRetirement(mutation *pb.Mutation) (*pb.MutationResult, erro
 		}
 	}
 	if t.isRecovering() {
-		if err := t.recoverWithoutSite(site); err != nil {
+		if err := t.recoverWithoutSite(site, !retirement.GetRequireUnreachable()); err != nil {
 			return nil, err
 		}
 		if !t.state.members.contains(site) { // The state predates its addition.
@@ -127,12 +127,16 @@ func (t *task) requireUnreachable(site core.SiteID) error {
 }
 
 // recoverWithoutSite fences site and waits for the end of the recovery, unless site may have the only usable state.
-func (t *task) recoverWithoutSite(site core.SiteID) error {
+func (t *task) recoverWithoutSite(site core.SiteID, isForced bool) error {
 	isLastSite := t.getActivePeers().without(site) == 0
 	if t.state.incomplete || len(t.state.applied) == 0 || isLastSite && t.needsStateTransfer() {
 		return core.Errorf(core.KindNotPermitted, "site %s has no namespace to continue from: name a site that has one as the heir, or restore its meta nodes from a backup", t.getSiteName(t.Site))
 	}
-	if err := t.verifyRecovery(t.state.fenced.with(site), isLastSite && t.getUnknownSites().without(site) == 0); err != nil {
+	err := t.verifyStreamEnd(site, isForced)
+	if err == nil {
+		err = t.verifyRecovery(t.state.fenced.with(site), isLastSite && t.getUnknownSites().without(site) == 0)
+	}
+	if err != nil {
 		return core.Errorf(core.KindNotPermitted, "site %s cannot recover without site %s: %v", t.getSiteName(t.Site), t.getSiteName(site), err)
 	}
 	t.adoptFences(siteSet(0).with(site))

@@ -56,17 +56,20 @@ func (e *Engine) isMembershipDurable(source core.SiteID) bool {
 func (t *task) installState() error {
 	if err := t.waitUntil(func() bool {
 		source := t.chooseStateSource()
-		return source != 0 && t.isMembershipDurable(source)
-	}); err != nil {
+		return source != 0 && t.isMembershipDurable(source) || !t.needsStateTransfer()
+	}); err != nil || !t.needsStateTransfer() {
 		return err
 	}
 	// The snapshot must include all that this site has, for it may hold the only other copy.
 	source, required := t.chooseStateSource(), t.state.applied
-	if t.hasDivergentRecords() {
-		required = required.With(t.Site, 0)
-	}
 	t.recovery.importsPaused = true
 	t.resetInboxes()
+	if t.hasDivergentRecords() {
+		if err := t.verifyDiscard(source); err != nil {
+			return err
+		}
+		required, t.recovery.awaitsSuccessor = required.With(t.Site, 0), false
+	}
 	if err := t.resumeOrStartCopy(source, required); err != nil {
 		return err
 	}

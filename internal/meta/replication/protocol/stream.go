@@ -65,7 +65,7 @@ func newSegmentEnvelope(records []*pb.Record) *pb.Envelope {
 // receiveSegment ignores all but the source's current leader: after a restore, a
 // segment of an earlier one could fork the stream.
 func (e *Engine) receiveSegment(envelope *pb.Envelope) {
-	if e.recovery.importsPaused || envelope.GetIncarnation() != e.peers[envelope.GetSource()].incarnation {
+	if e.recovery.importsPaused && !e.recovery.awaitsSuccessor || envelope.GetIncarnation() != e.peers[envelope.GetSource()].incarnation {
 		return
 	}
 	for _, packed := range envelope.GetSegment().GetRecords() {
@@ -76,7 +76,9 @@ func (e *Engine) receiveSegment(envelope *pb.Envelope) {
 		}
 		if stream := core.SiteID(record.GetSite()); e.canImport(stream) {
 			e.compareOwnSuccessor(record)
-			e.getInbox(stream).addRecord(record)
+			if !e.recovery.importsPaused {
+				e.getInbox(stream).addRecord(record)
+			}
 		}
 	}
 }

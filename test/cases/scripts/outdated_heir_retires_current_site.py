@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+"""O8, G2: an heir on an old meta backup retires the only site with the current namespace, although its volumes' stamps show that it is behind."""
+# Variant: --restored
+from operator_helpers import *
+
+
+def check_outdated_heir():
+    with Cluster(mount_count=1, **TWO_SITES) as cluster:
+        write_frames(cluster.get_mount("van") + "/shot", 2, prefix="earlier")
+        time.sleep(3)
+        back_up_meta_nodes(cluster, "lon")
+        frames = write_frames(cluster.get_mount("van") + "/shot", 10)
+        if IS_CONTROL:  # The backup also lacks a record of lon's own stream.
+            write_frames(cluster.get_mount("lon") + "/own", 1)
+        time.sleep(4)  # The stamps of lon's volumes cover the saves.
+        cluster.run_dev("kill", "lon")
+        cluster.run_dev("partition", "van")
+        restore_meta_disks(cluster, "lon")
+        start_nodes(cluster, list_node_names(cluster, "lon", "volume"))
+        start_nodes(cluster, list_node_names(cluster, "lon", "meta"), *(["--restored"] if "--restored" in sys.argv and not IS_CONTROL else []))
+        time.sleep(10)
+        problems = get_status(cluster)["problems"]
+        retirement = cluster.run_cli("site", "retire", "van", "--heir", "lon", check=False)
+        print("problems:", problems, "\nsite retire:", retirement.returncode, retirement.stdout, retirement.stderr)
+        cluster.run_dev("heal")
+        if not wait_until(lambda: get_site_status(cluster, "lon")["state"] == "ready", 40, 0.5):
+            raise RuntimeError(f"lon does not serve: {get_status(cluster)['problems']}")
+        restart_mount(cluster, "lon")
+        failures = list_unreadable_files(cluster.get_mount("lon") + "/shot", frames)
+        check_promise(not failures, f"site retire without --force exited with {retirement.returncode}, and {len(failures)} of {len(frames)} saved frames are gone: {failures[:2]}")
+
+
+run_case(check_outdated_heir)
