@@ -572,6 +572,59 @@ func (x *StreamHead) GetHash() []byte {
 	return nil
 }
 
+// DeferredCopyDigest covers the deferred copies of one stream, which are outside the hashes of their records.
+type DeferredCopyDigest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastRecord    *StreamHead            `protobuf:"bytes,1,opt,name=last_record,json=lastRecord,proto3" json:"last_record,omitempty"` // That has a deferred copy.
+	Checksum      uint64                 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`                     // Independent of the order of the copies.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeferredCopyDigest) Reset() {
+	*x = DeferredCopyDigest{}
+	mi := &file_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeferredCopyDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeferredCopyDigest) ProtoMessage() {}
+
+func (x *DeferredCopyDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeferredCopyDigest.ProtoReflect.Descriptor instead.
+func (*DeferredCopyDigest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DeferredCopyDigest) GetLastRecord() *StreamHead {
+	if x != nil {
+		return x.LastRecord
+	}
+	return nil
+}
+
+func (x *DeferredCopyDigest) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // StreamSegment is a run of consecutive records of one stream.
 type StreamSegment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -582,7 +635,7 @@ type StreamSegment struct {
 
 func (x *StreamSegment) Reset() {
 	*x = StreamSegment{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +647,7 @@ func (x *StreamSegment) String() string {
 func (*StreamSegment) ProtoMessage() {}
 
 func (x *StreamSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +660,7 @@ func (x *StreamSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSegment.ProtoReflect.Descriptor instead.
 func (*StreamSegment) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StreamSegment) GetRecords() []*Record {
@@ -619,26 +672,27 @@ func (x *StreamSegment) GetRecords() []*Record {
 
 // SiteHeartbeat is flooded to every site. Sets of sites are bit masks.
 type SiteHeartbeat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Uptime        int64                  `protobuf:"varint,3,opt,name=uptime,proto3" json:"uptime,omitempty"` // Monotonic nanoseconds since the incarnation began.
-	Heads         []*StreamHead          `protobuf:"bytes,4,rep,name=heads,proto3" json:"heads,omitempty"`
-	InboundLinks  []*InboundLink         `protobuf:"bytes,5,rep,name=inbound_links,json=inboundLinks,proto3" json:"inbound_links,omitempty"`
-	MemberSites   uint64                 `protobuf:"varint,6,opt,name=member_sites,json=memberSites,proto3" json:"member_sites,omitempty"`
-	FencedSites   uint64                 `protobuf:"varint,7,opt,name=fenced_sites,json=fencedSites,proto3" json:"fenced_sites,omitempty"`
-	Recovering    bool                   `protobuf:"varint,8,opt,name=recovering,proto3" json:"recovering,omitempty"`
-	Offline       bool                   `protobuf:"varint,16,opt,name=offline,proto3" json:"offline,omitempty"`                                                                                                // The site is in offline mode.
-	Withholding   bool                   `protobuf:"varint,17,opt,name=withholding,proto3" json:"withholding,omitempty"`                                                                                        // Its own stream continues after the position in heads.
-	StreamIds     map[uint32][]byte      `protobuf:"bytes,18,rep,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // Each StoredSite.stream_id, by site. Earlier builds neither send nor read it.
-	DiskFull      bool                   `protobuf:"varint,19,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                                                                              // The site cannot import records.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Leader             string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term               uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Uptime             int64                  `protobuf:"varint,3,opt,name=uptime,proto3" json:"uptime,omitempty"` // Monotonic nanoseconds since the incarnation began.
+	Heads              []*StreamHead          `protobuf:"bytes,4,rep,name=heads,proto3" json:"heads,omitempty"`
+	InboundLinks       []*InboundLink         `protobuf:"bytes,5,rep,name=inbound_links,json=inboundLinks,proto3" json:"inbound_links,omitempty"`
+	MemberSites        uint64                 `protobuf:"varint,6,opt,name=member_sites,json=memberSites,proto3" json:"member_sites,omitempty"`
+	FencedSites        uint64                 `protobuf:"varint,7,opt,name=fenced_sites,json=fencedSites,proto3" json:"fenced_sites,omitempty"`
+	Recovering         bool                   `protobuf:"varint,8,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	Offline            bool                   `protobuf:"varint,16,opt,name=offline,proto3" json:"offline,omitempty"`                                                                                                // The site is in offline mode.
+	Withholding        bool                   `protobuf:"varint,17,opt,name=withholding,proto3" json:"withholding,omitempty"`                                                                                        // Its own stream continues after the position in heads.
+	StreamIds          map[uint32][]byte      `protobuf:"bytes,18,rep,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // Each StoredSite.stream_id, by site. Earlier builds neither send nor read it.
+	DiskFull           bool                   `protobuf:"varint,19,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                                                                              // The site cannot import records.
+	DeferredCopyDigest *DeferredCopyDigest    `protobuf:"bytes,25,opt,name=deferred_copy_digest,json=deferredCopyDigest,proto3" json:"deferred_copy_digest,omitempty"`                                               // Of its own stream, outside offline mode.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SiteHeartbeat) Reset() {
 	*x = SiteHeartbeat{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +704,7 @@ func (x *SiteHeartbeat) String() string {
 func (*SiteHeartbeat) ProtoMessage() {}
 
 func (x *SiteHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +717,7 @@ func (x *SiteHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteHeartbeat.ProtoReflect.Descriptor instead.
 func (*SiteHeartbeat) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SiteHeartbeat) GetLeader() string {
@@ -750,6 +804,13 @@ func (x *SiteHeartbeat) GetDiskFull() bool {
 	return false
 }
 
+func (x *SiteHeartbeat) GetDeferredCopyDigest() *DeferredCopyDigest {
+	if x != nil {
+		return x.DeferredCopyDigest
+	}
+	return nil
+}
+
 // InboundLink describes the heartbeats that arrive from one site, directly or through a relay.
 type InboundLink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -764,7 +825,7 @@ type InboundLink struct {
 
 func (x *InboundLink) Reset() {
 	*x = InboundLink{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +837,7 @@ func (x *InboundLink) String() string {
 func (*InboundLink) ProtoMessage() {}
 
 func (x *InboundLink) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +850,7 @@ func (x *InboundLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InboundLink.ProtoReflect.Descriptor instead.
 func (*InboundLink) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InboundLink) GetSite() uint32 {
@@ -851,7 +912,7 @@ type PeerRequest struct {
 
 func (x *PeerRequest) Reset() {
 	*x = PeerRequest{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +924,7 @@ func (x *PeerRequest) String() string {
 func (*PeerRequest) ProtoMessage() {}
 
 func (x *PeerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +937,7 @@ func (x *PeerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRequest.ProtoReflect.Descriptor instead.
 func (*PeerRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PeerRequest) GetId() uint64 {
@@ -1017,7 +1078,7 @@ type PositionQuery struct {
 
 func (x *PositionQuery) Reset() {
 	*x = PositionQuery{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1090,7 @@ func (x *PositionQuery) String() string {
 func (*PositionQuery) ProtoMessage() {}
 
 func (x *PositionQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1103,7 @@ func (x *PositionQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionQuery.ProtoReflect.Descriptor instead.
 func (*PositionQuery) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PositionQuery) GetForRecovery() bool {
@@ -1069,7 +1130,7 @@ type PeerResponse struct {
 
 func (x *PeerResponse) Reset() {
 	*x = PeerResponse{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1142,7 @@ func (x *PeerResponse) String() string {
 func (*PeerResponse) ProtoMessage() {}
 
 func (x *PeerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1155,7 @@ func (x *PeerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerResponse.ProtoReflect.Descriptor instead.
 func (*PeerResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PeerResponse) GetId() uint64 {
@@ -1172,7 +1233,7 @@ type StabilityReport struct {
 
 func (x *StabilityReport) Reset() {
 	*x = StabilityReport{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1245,7 @@ func (x *StabilityReport) String() string {
 func (*StabilityReport) ProtoMessage() {}
 
 func (x *StabilityReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1258,7 @@ func (x *StabilityReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StabilityReport.ProtoReflect.Descriptor instead.
 func (*StabilityReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StabilityReport) GetAppliedVector() []uint64 {
@@ -1260,9 +1321,13 @@ const file_peer_proto_rawDesc = "" +
 	"StreamHead\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"<\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"h\n" +
+	"\x12DeferredCopyDigest\x126\n" +
+	"\vlast_record\x18\x01 \x01(\v2\x15.shotfs.v1.StreamHeadR\n" +
+	"lastRecord\x12\x1a\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"<\n" +
 	"\rStreamSegment\x12+\n" +
-	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"\x82\x04\n" +
+	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"\xd3\x04\n" +
 	"\rSiteHeartbeat\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -1278,7 +1343,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vwithholding\x18\x11 \x01(\bR\vwithholding\x12F\n" +
 	"\n" +
 	"stream_ids\x18\x12 \x03(\v2'.shotfs.v1.SiteHeartbeat.StreamIdsEntryR\tstreamIds\x12\x1b\n" +
-	"\tdisk_full\x18\x13 \x01(\bR\bdiskFull\x1a<\n" +
+	"\tdisk_full\x18\x13 \x01(\bR\bdiskFull\x12O\n" +
+	"\x14deferred_copy_digest\x18\x19 \x01(\v2\x1d.shotfs.v1.DeferredCopyDigestR\x12deferredCopyDigest\x1a<\n" +
 	"\x0eStreamIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9f\x01\n" +
@@ -1339,7 +1405,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_peer_proto_goTypes = []any{
 	(*ProbeRequest)(nil),          // 0: shotfs.v1.ProbeRequest
 	(*ProbeResponse)(nil),         // 1: shotfs.v1.ProbeResponse
@@ -1350,57 +1416,60 @@ var file_peer_proto_goTypes = []any{
 	(*StatePiece)(nil),            // 6: shotfs.v1.StatePiece
 	(*Envelope)(nil),              // 7: shotfs.v1.Envelope
 	(*StreamHead)(nil),            // 8: shotfs.v1.StreamHead
-	(*StreamSegment)(nil),         // 9: shotfs.v1.StreamSegment
-	(*SiteHeartbeat)(nil),         // 10: shotfs.v1.SiteHeartbeat
-	(*InboundLink)(nil),           // 11: shotfs.v1.InboundLink
-	(*PeerRequest)(nil),           // 12: shotfs.v1.PeerRequest
-	(*PositionQuery)(nil),         // 13: shotfs.v1.PositionQuery
-	(*PeerResponse)(nil),          // 14: shotfs.v1.PeerResponse
-	(*StabilityReport)(nil),       // 15: shotfs.v1.StabilityReport
-	nil,                           // 16: shotfs.v1.SiteHeartbeat.StreamIdsEntry
-	(*KeyRange)(nil),              // 17: shotfs.v1.KeyRange
-	(*Record)(nil),                // 18: shotfs.v1.Record
-	(*Mutation)(nil),              // 19: shotfs.v1.Mutation
-	(Right)(0),                    // 20: shotfs.v1.Right
-	(*Error)(nil),                 // 21: shotfs.v1.Error
-	(*MutationResult)(nil),        // 22: shotfs.v1.MutationResult
-	(*InstallProgress)(nil),       // 23: shotfs.v1.InstallProgress
-	(*Pin)(nil),                   // 24: shotfs.v1.Pin
+	(*DeferredCopyDigest)(nil),    // 9: shotfs.v1.DeferredCopyDigest
+	(*StreamSegment)(nil),         // 10: shotfs.v1.StreamSegment
+	(*SiteHeartbeat)(nil),         // 11: shotfs.v1.SiteHeartbeat
+	(*InboundLink)(nil),           // 12: shotfs.v1.InboundLink
+	(*PeerRequest)(nil),           // 13: shotfs.v1.PeerRequest
+	(*PositionQuery)(nil),         // 14: shotfs.v1.PositionQuery
+	(*PeerResponse)(nil),          // 15: shotfs.v1.PeerResponse
+	(*StabilityReport)(nil),       // 16: shotfs.v1.StabilityReport
+	nil,                           // 17: shotfs.v1.SiteHeartbeat.StreamIdsEntry
+	(*KeyRange)(nil),              // 18: shotfs.v1.KeyRange
+	(*Record)(nil),                // 19: shotfs.v1.Record
+	(*Mutation)(nil),              // 20: shotfs.v1.Mutation
+	(Right)(0),                    // 21: shotfs.v1.Right
+	(*Error)(nil),                 // 22: shotfs.v1.Error
+	(*MutationResult)(nil),        // 23: shotfs.v1.MutationResult
+	(*InstallProgress)(nil),       // 24: shotfs.v1.InstallProgress
+	(*Pin)(nil),                   // 25: shotfs.v1.Pin
 }
 var file_peer_proto_depIdxs = []int32{
-	17, // 0: shotfs.v1.ReadStateRequest.keys:type_name -> shotfs.v1.KeyRange
-	10, // 1: shotfs.v1.Envelope.heartbeat:type_name -> shotfs.v1.SiteHeartbeat
-	9,  // 2: shotfs.v1.Envelope.segment:type_name -> shotfs.v1.StreamSegment
+	18, // 0: shotfs.v1.ReadStateRequest.keys:type_name -> shotfs.v1.KeyRange
+	11, // 1: shotfs.v1.Envelope.heartbeat:type_name -> shotfs.v1.SiteHeartbeat
+	10, // 2: shotfs.v1.Envelope.segment:type_name -> shotfs.v1.StreamSegment
 	8,  // 3: shotfs.v1.Envelope.acknowledgement:type_name -> shotfs.v1.StreamHead
-	12, // 4: shotfs.v1.Envelope.request:type_name -> shotfs.v1.PeerRequest
-	14, // 5: shotfs.v1.Envelope.response:type_name -> shotfs.v1.PeerResponse
-	15, // 6: shotfs.v1.Envelope.stability_report:type_name -> shotfs.v1.StabilityReport
-	18, // 7: shotfs.v1.StreamSegment.records:type_name -> shotfs.v1.Record
-	8,  // 8: shotfs.v1.SiteHeartbeat.heads:type_name -> shotfs.v1.StreamHead
-	11, // 9: shotfs.v1.SiteHeartbeat.inbound_links:type_name -> shotfs.v1.InboundLink
-	16, // 10: shotfs.v1.SiteHeartbeat.stream_ids:type_name -> shotfs.v1.SiteHeartbeat.StreamIdsEntry
-	19, // 11: shotfs.v1.PeerRequest.mutation:type_name -> shotfs.v1.Mutation
-	13, // 12: shotfs.v1.PeerRequest.position_query:type_name -> shotfs.v1.PositionQuery
-	8,  // 13: shotfs.v1.PeerRequest.fetch_after:type_name -> shotfs.v1.StreamHead
-	20, // 14: shotfs.v1.PeerRequest.borrow_right:type_name -> shotfs.v1.Right
-	21, // 15: shotfs.v1.PeerResponse.error:type_name -> shotfs.v1.Error
-	22, // 16: shotfs.v1.PeerResponse.result:type_name -> shotfs.v1.MutationResult
-	19, // 17: shotfs.v1.PeerResponse.remainder:type_name -> shotfs.v1.Mutation
-	23, // 18: shotfs.v1.PeerResponse.export:type_name -> shotfs.v1.InstallProgress
-	24, // 19: shotfs.v1.StabilityReport.pins:type_name -> shotfs.v1.Pin
-	7,  // 20: shotfs.v1.Peer.Deliver:input_type -> shotfs.v1.Envelope
-	3,  // 21: shotfs.v1.Peer.BeginRecovery:input_type -> shotfs.v1.BeginRecoveryRequest
-	5,  // 22: shotfs.v1.Peer.ReadState:input_type -> shotfs.v1.ReadStateRequest
-	0,  // 23: shotfs.v1.Peer.Probe:input_type -> shotfs.v1.ProbeRequest
-	2,  // 24: shotfs.v1.Peer.Deliver:output_type -> shotfs.v1.DeliverResponse
-	4,  // 25: shotfs.v1.Peer.BeginRecovery:output_type -> shotfs.v1.BeginRecoveryResponse
-	6,  // 26: shotfs.v1.Peer.ReadState:output_type -> shotfs.v1.StatePiece
-	1,  // 27: shotfs.v1.Peer.Probe:output_type -> shotfs.v1.ProbeResponse
-	24, // [24:28] is the sub-list for method output_type
-	20, // [20:24] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	13, // 4: shotfs.v1.Envelope.request:type_name -> shotfs.v1.PeerRequest
+	15, // 5: shotfs.v1.Envelope.response:type_name -> shotfs.v1.PeerResponse
+	16, // 6: shotfs.v1.Envelope.stability_report:type_name -> shotfs.v1.StabilityReport
+	8,  // 7: shotfs.v1.DeferredCopyDigest.last_record:type_name -> shotfs.v1.StreamHead
+	19, // 8: shotfs.v1.StreamSegment.records:type_name -> shotfs.v1.Record
+	8,  // 9: shotfs.v1.SiteHeartbeat.heads:type_name -> shotfs.v1.StreamHead
+	12, // 10: shotfs.v1.SiteHeartbeat.inbound_links:type_name -> shotfs.v1.InboundLink
+	17, // 11: shotfs.v1.SiteHeartbeat.stream_ids:type_name -> shotfs.v1.SiteHeartbeat.StreamIdsEntry
+	9,  // 12: shotfs.v1.SiteHeartbeat.deferred_copy_digest:type_name -> shotfs.v1.DeferredCopyDigest
+	20, // 13: shotfs.v1.PeerRequest.mutation:type_name -> shotfs.v1.Mutation
+	14, // 14: shotfs.v1.PeerRequest.position_query:type_name -> shotfs.v1.PositionQuery
+	8,  // 15: shotfs.v1.PeerRequest.fetch_after:type_name -> shotfs.v1.StreamHead
+	21, // 16: shotfs.v1.PeerRequest.borrow_right:type_name -> shotfs.v1.Right
+	22, // 17: shotfs.v1.PeerResponse.error:type_name -> shotfs.v1.Error
+	23, // 18: shotfs.v1.PeerResponse.result:type_name -> shotfs.v1.MutationResult
+	20, // 19: shotfs.v1.PeerResponse.remainder:type_name -> shotfs.v1.Mutation
+	24, // 20: shotfs.v1.PeerResponse.export:type_name -> shotfs.v1.InstallProgress
+	25, // 21: shotfs.v1.StabilityReport.pins:type_name -> shotfs.v1.Pin
+	7,  // 22: shotfs.v1.Peer.Deliver:input_type -> shotfs.v1.Envelope
+	3,  // 23: shotfs.v1.Peer.BeginRecovery:input_type -> shotfs.v1.BeginRecoveryRequest
+	5,  // 24: shotfs.v1.Peer.ReadState:input_type -> shotfs.v1.ReadStateRequest
+	0,  // 25: shotfs.v1.Peer.Probe:input_type -> shotfs.v1.ProbeRequest
+	2,  // 26: shotfs.v1.Peer.Deliver:output_type -> shotfs.v1.DeliverResponse
+	4,  // 27: shotfs.v1.Peer.BeginRecovery:output_type -> shotfs.v1.BeginRecoveryResponse
+	6,  // 28: shotfs.v1.Peer.ReadState:output_type -> shotfs.v1.StatePiece
+	1,  // 29: shotfs.v1.Peer.Probe:output_type -> shotfs.v1.ProbeResponse
+	26, // [26:30] is the sub-list for method output_type
+	22, // [22:26] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1419,7 +1488,7 @@ func file_peer_proto_init() {
 		(*Envelope_Response)(nil),
 		(*Envelope_StabilityReport)(nil),
 	}
-	file_peer_proto_msgTypes[12].OneofWrappers = []any{
+	file_peer_proto_msgTypes[13].OneofWrappers = []any{
 		(*PeerRequest_Mutation)(nil),
 		(*PeerRequest_BorrowInode)(nil),
 		(*PeerRequest_PositionQuery)(nil),
@@ -1432,7 +1501,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

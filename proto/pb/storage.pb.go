@@ -1476,6 +1476,7 @@ type StoredBacklogEntry struct {
 	Chunk            *Chunk                 `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	Lease            uint64                 `protobuf:"varint,4,opt,name=lease,proto3" json:"lease,omitempty"`                                               // The writer's. It stamps the copy, whose site does not know the chunk yet.
 	AllowedLocations uint64                 `protobuf:"varint,5,opt,name=allowed_locations,json=allowedLocations,proto3" json:"allowed_locations,omitempty"` // At the commit. It applies once the inode has expired.
+	Digested         bool                   `protobuf:"varint,6,opt,name=digested,proto3" json:"digested,omitempty"`                                         // The record has format 4 or later, so the copy enters the DeferredCopyDigest.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1543,6 +1544,13 @@ func (x *StoredBacklogEntry) GetAllowedLocations() uint64 {
 		return x.AllowedLocations
 	}
 	return 0
+}
+
+func (x *StoredBacklogEntry) GetDigested() bool {
+	if x != nil {
+		return x.Digested
+	}
+	return false
 }
 
 var File_storage_proto protoreflect.FileDescriptor
@@ -1695,13 +1703,14 @@ const file_storage_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aB\n" +
 	"\x14DeletionCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb1\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcd\x01\n" +
 	"\x12StoredBacklogEntry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12&\n" +
 	"\x05chunk\x18\x03 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x14\n" +
 	"\x05lease\x18\x04 \x01(\x04R\x05lease\x12+\n" +
-	"\x11allowed_locations\x18\x05 \x01(\x04R\x10allowedLocationsB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
+	"\x11allowed_locations\x18\x05 \x01(\x04R\x10allowedLocations\x12\x1a\n" +
+	"\bdigested\x18\x06 \x01(\bR\bdigestedB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
 	file_storage_proto_rawDescOnce sync.Once

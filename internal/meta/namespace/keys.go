@@ -48,7 +48,7 @@ const (
 	tableGarbage        table = 0x42 // site, position, subject -> StoredGarbage
 	tableGarbageSubject table = 0x43 // subject -> site and position of its latest tableGarbage key
 	tableInline         table = 0x44 // inode, chunk ID -> bytes
-	tableDeferredCopy   table = 0x48 // site, position, chunk ID -> DeferredCopy
+	tableDeferredCopy   table = 0x48 // site, position, chunk ID -> DeferredCopy; zero, site -> DeferredCopyDigest
 	tableExpiredPath    table = 0x4c // inode -> its last path, while tableInline has bytes of it
 	tableHeight         table = 0x4d // directory -> an upper bound on the levels of directories below it
 	tableHistoryStart   table = 0x4f // -> time

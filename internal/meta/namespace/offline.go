@@ -1,7 +1,11 @@
 package namespace
 
 import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -115,7 +119,7 @@ func (t *transaction) extendBacklog(entries []*pb.StoredBacklogEntry) {
 	}
 	state := t.loadLocalState().Offline
 	for _, entry := range entries {
-		entry.Position = t.record.Position
+		entry.Position, entry.Digested = t.record.Position, t.record.Format >= core.ClusterVersion4
 		t.writeMessage(makeBacklogKey(entry.Chunk.Id), entry)
 		t.setIndexKey(makeBacklogOrderKey(entry), true)
 		state.ChunkCount++
@@ -143,6 +147,11 @@ func (t *transaction) addDeferredCopies(copies []*pb.DeferredCopy) {
 		state.ChunkCount--
 		state.ByteCount -= uint64(stored.Chunk.GetLength())
 		t.applyDeferredCopy(t.machine.site, stored.Position, deferred)
+		if stored.Digested {
+			hash, err := t.GetRecordHash(t.machine.site, stored.Position)
+			t.recordError(err)
+			t.digestDeferredCopy(&pb.StreamHead{Site: uint32(t.machine.site), Position: stored.Position, Hash: hash}, deferred)
+		}
 	}
 	first := t.findFirstKey(tableBacklogOrder.makeKey(), tableBacklogOrder.makeKey(state.WithheldPosition))
 	state.WithheldPosition = 0
@@ -164,6 +173,27 @@ func (t *transaction) applyDeferredCopy(site core.SiteID, position uint64, defer
 	if deferred.GetLocation() != 0 && t.findInode(deferred.GetInode()) != nil {
 		t.addLocation(t.modifyInode(deferred.Inode), &pb.LocationChange{Location: deferred.Location, Chunks: []*pb.ChunkStamp{{Id: deferred.ChunkId}}})
 	}
+}
+
+func makeDeferredCopyDigestKey(site uint32) []byte { return tableDeferredCopy.makeKey(0, uint64(site)) }
+
+func (t *transaction) digestDeferredCopy(record *pb.StreamHead, deferred *pb.DeferredCopy) {
+	key := makeDeferredCopyDigestKey(record.Site)
+	digest := cmp.Or(readMessage[pb.DeferredCopyDigest](t.View, key), &pb.DeferredCopyDigest{})
+	if record.Position > digest.LastRecord.GetPosition() {
+		digest.LastRecord = record
+	}
+	hash := sha256.Sum256(binary.BigEndian.AppendUint32(slices.Clip(deferred.GetChunkId()), deferred.GetLocation()))
+	digest.Checksum += binary.BigEndian.Uint64(hash[:])
+	t.writeMessage(key, digest)
+}
+
+// GetDeferredCopyDigest returns nil if the stream of site has no deferred copy, or this site is in offline mode.
+func (v *View) GetDeferredCopyDigest(site core.SiteID) (*pb.DeferredCopyDigest, error) {
+	if v.isOffline() {
+		return nil, v.err
+	}
+	return finishRead(v, readMessage[pb.DeferredCopyDigest](v, makeDeferredCopyDigestKey(uint32(site))), nil)
 }
 
 // attachDeferredCopies fills in record.DeferredCopies, and reports whether the record may leave this site.

@@ -153,6 +153,9 @@ func (t *transaction) applyRecord(record *pb.Record, value []byte) {
 	}
 	for _, deferred := range record.DeferredCopies {
 		t.applyDeferredCopy(site, record.Position, deferred)
+		if record.Format >= core.ClusterVersion4 {
+			t.digestDeferredCopy(&pb.StreamHead{Site: record.Site, Position: record.Position, Hash: record.Hash}, deferred)
+		}
 	}
 	t.finishRecordHistory()
 	t.writeBytes(tableRecord.makeKey(uint64(site), record.Position), value)

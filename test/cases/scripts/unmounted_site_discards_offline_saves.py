@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail.
 """O10: a site starts once with its meta and volume disks unmounted. Back on its current disks, it discards its offline saves without --restored, and stays down."""
 from operator_helpers import *
 

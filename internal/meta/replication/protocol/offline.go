@@ -1,7 +1,10 @@
 package protocol
 
 import (
+	"bytes"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/namespace"
@@ -117,6 +120,41 @@ func (e *Engine) isWithheld(position uint64) bool {
 	status, err := namespace.ReadView(e.Environment.View, (*namespace.View).GetStatus)
 	withheldPosition := status.Offline.GetWithheldPosition()
 	return err == nil && withheldPosition != 0 && position >= withheldPosition
+}
+
+// readDeferredCopyDigest returns nil after a read error too. Each heartbeat repeats the comparison.
+func (e *Engine) readDeferredCopyDigest(stream core.SiteID) *pb.DeferredCopyDigest {
+	digest, err := namespace.ReadView(e.Environment.View, func(view *namespace.View) (*pb.DeferredCopyDigest, error) { return view.GetDeferredCopyDigest(stream) })
+	if err != nil || e.isRecovering() {
+		return nil
+	}
+	return digest
+}
+
+// compareDeferredCopies replaces this state if it has the same records as the site of head, with other deferred copies. That site
+// has returned to a snapshot and drained its backlog again. While the heads differ, it may need this state for its own recovery.
+func (e *Engine) compareDeferredCopies(head *pb.StreamHead, expected *pb.DeferredCopyDigest) {
+	stream := core.SiteID(head.GetSite())
+	if head.GetPosition() != e.state.applied.Get(stream) || !e.getActivePeers().contains(stream) {
+		return
+	}
+	actual := e.readDeferredCopyDigest(stream)
+	if actual.GetChecksum() == expected.GetChecksum() || !proto.Equal(actual.GetLastRecord(), expected.GetLastRecord()) {
+		return
+	}
+	if hash, err := e.readHash(stream, head.GetPosition()); err == nil && bytes.Equal(hash, head.GetHash()) && e.canRecoverFromAllPeers() {
+		e.recovery.needsState = true
+		e.requireRecovery("a peer has made other second copies of its offline saves than this site has applied", stream)
+	}
+}
+
+func (e *Engine) canRecoverFromAllPeers() bool {
+	for site := range e.getActivePeers().all() {
+		if heartbeat := e.peers[site].heartbeat; !e.isConnected(site) || heartbeat.GetRecovering() || heartbeat.GetOffline() {
+			return false
+		}
+	}
+	return true
 }
 
 // findOfflineEnd returns whichever of this site and site is in offline mode, or zero.

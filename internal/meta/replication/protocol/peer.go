@@ -110,6 +110,8 @@ func (e *Engine) sendHeartbeats() error {
 		DiskFull:     e.isDiskFull(),
 		Withholding:  e.state.withheldPosition != 0,
 		StreamIds:    e.state.streamIDs,
+
+		DeferredCopyDigest: e.readDeferredCopyDigest(e.Site),
 	}
 	for site := range (e.state.members | e.state.fenced | e.knownSites | e.queriedSites).without(e.Site).all() {
 		e.peers[site].unansweredCount++
@@ -187,6 +189,8 @@ func (e *Engine) receiveHeartbeat(sender core.SiteID, envelope *pb.Envelope) {
 		}
 		if stream == e.Site {
 			e.compareOwnStream(source, head)
+		} else if stream == source && heartbeat.GetDeferredCopyDigest() != nil && !heartbeat.GetRecovering() {
+			e.compareDeferredCopies(head, heartbeat.GetDeferredCopyDigest())
 		}
 	}
 	if heartbeat.GetRecovering() {
