@@ -1,8 +1,11 @@
-# Open: a snapshot from offline mode drains twice
+# A snapshot from offline mode drained twice
 
 - **Found by:** the tester `operator`, a model.
-- **Symptom:** After an unannounced rollback, two sites list different instances of one version. Each listed instance exists.
-- **Cause:** Deferred copies travel outside their record's hash, so no fork is detected.
-- **Fix:** None was built. Draining only after every peer has answered would prevent it, but after a plain power loss one absent site would then leave
-  all offline saves unprotected. A digest of the deferred copies in heartbeats would detect it, and needs a state transfer to repair it.
-- **Test:** `test/cases/scripts/known17_offline_backup_diverges.py`, expected to fail.
+- **Symptom:** After an unannounced rollback, two sites listed different instances of one version.
+- **Cause:** Deferred copies travel outside their record's hash, so no fork was detected.
+- **Fix:** Each site keeps a digest of each stream's deferred copies, and announces its own in heartbeats. A site with the same records and another
+  digest copies a peer's state, once every peer is connected and serves. Two designs were dropped. A digest in the next record would fork the stream
+  among the peers, and force a retirement. Draining only after every peer has answered would leave saves unprotected after a plain power loss.
+- **Test:** `test/cases/scripts/known17_offline_backup_diverges.py`.
+- **Cost:** The repaired site does not serve during its state transfer, and its leases end. The instances differ until then. Records below cluster
+  version 4 are not covered.
