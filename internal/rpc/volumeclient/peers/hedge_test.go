@@ -123,3 +123,11 @@ func TestPeerThatIsDownDoesNotEndTheWaitForAPausedOne(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestMissedTicksDelayAnOutageOnlyInAPausedProcess(t *testing.T) {
+	for countedSilence, expected := range map[time.Duration]bool{core.OutageTimeout * 3 / 4: true, core.OutageTimeout / 2: false} {
+		monitor := NewMonitor("peer", 0, nil)
+		monitor.silence, monitor.silentSince = countedSilence, time.Now().Add(-core.OutageTimeout)
+		require.Equal(t, expected, monitor.IsDown(), "counted silence of %v", countedSilence)
+	}
+}

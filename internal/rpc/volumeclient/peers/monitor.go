@@ -20,6 +20,8 @@ const (
 	suspicionDelay = 500 * time.Millisecond
 	// probeTimeout of silence ends a probe. It exceeds core.OutageTimeout, so that a late answer still counts.
 	probeTimeout = core.RemoteTimeout
+	// minCountedSilence is how much of core.OutageTimeout the ticks must cover. A busy process misses some, and a paused one all.
+	minCountedSilence = core.OutageTimeout * 2 / 3
 	// One failed probe proves no outage: a connection may have broken while this process was paused.
 	downFailureCount = 2
 
@@ -211,7 +213,8 @@ func (m *Monitor) IsSilent() bool { return m.getHealth() == healthSilent }
 func (m *Monitor) IsDown() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.silence >= core.OutageTimeout || m.hasFailedFor(core.OutageTimeout)
+	isSilentByClock := m.silence >= minCountedSilence && time.Since(m.silentSince) >= core.OutageTimeout
+	return m.silence >= core.OutageTimeout || isSilentByClock || m.hasFailedFor(core.OutageTimeout)
 }
 
 // markDown makes IsDown true until the peer answers, unless it just has.
