@@ -19,15 +19,16 @@ const DisabledFeaturesVariable = "SHOTFS_DISABLE_KERNEL_FEATURES"
 type kernelFeatures uint64
 
 var featuresByName = map[string]kernelFeatures{
-	"cache_symlinks":      fuse.CAP_CACHE_SYMLINKS,
-	"max_pages":           fuse.CAP_MAX_PAGES,
-	"explicit_inval_data": fuse.CAP_EXPLICIT_INVAL_DATA,
-	"handle_killpriv_v2":  fuse.CAP_HANDLE_KILLPRIV_V2,
-	"setxattr_ext":        fuse.CAP_SETXATTR_EXT,
+	"cache_symlinks":       fuse.CAP_CACHE_SYMLINKS,
+	"max_pages":            fuse.CAP_MAX_PAGES,
+	"explicit_inval_data":  fuse.CAP_EXPLICIT_INVAL_DATA,
+	"handle_killpriv_v2":   fuse.CAP_HANDLE_KILLPRIV_V2,
+	"setxattr_ext":         fuse.CAP_SETXATTR_EXT,
+	"direct_io_allow_mmap": fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 }
 
 // unusedFeatures are the names that only earlier releases need. They are accepted, and have no effect.
-var unusedFeatures = []string{"fanotify", "fan_mark_evictable", "direct_io_allow_mmap"}
+var unusedFeatures = []string{"fanotify", "fan_mark_evictable"}
 
 // ListOptionalFeatures returns the names that DisabledFeaturesVariable accepts.
 func ListOptionalFeatures() []string { return slices.Sorted(maps.Keys(featuresByName)) }

@@ -19,9 +19,11 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 	ctx, cancel := fs.withCaller(input.Pid)
 	defer cancel()
 	offset := int64(input.Offset)
-	handle.open.node.invalidation.recordRead(content.Range{Start: offset, End: offset + int64(len(buffer))})
+	if fillsPageCache(input) {
+		handle.open.node.invalidation.recordRead(content.Range{Start: offset, End: offset + int64(len(buffer))})
+	}
 	length, err := file.ReadAt(ctx, buffer, offset)
-	if err == nil && length < len(buffer) {
+	if err == nil && length < len(buffer) && fillsPageCache(input) {
 		err = fs.waitForTruncation(handle.open.node, input.Pid)
 	}
 	if err != nil {

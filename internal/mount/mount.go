@@ -114,7 +114,7 @@ func (fs *fileSystem) newMountOptions() *fuse.MountOptions {
 		DisableSplice:            true, // Replies come from memory.
 		DisabledCapabilities:     fuse.CAP_PASSTHROUGH | uint64(fs.disabledFeatures),
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 |
-			fuse.CAP_DONT_MASK | fuse.CAP_SETXATTR_EXT | fuse.CAP_IOCTL_DIR,
+			fuse.CAP_DONT_MASK | fuse.CAP_SETXATTR_EXT | fuse.CAP_IOCTL_DIR | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 		Logger: slog.NewLogLogger(slog.Default().Handler(), slog.LevelInfo),
 		Debug:  slog.Default().Enabled(fs.ctx, slog.LevelDebug),
 	}

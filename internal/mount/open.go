@@ -234,7 +234,7 @@ func (fs *fileSystem) listDraftsLocked(n *node) (drafts []*openFile) {
 	return drafts
 }
 
-// fillOpenReply never selects FOPEN_DIRECT_IO: with a direct appender, readers of the node's page cache can get zeros.
+// fillOpenReply gives no writer FOPEN_DIRECT_IO: with a direct appender, readers of the node's page cache can get zeros.
 func fillOpenReply(out *fuse.OpenOut, handle *fileHandle) {
 	out.Fh, out.OpenFlags = handle.id, fuse.FOPEN_KEEP_CACHE
 }
@@ -271,6 +271,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 		fs.abandonDraft(handle, fs.removePrivileges(input.Caller, n))
 	}
 	fillOpenReply(out, handle)
+	fs.selectDirectReads(out, handle)
 	return fuse.OK
 }
 

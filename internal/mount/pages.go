@@ -23,7 +23,9 @@ type invalidationState struct {
 	activeCount int
 	// mayOverlapWrite is set from the start of an invalidation until the first WRITE after its end.
 	mayOverlapWrite bool
-	// read has the READs while mayOverlapWrite is set, and earlierRead those whose pages an active invalidation will drop.
+	// hadDirectReader means that the kernel can drop the pages unasked, as it does for each mmap of such a handle.
+	hadDirectReader bool
+	// read has the READs while either is set, and earlierRead those whose pages an active invalidation will drop.
 	read, earlierRead content.RangeSet
 }
 
@@ -44,11 +46,17 @@ func (s *invalidationState) finishInvalidation() {
 	s.earlierRead = nil
 }
 
-// recordRead precedes a READ.
+func (s *invalidationState) recordDirectReader() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.hadDirectReader = true
+}
+
+// recordRead precedes a READ that fills the page cache.
 func (s *invalidationState) recordRead(read content.Range) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.mayOverlapWrite {
+	if s.mayOverlapWrite || s.hadDirectReader {
 		s.read = s.read.Add(read)
 	}
 	if len(s.read) > maxReadRangeCount {

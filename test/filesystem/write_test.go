@@ -20,7 +20,7 @@ import (
 
 func TestWrites(t *testing.T) {
 	runInParallel(t, testReaderOfAppendsGetsNoZeros, testSaveSplitsNoAppend, testUnlinkReachesEveryOpenVersion, testReaderKeepsItsTimes, testWriteFlagsSelectAppends,
-		testDetachedMountSavesABusyLog)
+		testReaderOfDraftBypassesPageCache, testDetachedMountSavesABusyLog)
 }
 
 // repeatInBackground calls action until the returned function is called.
@@ -58,6 +58,44 @@ func testReaderOfAppendsGetsNoZeros(t *testing.T, w workspace) {
 	for range 10_000 {
 		writeString(t, appender, line)
 	}
+}
+
+// A read from the page cache can return zeros if a lock drops the page meanwhile.
+func testReaderOfDraftBypassesPageCache(t *testing.T, w workspace) {
+	var system unix.Utsname
+	require.NoError(t, unix.Uname(&system))
+	var major, minor int
+	_, err := fmt.Sscanf(unix.ByteSliceToString(system.Release[:]), "%d.%d", &major, &minor)
+	require.NoError(t, err)
+	allowsDirectReads := major > 6 || major == 6 && minor >= 6
+
+	const content = "first line\n"
+	require.NoError(t, os.WriteFile(w.b.getPath("f"), []byte(content), 0o600))
+	writer, reader := w.a.openFile(t, "f", os.O_RDWR|os.O_APPEND), w.a.openFile(t, "f", os.O_RDONLY)
+	mapContent := func(file *os.File, protection int) []byte {
+		mapping, err := unix.Mmap(int(file.Fd()), 0, len(content), protection, unix.MAP_SHARED)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, unix.Munmap(mapping)) })
+		return mapping
+	}
+	readContent := func() string {
+		buffer := make([]byte, 100)
+		count, err := unix.Pread(int(reader.Fd()), buffer, 0)
+		require.NoError(t, err)
+		return string(buffer[:count])
+	}
+	writable, readable := mapContent(writer, unix.PROT_READ|unix.PROT_WRITE), mapContent(reader, unix.PROT_READ)
+	require.Equal(t, content, readContent())
+	if allowsDirectReads {
+		var cache unix.Cachestat_t
+		require.NoError(t, unix.Cachestat(uint(writer.Fd()), &unix.CachestatRange{}, &cache, 0))
+		require.Zero(t, cache.Cache, "the number of cached pages after a read")
+	}
+	writable[0] = 'F'
+	require.Equal(t, "First line\n", readContent())
+	writeString(t, writer, "second line\n")
+	require.Equal(t, "First line\nsecond line\n", readContent())
+	require.Equal(t, "First line\n", string(readable))
 }
 
 // An unlock saves without the kernel's lock of the file, as a periodic save and a close do.
