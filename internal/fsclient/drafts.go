@@ -34,7 +34,8 @@ type draftState struct {
 
 // draftTable indexes a client's drafts. Lock order: File.mutex, then mutex.
 type draftTable struct {
-	lastDraftID atomic.Uint64
+	lastDraftID       atomic.Uint64
+	lastGrantSequence atomic.Uint64
 
 	mutex   sync.Mutex
 	byInode multimap[core.InodeID]
@@ -134,6 +135,7 @@ func (f *File) hidesEntry(state *draftState, committed *Entry) bool {
 // what other clients see. The result is nil if there is neither.
 func overlayDrafts(drafts []*File, committed *Entry) *Entry {
 	result := committed
+	var grantSequence uint64
 	for _, file := range slices.Backward(drafts) {
 		state := file.state.Load()
 		if committed != nil {
@@ -147,10 +149,12 @@ func overlayDrafts(drafts []*File, committed *Entry) *Entry {
 			}
 			return &overlay
 		}
-		if committed != nil && result == committed && state.failedSave == nil && state.isNamed && state.contentVersionID == committed.Inode.GetVersion().GetId() {
+		// A lock holder's other opens must share its draft, or its next save would undo theirs.
+		isPreferred := result == committed || file.grantSequence.Load() > grantSequence
+		if committed != nil && isPreferred && state.failedSave == nil && state.isNamed && state.contentVersionID == committed.Inode.GetVersion().GetId() {
 			overlay := *committed
 			overlay.DraftID, overlay.Committed = file.draftID, committed
-			result = &overlay
+			result, grantSequence = &overlay, file.grantSequence.Load()
 		}
 	}
 	return result

@@ -32,7 +32,8 @@ type File struct {
 	truncation    truncationState
 	observedInode atomic.Pointer[pb.Inode] // See observeAttributes.
 	moveCount     atomic.Uint64
-	retainedPins  sync.Map // The IDs of the chunks that only each *metaclient.Pin protects, or nil. See retainPin.
+	grantSequence atomic.Uint64 // Orders the files by their latest exclusive lock. Zero before the first.
+	retainedPins  sync.Map      // The IDs of the chunks that only each *metaclient.Pin protects, or nil. See retainPin.
 	savedCount    atomic.Uint64
 	backlogEnded  core.Signal
 

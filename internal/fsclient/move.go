@@ -21,6 +21,9 @@ type staleContent struct {
 
 // moveToCurrentVersion follows the grant of lock.
 func (f *File) moveToCurrentVersion(ctx context.Context, lock *pb.Lock, beforeDrop func()) (hasMoved bool, err error) {
+	if lock.GetType() == pb.LockType_LOCK_TYPE_EXCLUSIVE {
+		f.grantSequence.Store(f.client.drafts.lastGrantSequence.Add(1))
+	}
 	saveContext, cancel := f.withOutageProbe(ctx)
 	defer cancel()
 	if err := f.lockWithContext(saveContext); err != nil {
