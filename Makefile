@@ -25,10 +25,13 @@ test: test-unit test-cluster test-cases
 
 # These packages start no goroutine, and the race detector makes their tests ten times slower.
 SEQUENTIAL_PACKAGES := /internal/(meta/namespace|devtools/simulation)$$
+RACE_TEST := go test -count=1 -race -parallel $(CLUSTER_TEST_COUNT)
 
+# internal/volume runs alone: it checks time bounds, and needs many cores under the race detector.
 test-unit:
 	go test -count=1 $$(go list ./... | grep -E '$(SEQUENTIAL_PACKAGES)')
-	go test -count=1 -race -parallel $(CLUSTER_TEST_COUNT) $$(go list ./... | grep -Ev '/shotfs/test/|$(SEQUENTIAL_PACKAGES)')
+	$(RACE_TEST) $$(go list ./... | grep -Ev '/shotfs/test/|/internal/volume$$|$(SEQUENTIAL_PACKAGES)')
+	$(RACE_TEST) ./internal/volume
 
 # The file system tests mostly wait for round trips, so they run in three parts beside the other packages.
 FILESYSTEM_PARTS := test-filesystem-A-C test-filesystem-D-O test-filesystem-P-Z

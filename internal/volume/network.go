@@ -22,7 +22,7 @@ import (
 
 const (
 	heartbeatInterval = time.Second
-	minPoolSize       = 2
+	minPoolSize       = peers.MinPoolSize
 	maxPoolSize       = 128
 )
 
@@ -139,7 +139,8 @@ func (n *network) countVolumes(site core.SiteID) int { return max(len(n.List(sit
 func (n *network) warmPools(ctx context.Context, site core.SiteID) {
 	volumes := n.List(site)
 	pairCount := len(volumes) * n.countVolumes(n.node.Site)
-	bandwidthDelayProduct := n.getBandwidth(site.Location()) * n.getRoundTrip(site.Location()).Seconds()
+	// The current round trip rises with the load, to which the handshakes of a larger pool would add.
+	bandwidthDelayProduct := n.getBandwidth(site.Location()) * n.findShortestRoundTrip(site.Location(), (*peers.Monitor).GetMinRoundTrip).Seconds()
 	for _, peer := range volumes {
 		pairWindow := 2 * int(bandwidthDelayProduct) / pairCount
 		poolSize := min(max(pairWindow/peers.ConnectionWindow, minPoolSize), maxPoolSize)
@@ -182,9 +183,13 @@ func (n *network) getReachableLocations() (reachable core.LocationSet) {
 }
 
 // getRoundTrip returns the shortest known round trip to location, or zero.
-func (n *network) getRoundTrip(location core.Location) (shortest time.Duration) {
+func (n *network) getRoundTrip(location core.Location) time.Duration {
+	return n.findShortestRoundTrip(location, (*peers.Monitor).GetRoundTrip)
+}
+
+func (n *network) findShortestRoundTrip(location core.Location, getRoundTrip func(*peers.Monitor) time.Duration) (shortest time.Duration) {
 	for _, monitor := range n.listMonitors(location) {
-		if roundTrip := monitor.GetRoundTrip(); roundTrip > 0 && (shortest == 0 || roundTrip < shortest) {
+		if roundTrip := getRoundTrip(monitor); roundTrip > 0 && (shortest == 0 || roundTrip < shortest) {
 			shortest = roundTrip
 		}
 	}

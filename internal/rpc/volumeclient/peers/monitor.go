@@ -30,6 +30,9 @@ const (
 	marginStep     = 250 * time.Millisecond
 	maxMargin      = 3 * marginStep
 	marginLifetime = 10 * time.Second
+
+	// minRoundTripLifetime outlasts an overload, and lets the minimum follow a change of route.
+	minRoundTripLifetime = 10 * time.Minute
 )
 
 // health orders peers, best first.
@@ -60,6 +63,8 @@ type Monitor struct {
 	silentSince  time.Time // The start of the first probe after the latest answer, or zero.
 	failureCount int       // Since the latest answer.
 	roundTrip    time.Duration
+	minRoundTrip time.Duration // The value of roundTrip at minTime.
+	minTime      time.Time
 	sampleCount  int
 	silence      time.Duration // Within the running probe.
 	margin       time.Duration
@@ -151,11 +156,22 @@ func (m *Monitor) finishProbe(err error) {
 	m.endSilence()
 	m.sampleCount++
 	// Handshakes and queues only add delay, so the estimate falls at once and rises slowly.
-	if sample := time.Since(m.probeTime); m.roundTrip == 0 || sample < m.roundTrip {
+	sample := time.Since(m.probeTime)
+	if m.roundTrip == 0 || sample < m.roundTrip {
 		m.roundTrip = sample
 	} else {
 		m.roundTrip += min(sample-m.roundTrip, m.roundTrip) / 16
 	}
+	if m.roundTrip <= m.minRoundTrip || time.Since(m.minTime) > minRoundTripLifetime {
+		m.minRoundTrip, m.minTime = m.roundTrip, time.Now()
+	}
+}
+
+// GetMinRoundTrip returns the lowest recent result of GetRoundTrip, which an overload does not raise. It is zero before the first answer.
+func (m *Monitor) GetMinRoundTrip() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.minRoundTrip
 }
 
 // GetRoundTrip returns the estimated round trip without queueing.

@@ -50,3 +50,22 @@ func TestSlowPeerGetsABoundedMargin(t *testing.T) {
 		require.Less(t, failoverDuration+elapsed, core.RemoteTimeout)
 	})
 }
+
+func TestOverloadDoesNotRaiseTheMinimumRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var probeDelay atomic.Int64
+		monitor := NewMonitor("peer", 0, func(ctx context.Context) error { return core.Sleep(ctx, time.Duration(probeDelay.Load())) })
+		runProbes := func(delay, duration time.Duration) {
+			probeDelay.Store(int64(delay))
+			for start := time.Now(); time.Since(start) < duration; time.Sleep(time.Second) {
+				monitor.StartProbe()
+			}
+		}
+		runProbes(10*time.Millisecond, time.Second)
+		runProbes(800*time.Millisecond, minRoundTripLifetime/2)
+		require.Greater(t, monitor.GetRoundTrip(), 700*time.Millisecond)
+		require.Equal(t, 10*time.Millisecond, monitor.GetMinRoundTrip())
+		runProbes(800*time.Millisecond, minRoundTripLifetime)
+		require.Greater(t, monitor.GetMinRoundTrip(), 700*time.Millisecond, "a lasting change is followed")
+	})
+}

@@ -20,6 +20,9 @@ import (
 // Linux's default send buffer allows about 2.7 MB.
 const ConnectionWindow = 2 << 20
 
+// MinPoolSize is the number of connections with which a pool starts.
+const MinPoolSize = 2
+
 // A pool admits at least one in backlogDivisor of its unfinished bytes. BBR delays a piece
 // by pacing it, so the connections' windows alone do not fill a link of 1 Gbit/s.
 const backlogDivisor = 4
@@ -50,11 +53,12 @@ func newPool(endpoint *transport.Endpoint, node config.Node, fallback pb.VolumeC
 	return &Pool{endpoint: endpoint, node: node, fallback: fallback, queueHead: semaphore.NewWeighted(1)}
 }
 
-// Warm grows the pool to connectionCount and connects the idle connections, so
-// that no transfer waits for a handshake.
+// Warm grows the pool towards connectionCount and connects the idle connections, so that no transfer waits
+// for a handshake. The pool grows only by as many connections as are ready, so slow handshakes do not pile up.
 func (p *Pool) Warm(connectionCount int) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	connectionCount = min(connectionCount, max(2*len(p.listReadyConnections()), MinPoolSize))
 	for len(p.connections) < connectionCount {
 		connection, err := p.endpoint.Connect(p.node)
 		if err != nil {
@@ -67,6 +71,13 @@ func (p *Pool) Warm(connectionCount int) error {
 		connection.Connect()
 	}
 	return nil
+}
+
+// listReadyConnections requires mutex.
+func (p *Pool) listReadyConnections() []*pooledConnection {
+	return slices.DeleteFunc(slices.Clone(p.connections), func(connection *pooledConnection) bool {
+		return connection.GetState() != connectivity.Ready
+	})
 }
 
 // StartPriming calls prime, in the background, with a connection that is new or whose priming
@@ -98,9 +109,7 @@ func (p *Pool) runPriming(connection *pooledConnection, prime func(pb.VolumeClie
 func (p *Pool) Acquire(byteCount int) (client pb.VolumeClient, release func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	ready := slices.DeleteFunc(slices.Clone(p.connections), func(connection *pooledConnection) bool {
-		return connection.GetState() != connectivity.Ready
-	})
+	ready := p.listReadyConnections()
 	if len(ready) == 0 {
 		return p.fallback, func() {}
 	}

@@ -56,3 +56,13 @@ func TestPoolAdmitsOneWindowInOrderAndBorrowsFromIdlePools(t *testing.T) {
 		require.True(t, pool.window.TryAcquire(connectionCount*ConnectionWindow), "the whole window is free again")
 	})
 }
+
+func TestPoolDoesNotGrowWhileItsHandshakesArePending(t *testing.T) {
+	cluster := transporttest.NewCluster(t, transporttest.Options{Sites: []string{"lon", "van"}, MetaCount: 1, VolumeCount: 1})
+	pool := newPool(cluster.NewEndpoint("lon-volume-1"), cluster.GetNode("van-volume-1"), nil)
+	defer pool.closeConnections()
+	for range 3 {
+		require.NoError(t, pool.Warm(128))
+	}
+	require.Len(t, pool.connections, MinPoolSize)
+}
