@@ -62,6 +62,10 @@ func (e *interceptingEndpoint) interceptCall(
 	send := func() error { return invoke(ctx, method, request, response, connection, options...) }
 	if mutation, _ := request.(*pb.Mutation); mutation.GetCommitFile() != nil || mutation.GetRenameEntry() != nil {
 		if interceptor := e.interceptor.Swap(nil); interceptor != nil {
+			// A late ping cancels ctx. The client would then send the commit again, without the injected fault.
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
+			defer cancel()
 			return (*interceptor)(mutation, send)
 		}
 	}
