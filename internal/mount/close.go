@@ -187,14 +187,16 @@ func (fs *fileSystem) releaseHandle(handle *fileHandle) {
 	fs.handleChanged.Broadcast()
 }
 
-// discardUnflushedOverwrite applies the rule for killed writers to a handle that got no FLUSH, such as a direct descriptor of io_uring.
+// discardUnflushedOverwrite applies the rule for killed writers to a handle that got no FLUSH, such as a direct descriptor of io_uring,
+// and to a draft whose last FLUSH left the kill of a helper undecided.
 func (fs *fileSystem) discardUnflushedOverwrite(handle *fileHandle) {
 	defer handle.openerExit.Close()
-	var mayBePartial bool
+	var mayBePartial, hasUndecidedKill bool
 	fs.runLocked(func() {
-		mayBePartial = handle.openerExit != nil && handle.flushID == 0 && handle.hasUnsavedOverwrite() && !fs.isLiveLocked(handle.open.node)
+		hasUndecidedKill = len(handle.open.writers.terminatedHelpers) > 0
+		mayBePartial = (hasUndecidedKill || handle.openerExit != nil && handle.flushID == 0) && handle.hasUnsavedOverwrite() && !fs.isLiveLocked(handle.open.node)
 	})
-	if mayBePartial && handle.openerExit.WasKilled() {
+	if mayBePartial && (hasUndecidedKill || handle.openerExit.WasKilled()) {
 		fs.abandonDraft(handle, errWriterKilled)
 	}
 }

@@ -63,8 +63,8 @@ type inspectionResult struct {
 	outputHolders    []uint32 // The holders that were given the file to write it: as a standard output or error, or over a socket.
 	isCloserFinished bool
 	isComplete       bool // The inspection did not time out.
-	// isJobStart and isJobExit mean that the closer is a child of the opener, and starts or exits with the unwritten file as its output.
-	isJobStart, isJobExit bool
+	isJobStart       bool // The closer is a child of the opener, and has the unwritten file as its output.
+	exit             jobExit
 }
 
 func (fs *fileSystem) startInspection(handle *fileHandle, closer proc.Status) *closeInspection {
@@ -112,7 +112,7 @@ func (i *closeInspection) listFinishers() []uint32 {
 		finishers = append(finishers, i.closer.Parent) // Such as a shell that runs several commands.
 	}
 	for process, state := range i.participants {
-		if state.hasWritten && !state.isFinished {
+		if state.hasWritten && !state.isFinished && !state.isKillCanceled && (!i.closer.IsExiting || !i.isTerminatedHelper(process)) {
 			finishers = append(finishers, process)
 		}
 	}
@@ -198,41 +198,63 @@ func (i *closeInspection) inspectDescriptors() inspectionResult {
 		}
 		result.isCloserFinished = len(descriptors) == 0 && (isProvable || i.closer.IsExiting)
 	}
-	if i.awaitsFirstWrite && i.closer.Parent == i.handle.opener {
-		i.inspectJob(&result)
-	}
+	i.inspectJob(&result)
 	return result
 }
 
-// inspectJob follows a child of an opener that keeps the unwritten file open while the child runs, as dash does. It may block.
-func (i *closeInspection) inspectJob(result *inspectionResult) {
-	if !i.closer.IsExiting {
-		result.isJobStart = slices.ContainsFunc(i.scanner.FindWriteDescriptors(i.closer, i.target, i.handle.openTime), proc.Descriptor.IsOutput)
-		return
-	}
-	if i.closer.HasBrokenPipe() {
-		return
-	}
-	// It no longer shows its descriptors. One that survived execve was meant for the program.
-	result.isJobExit = i.participants[i.closer.Process].hasOutput || slices.Contains(result.outputHolders, i.handle.opener) ||
-		i.erasesContent && !i.closer.IsExitingFork()
+// killList has the participants that a signal is ending.
+type killList struct {
+	isCloserKilled bool
+	processes      []uint32
+	helperParents  map[uint32]uint32 // Of those that have overwritten the file, and satisfy isTerminatedHelper.
 }
 
-// findKills returns the facts about killed processes. A killed participant that is not
-// finished is still in /proc, because it waits for its own FLUSH.
-func (i *closeInspection) findKills() closeFacts {
-	facts := closeFacts{isCloserKilled: i.handle.isEndedAbnormallyBy(i.closer)}
+func (i *closeInspection) hasOverwritten(state participant) bool {
+	return state.hasOverwritten || state.overwriteCount > i.savedCount
+}
+
+// findKills reads /proc. A killed participant that is not finished is still there, because it waits for its own FLUSH.
+func (i *closeInspection) findKills() killList {
+	kills := killList{isCloserKilled: i.handle.isEndedAbnormallyBy(i.closer), helperParents: map[uint32]uint32{}}
 	for process, state := range i.participants {
-		isOpener, isKilled := process == i.handle.opener, facts.isCloserKilled
-		hasOverwritten := state.hasOverwritten || state.overwriteCount > i.savedCount
+		isKilled := kills.isCloserKilled
 		if process != i.closer.Process {
-			isKilled = !state.isFinished && (isOpener || hasOverwritten || state.isDeferralTarget) && proc.ReadProcessStatus(process).IsKilled()
+			if state.isFinished || process != i.handle.opener && !i.hasOverwritten(state) && !state.isDeferralTarget {
+				continue
+			}
+			isKilled = proc.ReadProcessStatus(process).IsKilled()
 		}
 		if isKilled {
-			facts.isOpenerKilled = facts.isOpenerKilled || isOpener
-			facts.isWriterKilled = facts.isWriterKilled || hasOverwritten
-			facts.isDeferralTargetKilled = facts.isDeferralTargetKilled || state.isDeferralTarget && (state.hasOutput || !i.awaitsFirstWrite)
+			kills.processes = append(kills.processes, process)
 		}
+		if (isKilled || i.closer.IsExiting) && state.hasOverwritten && i.isTerminatedHelper(process) {
+			kills.helperParents[process] = proc.ReadStatus(process).Parent
+		}
+	}
+	return kills
+}
+
+// recordKillsLocked returns the facts about killed processes.
+func (i *closeInspection) recordKillsLocked(kills killList, exit jobExit) closeFacts {
+	handle, writers := i.handle, &i.handle.open.writers
+	facts := closeFacts{isCloserKilled: kills.isCloserKilled}
+	writers.recordTerminatedHelpers(kills.helperParents)
+	if i.closer.IsExiting {
+		facts.isWriterKilled = writers.recordParentExit(i.closer.Process, exit.isSuccess)
+	}
+	if i.closer.IsExiting && i.awaitsFirstWrite {
+		handle.recordProducerExit(i.closer, exit, kills.isCloserKilled)
+		writers.updateParticipant(i.closer.Process, func(state *participant) { state.exitFlushCount++ })
+	}
+	facts.isJobKilled = len(writers.terminatedHelpers) > 0 || i.awaitsFirstWrite && handle.killedProducer != nil && !handle.killedProducer.isSuperseded
+	for _, process := range kills.processes {
+		if _, isUndecided := writers.terminatedHelpers[process]; isUndecided || writers.participants[process].isKillCanceled {
+			continue
+		}
+		state := i.participants[process]
+		facts.isOpenerKilled = facts.isOpenerKilled || process == handle.opener
+		facts.isWriterKilled = facts.isWriterKilled || i.hasOverwritten(state)
+		facts.isDeferralTargetKilled = facts.isDeferralTargetKilled || state.isDeferralTarget && (state.hasOutput || !i.awaitsFirstWrite)
 	}
 	return facts
 }
@@ -270,16 +292,15 @@ func (i *closeInspection) isUnusedCopy(isKilled, mayHaveStored bool) bool {
 func (fs *fileSystem) inspectClose(handle *fileHandle, thread uint32) (closeAction, closeFacts) {
 	open, closer := handle.open, proc.ReadStatus(thread)
 	inspection, result := fs.inspectProcesses(handle, closer)
-	facts := inspection.findKills()
+	kills := inspection.findKills()
 	var mayHaveStored bool
 	fs.runLocked(func() { mayHaveStored = handle.isUnsaved(handle.author.storeCount) })
-	isUnusedCopy := inspection.isUnusedCopy(facts.isCloserKilled, mayHaveStored)
+	isUnusedCopy := inspection.isUnusedCopy(kills.isCloserKilled, mayHaveStored)
 
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
+	facts := inspection.recordKillsLocked(kills, result.exit)
 	facts.isTimedOut = !result.isComplete
-	// An opener that exits is itself the job, and may have ended its own workers.
-	facts.isJobKilled = inspection.awaitsFirstWrite && handle.isLastJobKilled && closer.Process == handle.opener && !closer.IsExiting
 	if mayBeUnfinished := (facts != closeFacts{}); mayBeUnfinished {
 		facts.isLive, facts.isDatabaseLog = fs.isLiveLocked(open.node), facts.isOpenerKilled && fs.isDatabaseLogLocked(handle)
 	}
@@ -289,14 +310,18 @@ func (fs *fileSystem) inspectClose(handle *fileHandle, thread uint32) (closeActi
 	facts.isUnchanged = !handle.hasUnsavedChange() && !handle.hasUnreportedFailure()
 	facts.hasOtherOpen = open.hasOtherWriter(handle)
 	facts.isSharedDatabase = facts.isWriterKilled && facts.hasOtherOpen && fs.hasOtherLockUserLocked(handle)
+	if len(open.writers.terminatedHelpers) > 0 && decideClose(facts) == actionSave { // A save through another open cannot wait for the job's exit.
+		facts.isWriterKilled = true
+	}
 	action := decideClose(facts)
 	if action == actionDiscard {
 		fs.markAbandonedLocked(open, errWriterKilled) // Before a concurrent FLUSH can see the closer as finished.
 	}
-	if result.isJobExit {
-		handle.isLastJobKilled = facts.isCloserKilled
+	hasOutput := slices.Contains(result.outputHolders, closer.Process)
+	if !closer.IsExiting && slices.Contains(result.holders, closer.Process) {
+		handle.recordParentClose(closer.Process, hasOutput)
 	}
-	if isUnusedCopy && !slices.Contains(result.outputHolders, closer.Process) { // No save depends on its other copies either.
+	if isUnusedCopy && !hasOutput { // No save depends on its other copies either.
 		result.holders = slices.DeleteFunc(slices.Clone(result.holders), func(process uint32) bool { return process == closer.Process })
 	}
 	open.writers.recordInspection(closer.Process, result)

@@ -35,8 +35,7 @@ type closeFacts struct {
 	isSharedDatabase bool
 
 	isCloserKilled bool
-	// isJobKilled means that the opener closes a file to which nothing was written, and that the last
-	// of its children to exit with the file as its output was killed. dash runs `job > f` in that way.
+	// isJobKilled means that the file's job has a kill that no exit status has canceled. See jobs.go.
 	isJobKilled bool
 	// These cover every process that is exiting, because a signal can end several at once.
 	isWriterKilled         bool // One that changed the draft, other than by appending.

@@ -76,10 +76,10 @@ type fileHandle struct {
 	outlivesClose bool
 	isReleased    bool
 	// isCloserKilled and flushID describe the last FLUSH. flushID is fileSystem.lastID at that time.
-	isCloserKilled  bool
-	isLastJobKilled bool // See closeFacts.isJobKilled.
-	flushID         uint64
-	author          authorship
+	isCloserKilled bool
+	flushID        uint64
+	killedProducer *killedProducer
+	author         authorship
 	// failure is why unsaved changes of this handle were dropped from a draft that remains in use. See getFailure.
 	failure     error
 	lockHolders map[lockHolder]lockRequest // Nil until the handle requests a lock.

@@ -72,16 +72,18 @@ func (fs *fileSystem) findHolderAuthor(draft *openFile, locker *fileHandle, requ
 
 // decideUnlock applies the rule for killed writers to the draft of author.
 func (fs *fileSystem) decideUnlock(author, locker *fileHandle) closeAction {
-	isWriterKilled := fs.startInspection(author, proc.Status{}).findKills().isWriterKilled
+	inspection := fs.startInspection(author, proc.Status{})
+	kills := inspection.findKills()
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
+	facts := inspection.recordKillsLocked(kills, jobExit{})
 	switch {
-	case !isWriterKilled && (!locker.isCloserKilled || !author.hasUnsavedOverwrite()),
+	case !facts.isWriterKilled && !facts.isJobKilled && (!locker.isCloserKilled || !author.hasUnsavedOverwrite()),
 		fs.isLiveLocked(author.open.node), fs.hasOtherLockUserLocked(author):
 		return actionSave
-	case isWriterKilled:
+	case facts.isWriterKilled:
 		return actionDiscard
-	default: // The holder was killed, and its child is still writing.
+	default: // The holder was killed and its child is still writing, or a later close decides the kill in a job.
 		return actionDefer
 	}
 }

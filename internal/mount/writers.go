@@ -18,6 +18,8 @@ type participant struct {
 	isDeferralTarget bool // A FLUSH deferred because of its descriptor.
 	hasOutput        bool // It was given the file to write it. See inspectionResult.outputHolders.
 	isFinished       bool // It has closed all its descriptors of the draft.
+	isKillCanceled   bool // It is a terminated helper of a job that has succeeded.
+	exitFlushCount   int  // The FLUSH requests of its exit, while the file is unwritten.
 	// overwriteCount is that of its last O_TRUNC, or of the last store that may be its own. See authorship.
 	overwriteCount uint64
 }
@@ -27,6 +29,8 @@ type participant struct {
 type writerSet struct {
 	participants map[uint32]participant
 	pruneCount   int // The number of participants at which those that have exited are removed.
+	// terminatedHelpers has the parent of each helper that has written, and whose kill is undecided. See jobs.go.
+	terminatedHelpers map[uint32]uint32
 }
 
 func (w *writerSet) updateParticipant(process uint32, update func(*participant)) {
@@ -71,6 +75,7 @@ func (w *writerSet) recordInspection(closer uint32, result inspectionResult) {
 
 // recordTruncation follows an open with O_TRUNC, which leaves no bytes of earlier writers.
 func (w *writerSet) recordTruncation() {
+	clear(w.terminatedHelpers)
 	for process, state := range w.participants {
 		state.hasOverwritten = false
 		w.participants[process] = state
@@ -79,6 +84,7 @@ func (w *writerSet) recordTruncation() {
 
 func (w *writerSet) recordWrite(process uint32, kind changeKind) {
 	w.updateParticipant(process, func(state *participant) {
+		state.isKillCanceled = state.isKillCanceled && !state.isFinished // The process ID may have been reused.
 		state.hasWritten, state.hasOverwritten, state.isFinished = true, state.hasOverwritten || kind == changeOverwrite, false
 	})
 }

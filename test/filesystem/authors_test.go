@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -20,7 +21,7 @@ func TestAuthors(t *testing.T) {
 		testJobContinuesAfterHeader, testCopiesAmongManyOpens,
 		testUnlockSavesALaterOpenOfItsHolder, testEarlierLockPublishesNoOverwrite, testLockedRewritesKeepEveryByte,
 		testCopyInALargeDescriptorTable, testKilledAppenderByFcntl, testSavesHaveMappedPagesInFlight, testLateReleaseOfALockPublishesNoOverwrite,
-		testExitOfAThreadWithItsOwnTable)
+		testExitOfAThreadWithItsOwnTable, testExitStatusDecidesKill)
 }
 
 func testTruncationBesideIdleChild(t *testing.T, w workspace) {
@@ -62,6 +63,47 @@ with open("f", "w") as output: subprocess.run(sys.argv[1:], stdout=output)' `
 		w.a.writeFile(t, "f", "old")
 		requireExitCode(t, w.a.newScript(t, script), 0)
 		w.b.requireContent(t, "f", expected)
+	}
+}
+
+func testExitStatusDecidesKill(t *testing.T, w workspace) {
+	harness.RequirePrograms(t, "python3", "dash", "flock")
+	// The helper has started its program, and has printed its argument, once the shell has read from the FIFO.
+	w.a.writeFile(t, "helper.sh", `printf "$1"; echo >"$READY"; while :; do :; done`)
+	w.a.writeFile(t, "pool.py", `
+import multiprocessing, os, sys
+if __name__ == "__main__":
+    with multiprocessing.get_context(sys.argv[1]).Pool(2) as pool:
+        pool.starmap(os.write, [(1, b"x")] * 3)
+    sys.exit(int(sys.argv[2]))`)
+	w.a.writeFile(t, "killed.sh", `printf "$2"; kill -$1 $$`)
+	prefix := fmt.Sprintf(`export READY=%q; test -p "$READY" || mkfifo "$READY"; `, t.TempDir()+"/ready")
+	for script, expected := range map[string]string{
+		`flock f sh killed.sh KILL >f`:                                                 "old",
+		`timeout 60 sh killed.sh TERM >f`:                                              "old",
+		`sh killed.sh TERM 3>f`:                                                        "old",
+		`exec 3>f; sh killed.sh KILL >&3; /bin/true`:                                   "old",
+		`exec 3>f; sh killed.sh KILL >&3 & wait`:                                       "old",
+		`exec 3>f; timeout 60 flock . sh killed.sh KILL >&3`:                           "old",
+		`exec 3>f; sh killed.sh KILL >&3; /bin/true >&3`:                               "",
+		`exec >f; sh killed.sh KILL; /bin/true; exit 1`:                                "old",
+		`exec 3>f; sh helper.sh "" & read _ <"$READY"; kill -KILL $!; wait; exec 3>&-`: "",
+		`exec >f; sh helper.sh new & read _ <"$READY"; kill $!; wait`:                  "new",
+		`exec >f; sh helper.sh new & read _ <"$READY"; kill $!`:                        "new",
+		`exec >f; sh helper.sh half & read _ <"$READY"; kill $!; wait; exit 1`:         "old",
+		`exec >f; sh helper.sh half & read _ <"$READY"; kill -KILL $!; wait`:           "old",
+		`{ sh killed.sh TERM half & wait; } >f`:                                        "old",
+		`exec >f; sh killed.sh TERM half`:                                              "old",
+		`exec >f; timeout 60 sh killed.sh TERM half`:                                   "old",
+		`python3 pool.py fork 0 >f`:                                                    "xxx",
+		`python3 pool.py spawn 0 >f`:                                                   "xxx",
+		`python3 pool.py forkserver 0 >f`:                                              "xxx",
+	} {
+		for _, shell := range []string{"bash", "dash"} {
+			w.a.writeFile(t, "f", "old")
+			w.a.runScript(t, prefix+shell+" -c '"+script+"; :' || true")
+			assert.NoError(t, w.b.checkContent("f", expected), "%s -c %q", shell, script)
+		}
 	}
 }
 

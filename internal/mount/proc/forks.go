@@ -34,6 +34,11 @@ func ReadForkMark() ForkMark {
 	return ForkMark{lastID: parseNumber(strings.TrimSpace(string(buffer[:length]))), time: time.Now()}
 }
 
+// Precedes reports whether process started after m, or m is unknown.
+func (m ForkMark) Precedes(process uint32) bool {
+	return m.lastID == 0 || process-m.lastID-1 < ReadForkMark().lastID-m.lastID // IDs wrap around.
+}
+
 // MayHaveForkedSince reports false if the process has many threads, and no process that started after mark exists.
 func (s Status) MayHaveForkedSince(mark ForkMark) bool {
 	if s.ThreadCount <= maxListedThreadCount || mark.lastID == 0 || time.Since(mark.time) > maxForkMarkAge {

@@ -33,6 +33,9 @@ type Status struct {
 	IsInExecve              bool // It has given up its program, and has not yet mapped the next.
 	IsInUninterruptibleWait bool
 	HasPendingKill          bool
+	// IsInBackground means that it ignores SIGINT and SIGQUIT, as a shell script's `command &` does.
+	IsInBackground      bool
+	hasFatalTermination bool // SIGTERM is pending, and neither blocked nor caught.
 }
 
 // findField returns the first word of the value in the line "name: value" of content, which is not its first line.
@@ -71,7 +74,10 @@ func ReadProcessStatus(process uint32) Status {
 }
 
 func parseStatus(thread uint32, content string) Status {
-	pendingSignals, _ := strconv.ParseUint(findField(content, "SigPnd"), 16, 64)
+	hasSignal := func(field string, signal unix.Signal) bool {
+		signals, _ := strconv.ParseUint(findField(content, field), 16, 64)
+		return signals&(1<<(signal-1)) != 0
+	}
 	return Status{
 		Thread:                  thread,
 		Process:                 parseNumber(findField(content, "Tgid")),
@@ -80,7 +86,9 @@ func parseStatus(thread uint32, content string) Status {
 		IsExiting:               findField(content, "FDSize") == "0",
 		IsInExecve:              findField(content, "VmExe") == "0",
 		IsInUninterruptibleWait: findField(content, "State") == "D",
-		HasPendingKill:          pendingSignals&(1<<(unix.SIGKILL-1)) != 0,
+		HasPendingKill:          hasSignal("SigPnd", unix.SIGKILL),
+		IsInBackground:          hasSignal("SigIgn", unix.SIGINT) && hasSignal("SigIgn", unix.SIGQUIT),
+		hasFatalTermination:     hasSignal("ShdPnd", unix.SIGTERM) && !hasSignal("SigBlk", unix.SIGTERM) && !hasSignal("SigCgt", unix.SIGTERM),
 	}
 }
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """G2, B10: `exec 3>f; ...; exec 3>&-` succeeds and keeps the old content, if the script last killed a helper that only inherited descriptor 3.
 
 --control lets the helper exit by itself.

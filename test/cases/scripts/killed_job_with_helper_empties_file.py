@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """F6: under dash, `job >f` empties f if the job is killed before its first write while a child of it is still running.
 
 --control starts no child.

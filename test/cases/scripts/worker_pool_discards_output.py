@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """B10, G2: `python3 job.py >f` exits with 0 and saves nothing, if workers of `with multiprocessing.Pool()` have printed.
 
 The end of the block sends SIGTERM to the idle workers. --control calls close and join first.
