@@ -23,7 +23,30 @@ func (c *Client) SetAttributes(ctx context.Context, id core.InodeID, change *pb.
 func (f *File) SetAttributes(ctx context.Context, change *pb.AttributeChange) error {
 	others := slices.DeleteFunc(slices.Clone(f.client.drafts.findByInode(f.GetEntry().ID())), func(other *File) bool { return other == f })
 	_, err := f.client.setAttributes(ctx, append(others, f), func() core.InodeID { return f.GetEntry().ID() }, change)
-	return err
+	if err != nil {
+		return err
+	}
+	return f.setSuccessorAttributes(ctx, change)
+}
+
+// setSuccessorAttributes applies change to the file that an overwrite by the same user has created in place of f, if any.
+func (f *File) setSuccessorAttributes(ctx context.Context, change *pb.AttributeChange) error {
+	if f.state.Load().isNamed || !f.truncation.isTruncated() {
+		return nil
+	}
+	if successor := f.truncation.successor.Load(); successor.GetUid() == f.options.UID && successor.GetId() != f.GetEntry().Inode.GetId() {
+		if _, err := f.client.SetAttributes(ctx, core.InodeID(successor.GetId()), change); !core.IsNotFound(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// testsPendingXattr reports whether the condition of change is about an xattr that only the next commit will change.
+func (f *File) testsPendingXattr(change *pb.AttributeChange) bool {
+	countXattrs := func(c *pb.AttributeChange) int { return len(c.GetSetXattrs()) + len(c.GetRemoveXattrs()) }
+	return change.GetXattrCondition() != pb.XattrCondition_XATTR_CONDITION_NONE &&
+		countXattrs(mergeAttributeChanges(f.pendingAttributes, change)) < countXattrs(f.pendingAttributes)+countXattrs(change)
 }
 
 // setAttributes calls getID once the commits in progress of drafts, which can change the ID, have ended.
@@ -68,8 +91,10 @@ func (f *File) foldAttributes(ctx context.Context, change *pb.AttributeChange) (
 			return false, err
 		}
 	}
-	isPrivate := f.base == nil || f.options.Hidden // No other caller knows the draft.
-	if isDeleted := f.inode.GetLinkCount() == 0 && f.options.Write; !isDeleted && (!f.isDirty() || !isPrivate && !hasOnlyTimes(change)) {
+	isPrivate := f.base == nil || f.options.Hidden                  // No other caller knows the draft.
+	hasNoInode := f.inode.GetLinkCount() == 0 && f.options.Write || // At its owner.
+		f.base == nil && f.truncation.isTruncated() && f.truncation.successor.Load().GetId() != f.inode.GetId()
+	if !hasNoInode && (!f.isDirty() || !isPrivate && !hasOnlyTimes(change) && !f.testsPendingXattr(change)) {
 		return false, nil
 	}
 	defer f.publishState()

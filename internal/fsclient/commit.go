@@ -137,11 +137,12 @@ func (f *File) commitContent(ctx context.Context, attempt *save) pendingsave.Res
 }
 
 // errUnlinked ends a save without a failure. As in POSIX, writes to a file that this client deleted are lost with it.
+// So are appends that an intermediate save had committed before another client deleted it.
 var errUnlinked = errors.New("this client has deleted the file")
 
 func (f *File) readCommitTarget(ctx context.Context) (*observation, error) {
 	observed, err := f.store.refreshObservation(ctx)
-	if core.IsNotFound(err) && f.isUnlinked {
+	if hasNothingNew := f.live.isSaved && !f.content.IsChanged(); core.IsNotFound(err) && (f.isUnlinked || hasNothingNew) {
 		return nil, errUnlinked
 	}
 	if core.IsNotFound(err) {

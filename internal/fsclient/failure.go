@@ -76,6 +76,9 @@ func (f *File) recordFailure(ctx context.Context, state *pb.PendingSave, cause e
 // keepFailedSave stores the bytes of the commit that failed.
 func (f *File) keepFailedSave(ctx context.Context, failed *failedSave) {
 	state := proto.CloneOf(failed.state.Load())
+	if f.unkeptSave != nil && !f.content.IsRewritten() && f.unkeptSave.state.GetCommit().GetMode() == pb.CommitMode_COMMIT_MODE_REPLACE {
+		f.unkeptSave = nil // An extension in doubt has no bytes to keep. See joinsSuffix.
+	}
 	if f.unkeptSave != nil && !f.content.IsRewritten() && !f.keepUnkeptSave(ctx, state) {
 		state.Commit = nil
 		failed.state.Store(state)

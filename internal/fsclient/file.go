@@ -263,8 +263,7 @@ func (f *File) Append(ctx context.Context, data []byte) error {
 // AppendPart is Append for data that may be followed by more of the same call. No commit starts
 // while isInProgress returns true, so no other client's append can split that call. It gets the age of data, and how long the commit has waited.
 func (f *File) AppendPart(ctx context.Context, data []byte, isInProgress func(age, waitTime time.Duration) bool) error {
-	change := content.Change{Kind: content.KindAppend, Data: data}
-	f.saveBeforeMixing(ctx, change)
+	change := f.saveBeforeMixing(ctx, content.Change{Kind: content.KindAppend, Data: data})
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	err := f.applyOrDeferChange(ctx, change)
@@ -287,7 +286,7 @@ func (f *File) PunchHole(ctx context.Context, offset, length int64) error {
 // changeContent applies change. A failure other than a refusal of its arguments also fails every later commit, as does
 // a write past the size limit: applications ignore write errors, and their incomplete file must not replace a complete one.
 func (f *File) changeContent(ctx context.Context, change content.Change) error {
-	f.saveBeforeMixing(ctx, change)
+	change = f.saveBeforeMixing(ctx, change)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.applyOrDeferChange(ctx, change)
@@ -322,11 +321,7 @@ func (f *File) applyCountedChange(ctx context.Context, change content.Change) er
 	}
 	change, err := f.refreshStaleBytes(ctx, change)
 	if err == nil {
-		err = f.trackChange(ctx, change)
-	}
-	if err == nil {
-		f.prepareGrowth(change)
-		err = f.content.ApplyChange(ctx, change)
+		err = f.applyTrackedChange(ctx, change)
 	}
 	if kind := core.GetKind(err); kind == core.KindInvalid || kind == core.KindTooLarge && len(change.Data) == 0 {
 		return err

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // An open with Truncate gets a draft of its own, so that a killed overwrite destroys nothing. Once that
@@ -16,6 +17,7 @@ type truncationState struct {
 	changeCount atomic.Uint64
 	// truncatedCount is the changeCount up to which another draft has truncated the changes.
 	truncatedCount atomic.Uint64
+	successor      atomic.Pointer[pb.Inode] // The attributes of the file that the other draft committed.
 	// olderDrafts has the changeCount of each at this File's open, until its first commit.
 	olderDrafts map[*File]uint64
 	// lastDraftID is that of the client's newest draft at this File's last change.
@@ -25,6 +27,11 @@ type truncationState struct {
 func (t *truncationState) isTruncated() bool {
 	count := t.truncatedCount.Load()
 	return count != 0 && count == t.changeCount.Load()
+}
+
+func (t *truncationState) cancelChanges(changeCount uint64, successor *pb.Inode) {
+	t.successor.Store(copyAttributes(successor))
+	t.truncatedCount.Store(changeCount)
 }
 
 func (f *File) recordOlderDrafts() {
@@ -39,7 +46,7 @@ func (f *File) recordOlderDrafts() {
 func (f *File) truncateOlderDrafts() {
 	for older, changeCount := range f.truncation.olderDrafts {
 		if changeCount == older.truncation.changeCount.Load() {
-			older.truncation.truncatedCount.Store(changeCount)
+			older.truncation.cancelChanges(changeCount, f.inode)
 		}
 	}
 	f.truncation.olderDrafts = nil
@@ -52,7 +59,7 @@ func (f *File) truncateOlderDrafts() {
 func (f *File) cancelEarlierTruncations() {
 	for _, other := range slices.Concat(f.client.drafts.findByInode(core.InodeID(f.inode.GetId())), f.client.drafts.findUnnamed(f.link)) {
 		if other.draftID > f.draftID && other.draftID <= f.truncation.lastDraftID && other.options.Truncate && other.GetChangeCount() == 1 {
-			other.truncation.truncatedCount.Store(1)
+			other.truncation.cancelChanges(1, f.inode)
 		}
 	}
 }

@@ -51,6 +51,20 @@ func (h *fileHandle) isUsedBy(process uint32) bool {
 	return h.opener == process || h.isUnsaved(h.author.countsByProcess[process])
 }
 
+// listAuthors returns the processes that have an unsaved change in open.
+func (fs *fileSystem) listAuthors(open *openFile) (processes []uint32) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for handle := range open.handles {
+		for process, count := range handle.author.countsByProcess {
+			if process != 0 && handle.isUnsaved(count) {
+				processes = append(processes, process)
+			}
+		}
+	}
+	return processes
+}
+
 func (h *fileHandle) recordChange(process uint32, kind changeKind, count uint64) {
 	if author := &h.author; !h.isUnsaved(author.changeCount) || author.countsByProcess == nil {
 		author.countsByProcess = map[uint32]uint64{}

@@ -261,7 +261,7 @@ func (i *closeInspection) recordKillsLocked(kills killList, exit jobExit) closeF
 
 // isEndedAbnormallyBy reports whether closer is killed, or is an smbd that closes h because it has lost its client.
 func (h *fileHandle) isEndedAbnormallyBy(closer proc.Status) bool {
-	return closer.IsKilled() || h.isOpenedBySamba && closer.Process == h.opener && proc.RunProbe(func() bool { return proc.IsDisconnected(h.opener) })
+	return closer.IsKilled() || len(h.sambaSockets) > 0 && closer.Process == h.opener && proc.RunProbe(func() bool { return proc.IsDisconnected(h.opener, h.sambaSockets) })
 }
 
 // inspectProcesses repeats an inspection whose result a concurrent open or release may have changed.

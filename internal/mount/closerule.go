@@ -36,6 +36,7 @@ type closeFacts struct {
 
 	isCloserKilled bool
 	// isJobKilled means that the file's job has a kill that no exit status has canceled. See jobs.go.
+	// A killed closer leaves that to its parent, which may be exiting at the same time.
 	isJobKilled bool
 	// These cover every process that is exiting, because a signal can end several at once.
 	isWriterKilled         bool // One that changed the draft, other than by appending.
@@ -45,7 +46,7 @@ type closeFacts struct {
 
 func decideClose(facts closeFacts) closeAction {
 	mayBePartial := facts.isDirty && !facts.isLive && !facts.isDatabaseLog
-	isInterrupted := facts.isOpenerKilled || (facts.isJobKilled || facts.isCloserKilled && facts.isDeferralTargetKilled) && !facts.isStillOpen
+	isInterrupted := facts.isOpenerKilled || (facts.isJobKilled && !facts.isCloserKilled || facts.isCloserKilled && facts.isDeferralTargetKilled) && !facts.isStillOpen
 	switch {
 	case mayBePartial && facts.isWriterKilled && !facts.isSharedDatabase,
 		mayBePartial && isInterrupted && !facts.isAppender && !facts.hasOtherOpen:

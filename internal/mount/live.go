@@ -91,6 +91,7 @@ func (fs *fileSystem) updateLiveSchedules(schedules map[*openFile]*liveSchedule,
 
 func (fs *fileSystem) saveLiveFile(ctx context.Context, open *openFile) {
 	fs.writeDirtyPages(open.node)
+	ctx = fs.withLockCheckOfProcesses(ctx, func() []uint32 { return fs.listAuthors(open) })
 	if err := open.file.SaveIntermediate(ctx); err != nil && ctx.Err() == nil {
 		failedLiveSaves.Inc()
 		slog.Warn("cannot save a live file; its next save covers these bytes", "name", open.file.GetEntry().Link.Name, "error", err)

@@ -70,7 +70,11 @@ func (fs *fileSystem) clearFailure(handle *fileHandle) error {
 // withLockCheck returns the context of a call of thread. Its saves and changes of names fail
 // while its process or an ancestor, such as flock(1), has requested or opened a lost lock.
 func (fs *fileSystem) withLockCheck(thread uint32) context.Context {
-	return fsclient.WithCaller(fs.ctx, func(lost fsclient.LostLock) bool {
+	return fs.withLockCheckOfProcesses(fs.ctx, func() []uint32 { return []uint32{proc.GetProcessID(thread)} })
+}
+
+func (fs *fileSystem) withLockCheckOfProcesses(ctx context.Context, listProcesses func() []uint32) context.Context {
+	return fsclient.WithCaller(ctx, func(lost fsclient.LostLock) bool {
 		var lockers []*fileHandle
 		fs.runLocked(func() {
 			lockers = fs.listLockersLocked(lost.Inode, lockHolder{owner: lost.Holder, isFlock: lost.IsFlock})
@@ -79,7 +83,8 @@ func (fs *fileSystem) withLockCheck(thread uint32) context.Context {
 		for _, locker := range lockers {
 			holders = append(holders, cmp.Or(locker.opener, proc.GetProcessID(locker.openerThread)))
 		}
-		process := proc.GetProcessID(thread)
-		return slices.Contains(holders, process) || proc.HasAncestor(process, holders...)
+		return slices.ContainsFunc(listProcesses(), func(process uint32) bool {
+			return slices.Contains(holders, process) || proc.HasAncestor(process, holders...)
+		})
 	})
 }

@@ -53,20 +53,20 @@ type openFile struct {
 type fileHandle struct {
 	writer *pb.Writer // For the draft that this open may start.
 
-	id              uint64
-	open            *openFile
-	isWriter        bool
-	isAppender      bool
-	isTruncating    bool
-	isReadable      bool   // It has O_RDWR, and so can be mapped for writing.
-	opener          uint32 // The process that opened it. Set only for writers, like the next four.
-	uid             uint32
-	openTime        time.Time
-	forkMark        proc.ForkMark
-	tasks           []*task // Those of opener.
-	isOpenedBySamba bool
-	openerExit      *proc.ExitWatch // Nil if the handle is certain to get a FLUSH.
-	openerThread    uint32          // Set only for readers.
+	id           uint64
+	open         *openFile
+	isWriter     bool
+	isAppender   bool
+	isTruncating bool
+	isReadable   bool   // It has O_RDWR, and so can be mapped for writing.
+	opener       uint32 // The process that opened it. Set only for writers, like the next four.
+	uid          uint32
+	openTime     time.Time
+	forkMark     proc.ForkMark
+	tasks        []*task // Those of opener.
+	sambaSockets []string
+	openerExit   *proc.ExitWatch // Nil if the handle is certain to get a FLUSH.
+	openerThread uint32          // Set only for readers.
 
 	// failedAppendCount is that of the file at the open, or at the last commit through this handle.
 	failedAppendCount atomic.Uint64
@@ -158,7 +158,7 @@ func (fs *fileSystem) newWriteHandle(caller fuse.Caller, flags uint32) *fileHand
 		isWriter: true, isAppender: flags&syscall.O_APPEND != 0, isReadable: isReadable,
 		isTruncating: flags&syscall.O_TRUNC != 0, opener: proc.GetProcessID(caller.Pid), uid: caller.Uid, openTime: time.Now(), forkMark: proc.ReadForkMark(), tasks: fs.findTasks(caller.Pid),
 	}
-	handle.isOpenedBySamba, handle.openerExit = proc.IsConnectedSamba(handle.opener), proc.WatchIndirectOpener(handle.opener, caller.Pid)
+	handle.sambaSockets, handle.openerExit = proc.ListSambaSockets(handle.opener), proc.WatchIndirectOpener(handle.opener, caller.Pid)
 	return handle
 }
 

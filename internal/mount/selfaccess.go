@@ -78,8 +78,12 @@ func waitForAccess(result <-chan error) error {
 	}
 }
 
-// openAndClose is an access that has the effects of close(2) in the kernel, and none in the mount.
+// openAndClose is an access that has the effects of close(2) in the kernel, and none in the mount. It fails rather than break a lease.
 func (fs *fileSystem) openAndClose(path string) error {
+	var n *node
+	if fs.runLocked(func() { n = fs.nodesByHiddenName[filepath.Base(path)] }); fs.mayHaveWriteLease(n) {
+		return unix.EWOULDBLOCK
+	}
 	thread := uint32(unix.Gettid())
 	fs.selfOpeningThreads.Store(thread, nil)
 	defer fs.selfOpeningThreads.Delete(thread)

@@ -210,6 +210,9 @@ func (b *Buffer) Unseal(suffixOffset int64) { b.suffixOffset = suffixOffset }
 // MarkRewritten makes the next commit cover the whole file.
 func (b *Buffer) MarkRewritten() { b.isRewritten = true }
 
+// MarkAppended makes the next commit cover only the suffix. No byte before that may have changed.
+func (b *Buffer) MarkAppended() { b.isRewritten = false }
+
 // MarkUnchanged records that a copy of the content was committed. The bytes stay local.
 func (b *Buffer) MarkUnchanged() { b.suffixOffset, b.isRewritten = b.size, false }
 

@@ -1,6 +1,7 @@
 package proc
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -31,26 +32,59 @@ func (s *Scanner) FindHolders(target Target, excluded []uint32, maxCount int) []
 }
 
 // HasSocket reports whether thread has a socket of protocol, which is "UNIX" or "TCP". It may block.
-func HasSocket(thread uint32, protocol string) (hasSocket bool) {
+func HasSocket(thread uint32, protocol string) bool { return len(listSockets(thread, protocol, 1)) > 0 }
+
+// listSockets returns the inode numbers of up to maxCount sockets.
+func listSockets(thread uint32, protocol string, maxCount int) (inodes []string) {
 	withEntry(thread, "fd", func(directory int) {
-		hasSocket = slices.ContainsFunc(listDirectory(directory), func(name string) bool {
+		for _, name := range listDirectory(directory) {
 			var buffer [32]byte
-			if length, _ := unix.Readlinkat(directory, name, buffer[:]); !strings.HasPrefix(string(buffer[:max(length, 0)]), "socket:") {
-				return false
+			length, _ := unix.Readlinkat(directory, name, buffer[:])
+			inode, isSocket := strings.CutPrefix(string(buffer[:max(length, 0)]), "socket:")
+			if !isSocket {
+				continue
 			}
-			length, _ := unix.Getxattr(GetPath(thread, "fd/"+name), "system.sockprotoname", buffer[:])
-			return strings.HasPrefix(string(buffer[:max(length, 0)]), protocol)
-		})
+			length, _ = unix.Getxattr(GetPath(thread, "fd/"+name), "system.sockprotoname", buffer[:])
+			if strings.HasPrefix(string(buffer[:max(length, 0)]), protocol) {
+				inodes = append(inodes, strings.Trim(inode, "[]"))
+			}
+			if len(inodes) == maxCount {
+				return
+			}
+		}
 	})
-	return hasSocket
+	return inodes
 }
 
-// IsConnectedSamba reports whether process is an smbd with a connection. Samba runs one for each client. It may block.
-func IsConnectedSamba(process uint32) bool {
-	return strings.HasPrefix(readFile(process, "comm"), "smbd") && HasSocket(process, "TCP")
+// ListSambaSockets returns the TCP sockets of process if it is an smbd. Samba runs one for each client. It may block.
+func ListSambaSockets(process uint32) []string {
+	if !strings.HasPrefix(readFile(process, "comm"), "smbd") {
+		return nil
+	}
+	return listSockets(process, "TCP", math.MaxInt)
 }
 
-// IsDisconnected reports whether process provably has no TCP socket. It may block.
-func IsDisconnected(process uint32) bool {
-	return !HasSocket(process, "TCP") && HasSocket(process, "UNIX") // The second shows that its sockets can be read.
+// IsDisconnected reports whether process has closed one of earlierSockets, and provably has no connection from a client. It may block.
+func IsDisconnected(process uint32, earlierSockets []string) bool {
+	sockets := listSockets(process, "TCP", math.MaxInt)
+	return slices.ContainsFunc(earlierSockets, func(socket string) bool { return !slices.Contains(sockets, socket) }) &&
+		HasSocket(process, "UNIX") && // Its sockets can be read.
+		(len(sockets) == 0 || areOutgoing(process, sockets))
+}
+
+// areOutgoing reports whether there are listeners, and none of them has the local address of one of sockets.
+func areOutgoing(process uint32, sockets []string) bool {
+	const addressField, stateField, inodeField, stateListening = 1, 3, 9, "0A"
+	var addresses, listeners []string
+	for line := range strings.Lines(readFile(process, "net/tcp") + readFile(process, "net/tcp6")) {
+		switch fields := strings.Fields(line); {
+		case len(fields) <= inodeField:
+		case fields[stateField] == stateListening:
+			listeners = append(listeners, fields[addressField])
+		case slices.Contains(sockets, fields[inodeField]):
+			host, port, _ := strings.Cut(fields[addressField], ":")
+			addresses = append(addresses, fields[addressField], strings.Repeat("0", len(host))+":"+port)
+		}
+	}
+	return len(listeners) > 0 && !slices.ContainsFunc(addresses, func(address string) bool { return slices.Contains(listeners, address) })
 }
