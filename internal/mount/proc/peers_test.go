@@ -13,7 +13,9 @@ func TestOutgoingConnectionHidesNoDisconnect(t *testing.T) {
 	unixSocket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	require.NoError(t, err)
 	defer unix.Close(unixSocket)
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	var config net.ListenConfig
+	config.SetMultipathTCP(false) // Like smbd.
+	listener, err := config.Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
 	outgoing, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
