@@ -117,11 +117,12 @@ func (fs *fileSystem) changeDraft(handle *fileHandle, thread uint32, kind change
 		return err
 	}
 	open.isWritten.Store(true)
+	writeCallCount := fs.readWriteCallCount(handle, process)
 	return fs.countChange(open, func(count uint64) {
 		handle.isClosed = false // A child may write to a descriptor that no FLUSH has found.
 		handle.recordChange(process, kind, count)
 		handle.author.hasAppended = handle.author.hasAppended || kind == changeAppend
-		open.writers.recordWrite(process, kind)
+		open.writers.recordWrite(process, kind, writeCallCount)
 	}, change)
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // A job is the process tree to which a file was redirected. Two kinds of kill in it do not show that the file is
-// incomplete: one before the first write, and SIGTERM to a helper. The exit status of the parent decides those.
+// incomplete: one before the first write, and SIGTERM to a worker that is between two tasks. The exit status of the parent decides those.
 // Status 0 cancels the kill, any other status confirms it, and a close that must save before that exit discards.
 
 // jobExit describes the closer's exit. It is the zero value for any other close.
@@ -66,11 +66,33 @@ func (i *closeInspection) inspectJob(result *inspectionResult) {
 	result.exit.isProducer = result.exit.isOutput || isCommand && parentCount > 0 && !closer.IsInBackground // As in `job 3>f`.
 }
 
-// isTerminatedHelper reports whether SIGTERM ends process, which is a helper of a job that has the file as its output.
+// isTerminatedHelper reports whether SIGTERM ends process, which is a worker of a job that has the file as its output.
+// It must have written elsewhere since its last change to the file, as it does to return the result of a task.
 func (i *closeInspection) isTerminatedHelper(process uint32) bool {
-	return process != i.handle.opener && proc.RunProbeFor(i.closer, func() bool {
+	writeCallCount := i.participants[process].writeCallCount
+	return writeCallCount > 0 && proc.RunProbeFor(i.closer, func() bool {
 		status := proc.ReadProcessStatus(process)
-		return status.IsTerminated() && status.IsHelper() && (i.participants[status.Parent].hasOutput || i.hasOutput(status.Parent))
+		return status.IsTerminated() && proc.ReadWriteCallCount(process) > writeCallCount &&
+			(i.participants[status.Parent].hasOutput || i.hasOutput(status.Parent))
+	})
+}
+
+// readWriteCallCount returns participant.writeCallCount for a change that process is making through handle.
+func (fs *fileSystem) readWriteCallCount(handle *fileHandle, process uint32) uint64 {
+	if process == handle.opener {
+		return 0
+	}
+	var state participant
+	fs.runLocked(func() { state = handle.open.writers.participants[process] })
+	isClassified := state.hasWritten && !state.isFinished
+	if isClassified && state.writeCallCount == 0 {
+		return 0
+	}
+	return proc.RunProbe(func() uint64 {
+		if !isClassified && !proc.IsWorker(process) {
+			return 0
+		}
+		return proc.ReadWriteCallCount(process) + 1
 	})
 }
 

@@ -20,6 +20,8 @@ type participant struct {
 	isFinished       bool // It has closed all its descriptors of the draft.
 	isKillCanceled   bool // It is a terminated helper of a job that has succeeded.
 	exitFlushCount   int  // The FLUSH requests of its exit, while the file is unwritten.
+	// writeCallCount is proc.ReadWriteCallCount at the end of its last change. It is zero unless proc.IsWorker.
+	writeCallCount uint64
 	// overwriteCount is that of its last O_TRUNC, or of the last store that may be its own. See authorship.
 	overwriteCount uint64
 }
@@ -82,8 +84,9 @@ func (w *writerSet) recordTruncation() {
 	}
 }
 
-func (w *writerSet) recordWrite(process uint32, kind changeKind) {
+func (w *writerSet) recordWrite(process uint32, kind changeKind, writeCallCount uint64) {
 	w.updateParticipant(process, func(state *participant) {
+		state.writeCallCount = writeCallCount
 		state.isKillCanceled = state.isKillCanceled && !state.isFinished // The process ID may have been reused.
 		state.hasWritten, state.hasOverwritten, state.isFinished = true, state.hasOverwritten || kind == changeOverwrite, false
 	})

@@ -74,8 +74,13 @@ func testExitStatusDecidesKill(t *testing.T, w workspace) {
 import multiprocessing, os, sys
 if __name__ == "__main__":
     with multiprocessing.get_context(sys.argv[1]).Pool(2) as pool:
-        pool.starmap(os.write, [(1, b"x")] * 3)
-    sys.exit(int(sys.argv[2]))`)
+        pool.starmap(os.write, [(1, b"x")] * 3)`)
+	w.a.writeFile(t, "unfinished.py", `
+import os, signal
+if os.fork() == 0:
+    os.write(1, b"half")
+    os.kill(os.getpid(), signal.SIGTERM)
+os.wait()`)
 	w.a.writeFile(t, "killed.sh", `printf "$2"; kill -$1 $$`)
 	prefix := fmt.Sprintf(`export READY=%q; test -p "$READY" || mkfifo "$READY"; `, t.TempDir()+"/ready")
 	for script, expected := range map[string]string{
@@ -88,16 +93,19 @@ if __name__ == "__main__":
 		`exec 3>f; sh killed.sh KILL >&3; /bin/true >&3`:                               "",
 		`exec >f; sh killed.sh KILL; /bin/true; exit 1`:                                "old",
 		`exec 3>f; sh helper.sh "" & read _ <"$READY"; kill -KILL $!; wait; exec 3>&-`: "",
-		`exec >f; sh helper.sh new & read _ <"$READY"; kill $!; wait`:                  "new",
-		`exec >f; sh helper.sh new & read _ <"$READY"; kill $!`:                        "new",
-		`exec >f; sh helper.sh half & read _ <"$READY"; kill $!; wait; exit 1`:         "old",
+		`exec >f; sh helper.sh half & read _ <"$READY"; kill $!; wait`:                 "old",
+		`exec >f; sh helper.sh half & read _ <"$READY"; kill $!`:                       "old",
+		`exec >f; { sh -c "exec yes" | head -c 1; } 2>&1`:                              "y",
+		`{ sh -c "exec yes" | head -c 1; } >f`:                                         "y",
+		`{ sh -c "exec yes" | head -c 0; } >f 2>&1`:                                    "",
+		`python3 unfinished.py >f`:                                                     "old",
 		`exec >f; sh helper.sh half & read _ <"$READY"; kill -KILL $!; wait`:           "old",
 		`{ sh killed.sh TERM half & wait; } >f`:                                        "old",
 		`exec >f; sh killed.sh TERM half`:                                              "old",
 		`exec >f; timeout 60 sh killed.sh TERM half`:                                   "old",
-		`python3 pool.py fork 0 >f`:                                                    "xxx",
-		`python3 pool.py spawn 0 >f`:                                                   "xxx",
-		`python3 pool.py forkserver 0 >f`:                                              "xxx",
+		`python3 pool.py fork >f`:                                                      "xxx",
+		`python3 pool.py spawn >f`:                                                     "xxx",
+		`python3 pool.py forkserver >f`:                                                "xxx",
 	} {
 		for _, shell := range []string{"bash", "dash"} {
 			w.a.writeFile(t, "f", "old")

@@ -3,7 +3,7 @@ package proc
 import (
 	"errors"
 	"os"
-	"path/filepath"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -23,15 +23,15 @@ func (s Status) IsTerminated() bool {
 	return s.hasFatalTermination
 }
 
-// IsHelper reports whether the process is one that its parent can be expected to terminate: a
-// shell's background command, or a worker that runs the same program as its parent. It may block.
-func (s Status) IsHelper() bool {
-	path, _ := os.Readlink(GetPath(s.Parent, "exe"))
-	parentProgram := filepath.Base(path)
-	if isParentShell := strings.HasSuffix(parentProgram, "sh"); isParentShell {
-		return s.IsInBackground
-	}
-	command := strings.TrimSpace(readFile(s.Process, "comm")) // python3 is a link to python3.N.
-	return readStat(s.Process)(statFieldFlags)&flagForkWithoutExec != 0 || command != "" && strings.HasPrefix(parentProgram, command) ||
-		path == "" && s.IsInBackground // The parent is exiting.
+// IsWorker reports whether process runs the same program as its parent, which is not a shell. It may block.
+func IsWorker(process uint32) bool {
+	path, _ := os.Readlink(GetPath(ReadStatus(process).Parent, "exe"))
+	ownPath, _ := os.Readlink(GetPath(process, "exe"))
+	return path != "" && path == ownPath && !strings.HasSuffix(path, "sh")
+}
+
+// ReadWriteCallCount returns the number of write calls that process has completed on any descriptor, or zero. It may block.
+func ReadWriteCallCount(process uint32) uint64 {
+	count, _ := strconv.ParseUint(findField(readFile(process, "io"), "syscw"), 10, 64)
+	return count
 }
