@@ -95,6 +95,27 @@ func (o *openFile) recordStore(count uint64) {
 	}
 }
 
+// recordStoresOfKilledFork makes closer a writer if it may have stored to a mapping that it inherited with handle. A store names no
+// process, but the kernel counts the pages that each has dirtied. A database with fcntl locks recovers by itself.
+func (fs *fileSystem) recordStoresOfKilledFork(handle *fileHandle, closer proc.Status) {
+	var mayHaveStored bool
+	fs.runLocked(func() {
+		mayHaveStored = closer.IsExiting && closer.Process != handle.opener && handle.isUnsaved(handle.author.storeCount)
+		for holder := range handle.lockHolders {
+			mayHaveStored = mayHaveStored && holder.isFlock
+		}
+	})
+	if !mayHaveStored || !closer.IsKilled() || !closer.IsExitingFork() || !proc.RunProbe(func() bool {
+		isPoolWorker := closer.IsTerminated() && proc.ReadWriteCallCount(closer.Process) > 0 // It has returned a result.
+		return !isPoolWorker && proc.HasDirtiedPages(closer.Process)
+	}) {
+		return
+	}
+	fs.runLocked(func() {
+		handle.open.writers.updateParticipant(closer.Process, func(state *participant) { state.overwriteCount = handle.author.storeCount })
+	})
+}
+
 // countChange calls change, and record with its count. It also calls record before, so that no close finds a change without an author.
 func (fs *fileSystem) countChange(open *openFile, record func(count uint64), change func() error) error {
 	var expectedCount uint64

@@ -259,9 +259,11 @@ func (i *closeInspection) recordKillsLocked(kills killList, exit jobExit) closeF
 	return facts
 }
 
-// isEndedAbnormallyBy reports whether closer is killed, or is an smbd that closes h because it has lost its client.
+// isEndedAbnormallyBy reports whether closer is killed, or is an smbd that closes h because its client or session has gone.
 func (h *fileHandle) isEndedAbnormallyBy(closer proc.Status) bool {
-	return closer.IsKilled() || len(h.sambaSockets) > 0 && closer.Process == h.opener && proc.RunProbe(func() bool { return proc.IsDisconnected(h.opener, h.sambaSockets) })
+	return closer.IsKilled() || len(h.sambaSockets) > 0 && closer.Process == h.opener && proc.RunProbe(func() bool {
+		return proc.IsDisconnected(h.opener, h.sambaSockets) || proc.IsEndingSambaSession(closer.Thread)
+	})
 }
 
 // inspectProcesses repeats an inspection whose result a concurrent open or release may have changed.
@@ -291,6 +293,7 @@ func (i *closeInspection) isUnusedCopy(isKilled, mayHaveStored bool) bool {
 // inspectClose decides the FLUSH that thread sends for handle, and records the result of the inspection.
 func (fs *fileSystem) inspectClose(handle *fileHandle, thread uint32) (closeAction, closeFacts) {
 	open, closer := handle.open, proc.ReadStatus(thread)
+	fs.recordStoresOfKilledFork(handle, closer)
 	inspection, result := fs.inspectProcesses(handle, closer)
 	kills := inspection.findKills()
 	var mayHaveStored bool

@@ -35,3 +35,9 @@ func ReadWriteCallCount(process uint32) uint64 {
 	count, _ := strconv.ParseUint(findField(readFile(process, "io"), "syscw"), 10, 64)
 	return count
 }
+
+// HasDirtiedPages reports whether process has changed a clean page of any file since its fork. It may block.
+func HasDirtiedPages(process uint32) bool {
+	byteCount, _ := strconv.ParseUint(findField(readFile(process, "io"), "write_bytes"), 10, 64)
+	return byteCount > 0
+}

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """B4, G11, docs/samba.md: a workstation that loses its network during an overwrite and reconnects leaves its partial file as the current version.
 
 The gateway gets no FIN or RST, so the old connection stays open. The new session names the old one in PreviousSessionId
 (MS-SMB2 3.2.4.2.3), and the old smbd closes its files. --control ends the old connection first. It needs smbd and SHOTFS_SOURCE.
+The same holds for a logoff and a tree disconnect. Earlier requests leave their return addresses on smbd's stack, so those are mixed in.
 """
 import hmac
 from cluster import *
@@ -50,6 +50,30 @@ def check_reconnect():
         AuthenticatedClient(server, client.session_id)
         is_partial = wait_until(lambda: read_file(other_path) != OLD_FRAME, 4)
         check_promise(not is_partial, f"another mount reads {len(read_file(other_path))} of {len(NEW_FRAME)} bytes")
+        check_session_ends(server, other_path)
+
+
+def check_session_ends(server, other_path):
+    logoff, tree_disconnect = 2, 4
+    for command in (logoff, tree_disconnect, None):
+        client = AuthenticatedClient(server)
+        for content in (NEW_FRAME, OLD_FRAME):
+            for earlier_command in (logoff, tree_disconnect):
+                client.open_file("frame.exr")
+                client.send_request(earlier_command, struct.pack("<H2x", 4))
+                client.session_id, client.challenge = 0, None
+                client.connect_share()
+                handle = client.open_file("frame.exr", client.WRITE_ACCESS, client.OVERWRITE_IF)
+                client.write_range(handle, content)
+                client.close_file(handle)
+                check_promise(read_file(other_path) == content, "a closed file was not saved")
+        client.write_range(client.open_file("frame.exr", client.WRITE_ACCESS, client.OVERWRITE_IF), NEW_FRAME[:20_000])
+        if command:
+            client.send_request(command, struct.pack("<H2x", 4))
+        else:
+            AuthenticatedClient(server, client.session_id)
+        is_partial = wait_until(lambda: read_file(other_path) != OLD_FRAME, 1)
+        check_promise(not is_partial, f"command {command} published {len(read_file(other_path))} of {len(NEW_FRAME)} bytes")
 
 
 run_case(check_reconnect)
