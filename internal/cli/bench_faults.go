@@ -158,9 +158,11 @@ The intervals file has one JSON object per fault. Its end is when the recovery e
 "clients" lists the indexes of mounts that were. Add "partition": true if the site was
 only cut off, "loses_state": true if it was destroyed or restored, and "retires": true if
 it was retired. A fault that lists nothing, such as the loss of one node, permits
-no error and no delay. For a meta node, "electing_site" extends that site's bounds of P5
+no error and no delay. For a meta leader, "electing_site" extends that site's bounds of P5
 by 4 s. With "retires", "heir" names the site that inherited. A cut ends once the site has caught up.
-"offline" is the time at which "site offline" returned; that fault ends with the mode.`,
+"offline" is the time at which "site offline" returned; that fault ends with the mode.
+"offline_request" is when that command was started. For a volume, "volume_site" says that
+the site may have lost pinned files from its cache.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	intervalsPath := command.Flags().String("intervals", os.DevNull, "`FILE` with the intervals of the faults")

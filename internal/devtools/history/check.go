@@ -14,7 +14,9 @@ const (
 	CallTimeout = 10 * time.Second
 	// SaveTimeout is that bound for a call that saves: the default save_timeout.
 	SaveTimeout = 30 * time.Second
-	// ElectionTimeout is how much one failed meta node of a caller's own site extends those bounds.
+	// minSaveWait is how long an outage must have lasted for a close to fail. The manual says 2 s before SaveTimeout.
+	minSaveWait = SaveTimeout - 3*time.Second
+	// ElectionTimeout is how much one failed meta leader of a caller's own site extends those bounds.
 	ElectionTimeout = 4 * time.Second
 	// OperationTimeout bounds any Operation. The longest have an open, a lock, a write and a close.
 	OperationTimeout = 2*CallTimeout + 2*SaveTimeout

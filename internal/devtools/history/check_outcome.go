@@ -1,6 +1,9 @@
 package history
 
-import "path"
+import (
+	"path"
+	"slices"
+)
 
 // checkOutcome checks what one operation shows by itself.
 func (c *checker) checkOutcome(operation *Operation) {
@@ -57,9 +60,9 @@ func (c *checker) findPromiseOfSuccess(operation *Operation) Promise {
 		return PromiseNoDanglingName
 	case outages.affectsClient(operation.Client), outages.stopsSite(operation.Site):
 		return ""
-	case isCutOff && (operation.Kind == KindStat || operation.IsHeld):
+	case isCutOff && (operation.Kind == KindStat || operation.IsHeld || c.isPinned(operation)):
 		return PromiseCutOff
-	case outages.mustSucceedOffline(operation):
+	case outages.mustSucceedOffline(operation), c.hasFailedEarly(operation):
 		return PromiseAvailable
 	case isCutOff, outages.affectsTwoLocationsAtOnce():
 		return ""
@@ -69,6 +72,20 @@ func (c *checker) findPromiseOfSuccess(operation *Operation) Promise {
 		return ""
 	}
 	return PromiseAvailable
+}
+
+// isPinned reports whether the site of read has pinned its file, and no fault since then may have destroyed the cache.
+func (c *checker) isPinned(read *Operation) bool {
+	return read.PrefetchTime != 0 && !slices.ContainsFunc(c.faults, func(fault Fault) bool {
+		mayLoseCache := fault.VolumeSite == read.Site || !fault.IsPartition && slices.Contains(fault.Locations, read.Site)
+		return mayLoseCache && fault.getOverlap(read.PrefetchTime.add(-c.uncertainty), read.End.add(c.uncertainty)) > 0
+	})
+}
+
+// hasFailedEarly reports whether a save in its client's own directory failed in a close that had to wait for the outage.
+func (c *checker) hasFailedEarly(operation *Operation) bool {
+	return operation.HasFailedInClose && operation.Kind == KindSave && operation.Host == operation.Client &&
+		operation.End < c.outages.findOutageStart(operation.End).add(minSaveWait)
 }
 
 // indexLossReports finds each client's first fsync of a directory after a restore of its

@@ -21,7 +21,11 @@ type Fault struct {
 	IsPartition bool `json:"partition,omitempty"`
 	// OfflineTime is when `site offline` returned at the site in Locations. The fault lasts until the mode has ended.
 	OfflineTime time.Time `json:"offline,omitzero"`
-	// ElectingSite is the site of a failed meta node. See ElectionTimeout.
+	// OfflineRequestTime is when that command was started. Without it, the mode may have begun at Start.
+	OfflineRequestTime time.Time `json:"offline_request,omitzero"`
+	// VolumeSite is the site of a failed volume, which may have lost its cache.
+	VolumeSite string `json:"volume_site,omitempty"`
+	// ElectingSite is the site of a failed meta leader. See ElectionTimeout.
 	ElectingSite string `json:"electing_site,omitempty"`
 	// Clients are those whose mount was killed, paused or cut off.
 	Clients []int `json:"clients,omitempty"`
@@ -107,6 +111,16 @@ func (l outageList) affectsTwoLocationsAtOnce() bool {
 		}
 	}
 	return false
+}
+
+// findOutageStart returns when the outages of locations began that last until instant, with gaps of less than CallTimeout.
+func (l outageList) findOutageStart(instant Time) Time {
+	for _, outage := range slices.Backward(l) {
+		if len(outage.Locations) > 0 && outage.start < instant && instant < outage.end.add(CallTimeout) {
+			instant = outage.start
+		}
+	}
+	return instant
 }
 
 // getVisibilityDeadline returns the end of the first VisibilityTimeout after

@@ -10,7 +10,9 @@ func (c *checker) markOfflineLosses() {
 	c.unprotectedStages = map[string]bool{}
 	for index, operation := range c.operations {
 		if operation.isOK() && !operation.Kind.isRead() &&
-			c.outages.selectDuring(operation).affectsLocation(operation.Site, outage.isOffline, func(o outage) bool { return o.LosesState }) {
+			c.outages.selectDuring(operation).affectsLocation(operation.Site, outage.isOffline, func(o outage) bool {
+				return o.LosesState && (o.OfflineRequestTime.IsZero() || !c.isBefore(operation.End, convertTime(o.OfflineRequestTime)))
+			}) {
 			unprotected := *operation
 			unprotected.Outcome, unprotected.Error, unprotected.isUnprotected = OutcomePending, "acknowledged in offline mode", true
 			c.operations[index] = &unprotected

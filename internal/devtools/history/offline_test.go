@@ -8,7 +8,7 @@ import (
 // addOfflineMode cuts lon off from second 10 to 60. The mode begins at second 20.
 func (b *builder) addOfflineMode() *Fault {
 	fault := b.addFault(10, 60, "lon")
-	fault.IsPartition, fault.OfflineTime = true, time.Unix(20, 0)
+	fault.IsPartition, fault.OfflineRequestTime, fault.OfflineTime = true, time.Unix(19, 0), time.Unix(20, 0)
 	return fault
 }
 
@@ -33,6 +33,7 @@ func TestOfflineModeExcusesOnlyTheLossOfItsOwnSaves(t *testing.T) {
 	requireViolations(t, map[string]func(*builder){
 		"an offline save is lost although its site survives": addLostSave(lon, 30, false),
 		"a save from before the cut is lost":                 addLostSave(lon, 5, true),
+		"a save from before the mode is lost":                addLostSave(lon, 15, true),
 		"a save of another site is lost":                     addLostSave(van, 30, true),
 	}, PromiseDurable)
 	requireViolations(t, map[string]func(*builder){

@@ -116,6 +116,10 @@ type Operation struct {
 	Entries  []Version `json:"entries,omitempty"` // Of a log that was read.
 	// IsHeld means that the site of a reader has an instance of every version of Path.
 	IsHeld bool `json:"held,omitempty"`
+	// PrefetchTime is the start of the reader's latest successful pin of Path, which has only one version.
+	PrefetchTime Time `json:"prefetch_time,omitempty"`
+	// HasFailedInClose means that every call before the close had succeeded.
+	HasFailedInClose bool `json:"failed_in_close,omitempty"`
 	// IsTemporary means that Host unlinks Path at some time.
 	IsTemporary bool `json:"temporary,omitempty"`
 	// References, of a manifest that was read, has the versions that its publisher had seen, by path.

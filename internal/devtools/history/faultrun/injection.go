@@ -87,15 +87,21 @@ func selectLeader(ctx context.Context, i *injection) error {
 	name, err := i.cluster.FindLeader(ctx, i.site)
 	if err == nil {
 		i.selectProcess(func(process devcluster.Process) bool { return process.Name == name })
+		i.record.ElectingSite = i.site
 	}
 	return err
 }
 
 func selectRole(role config.Role) step {
-	return func(_ context.Context, i *injection) error {
+	return func(ctx context.Context, i *injection) error {
 		i.selectProcess(func(process devcluster.Process) bool { return process.Site == i.site && process.Role == role })
-		if role == config.RoleMount {
+		switch role {
+		case config.RoleMount:
 			i.record.Clients = []int{i.clients.getIndex(i.record.Target)}
+		case config.RoleVolume:
+			i.record.VolumeSite = i.site
+		default:
+			return markElection(ctx, i)
 		}
 		return nil
 	}
@@ -105,9 +111,15 @@ func (i *injection) selectProcess(isCandidate func(devcluster.Process) bool) {
 	candidates := i.listProcesses(isCandidate)
 	selected := candidates[i.choice%len(candidates)]
 	i.record.Target, i.processes = selected.Name, []devcluster.Process{selected}
-	if selected.Role == config.RoleMeta {
+}
+
+// markElection permits the delay of an election if the target is its site's leader now.
+func markElection(ctx context.Context, i *injection) error {
+	leader, err := i.cluster.FindLeader(ctx, i.site)
+	if leader == i.record.Target {
 		i.record.ElectingSite = i.site
 	}
+	return err
 }
 
 // applyToTarget turns a method of devcluster.Cluster into a step.

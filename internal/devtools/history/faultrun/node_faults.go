@@ -64,6 +64,9 @@ func (i *injection) runOnFaultyDisk(ctx context.Context, degrade func(*faultydis
 		degrade(disk)
 		err = waitForDuration(ctx, i)
 	}
+	if err == nil && i.processes[0].Role == config.RoleMeta {
+		err = markElection(ctx, i) // The target may have become the leader since its restart.
+	}
 	return errors.Join(err, killTarget(context.WithoutCancel(ctx), i), disk.Detach())
 }
 

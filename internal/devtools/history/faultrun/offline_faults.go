@@ -23,7 +23,11 @@ const (
 
 // saveOffline cuts the site off, keeps it in offline mode for the fault's duration, and reconnects it.
 func saveOffline(ctx context.Context, i *injection) error {
-	err := errors.Join(i.cluster.Partition(ctx, i.site, devcluster.Others), i.retryCommand(ctx, "site", "offline", i.site))
+	err := errors.Join(i.cluster.Partition(ctx, i.site, devcluster.Others), retryStep(ctx, func(ctx context.Context) error {
+		i.record.OfflineRequestTime = time.Now()
+		_, err := i.runCommand(ctx, "site", "offline", i.site)
+		return err
+	}))
 	i.record.OfflineTime, i.record.IsPartition = time.Now(), !i.record.LosesState
 	return errors.Join(err, core.Sleep(ctx, minOfflineDuration+i.duration), i.cluster.Reconnect(ctx, i.site, devcluster.Others))
 }

@@ -5,10 +5,7 @@ package faultrun
 import (
 	"context"
 	"errors"
-	"fmt"
-	"log/slog"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -87,7 +84,7 @@ func Run(ctx context.Context, options Options) (*history.Report, error) {
 	var peerBytes int64
 	if err == nil {
 		peerBytes, err = r.sumPeerBytes(ctx)
-		err = errors.Join(err, r.auditSites(ctx), r.retryCommand(ctx, "fsck"))
+		err = errors.Join(err, r.auditSites(ctx), r.checkCopies(ctx, false))
 	}
 	err = errors.Join(err, cluster.Down(ctx), cluster.FindCrashes())
 	if ctx.Err() != nil {
@@ -158,7 +155,7 @@ func (r *run) runRound(ctx context.Context, sequences round) error {
 		return err
 	}
 	r.needsRepair = false
-	return r.retryCommand(ctx, "fsck")
+	return r.checkCopies(ctx, true)
 }
 
 func (r *run) injectFault(ctx context.Context, fault plannedFault) error {
@@ -173,26 +170,6 @@ func (r *run) injectFault(ctx context.Context, fault plannedFault) error {
 	r.faults = append(r.faults, i.record)
 	r.options.ReportProgress(int64(len(r.faults)), int64(r.options.FaultCount), i.record.Kind+" "+i.record.Target)
 	return errors.Join(err, history.AppendFault(filepath.Join(r.getHistoryDirectory(), "faults.jsonl"), i.record))
-}
-
-// retryCommand runs an administrator's shotfs command until it succeeds, for up to recoveryTimeout.
-func (r *run) retryCommand(ctx context.Context, arguments ...string) error {
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	var lastOutput []byte
-	for {
-		output, err := exec.CommandContext(ctx, r.options.Cluster.Binary, append(arguments, "--config", r.cluster.ConfigPath())...).CombinedOutput()
-		if err == nil {
-			return nil
-		}
-		if ctx.Err() == nil {
-			lastOutput = output
-			slog.Debug("repeating a command", "arguments", arguments, "output", string(output))
-		}
-		if err := core.Sleep(ctx, time.Second); err != nil {
-			return fmt.Errorf("shotfs %v: %w; its last output:\n%s", arguments, err, lastOutput)
-		}
-	}
 }
 
 // auditSites restarts every mount and volume with an empty cache, and reads everything at each site.

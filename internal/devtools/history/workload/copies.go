@@ -2,11 +2,14 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"io"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/devtools/history"
 	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
@@ -43,13 +46,24 @@ func copyByRange(c call, sourcePath string) error {
 	defer source.Close()
 	c.beginCall()
 	return c.editFile(c.getPath(), os.O_TRUNC|os.O_WRONLY, func(file *os.File) error {
-		if _, err := io.Copy(file, source); err == nil { // Between two files, it calls copy_file_range.
+		copyErr := copyFileRange(file, source)
+		if copyErr == nil {
 			return nil
 		}
 		c.beginCall() // As on any file system, closing the file now would save a partial copy.
 		_, err := file.WriteAt(content{Version: c.Version, Size: c.Size}.encode(), 0)
-		return err
+		return errors.Join(copyErr, err)
 	})
+}
+
+// copyFileRange differs from io.Copy, which hides an EIO by reading and writing instead.
+func copyFileRange(destination, source *os.File) error {
+	for {
+		byteCount, err := unix.CopyFileRange(int(source.Fd()), nil, int(destination.Fd()), nil, math.MaxInt32, 0)
+		if byteCount <= 0 && !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("copy_file_range", err)
+		}
+	}
 }
 
 func copyByReading(c call, sourcePath string) error {

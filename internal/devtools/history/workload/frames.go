@@ -109,6 +109,17 @@ func (c *client) saveFrame() {
 	c.recordSave(newOperation(history.KindSave, c.index, framesDirectory, rand.N(coldFrame+1)))
 }
 
+// syncFrame overwrites a frame, and saves it by fsync.
+func (c *client) syncFrame() {
+	save := newOperation(history.KindSave, c.index, framesDirectory, rand.N(coldFrame+1))
+	c.pathLocks.tryRun(save.Path, func() {
+		save.Version, save.Size = c.newVersion(), chooseFrameSize()
+		c.recordCommit(save, os.O_WRONLY|os.O_TRUNC, func(c call, file *os.File) error {
+			return writeDirectly(c, file, content{Version: c.Version, Size: c.Size}.encode())
+		}, syncFile)
+	})
+}
+
 // saveSharedFrame overwrites a file that the whole group overwrites.
 func (c *client) saveSharedFrame() {
 	if _, host := c.getPeriod(sharedPeriod); c.isHostReady(host) {

@@ -3,14 +3,18 @@ package workload
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/devtools/history"
 )
+
+const maxCloseDelay = 500 * time.Millisecond
 
 // errRefused marks the loss of a race for a name or a lock.
 var errRefused = errors.New("refused")
@@ -56,7 +60,37 @@ func (c call) editFile(path string, flags int, edit func(*os.File) error) error 
 	}
 	err = edit(file)
 	c.beginSave()
-	return errors.Join(err, file.Close())
+	closeErr := file.Close()
+	c.HasFailedInClose = err == nil && closeErr != nil
+	return errors.Join(err, closeErr)
+}
+
+// fileStep is a part of an operation on an open file.
+type fileStep func(call, *os.File) error
+
+// recordCommit ends the operation when commit returns. The file stays open for up to
+// maxCloseDelay longer, so that other clients see what commit has saved without the close.
+func (r *recorder) recordCommit(operation history.Operation, flags int, write, commit fileStep) {
+	var file *os.File
+	outcome := r.recordOperation(operation, func(c call) (err error) {
+		file, err = os.OpenFile(c.getPath(), flags|os.O_CREATE, 0o644)
+		if err != nil {
+			return err
+		}
+		if err = write(c, file); err == nil {
+			c.beginSave()
+			err = commit(c, file)
+		}
+		if err != nil {
+			c.beginSave()
+			err = errors.Join(err, file.Close())
+		}
+		return err
+	}).Outcome
+	if outcome == history.OutcomeOK {
+		time.Sleep(rand.N(maxCloseDelay))
+		_ = file.Close() // Nothing is left to save.
+	}
 }
 
 func (c call) saveContent(path string, flags int, saved content) error {

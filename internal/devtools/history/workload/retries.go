@@ -1,7 +1,10 @@
 package workload
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -45,6 +48,9 @@ func (c *client) retryFailedSaves(leavesAutomaticRetries bool) {
 			continue
 		}
 		retry, err := c.newRetry(failure)
+		if errors.Is(err, errCorrupt) {
+			c.recordOperation(retry, func(call) error { return err })
+		}
 		if err != nil { // Its retry could not be recorded, and it would hold back the file's later saves.
 			c.discardFailedSave(failure)
 			continue
@@ -85,9 +91,31 @@ func (c *client) newRetry(failure *pb.MountFailure) (history.Operation, error) {
 	if err != nil {
 		return retry, err
 	}
-	kept, err := decodeHeader(data)
-	retry.Version = kept.Version
+	retry.Version, err = decodeKeptBytes(data)
 	return retry, err
+}
+
+// errNothingKept marks a failed save whose writer had written nothing.
+var errNothingKept = errors.New("the kept file is empty")
+
+// decodeKeptBytes returns the first version in data. Only the last version may be cut short, as by a failed write.
+func decodeKeptBytes(data []byte) (first history.Version, err error) {
+	if len(data) == 0 {
+		return first, errNothingKept
+	}
+	for len(data) > 0 {
+		kept, err := decodeHeader(data)
+		if err != nil {
+			return first, err
+		}
+		first = cmp.Or(first, kept.Version)
+		length := min(kept.Size, len(data))
+		if length <= 0 || !bytes.Equal(data[:length], kept.encode()[:length]) {
+			return first, fmt.Errorf("%w: the %d kept bytes differ from %v", errCorrupt, len(data), kept.Version)
+		}
+		data = data[length:]
+	}
+	return first, nil
 }
 
 // settleFailedSaves leaves no failed save of the run, so that no automatic retry changes a file between two audits.

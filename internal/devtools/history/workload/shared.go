@@ -21,7 +21,7 @@ const (
 
 func (c *client) appendEntry() {
 	period, host := c.getPeriod(sharedPeriod)
-	c.recordSharedWrite(newOperation(history.KindAppend, host, logsDirectory, period), os.O_WRONLY|os.O_APPEND, func(c call, file *os.File) error {
+	c.recordSharedWrite(newOperation(history.KindAppend, host, logsDirectory, period), os.O_WRONLY|os.O_APPEND, syncFile, func(c call, file *os.File) error {
 		c.beginSave()
 		_, err := file.Write(content{Version: c.Version, Size: entrySize}.encode())
 		return err
@@ -31,9 +31,9 @@ func (c *client) appendEntry() {
 // updateCounter replaces a value under a lock. Unlike a number, a unique version shows which update was lost.
 func (c *client) updateCounter() {
 	_, host := c.getPeriod(sharedPeriod)
-	c.recordSharedWrite(newOperation(history.KindUpdate, host, sharedDirectory, counterName), os.O_RDWR, func(c call, file *os.File) error {
+	c.recordSharedWrite(newOperation(history.KindUpdate, host, sharedDirectory, counterName), os.O_RDWR, unlockFile, func(c call, file *os.File) error {
 		c.beginCall()
-		if err := lockFile(file, c.Host%2 == 0); err != nil {
+		if err := setLock(c, file, unix.LOCK_EX|unix.LOCK_NB, unix.F_WRLCK); err != nil {
 			return convertToRefusal(os.NewSyscallError("lock", err), unix.EAGAIN)
 		}
 		c.beginCall()
@@ -51,19 +51,34 @@ func (c *client) updateCounter() {
 	})
 }
 
-func lockFile(file *os.File, useFlock bool) error {
-	if useFlock {
-		return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+// setLock uses flock, a lock of the whole file or a range lock, as do all clients for the same host.
+func setLock(c call, file *os.File, flockOperation int, lockType int16) error {
+	switch c.Host % 3 {
+	case 0:
+		return unix.Flock(int(file.Fd()), flockOperation)
+	case 1:
+		return unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: lockType})
 	}
-	return unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+	return unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: lockType, Len: entrySize})
 }
 
-func (c *client) recordSharedWrite(operation history.Operation, flags int, write func(call, *os.File) error) {
+func unlockFile(c call, file *os.File) error {
+	return os.NewSyscallError("unlock", setLock(c, file, unix.LOCK_UN, unix.F_UNLCK))
+}
+
+func syncFile(_ call, file *os.File) error { return file.Sync() }
+
+// recordSharedWrite saves what write changes by a close or, in half of the calls, by commit.
+func (c *client) recordSharedWrite(operation history.Operation, flags int, commit, write fileStep) {
 	if !c.isHostReady(operation.Host) {
 		return
 	}
 	c.pathLocks.tryRun(operation.Path, func() {
 		operation.Version = c.newVersion()
+		if rand.N(2) == 0 {
+			c.recordCommit(operation, flags, write, commit)
+			return
+		}
 		c.recordOperation(operation, func(c call) error {
 			return c.editFile(c.getPath(), flags, func(file *os.File) error { return write(c, file) })
 		})

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -98,7 +99,9 @@ type client struct {
 	group      []int
 	readyHosts sync.Map
 	// pathLocks keep a client from opening a file that it is writing: a mount shows its own uncommitted writes.
-	pathLocks pathLockTable
+	pathLocks    pathLockTable
+	textureSave  sync.Once
+	prefetchTime atomic.Int64 // See history.Operation.PrefetchTime.
 }
 
 // activity is a loop that pauses for interval, on average, between calls of run.
@@ -110,6 +113,7 @@ type activity struct {
 func (c *client) listActivities(ctx context.Context) []activity {
 	return []activity{
 		{300 * time.Millisecond, c.saveFrame},
+		{2 * time.Second, c.syncFrame},
 		{time.Second, c.saveSharedFrame},
 		{time.Second, c.copyFrame},
 		{2 * time.Second, func() { c.saveNewFrame(oneChunkSize) }},
@@ -126,6 +130,8 @@ func (c *client) listActivities(ctx context.Context) []activity {
 		{time.Second, func() { c.saveAndUnlink(ctx) }},
 		{500 * time.Millisecond, c.appendEntry},
 		{500 * time.Millisecond, c.updateCounter},
+		{2 * time.Second, func() { c.prefetchTexture(ctx) }},
+		{time.Second, c.readTexture},
 		{0, func() { c.joinRace(ctx) }},
 		{0, func() { c.stageToken(ctx) }},
 	}
