@@ -50,6 +50,22 @@ type lockedRanges struct {
 	lease *metaclient.Lease
 	// failedUnlocks has the ranges that were unlocked although their save failed.
 	failedUnlocks content.RangeSet
+	// lockedInodes are those on which a lock was granted through the file, the latest last. The slice is immutable.
+	lockedInodes []core.InodeID
+}
+
+func (l *lockedRanges) recordLockedInode(inode core.InodeID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !slices.Contains(l.lockedInodes, inode) {
+		l.lockedInodes = append(slices.Clip(l.lockedInodes), inode)
+	}
+}
+
+func (l *lockedRanges) listLockedInodes() []core.InodeID {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lockedInodes
 }
 
 func (l *lockedRanges) getLockState() (lease *metaclient.Lease, failedUnlocks content.RangeSet) {
@@ -130,6 +146,9 @@ func (f *File) trackChange(ctx context.Context, change content.Change) error {
 	}
 	ranges, changes := &f.ranges, &f.ranges.changes
 	locks := f.client.locks.getExclusiveLocks(core.InodeID(f.inode.GetId()))
+	if locks.lease == nil {
+		locks.lease = f.findWALIndexLease()
+	}
 	ranges.runLocked(func() {
 		if !f.content.IsChanged() {
 			changes.keptSize, changes.minSize, ranges.lease, ranges.failedUnlocks = math.MaxInt64, 0, nil, nil

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient/content"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -66,9 +68,12 @@ func (f *File) SetLockWithDrafts(ctx context.Context, lock *pb.Lock, selectDraft
 			return false, err
 		}
 	}
-	if err := f.client.tryLock(ctx, f.GetEntry().ID(), lock); err != nil {
+	inode := f.GetEntry().ID()
+	if err := f.client.tryLock(ctx, inode, lock); err != nil {
 		return false, err
 	}
+	f.ranges.recordLockedInode(inode)
+	f.downgradeFormerLocks(ctx, inode, lock)
 	hasMoved, err = f.moveToCurrentVersion(context.WithoutCancel(ctx), lock, beforeDrop)
 	if err != nil {
 		f.RevertLock(ctx, lock)
@@ -76,9 +81,32 @@ func (f *File) SetLockWithDrafts(ctx context.Context, lock *pb.Lock, selectDraft
 	return hasMoved, err
 }
 
+// listLockInodes returns the inodes that may have locks of f. A save gives a file that another client
+// has deleted a new inode, and the locks stay on the former one, for which other clients may be waiting.
+func (f *File) listLockInodes() []core.InodeID {
+	inodes, current := f.ranges.listLockedInodes(), f.GetEntry().ID()
+	if slices.Contains(inodes, current) {
+		return inodes
+	}
+	return append(slices.Clip(inodes), current)
+}
+
+// downgradeFormerLocks follows the grant of lock on inode.
+func (f *File) downgradeFormerLocks(ctx context.Context, inode core.InodeID, lock *pb.Lock) {
+	for _, former := range f.ranges.listLockedInodes() {
+		if former != inode && lock.GetType() == pb.LockType_LOCK_TYPE_SHARED { // reduceLocks repeats itself on failure.
+			_ = f.client.reduceLocks(ctx, former, getHolderKey(lock), func(holder *lockHolder) { holder.downgradeRange(getLockRange(lock)) })
+		}
+	}
+}
+
 // RevertLock releases what the holder's latest SetLock, whose argument was lock, added to its locks.
 func (f *File) RevertLock(ctx context.Context, lock *pb.Lock) {
-	_ = f.client.reduceLocks(ctx, f.GetEntry().ID(), getHolderKey(lock), func(holder *lockHolder) { // It repeats itself on failure.
+	inodes := f.ranges.listLockedInodes()
+	if len(inodes) == 0 {
+		return
+	}
+	_ = f.client.reduceLocks(ctx, inodes[len(inodes)-1], getHolderKey(lock), func(holder *lockHolder) { // It repeats itself on failure.
 		for _, byteRange := range holder.addedExclusive {
 			holder.downgradeRange(byteRange)
 		}
@@ -178,7 +206,12 @@ func (h *lockHolder) settleRanges(ctx context.Context, inode core.InodeID, key h
 // commitLockedWrites precedes an unlock or a downgrade. If that ends an exclusive lock, it
 // commits what the holder may have written, through this File or through another one.
 func (f *File) commitLockedWrites(ctx context.Context, lock *pb.Lock, selectDrafts DraftSelector) error {
-	released := f.client.locks.getHolder(f.GetEntry().ID(), getHolderKey(lock)).exclusive.Intersect(getLockRange(lock))
+	var released content.RangeSet
+	for _, inode := range f.listLockInodes() {
+		for _, byteRange := range f.client.locks.getHolder(inode, getHolderKey(lock)).exclusive.Intersect(getLockRange(lock)) {
+			released = released.Add(byteRange)
+		}
+	}
 	if len(released) == 0 {
 		return nil
 	}
@@ -195,23 +228,32 @@ func (f *File) commitLockedWrites(ctx context.Context, lock *pb.Lock, selectDraf
 
 // releaseLock unlocks even if the commit fails: the holder may never ask again. It fails if an exclusive lock had been lost.
 func (f *File) releaseLock(ctx context.Context, lock *pb.Lock, selectDrafts DraftSelector) error {
-	inode, key, byteRange := f.GetEntry().ID(), getHolderKey(lock), getLockRange(lock)
+	inodes := f.listLockInodes()
+	err := errors.Join(f.commitWAL(ctx, lock), f.commitLockedWrites(ctx, lock, selectDrafts))
+	for _, inode := range inodes {
+		err = errors.Join(err, f.unlockInode(ctx, inode, lock))
+	}
+	return err
+}
+
+// unlockInode is the part of releaseLock that follows the commit, for one result of listLockInodes.
+func (f *File) unlockInode(ctx context.Context, inode core.InodeID, lock *pb.Lock) error {
+	key, byteRange := getHolderKey(lock), getLockRange(lock)
 	holder := f.client.locks.getHolder(inode, key)
 	if len(holder.granted.Intersect(byteRange)) == 0 {
 		return nil
 	}
-	err := errors.Join(f.commitWAL(ctx, holder.granted.Intersect(byteRange)), f.commitLockedWrites(ctx, lock, selectDrafts))
-	unlockError := f.client.reduceLocks(ctx, inode, key, func(holder *lockHolder) { holder.releaseRange(byteRange) })
+	err := f.client.reduceLocks(ctx, inode, key, func(holder *lockHolder) { holder.releaseRange(byteRange) })
 	switch lease := holder.sender.lease; {
 	case len(holder.exclusive.Intersect(byteRange)) == 0:
 	case lease.HasEnded():
-		unlockError = newLostLockError(inode)
+		err = newLostLockError(inode)
 	case f.client.locks.getExclusiveLocks(inode).lease == nil:
-		for _, file := range f.client.drafts.findByInode(inode) {
+		for _, file := range f.client.drafts.findByInode(f.GetEntry().ID()) {
 			file.ranges.recordLastUnlock(lease)
 		}
 	}
-	return errors.Join(err, unlockError)
+	return err
 }
 
 // commitName creates an uncommitted file, empty, at its owner, or joins the file

@@ -143,6 +143,18 @@ func (t *lockTable) getExclusiveLocks(inode core.InodeID) (locks exclusiveLocks)
 	return locks
 }
 
+// findLease returns the lease of a holder that has a lock in byteRange, or nil. It prefers one that has not ended.
+func (t *lockTable) findLease(inode core.InodeID, byteRange content.Range) (lease *metaclient.Lease) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, holder := range t.holders[inode] {
+		if len(holder.granted.Intersect(byteRange)) > 0 && (lease == nil || lease.HasEnded()) {
+			lease = holder.sender.lease
+		}
+	}
+	return lease
+}
+
 // holdsAnyLock covers all files and processes: a lock on one file often guards
 // another, such as a database's journal, and the writer may have inherited it.
 func (c *Client) holdsAnyLock() bool {

@@ -24,11 +24,24 @@ func (f *File) isBehind(state *draftState, committed *Entry) bool {
 // SaveHiddenAppends precedes an open of committed. It saves this client's appends that lookups do not show,
 // as intermediate versions, and reports whether it saved any. After a failure they remain with their drafts.
 func (c *Client) SaveHiddenAppends(ctx context.Context, committed *Entry) (hasSaved bool) {
+	var hidden, shown []*File
 	for _, file := range slices.Concat(c.drafts.findByInode(committed.ID()), c.drafts.findUnnamed(committed.Link)) {
-		if state := file.state.Load(); state.replacesContent && file.isBehind(state, committed) {
+		switch state := file.state.Load(); {
+		case !state.replacesContent || state.isRewritten:
+		case file.isBehind(state, committed):
+			hidden = append(hidden, file)
+		default:
+			shown = append(shown, file)
+		}
+	}
+	saveAppends := func(files []*File) {
+		for _, file := range files {
 			_ = file.SaveIntermediate(ctx)
 			hasSaved = hasSaved || file.GetEntry().Inode.GetVersion().GetNumber() > committed.Inode.GetVersion().GetNumber()
 		}
+	}
+	if saveAppends(hidden); hasSaved { // The new version hides the others.
+		saveAppends(shown)
 	}
 	return hasSaved
 }

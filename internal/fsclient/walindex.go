@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -46,10 +47,29 @@ func (f *File) checkWALUser(ctx context.Context, tested *pb.Lock, hasConflict bo
 	return core.Errorf(core.KindConflict, "another mount uses or has changed SQLite's log %q; share the database with journal_mode=delete", link.Name)
 }
 
-// commitWAL precedes the release of granted. SQLite closes its log only after the unlock that admits the next client.
-func (f *File) commitWAL(ctx context.Context, granted content.RangeSet) error {
-	if link, isIndex := f.getWALLink(); isIndex && slices.Contains(granted, walIndexLock) {
+// commitWAL precedes unlock. SQLite closes its log only after the unlock that admits the next client.
+func (f *File) commitWAL(ctx context.Context, unlock *pb.Lock) error {
+	released := f.client.locks.getHolder(f.GetEntry().ID(), getHolderKey(unlock)).granted.Intersect(getLockRange(unlock))
+	if link, isIndex := f.getWALLink(); isIndex && slices.Contains(released, walIndexLock) {
 		return syncFiles(ctx, f.client.drafts.listByLink(link))
+	}
+	return nil
+}
+
+// findWALIndexLease returns the lease under which this client was admitted, if f is a write-ahead log, or else nil.
+// That lock is shared, but once it is lost another client can write the log, which f must then not replace. It needs File.mutex.
+func (f *File) findWALIndexLease() *metaclient.Lease {
+	database, isLog := strings.CutSuffix(f.link.Name, "-wal")
+	if !isLog {
+		return nil
+	}
+	if lease, _ := f.ranges.getLockState(); lease != nil && f.content.IsChanged() {
+		return nil
+	}
+	for _, index := range f.client.drafts.listByLink(Link{Parent: f.link.Parent, Name: database + "-shm"}) {
+		if lease := f.client.locks.findLease(index.GetEntry().ID(), walIndexLock); lease != nil {
+			return lease
+		}
 	}
 	return nil
 }

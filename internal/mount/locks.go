@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -61,8 +62,11 @@ func (fs *fileSystem) GetLk(_ <-chan struct{}, input *fuse.LkIn, out *fuse.LkOut
 func (fs *fileSystem) SetLk(_ <-chan struct{}, input *fuse.LkIn) fuse.Status {
 	handle, _ := fs.getFileHandle(input.Fh)
 	n, lock := handle.open.node, convertLock(input)
+	closed := fs.listClosedLockers(input.Pid, handle, getLockHolder(lock))
 	err := fs.waitForHandles(fs.ctx, func() bool {
-		if fs.unlockCounts[n.inode] > 0 { // close does not wait for RELEASE, but must appear to have released its locks.
+		isUnreleased := func(locker *fileHandle) bool { return fs.fileHandles[locker.id] != nil }
+		// close does not wait for RELEASE, but must appear to have released its locks.
+		if fs.unlockCounts[n.inode] > 0 || slices.ContainsFunc(closed, isUnreleased) {
 			return false
 		}
 		handle.recordLockRequest(lock)
@@ -113,6 +117,21 @@ func (fs *fileSystem) listLockersLocked(inode core.InodeID, holder lockHolder) (
 		}
 	}
 	return lockers
+}
+
+// listClosedLockers returns the handles that had the address by which the kernel now names holder, in a request
+// of thread through handle. Their RELEASE is queued. Until then the owner would take their locks for those of handle.
+func (fs *fileSystem) listClosedLockers(thread uint32, handle *fileHandle, holder lockHolder) (lockers []*fileHandle) {
+	fs.runLocked(func() {
+		if _, hasRequested := handle.lockHolders[holder]; !hasRequested {
+			lockers = fs.listLockersLocked(handle.open.file.GetEntry().ID(), holder)
+		}
+	})
+	lockers = slices.DeleteFunc(lockers, func(locker *fileHandle) bool { return locker.id >= handle.id })
+	if len(lockers) > 0 && (holder.isFlock || proc.IsSettingOFDLock(thread)) {
+		return lockers
+	}
+	return nil
 }
 
 // setLock takes, changes or releases a lock without waiting. The client commits
@@ -212,7 +231,7 @@ func (fs *fileSystem) releaseHandleLocks(handle *fileHandle) error {
 	inode := handle.open.node.inode
 	fs.runLocked(func() {
 		for holder := range handle.lockHolders {
-			// The kernel names a holder by an address, which it reuses without waiting for RELEASE. A younger handle then has the lock.
+			// A younger handle has the lock if listClosedLockers could not inspect its caller.
 			lockers := fs.listLockersLocked(handle.open.file.GetEntry().ID(), holder)
 			if !slices.ContainsFunc(lockers, func(other *fileHandle) bool { return other.id > handle.id }) {
 				holders = append(holders, holder)

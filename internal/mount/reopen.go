@@ -28,11 +28,14 @@ func (n *node) adoptEntry(entry *fsclient.Entry) {
 // errUnsuitableNode if another handle keeps an older version. It needs node.openMutex.
 func (fs *fileSystem) refreshNodeForOpen(thread uint32, n *node, access accessMode) error {
 	fs.mutex.Lock()
-	r, entry, hasDraft := fs.retriesByThread[thread], n.entry, n.getDraft() != nil
+	r, entry, draft := fs.retriesByThread[thread], n.entry, n.getDraft()
 	isSelected, isRepeated := r != nil && r.node == n, r != nil && r.access == access
 	isCurrent := isSelected && (n.open != nil || !n.diverged) || !isRepeated && time.Since(n.lookupTime) < maxLookupAge
 	fs.mutex.Unlock()
-	if willBeRepeated := access != accessRead && !isRepeated && !isSelected; hasDraft || willBeRepeated {
+	if draft != nil && !isRepeated && !isSelected && access != accessTruncate {
+		return fs.checkOtherAppenders(thread, draft)
+	}
+	if willBeRepeated := access != accessRead && !isRepeated && !isSelected; draft != nil || willBeRepeated {
 		return nil
 	}
 	ctx, cancel := fs.withCaller(thread)
@@ -54,6 +57,23 @@ func (fs *fileSystem) refreshNodeForOpen(thread uint32, n *node, access accessMo
 		return nil
 	}
 	return errUnsuitableNode
+}
+
+// checkOtherAppenders precedes an open that would share draft. It saves the appends
+// of older drafts, which draft lacks, and then returns errUnsuitableNode.
+func (fs *fileSystem) checkOtherAppenders(thread uint32, draft *openFile) error {
+	var file *fsclient.File
+	fs.runLocked(func() { file = draft.file })
+	committed := file.GetEntry().Committed
+	if committed == nil || file.IsRewritten() {
+		return nil
+	}
+	ctx, cancel := fs.withCaller(thread)
+	defer cancel()
+	if fs.client.SaveHiddenAppends(ctx, committed) {
+		return errUnsuitableNode
+	}
+	return nil
 }
 
 // updateNode reports whether n now has the version of current.

@@ -1,7 +1,8 @@
-# A second appender hides a mount's own append (open)
+# A second appender hid a mount's own append
 
 - **Found by:** the tester `recorded history`, a model.
-- **Symptom:** A new open on the writer's mount lacks an unsaved line, which is saved later. 1c2dda9 passes.
-- **Cause, by reading:** `isBehind` hides the first draft, the lookup selects the second, and `refreshNodeForOpen` returns for a draft before `SaveHiddenAppends`.
-- **Fix:** None has been tried.
-- **Test:** `test/cases/scripts/second_appender_hides_own_append.py`, expected to fail.
+- **Symptom:** A new open on the writer's mount lacked an unsaved line, which was saved later. 1c2dda9 passes.
+- **Cause:** `isBehind` hid the first draft, the lookup selected the second, and an open that shared a draft skipped `SaveHiddenAppends`.
+- **Fix:** That open saves hidden appends too, and repeats its walk. The new version hides the second draft, so its appends are saved with them.
+- **Test:** `test/cases/scripts/second_appender_hides_own_append.py`.
+- **Cost:** Such an open waits for up to two saves.

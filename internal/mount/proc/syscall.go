@@ -136,6 +136,16 @@ func ReadWriteFlags(thread uint32) (flags uint64) {
 	return flags
 }
 
+// IsSettingOFDLock reports whether thread is known to wait in an fcntl that takes or releases an OFD lock.
+func IsSettingOFDLock(thread uint32) bool {
+	fields := readSyscall(thread)
+	if getSyscallNumber(fields) != unix.SYS_FCNTL {
+		return false
+	}
+	command, _ := strconv.ParseUint(fields[2], 0, 64)
+	return uint32(command) == unix.F_OFD_SETLK || uint32(command) == unix.F_OFD_SETLKW
+}
+
 // MayBeWriting reports false if thread has gone, or is known to wait in one of the calls that save a file.
 func MayBeWriting(thread uint32) bool {
 	return !runWithTimeout(callTimeout, func() bool {
