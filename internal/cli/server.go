@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"log/slog"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +32,7 @@ func newServerCommand(role config.Role, description string, run func(context.Con
 		if node.Role != role {
 			return core.Errorf(core.KindInvalid, "node %s has role %s, not %s", node.Name, node.Role, role)
 		}
-		if err := endpoint.PersistRevocations(node.DataDirectory); err != nil {
+		if err := persistNodeRevocations(endpoint, node); err != nil {
 			return err
 		}
 		if err := startDaemon(ctx, node.MetricsAddress); err != nil {
@@ -48,4 +49,15 @@ func newServerCommand(role config.Role, description string, run func(context.Con
 		return nil
 	}
 	return command
+}
+
+// persistNodeRevocations also creates the state directory. The service unit of an earlier release may not permit that.
+func persistNodeRevocations(endpoint *transport.Endpoint, node config.Node) error {
+	stateDirectory := endpoint.Config().GetStateDirectory(node.Name)
+	if err := os.MkdirAll(stateDirectory, 0o700); err != nil {
+		slog.Warn("the node has no state directory, and cannot notice an unmounted data disk: set "+config.StateDirectoryVariable, "error", err)
+	} else if err := endpoint.PersistRevocations(stateDirectory); err != nil {
+		return err
+	}
+	return endpoint.PersistRevocations(node.DataDirectory)
 }

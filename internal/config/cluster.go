@@ -5,6 +5,8 @@ package config
 import (
 	"cmp"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -92,6 +94,14 @@ type Proxy struct {
 
 // UsesErasureCoding reports whether sites with enough machines turn whole chunks into stripes.
 func (c *Cluster) UsesErasureCoding() bool { return c.ErasureCoding == nil || *c.ErasureCoding }
+
+// StateDirectoryVariable names the environment variable with the parent of the nodes' state directories.
+const StateDirectoryVariable = "SHOTFS_STATE_DIRECTORY"
+
+// GetStateDirectory returns the directory for what a node must know even if its data directory is not mounted.
+func (c *Cluster) GetStateDirectory(nodeName string) string {
+	return filepath.Join(cmp.Or(os.Getenv(StateDirectoryVariable), filepath.Join(filepath.Dir(c.Path), "state")), nodeName)
+}
 
 // GetSite returns the site with the given ID.
 func (c *Cluster) GetSite(id core.SiteID) (Site, bool) {

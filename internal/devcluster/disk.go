@@ -10,13 +10,13 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
-// WipeDisk empties the data directories of target, whose processes must be stopped.
+// WipeDisk empties the data and state directories of target, whose processes must be stopped.
 func (c *Cluster) WipeDisk(target string) error {
 	return c.applyToTarget(target, func(process Process) error {
 		if process.State != StateStopped {
 			return newDiskInUseError(process)
 		}
-		return errors.Join(os.RemoveAll(process.DataDirectory), os.MkdirAll(process.DataDirectory, 0o700))
+		return errors.Join(c.removeStateDirectory(process), os.RemoveAll(process.DataDirectory), os.MkdirAll(process.DataDirectory, 0o700))
 	})
 }
 
@@ -32,19 +32,23 @@ func (c *Cluster) BackUpDisk(target string) error {
 }
 
 // RestoreDisk rolls the data directories of target back to their last
-// BackUpDisk. Its processes must be stopped.
+// BackUpDisk, and removes their state directories. Its processes must be stopped.
 func (c *Cluster) RestoreDisk(target string) error {
 	return c.applyToTarget(target, func(process Process) error {
 		if process.State != StateStopped {
 			return newDiskInUseError(process)
 		}
-		return replaceDirectory(process.DataDirectory, c.getPath("backups", process.Name))
+		return errors.Join(c.removeStateDirectory(process), replaceDirectory(process.DataDirectory, c.getPath("backups", process.Name)))
 	})
 }
 
 // DeleteBackup deletes the backups that BackUpDisk made of target.
 func (c *Cluster) DeleteBackup(target string) error {
 	return c.applyToTarget(target, func(process Process) error { return os.RemoveAll(c.getPath("backups", process.Name)) })
+}
+
+func (c *Cluster) removeStateDirectory(process Process) error {
+	return os.RemoveAll(c.Config().GetStateDirectory(process.Name))
 }
 
 func newDiskInUseError(process Process) error {

@@ -52,7 +52,8 @@ func Run(ctx context.Context, endpoint *transport.Endpoint, options Options) err
 	if !consensus.IsDiverged(err) {
 		return err
 	}
-	if refusal := s.checkStateReplaceable(ctx, options.Restored); refusal != nil {
+	isRestored := options.Restored && s.replicator.HasLossConsent() // The flag does not cover a later recovery.
+	if refusal := s.checkStateReplaceable(ctx, isRestored); refusal != nil {
 		return core.Errorf(core.KindCorrupt, "%w; it keeps them, because %v; check the data directories of the other meta nodes, "+
 			"and if those are the right ones, move this node's data directory away and start it again", err, refusal)
 	}
@@ -61,7 +62,7 @@ func Run(ctx context.Context, endpoint *transport.Endpoint, options Options) err
 	if err := os.Rename(GetRaftDirectory(node), newPath); err != nil {
 		return err
 	}
-	s, err = openServer(endpoint, Options{Restored: options.Restored})
+	s, err = openServer(endpoint, Options{Restored: isRestored})
 	if err != nil {
 		return err
 	}

@@ -141,7 +141,7 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 			return s.stamps.CheckRecovery(ctx, conditions)
 		},
 	})
-	s.stamps = s.newStampKeeper(options)
+	s.stamps = s.newStampKeeper()
 	s.barriers = newBarrierLimiter(s.passBarrierBriefly)
 	s.placement = s.newPlacement()
 	s.backlog = s.placement.NewBacklogDrainer()

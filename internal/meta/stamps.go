@@ -14,10 +14,9 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-func (s *server) newStampKeeper(options Options) *stamp.Keeper {
+func (s *server) newStampKeeper() *stamp.Keeper {
 	return stamp.NewKeeper(stamp.Options{
-		Endpoint: s.endpoint, Replicator: s.replicator, GetSiteState: s.state.siteState.Load, Restored: options.Restored,
-		View: s.viewAfterBarrier,
+		Endpoint: s.endpoint, Replicator: s.replicator, GetSiteState: s.state.siteState.Load, View: s.viewAfterBarrier,
 	})
 }
 

@@ -16,6 +16,8 @@ import (
 // errDeletionRefused means that the chunk statuses are valid for everything but deletion.
 var errDeletionRefused = errors.New("the meta nodes permit no deletion")
 
+var errUndecodableStamp = errors.New("cannot decode the stamp")
+
 // stampStorage holds the stamp of one store. Package stamp describes the protocol.
 type stampStorage interface {
 	// readStamp gives a store that has no stamp a provisional one.
@@ -67,7 +69,7 @@ func checkStampUnchanged(current, previous *pb.StoreStamp) error {
 func decodeStamp(name string, encoded []byte) (*pb.StoreStamp, error) {
 	stamp := &pb.StoreStamp{}
 	if err := protojson.Unmarshal(encoded, stamp); err != nil {
-		return nil, core.Errorf(core.KindCorrupt, "decode the stamp %s: %w", name, err)
+		return nil, core.Errorf(core.KindCorrupt, "%w %s: %w", errUndecodableStamp, name, err)
 	}
 	return stamp, nil
 }

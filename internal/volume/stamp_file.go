@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/internal/storage/pebbleio"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -31,22 +32,39 @@ type stampFile struct {
 	path       string
 	stamp      atomic.Pointer[pb.StoreStamp]
 	writeMutex sync.Mutex
+	backup     *stampBackup // writeMutex guards it.
 }
 
-// openStampFile samples an unstamped store before the volume accepts a chunk, and keeps that sample.
+// openStampFile gives a disk that is empty or old the stamp that its machine has kept, if there is one.
+func openStampFile(d *disk, endpoint *transport.Endpoint) (*stampFile, error) {
+	f := &stampFile{path: filepath.Join(d.node.DataDirectory, stampFilePath), backup: newStampBackup(endpoint.Config().GetStateDirectory(d.node.Name))}
+	if err := f.loadStamp(d); err != nil {
+		return nil, err
+	}
+	if backup := f.backup.readIfNewer(f.stamp.Load(), endpoint.GetClusterID(), d.node.Site); backup != nil {
+		slog.Warn("the data directory is empty or old, and the site had saves that no other location has: check that the disk is mounted",
+			"data_directory", d.node.DataDirectory, "stamp_backup", f.backup.path)
+		f.stamp.Store(backup)
+		if err := writeStampFile(f.path, backup); err != nil {
+			slog.Warn("cannot restore the stamp", "error", err)
+		}
+	}
+	return f, nil
+}
+
+// loadStamp samples an unstamped store before the volume accepts a chunk, and keeps that sample.
 // Otherwise a wrong namespace could come to adopt the store by the chunks that it has added itself.
-func openStampFile(d *disk) (*stampFile, error) {
-	f := &stampFile{path: filepath.Join(d.node.DataDirectory, stampFilePath)}
+func (f *stampFile) loadStamp(d *disk) error {
 	encoded, err := os.ReadFile(f.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return f, f.sampleStore(d)
+		return f.sampleStore(d)
 	} else if err != nil {
-		return nil, err
+		return err
 	}
 	stamp, err := decodeStamp(f.path, encoded)
 	if err != nil {
 		slog.Warn("the volume counts as unstamped", "error", err)
-		return f, f.sampleStore(d)
+		return f.sampleStore(d)
 	}
 	// Release 0.1.0 ignores the stamp, and may have deleted the sample since.
 	sampleSize := len(stamp.Sample)
@@ -56,10 +74,10 @@ func openStampFile(d *disk) (*stampFile, error) {
 		return parseErr != nil || err == nil && len(infos[0]) == 0
 	})
 	if 2*len(stamp.Sample) < sampleSize {
-		return f, f.sampleStore(d)
+		return f.sampleStore(d)
 	}
 	f.stamp.Store(stamp)
-	return f, nil
+	return nil
 }
 
 func (f *stampFile) sampleStore(d *disk) error {
@@ -75,7 +93,7 @@ func (f *stampFile) sampleStore(d *disk) error {
 	if len(infos) == 0 {
 		return nil // An empty sample must not outlive the process: any namespace may adopt it.
 	}
-	if err := f.writeFile(stamp); err != nil {
+	if err := writeStampFile(f.path, stamp); err != nil {
 		slog.Warn("cannot store the provisional stamp", "error", err) // A full volume must start in order to delete.
 	}
 	return nil
@@ -89,20 +107,21 @@ func (f *stampFile) replaceStamp(_ context.Context, previous, stamp *pb.StoreSta
 	if err := checkStampUnchanged(f.stamp.Load(), previous); err != nil {
 		return err
 	}
-	if err := f.writeFile(stamp); err != nil {
+	f.backup.update(stamp)
+	if err := writeStampFile(f.path, stamp); err != nil {
 		return err
 	}
 	f.stamp.Store(stamp)
 	return nil
 }
 
-func (f *stampFile) writeFile(stamp *pb.StoreStamp) error {
+func writeStampFile(path string, stamp *pb.StoreStamp) error {
 	encoded, err := protojson.Marshal(stamp)
 	if err != nil {
 		return err
 	}
-	directory := filepath.Dir(f.path)
-	if err := renameio.WriteFile(f.path, encoded, 0o600, renameio.WithTempDir(directory)); err != nil {
+	directory := filepath.Dir(path)
+	if err := renameio.WriteFile(path, encoded, 0o600, renameio.WithTempDir(directory)); err != nil {
 		return err
 	}
 	return pebbleio.SyncDirectory(vfs.Default, directory)

@@ -3,6 +3,7 @@ package volume
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 
@@ -29,15 +30,24 @@ func (o stampObject) getKey() string { return stampKeyPrefix + strconv.Itoa(int(
 func (o stampObject) readStamp(ctx context.Context) (*pb.StoreStamp, error) {
 	return hedgeRoutes(ctx, o.network, slices.Values([]route{{location: core.LocationBucket}}), func(ctx context.Context, _ route) (*pb.StoreStamp, error) {
 		stamp, err := o.downloadStamp(ctx, o.getKey())
-		if core.GetKind(err) != core.KindChunkMissing {
+		condition, isUnstamped := getReplacementCondition(err)
+		if !isUnstamped {
 			return stamp, err
 		}
 		stamp, err = o.buildProvisionalStamp(ctx)
 		if err != nil || len(stamp.Sample) == 0 {
 			return stamp, err
 		}
-		return stamp, o.uploadStamp(ctx, stamp, s3.IfAbsent)
+		return stamp, o.uploadStamp(ctx, stamp, condition)
 	})
+}
+
+// getReplacementCondition reports whether downloadErr shows that the object is missing or undecodable, and how to replace it then.
+func getReplacementCondition(downloadErr error) (condition s3.Condition, isUnstamped bool) {
+	if errors.Is(downloadErr, errUndecodableStamp) {
+		return s3.Unconditional, true
+	}
+	return s3.IfAbsent, core.GetKind(downloadErr) == core.KindChunkMissing
 }
 
 // readStampOfSite returns an empty stamp if site has none.
@@ -55,8 +65,8 @@ func (o stampObject) readStampOfSite(ctx context.Context, site core.SiteID) (*pb
 func (o stampObject) replaceStamp(ctx context.Context, previous, stamp *pb.StoreStamp) error {
 	return o.network.callUnlessDown(ctx, route{location: core.LocationBucket}, func(ctx context.Context) error {
 		current, err := o.downloadStamp(ctx, o.getKey())
-		if core.GetKind(err) == core.KindChunkMissing && previous.GetSite() == 0 {
-			return o.uploadStamp(ctx, stamp, s3.IfAbsent)
+		if condition, isUnstamped := getReplacementCondition(err); isUnstamped && previous.GetSite() == 0 {
+			return o.uploadStamp(ctx, stamp, condition)
 		}
 		if err := cmp.Or(err, checkStampUnchanged(current, previous)); err != nil {
 			return err
@@ -92,6 +102,9 @@ func (o stampObject) buildProvisionalStamp(ctx context.Context) (*pb.StoreStamp,
 			return nil, err
 		}
 		other, err := o.downloadStamp(ctx, object.Key)
+		if errors.Is(err, errUndecodableStamp) {
+			continue
+		}
 		return &pb.StoreStamp{StreamIds: other.GetStreamIds(), WitnessChunkIds: other.GetWitnessChunkIds(), Sample: other.GetSample()}, err
 	}
 	sample, err := o.network.bucket.SampleChunks(ctx, bucketSampleSize)

@@ -105,7 +105,7 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.stampFile, err = openStampFile(s.disk)
+	s.stampFile, err = openStampFile(s.disk, endpoint)
 	if err != nil {
 		return nil, errors.Join(err, s.disk.store.Close())
 	}

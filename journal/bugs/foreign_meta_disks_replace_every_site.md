@@ -5,7 +5,8 @@
 - **Cause:** Heartbeats had no identity, so a higher position counted as proof of a restore. Raft had none either.
 - **Fix:** Heartbeats carry the stream IDs. A peer with a different ID and no equal one is ignored; disjoint sets alone also occur in a new cluster.
   From cluster version 4 a meta directory names its certificate authority, and a node on a foreign one does not join Raft. A foreign directory of
-  0.1.0 has neither identity, and is still not recognized by peers. The variant `--trimmed` was not run.
+  0.1.0 has neither identity. From cluster version 4 its peers ignore it if its head of their stream is not theirs (variant `--release`). That needs an
+  earlier record of that site, and fails if the position is trimmed, where it passes for an old backup. The variant `--trimmed` was not run.
 - **Test:** `test/cases/scripts/foreign_meta_disks_replace_every_site.py`, `TestPeerWithAnotherNamespaceIsIgnored`,
   `TestWrongDisksNeitherServeNorDelete`.
 - **Cost:** About 22 bytes per site in each heartbeat. Replacing the authority needs the deletion of `group/cluster-id`.

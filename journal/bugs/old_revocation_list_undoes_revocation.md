@@ -3,7 +3,7 @@
 - **Found by:** the tester of recovery and storage, a model.
 - **Symptom:** After an earlier `ca.crl` and a restart, the nodes served a revoked administrator.
 - **Cause:** Revocations were remembered only in memory.
-- **Fix:** Each node and mount stores the serial numbers in its data or cache directory, and merges them at start.
+- **Fix:** Each node and mount stores the serial numbers in its data and state directories, or its cache directory, and merges them at start.
 - **Test:** `test/cases/scripts/old_revocation_list_undoes_revocation.py`.
 - **Cost:** The file `revoked-serials-v1`.
-- **Not covered:** A node that also has an empty or older disk.
+- **Not covered:** A new machine, or a mount with an empty cache directory, that is given the old list.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -188,4 +189,33 @@ func (c cluster) runUntilSuccess(arguments ...string) {
 		}
 		return nil
 	})
+}
+
+func TestRestoredFlagDoesNotCoverALaterLoss(t *testing.T) {
+	c := startSingleSite(t, false, "match: /**, durability: site")
+	c.WriteFiles(t, "lon", "shot", frameSize)
+	old := c.stopAndCopyDisks()
+	// Two recoveries give the disk of one volume an epoch that a single restore of the backup does not reach.
+	later := old
+	for range 2 {
+		c.startOnDisks(later, later, "--restored")
+		c.startAndWait("lon")
+		c.WriteFiles(t, "lon", "later", frameSize)
+		later = c.stopAndCopyDisks()
+	}
+	for _, name := range c.listMetaNodes("lon") {
+		require.NoError(t, os.Truncate(c.getProcess(name).LogPath, 0))
+	}
+	c.startOnDisks(old, old, "--restored")
+	c.startAndWait("lon")
+	for _, name := range c.listMetaNodes("lon") {
+		c.waitForLog("the consent to lose records has expired", name)
+	}
+
+	volume := c.listVolumes("lon")[0]
+	c.destroyDisks(volume)
+	harness.RunProgram(t, "cp", "-aT", filepath.Join(string(later), volume), c.getProcess(volume).DataDirectory)
+	require.NoError(t, c.StartWithMetaFlags(t.Context(), volume))
+	c.waitForMetaStatus("lon", func(status *pb.MetaStatus) bool { return strings.Contains(status.GetServingRefusal(), behindReason) })
+	c.requireNoService("lon")
 }

@@ -47,16 +47,17 @@ func (r *Replicator) runTermWithArchive(ctx context.Context) error {
 	if err := tasks.Wait(); reportRebuild == nil {
 		return err
 	}
-	r.hasLossConsent.Store(true)
+	finishGrant := r.consent.grant()
+	defer finishGrant()
 	response, err := r.archive.Rebuild(ctx)
 	reportRebuild(response, err)
 	return err
 }
 
-// handleDivergence is called repeatedly, so it ignores errors. hasLossConsent is the operator's
+// handleDivergence is called repeatedly, so it ignores errors. HasLossConsent is the operator's
 // statement that these disks replace the site's previous ones, and so requests the rebuild of a rollback.
 func (r *Replicator) handleDivergence(ctx context.Context, divergence *archive.DivergenceError) {
-	if r.RequestRecovery(ctx, divergence.Error()) == nil && divergence.IsRollback && r.hasLossConsent.Load() {
+	if r.RequestRecovery(ctx, divergence.Error()) == nil && divergence.IsRollback && r.HasLossConsent() {
 		_, _ = r.rebuildSite(ctx, true)
 	}
 }

@@ -52,13 +52,12 @@ type Options struct {
 
 // Replicator is one meta node's part in replication. It is safe for concurrent use.
 type Replicator struct {
-	options        Options
-	site           core.SiteID
-	runner         atomic.Pointer[runner]        // Nil unless this node leads.
-	leaderStatus   atomic.Pointer[pb.MetaStatus] // The latest from pollLeader.
-	restorePending atomic.Bool                   // Options.Restored has not reached the replicated state yet.
-	// hasLossConsent means that an operator has declared the site's previous meta disks lost, by --restored at any node or by a rebuild.
-	hasLossConsent     atomic.Bool
+	options            Options
+	site               core.SiteID
+	runner             atomic.Pointer[runner]        // Nil unless this node leads.
+	leaderStatus       atomic.Pointer[pb.MetaStatus] // The latest from pollLeader.
+	restorePending     atomic.Bool                   // Options.Restored has not reached the replicated state yet.
+	consent            lossConsent
 	replicatedPosition atomic.Uint64
 
 	archive         *archive.Archive
@@ -69,7 +68,7 @@ type Replicator struct {
 func New(options Options) *Replicator {
 	r := &Replicator{options: options, site: options.Endpoint.Identity().Site}
 	r.restorePending.Store(options.Restored)
-	r.hasLossConsent.Store(options.Restored)
+	r.consent.isGranted = options.Restored // It cannot expire while restorePending is set.
 	r.archive, r.rebuildRequests = r.newArchive(), make(chan rebuildCallback)
 	return r
 }
@@ -89,6 +88,7 @@ func (r *Replicator) Run(ctx context.Context) {
 	tasks.Go(func() { core.RunPeriodically(ctx, leaderPollInterval, func() { r.pollLeader(ctx) }) })
 	tasks.Go(func() { core.RunPeriodically(ctx, wanCheckInterval, func() { r.transferLeadershipIfCutOff(ctx) }) })
 	tasks.Go(func() { r.announceRestore(ctx) })
+	tasks.Go(func() { core.RunPeriodically(ctx, leaderPollInterval, func() { r.expireLossConsent(ctx) }) })
 	r.options.Group.RunWhileLeader(ctx, func(ctx context.Context) {
 		core.RunPeriodically(ctx, retryInterval, func() {
 			if err := r.runTermWithArchive(ctx); err != nil && ctx.Err() == nil {

@@ -35,7 +35,8 @@ func (s peerService) BeginRecovery(ctx context.Context, _ *pb.BeginRecoveryReque
 	if caller := transport.GetPeerIdentity(ctx); caller.Site != s.replicator.site {
 		return nil, core.Errorf(core.KindPermission, "node %s belongs to another site", caller.Name)
 	}
-	s.replicator.hasLossConsent.Store(true)
+	finishGrant := s.replicator.consent.grant()
+	defer finishGrant()
 	return callEngine(ctx, s.replicator, func(engine *protocol.Engine, done func(*pb.BeginRecoveryResponse, error)) func() {
 		engine.BeginRecovery(func(err error) { done(&pb.BeginRecoveryResponse{}, err) })
 		return nil

@@ -29,7 +29,7 @@ func (r *runner) VerifyRecovery(fencedSites core.LocationSet, isFinal bool, done
 func (r *runner) VerifyDiscard(isOffline bool, done func(error)) {
 	r.startVerification(done, func(ctx context.Context) error {
 		switch {
-		case r.replicator.hasLossConsent.Load():
+		case r.replicator.HasLossConsent():
 			return nil
 		case isOffline:
 			return namespace.ErrUnreplicatedBranch
@@ -41,7 +41,7 @@ func (r *runner) VerifyDiscard(isOffline bool, done func(error)) {
 // VerifyStreamEnd implements protocol.Verifier.
 func (r *runner) VerifyStreamEnd(end *pb.StreamHead, isForced bool, done func(error)) {
 	r.startVerification(done, func(ctx context.Context) error {
-		if isForced && r.replicator.hasLossConsent.Load() {
+		if isForced && r.replicator.HasLossConsent() {
 			return nil
 		}
 		return r.replicator.checkUnfinishedRecovery(ctx, namespace.RecoveryConditions{RetiredStreamEnd: end})
@@ -72,7 +72,7 @@ func (r *Replicator) verifyRecovery(ctx context.Context, fencedSites core.Locati
 		return err
 	}
 	conditions := namespace.RecoveryConditions{
-		FencedSites: fencedSites, MayLoseRecords: r.hasLossConsent.Load(), IsLastSite: (status.ActiveSites &^ fencedSites).Len() == 1,
+		FencedSites: fencedSites, MayLoseRecords: r.HasLossConsent(), IsLastSite: (status.ActiveSites &^ fencedSites).Len() == 1,
 	}
 	if err := r.options.CheckRecovery(ctx, conditions); err != nil || !conditions.IsLastSite {
 		return err

@@ -45,6 +45,7 @@ type Replicator interface {
 	CheckServing(*namespace.View) error
 	ConfirmState(context.Context) error
 	HasPeers() bool
+	HasLossConsent() bool
 	GetReplicatedPosition() uint64
 	RequestRecovery(ctx context.Context, reason string) error
 	GetLeaderStatus(context.Context) (*pb.MetaStatus, error)
@@ -57,8 +58,6 @@ type Options struct {
 	// View calls read after a read barrier, whether or not the site serves.
 	View         func(ctx context.Context, read func(*namespace.View) error) error
 	GetSiteState func() *pb.SiteState
-	// Restored is the operator's consent to continue from a state that is behind the stamps.
-	Restored bool
 }
 
 // Keeper is one meta node's part. It is safe for concurrent use.

@@ -146,7 +146,7 @@ func (t *term) evaluateStore(ctx context.Context, s *store) (next *pb.StoreStamp
 	}
 	s.result.Store(&result)
 	// A foreign namespace needs no request: if the peers have the right one, their heartbeats start its recovery.
-	if result.relation == namespace.StampAhead && !isRecovering && (t.options.Restored || t.options.Replicator.HasPeers()) {
+	if result.relation == namespace.StampAhead && !isRecovering && (t.options.Replicator.HasLossConsent() || t.options.Replicator.HasPeers()) {
 		return nil, t.options.Replicator.RequestRecovery(ctx, result.refusal)
 	}
 	return next, nil

@@ -18,12 +18,12 @@ const revokedSerialsFileName = "revoked-serials-v1"
 
 // revocationFile is a process's own copy of the revocations that it has seen.
 type revocationFile struct {
-	mutex       sync.Mutex
-	path        string // Empty if the process keeps none.
-	storedCount int
+	mutex             sync.Mutex
+	storedCountByPath map[string]int
 }
 
 // PersistRevocations adds the revocations that earlier runs stored in directory, and makes Reload store new ones there.
+// Each call adds a directory.
 func (c *Credentials) PersistRevocations(directory string) error {
 	c.persisted.mutex.Lock()
 	defer c.persisted.mutex.Unlock()
@@ -40,26 +40,31 @@ func (c *Credentials) PersistRevocations(directory string) error {
 		}
 		c.revokedSerials.Store(string(serial), true)
 	}
-	c.persisted.path, c.persisted.storedCount = path, len(lines)
+	if c.persisted.storedCountByPath == nil {
+		c.persisted.storedCountByPath = map[string]int{}
+	}
+	c.persisted.storedCountByPath[path] = len(lines)
 	return nil
 }
 
-// storeRevocations does nothing until the process has created its directory.
-func (c *Credentials) storeRevocations() error {
+// storeRevocations skips a directory until the process has created it.
+func (c *Credentials) storeRevocations() (failures error) {
 	c.persisted.mutex.Lock()
 	defer c.persisted.mutex.Unlock()
 	var lines []string
 	for serial := range c.revokedSerials.Range {
 		lines = append(lines, fmt.Sprintf("%x\n", serial))
 	}
-	if c.persisted.path == "" || len(lines) == c.persisted.storedCount {
-		return nil
+	for path, storedCount := range c.persisted.storedCountByPath {
+		if len(lines) == storedCount {
+			continue
+		}
+		err := renameio.WriteFile(path, []byte(strings.Join(lines, "")), 0o600)
+		if err == nil {
+			c.persisted.storedCountByPath[path] = len(lines)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			failures = errors.Join(failures, fmt.Errorf("store the revocations: %w", err))
+		}
 	}
-	err := renameio.WriteFile(c.persisted.path, []byte(strings.Join(lines, "")), 0o600)
-	if err == nil {
-		c.persisted.storedCount = len(lines)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("store the revocations: %w", err)
-	}
-	return nil
+	return failures
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""O10: a site starts once with its meta and volume disks unmounted. Back on its current disks it must keep its offline saves, and serve them once the other site is retired."""
+"""O10: a site starts once on new machines, without its meta and volume disks. Back on its current disks it must keep its offline saves, and serve them once the other site is retired."""
 # Variant: --give-up
 from operator_helpers import *
 
@@ -18,6 +18,7 @@ def check_unmounted_site():
         if not IS_CONTROL:
             for name in names:
                 os.rename(cluster.get_data_directory(name), f"{cluster.work_directory}/disk-{name}")
+            erase_state_directories(cluster, names)
             start_nodes(cluster, names)
             wait_until(lambda: not get_status(cluster)["problems"], 15, 0.5)
             stop_nodes(cluster, names)

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """A8 (known bug 23): an older ca.crl, as from the backup of certificates/, and a restart make the nodes accept a revoked certificate again."""
+# Variant: --empty-disk
 from operator_helpers import *
 
 
@@ -23,7 +24,14 @@ def check_revocation():
         assert not is_accepted()
         for name in list_node_names(cluster, "lon"):
             stop_nodes(cluster, [name])
+            if "--empty-disk" in sys.argv and name == "lon-meta-1":
+                erase_disks(cluster, [name])
             start_nodes(cluster, [name])
+        if "--empty-disk" in sys.argv:
+            env = dict(cluster.env, SHOTFS_CONFIG=bundle + "/shotfs.yaml", SHOTFS_CERTIFICATE="alice")
+            assert wait_until(lambda: get_node_states(cluster)["lon-meta-1"] == "ready", 60, 0.5)
+            nodes = json.loads(cluster.run_cli("status", "--json", env=env, check=False).stdout or "{}").get("nodes", [])
+            check_promise(all(node["state"] != "ready" for node in nodes), "the node on the empty disk serves the revoked administrator certificate")
         check_promise(not wait_until(is_accepted, 5, 0.5), "after a rolling restart the nodes serve the revoked administrator certificate")
 
 

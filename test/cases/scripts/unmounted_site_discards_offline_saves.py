@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""O10: a site starts once with its meta and volume disks unmounted. Back on its current disks, it discards its offline saves without --restored, and stays down."""
+"""O10: a site starts once with its meta and volume disks unmounted. Back on its current disks, it discards its offline saves without --restored, and stays down.
+
+With --leftovers the mount points have old data directories, as after an earlier start without the disks."""
+# Variant: --leftovers
 from operator_helpers import *
 
 
@@ -8,6 +10,11 @@ def check_unmounted_site():
     with Cluster(mount_count=1, **TWO_SITES) as cluster:
         shot, names = cluster.get_mount("van") + "/shot", list_node_names(cluster, "van")
         write_frames(shot, 2, prefix="earlier")
+        if "--leftovers" in sys.argv:
+            cluster.run_dev("pause", "van")
+            for name in names:
+                copy_directory(cluster.get_data_directory(name), f"{cluster.work_directory}/old-{name}")
+            cluster.run_dev("resume", "van")
         cluster.run_dev("partition", "van")
         time.sleep(9)
         cluster.run_cli("site", "offline", "van")
@@ -18,8 +25,10 @@ def check_unmounted_site():
         if not IS_CONTROL:
             for name in names:
                 os.rename(cluster.get_data_directory(name), f"{cluster.work_directory}/disk-{name}")
+                if "--leftovers" in sys.argv:
+                    os.rename(f"{cluster.work_directory}/old-{name}", cluster.get_data_directory(name))
             start_nodes(cluster, names)
-            wait_until(lambda: not get_status(cluster)["problems"], 15, 0.5)
+            check_promise(not wait_until(lambda: get_site_status(cluster, "van")["state"] == "ready", 15, 0.5), "van serves without its offline saves")
             stop_nodes(cluster, names)
             erase_disks(cluster, names)
             for name in names:

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -112,11 +113,29 @@ func (e *Engine) compareStreamIDs(site core.SiteID, heartbeat *pb.SiteHeartbeat)
 			hasMatch, hasMismatch = hasMatch || isEqual, hasMismatch || !isEqual
 		}
 	}
-	p, isForeign := &e.peers[site], hasMismatch && !hasMatch
+	p, isForeign := &e.peers[site], hasMismatch && !hasMatch || e.isForeignWithoutStreamIDs(site, heartbeat)
 	if isForeign && !p.isForeign {
 		e.Logger.Error("ignoring a site that has another namespace: check the data directories of the meta nodes of both", "site", e.getSiteName(site))
 	}
 	p.isForeign = isForeign
+}
+
+// isForeignWithoutStreamIDs recognizes another cluster's state of version 2. From cluster version 4 every site announces its
+// IDs, so an own state without any predates the records that identified the stream of site, and is a prefix of this state.
+func (e *Engine) isForeignWithoutStreamIDs(site core.SiteID, heartbeat *pb.SiteHeartbeat) bool {
+	if len(heartbeat.GetStreamIds()) > 0 || e.state.streamIDs[uint32(site)] == nil || e.state.incomplete || e.recovery.installing {
+		return false
+	}
+	for _, head := range heartbeat.GetHeads() {
+		if core.SiteID(head.GetSite()) != e.Site {
+			continue
+		}
+		if hash, err := e.readHash(e.Site, head.GetPosition()); core.IsNotFound(err) || err == nil && !bytes.Equal(hash, head.GetHash()) {
+			version, err := namespace.ReadView(e.Environment.View, (*namespace.View).GetClusterVersion)
+			return err == nil && version >= core.ClusterVersion4
+		}
+	}
+	return false
 }
 
 // GetReplicatedPosition returns the last record of the own stream that a peer has confirmed in this term.

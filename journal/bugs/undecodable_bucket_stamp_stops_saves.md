@@ -1,0 +1,8 @@
+# A corrupt stamp object stopped the only site
+
+- **Found by:** a helper that read the code, a model.
+- **Symptom:** After a restart the site could not use its bucket, and was never ready.
+- **Cause:** An undecodable object counted as a failed read, and so was never replaced.
+- **Fix:** It counts as missing, as a volume's does: the namespace must match another site's stamp, or know a sample of the chunks.
+- **Test:** `test/cases/scripts/undecodable_bucket_stamp_stops_saves.py`.
+- **Not covered:** A retired site's corrupt stamp still stops deletion from the bucket. The error names it.
