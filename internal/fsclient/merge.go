@@ -27,7 +27,7 @@ func (f *File) runMerge(ctx context.Context, attempt *save) pendingsave.Result {
 	merge := &rangeMerge{file: f, attempt: attempt, targetReader: attempt.targetReader}
 	defer merge.dropMergedContent()
 	attempt.targetReader = merge.readTargetAndMerge
-	result := attempt.runMachine(ctx, pendingsave.WaitingCaller)
+	result := attempt.runMachine(ctx, pendingsave.WaitingMerge)
 	switch {
 	case result.Outcome != pendingsave.Committed:
 	case merge.base == nil && result.Commit.GetVersionNumber() == f.pin.VersionNumber+1:

@@ -844,8 +844,11 @@ type CommitFile struct {
 	RetryCondition    *RetryCondition `protobuf:"bytes,19,opt,name=retry_condition,json=retryCondition,proto3" json:"retry_condition,omitempty"`          // Present if no caller waits for the save.
 	AcknowledgedSaves []*SaveId       `protobuf:"bytes,20,rep,name=acknowledged_saves,json=acknowledgedSaves,proto3" json:"acknowledged_saves,omitempty"` // Committed saves whose outcomes the client no longer needs.
 	Writer            *Writer         `protobuf:"bytes,28,opt,name=writer,proto3" json:"writer,omitempty"`                                                // Ignored below cluster version 4.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The content does not depend on base_version_id, and a caller waits. The owner may then also replace
+	// the versions of saves that began before the base version was committed. Unset below cluster version 4.
+	ReplacesConcurrentSaves bool `protobuf:"varint,35,opt,name=replaces_concurrent_saves,json=replacesConcurrentSaves,proto3" json:"replaces_concurrent_saves,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *CommitFile) Reset() {
@@ -960,6 +963,13 @@ func (x *CommitFile) GetWriter() *Writer {
 		return x.Writer
 	}
 	return nil
+}
+
+func (x *CommitFile) GetReplacesConcurrentSaves() bool {
+	if x != nil {
+		return x.ReplacesConcurrentSaves
+	}
+	return false
 }
 
 // Writer is the user of a commit. The kernel has checked only the inode that this user opened,
@@ -3041,7 +3051,7 @@ const file_mutation_proto_rawDesc = "" +
 	"\x10conflicting_lock\x18\x04 \x01(\v2\x0f.shotfs.v1.LockR\x0fconflictingLock\x12'\n" +
 	"\x0fpolicy_revision\x18\x05 \x01(\x04R\x0epolicyRevision\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x18\n" +
-	"\adurable\x18\a \x01(\bR\adurable\"\xed\x04\n" +
+	"\adurable\x18\a \x01(\bR\adurable\"\xa9\x05\n" +
 	"\n" +
 	"CommitFile\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12#\n" +
@@ -3057,7 +3067,8 @@ const file_mutation_proto_rawDesc = "" +
 	"\x10resolved_request\x18\x11 \x01(\v2\x14.shotfs.v1.RequestIdR\x0fresolvedRequest\x12B\n" +
 	"\x0fretry_condition\x18\x13 \x01(\v2\x19.shotfs.v1.RetryConditionR\x0eretryCondition\x12@\n" +
 	"\x12acknowledged_saves\x18\x14 \x03(\v2\x11.shotfs.v1.SaveIdR\x11acknowledgedSaves\x12)\n" +
-	"\x06writer\x18\x1c \x01(\v2\x11.shotfs.v1.WriterR\x06writer\"\x85\x01\n" +
+	"\x06writer\x18\x1c \x01(\v2\x11.shotfs.v1.WriterR\x06writer\x12:\n" +
+	"\x19replaces_concurrent_saves\x18# \x01(\bR\x17replacesConcurrentSaves\"\x85\x01\n" +
 	"\x06Writer\x128\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x16.shotfs.v1.CredentialsR\vcredentials\x12\x16\n" +
 	"\x06access\x18\x02 \x01(\rR\x06access\x12)\n" +

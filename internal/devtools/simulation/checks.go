@@ -18,7 +18,10 @@ type history struct {
 	saves             map[uint64]*save      // By version ID.
 	records           map[string]*pb.Record // By hash; includes those that were lost with a site.
 	acknowledgedLines map[core.InodeID][]string
+	versionSaves      map[versionKey]*save // Nil for a version that no pending save committed.
 }
+
+type versionKey struct{ inode, number uint64 }
 
 type request struct {
 	mutation   *pb.Mutation
@@ -30,7 +33,8 @@ type request struct {
 }
 
 func newHistory() history {
-	return history{saves: map[uint64]*save{}, requests: map[uint64]*request{}, records: map[string]*pb.Record{}, acknowledgedLines: map[core.InodeID][]string{}}
+	return history{saves: map[uint64]*save{}, requests: map[uint64]*request{}, records: map[string]*pb.Record{}, acknowledgedLines: map[core.InodeID][]string{},
+		versionSaves: map[versionKey]*save{}}
 }
 
 // checkEmittedRecord checks causality and loans as a record is emitted.
@@ -44,10 +48,14 @@ func (s *simulation) checkEmittedRecord(record *pb.Record) {
 				s.failf("site %d lent directory %d, which is never empty", record.GetSite(), effect.GetInode())
 			}
 		}
+		if version := effect.GetAddVersion().GetVersion(); version != nil {
+			s.versionSaves[versionKey{effect.GetInode(), version.GetNumber()}] = s.saves[version.GetId()]
+		}
 		tracked := s.requests[effect.GetCompleteRequest().GetId().GetSequence()]
 		if committed := s.saves[effect.GetAddVersion().GetVersion().GetId()]; committed != nil {
 			completion := record.GetEffects()[len(record.GetEffects())-1].GetCompleteRequest()
 			tracked, committed.seenVector = &committed.request, committed.seenVectors[completion.GetId().GetSequence()]
+			s.checkReplacedVersion(committed, versionKey{effect.GetInode(), effect.GetAddVersion().GetVersion().GetNumber()})
 			if committed.seenVector == nil {
 				s.failf("the save %v was committed by request %v, which its client never sent", committed.state, completion.GetId())
 			}
@@ -60,6 +68,18 @@ func (s *simulation) checkEmittedRecord(record *pb.Record) {
 		}
 	}
 }
+
+// checkReplacedVersion checks that a failed save, which has committed version, replaces none that began after its failure.
+func (s *simulation) checkReplacedVersion(committed *save, version versionKey) {
+	replaced := s.versionSaves[versionKey{version.inode, version.number - 1}]
+	isOverwrite := committed.state.GetCommit().GetMode() == pb.CommitMode_COMMIT_MODE_REPLACE
+	if isOverwrite && committed.waitEndTime != 0 && replaced != nil && replaced.startTime > committed.waitEndTime && !s.hasLostSite() {
+		s.failf("the failed save %v replaced the later save %v", committed.state, replaced.state)
+	}
+}
+
+// hasLostSite reports whether a stream may have forked, so that a version number may have been used twice.
+func (s *simulation) hasLostSite() bool { return slices.ContainsFunc(s.sites, (*site).hasLostState) }
 
 // checkSuccessfulRequest checks that the client's site, and for a durable request a second one, has applied the request.
 func (s *site) checkSuccessfulRequest(tracked *request) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -22,6 +23,8 @@ type save struct {
 	reusedChunk *pb.Chunk // Of a partial overwrite.
 	// seenVectors has the request.seenVector of each request ID's sequence. A restore can lower it between two.
 	seenVectors map[uint64]core.Vector
+	// startTime is when the save was sealed. waitEndTime is when its caller stopped waiting, or zero.
+	startTime, waitEndTime time.Duration
 	// isRejected lasts from a run with that outcome until the next send.
 	isRejected bool
 	// contradictions are the executions that a later rejection denied.
@@ -62,7 +65,7 @@ func (c *client) sealSave(link *pb.Link, mode pb.CommitMode) *save {
 		commit.Link, commit.Inode = nil, existing.GetId()
 	}
 	now := startTime.Add(c.now + c.clockSkew).UnixNano()
-	sealed := &save{seenVectors: map[uint64]core.Vector{}, state: pendingsave.Seal(commit, &pb.SaveId{Time: now, Nonce: c.allocateID()})}
+	sealed := &save{startTime: c.now, seenVectors: map[uint64]core.Vector{}, state: pendingsave.Seal(commit, &pb.SaveId{Time: now, Nonce: c.allocateID()})}
 	sealed.mutation = &pb.Mutation{Origin: uint32(c.id), Durable: true, Operation: &pb.Mutation_CommitFile{CommitFile: commit}}
 	sealed.state.Link, sealed.state.NameTime = link, now
 	c.saves[commit.GetVersion().GetId()] = sealed
@@ -200,6 +203,7 @@ func (r *saveRun) sendMutation() {
 func (r *saveRun) finishRun(result *pendingsave.Result) {
 	r.countEvent(string(result.Outcome)+" save", "state", r.state, "error", result.Err)
 	r.activeCount--
+	r.waitEndTime = cmp.Or(r.waitEndTime, r.now)
 	r.isRejected = result.Outcome == pendingsave.Rejected
 	if result.Outcome == pendingsave.Committed {
 		r.checkSuccessfulRequest(&r.request)

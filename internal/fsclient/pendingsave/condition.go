@@ -18,7 +18,7 @@ type Observation struct {
 // followsCurrentVersion reports whether a conflict moves the save to a newer base. Only a waiting
 // caller does that, so a send that is delayed past its timeout never replaces a later save.
 func (m *Machine) followsCurrentVersion() bool {
-	return m.trigger == WaitingCaller && !m.isUnverifiable
+	return (m.trigger == WaitingCaller || m.trigger == WaitingMerge) && !m.isUnverifiable
 }
 
 // HandleObservation completes StepReadTarget. core.KindNotFound means that the target inode or directory was deleted.
@@ -32,6 +32,7 @@ func (m *Machine) HandleObservation(observed Observation, err error) {
 		return
 	}
 	m.recordsOutcome, m.step = observed.ClusterVersion >= core.ClusterVersion3, StepStore
+	m.ownerCanRebase = observed.ClusterVersion >= core.ClusterVersion4
 	commit, current := m.save.GetCommit(), observed.Version
 	m.isCurrentVersion = current.GetId() == commit.GetVersion().GetId()
 	switch {
@@ -76,6 +77,7 @@ func (m *Machine) requiresBaseVersion() bool {
 
 func (m *Machine) addCondition(commit *pb.CommitFile) {
 	if m.followsCurrentVersion() {
+		commit.ReplacesConcurrentSaves = m.ownerCanRebase && m.trigger == WaitingCaller && commit.GetMode() == pb.CommitMode_COMMIT_MODE_REPLACE
 		return
 	}
 	commit.RetryCondition = &pb.RetryCondition{RequiresBaseVersion: m.requiresBaseVersion(), RequiresNoLock: m.isRetry()}

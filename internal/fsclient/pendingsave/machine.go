@@ -47,6 +47,8 @@ type Trigger int
 const (
 	// WaitingCaller is a close or fsync, which replaces whatever version is current while it waits.
 	WaitingCaller Trigger = iota
+	// WaitingMerge is a WaitingCaller whose content is derived from each version that it observes.
+	WaitingMerge
 	// FixedBase is a first attempt that fails unless the file has the save's base version.
 	FixedBase
 	// ManualRetry fails if the file was replaced, deleted or renamed.
@@ -94,6 +96,7 @@ type Machine struct {
 	newInode         uint64
 	version          *pb.Version // The stored content.
 	refusal          error       // What the next StepStore must correct.
+	ownerCanRebase   bool        // The cluster version was at least 4 at the last observation.
 	recordsOutcome   bool        // The cluster version was at least 3 at the last observation.
 	wasInDoubt       bool        // Before the send in progress.
 	isUnverifiable   bool        // The owner has forgotten save.RequestId.

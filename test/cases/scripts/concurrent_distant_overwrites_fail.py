@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """G12, G16: if many clients at a distant site save one file at once, most of their closes fail in a healthy cluster.
 
-200 Go clients at van each overwrite a file of mum (250 ms away) once. Only one conditional commit succeeds per round
-trip, so the others conflict until save_timeout. In the control each client saves its own file.
+200 Go clients at van each overwrite a file of mum (250 ms away) once. If only one conditional commit succeeds per round
+trip, the others conflict until save_timeout. In the control each client saves its own file.
 """
 import json, os, subprocess
 from cluster import *

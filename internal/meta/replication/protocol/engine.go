@@ -104,7 +104,8 @@ type Engine struct {
 	heldObjects     map[namespace.ObjectID]struct{}
 	borrowedScanDue bool
 
-	turns turnTable
+	turns      turnTable
+	overwrites map[entryName]*overwriteState // Of the names in turns.
 
 	recovery recoveryState
 	offline  offlineProgress
@@ -120,6 +121,7 @@ func NewEngine(options Options) (*Engine, error) {
 		servedRequests:  map[requestKey]*servedRequest{},
 		heldObjects:     map[namespace.ObjectID]struct{}{},
 		turns:           turnTable{},
+		overwrites:      map[entryName]*overwriteState{},
 	}
 	if err := e.loadState(); err != nil {
 		return nil, err

@@ -37,12 +37,15 @@ type turnTable map[entryName][]*turn
 // executeMutation is commitAsOwner in the order of turns.
 func (t *task) executeMutation(mutation *pb.Mutation) (outcome, error) {
 	var own *turn
+	var name entryName
 	if len(t.turns) > 0 {
 		var err error
-		own, err = t.waitForTurn(mutation)
+		name = t.findReplacedName(mutation)
+		own, err = t.waitForTurn(name, mutation)
 		if err != nil {
 			return outcome{}, err
 		}
+		mutation = t.readOverwriteState(name).rebaseOverwrite(mutation)
 	}
 	result, err := t.commitAsOwner(mutation)
 	commit := mutation.GetCommitFile()
@@ -53,7 +56,11 @@ func (t *task) executeMutation(mutation *pb.Mutation) (outcome, error) {
 	case own != nil:
 		own.expiry = 0
 	case willBeReissued:
-		t.addTurn(t.findReplacedName(mutation), mutation.GetRequestId().GetLease())
+		name = t.findReplacedName(mutation)
+		t.addTurn(name, mutation.GetRequestId().GetLease())
+	}
+	if state := t.readOverwriteState(name); willBeReissued {
+		state.addRefusal(commit)
 	}
 	return result, err
 }
@@ -105,18 +112,20 @@ func (e *Engine) addTurn(name entryName, lease uint64) {
 		e.turns[name] = slices.DeleteFunc(e.turns[name], func(other *turn) bool { return other == added })
 		if len(e.turns[name]) == 0 {
 			delete(e.turns, name)
+			delete(e.overwrites, name)
 		}
 	})
 }
 
 // waitForTurn waits for the turns that precede mutation, and returns that of its client, if it has one.
-func (t *task) waitForTurn(mutation *pb.Mutation) (own *turn, err error) {
-	earlier := slices.Clone(t.turns[t.findReplacedName(mutation)])
+// An outdated overwrite does not wait, so that all of them learn of a newer base in one round trip.
+func (t *task) waitForTurn(name entryName, mutation *pb.Mutation) (own *turn, err error) {
+	earlier, state := slices.Clone(t.turns[name]), t.readOverwriteState(name)
 	if index := slices.IndexFunc(earlier, func(other *turn) bool { return other.lease == mutation.GetRequestId().GetLease() }); index >= 0 {
 		own, earlier = earlier[index], earlier[:index]
 		own.expiry = t.uptime + maxTurnWait + turnTimeout
 	}
 	return own, t.waitAtMost(maxTurnWait, func() bool {
-		return !slices.ContainsFunc(earlier, func(other *turn) bool { return t.uptime < other.expiry })
+		return state.isOutdated(mutation.GetCommitFile()) || !slices.ContainsFunc(earlier, func(other *turn) bool { return t.uptime < other.expiry })
 	})
 }
