@@ -255,6 +255,8 @@ func (p *planner) planRemoval(target entry, expectDirectory bool) error {
 	p.planRemoveLink(node, target.link)
 	if node.HardLinkCount <= 1 {
 		p.planDeletion(node)
+	} else {
+		p.planHardLinkOwner(node, target.link)
 	}
 	return nil
 }

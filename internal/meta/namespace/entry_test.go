@@ -138,11 +138,12 @@ func TestHardLinkedFileKeepsItsOwnOwner(t *testing.T) {
 	require.Equal(t, "two", c.van.readInline("/original"))
 	c.van.requireSuccess(c.van.newRename("/original", "/van/link"))
 	require.EqualValues(t, 2, c.van.statPath("/original").LinkCount)
+	require.EqualValues(t, c.lon.id, c.van.statPath("/van/link").OwnerSite)
 
 	c.van.requireSuccess(c.van.newRemove("/original"))
 	remaining := c.van.statPath("/van/link")
 	require.EqualValues(t, 1, remaining.LinkCount)
-	require.EqualValues(t, c.lon.id, remaining.OwnerSite)
+	require.EqualValues(t, c.van.id, remaining.OwnerSite)
 	require.Zero(t, c.van.requireSuccess(c.van.newRemove("/van/link")).Inode.LinkCount)
 	c.requireConvergence()
 }

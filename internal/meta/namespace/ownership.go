@@ -5,9 +5,14 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
+
+// maxOwnerScanLinkCount bounds the names that the removal of one hard link reads.
+const maxOwnerScanLinkCount = 64
 
 // Object is a unit of ownership: a directory with its entries and files, a file that was ever
 // hard-linked, a deleted inode, or one right over an inode. Owner and Home are never retired sites.
@@ -108,6 +113,23 @@ func (p *planner) isOwned(node *inode) bool { return p.getObject(node).Owner == 
 // getFirstOwner returns the owner of a file that becomes an object of its own.
 func (p *planner) getFirstOwner(node *inode) uint32 {
 	return uint32(p.getObject(p.loadDirectory(node.Parent)).Home)
+}
+
+// planHardLinkOwner follows the removal of a name. Once the home of a hard-linked file owns no directory that has
+// the file, the owner of one gets it. Otherwise the loss of a site would block changes to another site's names.
+func (p *planner) planHardLinkOwner(node *inode, removed *pb.Link, added ...*pb.Link) {
+	if !node.HardLinked || node.HardLinkCount > maxOwnerScanLinkCount || !p.hasClusterVersion(core.ClusterVersion4) {
+		return
+	}
+	var homes []core.SiteID
+	for _, link := range append(p.listLinks(node, maxOwnerScanLinkCount), added...) {
+		if !proto.Equal(link, removed) {
+			homes = append(homes, p.getObject(p.loadDirectory(link.Parent)).Home)
+		}
+	}
+	if len(homes) > 0 && !slices.Contains(homes, p.getObject(node).Home) {
+		p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_SetOwner{SetOwner: &pb.OwnerEffect{Owner: uint32(homes[0])}}})
+	}
 }
 
 // requireOwnership returns errNotOwner unless this site owns each of nodes that is not

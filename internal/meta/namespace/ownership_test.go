@@ -165,3 +165,38 @@ func TestHeirTakesWhatTheRetiredSiteOwnedOrWasBeingHanded(t *testing.T) {
 	lateRecords := c.van.requireApply(c.van.newMutation(c.van.newMkdir("/owned/late"))).Records
 	require.Empty(t, c.lon.requireApply(&pb.ImportCommand{Records: lateRecords}).Records)
 }
+
+func TestHardLinkedFileGetsTheOwnerOfItsRemainingName(t *testing.T) {
+	c := newTestCluster(t)
+	c.van.makeDirectories("/van")
+	c.van.saveFrame("/van/file")
+	c.van.requireSuccess(c.van.newHardLink("/van/file", "/file"))
+	c.van.requireSuccess(c.van.newRename("/van/file", "/van/moved"))
+	c.replicateAll()
+	require.EqualValues(t, c.van.id, c.mum.statPath("/file").OwnerSite)
+	c.van.requireSuccess(c.van.newRemove("/van/moved"))
+	c.requireConvergence()
+	require.EqualValues(t, c.lon.id, c.mum.statPath("/file").OwnerSite)
+	c.lon.requireSuccess(c.lon.newRename("/file", "/van/file"))
+	c.requireConvergence()
+	require.EqualValues(t, c.van.id, c.mum.statPath("/van/file").OwnerSite)
+}
+
+func TestMoveOfOwnTreeNeedsNoAncestorOfTheDestination(t *testing.T) {
+	c := newTestCluster(t)
+	c.van.makeDirectories("/show")
+	c.replicateAll()
+	c.lon.makeDirectories("/take", "/take/frames", "/show/comp")
+	c.lon.saveFrame("/take/frames/frame")
+	c.replicateAll()
+	move, opposedMove := c.lon.newRename("/take", "/show/comp/take"), c.van.newRename("/show", "/take/frames/show")
+	name := ObjectID{Inode: c.lon.getInodeID("/take/frames/frame"), Right: pb.Right_RIGHT_NAME}
+	c.lon.requireApply(name.NewLoan(c.van.id))
+	require.NotEmpty(t, c.lon.applyStep(c.lon.newMutation(move)).Required, "van could exchange the frame for a directory")
+	c.replicateAll()
+	c.van.returnBorrowed()
+	c.replicateAll()
+	require.Len(t, c.lon.requireApply(c.lon.newMutation(move)).Records, 1)
+	c.van.requireRefusal(core.KindInvalid, opposedMove)
+	c.requireConvergence()
+}

@@ -8,7 +8,7 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// maxMoveScanCount bounds the inodes that one directory move checks for unprotected chunks.
+// maxMoveScanCount bounds the inodes that one directory move reads for each of its checks.
 const maxMoveScanCount = 20000
 
 // move is one inode's change of name. An exchange has two.
@@ -66,7 +66,11 @@ func (p *planner) listRenameRequirements(request *pb.RenameEntry, moves []move) 
 		if node := m.from.child; node != nil && (lendsRights || !node.isDirectory()) {
 			required = append(required, p.getRight(node, pb.Right_RIGHT_NAME))
 		}
-		for _, directory := range p.listFixedDirectories(m) {
+		directories := p.listFixedDirectories(m)
+		if !request.Exchange && len(directories) > 0 && p.canSkipAncestors(m, directories) {
+			directories = []*inode{m.from.child}
+		}
+		for _, directory := range directories {
 			required = append(required, p.getRight(directory, pb.Right_RIGHT_MOVE))
 		}
 	}
@@ -87,6 +91,27 @@ func (p *planner) listFixedDirectories(m move) []*inode {
 		ancestry = ancestry[:len(ancestry)-1]
 	}
 	return append(ancestry, m.from.child)
+}
+
+// canSkipAncestors reports whether m, which is not part of an exchange, should do without the move rights of fixedDirectories.
+// If the destination's owner has every right in the moved tree, no concurrent record moves anything into or out of it. The move
+// is then equivalent to removing the tree and creating it again, which cannot close a cycle.
+func (p *planner) canSkipAncestors(m move, fixedDirectories []*inode) bool {
+	site := p.getObject(m.to.parent).Owner
+	isForeign := func(node *inode) bool {
+		return p.getObject(node).Owner != site || p.getRight(node, pb.Right_RIGHT_MOVE).Owner != site
+	}
+	if !p.hasClusterVersion(core.ClusterVersion4) || !slices.ContainsFunc(fixedDirectories, isForeign) || isForeign(m.from.child) {
+		return false
+	}
+	scanCount := 0
+	for _, node := range p.walkSubtree(m.from.child.id) {
+		scanCount++
+		if scanCount > maxMoveScanCount || isForeign(node) || p.getRight(node, pb.Right_RIGHT_NAME).Owner != site {
+			return false
+		}
+	}
+	return true
 }
 
 func (p *planner) checkRenameEntries(request *pb.RenameEntry, source, destination entry) error {
@@ -124,6 +149,7 @@ func (p *planner) planMoves(moves []move) {
 	for _, m := range moves {
 		p.planAddLink(m.from.child, m.to.link).HasForeignParent = !p.isOwned(m.to.parent)
 		p.addEvent(pb.WatchEventType_WATCH_EVENT_TYPE_RENAMED, m.from.child, m.to.link).PreviousLink = m.from.link
+		p.planHardLinkOwner(m.from.child, m.from.link, m.to.link)
 	}
 }
 

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """G16: the loss of van fails changes in directories that lon owns.
 
-1. A file that once had two names keeps the owner of its first directory. After link + unlink has moved it into
-   lon's directory, lon cannot replace or remove that name.
+1. If a file that once had two names keeps the owner of its first directory, lon cannot replace or remove it
+   after link + unlink has moved it into lon's directory.
 2. A directory move between two of lon's directories needs van if van owns an ancestor of the destination.
 The control moves the file with rename, and lets lon own the ancestor.
 """
