@@ -254,6 +254,7 @@ type RaftHealth struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
 	DiskHealthy             bool                   `protobuf:"varint,1,opt,name=disk_healthy,json=diskHealthy,proto3" json:"disk_healthy,omitempty"`                                       // Neither stalled nor nearly full.
 	WriteLatencyNanoseconds int64                  `protobuf:"varint,2,opt,name=write_latency_nanoseconds,json=writeLatencyNanoseconds,proto3" json:"write_latency_nanoseconds,omitempty"` // The median of the latest log writes. Zero if unknown.
+	TickPercent             uint32                 `protobuf:"varint,3,opt,name=tick_percent,json=tickPercent,proto3" json:"tick_percent,omitempty"`                                       // The share of its recent ticks that the node ran. Zero if it must not succeed a starved leader.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -298,6 +299,13 @@ func (x *RaftHealth) GetDiskHealthy() bool {
 func (x *RaftHealth) GetWriteLatencyNanoseconds() int64 {
 	if x != nil {
 		return x.WriteLatencyNanoseconds
+	}
+	return 0
+}
+
+func (x *RaftHealth) GetTickPercent() uint32 {
+	if x != nil {
+		return x.TickPercent
 	}
 	return 0
 }
@@ -948,11 +956,12 @@ const file_consensus_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12/\n" +
-	"\x13membership_revision\x18\x04 \x01(\x04R\x12membershipRevision\"k\n" +
+	"\x13membership_revision\x18\x04 \x01(\x04R\x12membershipRevision\"\x8e\x01\n" +
 	"\n" +
 	"RaftHealth\x12!\n" +
 	"\fdisk_healthy\x18\x01 \x01(\bR\vdiskHealthy\x12:\n" +
-	"\x19write_latency_nanoseconds\x18\x02 \x01(\x03R\x17writeLatencyNanoseconds\"8\n" +
+	"\x19write_latency_nanoseconds\x18\x02 \x01(\x03R\x17writeLatencyNanoseconds\x12!\n" +
+	"\ftick_percent\x18\x03 \x01(\rR\vtickPercent\"8\n" +
 	"\fRaftPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xbf\x02\n" +

@@ -50,6 +50,7 @@ type Group struct {
 	unflushedBytes          atomic.Uint64
 	flushThreshold          uint64
 	disk                    diskStatus
+	tickMeter               tickMeter // Written with mutex held.
 	hasReadError            atomic.Bool
 	export                  checkpointExport
 	retained                retainedSnapshots

@@ -47,7 +47,8 @@ type peerStream struct {
 	streamKey
 	queue        chan outgoingMessage
 	healthy      atomic.Bool
-	writeLatency atomic.Int64 // Of the peer's log, in nanoseconds.
+	tickPercent  atomic.Uint32 // See tickMeter.
+	writeLatency atomic.Int64  // Of the peer's log, in nanoseconds.
 	openStream   atomic.Pointer[pb.Raft_SendClient]
 }
 
@@ -140,6 +141,7 @@ func (s *peerStream) sendMessages(ctx context.Context, client pb.RaftClient, tim
 			healthTime = time.Now()
 			watchdog.Reset(timeouts.ScaleDuration(healthTimeout))
 			s.healthy.Store(health.GetDiskHealthy())
+			s.tickPercent.Store(health.GetTickPercent())
 			s.writeLatency.Store(health.GetWriteLatencyNanoseconds())
 		}
 	}()

@@ -223,6 +223,7 @@ func (r *replica) advanceClock() {
 		r.timeSinceRaftTick -= interval
 		r.advanceRaftClock()
 	}
+	r.avoidStarvation(time.Now())
 	r.sendBarrier()
 }
 

@@ -30,7 +30,10 @@ func (s *service) Send(stream pb.Raft_SendServer) error {
 	receiveError := make(chan error, 1)
 	go func() { receiveError <- s.receiveEnvelopes(stream) }()
 	for {
-		if err := stream.Send(&pb.RaftHealth{DiskHealthy: s.group.disk.isHealthy(), WriteLatencyNanoseconds: s.group.disk.writeLatency.median.Load()}); err != nil {
+		health := &pb.RaftHealth{
+			DiskHealthy: s.group.disk.isHealthy(), WriteLatencyNanoseconds: s.group.disk.writeLatency.median.Load(), TickPercent: s.group.tickMeter.reportedPercent.Load(),
+		}
+		if err := stream.Send(health); err != nil {
 			return err
 		}
 		select {
