@@ -113,11 +113,19 @@ func (d *OutageDetector) suspectOutage(duration time.Duration) {
 	}
 }
 
+// shareOutage is suspectOutage for the outage of a related service, which may have been noticed earlier than this one.
+func (d *OutageDetector) shareOutage(duration time.Duration) {
+	d.suspectOutage(duration)
+	if startTime, previous := time.Now().Add(-duration), d.startTime.Load(); previous != nil && startTime.Before(*previous) {
+		d.startTime.CompareAndSwap(previous, &startTime) // It fails if the outage has just ended.
+	}
+}
+
 func (d *OutageDetector) probeUntilRecovery() {
 	defer d.startTime.Store(nil)
 	defer time.AfterFunc(OutageTimeout, func() {
 		for _, related := range d.Related {
-			related.suspectOutage(suspicionDelay + OutageTimeout)
+			related.shareOutage(suspicionDelay + OutageTimeout)
 		}
 	}).Stop()
 	for d.runProbe() != nil {
