@@ -36,18 +36,19 @@ const (
 	KindWouldBlock
 	KindCanceled
 	KindTimeout
-	KindUnavailable    // A node cannot serve now. Another node, or a retry, may.
-	KindUnreachable    // A required site or the bucket is unreachable. An immediate retry fails too.
-	KindNotLeader      // Retry at Error.Leader.
-	KindConflict       // The base version of a commit is no longer current.
-	KindLeaseEnded     // The request's lease has ended.
-	KindChunkReleased  // A commit reuses a chunk that was released. Upload it under a new ID.
-	KindChunkMissing   // A volume has no copy of the chunk.
-	KindCorrupt        // Data failed verification.
-	KindInlineRefused  // The commit may not carry inline bytes. Save them to volumes instead.
-	KindUnprotected    // A commit names a chunk whose locations do not satisfy the policy.
-	KindCursorExpired  // The changes after a watch cursor are no longer retained.
-	KindRequestExpired // The request's sequence is below its lease's completed_below.
+	KindUnavailable       // A node cannot serve now. Another node, or a retry, may.
+	KindUnreachable       // A required site or the bucket is unreachable. An immediate retry fails too.
+	KindNotLeader         // Retry at Error.Leader.
+	KindConflict          // The base version of a commit is no longer current.
+	KindLeaseEnded        // The request's lease has ended.
+	KindChunkReleased     // A commit reuses a chunk that was released. Upload it under a new ID.
+	KindChunkMissing      // A volume has no copy of the chunk.
+	KindCorrupt           // Data failed verification.
+	KindInlineRefused     // The commit may not carry inline bytes. Save them to volumes instead.
+	KindUnprotected       // A commit names a chunk whose locations do not satisfy the policy.
+	KindCursorExpired     // The changes after a watch cursor are no longer retained.
+	KindRequestExpired    // The request's sequence is below its lease's completed_below.
+	KindHolderUnreachable // Refused for a lock or reservation whose site has been silent for LeaseTimeout.
 )
 
 var errnoByKind = map[ErrorKind]syscall.Errno{

@@ -1,11 +1,16 @@
-# The locks and reservations of a lost site never end (open)
+# The locks and reservations of a lost site never end (partly open)
 
 - **Found by:** the tester `meta`, a model.
-- **Symptom:** 60 s after a site lost power, its mounts' locks still gave EWOULDBLOCK at the owner, and their unsaved exclusive creates EEXIST and
-  ENOTEMPTY. That lasts until the site returns or is retired.
-- **Cause:** Only the granting site ends a lease.
-- **Fix:** None. Two designs were examined, and neither was built:
-  - EIO for a conflict with an unreachable site's lease ends the wait, but the owner's own files stay unusable, which the guarantees forbid.
-  - The owner can revoke them with a record, at a new cluster version. It must then fence the lease, and so must every other owner, because a
-    [lock file guards other files](lost_lock_file_holder_still_saves.md). The returning site must end that lease before it accepts a save under it.
-- **Test:** `test/cases/scripts/locks_of_lost_site_never_end.py`, which is expected to fail.
+- **Symptom:** 60 s after a site lost power, its mounts' locks still gave EWOULDBLOCK at the owner, so a blocking call hung. Their unsaved exclusive
+  creates gave EEXIST for a missing name, and ENOTEMPTY for an empty directory.
+- **Cause:** Only the granting site ends a lease, and the owner ignored whether that site was reachable.
+- **Fix:** Once the holder's site has been silent for the 30 s after which a dead mount's locks end, a conflict with a reservation gives EIO, and the log names the site.
+- **Tests:** `TestConflictWithAClientOfALostSiteFails`.
+- **Cost:** A new error kind, which earlier mounts also report as EIO.
+- **Open:** The owner still cannot use the lock or the name until that site returns or is retired (G16): the script is expected to fail.
+  Revocation was designed, and not built, because each design allowed a lost update. The owner cannot tell a lost site from one that is cut off, and a
+  [lock file guards other files](lost_lock_file_holder_still_saves.md), those of the holder's own site included.
+  - A fence at every other owner does not stop the holder from saving in its own site's directories.
+  - That site can end the lease once it has been isolated for 30 s, before any owner revokes. Until then it acknowledges changes that no other site has:
+    `mkdir`, `unlink`, and saves under `durability: site` or in offline mode. The next holder would read the older state, and overwrite them after the cut.
+  - Making those changes wait for a second site would fail them, in every cut, on each mount that has any lock or reservation at another owner.

@@ -11,4 +11,4 @@
 - **Rejected.** Treating every lag of 7 s as an outage: the manual promises that overload without any silence costs only time.
   An earlier attempt made the test wait until both sites had detected the cut, which hid the bug. The test is unchanged.
 - **Tests.** The script, `TestBacklogOfACutOfAnyDurationFailsChangesInBoundedTime`, `TestOutageEndsOnlyOnceAForwardedChangeWouldBeTimely`; `TestRepeatedShortCutsFailNoChange` guards the other side.
-- **Cost.** If a site is silent for 1.4 s and has not caught up 7 s after that began, changes that need it fail instead of waiting for up to 30 s. An election or a stall of an overloaded leader counts as such a silence.
+- **Cost.** If a site is silent for 1.4 s and has not caught up 7 s after that began, changes that need it fail instead of waiting for up to 30 s. An election or a stall [no longer counts](overload_after_stall_fails_changes.md) as such a silence.

@@ -686,6 +686,7 @@ type SiteHeartbeat struct {
 	StreamIds          map[uint32][]byte      `protobuf:"bytes,18,rep,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // Each StoredSite.stream_id, by site. Earlier builds neither send nor read it.
 	DiskFull           bool                   `protobuf:"varint,19,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                                                                              // The site cannot import records.
 	DeferredCopyDigest *DeferredCopyDigest    `protobuf:"bytes,25,opt,name=deferred_copy_digest,json=deferredCopyDigest,proto3" json:"deferred_copy_digest,omitempty"`                                               // Of its own stream, outside offline mode.
+	Sequence           uint64                 `protobuf:"varint,35,opt,name=sequence,proto3" json:"sequence,omitempty"`                                                                                              // Counts the heartbeats of the incarnation, from 1. Earlier builds neither send nor read it.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -809,6 +810,13 @@ func (x *SiteHeartbeat) GetDeferredCopyDigest() *DeferredCopyDigest {
 		return x.DeferredCopyDigest
 	}
 	return nil
+}
+
+func (x *SiteHeartbeat) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 // InboundLink describes the heartbeats that arrive from one site, directly or through a relay.
@@ -1327,7 +1335,7 @@ const file_peer_proto_rawDesc = "" +
 	"lastRecord\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"<\n" +
 	"\rStreamSegment\x12+\n" +
-	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"\xd3\x04\n" +
+	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"\xef\x04\n" +
 	"\rSiteHeartbeat\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -1344,7 +1352,8 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"stream_ids\x18\x12 \x03(\v2'.shotfs.v1.SiteHeartbeat.StreamIdsEntryR\tstreamIds\x12\x1b\n" +
 	"\tdisk_full\x18\x13 \x01(\bR\bdiskFull\x12O\n" +
-	"\x14deferred_copy_digest\x18\x19 \x01(\v2\x1d.shotfs.v1.DeferredCopyDigestR\x12deferredCopyDigest\x1a<\n" +
+	"\x14deferred_copy_digest\x18\x19 \x01(\v2\x1d.shotfs.v1.DeferredCopyDigestR\x12deferredCopyDigest\x12\x1a\n" +
+	"\bsequence\x18# \x01(\x04R\bsequence\x1a<\n" +
 	"\x0eStreamIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9f\x01\n" +

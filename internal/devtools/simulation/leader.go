@@ -23,12 +23,14 @@ var startTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 type leader struct {
 	*site
 
-	engine      *protocol.Engine
-	startedAt   time.Duration
-	frozenState *pebble.EventuallyFileOnlySnapshot // What a deposed leader sees. Unlike a plain snapshot, it outlasts an installation.
-	stopped     bool
-	proposals   []proposal // Not committed yet.
-	callbacks   []func()   // Of committed proposals. The state is ahead of them.
+	engine       *protocol.Engine
+	startedAt    time.Duration
+	stepTime     time.Duration                      // Of the latest input.
+	stallEndTime time.Duration                      // Inputs wait until then.
+	frozenState  *pebble.EventuallyFileOnlySnapshot // What a deposed leader sees. Unlike a plain snapshot, it outlasts an installation.
+	stopped      bool
+	proposals    []proposal // Not committed yet.
+	callbacks    []func()   // Of committed proposals. The state is ahead of them.
 }
 
 type proposal struct {
@@ -43,19 +45,21 @@ func (s *site) electLeader() {
 	s.term++
 	elected := &leader{site: s, startedAt: s.now}
 	var previousPeers []*pb.PeerStatus
+	var previousPeersAge time.Duration
 	if s.deposed != nil {
-		previousPeers = s.deposed.engine.GetPeerStatus()
+		previousPeers, previousPeersAge = s.deposed.engine.GetPeerStatus(), s.now-s.deposed.stepTime
 	}
 	var err error
 	elected.engine, err = protocol.NewEngine(protocol.Options{
-		Environment:     elected,
-		Site:            s.id,
-		Node:            fmt.Sprintf("%s-meta-%d", s.getName(), s.term%3),
-		Term:            s.term,
-		Incarnation:     s.random.Uint64(),
-		PreviousPeers:   previousPeers,
-		RecordRetention: s.recordRetention,
-		Logger:          s.logger.With("engine", s.id),
+		Environment:      elected,
+		Site:             s.id,
+		Node:             fmt.Sprintf("%s-meta-%d", s.getName(), s.term%3),
+		Term:             s.term,
+		Incarnation:      s.random.Uint64(),
+		PreviousPeers:    previousPeers,
+		PreviousPeersAge: previousPeersAge,
+		RecordRetention:  s.recordRetention,
+		Logger:           s.logger.With("engine", s.id),
 	})
 	s.checkError(err)
 	if err != nil {
@@ -106,7 +110,10 @@ func (l *leader) stop() {
 
 // stepEngine gives the engine one input.
 func (l *leader) stepEngine(input func()) {
-	if !l.stopped {
+	if l.now < l.stallEndTime {
+		l.scheduleEvent(l.stallEndTime-l.now, func() { l.stepEngine(input) })
+	} else if !l.stopped {
+		l.stepTime = l.now
 		l.engine.SetUptime(l.now - l.startedAt)
 		input()
 		l.checkError(l.engine.Advance(l.now - l.startedAt))

@@ -149,3 +149,34 @@ func TestRenamesIntoOneDirectoryBorrowInParallel(t *testing.T) {
 		require.Equal(t, &pendingRequest{finished: true}, rename)
 	}
 }
+
+func TestConflictWithAClientOfALostSiteFails(t *testing.T) {
+	s := newScenario(t)
+	s.lon.saveFile("lock")
+	empty, file := s.lon.makeDirectory(s.lon.directory, "empty"), s.lon.findInode(newLink(s.lon.directory, "lock")).GetId()
+	newLock := func() *pb.Mutation {
+		return &pb.Mutation{Operation: &pb.Mutation_SetLock{SetLock: &pb.SetLock{Inode: file, Lock: &pb.Lock{Type: pb.LockType_LOCK_TYPE_EXCLUSIVE}}}}
+	}
+	reserved := newLink(empty, "frame")
+	s.runFor(roundTrip)
+	s.van.requireSuccess(newLock())
+	s.van.requireSuccess(&pb.Mutation{Operation: &pb.Mutation_ReserveName{ReserveName: &pb.ReserveName{Link: reserved}}})
+	requireOrdinaryRefusals := func() {
+		result, err := s.mum.executeRequest(newLock())
+		require.NoError(t, err)
+		require.NotNil(t, result.GetConflictingLock())
+		s.mum.requireFailure(core.KindExists, s.mum.newMakeDirectory(reserved))
+		s.mum.requireFailure(core.KindNotEmpty, newRemove(newLink(s.lon.directory, "empty"), true))
+	}
+	heal := s.isolateSite(s.van.site)
+	s.runFor(core.LeaseTimeout - 5*time.Second)
+	requireOrdinaryRefusals()
+	s.runFor(5 * time.Second)
+	for _, blocked := range []*pb.Mutation{s.mum.newMakeDirectory(reserved), newRemove(newLink(s.lon.directory, "empty"), true)} {
+		s.mum.requireFailure(core.KindHolderUnreachable, blocked)
+	}
+	s.mum.requireFailure(core.KindExists, s.mum.newMakeDirectory(newLink(s.lon.directory, "lock")))
+	heal()
+	s.runFor(time.Second)
+	requireOrdinaryRefusals()
+}

@@ -150,6 +150,30 @@ func TestBacklogOfACutOfAnyDurationFailsChangesInBoundedTime(t *testing.T) {
 	}
 }
 
+func TestStallOrElectionOfALaggingSiteFailsNoChange(t *testing.T) {
+	const silence = core.OutageTimeout - 2*time.Second
+	for name, silenceSite := range map[string]func(*site){
+		"stall": func(silent *site) { silent.leader.stallEndTime = silent.now + silence },
+		"election": func(silent *site) {
+			silent.stopLeaders()
+			silent.scheduleEvent(silence, silent.electLeader)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			s.withholdStream(s.lon, s.van)
+			s.lon.createFiles(s.lon.directory, 3)
+			silenceSite(s.van.site)
+			s.runFor(silence + 2*core.OutageTimeout)
+			requests := []*pendingRequest{s.van.startRequest(s.van.newAppend(s.lon.directory)), s.lon.startRequest(s.lon.newAppend(s.van.directory))}
+			s.runFor(2 * time.Second)
+			s.dropsMessage = nil
+			s.runFor(core.OutageTimeout)
+			require.Equal(t, []*pendingRequest{{finished: true}, {finished: true}}, requests)
+		})
+	}
+}
+
 func TestRepeatedShortCutsFailNoChange(t *testing.T) {
 	s := newScenario(t)
 	for range 4 {

@@ -61,6 +61,7 @@ func (p *planner) checkNameIsFree(target entry) error {
 	}
 	for key := range p.scanPrefix(tableReservation.makeLinkPrefix(target.link)) {
 		if getTrailingNumber(key) != p.getLeaseID() {
+			p.blockingLease = getTrailingNumber(key)
 			return newEntryError(core.KindExists, target.link, "is reserved by another client")
 		}
 	}
@@ -250,6 +251,9 @@ func (p *planner) planRemoval(target entry, expectDirectory bool) error {
 	case !node.isDirectory() && expectDirectory:
 		return newEntryError(core.KindNotDirectory, target.link, "is not a directory")
 	case node.isDirectory() && !p.isEmpty(node):
+		if prefix := tableReservation.makeKey(node.id); !p.hasPrefix(tableEntry.makeKey(node.id)) {
+			p.blockingLease = getTrailingNumber(p.findFirstKey(prefix, prefix))
+		}
 		return newEntryError(core.KindNotEmpty, target.link, "is not empty")
 	}
 	p.planRemoveLink(node, target.link)

@@ -20,11 +20,12 @@ type planner struct {
 	// lease is the request's lease, or nil.
 	lease *pb.StoredLease
 
-	required  []Object
-	remainder *pb.Mutation
-	outcome   *pb.RequestOutcome
-	record    *pb.Record
-	backlog   []*pb.StoredBacklogEntry
+	required      []Object
+	blockingLease uint64 // See Result.
+	remainder     *pb.Mutation
+	outcome       *pb.RequestOutcome
+	record        *pb.Record
+	backlog       []*pb.StoredBacklogEntry
 	// localChange is a change to local tables, which needs no record.
 	localChange func(*transaction)
 }
@@ -63,6 +64,7 @@ func (t *transaction) executePlan(plan func(*planner) error) error {
 		t.emitRecord(p.record)
 		t.extendBacklog(p.backlog)
 	}
+	t.result.BlockingLease = core.LeaseID(cmp.Or(p.blockingLease, p.outcome.ConflictingLock.GetLease()))
 	if p.outcome.Error != nil {
 		return core.DecodeError(p.outcome.Error)
 	}

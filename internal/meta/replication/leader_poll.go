@@ -11,6 +11,19 @@ import (
 
 const leaderPollInterval = 500 * time.Millisecond
 
+type polledStatus struct {
+	peers    []*pb.PeerStatus
+	pollTime time.Time
+}
+
+// getPreviousPeers returns nil if no poll has succeeded.
+func (r *Replicator) getPreviousPeers() (peers []*pb.PeerStatus, age time.Duration) {
+	if status := r.leaderStatus.Load(); status != nil {
+		return status.peers, time.Since(status.pollTime)
+	}
+	return nil, 0
+}
+
 // pollLeader keeps the leader's view of the other sites, for the case that this voter succeeds it.
 func (r *Replicator) pollLeader(ctx context.Context) {
 	if !r.options.Group.GetStatus().Voter {
@@ -19,7 +32,7 @@ func (r *Replicator) pollLeader(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, leaderPollInterval)
 	defer cancel()
 	if status, err := r.GetLeaderStatus(ctx); err == nil && len(status.GetPeers()) > 0 {
-		r.leaderStatus.Store(status)
+		r.leaderStatus.Store(&polledStatus{status.GetPeers(), time.Now()})
 	}
 }
 

@@ -54,9 +54,9 @@ type Options struct {
 type Replicator struct {
 	options            Options
 	site               core.SiteID
-	runner             atomic.Pointer[runner]        // Nil unless this node leads.
-	leaderStatus       atomic.Pointer[pb.MetaStatus] // The latest from pollLeader.
-	restorePending     atomic.Bool                   // Options.Restored has not reached the replicated state yet.
+	runner             atomic.Pointer[runner]       // Nil unless this node leads.
+	leaderStatus       atomic.Pointer[polledStatus] // The latest from pollLeader.
+	restorePending     atomic.Bool                  // Options.Restored has not reached the replicated state yet.
 	consent            lossConsent
 	replicatedPosition atomic.Uint64
 

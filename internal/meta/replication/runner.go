@@ -107,18 +107,20 @@ func (r *Replicator) runTerm(ctx context.Context) error {
 	current.peerStatus.Store(new([]*pb.PeerStatus))
 	current.recoveryFailure.Store(new(error))
 	var err error
+	previousPeers, previousPeersAge := r.getPreviousPeers()
 	current.engine, err = protocol.NewEngine(protocol.Options{
-		Environment:     current,
-		Verifier:        current,
-		Archive:         r.archive,
-		Preparer:        current.preparer,
-		Site:            r.site,
-		Node:            r.options.Endpoint.Identity().Name,
-		Term:            r.options.Group.GetStatus().Term,
-		Incarnation:     max(rand.Uint64(), 1),
-		PreviousPeers:   r.leaderStatus.Load().GetPeers(),
-		RecordRetention: recordRetention,
-		Logger:          slog.Default(),
+		Environment:      current,
+		Verifier:         current,
+		Archive:          r.archive,
+		Preparer:         current.preparer,
+		Site:             r.site,
+		Node:             r.options.Endpoint.Identity().Name,
+		Term:             r.options.Group.GetStatus().Term,
+		Incarnation:      max(rand.Uint64(), 1),
+		PreviousPeers:    previousPeers,
+		PreviousPeersAge: previousPeersAge,
+		RecordRetention:  recordRetention,
+		Logger:           slog.Default(),
 	})
 	if err != nil {
 		return err

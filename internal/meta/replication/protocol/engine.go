@@ -67,8 +67,9 @@ type Options struct {
 	RecordRetention time.Duration
 	// PreviousPeers is a recent GetPeerStatus of the previous leader, if known. Without it,
 	// each election would delay the errors of an outage by core.OutageTimeout.
-	PreviousPeers []*pb.PeerStatus
-	Logger        *slog.Logger
+	PreviousPeers    []*pb.PeerStatus
+	PreviousPeersAge time.Duration // It bounds the time for which the site had no leader.
+	Logger           *slog.Logger
 }
 
 // Engine is one site's side of the protocol. Its methods must not be called
@@ -76,14 +77,15 @@ type Options struct {
 type Engine struct {
 	Options
 
-	uptime        time.Duration
-	nextHeartbeat time.Duration
-	state         siteState
-	peers         [core.MaxSiteID + 1]peer
-	knownSites    siteSet // Sites with a heartbeat in peers.
-	queriedSites  siteSet // Configured sites that get heartbeats, although they are no members, so that they answer.
-	tasks         []*task
-	failure       error // A storage error that ends the term.
+	uptime         time.Duration
+	nextHeartbeat  time.Duration
+	heartbeatCount uint64
+	state          siteState
+	peers          [core.MaxSiteID + 1]peer
+	knownSites     siteSet // Sites with a heartbeat in peers.
+	queriedSites   siteSet // Configured sites that get heartbeats, although they are no members, so that they answer.
+	tasks          []*task
+	failure        error // A storage error that ends the term.
 
 	inboxes          [core.MaxSiteID + 1]inbox
 	streams          siteSet       // Streams whose inbox has been used.

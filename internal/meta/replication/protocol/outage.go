@@ -9,6 +9,9 @@ import (
 // An outage of a peer starts with a silence of minOutageSilence, the peer's recovery or full disks, or offline mode at either site.
 // It does not end when messages pass again, but when both sites have caught up, because a forwarded change waits for
 // both backlogs. Once it has lasted for core.OutageTimeout it is known, and a change that needs the peer fails without being sent.
+//
+// Overload must cost only time. So a silence below core.OutageTimeout ends without a catch-up if it
+// turns out that a leader was stalled or was being elected, and not that the links were cut.
 
 const (
 	// minOutageSilence leaves time to route around a failed link.
@@ -35,6 +38,9 @@ type peerOutage struct {
 	// target is what either site had applied when the round began.
 	target        core.Vector
 	isTargetFinal bool
+	// mayBeStall lasts until the peer has been down, or has returned from a silence that its stalls do not explain.
+	mayBeStall                    bool
+	longestSilence, stallDuration time.Duration
 }
 
 func (e *Engine) isServing(site core.SiteID) bool {
@@ -63,16 +69,21 @@ func (e *Engine) updateOutages() {
 		switch outage := &p.outage; {
 		case isDown || isSilent:
 			if outage.hasEnded {
-				*outage = peerOutage{startTime: e.uptime - e.getTimeSinceContact(site)}
+				*outage = peerOutage{startTime: e.uptime - e.getTimeSinceContact(site), mayBeStall: true}
 			}
 			if isDown {
 				outage.downTime = e.uptime
 			}
+			outage.mayBeStall = outage.mayBeStall && e.isServing(site) && e.findOfflineEnd(site) == 0
+			outage.longestSilence = max(outage.longestSilence, e.getTimeSinceContact(site))
 			outage.returnTime, outage.previousRoundDuration, outage.isTargetFinal = e.uptime, 0, false
 		case outage.hasEnded:
+		case outage.mayBeStall && outage.longestSilence-outage.stallDuration < minOutageSilence:
+			outage.hasEnded = true
 		case !outage.isTargetFinal:
 			outage.target, outage.roundStartTime = e.state.applied.Max(p.applied), e.uptime
 			outage.isTargetFinal = p.contactTime-p.roundTrip > outage.returnTime // The first heartbeats predate the return.
+			outage.mayBeStall = outage.mayBeStall && !outage.isTargetFinal
 		case e.countLargerBacklog(p) == 0:
 			duration := e.uptime - outage.roundStartTime
 			outage.hasEnded = duration <= maxLastRoundDuration || outage.previousRoundDuration > 0 && duration >= outage.previousRoundDuration*9/10
@@ -131,6 +142,15 @@ func (e *Engine) newUnreachableError(site core.SiteID) error {
 	}
 	return core.NewOutageError(duration, "sites %s and %s are catching up, with %d and %d records left",
 		name, ownName, countBacklog(p.applied, e.state.applied), countBacklog(e.state.applied, p.applied))
+}
+
+// checkHolderSite fails if lease would have expired by now, had it been lost with its site. Only that site can end it.
+func (e *Engine) checkHolderSite(lease core.LeaseID) error {
+	if site := lease.Site(); site != e.Site && e.getTimeSinceContact(site) >= core.LeaseTimeout {
+		return core.Errorf(core.KindHolderUnreachable, "a client of site %s holds a conflicting lock or reserved name until that site returns or is retired: "+
+			"it has been unreachable from site %s for %v", e.getSiteName(site), e.getSiteName(e.Site), e.getTimeSinceContact(site).Round(time.Second))
+	}
+	return nil
 }
 
 // isIsolated reports whether other sites exist and none can import a new record. This site's own backlog is no obstacle.

@@ -52,6 +52,7 @@ func (e *Engine) restoreContactTimes() {
 		if site, silence := previous.GetSite(), time.Duration(previous.GetSilenceNanoseconds()); int(site) < len(e.peers) {
 			e.peers[site].contactTime, e.peers[site].unansweredCount = -silence, int(silence/heartbeatInterval)
 			e.peers[site].outage.startTime = -max(silence, time.Duration(previous.GetOutageNanoseconds()))
+			e.peers[site].outage.mayBeStall = previous.GetOutageNanoseconds() == 0 && e.PreviousPeersAge < core.OutageTimeout
 		}
 	}
 }
@@ -97,7 +98,9 @@ func (e *Engine) sendHeartbeats() error {
 	if err != nil {
 		return err
 	}
+	e.heartbeatCount++
 	heartbeat := &pb.SiteHeartbeat{
+		Sequence:     e.heartbeatCount,
 		Leader:       e.Node,
 		Term:         e.Term,
 		Uptime:       int64(e.uptime),
@@ -162,6 +165,18 @@ func (e *Engine) isNewHeartbeat(envelope *pb.Envelope) bool {
 	return heartbeat.GetTerm() > p.heartbeat.GetTerm() || !e.hasHeartbeatWithin(source, 2*linkTimeout)
 }
 
+// measureStall returns for how long p has had no leader, or one that sent nothing, between its latest heartbeat and that of envelope.
+func (e *Engine) measureStall(p *peer, envelope *pb.Envelope) time.Duration {
+	heartbeat := envelope.GetHeartbeat()
+	elapsed, sentCount := time.Duration(heartbeat.GetUptime()-p.heartbeat.GetUptime()), heartbeat.GetSequence()-p.heartbeat.GetSequence()
+	if p.heartbeat == nil || heartbeat.GetSequence() == 0 {
+		return 0
+	} else if envelope.GetIncarnation() != p.incarnation {
+		elapsed, sentCount = e.uptime-p.heartbeatTime, heartbeat.GetSequence()
+	}
+	return max(0, elapsed-time.Duration(sentCount)*maxSilencePerHeartbeat)
+}
+
 func (e *Engine) receiveHeartbeat(sender core.SiteID, envelope *pb.Envelope) {
 	if !e.isNewHeartbeat(envelope) {
 		return
@@ -173,6 +188,7 @@ func (e *Engine) receiveHeartbeat(sender core.SiteID, envelope *pb.Envelope) {
 		e.newLeaderSites = e.newLeaderSites.with(source)
 	}
 	e.knownSites = e.knownSites.with(source)
+	p.outage.stallDuration += e.measureStall(p, envelope)
 	p.actsAsMember = parseSiteSet(heartbeat.GetMemberSites()).contains(source)
 	p.incarnation, p.heartbeat, p.heartbeatTime = envelope.GetIncarnation(), heartbeat, e.uptime
 	if link := p.findInboundLink(e.Site); link != nil {

@@ -140,6 +140,9 @@ func (t *task) commitAsOwner(mutation *pb.Mutation) (outcome, error) {
 			return t.retireSite(retirement)
 		}
 		result, err := t.commitCommand(&pb.Command{Step: &pb.Command_Mutation{Mutation: mutation}})
+		if result != nil && result.BlockingLease != 0 && mutation.GetSetLock() == nil {
+			err = cmp.Or(t.checkHolderSite(result.BlockingLease), err)
+		}
 		if err != nil {
 			return outcome{}, err
 		}
