@@ -125,6 +125,7 @@ func (f *File) commitContent(ctx context.Context, attempt *save) pendingsave.Res
 	if f.canMerge() {
 		return f.runMerge(ctx, attempt)
 	}
+	attempt.keepBaseAfterCallerExit(ctx)
 	result := attempt.runMachine(ctx, pendingsave.WaitingCaller)
 	if f.yieldReservation(ctx, result.Err) {
 		attempt.state.Commit.Attributes = f.pendingAttributes

@@ -30,6 +30,7 @@ const (
 type liveState struct {
 	expectsGrowth atomic.Bool
 	isSaved       bool // The content has not changed since an intermediate save.
+	endsWithWrite bool // The latest change was neither an append nor a truncation.
 	appendCount   int  // Since the last compaction.
 }
 
@@ -54,6 +55,14 @@ func (f *File) ListPaths(ctx context.Context) ([]string, error) {
 
 // ExpectGrowth makes writes at the end of the file start a new chunk after each commit, so that they need no volume.
 func (f *File) ExpectGrowth() { f.live.expectsGrowth.Store(true) }
+
+// trackLiveChange precedes each change of the content. An append does not repeat an overwrite that an intermediate save has committed.
+func (f *File) trackLiveChange(change content.Change) {
+	if change.Kind == content.KindAppend && f.live.isSaved {
+		f.content.MarkAppended()
+	}
+	f.live.endsWithWrite = change.Kind != content.KindAppend && change.Kind != content.KindTruncate
+}
 
 // prepareGrowth precedes each change of the content.
 func (f *File) prepareGrowth(change content.Change) {
@@ -107,8 +116,12 @@ func (f *File) saveIntermediateContent(ctx context.Context) error {
 	if err := f.content.CompactSegments(ctx); err != nil {
 		return err
 	}
-	defer f.content.MarkRewritten() // The last close wins, whole, also if it adds nothing.
-	return f.commitIntermediate(ctx)
+	err := f.commitIntermediate(ctx)
+	// An overwriter's last close wins, whole, also if it adds nothing. That of an appender must keep other clients' appends.
+	if err != nil || f.live.endsWithWrite {
+		f.content.MarkRewritten()
+	}
+	return err
 }
 
 func (f *File) saveIntermediateSuffix(ctx context.Context) error {

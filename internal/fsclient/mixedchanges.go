@@ -48,6 +48,7 @@ func (f *File) joinsSuffix(change content.Change) bool {
 
 // applyTrackedChange changes the content, and records the ranges of change.
 func (f *File) applyTrackedChange(ctx context.Context, change content.Change) error {
+	f.trackLiveChange(change)
 	if f.joinsSuffix(change) {
 		f.ranges.isAppending.Store(true)
 		f.content.MarkAppended()

@@ -105,9 +105,9 @@ func (fs *fileSystem) commitDraft(thread uint32, handle *fileHandle, sync func(*
 	fs.mutex.Unlock()
 	err := fs.getFailure(handle)
 	if isDraft && err == nil {
-		err = fs.runUnlessKilled(thread, func() error {
+		err = fs.runUnlessKilled(thread, func(ctx context.Context) error {
 			wasDirty := file.IsDirty()
-			err := sync(file, fs.withLockCheck(thread))
+			err := sync(file, ctx)
 			if err == nil && wasDirty && handle.isTruncating {
 				fs.moveOlderDrafts(handle)
 			}
@@ -173,7 +173,7 @@ func (fs *fileSystem) releaseHandle(handle *fileHandle) {
 		needsSave = handle.isWriter && open.failure == nil && open.hasUnsavedState() && (!open.hasOtherWriter(handle) || handle.isUnsaved(handle.author.storeCount))
 	})
 	if needsSave {
-		err = cmp.Or(open.file.SyncNewChanges(fs.ctx), err)
+		err = cmp.Or(open.file.SyncNewChanges(fsclient.WithoutCaller(fs.ctx)), err)
 	}
 	fs.runLocked(func() {
 		delete(open.handles, handle)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
 
@@ -37,12 +38,12 @@ func (fs *fileSystem) withCallerUnlessSaving(thread uint32, maySave bool) (conte
 }
 
 // runUnlessKilled is withCaller for work that must finish, such as a save. If thread
-// is killed it returns errCallerKilled, and work continues in the background.
-func (fs *fileSystem) runUnlessKilled(thread uint32, work func() error) error {
+// is killed it returns errCallerKilled, and work continues in the background, where it replaces no later save.
+func (fs *fileSystem) runUnlessKilled(thread uint32, work func(context.Context) error) error {
 	ctx, cancel := fs.withCaller(thread)
 	defer cancel()
 	result := make(chan error, 1)
-	go func() { result <- work() }()
+	go func() { result <- work(fsclient.WithCallerExit(fs.withLockCheck(thread), ctx.Done())) }()
 	select {
 	case err := <-result:
 		return err

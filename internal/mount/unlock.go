@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"errors"
 	"math"
 
 	"github.com/tallowmere/shotfs/internal/fsclient"
@@ -34,6 +35,10 @@ func (fs *fileSystem) selectUnlockDrafts(locker *fileHandle, request lockRequest
 			files = append(files, draft.file)
 		}
 		err = cmp.Or(err, fs.getFailure(author))
+	}
+	// Once another holder has saved the draft, dropped changes no longer count as unsaved.
+	if failure := fs.getFailure(locker); errors.Is(failure, errChangesDropped) {
+		err = cmp.Or(err, failure)
 	}
 	return files, err
 }
