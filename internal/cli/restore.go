@@ -38,7 +38,12 @@ func newRestoreCommand() *cobra.Command {
 			if !request.Time.IsZero() && (request.VersionNumber != 0 || request.MaxAge != 0) {
 				return core.Errorf(core.KindInvalid, "--at cannot be combined with --version or --since")
 			}
-			return runWithFileClient(command, arguments[0], request.Time.IsZero(), func(client *fsclient.Client, namespacePath string) error {
+			followsLast := request.Time.IsZero()
+			if followsLast && getMountedCommand(command.Context()) == nil { // A dangling symbolic link is itself restored.
+				_, err := os.Stat(arguments[0])
+				followsLast = !os.IsNotExist(err)
+			}
+			return runWithFileClient(command, arguments[0], followsLast, func(client *fsclient.Client, namespacePath string) error {
 				request.Path = namespacePath
 				return runRestore(command, client, request)
 			})

@@ -12,7 +12,7 @@ import (
 func (fs *fileSystem) Create(_ <-chan struct{}, request *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	input := *request
 	entry := fs.newEntryRequest(&input.InHeader, name, nil)
-	return fs.changeName(nameChange{
+	result := fs.changeName(nameChange{
 		operation: proc.NameOpen, caller: input.Caller, names: entry.listNames(),
 		commitsUnlocked: input.Flags&syscall.O_EXCL != 0 && fs.isRemote(entry.parent),
 		validate: func() fuse.Status {
@@ -23,6 +23,10 @@ func (fs *fileSystem) Create(_ <-chan struct{}, request *fuse.CreateIn, name str
 		},
 		commit: func() (nameResult, fuse.Status) { return fs.createFile(entry, &input) },
 	}, &out.EntryOut, &out.OpenOut)
+	if result.Ok() {
+		fs.clearDenials(input.Pid, input.Flags, entry.parent, name)
+	}
+	return result
 }
 
 func (fs *fileSystem) createFile(request entryRequest, input *fuse.CreateIn) (nameResult, fuse.Status) {

@@ -4,7 +4,11 @@
 package mount
 
 import (
+	"cmp"
+	"maps"
 	"path"
+	"slices"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -41,13 +45,71 @@ func readFileOpenFlags(thread uint32) (flags uint64, isOpening bool) {
 	return flags, isOpening && flags&(unix.O_PATH|unix.O_DIRECTORY) == 0
 }
 
-func (fs *fileSystem) recordDenial(caller fuse.Caller, inode *pb.Inode, access uint32, n *node, name string) {
+// deniedOpen fails its task unless process later opens path with requiredAccess, as `cp -f` and SQLite do.
+type deniedOpen struct {
+	process, requiredAccess uint32
+	path                    string
+}
+
+// recordDenial records an open with flags if caller lacks access to inode.
+func (fs *fileSystem) recordDenial(caller fuse.Caller, flags uint64, inode *pb.Inode, access uint32, n *node, name string) {
 	if fs.getCredentials(caller).HasAccess(inode, access) {
 		return
 	}
-	if tasks := fs.findTasks(caller.Pid); len(tasks) > 0 {
-		fs.recordFailure(tasks, "open", n, name, core.Errorf(core.KindPermission, "permission denied for uid %d", caller.Uid))
+	tasks := fs.findTasks(caller.Pid)
+	if len(tasks) == 0 {
+		return
 	}
+	err := core.Errorf(core.KindPermission, "permission denied for uid %d", caller.Uid)
+	fs.recordFailure(nil, "open", n, name, err)
+	denial := deniedOpen{process: proc.GetProcessID(caller.Pid), requiredAccess: accessByOpenMode[flags&unix.O_ACCMODE]}
+	if flags&(unix.O_ACCMODE|unix.O_TRUNC|unix.O_APPEND) == unix.O_RDWR {
+		denial.requiredAccess = unix.R_OK
+	}
+	fs.runLocked(func() {
+		denial.path = path.Join(n.getPath(), name)
+		failure := &pb.MountFailure{Operation: "open", Path: []byte(denial.path), Message: []byte(err.Error()), Time: time.Now().UnixNano()}
+		for _, t := range tasks {
+			if len(t.failuresByDenial) < maxTaskFailureCount {
+				t.failuresByDenial[denial] = failure
+			} else {
+				t.addFailure(failure)
+			}
+		}
+	})
+}
+
+// clearDenials follows a successful open with flags of n, or of its entry name.
+func (fs *fileSystem) clearDenials(thread, flags uint32, n *node, name string) {
+	var tasks []*task
+	fs.runLocked(func() {
+		for _, t := range fs.tasksByProcess {
+			if len(t.failuresByDenial) > 0 {
+				tasks = append(tasks, t)
+			}
+		}
+	})
+	if len(tasks) == 0 {
+		return
+	}
+	process, access := proc.GetProcessID(thread), accessByOpenMode[uint64(flags&unix.O_ACCMODE)]
+	fs.runLocked(func() {
+		openedPath := path.Join(n.getPath(), name)
+		for _, t := range tasks {
+			for _, grantedAccess := range []uint32{access, access & unix.R_OK, access & unix.W_OK} {
+				delete(t.failuresByDenial, deniedOpen{process, grantedAccess, openedPath})
+			}
+		}
+	})
+}
+
+// addRemainingDenials makes a failure of each denied open that its process did not recover from.
+func (t *task) addRemainingDenials() {
+	compareTimes := func(a, b *pb.MountFailure) int { return cmp.Compare(a.GetTime(), b.GetTime()) }
+	for _, failure := range slices.SortedFunc(maps.Values(t.failuresByDenial), compareTimes) {
+		t.addFailure(failure)
+	}
+	clear(t.failuresByDenial)
 }
 
 func (fs *fileSystem) recordDeniedSearch(caller fuse.Caller, n *node) {
@@ -55,8 +117,8 @@ func (fs *fileSystem) recordDeniedSearch(caller fuse.Caller, n *node) {
 		return
 	}
 	if inode := fs.findRestrictedInode(caller, n.id, unix.X_OK); inode != nil {
-		if _, isOpening := readFileOpenFlags(caller.Pid); isOpening {
-			fs.recordDenial(caller, inode, unix.X_OK, n, "")
+		if flags, isOpening := readFileOpenFlags(caller.Pid); isOpening {
+			fs.recordDenial(caller, flags, inode, unix.X_OK, n, "")
 		}
 	}
 }
@@ -74,7 +136,7 @@ func (fs *fileSystem) recordDeniedOpen(caller fuse.Caller, request entryRequest,
 		return
 	}
 	if flags, isOpening := readFileOpenFlags(caller.Pid); isOpening && flags&unix.O_EXCL == 0 {
-		fs.recordDenial(caller, inode, accessByOpenMode[flags&unix.O_ACCMODE], request.parent, request.name)
+		fs.recordDenial(caller, flags, inode, accessByOpenMode[flags&unix.O_ACCMODE], request.parent, request.name)
 	}
 }
 
@@ -86,6 +148,6 @@ func (fs *fileSystem) recordDeniedCreation(caller fuse.Caller, request entryRequ
 		return
 	}
 	if parent, err := fs.client.Meta().GetInode(fs.ctx, request.parent.inode); err == nil { // The kernel too refreshes it before it refuses.
-		fs.recordDenial(caller, parent, unix.W_OK, request.parent, request.name)
+		fs.recordDenial(caller, unix.O_WRONLY, parent, unix.W_OK, request.parent, request.name)
 	}
 }

@@ -33,6 +33,7 @@ type task struct {
 	process             uint32
 	failures            []*pb.MountFailure // The first for each operation and path.
 	omittedFailureCount uint64
+	failuresByDenial    map[deniedOpen]*pb.MountFailure
 }
 
 func (t *task) addFailure(failure *pb.MountFailure) {
@@ -125,7 +126,7 @@ func (fs *fileSystem) startTask(handle *directoryHandle, process uint32) error {
 	if handle.task != nil {
 		return core.Errorf(core.KindInvalid, "this descriptor already has a task")
 	}
-	handle.task = &task{process: process}
+	handle.task = &task{process: process, failuresByDenial: map[deniedOpen]*pb.MountFailure{}}
 	fs.runLocked(func() { fs.tasksByProcess[process] = handle.task })
 	return nil
 }
@@ -157,6 +158,7 @@ func (fs *fileSystem) finishTask(ctx context.Context, finished *task, response *
 		fs.recordFailure([]*task{finished}, "save", unsaved, "", errStillOpen)
 	}
 	fs.runLocked(func() {
+		finished.addRemainingDenials()
 		response.Failures, response.OmittedFailureCount = finished.failures, finished.omittedFailureCount
 	})
 	return ctx.Err()

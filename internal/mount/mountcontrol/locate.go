@@ -3,6 +3,7 @@ package mountcontrol
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path"
@@ -82,6 +83,19 @@ func Locate(ctx context.Context, localPath string) (*Path, error) {
 		Directory:       target.directory,
 		Remainder:       target.remainder,
 	}, nil
+}
+
+// IsOutsideMounts reports whether localPath leads out of every mount, even into a directory that the caller may not read or search.
+func IsOutsideMounts(ctx context.Context, localPath string) bool {
+	_, err := Locate(ctx, localPath)
+	if denied, isPathError := errors.AsType[*os.PathError](err); isPathError && errors.Is(err, unix.EACCES) {
+		// denied.Path is an unreadable directory, or an entry of one that cannot be searched.
+		var status unix.Statfs_t
+		if unix.Statfs(denied.Path, &status) == nil || unix.Statfs(filepath.Dir(denied.Path), &status) == nil {
+			return status.Type != unix.FUSE_SUPER_MAGIC
+		}
+	}
+	return core.GetKind(err) == core.KindInvalid
 }
 
 // SyncTree returns once the mount shows everything that was saved at or below localPath, at any site, before

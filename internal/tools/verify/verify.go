@@ -152,7 +152,7 @@ func (c *checker) checkEntry(ctx context.Context, path string, info fs.FileInfo,
 
 // followSymlink syncs the symbolic link at path, and returns its target. That is empty if it is outside every mount.
 func (c *checker) followSymlink(ctx context.Context, path string) (targetPath string, isInTree bool, err error) {
-	if _, err := mountcontrol.Locate(ctx, path); core.GetKind(err) == core.KindInvalid {
+	if mountcontrol.IsOutsideMounts(ctx, path) {
 		return "", false, nil
 	}
 	// The sync of the tree covers a link to a regular file beside it, as for a held frame.
@@ -189,7 +189,7 @@ func (c *checker) checkFile(ctx context.Context, path string, info fs.FileInfo, 
 	if err == nil && isRequired && targetPath != "" {
 		err = mountcontrol.CheckSaved(ctx, targetPath)
 	}
-	if err == nil && (isRequired || targetPath != path) {
+	if err == nil && (isRequired || targetPath != path && targetPath != "") {
 		info, err = os.Stat(path) // After CheckSaved, this is the size of a saved version.
 	}
 	switch isMissing := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP); {
