@@ -43,6 +43,8 @@ type repairQueue struct {
 	mutex     sync.Mutex
 	taskByKey map[store.Key]repairTask
 	added     core.Signal
+
+	missedFragments missedFragmentSet
 }
 
 // addCopy schedules the repair of what r could not read. cause has KindCorrupt or KindChunkMissing.
@@ -87,6 +89,9 @@ func (q *repairQueue) listTasks() []repairTask {
 }
 
 func (s *server) runRepairs(ctx context.Context) {
+	var rebuilds sync.WaitGroup // They may wait for another volume's disk, which must not delay these repairs.
+	defer rebuilds.Wait()
+	rebuilds.Go(func() { s.runMissedFragmentRebuilds(ctx) })
 	core.RunPeriodically(ctx, 0, func() {
 		added := s.repairs.added.Next()
 		var repairs errgroup.Group

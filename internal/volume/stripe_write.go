@@ -53,7 +53,7 @@ func recreateFragments(chunk *pb.Chunk, stamp store.Stamp, data []byte, layout s
 }
 
 // storeStripe returns once the fragments of content survive the loss of any one machine, as whole copies do.
-// So the slowest holder delays no save: its fragment follows in the background, or else rebalancing rebuilds it.
+// So the slowest holder delays no save: its fragment follows in the background, or else is rebuilt.
 func (s *server) storeStripe(ctx context.Context, content chunkCopy, layout stripe.Layout) error {
 	holders := s.selectForStoring(content.ID, layout)
 	if slices.Contains(holders, nil) {
@@ -67,6 +67,7 @@ func (s *server) storeStripe(ctx context.Context, content chunkCopy, layout stri
 	detach := context.AfterFunc(ctx, cancel)
 	upload := stripeUpload{holders: holders, results: make(chan error, len(holders)), startTime: time.Now()}
 	var sends sync.WaitGroup
+	sendErrors := make([]error, len(holders))
 	for index, holder := range holders {
 		fragments[index].Buffer = content.Buffer // Fragments share its memory, and a straggler outlives the caller.
 		content.Buffer.Retain()
@@ -74,8 +75,17 @@ func (s *server) storeStripe(ctx context.Context, content chunkCopy, layout stri
 			defer content.Buffer.Release()
 			ctx, cancel := holder.CancelOnSilence(sendContext)
 			defer cancel()
-			upload.results <- s.storeOnVolume(ctx, holder, fragments[index], classDemand)
+			sendErrors[index] = s.storeOnVolume(ctx, holder, fragments[index], classDemand)
+			upload.results <- sendErrors[index]
 		})
+	}
+	recordMissedFragments := func() {
+		sends.Wait()
+		for index, holder := range holders {
+			if sendErrors[index] != nil {
+				s.repairs.missedFragments.addFragment(holding{holder, fragments[index].GetKey()}, content.Info)
+			}
+		}
 	}
 	err = upload.waitForSuccesses(layout.GetRequiredCount() + 1)
 	switch {
@@ -86,11 +96,12 @@ func (s *server) storeStripe(ctx context.Context, content chunkCopy, layout stri
 			defer s.stragglerMemory.Release(int64(content.Length))
 			_ = upload.waitForSuccesses(len(holders))
 			cancel()
-			sends.Wait()
+			recordMissedFragments()
 		}()
 		return nil
 	default:
 		_ = upload.waitForSuccesses(len(holders))
+		go recordMissedFragments()
 	}
 	cancel()
 	return err

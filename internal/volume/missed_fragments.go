@@ -1,0 +1,70 @@
+package volume
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volume/store"
+)
+
+// missedFragmentSet has the fragments that their holders failed to store after the save had enough others.
+// It is not stored, because the restart of this volume starts a rebalancing pass on all of them.
+type missedFragmentSet struct {
+	byTarget sync.Map // From a holding to a missedFragment.
+	count    atomic.Int64
+}
+
+type missedFragment struct {
+	store.Info // Of the whole chunk.
+	saveTime   time.Time
+}
+
+// addFragment leaves a fragment beyond maxRepairCount to the periodic rebalancing.
+func (m *missedFragmentSet) addFragment(target holding, info store.Info) {
+	if m.count.Load() >= maxRepairCount {
+		return
+	}
+	if _, exists := m.byTarget.LoadOrStore(target, missedFragment{info, time.Now()}); !exists {
+		m.count.Add(1)
+	}
+}
+
+func (s *server) runMissedFragmentRebuilds(ctx context.Context) {
+	for core.Sleep(ctx, repairRetryPause) == nil {
+		var rebuilds errgroup.Group
+		rebuilds.SetLimit(maxConcurrentMoves)
+		for target, missed := range maps.Collect(s.repairs.missedFragments.byTarget.Range) {
+			rebuilds.Go(func() error {
+				err := s.rebuildMissedFragment(ctx, target.(holding), missed.(missedFragment))
+				if err == nil {
+					s.repairs.missedFragments.byTarget.Delete(target)
+					s.repairs.missedFragments.count.Add(-1)
+				}
+				return err
+			})
+		}
+		reportPass(ctx, "missed_fragments", rebuilds.Wait())
+	}
+}
+
+// rebuildMissedFragment keeps the writer's stamp, which protects a chunk that is not committed yet. It returns
+// nil also if the chunk is gone, or is left to rebalancing, which alone can choose another holder.
+func (s *server) rebuildMissedFragment(ctx context.Context, target holding, missed missedFragment) error {
+	if target.peer.IsDown() || time.Since(missed.saveTime) > maxSweepPause {
+		return nil
+	}
+	isMissing, err := checkTarget(ctx, target, missed.Info)
+	if isMissing && err == nil {
+		err = s.rebuildFragments(ctx, missed.DescribeChunk(), missed.Stamp, []holding{target})
+	}
+	if core.GetKind(err) == core.KindChunkMissing {
+		return nil
+	}
+	return err
+}
