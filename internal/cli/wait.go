@@ -49,7 +49,9 @@ func runAtStablePath(command *cobra.Command, localPath string, run func() error)
 	ctx, output := command.Context(), command.OutOrStdout()
 	defer command.SetOut(output)
 	for {
-		if err := syncPath(ctx, command, localPath); err != nil {
+		if err := syncPath(ctx, command, localPath); err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			return fmt.Errorf("the sync of %s has not finished within --timeout: %w", localPath, err)
+		} else if err != nil {
 			return err
 		}
 		before, err := mountcontrol.Locate(ctx, localPath)
@@ -132,7 +134,7 @@ func (w *alignmentWaiter) pollAlignment(ctx context.Context, inode uint64) (*pb.
 		remaining = append(remaining, fmt.Sprintf("%s, in fewer than two locations", unprotected))
 	}
 	if len(remaining) == 0 {
-		if remaining, err = w.listPendingAudits(ctx); err != nil {
+		if remaining, err = w.listPendingAudits(ctx, survey); err != nil {
 			return nil, err
 		}
 	}
@@ -151,11 +153,18 @@ func (w *alignmentWaiter) pollAlignment(ctx context.Context, inode uint64) (*pb.
 	return survey, nil
 }
 
-// listPendingAudits describes the reachable sites whose listed copies may not exist.
-func (w *alignmentWaiter) listPendingAudits(ctx context.Context) (audits []string, err error) {
-	status, err := w.client.placement.GetStatus(ctx, &pb.PlacementStatusRequest{AllSites: true, AuditPath: []byte(w.path)})
+// listPendingAudits describes the reachable sites whose copies in survey may not exist.
+func (w *alignmentWaiter) listPendingAudits(ctx context.Context, survey *pb.Survey) (audits []string, err error) {
+	var holders core.LocationSet
+	for location := range survey.GetLocations() {
+		holders = holders.With(core.Location(location))
+	}
+	if holders == 0 {
+		return nil, nil
+	}
+	status, err := w.client.placement.GetStatus(ctx, &pb.PlacementStatusRequest{AllSites: true, AuditPath: []byte(w.path), PeerSites: uint64(holders)})
 	for _, site := range status.GetSites() {
-		if site.GetAuditPending() || site.GetError() != "" {
+		if holders.Contains(core.Location(site.GetSite())) && (site.GetAuditPending() || site.GetError() != "") {
 			audits = append(audits, fmt.Sprintf("audit at %s: %s", w.client.getLocationName(site.GetSite()), cmp.Or(site.GetError(), "in progress")))
 		}
 	}

@@ -90,6 +90,7 @@ type Client struct {
 	clones       *cloneState
 	policy       atomic.Pointer[activePolicy]
 
+	verifications    *verificationCache
 	acknowledgements acknowledgementQueue
 	retrier          sync.WaitGroup // Of retryAutomatically.
 
@@ -127,7 +128,7 @@ func connectWithMetaEndpoint(ctx context.Context, options Options, metaEndpoint 
 		volumes: volumeclient.New(options.Endpoint, options.Site),
 		buffers: content.NewPool(options.CacheDirectory, cmp.Or(options.WriteBufferSize, DefaultWriteBufferSize)),
 	}
-	c.siteWindow = computeSiteWindow(options)
+	c.siteWindow, c.verifications = computeSiteWindow(options), newVerificationCache()
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.meta = metaclient.New(metaEndpoint, options.Site, metaclient.Options{
 		OnDirectoriesChanged: options.OnDirectoriesChanged, OnSiteState: c.applySiteState, GetPurgedRevision: c.getPurgedRevision,

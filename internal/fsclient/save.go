@@ -54,6 +54,8 @@ type save struct {
 	checkLease func(*metaclient.Lease) error
 	// stored is set for a retry. It supplies content, and receives state before each send.
 	stored *failedSave
+	// keepsContent is set for a rewrite of the current version, which confirms the chunks that it reuses without reading them.
+	keepsContent bool
 
 	version         *pb.Version    // The content as last stored.
 	target          content.Target // Of version, without a lease.

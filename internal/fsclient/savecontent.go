@@ -50,8 +50,10 @@ func (s *save) buildVersion(ctx context.Context, lease core.LeaseID) (*pb.Versio
 	var unprotected map[string]bool
 	var confirmation errgroup.Group
 	confirmation.Go(func() (err error) {
-		unprotected, err = s.findUnprotectedChunks(ctx, stored)
-		return err
+		if unprotected, err = s.findUnprotectedChunks(ctx, stored); err != nil {
+			return err
+		}
+		return s.addCorruptChunks(ctx, stored, unprotected)
 	})
 	version, err := s.uploadContent(ctx, lease)
 	if confirmationError := confirmation.Wait(); err == nil {

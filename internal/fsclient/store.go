@@ -33,6 +33,7 @@ type chunkStore struct {
 	firstEarlyObservation atomic.Pointer[observation]
 	// relocatedChunks maps a chunk ID, as a string, to a newer *pb.Chunk than the pinned version has.
 	relocatedChunks sync.Map
+	intactChunks    sync.Map // The set of each core.ChunkID that this store has saved or verified.
 	progress        *core.Progress
 	// inode is a core.InodeID and allowed a core.LocationSet. A commit sets them while reads use them.
 	inode, allowed atomic.Uint64
@@ -79,6 +80,7 @@ func (s *chunkStore) GetTarget(ctx context.Context) (content.Target, error) {
 
 // SaveChunk implements content.Store.
 func (s *chunkStore) SaveChunk(ctx context.Context, target content.Target, chunk *pb.Chunk, data []byte, onProgress func()) (core.LocationSet, error) {
+	defer s.markIntact(chunk) // No commit names the chunk of a failed upload.
 	clone := s.cloneRecentChunk(ctx, target, chunk.GetChecksum(), data)
 	if clone == nil {
 		return s.uploadChunk(ctx, target, chunk, data, onProgress)

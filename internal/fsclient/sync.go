@@ -17,6 +17,9 @@ const outageProbeInterval = 400 * time.Millisecond
 // save_timeout without progress. The client then keeps the bytes as a failed save, which the next
 // Sync retries. Meanwhile the file can be read and written. Such writes belong to the next commit.
 func (f *File) Sync(ctx context.Context) error {
+	if !f.options.Write {
+		return f.WaitForProtection(ctx)
+	}
 	wasDirty := f.IsDirty()
 	if err := f.syncWithSaveTimeout(ctx, true); err != nil || wasDirty {
 		return err

@@ -190,7 +190,7 @@ func (s *save) protectCurrentVersion(ctx context.Context) error {
 
 // protectUnchangedFile is protectCurrentVersion for a sync that commits nothing.
 func (c *Client) protectUnchangedFile(ctx context.Context, inode *pb.Inode) error {
-	if !slices.ContainsFunc(inode.GetVersion().GetChunks(), hasSingleLocation) || c.options.Endpoint.Identity().ReadOnly {
+	if !slices.ContainsFunc(inode.GetVersion().GetChunks(), hasSingleLocation) {
 		return nil
 	}
 	store := newChunkStore(c, func(ctx context.Context) (*observation, error) {
@@ -208,8 +208,10 @@ func (c *Client) protectUnchangedFile(ctx context.Context, inode *pb.Inode) erro
 func (c *Client) sealRewrite(store *chunkStore, inode *pb.Inode) *save {
 	buffer := c.buffers.NewBuffer(store, inode.GetVersion())
 	buffer.MarkRewritten()
-	return c.sealSave(store, buffer, &pb.CommitFile{
+	attempt := c.sealSave(store, buffer, &pb.CommitFile{
 		Inode: inode.GetId(), BaseVersionId: inode.GetVersion().GetId(), Version: &pb.Version{Id: core.NewVersionID()},
 		Attributes: &pb.AttributeChange{ModifyTime: new(inode.GetModifyTime())},
 	})
+	attempt.keepsContent = true
+	return attempt
 }

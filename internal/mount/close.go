@@ -132,7 +132,21 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status 
 			return status
 		}
 	}
-	return fs.commitDraft(input.Pid, handle, (*fsclient.File).Sync)
+	if status := fs.commitDraft(input.Pid, handle, (*fsclient.File).Sync); !status.Ok() {
+		return status
+	}
+	return fs.waitForProtection(input.Pid, handle)
+}
+
+// waitForProtection completes the fsync of a reader that shares no draft.
+func (fs *fileSystem) waitForProtection(thread uint32, reader *fileHandle) fuse.Status {
+	var file *fsclient.File
+	var isDraft bool
+	if fs.runLocked(func() { file, isDraft = reader.open.file, reader.open.isDraft }); isDraft {
+		return fuse.OK
+	}
+	err := fs.runUnlessKilled(thread, file.WaitForProtection)
+	return fs.reportError(thread, "save", reader.open.node, err)
 }
 
 // listLaterWriters returns, for a reader that shares no draft, a handle of each draft of its file. Those handles are not attached.

@@ -8,7 +8,7 @@
   sees no outage, needs a new cluster version, and would fail the appends of older mounts. Chunks that list two reachable locations are not confirmed,
   which would cost a request per chunk in every append; audits cover them. A renamed directory is not searched for files whose rule has ended:
   placement copies them, and `wait` waits for that.
-- **Also:** `fsync` of an unchanged file that is open for writing adds its missing copy. On a read-only descriptor it does not.
+- **Also:** `fsync` of an unchanged file that is open for writing adds its missing copy. On a read-only descriptor it [waits for placement](read_only_fsync_adds_no_location.md).
 - **Test:** `test/cases/scripts/append_after_site_durability_ends_is_lost.py`, `TestSyncProtectsTheChunksThatItKeeps`.
 - **Cost:** Each append reads the file's chunk list inside the site. The first one during an outage of a holder uploads that holder's chunks again and
   adds a version. It fails if an earlier chunk is unreadable.

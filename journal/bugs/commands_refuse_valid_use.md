@@ -11,6 +11,3 @@ Found by testers, who are models. No release had these bugs.
 - **Test.** [commands_refuse_valid_use.py](../../test/cases/scripts/commands_refuse_valid_use.py).
 - **Cost.** Each open takes the mount's mutex once more; not measured. `exec` passes a program that is denied an update in place, reads the file instead and exits with 0.
 - **Not covered.** A task that recovers in another process, or by a rename, still fails.
-
-A fourth report, seen once, has no script and no fix: `wait` failed while an unrelated site was cut off. By reading, `listPendingAudits` counts a
-site's error as a pending audit for as long as placement lists that site as reachable.

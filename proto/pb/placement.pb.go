@@ -988,6 +988,7 @@ type PlacementStatusRequest struct {
 	WithSurvey    bool                   `protobuf:"varint,2,opt,name=with_survey,json=withSurvey,proto3" json:"with_survey,omitempty"` // For administrators.
 	Site          uint32                 `protobuf:"varint,3,opt,name=site,proto3" json:"site,omitempty"`                               // Between sites: the receiver relays the request unless this is its own site or zero.
 	AuditPath     []byte                 `protobuf:"bytes,4,opt,name=audit_path,json=auditPath,proto3" json:"audit_path,omitempty"`     // If set, sites report audit_pending for this tree, and unreachable ones are left out.
+	PeerSites     uint64                 `protobuf:"varint,5,opt,name=peer_sites,json=peerSites,proto3" json:"peer_sites,omitempty"`    // A core.LocationSet. Unless it is zero, all_sites asks no site outside it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1048,6 +1049,13 @@ func (x *PlacementStatusRequest) GetAuditPath() []byte {
 		return x.AuditPath
 	}
 	return nil
+}
+
+func (x *PlacementStatusRequest) GetPeerSites() uint64 {
+	if x != nil {
+		return x.PeerSites
+	}
+	return 0
 }
 
 type PlacementStatus struct {
@@ -1303,8 +1311,9 @@ type PlacementTask struct {
 	Recursive     bool                   `protobuf:"varint,2,opt,name=recursive,proto3" json:"recursive,omitempty"`
 	Patterns      []string               `protobuf:"bytes,3,rep,name=patterns,proto3" json:"patterns,omitempty"` // If present, the walk enters only directories below which one can match.
 	FailureCount  uint32                 `protobuf:"varint,4,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
-	Verify        bool                   `protobuf:"varint,5,opt,name=verify,proto3" json:"verify,omitempty"`                              // For an audit: read each copy, the bucket's too.
-	CheckBucket   bool                   `protobuf:"varint,6,opt,name=check_bucket,json=checkBucket,proto3" json:"check_bucket,omitempty"` // For an audit: also confirm the bucket's objects, at one request each.
+	Verify        bool                   `protobuf:"varint,5,opt,name=verify,proto3" json:"verify,omitempty"`                                 // For an audit: read each copy, the bucket's too.
+	CheckBucket   bool                   `protobuf:"varint,6,opt,name=check_bucket,json=checkBucket,proto3" json:"check_bucket,omitempty"`    // For an audit: also confirm the bucket's objects, at one request each.
+	VerifyBucket  bool                   `protobuf:"varint,7,opt,name=verify_bucket,json=verifyBucket,proto3" json:"verify_bucket,omitempty"` // With check_bucket: read each object whose chunk has only one other location.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1377,6 +1386,13 @@ func (x *PlacementTask) GetVerify() bool {
 func (x *PlacementTask) GetCheckBucket() bool {
 	if x != nil {
 		return x.CheckBucket
+	}
+	return false
+}
+
+func (x *PlacementTask) GetVerifyBucket() bool {
+	if x != nil {
+		return x.VerifyBucket
 	}
 	return false
 }
@@ -1802,14 +1818,16 @@ const file_placement_proto_rawDesc = "" +
 	"\bproblems\x18\x03 \x03(\v2\x16.shotfs.v1.FileProblemR\bproblems\"9\n" +
 	"\vFileProblem\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x89\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa8\x01\n" +
 	"\x16PlacementStatusRequest\x12\x1b\n" +
 	"\tall_sites\x18\x01 \x01(\bR\ballSites\x12\x1f\n" +
 	"\vwith_survey\x18\x02 \x01(\bR\n" +
 	"withSurvey\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\rR\x04site\x12\x1d\n" +
 	"\n" +
-	"audit_path\x18\x04 \x01(\fR\tauditPath\"\xbc\x01\n" +
+	"audit_path\x18\x04 \x01(\fR\tauditPath\x12\x1d\n" +
+	"\n" +
+	"peer_sites\x18\x05 \x01(\x04R\tpeerSites\"\xbc\x01\n" +
 	"\x0fPlacementStatus\x124\n" +
 	"\x05sites\x18\x01 \x03(\v2\x1e.shotfs.v1.SitePlacementStatusR\x05sites\x12)\n" +
 	"\x06survey\x18\x02 \x01(\v2\x11.shotfs.v1.SurveyR\x06survey\x12\x1f\n" +
@@ -1831,14 +1849,15 @@ const file_placement_proto_rawDesc = "" +
 	"\raudit_pending\x18\v \x01(\bR\fauditPending\"<\n" +
 	"\vPrefetchPin\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x19\n" +
-	"\bend_time\x18\x02 \x01(\x03R\aendTime\"\xd8\x01\n" +
+	"\bend_time\x18\x02 \x01(\x03R\aendTime\"\xfd\x01\n" +
 	"\rPlacementTask\x12-\n" +
 	"\x05stack\x18\x01 \x03(\v2\x17.shotfs.v1.WalkPositionR\x05stack\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x1a\n" +
 	"\bpatterns\x18\x03 \x03(\tR\bpatterns\x12#\n" +
 	"\rfailure_count\x18\x04 \x01(\rR\ffailureCount\x12\x16\n" +
 	"\x06verify\x18\x05 \x01(\bR\x06verify\x12!\n" +
-	"\fcheck_bucket\x18\x06 \x01(\bR\vcheckBucket\"\x81\x01\n" +
+	"\fcheck_bucket\x18\x06 \x01(\bR\vcheckBucket\x12#\n" +
+	"\rverify_bucket\x18\a \x01(\bR\fverifyBucket\"\x81\x01\n" +
 	"\fWalkPosition\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1d\n" +
 	"\n" +

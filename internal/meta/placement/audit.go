@@ -75,7 +75,14 @@ func (r *reconciler) listAuditedCopies(task *pb.PlacementTask, files ...*file) (
 // auditFiles replaces those of listAuditedCopies that are lost.
 func (r *reconciler) auditFiles(ctx context.Context, task *pb.PlacementTask, files []*file) error {
 	copies, includesBucket := r.listAuditedCopies(task, files...)
+	var objects []listedCopies
+	if task.GetVerifyBucket() && !task.GetVerify() {
+		objects = extractEssentialObjects(copies)
+	}
 	errorByKey := r.replaceLostCopies(ctx, copies, task.GetVerify())
+	for key, err := range r.replaceLostCopies(ctx, objects, true) {
+		errorByKey[key] = cmp.Or(errorByKey[key], err)
+	}
 	for _, f := range files {
 		id := core.InodeID(f.inode.GetId())
 		r.recordAuditOutcome(task, f, sourceSiteAudit, errorByKey[problemKey{id, sourceSiteAudit}])
@@ -84,6 +91,18 @@ func (r *reconciler) auditFiles(ctx context.Context, task *pb.PlacementTask, fil
 		}
 	}
 	return ctx.Err()
+}
+
+// extractEssentialObjects moves out of copies the bucket's objects without which a chunk would not survive
+// the loss of a site. Volumes scrub their own copies, but nothing else reads these.
+func extractEssentialObjects(copies []listedCopies) (objects []listedCopies) {
+	for index, listed := range copies {
+		if listed.locations.Contains(core.LocationBucket) && !(listed.plan.getKept() &^ bucketSet).SurvivesSiteLoss() {
+			objects = append(objects, listedCopies{listed.file, listed.plan, bucketSet})
+			copies[index].locations &^= bucketSet
+		}
+	}
+	return objects
 }
 
 // replaceLostCopies returns one error for each file with a copy that it could neither confirm nor replace.
@@ -135,6 +154,7 @@ func (r *reconciler) recordAuditOutcome(task *pb.PlacementTask, f *file, source 
 	if err != nil {
 		retry := newDirectoryTask(f.getTaskDirectory())
 		retry.FailureCount, retry.Verify, retry.CheckBucket = task.GetFailureCount()+1, task.GetVerify(), task.GetCheckBucket()
+		retry.VerifyBucket = task.GetVerifyBucket()
 		r.store.scheduleTask(tableAudit, getRetrySecond(task.GetFailureCount()), retry)
 	}
 }

@@ -80,7 +80,7 @@ func (r *reconciler) schedulePeriodicAudit() {
 		return
 	}
 	task := includeDeleted(newTreeTask(core.RootInode, nil))
-	task.CheckBucket = true
+	task.CheckBucket, task.VerifyBucket = true, auditTime != 0 // A start on new meta disks downloads nothing.
 	r.store.scheduleTask(tablePeriodicAudit, roundDueTime(now+int64(auditDelay), now), task)
 	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { checkpoint.AuditTime = now })
 }

@@ -32,7 +32,7 @@ func (s server) GetPlacementStatus(ctx context.Context, request *pb.PlacementSta
 	}
 	response.Sites = append(response.Sites, status)
 	if request.GetAllSites() {
-		response.Sites = append(response.Sites, r.queryPeers(ctx, auditPath)...)
+		response.Sites = append(response.Sites, r.queryPeers(ctx, cmp.Or(core.LocationSet(request.GetPeerSites()), core.AllLocations), auditPath)...)
 	}
 	for _, site := range response.Sites {
 		site.Problems, site.Pins = keepWithinSubtree(site.Problems, subtree), keepWithinSubtree(site.Pins, subtree)
@@ -67,16 +67,16 @@ func (r *reconciler) getSiteStatus() (*pb.SitePlacementStatus, error) {
 	return status, nil
 }
 
-// queryPeers returns the status of every other site, or the error of asking for it.
+// queryPeers returns the status of every other site among candidates, or the error of asking for it.
 // See pb.PlacementStatusRequest for auditPath.
-func (r *reconciler) queryPeers(ctx context.Context, auditPath string) []*pb.SitePlacementStatus {
+func (r *reconciler) queryPeers(ctx context.Context, candidates core.LocationSet, auditPath string) []*pb.SitePlacementStatus {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	locations := r.getTopology().existing
 	if auditPath != "" {
 		locations = r.getTopology().reachable
 	}
-	sites := slices.Collect((locations &^ bucketSet).Without(r.site.Location()).All())
+	sites := slices.Collect((locations & candidates &^ bucketSet).Without(r.site.Location()).All())
 	statuses := make([]*pb.SitePlacementStatus, len(sites))
 	var calls sync.WaitGroup
 	for index, site := range sites {

@@ -187,7 +187,7 @@ func (r *reconciler) setTopology(next topology) {
 func (r *reconciler) watchPeerCapacity(ctx context.Context) error {
 	for core.SleepUntilTick(ctx, capacityPollInterval) == nil {
 		full := core.LocationSet(r.fullPeers.Load())
-		for _, status := range r.queryPeers(ctx, "") {
+		for _, status := range r.queryPeers(ctx, core.AllLocations, "") {
 			if location := core.Location(status.GetSite()); status.GetFull() {
 				full = full.With(location)
 			} else if status.GetError() == "" {

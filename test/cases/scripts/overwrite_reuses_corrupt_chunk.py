@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """B10, G2: the save of a partial overwrite confirms the chunks that it reuses without checksumming them. If the bucket's
 copies have a flipped bit, fsync and close succeed with one intact copy, and the file is lost with its site.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """G2, B10: after a `durability: site` rule is withdrawn, fsync on a read-only descriptor succeeds while the file
 is still at one site, with which it is then lost.
 
