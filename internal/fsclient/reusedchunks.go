@@ -1,5 +1,5 @@
 // A partial overwrite names chunks that earlier saves stored, and promises that they too survive the loss of a site.
-// A listed copy may be corrupt, so two locations checksum each such chunk before the commit.
+// A listed copy may be corrupt, so the sites that hold such a chunk checksum it before the commit.
 
 package fsclient
 
@@ -27,7 +27,7 @@ const (
 	promptCallDivisor = 8
 )
 
-// verificationCache maps the ID of a chunk to the time at which two locations read an intact copy.
+// verificationCache maps the ID of a chunk to the time at which enough of its copies were intact.
 type verificationCache = lru.Cache[core.ChunkID, time.Time]
 
 func newVerificationCache() *verificationCache {
@@ -70,7 +70,7 @@ func (s *save) addCorruptChunks(ctx context.Context, chunks []*pb.Chunk, unprote
 	return nil
 }
 
-// verifyAllChunks is verifyChunks in concurrent calls. They share a link, so their number grows only while each ends promptly.
+// verifyAllChunks is verifyChunks in concurrent calls. They share disks, so their number grows only while each ends promptly.
 func (s *save) verifyAllChunks(ctx context.Context, chunks []*pb.Chunk, isProtected []bool) error {
 	slots := make(chan struct{}, maxVerificationCallCount)
 	slots <- struct{}{}
@@ -109,28 +109,21 @@ func countChunksPerCall(chunks []*pb.Chunk) (count int) {
 	return count
 }
 
-// verifyChunks fills isProtected. Sites read their own disks, so the bucket's copy is downloaded only if they do not suffice.
+// verifyChunks fills isProtected. Sites read their own disks. The bucket's copy counts unread, because only a download could verify it.
 func (s *save) verifyChunks(ctx context.Context, chunks []*pb.Chunk, isProtected []bool) error {
 	defer s.store.RecordProgress()
-	intact, bucket := make([]core.LocationSet, len(chunks)), core.NewLocationSet(core.LocationBucket)
-	for _, candidates := range []core.LocationSet{^bucket, bucket} {
-		var indexes []int
-		var requested []*pb.Chunk
-		for index, chunk := range chunks {
-			if locations := core.GetLocations(chunk) & s.store.observed.objective.Allowed & candidates; locations != 0 && !isProtected[index] {
-				indexes, requested = append(indexes, index), append(requested, volumeclient.DescribeChunk(chunk, locations))
-			}
-		}
-		results, err := s.store.client.volumes.Verify(ctx, requested)
-		if err != nil {
-			return err
-		}
-		for position, index := range indexes {
-			intact[index] |= results[position]
-			if isProtected[index] = s.isProtected(intact[index]); isProtected[index] {
-				s.store.markIntact(chunks[index])
-				s.store.client.verifications.Add(core.ChunkID(chunks[index].GetId()), time.Now())
-			}
+	bucket, requested := core.NewLocationSet(core.LocationBucket), make([]*pb.Chunk, len(chunks))
+	for index, chunk := range chunks {
+		requested[index] = volumeclient.DescribeChunk(chunk, core.GetLocations(chunk)&^bucket)
+	}
+	results, err := s.store.client.volumes.Verify(ctx, requested)
+	if err != nil {
+		return err
+	}
+	for index, chunk := range chunks {
+		if isProtected[index] = s.isProtected(results[index] | core.GetLocations(chunk)&bucket); isProtected[index] {
+			s.store.markIntact(chunk)
+			s.store.client.verifications.Add(core.ChunkID(chunk.GetId()), time.Now())
 		}
 	}
 	return nil

@@ -7,9 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
-	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
@@ -173,9 +171,6 @@ func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksR
 func (s *server) checkObject(ctx context.Context, chunk *pb.Chunk, verify bool) error {
 	if err := s.network.bucket.CheckChunk(ctx, chunk); err != nil || !verify {
 		return err
-	}
-	if role := transport.GetPeerIdentity(ctx).Role; role == config.RoleMount || role == config.RoleAdmin { // A save waits for the result.
-		return s.verifyObject(ctx, chunk, classDemand)
 	}
 	return s.verifyObject(ctx, chunk, classRepair)
 }
