@@ -60,6 +60,11 @@ func (fs *fileSystem) GetLk(_ <-chan struct{}, input *fuse.LkIn, out *fuse.LkOut
 }
 
 func (fs *fileSystem) SetLk(_ <-chan struct{}, input *fuse.LkIn) fuse.Status {
+	return fs.requestLock(input, false)
+}
+
+// requestLock makes one attempt. If isBlocking, a conflict that no wait would end gives EIO instead of EAGAIN.
+func (fs *fileSystem) requestLock(input *fuse.LkIn, isBlocking bool) fuse.Status {
 	handle, _ := fs.getFileHandle(input.Fh)
 	n, lock := handle.open.node, convertLock(input)
 	closed := fs.listClosedLockers(input.Pid, handle, getLockHolder(lock))
@@ -76,6 +81,9 @@ func (fs *fileSystem) SetLk(_ <-chan struct{}, input *fuse.LkIn) fuse.Status {
 		fs.handleChanged.Broadcast()
 		err = fs.setLock(fs.withLockCheck(input.Pid), handle, lock)
 	}
+	if !isBlocking && core.GetKind(err) == core.KindHolderUnreachable {
+		return fuse.EAGAIN
+	}
 	if errors.Is(err, errVersionInUse) {
 		fs.reportError(input.Pid, "lock", n, err)
 		return statusStale
@@ -85,7 +93,7 @@ func (fs *fileSystem) SetLk(_ <-chan struct{}, input *fuse.LkIn) fuse.Status {
 
 func (fs *fileSystem) SetLkw(interrupted <-chan struct{}, input *fuse.LkIn) fuse.Status {
 	for interval := minLockPollInterval; ; interval = min(2*interval, maxLockPollInterval) {
-		if status := fs.SetLk(interrupted, input); status != fuse.EAGAIN {
+		if status := fs.requestLock(input, true); status != fuse.EAGAIN {
 			return status
 		}
 		select {

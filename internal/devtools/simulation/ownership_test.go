@@ -172,7 +172,7 @@ func TestConflictWithAClientOfALostSiteFails(t *testing.T) {
 	s.runFor(core.LeaseTimeout - 5*time.Second)
 	requireOrdinaryRefusals()
 	s.runFor(5 * time.Second)
-	for _, blocked := range []*pb.Mutation{s.mum.newMakeDirectory(reserved), newRemove(newLink(s.lon.directory, "empty"), true)} {
+	for _, blocked := range []*pb.Mutation{newLock(), s.mum.newMakeDirectory(reserved), newRemove(newLink(s.lon.directory, "empty"), true)} {
 		s.mum.requireFailure(core.KindHolderUnreachable, blocked)
 	}
 	s.mum.requireFailure(core.KindExists, s.mum.newMakeDirectory(newLink(s.lon.directory, "lock")))

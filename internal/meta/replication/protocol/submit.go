@@ -140,7 +140,7 @@ func (t *task) commitAsOwner(mutation *pb.Mutation) (outcome, error) {
 			return t.retireSite(retirement)
 		}
 		result, err := t.commitCommand(&pb.Command{Step: &pb.Command_Mutation{Mutation: mutation}})
-		if result != nil && result.BlockingLease != 0 && mutation.GetSetLock() == nil {
+		if result != nil && result.BlockingLease != 0 && !mutation.GetSetLock().GetTest() {
 			err = cmp.Or(t.checkHolderSite(result.BlockingLease), err)
 		}
 		if err != nil {
