@@ -1,10 +1,12 @@
-# A leader that was starved of CPU delayed every publish
+# A leader that was starved of CPU delayed every publish (partly open)
 
 - **Found by** the [run on a thousand machines](../thousand-machines.md). A model wrote the script.
 - **Symptom.** With a leader that ran for 10 ms in every 610, the longest publish took 8.5 s (B3, G5).
 - **Cause.** Each stall was shorter than the election timeout, which late messages had raised. Leadership moved only for a disk or a WAN route.
 - **Fix.** Each meta node measures the share of its ticks that it runs. A leader below 45% passes its role to a voter with at least 60%, and twice its own.
   One stall of any length is not enough. A node that has handed over is no successor for a minute, so a load that starves every leader moves the role at
-  most once per voter in that time. The longest publish then took 0.6 to 1.0 s in three runs.
-- **Tests.** The script, whose arguments select the other slow and dead nodes, and `TestTickMeter`.
+  most once per voter in that time. The longest publish then took 0.6 to 3.5 s in 14 runs.
+- **Tests.** `starved_leader_keeps_its_role.py` and `TestTickMeter`.
 - **Cost.** A field of the Raft health message. A node of an earlier release does not send it, and is no successor.
+- **Open.** In three other runs, side by side at a load average of up to 730 on 32 cores, it took 12 to 16 s. The cause was not traced; probably no voter had the CPU to take over.
+  So the script of this name stays marked as expected to fail, although it passes on a machine with spare CPU. Its arguments select other slow and dead nodes, which were not run again.

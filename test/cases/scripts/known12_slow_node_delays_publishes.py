@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail.
 """B3, G5, G16: with one slow, stalled or erased node at lon, a publish takes over 5 s or fails.
 
 Arguments select the faults; see FAULTS. The default makes three attempts, because an election can end the starvation.
