@@ -99,7 +99,8 @@ type Client struct {
 
 	purgeMutex     sync.Mutex // Held while the cache is purged.
 	purgedRevision atomic.Uint64
-	discards       sync.Map // The set of the context.Context of each running discardChunks.
+	purgeIndex     atomic.Uint64 // The Raft index as of which open files were last checked for exclusions.
+	discards       sync.Map      // The set of the context.Context of each running discardChunks.
 
 	// lifetime bounds background work: read-ahead, discards and delayed unlocks.
 	lifetime context.Context

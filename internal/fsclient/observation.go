@@ -78,5 +78,11 @@ func (c *Client) readTargetByInode(ctx context.Context, id core.InodeID, link Li
 		return nil, core.Errorf(core.KindNotFound, "%q was deleted", link.Name)
 	}
 	objective, err := c.evaluatePolicy(paths, size)
+	if answers[1].GetHasHiddenPaths() {
+		objective.Allowed &= core.LocationSet(answers[1].GetAllowedLocations())
+		objective.Confined, objective.PlaceOn = objective.Allowed != core.AllLocations, objective.PlaceOn&objective.Allowed
+		objective.SiteDurability = objective.SiteDurability && answers[1].GetHasSiteDurability()
+		objective.MayDeferOffSiteCopy = c.mayDeferOffSiteCopy(objective)
+	}
 	return &observation{current: current, path: paths[0], otherPaths: paths[1:], objective: objective}, err
 }

@@ -49,7 +49,7 @@ func (c *Client) Open(ctx context.Context, entry *Entry, options OpenOptions) (*
 	file := c.newFile(entry.Link, options)
 	file.adoptVersion(entry)
 	file.isUnlinked = entry.Inode.GetLinkCount() == 0 // Its name may be another file's by now.
-	if err := c.checkResidency(entry.allowed, entry.Link.Name); err != nil {
+	if err := c.checkPinnedResidency(ctx, entry); err != nil {
 		file.releaseResources()
 		return nil, err
 	}

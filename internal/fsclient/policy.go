@@ -38,9 +38,14 @@ func (c *Client) getPolicy() (*policy.Policy, error) {
 func (c *Client) evaluatePolicy(paths []string, size int64) (policy.Objective, error) {
 	rules, err := c.getPolicy()
 	now := time.Now().UnixNano()
-	objective, active := rules.EvaluateLinks(paths, policy.Attributes{Size: uint64(size), ModifyTime: now}, now), c.policy.Load()
-	objective.MayDeferOffSiteCopy = active != nil && active.isOffline && !objective.SiteDurability
+	objective := rules.EvaluateLinks(paths, policy.Attributes{Size: uint64(size), ModifyTime: now}, now)
+	objective.MayDeferOffSiteCopy = c.mayDeferOffSiteCopy(objective)
 	return objective, err
+}
+
+func (c *Client) mayDeferOffSiteCopy(objective policy.Objective) bool {
+	active := c.policy.Load()
+	return active != nil && active.isOffline && !objective.SiteDurability
 }
 
 // IsLivePath reports whether the policy, as of the last barrier, makes the file at path live. It does no I/O.

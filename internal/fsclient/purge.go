@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/policy"
+	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -46,12 +47,13 @@ func (c *Client) purgeCaches(ctx context.Context) bool {
 
 // mayHoldExcludedFiles reports whether a residency rule excludes an open file or a failed save from this site.
 func (c *Client) mayHoldExcludedFiles(ctx context.Context) bool {
-	barrierErr := c.Barrier(ctx)
+	_, index, barrierErr := c.meta.Query(ctx)
 	rules, err := c.getPolicy()
 	location := c.options.Site.Location()
 	if err := errors.Join(barrierErr, err); err != nil || !rules.Excludes(location) {
 		return err != nil
 	}
+	c.purgeIndex.Store(index)
 	isExcluded := func(path string) bool {
 		return !rules.Evaluate(path, policy.Attributes{}, 0).Allowed.Contains(location)
 	}
@@ -76,6 +78,17 @@ func (c *Client) mayHoldExcludedFiles(ctx context.Context) bool {
 		paths, err := c.meta.GetPaths(ctx, link.Parent)
 		return (err != nil && !core.IsNotFound(err)) || slices.ContainsFunc(paths, func(parent string) bool { return isExcluded(path.Join(parent, link.Name)) })
 	})
+}
+
+// checkPinnedResidency is checkResidency for an entry that has just been pinned. A purge may have missed that pin.
+func (c *Client) checkPinnedResidency(ctx context.Context, entry *Entry) (err error) {
+	if entry.index < c.purgeIndex.Load() {
+		entry, err = c.queryEntry(ctx, entry.Link, setChunkListing(metaclient.NewInodeQuery(entry.ID()), false))
+	}
+	if err != nil {
+		return err
+	}
+	return c.checkResidency(entry.allowed, entry.Link.Name)
 }
 
 // mayHaveForbiddenUploads reports whether a draft has uploaded chunks under a laxer

@@ -108,6 +108,12 @@ func (e queryExecutor) listPaths(inode uint64) (*pb.Answer, error) {
 			answer.Paths = append(answer.Paths, []byte(path))
 		}
 	}
+	if err != nil || len(answer.Paths) == len(paths) {
+		return answer, err
+	}
+	// The caller has neither the other names nor their rules.
+	objective, err := e.view.GetObjective(core.InodeID(inode), 0)
+	answer.HasHiddenPaths, answer.AllowedLocations, answer.HasSiteDurability = true, uint64(objective.Allowed), objective.SiteDurability
 	return answer, err
 }
 

@@ -7,4 +7,5 @@
 - **Test:** `test/cases/scripts/residency_open_descriptor_fetches_after_enforced.py`.
 - **Cost:** `wait` blocks until the close. Each policy revision costs a client three barriers and, where a rule excludes its site, a query per open
   file.
-- **Not covered:** An open whose lookup preceded the rule, and that completes only after the purge (by reading).
+- **A second case:** An open whose lookup preceded the rule could complete after the purge. It now asks again:
+  `TestOpenThatOverlapsAPurgeObeysTheNewRule`.

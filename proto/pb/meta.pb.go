@@ -892,12 +892,14 @@ type Answer struct {
 	Versions    []*Version             `protobuf:"bytes,5,rep,name=versions,proto3" json:"versions,omitempty"`
 	Paths       [][]byte               `protobuf:"bytes,6,rep,name=paths,proto3" json:"paths,omitempty"`
 	// For a regular file in inode, or at the end of a ResolveQuery: the
-	// core.LocationSet that residency rules allow.
-	AllowedLocations uint64           `protobuf:"varint,7,opt,name=allowed_locations,json=allowedLocations,proto3" json:"allowed_locations,omitempty"`
-	NameHistory      *NameHistory     `protobuf:"bytes,20,opt,name=name_history,json=nameHistory,proto3" json:"name_history,omitempty"`
-	PastStatus       *PastInodeStatus `protobuf:"bytes,21,opt,name=past_status,json=pastStatus,proto3" json:"past_status,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// core.LocationSet that residency rules allow. Also set if has_hidden_paths is.
+	AllowedLocations  uint64           `protobuf:"varint,7,opt,name=allowed_locations,json=allowedLocations,proto3" json:"allowed_locations,omitempty"`
+	HasHiddenPaths    bool             `protobuf:"varint,30,opt,name=has_hidden_paths,json=hasHiddenPaths,proto3" json:"has_hidden_paths,omitempty"`          // The file of get_paths also has a name outside the caller's subtree.
+	HasSiteDurability bool             `protobuf:"varint,31,opt,name=has_site_durability,json=hasSiteDurability,proto3" json:"has_site_durability,omitempty"` // With has_hidden_paths: `durability: site` holds for every name.
+	NameHistory       *NameHistory     `protobuf:"bytes,20,opt,name=name_history,json=nameHistory,proto3" json:"name_history,omitempty"`
+	PastStatus        *PastInodeStatus `protobuf:"bytes,21,opt,name=past_status,json=pastStatus,proto3" json:"past_status,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -977,6 +979,20 @@ func (x *Answer) GetAllowedLocations() uint64 {
 		return x.AllowedLocations
 	}
 	return 0
+}
+
+func (x *Answer) GetHasHiddenPaths() bool {
+	if x != nil {
+		return x.HasHiddenPaths
+	}
+	return false
+}
+
+func (x *Answer) GetHasSiteDurability() bool {
+	if x != nil {
+		return x.HasSiteDurability
+	}
+	return false
 }
 
 func (x *Answer) GetNameHistory() *NameHistory {
@@ -2294,7 +2310,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05names\x18\x02 \x03(\fR\x05names\"L\n" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12&\n" +
-	"\x05inode\x18\x02 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\"\x9b\x03\n" +
+	"\x05inode\x18\x02 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\"\xf5\x03\n" +
 	"\x06Answer\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12&\n" +
 	"\x05inode\x18\x02 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\x123\n" +
@@ -2302,7 +2318,9 @@ const file_meta_proto_rawDesc = "" +
 	"\fmore_entries\x18\x04 \x01(\bR\vmoreEntries\x12.\n" +
 	"\bversions\x18\x05 \x03(\v2\x12.shotfs.v1.VersionR\bversions\x12\x14\n" +
 	"\x05paths\x18\x06 \x03(\fR\x05paths\x12+\n" +
-	"\x11allowed_locations\x18\a \x01(\x04R\x10allowedLocations\x129\n" +
+	"\x11allowed_locations\x18\a \x01(\x04R\x10allowedLocations\x12(\n" +
+	"\x10has_hidden_paths\x18\x1e \x01(\bR\x0ehasHiddenPaths\x12.\n" +
+	"\x13has_site_durability\x18\x1f \x01(\bR\x11hasSiteDurability\x129\n" +
 	"\fname_history\x18\x14 \x01(\v2\x16.shotfs.v1.NameHistoryR\vnameHistory\x12;\n" +
 	"\vpast_status\x18\x15 \x01(\v2\x1a.shotfs.v1.PastInodeStatusR\n" +
 	"pastStatus\"\x8b\x02\n" +
