@@ -174,7 +174,8 @@ func (f *File) Truncate(size int64) (err error) {
 }
 
 // Sync commits the writes so far as one version. Once it returns nil, that version
-// survives the loss of any machine or site. After an outage has failed it, Sync or Close tries again.
+// survives the loss of any machine or, except under `durability: site` and in offline mode, any site.
+// After an outage has failed it, Sync or Close tries again.
 func (f *File) Sync() (err error) {
 	defer wrapPathError(&err, "sync", f.name)
 	return f.commitWrites()

@@ -103,7 +103,8 @@ func (c *Client) Remove(ctx context.Context, name string) (err error) {
 }
 
 // Rename moves a file or a directory, atomically across sites, replacing newName
-// if it exists. Once it returns nil, the change survives the loss of any site.
+// if it exists. Once it returns nil, the change survives the loss of any site,
+// except under `durability: site` and in offline mode.
 func (c *Client) Rename(ctx context.Context, oldName, newName string) (err error) {
 	defer wrapPathError(&err, "rename", oldName)
 	source, err := c.inodes.ResolveName(ctx, oldName, false)

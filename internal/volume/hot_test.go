@@ -47,8 +47,9 @@ func (c *testCluster) startMountCache(volumeBytes *atomic.Int64) *chunkcache.Cac
 	return cache
 }
 
+// The tests of this file run alone. Other tests stall the process, and a stall of 0.5 s rightly sends a read to a second source.
+
 func TestMountsShareAHotChunk(t *testing.T) {
-	t.Parallel()
 	const mountCount = 24
 	// The emulator relays only to configured nodes.
 	c := startCluster(t, clusterOptions{siteCount: 2, volumeCount: 1, edit: func(cluster *config.Cluster) { cluster.Proxy = nil }})
@@ -72,7 +73,6 @@ func TestMountsShareAHotChunk(t *testing.T) {
 }
 
 func TestLosingThePrimaryOfAHotChunkRepeatsNoTransfer(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t, clusterOptions{siteCount: 2, volumeCount: 3})
 	hot, cold := c.saveChunk(core.MaxChunkSize), c.saveChunk(frameSize)
 	for range tracker.HotClientCount {

@@ -112,8 +112,8 @@ func TestReadOutlivesAJoinedFetchWithStaleLocations(t *testing.T) {
 	require.NoError(t, c.checkRead(mtl, chunk))
 }
 
+// It runs alone: other tests stall the process, and a stall does not count as a peer's silence.
 func TestMetadataWithoutChunks(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t, clusterOptions{siteCount: 2, volumeCount: 1, withBucket: true})
 	cached, cold := c.saveChunk(frameSize), c.saveChunk(frameSize, core.LocationBucket)
 	require.NoError(t, c.checkRead(mtl, cached))

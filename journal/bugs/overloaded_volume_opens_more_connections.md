@@ -10,4 +10,6 @@
 - **Tests.** `TestPoolDoesNotGrowWhileItsHandshakesArePending`, `TestOverloadDoesNotRaiseTheMinimumRoundTrip`.
 - **Cost.** A pool of 128 connections takes six heartbeats to fill after a start, and up to ten minutes to follow a longer route.
 - **Not shown:** that this caused the failures of `TestMetadataWithoutChunks` (10.1 s against 9 s). 32 repetitions of its reads took 7.0 to 7.6 s before the fix.
-  On four busy cores the package still fails tests that count bytes, so `make test` no longer runs other packages beside it. No test was changed.
+- **Changed tests.** `TestLosingThePrimaryOfAHotChunkRepeatsNoTransfer` still failed beside seven other tests in its process, and passed 24 of 24 runs alone.
+  By reading, a stall of 0.5 s hedges its read to the volume whose cache it expects to be empty. It, `TestMountsShareAHotChunk` and `TestMetadataWithoutChunks`
+  now run alone, with the same assertions and bounds, and `make test` runs no other package beside this one.
