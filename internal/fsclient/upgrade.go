@@ -210,7 +210,7 @@ func (c *Client) sealRewrite(store *chunkStore, inode *pb.Inode) *save {
 	buffer.MarkRewritten()
 	attempt := c.sealSave(store, buffer, &pb.CommitFile{
 		Inode: inode.GetId(), BaseVersionId: inode.GetVersion().GetId(), Version: &pb.Version{Id: core.NewVersionID()},
-		Attributes: &pb.AttributeChange{ModifyTime: new(inode.GetModifyTime())},
+		Attributes: &pb.AttributeChange{ModifyTime: new(inode.GetModifyTime())}, KeepsModifyTime: c.meta.GetClusterVersion() >= core.ClusterVersion4,
 	})
 	attempt.keepsContent = true
 	return attempt

@@ -13,5 +13,5 @@
 - **Cost:** Each append reads the file's chunk list inside the site. The first one during an outage of a holder uploads that holder's chunks again and
   adds a version. It fails if an earlier chunk is unreadable.
 - **Review:** A tester, a model, measured 10.6 s instead of 0.28 s for 5 bytes appended to 100 MiB while a holder was down. By reading, the rewrite
-  could conflict without end with an older mount that keeps appending; it now fails the save after eight conflicts, which no test covers. Also by
-  reading, and not fixed: the rewrite restores the modification time that it started with, so it can undo a concurrent `utime`.
+  could conflict without end with an older mount that keeps appending; it now fails the save after eight conflicts, which no test covers. The
+  rewrite also [undid a concurrent `utime`](rewrite_undoes_concurrent_utime.md).

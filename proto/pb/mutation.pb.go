@@ -847,8 +847,10 @@ type CommitFile struct {
 	// The content does not depend on base_version_id, and a caller waits. The owner may then also replace
 	// the versions of saves that began before the base version was committed. Unset below cluster version 4.
 	ReplacesConcurrentSaves bool `protobuf:"varint,35,opt,name=replaces_concurrent_saves,json=replacesConcurrentSaves,proto3" json:"replaces_concurrent_saves,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The version has the bytes of its base, so the file keeps its modification time and attributes is ignored. Unset below cluster version 4.
+	KeepsModifyTime bool `protobuf:"varint,36,opt,name=keeps_modify_time,json=keepsModifyTime,proto3" json:"keeps_modify_time,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommitFile) Reset() {
@@ -968,6 +970,13 @@ func (x *CommitFile) GetWriter() *Writer {
 func (x *CommitFile) GetReplacesConcurrentSaves() bool {
 	if x != nil {
 		return x.ReplacesConcurrentSaves
+	}
+	return false
+}
+
+func (x *CommitFile) GetKeepsModifyTime() bool {
+	if x != nil {
+		return x.KeepsModifyTime
 	}
 	return false
 }
@@ -3051,7 +3060,7 @@ const file_mutation_proto_rawDesc = "" +
 	"\x10conflicting_lock\x18\x04 \x01(\v2\x0f.shotfs.v1.LockR\x0fconflictingLock\x12'\n" +
 	"\x0fpolicy_revision\x18\x05 \x01(\x04R\x0epolicyRevision\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x18\n" +
-	"\adurable\x18\a \x01(\bR\adurable\"\xa9\x05\n" +
+	"\adurable\x18\a \x01(\bR\adurable\"\xd5\x05\n" +
 	"\n" +
 	"CommitFile\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12#\n" +
@@ -3068,7 +3077,8 @@ const file_mutation_proto_rawDesc = "" +
 	"\x0fretry_condition\x18\x13 \x01(\v2\x19.shotfs.v1.RetryConditionR\x0eretryCondition\x12@\n" +
 	"\x12acknowledged_saves\x18\x14 \x03(\v2\x11.shotfs.v1.SaveIdR\x11acknowledgedSaves\x12)\n" +
 	"\x06writer\x18\x1c \x01(\v2\x11.shotfs.v1.WriterR\x06writer\x12:\n" +
-	"\x19replaces_concurrent_saves\x18# \x01(\bR\x17replacesConcurrentSaves\"\x85\x01\n" +
+	"\x19replaces_concurrent_saves\x18# \x01(\bR\x17replacesConcurrentSaves\x12*\n" +
+	"\x11keeps_modify_time\x18$ \x01(\bR\x0fkeepsModifyTime\"\x85\x01\n" +
 	"\x06Writer\x128\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x16.shotfs.v1.CredentialsR\vcredentials\x12\x16\n" +
 	"\x06access\x18\x02 \x01(\rR\x06access\x12)\n" +

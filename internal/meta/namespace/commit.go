@@ -37,6 +37,9 @@ func (p *planner) planCommitFile(request *pb.CommitFile) error {
 	if node == nil {
 		return p.planFirstCommit(request)
 	}
+	if request.KeepsModifyTime && p.hasClusterVersion(core.ClusterVersion4) {
+		attributes = &pb.AttributeChange{ModifyTime: new(node.ModifyTime)}
+	}
 	p.outcome.Inode, p.outcome.VersionNumber = node.id, node.VersionNumber
 	if request.Mode == pb.CommitMode_COMMIT_MODE_APPEND {
 		err = p.planAppend(node, target.link, request.Version)
