@@ -36,7 +36,15 @@ def run_program():
     os.execv(sys.executable, [sys.executable, "-S", *sys.argv])
 
 
+def load_record_calls():
+    sys.dont_write_bytecode = True
+    import record_calls  # Its modules load slowly.
+
+    CALLS.update(record_calls.CALLS)
+
+
 CALLS = {
+    "load": load_record_calls,
     "open": lambda path, flags: os.open(path, int(flags), 0o644),
     "write": lambda descriptor, offset, text: os.pwrite(int(descriptor), text.encode(), int(offset)),
     "dup": lambda descriptor: os.dup(int(descriptor)),

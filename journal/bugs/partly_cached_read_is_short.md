@@ -1,0 +1,8 @@
+# A partly cached read is short at a cut-off site (open)
+
+- **Found by:** a tester, a model, as a lead. A developer, a model, reproduced it.
+- **Symptom:** `pread` returns the first bytes of its range, which are right, although the file goes on. The next read gives EIO.
+- **Cause:** The kernel returns the bytes that it has copied when a later page fails, and drops the error.
+- **Why no fix is possible:** It copies cached pages before the mount has any request. Without the page cache it splits a call into requests of 1 MiB,
+  and also returns what the earlier ones gave.
+- **Test:** `test/cases/scripts/partly_cached_read_is_short.py`, expected to fail.
