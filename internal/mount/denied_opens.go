@@ -8,6 +8,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -23,8 +24,8 @@ const bytecodeDirectoryName = "__pycache__"
 
 var accessByOpenMode = map[uint64]uint32{unix.O_RDONLY: unix.R_OK, unix.O_WRONLY: unix.W_OK, unix.O_RDWR: unix.R_OK | unix.W_OK}
 
-// findRestrictedInode returns the attributes of the node nodeID if caller may be in a task and may lack access to it. It reads nothing from /proc.
-func (fs *fileSystem) findRestrictedInode(caller fuse.Caller, nodeID uint64, access uint32) (inode *pb.Inode) {
+// findInodeForTask returns the attributes of the node nodeID if caller may be in a task and is subject to permissions.
+func (fs *fileSystem) findInodeForTask(caller fuse.Caller, nodeID uint64) (inode *pb.Inode) {
 	if caller.Uid == 0 {
 		return nil
 	}
@@ -33,6 +34,12 @@ func (fs *fileSystem) findRestrictedInode(caller fuse.Caller, nodeID uint64, acc
 			inode = n.attributes
 		}
 	})
+	return inode
+}
+
+// findRestrictedInode returns the attributes of the node nodeID if caller may be in a task and may lack access to it. It reads nothing from /proc.
+func (fs *fileSystem) findRestrictedInode(caller fuse.Caller, nodeID uint64, access uint32) *pb.Inode {
+	inode := fs.findInodeForTask(caller, nodeID)
 	if inode == nil || (core.Credentials{UID: caller.Uid, GIDs: []uint32{caller.Gid}}).HasAccess(inode, access) {
 		return nil
 	}
@@ -53,22 +60,26 @@ type deniedOpen struct {
 
 // recordDenial records an open with flags if caller lacks access to inode.
 func (fs *fileSystem) recordDenial(caller fuse.Caller, flags uint64, inode *pb.Inode, access uint32, n *node, name string) {
-	if fs.getCredentials(caller).HasAccess(inode, access) {
-		return
+	if !fs.getCredentials(caller).HasAccess(inode, access) {
+		fs.addDenial(caller, "open", flags, n, name)
 	}
+}
+
+// addDenial records a refused operation, which a later open with flags can make up for.
+func (fs *fileSystem) addDenial(caller fuse.Caller, operation string, flags uint64, n *node, name string) {
 	tasks := fs.findTasks(caller.Pid)
 	if len(tasks) == 0 {
 		return
 	}
 	err := core.Errorf(core.KindPermission, "permission denied for uid %d", caller.Uid)
-	fs.recordFailure(nil, "open", n, name, err)
+	fs.recordFailure(nil, operation, n, name, err)
 	denial := deniedOpen{process: proc.GetProcessID(caller.Pid), requiredAccess: accessByOpenMode[flags&unix.O_ACCMODE]}
 	if flags&(unix.O_ACCMODE|unix.O_TRUNC|unix.O_APPEND) == unix.O_RDWR {
 		denial.requiredAccess = unix.R_OK
 	}
 	fs.runLocked(func() {
 		denial.path = path.Join(n.getPath(), name)
-		failure := &pb.MountFailure{Operation: "open", Path: []byte(denial.path), Message: []byte(err.Error()), Time: time.Now().UnixNano()}
+		failure := &pb.MountFailure{Operation: operation, Path: []byte(denial.path), Message: []byte(err.Error()), Time: time.Now().UnixNano()}
 		for _, t := range tasks {
 			if len(t.failuresByDenial) < maxTaskFailureCount {
 				t.failuresByDenial[denial] = failure
@@ -128,6 +139,9 @@ func (fs *fileSystem) recordDeniedOpen(caller fuse.Caller, request entryRequest,
 	if status == fuse.ENOENT {
 		fs.recordDeniedCreation(caller, request)
 	}
+	if status == fuse.ENOENT || status.Ok() && request.out.Mode&unix.S_IFMT != unix.S_IFDIR {
+		fs.recordDeniedRename(caller, request, status.Ok())
+	}
 	if !status.Ok() || request.out.Mode&unix.S_IFMT != unix.S_IFREG {
 		return
 	}
@@ -149,5 +163,27 @@ func (fs *fileSystem) recordDeniedCreation(caller fuse.Caller, request entryRequ
 	}
 	if parent, err := fs.client.Meta().GetInode(fs.ctx, request.parent.inode); err == nil { // The kernel too refreshes it before it refuses.
 		fs.recordDenial(caller, unix.O_WRONLY, parent, unix.W_OK, request.parent, request.name)
+	}
+}
+
+// recordDeniedRename follows the lookup of a name that is free or is not a directory. A renderer may save a frame by renaming it.
+func (fs *fileSystem) recordDeniedRename(caller fuse.Caller, request entryRequest, exists bool) {
+	isDenied := func(credentials core.Credentials, parent *pb.Inode) bool {
+		isProtected := exists && parent.GetMode()&unix.S_ISVTX != 0 && caller.Uid != parent.GetUid() && caller.Uid != request.out.Uid
+		return isProtected || !credentials.HasAccess(parent, unix.W_OK)
+	}
+	parent := fs.findInodeForTask(caller, request.parent.id)
+	if parent == nil || !isDenied(core.Credentials{UID: caller.Uid, GIDs: []uint32{caller.Gid}}, parent) {
+		return
+	}
+	call := proc.WaitForCall(caller.Pid)
+	sourceDirectory, sourceName := path.Split(call.Paths[0])
+	destinationDirectory, destinationName := path.Split(call.Paths[1])
+	isRenamed := request.name == destinationName || exists && request.name == sourceName
+	if call.Operation != proc.NameRename || !isRenamed || slices.Contains(strings.Split(sourceDirectory+destinationDirectory, "/"), request.name) {
+		return
+	}
+	if parent, err := fs.client.Meta().GetInode(fs.ctx, request.parent.inode); err == nil && isDenied(fs.getCredentials(caller), parent) {
+		fs.addDenial(caller, "rename", unix.O_WRONLY, request.parent, request.name)
 	}
 }

@@ -6,4 +6,4 @@
 - **Fix:** If fewer than two remain, the present path alone decides.
 - **Test:** `test/cases/scripts/residency_of_two_paths_never_enforced.py`.
 - **Cost:** That file can stay at a site which its earlier path excludes.
-- **Not covered:** The namespace always counts the bucket. Without one, two `exclude_from` rules that leave one site block `wait` until the file expires (by reading).
+- **Not covered:** [A cluster without a bucket](exclusions_of_two_paths_block_wait.md).
