@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"strconv"
 
@@ -30,6 +31,9 @@ func (o stampObject) getKey() string { return stampKeyPrefix + strconv.Itoa(int(
 func (o stampObject) readStamp(ctx context.Context) (*pb.StoreStamp, error) {
 	return hedgeRoutes(ctx, o.network, slices.Values([]route{{location: core.LocationBucket}}), func(ctx context.Context, _ route) (*pb.StoreStamp, error) {
 		stamp, err := o.downloadStamp(ctx, o.getKey())
+		if err == nil && stamp.GetSite() == 0 {
+			return stamp, o.addAdoptedIdentity(ctx, stamp)
+		}
 		condition, isUnstamped := getReplacementCondition(err)
 		if !isUnstamped {
 			return stamp, err
@@ -68,6 +72,9 @@ func (o stampObject) replaceStamp(ctx context.Context, previous, stamp *pb.Store
 		if condition, isUnstamped := getReplacementCondition(err); isUnstamped && previous.GetSite() == 0 {
 			return o.uploadStamp(ctx, stamp, condition)
 		}
+		if err == nil && current.GetSite() == 0 { // previous may have the result of addAdoptedIdentity.
+			current.StreamIds, current.WitnessChunkIds = previous.GetStreamIds(), previous.GetWitnessChunkIds()
+		}
 		if err := cmp.Or(err, checkStampUnchanged(current, previous)); err != nil {
 			return err
 		}
@@ -94,17 +101,40 @@ func (o stampObject) uploadStamp(ctx context.Context, stamp *pb.StoreStamp, cond
 	return err
 }
 
+// addAdoptedIdentity gives a stored provisional stamp the identity of a site that has adopted the bucket since.
+// That site may have deleted the sampled objects, which this site's namespace then never knows.
+func (o stampObject) addAdoptedIdentity(ctx context.Context, provisional *pb.StoreStamp) error {
+	for other, err := range o.listStamps(ctx) {
+		if err != nil {
+			return err
+		}
+		if other.GetSite() != 0 && len(other.StreamIds) > 0 {
+			provisional.StreamIds, provisional.WitnessChunkIds = other.StreamIds, other.WitnessChunkIds
+			break
+		}
+	}
+	return nil
+}
+
+// listStamps yields the stamps of all sites, except the undecodable ones.
+func (o stampObject) listStamps(ctx context.Context) iter.Seq2[*pb.StoreStamp, error] {
+	return func(yield func(*pb.StoreStamp, error) bool) {
+		for object, err := range o.network.bucket.ListObjects(ctx, stampKeyPrefix) {
+			var stamp *pb.StoreStamp
+			if err == nil {
+				stamp, err = o.downloadStamp(ctx, object.Key)
+			}
+			if !errors.Is(err, errUndecodableStamp) && !yield(stamp, err) {
+				return
+			}
+		}
+	}
+}
+
 // buildProvisionalStamp takes the identity from the stamp of any other site, because
 // a bucket belongs to one namespace. Without one it samples the chunks.
 func (o stampObject) buildProvisionalStamp(ctx context.Context) (*pb.StoreStamp, error) {
-	for object, err := range o.network.bucket.ListObjects(ctx, stampKeyPrefix) {
-		if err != nil {
-			return nil, err
-		}
-		other, err := o.downloadStamp(ctx, object.Key)
-		if errors.Is(err, errUndecodableStamp) {
-			continue
-		}
+	for other, err := range o.listStamps(ctx) {
 		return &pb.StoreStamp{StreamIds: other.GetStreamIds(), WitnessChunkIds: other.GetWitnessChunkIds(), Sample: other.GetSample()}, err
 	}
 	sample, err := o.network.bucket.SampleChunks(ctx, bucketSampleSize)

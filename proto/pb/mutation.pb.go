@@ -224,6 +224,7 @@ type Mutation struct {
 	//	*Mutation_ExpireVersions
 	//	*Mutation_AcknowledgeDeletions
 	//	*Mutation_SetLocalValue
+	//	*Mutation_SetPrefetchPins
 	//	*Mutation_ExpireSaveOutcomes
 	//	*Mutation_BeginOfflineMode
 	//	*Mutation_AddDeferredCopies
@@ -516,6 +517,15 @@ func (x *Mutation) GetSetLocalValue() *SetLocalValue {
 	return nil
 }
 
+func (x *Mutation) GetSetPrefetchPins() *SetPrefetchPins {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_SetPrefetchPins); ok {
+			return x.SetPrefetchPins
+		}
+	}
+	return nil
+}
+
 func (x *Mutation) GetExpireSaveOutcomes() *ExpireSaveOutcomes {
 	if x != nil {
 		if x, ok := x.Operation.(*Mutation_ExpireSaveOutcomes); ok {
@@ -656,6 +666,10 @@ type Mutation_SetLocalValue struct {
 	SetLocalValue *SetLocalValue `protobuf:"bytes,54,opt,name=set_local_value,json=setLocalValue,proto3,oneof"`
 }
 
+type Mutation_SetPrefetchPins struct {
+	SetPrefetchPins *SetPrefetchPins `protobuf:"bytes,57,opt,name=set_prefetch_pins,json=setPrefetchPins,proto3,oneof"`
+}
+
 type Mutation_ExpireSaveOutcomes struct {
 	ExpireSaveOutcomes *ExpireSaveOutcomes `protobuf:"bytes,60,opt,name=expire_save_outcomes,json=expireSaveOutcomes,proto3,oneof"`
 }
@@ -721,6 +735,8 @@ func (*Mutation_ExpireVersions) isMutation_Operation() {}
 func (*Mutation_AcknowledgeDeletions) isMutation_Operation() {}
 
 func (*Mutation_SetLocalValue) isMutation_Operation() {}
+
+func (*Mutation_SetPrefetchPins) isMutation_Operation() {}
 
 func (*Mutation_ExpireSaveOutcomes) isMutation_Operation() {}
 
@@ -2824,6 +2840,51 @@ func (x *SetLocalValue) GetValues() map[string][]byte {
 	return nil
 }
 
+// SetPrefetchPins replaces the pins of the receiving site, from cluster version 4. Other sites keep them only for its recovery.
+type SetPrefetchPins struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EncodedPins   []byte                 `protobuf:"bytes,1,opt,name=encoded_pins,json=encodedPins,proto3" json:"encoded_pins,omitempty"` // PrefetchPins
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetPrefetchPins) Reset() {
+	*x = SetPrefetchPins{}
+	mi := &file_mutation_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPrefetchPins) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPrefetchPins) ProtoMessage() {}
+
+func (x *SetPrefetchPins) ProtoReflect() protoreflect.Message {
+	mi := &file_mutation_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPrefetchPins.ProtoReflect.Descriptor instead.
+func (*SetPrefetchPins) Descriptor() ([]byte, []int) {
+	return file_mutation_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *SetPrefetchPins) GetEncodedPins() []byte {
+	if x != nil {
+		return x.EncodedPins
+	}
+	return nil
+}
+
 // BeginOfflineMode lets the receiving site, which must be cut off, acknowledge changes that only it has.
 type BeginOfflineMode struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2833,7 +2894,7 @@ type BeginOfflineMode struct {
 
 func (x *BeginOfflineMode) Reset() {
 	*x = BeginOfflineMode{}
-	mi := &file_mutation_proto_msgTypes[35]
+	mi := &file_mutation_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2845,7 +2906,7 @@ func (x *BeginOfflineMode) String() string {
 func (*BeginOfflineMode) ProtoMessage() {}
 
 func (x *BeginOfflineMode) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[35]
+	mi := &file_mutation_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2858,7 +2919,7 @@ func (x *BeginOfflineMode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginOfflineMode.ProtoReflect.Descriptor instead.
 func (*BeginOfflineMode) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{35}
+	return file_mutation_proto_rawDescGZIP(), []int{36}
 }
 
 // EndOfflineMode is refused while the backlog has a chunk.
@@ -2870,7 +2931,7 @@ type EndOfflineMode struct {
 
 func (x *EndOfflineMode) Reset() {
 	*x = EndOfflineMode{}
-	mi := &file_mutation_proto_msgTypes[36]
+	mi := &file_mutation_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2943,7 @@ func (x *EndOfflineMode) String() string {
 func (*EndOfflineMode) ProtoMessage() {}
 
 func (x *EndOfflineMode) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[36]
+	mi := &file_mutation_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +2956,7 @@ func (x *EndOfflineMode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndOfflineMode.ProtoReflect.Descriptor instead.
 func (*EndOfflineMode) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{36}
+	return file_mutation_proto_rawDescGZIP(), []int{37}
 }
 
 // AddDeferredCopies removes chunks from the backlog.
@@ -2908,7 +2969,7 @@ type AddDeferredCopies struct {
 
 func (x *AddDeferredCopies) Reset() {
 	*x = AddDeferredCopies{}
-	mi := &file_mutation_proto_msgTypes[37]
+	mi := &file_mutation_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +2981,7 @@ func (x *AddDeferredCopies) String() string {
 func (*AddDeferredCopies) ProtoMessage() {}
 
 func (x *AddDeferredCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[37]
+	mi := &file_mutation_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +2994,7 @@ func (x *AddDeferredCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDeferredCopies.ProtoReflect.Descriptor instead.
 func (*AddDeferredCopies) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{37}
+	return file_mutation_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AddDeferredCopies) GetCopies() []*DeferredCopy {
@@ -2955,7 +3016,7 @@ type DeferredCopy struct {
 
 func (x *DeferredCopy) Reset() {
 	*x = DeferredCopy{}
-	mi := &file_mutation_proto_msgTypes[38]
+	mi := &file_mutation_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3028,7 @@ func (x *DeferredCopy) String() string {
 func (*DeferredCopy) ProtoMessage() {}
 
 func (x *DeferredCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[38]
+	mi := &file_mutation_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3041,7 @@ func (x *DeferredCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredCopy.ProtoReflect.Descriptor instead.
 func (*DeferredCopy) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{38}
+	return file_mutation_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DeferredCopy) GetInode() uint64 {
@@ -3012,7 +3073,7 @@ const file_mutation_proto_rawDesc = "" +
 	"\tRequestId\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\xc1\x0f\n" +
+	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\x8b\x10\n" +
 	"\bMutation\x123\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\v2\x14.shotfs.v1.RequestIdR\trequestId\x12\x18\n" +
@@ -3047,7 +3108,8 @@ const file_mutation_proto_rawDesc = "" +
 	"\x0edrop_locations\x183 \x01(\v2\x18.shotfs.v1.DropLocationsH\x00R\rdropLocations\x12D\n" +
 	"\x0fexpire_versions\x184 \x01(\v2\x19.shotfs.v1.ExpireVersionsH\x00R\x0eexpireVersions\x12V\n" +
 	"\x15acknowledge_deletions\x185 \x01(\v2\x1f.shotfs.v1.AcknowledgeDeletionsH\x00R\x14acknowledgeDeletions\x12B\n" +
-	"\x0fset_local_value\x186 \x01(\v2\x18.shotfs.v1.SetLocalValueH\x00R\rsetLocalValue\x12Q\n" +
+	"\x0fset_local_value\x186 \x01(\v2\x18.shotfs.v1.SetLocalValueH\x00R\rsetLocalValue\x12H\n" +
+	"\x11set_prefetch_pins\x189 \x01(\v2\x1a.shotfs.v1.SetPrefetchPinsH\x00R\x0fsetPrefetchPins\x12Q\n" +
 	"\x14expire_save_outcomes\x18< \x01(\v2\x1d.shotfs.v1.ExpireSaveOutcomesH\x00R\x12expireSaveOutcomes\x12K\n" +
 	"\x12begin_offline_mode\x18F \x01(\v2\x1b.shotfs.v1.BeginOfflineModeH\x00R\x10beginOfflineMode\x12N\n" +
 	"\x13add_deferred_copies\x18G \x01(\v2\x1c.shotfs.v1.AddDeferredCopiesH\x00R\x11addDeferredCopies\x12E\n" +
@@ -3225,7 +3287,9 @@ const file_mutation_proto_rawDesc = "" +
 	"\x06values\x18\x01 \x03(\v2$.shotfs.v1.SetLocalValue.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x12\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"4\n" +
+	"\x0fSetPrefetchPins\x12!\n" +
+	"\fencoded_pins\x18\x01 \x01(\fR\vencodedPins\"\x12\n" +
 	"\x10BeginOfflineMode\"\x10\n" +
 	"\x0eEndOfflineMode\"D\n" +
 	"\x11AddDeferredCopies\x12/\n" +
@@ -3258,7 +3322,7 @@ func file_mutation_proto_rawDescGZIP() []byte {
 }
 
 var file_mutation_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_mutation_proto_goTypes = []any{
 	(CommitMode)(0),              // 0: shotfs.v1.CommitMode
 	(XattrCondition)(0),          // 1: shotfs.v1.XattrCondition
@@ -3297,22 +3361,23 @@ var file_mutation_proto_goTypes = []any{
 	(*ExpireVersions)(nil),       // 34: shotfs.v1.ExpireVersions
 	(*AcknowledgeDeletions)(nil), // 35: shotfs.v1.AcknowledgeDeletions
 	(*SetLocalValue)(nil),        // 36: shotfs.v1.SetLocalValue
-	(*BeginOfflineMode)(nil),     // 37: shotfs.v1.BeginOfflineMode
-	(*EndOfflineMode)(nil),       // 38: shotfs.v1.EndOfflineMode
-	(*AddDeferredCopies)(nil),    // 39: shotfs.v1.AddDeferredCopies
-	(*DeferredCopy)(nil),         // 40: shotfs.v1.DeferredCopy
-	nil,                          // 41: shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	nil,                          // 42: shotfs.v1.SetLocalValue.ValuesEntry
-	(*Inode)(nil),                // 43: shotfs.v1.Inode
-	(*Lock)(nil),                 // 44: shotfs.v1.Lock
-	(*Link)(nil),                 // 45: shotfs.v1.Link
-	(*Version)(nil),              // 46: shotfs.v1.Version
-	(*Credentials)(nil),          // 47: shotfs.v1.Credentials
-	(*Xattr)(nil),                // 48: shotfs.v1.Xattr
-	(FileType)(0),                // 49: shotfs.v1.FileType
-	(NodeState)(0),               // 50: shotfs.v1.NodeState
-	(*ChunkStamp)(nil),           // 51: shotfs.v1.ChunkStamp
-	(*Pin)(nil),                  // 52: shotfs.v1.Pin
+	(*SetPrefetchPins)(nil),      // 37: shotfs.v1.SetPrefetchPins
+	(*BeginOfflineMode)(nil),     // 38: shotfs.v1.BeginOfflineMode
+	(*EndOfflineMode)(nil),       // 39: shotfs.v1.EndOfflineMode
+	(*AddDeferredCopies)(nil),    // 40: shotfs.v1.AddDeferredCopies
+	(*DeferredCopy)(nil),         // 41: shotfs.v1.DeferredCopy
+	nil,                          // 42: shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	nil,                          // 43: shotfs.v1.SetLocalValue.ValuesEntry
+	(*Inode)(nil),                // 44: shotfs.v1.Inode
+	(*Lock)(nil),                 // 45: shotfs.v1.Lock
+	(*Link)(nil),                 // 46: shotfs.v1.Link
+	(*Version)(nil),              // 47: shotfs.v1.Version
+	(*Credentials)(nil),          // 48: shotfs.v1.Credentials
+	(*Xattr)(nil),                // 49: shotfs.v1.Xattr
+	(FileType)(0),                // 50: shotfs.v1.FileType
+	(NodeState)(0),               // 51: shotfs.v1.NodeState
+	(*ChunkStamp)(nil),           // 52: shotfs.v1.ChunkStamp
+	(*Pin)(nil),                  // 53: shotfs.v1.Pin
 }
 var file_mutation_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Mutation.request_id:type_name -> shotfs.v1.RequestId
@@ -3341,54 +3406,55 @@ var file_mutation_proto_depIdxs = []int32{
 	34, // 23: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
 	35, // 24: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
 	36, // 25: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
-	9,  // 26: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
-	37, // 27: shotfs.v1.Mutation.begin_offline_mode:type_name -> shotfs.v1.BeginOfflineMode
-	39, // 28: shotfs.v1.Mutation.add_deferred_copies:type_name -> shotfs.v1.AddDeferredCopies
-	38, // 29: shotfs.v1.Mutation.end_offline_mode:type_name -> shotfs.v1.EndOfflineMode
-	43, // 30: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
-	23, // 31: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
-	44, // 32: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
-	45, // 33: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
-	0,  // 34: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
-	46, // 35: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
-	10, // 36: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
-	10, // 37: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
-	7,  // 38: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
-	2,  // 39: shotfs.v1.CommitFile.resolved_request:type_name -> shotfs.v1.RequestId
-	8,  // 40: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
-	7,  // 41: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	6,  // 42: shotfs.v1.CommitFile.writer:type_name -> shotfs.v1.Writer
-	47, // 43: shotfs.v1.Writer.credentials:type_name -> shotfs.v1.Credentials
-	45, // 44: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
-	48, // 45: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
-	1,  // 46: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
-	45, // 47: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
-	49, // 48: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
-	10, // 49: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
-	45, // 50: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
-	45, // 51: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
-	45, // 52: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
-	45, // 53: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
-	45, // 54: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
-	10, // 55: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
-	44, // 56: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
-	45, // 57: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
-	45, // 58: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
-	45, // 59: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
-	10, // 60: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
-	50, // 61: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
-	51, // 62: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
-	31, // 63: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
-	31, // 64: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
-	52, // 65: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
-	41, // 66: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	42, // 67: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
-	40, // 68: shotfs.v1.AddDeferredCopies.copies:type_name -> shotfs.v1.DeferredCopy
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	37, // 26: shotfs.v1.Mutation.set_prefetch_pins:type_name -> shotfs.v1.SetPrefetchPins
+	9,  // 27: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
+	38, // 28: shotfs.v1.Mutation.begin_offline_mode:type_name -> shotfs.v1.BeginOfflineMode
+	40, // 29: shotfs.v1.Mutation.add_deferred_copies:type_name -> shotfs.v1.AddDeferredCopies
+	39, // 30: shotfs.v1.Mutation.end_offline_mode:type_name -> shotfs.v1.EndOfflineMode
+	44, // 31: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
+	23, // 32: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
+	45, // 33: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
+	46, // 34: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
+	0,  // 35: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
+	47, // 36: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
+	10, // 37: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
+	10, // 38: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
+	7,  // 39: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
+	2,  // 40: shotfs.v1.CommitFile.resolved_request:type_name -> shotfs.v1.RequestId
+	8,  // 41: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
+	7,  // 42: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	6,  // 43: shotfs.v1.CommitFile.writer:type_name -> shotfs.v1.Writer
+	48, // 44: shotfs.v1.Writer.credentials:type_name -> shotfs.v1.Credentials
+	46, // 45: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
+	49, // 46: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
+	1,  // 47: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
+	46, // 48: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
+	50, // 49: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
+	10, // 50: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
+	46, // 51: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
+	46, // 52: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
+	46, // 53: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
+	46, // 54: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
+	46, // 55: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
+	10, // 56: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
+	45, // 57: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
+	46, // 58: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
+	46, // 59: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
+	46, // 60: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
+	10, // 61: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
+	51, // 62: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
+	52, // 63: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
+	31, // 64: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
+	31, // 65: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
+	53, // 66: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
+	42, // 67: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	43, // 68: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
+	41, // 69: shotfs.v1.AddDeferredCopies.copies:type_name -> shotfs.v1.DeferredCopy
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_mutation_proto_init() }
@@ -3423,6 +3489,7 @@ func file_mutation_proto_init() {
 		(*Mutation_ExpireVersions)(nil),
 		(*Mutation_AcknowledgeDeletions)(nil),
 		(*Mutation_SetLocalValue)(nil),
+		(*Mutation_SetPrefetchPins)(nil),
 		(*Mutation_ExpireSaveOutcomes)(nil),
 		(*Mutation_BeginOfflineMode)(nil),
 		(*Mutation_AddDeferredCopies)(nil),
@@ -3435,7 +3502,7 @@ func file_mutation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mutation_proto_rawDesc), len(file_mutation_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1258,6 +1258,7 @@ type Effect struct {
 	//	*Effect_SetNodeState
 	//	*Effect_AddSite
 	//	*Effect_RetireSite
+	//	*Effect_SetPrefetchPins
 	//	*Effect_SetHolder
 	//	*Effect_SettleDeparture
 	//	*Effect_RaiseSaveHorizon
@@ -1520,6 +1521,15 @@ func (x *Effect) GetRetireSite() *RetireSite {
 	return nil
 }
 
+func (x *Effect) GetSetPrefetchPins() *SetPrefetchPins {
+	if x != nil {
+		if x, ok := x.Change.(*Effect_SetPrefetchPins); ok {
+			return x.SetPrefetchPins
+		}
+	}
+	return nil
+}
+
 func (x *Effect) GetSetHolder() *HolderEffect {
 	if x != nil {
 		if x, ok := x.Change.(*Effect_SetHolder); ok {
@@ -1657,6 +1667,10 @@ type Effect_RetireSite struct {
 	RetireSite *RetireSite `protobuf:"bytes,23,opt,name=retire_site,json=retireSite,proto3,oneof"`
 }
 
+type Effect_SetPrefetchPins struct {
+	SetPrefetchPins *SetPrefetchPins `protobuf:"bytes,27,opt,name=set_prefetch_pins,json=setPrefetchPins,proto3,oneof"`
+}
+
 type Effect_SetHolder struct {
 	SetHolder *HolderEffect `protobuf:"bytes,42,opt,name=set_holder,json=setHolder,proto3,oneof"`
 }
@@ -1714,6 +1728,8 @@ func (*Effect_SetNodeState) isEffect_Change() {}
 func (*Effect_AddSite) isEffect_Change() {}
 
 func (*Effect_RetireSite) isEffect_Change() {}
+
+func (*Effect_SetPrefetchPins) isEffect_Change() {}
 
 func (*Effect_SetHolder) isEffect_Change() {}
 
@@ -2564,7 +2580,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05inode\x18\x04 \x01(\x04R\x05inode\x120\n" +
 	"\tfile_type\x18\x05 \x01(\x0e2\x13.shotfs.v1.FileTypeR\bfileType\x12%\n" +
 	"\x0eversion_number\x18\x06 \x01(\x04R\rversionNumber\x12\x12\n" +
-	"\x04size\x18\a \x01(\x04R\x04size\"\xbc\f\n" +
+	"\x04size\x18\a \x01(\x04R\x04size\"\x86\r\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x121\n" +
 	"\x06create\x18\x02 \x01(\v2\x17.shotfs.v1.CreateEffectH\x00R\x06create\x12C\n" +
@@ -2597,7 +2613,8 @@ const file_record_proto_rawDesc = "" +
 	"\x0eset_node_state\x18\x15 \x01(\v2\x17.shotfs.v1.SetNodeStateH\x00R\fsetNodeState\x12/\n" +
 	"\badd_site\x18\x16 \x01(\v2\x12.shotfs.v1.AddSiteH\x00R\aaddSite\x128\n" +
 	"\vretire_site\x18\x17 \x01(\v2\x15.shotfs.v1.RetireSiteH\x00R\n" +
-	"retireSite\x128\n" +
+	"retireSite\x12H\n" +
+	"\x11set_prefetch_pins\x18\x1b \x01(\v2\x1a.shotfs.v1.SetPrefetchPinsH\x00R\x0fsetPrefetchPins\x128\n" +
 	"\n" +
 	"set_holder\x18* \x01(\v2\x17.shotfs.v1.HolderEffectH\x00R\tsetHolder\x12A\n" +
 	"\x10settle_departure\x18+ \x01(\v2\x14.shotfs.v1.DepartureH\x00R\x0fsettleDeparture\x12.\n" +
@@ -2724,13 +2741,14 @@ var file_record_proto_goTypes = []any{
 	(*Lease)(nil),             // 38: shotfs.v1.Lease
 	(*SetNodeState)(nil),      // 39: shotfs.v1.SetNodeState
 	(*AddSite)(nil),           // 40: shotfs.v1.AddSite
-	(*Version)(nil),           // 41: shotfs.v1.Version
-	(*Chunk)(nil),             // 42: shotfs.v1.Chunk
-	(*Lock)(nil),              // 43: shotfs.v1.Lock
-	(*PolicyDocument)(nil),    // 44: shotfs.v1.PolicyDocument
-	(*RequestId)(nil),         // 45: shotfs.v1.RequestId
-	(*SaveId)(nil),            // 46: shotfs.v1.SaveId
-	(*Error)(nil),             // 47: shotfs.v1.Error
+	(*SetPrefetchPins)(nil),   // 41: shotfs.v1.SetPrefetchPins
+	(*Version)(nil),           // 42: shotfs.v1.Version
+	(*Chunk)(nil),             // 43: shotfs.v1.Chunk
+	(*Lock)(nil),              // 44: shotfs.v1.Lock
+	(*PolicyDocument)(nil),    // 45: shotfs.v1.PolicyDocument
+	(*RequestId)(nil),         // 46: shotfs.v1.RequestId
+	(*SaveId)(nil),            // 47: shotfs.v1.SaveId
+	(*Error)(nil),             // 48: shotfs.v1.Error
 }
 var file_record_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Command.bootstrap:type_name -> shotfs.v1.BootstrapCommand
@@ -2778,28 +2796,29 @@ var file_record_proto_depIdxs = []int32{
 	39, // 42: shotfs.v1.Effect.set_node_state:type_name -> shotfs.v1.SetNodeState
 	40, // 43: shotfs.v1.Effect.add_site:type_name -> shotfs.v1.AddSite
 	29, // 44: shotfs.v1.Effect.retire_site:type_name -> shotfs.v1.RetireSite
-	21, // 45: shotfs.v1.Effect.set_holder:type_name -> shotfs.v1.HolderEffect
-	22, // 46: shotfs.v1.Effect.settle_departure:type_name -> shotfs.v1.Departure
-	35, // 47: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
-	41, // 48: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
-	42, // 49: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
-	0,  // 50: shotfs.v1.HolderEffect.right:type_name -> shotfs.v1.Right
-	34, // 51: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
-	43, // 52: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
-	44, // 53: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
-	30, // 54: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
-	45, // 55: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
-	27, // 56: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
-	46, // 57: shotfs.v1.RequestEffect.save_id:type_name -> shotfs.v1.SaveId
-	46, // 58: shotfs.v1.RequestEffect.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	43, // 59: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
-	47, // 60: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
-	38, // 61: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	41, // 45: shotfs.v1.Effect.set_prefetch_pins:type_name -> shotfs.v1.SetPrefetchPins
+	21, // 46: shotfs.v1.Effect.set_holder:type_name -> shotfs.v1.HolderEffect
+	22, // 47: shotfs.v1.Effect.settle_departure:type_name -> shotfs.v1.Departure
+	35, // 48: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
+	42, // 49: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
+	43, // 50: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
+	0,  // 51: shotfs.v1.HolderEffect.right:type_name -> shotfs.v1.Right
+	34, // 52: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
+	44, // 53: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
+	45, // 54: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
+	30, // 55: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
+	46, // 56: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
+	27, // 57: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
+	47, // 58: shotfs.v1.RequestEffect.save_id:type_name -> shotfs.v1.SaveId
+	47, // 59: shotfs.v1.RequestEffect.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	44, // 60: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
+	48, // 61: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
+	38, // 62: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2851,6 +2870,7 @@ func file_record_proto_init() {
 		(*Effect_SetNodeState)(nil),
 		(*Effect_AddSite)(nil),
 		(*Effect_RetireSite)(nil),
+		(*Effect_SetPrefetchPins)(nil),
 		(*Effect_SetHolder)(nil),
 		(*Effect_SettleDeparture)(nil),
 		(*Effect_RaiseSaveHorizon)(nil),

@@ -46,6 +46,8 @@ func (t *transaction) applyEffect(effect *pb.Effect) {
 		t.setNodeState(change.SetNodeState)
 	case *pb.Effect_RaiseClusterVersion:
 		t.raiseClusterVersion(change.RaiseClusterVersion)
+	case *pb.Effect_SetPrefetchPins:
+		t.setPrefetchPins(change.SetPrefetchPins)
 	case *pb.Effect_AddSite:
 		t.addSite(change.AddSite)
 	case *pb.Effect_RetireSite:

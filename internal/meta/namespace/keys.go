@@ -16,6 +16,7 @@ type table byte
 const (
 	tableSettings       table = 0x01 // -> StoredSettings
 	tablePolicy         table = 0x02 // -> PolicyEffect
+	tablePrefetchPins   table = 0x03 // site -> PrefetchPins
 	tableInode          table = 0x10 // inode -> StoredInode
 	tableEntry          table = 0x11 // parent, name -> type, StoredLinkOrigin, inode
 	tableChunk          table = 0x12 // chunk ID -> StoredChunk

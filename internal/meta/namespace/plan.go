@@ -101,6 +101,8 @@ func (p *planner) planMutation(mutation *pb.Mutation) error {
 		return p.planSetOwner(operation.SetOwner, mutation.GetDurable())
 	case *pb.Mutation_SetNodeState:
 		return p.planSetNodeState(operation.SetNodeState)
+	case *pb.Mutation_SetPrefetchPins:
+		return p.planSetPrefetchPins(operation.SetPrefetchPins)
 	case *pb.Mutation_AddSite:
 		return p.planAddSite(operation.AddSite)
 	case *pb.Mutation_RaiseClusterVersion:

@@ -266,6 +266,7 @@ func (t *transaction) retireSite(effect *pb.RetireSite) {
 	// Info is replaced, not modified, because policy records share it.
 	site.Info = &pb.SiteInfo{Id: effect.GetSite(), Name: site.Info.GetName(), Retired: true}
 	site.Heir, site.NodeStates = effect.GetHeir(), nil
+	t.deleteKey(tablePrefetchPins.makeKey(uint64(id)))
 	t.publishSettings()
 	for _, lease := range t.listLeases(id) {
 		t.endLease(lease.GetId())

@@ -1,12 +1,15 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"path"
 	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/namespace"
@@ -22,20 +25,32 @@ const (
 	pinLeaseDuration = 3 * pinRenewInterval
 )
 
-// pinSet holds the site's prefetch pins. A pin keeps a tree in the site's cache
-// and creates no instance, so it needs neither the owner nor a record.
+// pinSet holds the site's prefetch pins. A pin keeps a tree in the site's cache and creates no instance, so it needs no owner.
+// From cluster version 4 the pins are in the site's stream, from which a recovery restores them. Below it they are a local value.
 type pinSet struct {
-	store         *taskStore
+	service *Service
+	store   *taskStore
+
+	writeMutex   sync.Mutex // Orders the changes, and guards isReplicated.
+	isReplicated bool
+
 	mutex         sync.RWMutex
 	endTimeByPath map[string]int64
 }
 
-func newPinSet(store *taskStore, stored *pb.PrefetchPins) *pinSet {
-	s := &pinSet{store: store, endTimeByPath: map[string]int64{}}
+func loadPinSet(service *Service, store *taskStore) (*pinSet, error) {
+	replicated, err := namespace.ReadView(service.options.View, func(view *namespace.View) (*pb.SetPrefetchPins, error) { return view.GetPrefetchPins(service.site) })
+	stored := &pb.PrefetchPins{}
+	if replicated != nil {
+		err = cmp.Or(err, proto.Unmarshal(replicated.GetEncodedPins(), stored))
+	} else if err == nil {
+		err = service.readLocalValue(pinsKey, stored)
+	}
+	s := &pinSet{service: service, store: store, isReplicated: replicated != nil, endTimeByPath: map[string]int64{}}
 	for _, pin := range stored.GetPins() {
 		s.endTimeByPath[string(pin.GetPath())] = pin.GetEndTime()
 	}
-	return s
+	return s, err
 }
 
 // setPin durably replaces the pin of treePath. A duration of zero ends it.
@@ -43,10 +58,40 @@ func (s *pinSet) setPin(ctx context.Context, treePath string, duration time.Dura
 	if duration < 0 || duration > maxPinDuration {
 		return core.Errorf(core.KindInvalid, "pin duration %v is outside the range 0 to %v; use a place_on rule instead", duration, maxPinDuration)
 	}
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
 	if err := s.stagePin(treePath, duration); err != nil {
 		return err
 	}
+	if err := s.replicatePins(ctx); err != nil || s.isReplicated {
+		return err
+	}
+	s.store.stageValue(pinsKey, &pb.PrefetchPins{Pins: s.listPins()})
 	return s.store.waitForFlush(ctx)
+}
+
+// replicatePins does nothing below cluster version 4. It waits for no other site, so a cut-off site can change its pins.
+func (s *pinSet) replicatePins(ctx context.Context) error {
+	version, err := namespace.ReadView(s.service.options.View, (*namespace.View).GetClusterVersion)
+	if err != nil || version < core.ClusterVersion4 {
+		return err
+	}
+	encoded, err := proto.Marshal(&pb.PrefetchPins{Pins: s.listPins()})
+	if err == nil {
+		_, err = s.service.options.Submit(ctx, &pb.Mutation{Operation: &pb.Mutation_SetPrefetchPins{SetPrefetchPins: &pb.SetPrefetchPins{EncodedPins: encoded}}})
+	}
+	s.isReplicated = s.isReplicated || err == nil
+	return err
+}
+
+// replicateLocalPins covers the pins that predate cluster version 4.
+func (s *pinSet) replicateLocalPins(ctx context.Context) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.isReplicated || len(s.listPins()) == 0 {
+		return nil
+	}
+	return s.replicatePins(ctx)
 }
 
 func (s *pinSet) stagePin(treePath string, duration time.Duration) error {
@@ -58,17 +103,12 @@ func (s *pinSet) stagePin(treePath string, duration time.Duration) error {
 		return core.Errorf(core.KindTooLarge, "the site already has %d pins, which is the limit", maxPinCount)
 	}
 	s.endTimeByPath[treePath] = now + int64(duration)
-	s.store.stageValue(pinsKey, &pb.PrefetchPins{Pins: s.listPinsLocked()})
 	return nil
 }
 
 func (s *pinSet) listPins() []*pb.PrefetchPin {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.listPinsLocked()
-}
-
-func (s *pinSet) listPinsLocked() []*pb.PrefetchPin {
 	var pins []*pb.PrefetchPin
 	for _, pinnedPath := range slices.Sorted(maps.Keys(s.endTimeByPath)) {
 		if endTime := s.endTimeByPath[pinnedPath]; endTime > time.Now().UnixNano() {
@@ -118,6 +158,9 @@ func (s *pinSet) getEndTime(filePath string) int64 {
 
 func (r *reconciler) renewPins(ctx context.Context) error {
 	for {
+		if err := r.pins.replicateLocalPins(ctx); err != nil {
+			return err
+		}
 		for _, pin := range r.pins.listPins() {
 			inode, err := r.resolvePath(string(pin.GetPath()))
 			if err != nil {

@@ -68,8 +68,8 @@ func loadReconciler(service *Service, volumes volumeClient) (*reconciler, error)
 	for _, class := range workClasses {
 		r.queues[class] = newWorkQueue(service.queueCapacity)
 	}
-	checkpoint, pins := &pb.PlacementCheckpoint{}, &pb.PrefetchPins{}
-	if err := cmp.Or(service.readLocalValue(checkpointKey, checkpoint), service.readLocalValue(pinsKey, pins)); err != nil {
+	checkpoint := &pb.PlacementCheckpoint{}
+	if err := service.readLocalValue(checkpointKey, checkpoint); err != nil {
 		return nil, err
 	}
 	if version := checkpoint.GetFormatVersion(); version > checkpointFormatVersion {
@@ -86,7 +86,9 @@ func loadReconciler(service *Service, volumes volumeClient) (*reconciler, error)
 	for _, directory := range checkpoint.GetPendingDirectories() {
 		r.store.scheduleTask(tableTimer, 0, newDirectoryTask(core.InodeID(directory)))
 	}
-	r.pins = newPinSet(r.store, pins)
+	if r.pins, err = loadPinSet(service, r.store); err != nil {
+		return nil, err
+	}
 	r.topology.Store(newTopology(r.site.Location(), state.locations, checkpoint.GetTopology()))
 	r.fullPeers.Store(uint64(r.getTopology().full.Without(r.site.Location())))
 	r.endBackoffs()

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """R15, O14: a site that recovers from the loss of its meta disks forgets its pins, and reports nothing.
 
 A later version of a pinned file is not fetched, so the site cannot read it in a cut. The control restarts the site on its disks."""
