@@ -9,4 +9,6 @@
   earlier record of that site, and fails if the position is trimmed, where it passes for an old backup. The variant `--trimmed` was not run.
 - **Test:** `test/cases/scripts/foreign_meta_disks_replace_every_site.py`, `TestPeerWithAnotherNamespaceIsIgnored`,
   `TestWrongDisksNeitherServeNorDelete`.
+  That test has every combination of current, old, empty and foreign meta and volume disks, with and without `--restored`, except
+  [old with old](known15_rolled_back_site_serves_old_frame.md) without it. Ten run with one, two and three sites, and the others with one of those.
 - **Cost:** About 22 bytes per site in each heartbeat. Replacing the authority needs the deletion of `group/cluster-id`.

@@ -80,55 +80,92 @@ func (c cluster) recoverSite() {
 	c.startAndWait("lon")
 }
 
-// Each combination starts without its peers and the bucket, and then reaches them. Old meta disks
-// with old volumes need --restored, because no input distinguishes them from a power loss.
-func TestWrongDisksNeitherServeNorDelete(t *testing.T) {
-	t.Parallel()
-	for _, sites := range [][]string{{"lon"}, {"lon", "van"}, {"lon", "van", "mum"}} {
-		t.Run(fmt.Sprint(len(sites), " sites"), func(t *testing.T) {
-			options := devcluster.Options{Topology: devcluster.NewUniformTopology(harness.DefaultRoundTrip, sites...)}
-			other := startCluster(t, options)
-			other.WriteFiles(t, "lon", "foreign", smallSize, frameSize)
-			disks := map[string]diskSet{"foreign": other.stopAndCopyDisks(), "empty": ""}
-			other.applyAction(other.Stop, devcluster.AllProcesses)
+// diskRow names the meta disks and the volumes' disks, followed by the flags of the meta nodes.
+type diskRow []string
 
-			c := cluster{harness.StartCluster(t, options), t}
-			files := c.WriteFiles(t, "lon", "shot", smallSize, frameSize)
-			disks["old"] = c.stopAndCopyDisks()
-			c.startAndWait("lon")
-			maps.Copy(files, c.WriteFiles(t, "lon", "shot", smallSize, frameSize, frameSize))
-			disks["current"] = c.stopAndCopyDisks()
+// isPowerLoss reports whether the site may serve at once.
+func (r diskRow) isPowerLoss() bool {
+	return len(r) == 2 && r[0] == "current" && (r[1] == "current" || r[1] == "old")
+}
 
-			for _, row := range [][]string{ // The meta disks, the volumes' disks, and flags.
-				{"foreign", "current", "--restored"},
-				{"foreign", "foreign"},
-				{"current", "foreign"},
-				{"empty", "foreign", "--restored"},
-				{"current", "empty"},
-				{"old", "old", "--restored"},
-				{"old", "current"},
-				{"old", "empty"},
-				{"empty", "current", "--restored"},
-				{"empty", "empty"},
-			} {
-				t.Log("starting on", row)
-				c.cutLink("lon", devcluster.Others)
-				c.startOnDisks(disks[row[0]], disks[row[1]], row[2:]...)
-				c.requireNoService("lon")
-				require.NoError(t, c.Heal(t.Context()))
-				if slices.Contains(row, "foreign") {
-					c.requireNoService("lon")
-				} else {
-					c.recoverSite()
-					c.requireTree("lon", files)
+// listOtherDiskRows returns the combinations that rows lacks. Old meta disks with old
+// volumes need --restored, because no input distinguishes them from a power loss.
+func listOtherDiskRows(rows []diskRow) (otherRows []diskRow) {
+	kinds := []string{"current", "old", "empty", "foreign"}
+	for _, metaKind := range kinds {
+		for _, volumeKind := range kinds {
+			for _, row := range []diskRow{{metaKind, volumeKind}, {metaKind, volumeKind, "--restored"}} {
+				isEqual := func(other diskRow) bool { return slices.Equal(row, other) }
+				if !slices.ContainsFunc(rows, isEqual) && !isEqual(diskRow{"old", "old"}) {
+					otherRows = append(otherRows, row)
 				}
 			}
-			c.startOnDisks(disks["current"], disks["current"])
+		}
+	}
+	return otherRows
+}
+
+// Ten combinations run with one, two and three sites, and each of the others with one of those.
+func TestWrongDisksNeitherServeNorDelete(t *testing.T) {
+	t.Parallel()
+	commonRows := []diskRow{
+		{"foreign", "current", "--restored"},
+		{"foreign", "foreign"},
+		{"current", "foreign"},
+		{"empty", "foreign", "--restored"},
+		{"current", "empty"},
+		{"old", "old", "--restored"},
+		{"old", "current"},
+		{"old", "empty"},
+		{"empty", "current", "--restored"},
+		{"empty", "empty"},
+	}
+	topologies := [][]string{{"lon"}, {"lon", "van"}, {"lon", "van", "mum"}}
+	otherRows := make([][]diskRow, len(topologies))
+	for index, row := range listOtherDiskRows(commonRows) {
+		otherRows[index%len(topologies)] = append(otherRows[index%len(topologies)], row)
+	}
+	for index, sites := range topologies {
+		t.Run(fmt.Sprint(len(sites), " sites"), func(t *testing.T) { checkDiskRows(t, sites, commonRows) })
+		t.Run(fmt.Sprint(len(sites), " sites, other rows"), func(t *testing.T) { checkDiskRows(t, sites, otherRows[index]) })
+	}
+}
+
+// checkDiskRows starts lon on each of rows without its peers and the bucket, and then lets it reach them.
+func checkDiskRows(t *testing.T, sites []string, rows []diskRow) {
+	options := devcluster.Options{Topology: devcluster.NewUniformTopology(harness.DefaultRoundTrip, sites...)}
+	other := startCluster(t, options)
+	other.WriteFiles(t, "lon", "foreign", smallSize, frameSize)
+	disks := map[string]diskSet{"foreign": other.stopAndCopyDisks(), "empty": ""}
+	other.applyAction(other.Stop, devcluster.AllProcesses)
+
+	c := cluster{harness.StartCluster(t, options), t}
+	files := c.WriteFiles(t, "lon", "shot", smallSize, frameSize)
+	disks["old"] = c.stopAndCopyDisks()
+	c.startAndWait("lon")
+	maps.Copy(files, c.WriteFiles(t, "lon", "shot", smallSize, frameSize, frameSize))
+	disks["current"] = c.stopAndCopyDisks()
+
+	for _, row := range rows {
+		t.Log("starting on", row)
+		c.cutLink("lon", devcluster.Others)
+		c.startOnDisks(disks[row[0]], disks[row[1]], row[2:]...)
+		if !row.isPowerLoss() {
+			c.requireNoService("lon")
+		}
+		require.NoError(t, c.Heal(t.Context()))
+		if slices.Contains(row, "foreign") {
+			c.requireNoService("lon")
+			require.NotZero(t, harness.RunCommand(t, c.NewCommand(t, "status", "--check")).ExitCode)
+		} else {
 			c.recoverSite()
-			for _, site := range sites {
-				c.requireTree(site, files)
-			}
-		})
+			c.requireTree("lon", files)
+		}
+	}
+	c.startOnDisks(disks["current"], disks["current"])
+	c.recoverSite()
+	for _, site := range sites {
+		c.requireTree(site, files)
 	}
 }
 
