@@ -4,7 +4,7 @@
 - **Symptom.** With van down, lon could not replace or remove a file that had once had a name at van, nor move one of its directories below an ancestor of van's (G16).
 - **Causes.** A hard-linked file kept the owner of its first directory for good. A directory move borrowed the move rights of the destination's ancestors.
 - **Fix.** Both apply from cluster version 4.
-  - A removal or rename that leaves the file's owner without any of its names hands the file to the owner of one.
+  - A removal or rename that leaves all of a file's names at one site hands the file to that site.
   - A move needs no ancestor if the destination's owner has every right in the moved tree. No concurrent record can then move anything into or out of that tree,
     so the move is equivalent to removing the tree and creating it again, and `mkdir` closes no cycle. Lent names and hard-linked files count too,
     because an exchange with one puts a directory into the tree.

@@ -115,10 +115,10 @@ func (p *planner) getFirstOwner(node *inode) uint32 {
 	return uint32(p.getObject(p.loadDirectory(node.Parent)).Home)
 }
 
-// planHardLinkOwner follows the removal of a name. Once the home of a hard-linked file owns no directory that has
-// the file, the owner of one gets it. Otherwise the loss of a site would block changes to another site's names.
+// planHardLinkOwner follows the removal of a name. Once all names of a hard-linked file are in one site's directories, that
+// site gets the file, so that the loss of another cannot block them. A site in offline mode keeps it: its backlog relies on that.
 func (p *planner) planHardLinkOwner(node *inode, removed *pb.Link, added ...*pb.Link) {
-	if !node.HardLinked || node.HardLinkCount > maxOwnerScanLinkCount || !p.hasClusterVersion(core.ClusterVersion4) {
+	if !node.HardLinked || node.HardLinkCount > maxOwnerScanLinkCount || p.isOffline() || !p.hasClusterVersion(core.ClusterVersion4) {
 		return
 	}
 	var homes []core.SiteID
@@ -127,7 +127,7 @@ func (p *planner) planHardLinkOwner(node *inode, removed *pb.Link, added ...*pb.
 			homes = append(homes, p.getObject(p.loadDirectory(link.Parent)).Home)
 		}
 	}
-	if len(homes) > 0 && !slices.Contains(homes, p.getObject(node).Home) {
+	if homes = slices.Compact(homes); len(homes) == 1 && homes[0] != p.getObject(node).Home {
 		p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_SetOwner{SetOwner: &pb.OwnerEffect{Owner: uint32(homes[0])}}})
 	}
 }
