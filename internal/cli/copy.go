@@ -33,8 +33,9 @@ func newImportCommand() *cobra.Command {
 			if err := checkMountWritable(command); err != nil {
 				return err
 			}
-			return runCopy(command, arguments[1], func(client *fsclient.Client, namespacePath string, statistics *treecopy.Statistics) error {
-				return treecopy.Import(command.Context(), client, arguments[0], namespacePath, statistics)
+			return runCopy(command, arguments[1], func(target commandTarget, statistics *treecopy.Statistics) error {
+				hooks := treecopy.ImportHooks{CheckFile: selectSourceCheck(command.Context(), arguments[0]), OnOverwrite: target.onOverwrite}
+				return treecopy.Import(command.Context(), target.client, arguments[0], target.namespacePath, hooks, statistics)
 			})
 		},
 	}
@@ -48,8 +49,8 @@ func newExportCommand() *cobra.Command {
 		Short: "Make a local tree a copy of PATH, in parallel; run it again to resume",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return runCopy(command, arguments[0], func(client *fsclient.Client, namespacePath string, statistics *treecopy.Statistics) error {
-				return treecopy.Export(command.Context(), client, namespacePath, arguments[1], statistics)
+			return runCopy(command, arguments[0], func(target commandTarget, statistics *treecopy.Statistics) error {
+				return treecopy.Export(command.Context(), target.client, target.namespacePath, arguments[1], statistics)
 			})
 		},
 	}
@@ -72,10 +73,17 @@ func (r copyReport) String() string {
 	return fmt.Sprintf("%d files copied (%s), %d up to date, %d directories", r.CopiedFiles, config.Size(r.CopiedBytes), r.SkippedFiles, r.Directories)
 }
 
+// commandTarget is the path of a command, with the client that reaches it.
+type commandTarget struct {
+	client        *fsclient.Client
+	namespacePath string
+	onOverwrite   func(core.InodeID) // See mount.Command.
+}
+
 // runWithFileClient calls run with a client of its own, so that no byte passes through the kernel mount.
-func runWithFileClient(command *cobra.Command, mountPath string, followsLast bool, run func(client *fsclient.Client, namespacePath string) error) error {
+func runWithFileClient(command *cobra.Command, mountPath string, followsLast bool, run func(commandTarget) error) error {
 	if mounted := getMountedCommand(command.Context()); mounted != nil {
-		return run(mounted.Client, mounted.Path)
+		return run(commandTarget{mounted.Client, mounted.Path, mounted.OnOverwrite})
 	}
 	located, endpoint, err := openMountPath(command.Context(), mountPath, followsLast)
 	if err != nil {
@@ -87,28 +95,38 @@ func runWithFileClient(command *cobra.Command, mountPath string, followsLast boo
 		return err
 	}
 	defer client.Close()
-	return run(client, located.NamespacePath)
+	connection, err := located.Connect()
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	command.SetContext(fsclient.WithLockCheck(command.Context(), connection.CheckLocks))
+	return run(commandTarget{client, located.NamespacePath, func(inode core.InodeID) { connection.ReportOverwrite(command.Context(), inode) }})
 }
 
 // runCopy copies through the kernel, which checks permissions, if the user can read no key.
-func runCopy(command *cobra.Command, mountPath string, copyTree func(*fsclient.Client, string, *treecopy.Statistics) error) error {
+func runCopy(command *cobra.Command, mountPath string, copyTree func(commandTarget, *treecopy.Statistics) error) error {
 	source, destination := command.Flags().Arg(0), command.Flags().Arg(1)
 	if mountcontrol.IsWithin(command.Context(), destination, source) {
 		return core.Errorf(core.KindInvalid, "cannot copy %q to %q, which is itself or inside it", source, destination)
 	}
-	err := runWithFileClient(command, mountPath, true, func(client *fsclient.Client, namespacePath string) error {
-		return reportCopy(command, func(statistics *treecopy.Statistics) error { return copyTree(client, namespacePath, statistics) })
+	err := runWithFileClient(command, mountPath, true, func(target commandTarget) error {
+		return reportCopy(command, func(statistics *treecopy.Statistics) error { return copyTree(target, statistics) })
 	})
 	if !errors.Is(err, errNoKey) {
 		return err
 	}
-	var checkFile func(context.Context, string) error
-	if _, err := mountcontrol.Locate(command.Context(), source); core.GetKind(err) != core.KindInvalid && !errors.Is(err, fs.ErrPermission) {
-		checkFile = mountcontrol.CheckSaved // A mount shows its own writers' unsaved bytes.
-	}
 	return reportCopy(command, func(statistics *treecopy.Statistics) error {
-		return treecopy.CopyLocalTree(command.Context(), source, destination, checkFile, statistics)
+		return treecopy.CopyLocalTree(command.Context(), source, destination, selectSourceCheck(command.Context(), source), statistics)
 	})
+}
+
+// selectSourceCheck returns the check of each file that is read from the local path source, or nil if it needs none.
+func selectSourceCheck(ctx context.Context, source string) func(context.Context, string) error {
+	if _, err := mountcontrol.Locate(ctx, source); core.GetKind(err) == core.KindInvalid || errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	return mountcontrol.CheckSaved // A mount shows its own writers' unsaved bytes.
 }
 
 func reportCopy(command *cobra.Command, copyTree func(*treecopy.Statistics) error) error {

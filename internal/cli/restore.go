@@ -43,9 +43,9 @@ func newRestoreCommand() *cobra.Command {
 				_, err := os.Stat(arguments[0])
 				followsLast = !os.IsNotExist(err)
 			}
-			return runWithFileClient(command, arguments[0], followsLast, func(client *fsclient.Client, namespacePath string) error {
-				request.Path = namespacePath
-				return runRestore(command, client, request)
+			return runWithFileClient(command, arguments[0], followsLast, func(target commandTarget) error {
+				request.Path, request.OnOverwrite = target.namespacePath, target.onOverwrite
+				return runRestore(command, target.client, request)
 			})
 		},
 	}

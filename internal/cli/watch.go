@@ -34,9 +34,6 @@ func newWatchCommand() *cobra.Command {
 
 func runWatch(command *cobra.Command, localPath string, request changefeed.Request) error {
 	err := followLocalPath(command.Context(), localPath, request, func(event changefeed.Event) error {
-		if isVisible, err := filterEvent(command.Context(), &event); !isVisible {
-			return err
-		}
 		return printReport(command, event, func(output io.Writer) { printWatchEvent(output, event) })
 	})
 	if errors.Is(err, errNoKey) {
@@ -56,8 +53,9 @@ func runWatch(command *cobra.Command, localPath string, request changefeed.Reque
 // followLocalPath passes the changes under a path inside a mount to handle, until ctx ends or handle fails.
 func followLocalPath(ctx context.Context, localPath string, request changefeed.Request, handle func(changefeed.Event) error) error {
 	if mounted := getMountedCommand(ctx); mounted != nil {
-		request.Path = mounted.Path
-		return followChanges(ctx, mounted.Client.Meta(), request, handle)
+		request.Path, request.WithAccessChanges = mounted.Path, mounted.Caller.UID != 0
+		expander := &accessExpander{mounted: mounted, match: request.Match, handle: handle}
+		return followChanges(ctx, mounted.Client.Meta(), request, func(event changefeed.Event) error { return expander.handleEvent(ctx, event) })
 	}
 	located, endpoint, err := openMountPath(ctx, localPath, true)
 	if err != nil {

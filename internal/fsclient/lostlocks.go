@@ -2,6 +2,7 @@ package fsclient
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
@@ -26,6 +27,37 @@ func WithCaller(ctx context.Context, reliesOn func(LostLock) bool) context.Conte
 	return context.WithValue(ctx, callerKey{}, reliesOn)
 }
 
+type lockCheckKey struct{}
+
+// WithLockCheck is WithCaller for a caller whose locks belong to another client. checkLocks fails if one of them is lost.
+func WithLockCheck(ctx context.Context, checkLocks func(context.Context) error) context.Context {
+	return context.WithValue(ctx, lockCheckKey{}, checkLocks)
+}
+
+// ConfirmCallerLocks precedes a change under another lease than the client's, which the loss of a lock does not void.
+// It fails if the caller of ctx relies on a lost lock. holdsLock is false only if that caller is known to have none.
+func (c *Client) ConfirmCallerLocks(ctx context.Context) (holdsLock bool, err error) {
+	lease := c.lease.Load()
+	reliesOn, hasCaller := ctx.Value(callerKey{}).(func(LostLock) bool)
+	if !hasCaller {
+		return true, c.checkCallerLocks(ctx, lease)
+	}
+	held := c.locks.listLostLocks(nil)
+	index := slices.IndexFunc(held, reliesOn)
+	if index < 0 {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.meta.GetTimeout())
+	defer cancel()
+	if err := lease.WaitForRecentRenewal(ctx); err != nil {
+		return true, core.Errorf(core.KindTimeout, "cannot confirm the lock on inode %d, because its lease is not being renewed", held[index].Inode)
+	}
+	if lease.HasEnded() {
+		return true, newLostLockError(held[index].Inode)
+	}
+	return true, c.checkCallerLocks(ctx, lease)
+}
+
 func newLostLockError(inode core.InodeID) error {
 	return core.Errorf(core.KindLeaseEnded, "the lock on inode %d was lost with the client's lease", inode)
 }
@@ -46,6 +78,9 @@ func (t *lockTable) listLostLocks(lease *metaclient.Lease) (lost []LostLock) {
 
 // checkCallerLocks forbids a mutation under lease if the caller of ctx relies on a lock of an earlier lease.
 func (c *Client) checkCallerLocks(ctx context.Context, lease *metaclient.Lease) error {
+	if checkLocks, exists := ctx.Value(lockCheckKey{}).(func(context.Context) error); exists {
+		return checkLocks(ctx)
+	}
 	reliesOn, hasCaller := ctx.Value(callerKey{}).(func(LostLock) bool)
 	if !hasCaller {
 		return nil

@@ -30,6 +30,8 @@ type watcher struct {
 	send      func(*pb.WatchResponse) error
 	filter    watchFilter
 	subtree   string
+
+	reportsAccessChanges bool
 	// position covers the records whose events are all sent or in events.
 	position watchPosition
 	// records follow position. They were read but are not yet resolved.
@@ -88,7 +90,7 @@ func newWatcher(request *pb.WatchRequest, identity transport.Identity) (w *watch
 		w.filter.patterns, err = expandWatchPattern(request.GetMatch())
 	}
 	w.names = newPendingNames(w.filter.matchesName)
-	w.names.vector = w.position.vector
+	w.names.vector, w.reportsAccessChanges = w.position.vector, request.GetWithAccessChanges()
 	return w, err
 }
 
@@ -130,7 +132,11 @@ func (w *watcher) readBatch(view *namespace.View) (batch []recordEvents, err err
 	resolver := eventResolver{view: view, names: w.names, subtree: w.subtree, directoryPaths: map[uint64]string{uint64(core.RootInode): "/"}}
 	for _, record := range w.records {
 		w.names.removeRecord(record)
+		resolver.invalidatePaths(record)
 		events := resolver.resolveEvents(record)
+		if w.reportsAccessChanges {
+			events = append(events, resolver.resolveAccessChanges(record)...)
+		}
 		batch = append(batch, recordEvents{record: record, events: events})
 		if slices.ContainsFunc(events, isDirectoryRename) {
 			break

@@ -19,8 +19,54 @@ type eventResolver struct {
 	view           *namespace.View
 	names          *pendingNames
 	subtree        string            // Of the watcher's certificate, or empty.
-	directoryPaths map[uint64]string // Valid until a directory is renamed.
+	directoryPaths map[uint64]string // See invalidatePaths.
 	err            error
+}
+
+// invalidatePaths precedes the events of record. A directory changes its name also when it is removed or restored.
+func (r *eventResolver) invalidatePaths(record *pb.Record) {
+	isCached := func(change *linkChange) bool {
+		_, exists := r.directoryPaths[change.inode]
+		return exists
+	}
+	if slices.ContainsFunc(listLinkChanges(record), isCached) {
+		r.directoryPaths = map[uint64]string{uint64(core.RootInode): "/"}
+	}
+}
+
+// resolveAccessChanges returns an event for each existing directory whose owner, group, mode or ACL record sets.
+func (r *eventResolver) resolveAccessChanges(record *pb.Record) (events []*pb.WatchEvent) {
+	var createdID uint64
+	for _, effect := range record.GetEffects() {
+		if effect.GetCreate() != nil {
+			createdID = effect.GetInode()
+		}
+		if !changesAccess(effect.GetSetAttributes()) || effect.GetInode() == createdID {
+			continue
+		}
+		inode, err := r.view.GetInode(core.InodeID(effect.GetInode()), false)
+		if !core.IsNotFound(err) {
+			r.err = cmp.Or(r.err, err)
+		}
+		if !core.IsDirectory(inode) {
+			continue
+		}
+		for _, link := range r.listLinks(inode.GetId()) {
+			if linkPath := r.resolveLink(link, record.GetTime()); r.subtree == "" || core.IsWithin(string(linkPath), r.subtree) {
+				events = append(events, &pb.WatchEvent{
+					Type: pb.WatchEventType_WATCH_EVENT_TYPE_ACCESS_CHANGED, Path: linkPath, Inode: inode.GetId(), FileType: inode.GetType(),
+					Origin: record.GetOrigin(), Time: record.GetTime(),
+				})
+			}
+		}
+	}
+	return events
+}
+
+func changesAccess(change *pb.AttributeChange) bool {
+	isACL := func(name []byte) bool { return string(name) == core.AccessACLName }
+	return change != nil && (change.Mode != nil || change.Uid != nil || change.Gid != nil || slices.ContainsFunc(change.GetRemoveXattrs(), isACL) ||
+		slices.ContainsFunc(change.GetSetXattrs(), func(xattr *pb.Xattr) bool { return isACL(xattr.GetName()) }))
 }
 
 // resolveEvents reports a new version under every name of its file.
@@ -135,8 +181,10 @@ func (f watchFilter) needsDescendants(directoryPath string) bool {
 // filterEvent reports whether the watcher gets event. It rewrites a rename from outside
 // root as a save, and a rename to a path that is not selected as a removal.
 func (f watchFilter) filterEvent(event *pb.WatchEvent) bool {
-	switch {
-	case f.matchesPath(string(event.GetPath())):
+	switch eventPath := string(event.GetPath()); {
+	case event.GetType() == pb.WatchEventType_WATCH_EVENT_TYPE_ACCESS_CHANGED:
+		return eventPath != "" && (core.IsWithin(eventPath, f.root) || core.IsWithin(f.root, eventPath))
+	case f.matchesPath(eventPath):
 		if event.GetType() == pb.WatchEventType_WATCH_EVENT_TYPE_RENAMED && !core.IsWithin(string(event.GetPreviousPath()), f.root) {
 			event.Type, event.PreviousPath = pb.WatchEventType_WATCH_EVENT_TYPE_SAVED, nil
 		}

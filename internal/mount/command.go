@@ -29,6 +29,8 @@ type Command struct {
 	Arguments      []string
 	WriteRefusal   error // Unless nil, why the command may change nothing.
 	Stdout, Stderr io.Writer
+	// OnOverwrite must follow each new version that the command gives an existing file.
+	OnOverwrite func(core.InodeID)
 }
 
 // commandSlots has an element for each running command and tree job.
@@ -81,7 +83,7 @@ func (fs *fileSystem) startCommand(ctx context.Context, caller fuse.Caller, hand
 	}
 	handle.command.stop()
 	running := &runningCommand{outputs: make(chan *pb.CommandOutput)}
-	running.ctx, running.cancel = context.WithCancel(fs.ctx)
+	running.ctx, running.cancel = context.WithCancel(fs.withLockCheck(caller.Pid))
 	handle.command = running
 	command := &Command{
 		Client: fs.client, Caller: fs.getCredentials(caller), Subtree: path.Join("/", fs.endpoint.Identity().Subtree),
@@ -89,6 +91,8 @@ func (fs *fileSystem) startCommand(ctx context.Context, caller fuse.Caller, hand
 		Stdout: writerFunc(func(data []byte) error { return running.sendOutput(&pb.CommandOutput{Stdout: data}) }),
 		Stderr: writerFunc(func(data []byte) error { return running.sendOutput(&pb.CommandOutput{Stderr: data}) }),
 	}
+	directory := handle.getControlNode()
+	command.OnOverwrite = func(inode core.InodeID) { fs.moveDraftsAfterCommand(directory, inode, nil) }
 	command.WriteRefusal = fs.checkCallerMount(caller, handle)
 	for _, argument := range request.GetArguments() {
 		command.Arguments = append(command.Arguments, string(argument))

@@ -81,6 +81,13 @@ func (fs *fileSystem) executeControl(ctx context.Context, caller fuse.Caller, ha
 		return handle.command.pollOutput(ctx, response)
 	case pb.MountOperation_MOUNT_OPERATION_ENTER_DIRECTORY:
 		return fs.enterDirectory(ctx, caller, handle, string(request.GetName()))
+	case pb.MountOperation_MOUNT_OPERATION_CHECK_LOCKS:
+		holdsLock, err := fs.client.ConfirmCallerLocks(fs.withLockCheck(caller.Pid))
+		response.HoldsLock = holdsLock
+		return err
+	case pb.MountOperation_MOUNT_OPERATION_REPORT_OVERWRITE:
+		fs.moveDraftsAfterCommand(handle.getControlNode(), core.InodeID(request.GetInode()), nil)
+		return nil
 	case pb.MountOperation_MOUNT_OPERATION_GET_TOKEN:
 		response.DirectoryToken = newDirectoryToken(handle.getControlNode().inode)
 		return nil

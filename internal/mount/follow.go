@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
 
@@ -50,10 +52,27 @@ func (fs *fileSystem) moveIfUnchanged(open *openFile) error {
 // moveOlderDrafts follows a save through saver. An open with O_TRUNC has a draft of its own, and a later write
 // through an earlier open must not restore the old bytes. A draft with a reader keeps its content.
 func (fs *fileSystem) moveOlderDrafts(saver *fileHandle) {
+	fs.moveWithTimeout(saver.open.node, saver.replacesContentOf)
+}
+
+// moveDraftsAfterCommand is moveOlderDrafts for an inode that a command has saved below directory.
+// Unless link is nil, it also moves the drafts that have that name and were never saved.
+func (fs *fileSystem) moveDraftsAfterCommand(directory *node, inode core.InodeID, link *fsclient.Link) {
+	fs.moveWithTimeout(directory, func(older *fileHandle) bool {
+		if !older.canOverwrite() {
+			return false
+		}
+		entry := older.open.file.GetEntry()
+		return (entry.Committed != nil && entry.ID() == inode || entry.Committed == nil && link != nil && entry.Link == *link) && !older.open.hasLiveReader()
+	})
+}
+
+// moveWithTimeout is moveOpenFiles that records a failure for n.
+func (fs *fileSystem) moveWithTimeout(n *node, isSelected func(*fileHandle) bool) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		fs.recordFailure(nil, "refresh", saver.open.node, "", fs.moveOpenFiles(saver.replacesContentOf))
+		fs.recordFailure(nil, "refresh", n, "", fs.moveOpenFiles(isSelected))
 	}()
 	select {
 	case <-done:
@@ -68,7 +87,11 @@ func (h *fileHandle) replacesContentOf(older *fileHandle) bool {
 	}
 	entry := open.file.GetEntry()
 	return (entry.ID() == h.open.file.GetEntry().ID() || entry.Committed == nil && open.node.parent == n.parent && open.node.name == n.name) &&
-		open.countHandles(func(other *fileHandle) bool { return other.isReader() && !other.isReleased }) == 0
+		!open.hasLiveReader()
+}
+
+func (o *openFile) hasLiveReader() bool {
+	return o.countHandles(func(handle *fileHandle) bool { return handle.isReader() && !handle.isReleased }) > 0
 }
 
 // moveDatabaseReaders follows a lock through locker. In SQLite's WAL mode the locks

@@ -78,10 +78,11 @@ func (fs *fileSystem) startTreeJob(caller fuse.Caller, handle *directoryHandle, 
 		return err
 	}
 	directory := handle.getControlNode()
-	ctx, cancel := context.WithCancel(fs.ctx)
+	ctx, cancel := context.WithCancel(fs.withLockCheck(caller.Pid))
 	job := &treeJob{cancel: cancel, done: make(chan struct{}), session: treecopy.Session{
-		Client: fs.client,
-		Caller: fs.getCredentials(caller),
+		Client:      fs.client,
+		Caller:      fs.getCredentials(caller),
+		OnOverwrite: func(saved *fsclient.Entry) { fs.moveDraftsAfterCommand(directory, saved.ID(), &saved.Link) },
 		NewAttributes: func(parent, source *pb.Inode) (*pb.AttributeChange, error) {
 			mode := modeByFileType[source.GetType()] | source.GetMode()&(permissionBits|syscall.S_ISVTX)
 			return newInitialAttributes(parent, caller.Owner, mode, request.GetUmask()&permissionBits)

@@ -30,6 +30,8 @@ const (
 	WatchEventType_WATCH_EVENT_TYPE_SAVED       WatchEventType = 1 // A name was created, or got a new version.
 	WatchEventType_WATCH_EVENT_TYPE_RENAMED     WatchEventType = 2
 	WatchEventType_WATCH_EVENT_TYPE_REMOVED     WatchEventType = 3
+	// Only with with_access_changes, whatever match is: a directory above, at or below path got permissions. No record stores it.
+	WatchEventType_WATCH_EVENT_TYPE_ACCESS_CHANGED WatchEventType = 4
 )
 
 // Enum value maps for WatchEventType.
@@ -39,12 +41,14 @@ var (
 		1: "WATCH_EVENT_TYPE_SAVED",
 		2: "WATCH_EVENT_TYPE_RENAMED",
 		3: "WATCH_EVENT_TYPE_REMOVED",
+		4: "WATCH_EVENT_TYPE_ACCESS_CHANGED",
 	}
 	WatchEventType_value = map[string]int32{
-		"WATCH_EVENT_TYPE_UNSPECIFIED": 0,
-		"WATCH_EVENT_TYPE_SAVED":       1,
-		"WATCH_EVENT_TYPE_RENAMED":     2,
-		"WATCH_EVENT_TYPE_REMOVED":     3,
+		"WATCH_EVENT_TYPE_UNSPECIFIED":    0,
+		"WATCH_EVENT_TYPE_SAVED":          1,
+		"WATCH_EVENT_TYPE_RENAMED":        2,
+		"WATCH_EVENT_TYPE_REMOVED":        3,
+		"WATCH_EVENT_TYPE_ACCESS_CHANGED": 4,
 	}
 )
 
@@ -1458,12 +1462,13 @@ func (x *SyncResponse) GetUnreachableSite() string {
 }
 
 type WatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`     // Report changes at or below this absolute path.
-	Match         string                 `protobuf:"bytes,2,opt,name=match,proto3" json:"match,omitempty"`   // Optional glob, matched against the path relative to path.
-	Cursor        string                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"` // Empty starts at the present. An expired one gives KindCursorExpired.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Path              []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`     // Report changes at or below this absolute path.
+	Match             string                 `protobuf:"bytes,2,opt,name=match,proto3" json:"match,omitempty"`   // Optional glob, matched against the path relative to path.
+	Cursor            string                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"` // Empty starts at the present. An expired one gives KindCursorExpired.
+	WithAccessChanges bool                   `protobuf:"varint,4,opt,name=with_access_changes,json=withAccessChanges,proto3" json:"with_access_changes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
@@ -1515,6 +1520,13 @@ func (x *WatchRequest) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *WatchRequest) GetWithAccessChanges() bool {
+	if x != nil {
+		return x.WithAccessChanges
+	}
+	return false
 }
 
 type WatchEvent struct {
@@ -2357,11 +2369,12 @@ const file_meta_proto_rawDesc = "" +
 	"\vSyncRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\"9\n" +
 	"\fSyncResponse\x12)\n" +
-	"\x10unreachable_site\x18\x01 \x01(\tR\x0funreachableSite\"P\n" +
+	"\x10unreachable_site\x18\x01 \x01(\tR\x0funreachableSite\"\x80\x01\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05match\x18\x02 \x01(\tR\x05match\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"\x88\x03\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12.\n" +
+	"\x13with_access_changes\x18\x04 \x01(\bR\x11withAccessChanges\"\x88\x03\n" +
 	"\n" +
 	"WatchEvent\x12-\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x19.shotfs.v1.WatchEventTypeR\x04type\x12\x12\n" +
@@ -2443,12 +2456,13 @@ const file_meta_proto_rawDesc = "" +
 	"lagRecords\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12!\n" +
 	"\fblocks_saves\x18\n" +
-	" \x01(\bR\vblocksSaves*\x8a\x01\n" +
+	" \x01(\bR\vblocksSaves*\xaf\x01\n" +
 	"\x0eWatchEventType\x12 \n" +
 	"\x1cWATCH_EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16WATCH_EVENT_TYPE_SAVED\x10\x01\x12\x1c\n" +
 	"\x18WATCH_EVENT_TYPE_RENAMED\x10\x02\x12\x1c\n" +
-	"\x18WATCH_EVENT_TYPE_REMOVED\x10\x03*\x94\x01\n" +
+	"\x18WATCH_EVENT_TYPE_REMOVED\x10\x03\x12#\n" +
+	"\x1fWATCH_EVENT_TYPE_ACCESS_CHANGED\x10\x04*\x94\x01\n" +
 	"\vChunkStatus\x12\x18\n" +
 	"\x14CHUNK_STATUS_PENDING\x10\x00\x12\x17\n" +
 	"\x13CHUNK_STATUS_NEEDED\x10\x01\x12\x18\n" +

@@ -41,9 +41,12 @@ const (
 	MountOperation_MOUNT_OPERATION_START_COMMAND MountOperation = 9
 	MountOperation_MOUNT_OPERATION_POLL_COMMAND  MountOperation = 10 // MountResponse.command_output
 	// Make the descriptor's later requests refer to the directory at the relative path name, which the caller may search but not open.
-	MountOperation_MOUNT_OPERATION_ENTER_DIRECTORY MountOperation = 15
-	MountOperation_MOUNT_OPERATION_CHECK_SAVED     MountOperation = 16 // Fail with KindConflict if this mount shows unsaved changes in the file name.
-	MountOperation_MOUNT_OPERATION_GET_TOKEN       MountOperation = 20 // MountResponse.directory_token
+	MountOperation_MOUNT_OPERATION_ENTER_DIRECTORY  MountOperation = 15
+	MountOperation_MOUNT_OPERATION_CHECK_SAVED      MountOperation = 16 // Fail with KindConflict if this mount shows unsaved changes in the file name.
+	MountOperation_MOUNT_OPERATION_REPORT_OVERWRITE MountOperation = 18 // Move the unchanged writable descriptors of MountRequest.inode to its current version.
+	// Fail if the caller or an ancestor has lost an exclusive lock on this mount. Otherwise set MountResponse.holds_lock.
+	MountOperation_MOUNT_OPERATION_CHECK_LOCKS MountOperation = 19
+	MountOperation_MOUNT_OPERATION_GET_TOKEN   MountOperation = 20 // MountResponse.directory_token
 	// The next two start a tree job, which runs with the caller's permissions until the directory is closed.
 	MountOperation_MOUNT_OPERATION_START_COPY    MountOperation = 21 // Make name a copy of MountRequest.source.
 	MountOperation_MOUNT_OPERATION_START_REMOVAL MountOperation = 22 // Remove everything below the directory.
@@ -66,6 +69,8 @@ var (
 		10: "MOUNT_OPERATION_POLL_COMMAND",
 		15: "MOUNT_OPERATION_ENTER_DIRECTORY",
 		16: "MOUNT_OPERATION_CHECK_SAVED",
+		18: "MOUNT_OPERATION_REPORT_OVERWRITE",
+		19: "MOUNT_OPERATION_CHECK_LOCKS",
 		20: "MOUNT_OPERATION_GET_TOKEN",
 		21: "MOUNT_OPERATION_START_COPY",
 		22: "MOUNT_OPERATION_START_REMOVAL",
@@ -85,6 +90,8 @@ var (
 		"MOUNT_OPERATION_POLL_COMMAND":      10,
 		"MOUNT_OPERATION_ENTER_DIRECTORY":   15,
 		"MOUNT_OPERATION_CHECK_SAVED":       16,
+		"MOUNT_OPERATION_REPORT_OVERWRITE":  18,
+		"MOUNT_OPERATION_CHECK_LOCKS":       19,
 		"MOUNT_OPERATION_GET_TOKEN":         20,
 		"MOUNT_OPERATION_START_COPY":        21,
 		"MOUNT_OPERATION_START_REMOVAL":     22,
@@ -127,6 +134,7 @@ type MountRequest struct {
 	Arguments     [][]byte               `protobuf:"bytes,4,rep,name=arguments,proto3" json:"arguments,omitempty"` // The name of a command, and its flags.
 	Source        *CopySource            `protobuf:"bytes,20,opt,name=source,proto3" json:"source,omitempty"`
 	Umask         uint32                 `protobuf:"varint,21,opt,name=umask,proto3" json:"umask,omitempty"`
+	Inode         uint64                 `protobuf:"varint,22,opt,name=inode,proto3" json:"inode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +211,13 @@ func (x *MountRequest) GetUmask() uint32 {
 	return 0
 }
 
+func (x *MountRequest) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
 type MountResponse struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Error               *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -213,6 +228,7 @@ type MountResponse struct {
 	CommandOutput       *CommandOutput         `protobuf:"bytes,6,opt,name=command_output,json=commandOutput,proto3" json:"command_output,omitempty"`
 	DirectoryToken      []byte                 `protobuf:"bytes,20,opt,name=directory_token,json=directoryToken,proto3" json:"directory_token,omitempty"` // Names the directory in other requests to this mount, and proves that it was open.
 	JobProgress         *JobProgress           `protobuf:"bytes,21,opt,name=job_progress,json=jobProgress,proto3" json:"job_progress,omitempty"`
+	HoldsLock           bool                   `protobuf:"varint,22,opt,name=holds_lock,json=holdsLock,proto3" json:"holds_lock,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -301,6 +317,13 @@ func (x *MountResponse) GetJobProgress() *JobProgress {
 		return x.JobProgress
 	}
 	return nil
+}
+
+func (x *MountResponse) GetHoldsLock() bool {
+	if x != nil {
+		return x.HoldsLock
+	}
+	return false
 }
 
 type CopySource struct {
@@ -664,14 +687,15 @@ var File_mount_proto protoreflect.FileDescriptor
 
 const file_mount_proto_rawDesc = "" +
 	"\n" +
-	"\vmount.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\xd7\x01\n" +
+	"\vmount.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\xed\x01\n" +
 	"\fMountRequest\x127\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x19.shotfs.v1.MountOperationR\toperation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x17\n" +
 	"\asave_id\x18\x03 \x01(\tR\x06saveId\x12\x1c\n" +
 	"\targuments\x18\x04 \x03(\fR\targuments\x12-\n" +
 	"\x06source\x18\x14 \x01(\v2\x15.shotfs.v1.CopySourceR\x06source\x12\x14\n" +
-	"\x05umask\x18\x15 \x01(\rR\x05umask\"\xaf\x03\n" +
+	"\x05umask\x18\x15 \x01(\rR\x05umask\x12\x14\n" +
+	"\x05inode\x18\x16 \x01(\x04R\x05inode\"\xce\x03\n" +
 	"\rMountResponse\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12=\n" +
 	"\vdescription\x18\x02 \x01(\v2\x1b.shotfs.v1.MountDescriptionR\vdescription\x123\n" +
@@ -680,7 +704,9 @@ const file_mount_proto_rawDesc = "" +
 	"\x10unreachable_site\x18\x05 \x01(\tR\x0funreachableSite\x12?\n" +
 	"\x0ecommand_output\x18\x06 \x01(\v2\x18.shotfs.v1.CommandOutputR\rcommandOutput\x12'\n" +
 	"\x0fdirectory_token\x18\x14 \x01(\fR\x0edirectoryToken\x129\n" +
-	"\fjob_progress\x18\x15 \x01(\v2\x16.shotfs.v1.JobProgressR\vjobProgress\"I\n" +
+	"\fjob_progress\x18\x15 \x01(\v2\x16.shotfs.v1.JobProgressR\vjobProgress\x12\x1d\n" +
+	"\n" +
+	"holds_lock\x18\x16 \x01(\bR\tholdsLock\"I\n" +
 	"\n" +
 	"CopySource\x12'\n" +
 	"\x0fdirectory_token\x18\x01 \x01(\fR\x0edirectoryToken\x12\x12\n" +
@@ -713,7 +739,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x04size\x18\x06 \x01(\x04R\x04size\x12\x1b\n" +
 	"\tdata_path\x18\a \x01(\fR\bdataPath\x12\x14\n" +
 	"\x05retry\x18\b \x01(\tR\x05retry\x12\x18\n" +
-	"\aoutcome\x18\t \x01(\tR\aoutcome*\xba\x04\n" +
+	"\aoutcome\x18\t \x01(\tR\aoutcome*\x81\x05\n" +
 	"\x0eMountOperation\x12\x1f\n" +
 	"\x1bMOUNT_OPERATION_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18MOUNT_OPERATION_DESCRIBE\x10\x01\x12\x18\n" +
@@ -728,7 +754,9 @@ const file_mount_proto_rawDesc = "" +
 	"\x1cMOUNT_OPERATION_POLL_COMMAND\x10\n" +
 	"\x12#\n" +
 	"\x1fMOUNT_OPERATION_ENTER_DIRECTORY\x10\x0f\x12\x1f\n" +
-	"\x1bMOUNT_OPERATION_CHECK_SAVED\x10\x10\x12\x1d\n" +
+	"\x1bMOUNT_OPERATION_CHECK_SAVED\x10\x10\x12$\n" +
+	" MOUNT_OPERATION_REPORT_OVERWRITE\x10\x12\x12\x1f\n" +
+	"\x1bMOUNT_OPERATION_CHECK_LOCKS\x10\x13\x12\x1d\n" +
 	"\x19MOUNT_OPERATION_GET_TOKEN\x10\x14\x12\x1e\n" +
 	"\x1aMOUNT_OPERATION_START_COPY\x10\x15\x12!\n" +
 	"\x1dMOUNT_OPERATION_START_REMOVAL\x10\x16\x12\x1c\n" +

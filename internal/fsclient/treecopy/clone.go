@@ -117,6 +117,14 @@ func (t *cloneTask) createInode(ctx context.Context, attributes *pb.AttributeCha
 	return entry.Inode, nil
 }
 
+// findConcurrentCopy returns the acceptable destination that made createInode fail with creationErr, or nil.
+func (t *cloneTask) findConcurrentCopy(ctx context.Context, creationErr error) (existing *pb.Inode) {
+	if core.GetKind(creationErr) == core.KindExists {
+		existing, _, _ = t.prepareDestination(ctx)
+	}
+	return existing
+}
+
 func (t *cloneTask) enterDirectory(ctx context.Context) error {
 	if _, isCopy := t.createdDirectories.Load(t.source.GetId()); isCopy {
 		return core.Errorf(core.KindConflict, "the destination was moved into the source")
@@ -134,6 +142,10 @@ func (t *cloneTask) enterDirectory(ctx context.Context) error {
 		}
 	}
 	t.directory, err = t.createInode(ctx, attributes)
+	if existing := t.findConcurrentCopy(ctx, err); existing != nil {
+		t.directory, t.finalPermissions = existing, nil
+		return nil
+	}
 	t.createdDirectories.Store(t.directory.GetId(), nil)
 	return err
 }
@@ -158,7 +170,9 @@ func (t *cloneTask) visitFile(ctx context.Context) (isChanged bool, err error) {
 	case err != nil, existing != nil && (!isRegular || existing.GetId() == t.source.GetId()):
 		return false, err
 	case !isRegular:
-		_, err = t.createInode(ctx, attributes)
+		if _, err = t.createInode(ctx, attributes); t.findConcurrentCopy(ctx, err) != nil {
+			return false, nil
+		}
 		return true, err
 	}
 	input, err := t.openFile(ctx, &fsclient.Entry{Link: fsclient.Link{Name: path.Base(t.sourcePath)}, Inode: t.source}, fsclient.OpenOptions{})
@@ -171,14 +185,27 @@ func (t *cloneTask) visitFile(ctx context.Context) (isChanged bool, err error) {
 	var output *fsclient.File
 	writer := &pb.Writer{Credentials: t.Caller.Encode(), Access: unix.W_OK}
 	if options := (fsclient.OpenOptions{Write: true, Truncate: true, Hidden: true, UID: t.Caller.UID, Writer: writer}); existing != nil {
-		output, err = t.openFile(ctx, &fsclient.Entry{Link: t.link, Inode: existing}, options)
+		output, err = t.openDestination(ctx, existing, options)
 	} else {
 		output, err = t.Client.Create(ctx, t.link, attributes, options)
 	}
 	if err != nil {
 		return false, err
 	}
-	return true, t.saveCopy(ctx, input, output)
+	if err = t.saveCopy(ctx, input, output); err == nil && existing != nil && t.OnOverwrite != nil {
+		t.OnOverwrite(output.GetEntry())
+	}
+	return true, err
+}
+
+func (t *cloneTask) openDestination(ctx context.Context, existing *pb.Inode, options fsclient.OpenOptions) (_ *fsclient.File, err error) {
+	entry := &fsclient.Entry{Link: t.link, Inode: existing}
+	if existing.GetVersion().GetNumber() == 0 { // It has never been saved, so only the entry of its draft can open it.
+		if entry, err = t.Client.Lookup(ctx, t.link); err != nil {
+			return nil, err
+		}
+	}
+	return t.openFile(ctx, entry, options)
 }
 
 // openFile opens the current version of entry, if the caller's permissions allow that.

@@ -104,7 +104,13 @@ type exportTask struct {
 func (t *exportTask) enterDirectory(context.Context) error {
 	info, err := os.Lstat(t.destinationPath)
 	if err != nil || !info.IsDir() {
-		return os.Mkdir(t.destinationPath, 0o700)
+		mkdirErr := os.Mkdir(t.destinationPath, 0o700)
+		if !errors.Is(mkdirErr, fs.ErrExist) {
+			return mkdirErr
+		}
+		if info, err = os.Lstat(t.destinationPath); err != nil || !info.IsDir() { // A concurrent copy may have created it.
+			return mkdirErr
+		}
 	}
 	return os.Chmod(t.destinationPath, info.Mode()|0o700)
 }

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"io/fs"
 	"iter"
+	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
@@ -15,9 +17,15 @@ import (
 
 const directoryPageSize = 1024
 
+// ImportHooks are the optional callbacks of Import.
+type ImportHooks struct {
+	CheckFile   func(ctx context.Context, localPath string) error // See CopyLocalTree.
+	OnOverwrite func(core.InodeID)                                // Follows each new version of an existing file.
+}
+
 // Import makes the namespace path destination a copy of the local path source. It
 // overwrites files that differ and deletes nothing else. The parent of destination must exist.
-func Import(ctx context.Context, client *fsclient.Client, source, destination string, statistics *Statistics) error {
+func Import(ctx context.Context, client *fsclient.Client, source, destination string, hooks ImportHooks, statistics *Statistics) error {
 	source, err := filepath.EvalSymlinks(source)
 	if err != nil {
 		return err
@@ -26,7 +34,7 @@ func Import(ctx context.Context, client *fsclient.Client, source, destination st
 	if err != nil {
 		return err
 	}
-	root := (&importer{client: client, statistics: statistics}).newTask(source, entry.Link)
+	root := (&importer{client: client, hooks: hooks, statistics: statistics}).newTask(source, entry.Link)
 	if err := walkTree(ctx, "copy", root, statistics); err != nil {
 		return err
 	}
@@ -36,8 +44,10 @@ func Import(ctx context.Context, client *fsclient.Client, source, destination st
 
 type importer struct {
 	client     *fsclient.Client
+	hooks      ImportHooks
 	statistics *Statistics
 	links      onceTable[localID, core.InodeID]
+	leftovers  onceTable[core.InodeID, []string] // By directory.
 }
 
 type importTask struct {
@@ -86,6 +96,10 @@ func (t *importTask) enterDirectory(ctx context.Context) error {
 	entry, err := t.client.CreateInode(ctx, t.link, t.source.GetType(), t.buildAttributes(nil), "")
 	if err == nil {
 		t.directory = entry.ID()
+	} else if core.GetKind(err) == core.KindExists { // A concurrent copy may have created it.
+		if existing, _ = t.findDestination(ctx); core.IsDirectory(existing) {
+			t.directory, err = core.InodeID(existing.GetId()), nil
+		}
 	}
 	return err
 }
@@ -146,6 +160,7 @@ func (t *importTask) replaceDestination(ctx context.Context, existing *pb.Inode,
 	if core.IsDirectory(existing) {
 		return core.Errorf(core.KindIsDirectory, "the destination %q is a directory", t.link.Name)
 	}
+	t.removeLeftovers(ctx)
 	temporary := fsclient.Link{Parent: t.link.Parent, Name: newTemporaryName(t.link.Name)}
 	if err := create(temporary); err != nil {
 		return err
@@ -154,6 +169,29 @@ func (t *importTask) replaceDestination(ctx context.Context, existing *pb.Inode,
 		return errors.Join(err, t.client.Remove(context.WithoutCancel(ctx), temporary, false))
 	}
 	return nil
+}
+
+// removeLeftovers removes the temporary names that a killed import of this file left. One that stays does no harm.
+func (t *importTask) removeLeftovers(ctx context.Context) {
+	leftovers, _ := t.leftovers.computeOnce(t.link.Parent, func() (names []string, err error) {
+		for entry, err := range t.client.Meta().ListAll(ctx, t.link.Parent, true) {
+			if err != nil {
+				return names, err
+			}
+			if name := string(entry.GetName()); strings.HasPrefix(name, temporaryNamePrefix) {
+				names = append(names, name)
+			}
+		}
+		return names, nil
+	})
+	for _, name := range leftovers {
+		if !strings.HasPrefix(name, getTemporaryPrefix(t.link.Name)) {
+			continue
+		}
+		if _, err := os.Lstat(filepath.Join(filepath.Dir(t.sourcePath), name)); errors.Is(err, fs.ErrNotExist) { // Otherwise it is part of the source.
+			_ = t.client.Remove(ctx, fsclient.Link{Parent: t.link.Parent, Name: name}, false)
+		}
+	}
 }
 
 func (t *importTask) writeInode(ctx context.Context, existing *pb.Inode) (id core.InodeID, err error) {
@@ -191,12 +229,14 @@ func (t *importTask) writeRegularFile(ctx context.Context, link fsclient.Link, e
 	if err != nil {
 		file.Discard()
 	}
-	err = errors.Join(err, file.Close(ctx))
+	if err = errors.Join(err, file.Close(ctx)); err == nil && existing != nil && t.hooks.OnOverwrite != nil {
+		t.hooks.OnOverwrite(file.GetEntry().ID())
+	}
 	return file.GetEntry().ID(), err
 }
 
 func (t *importTask) copyContent(ctx context.Context, output *fsclient.File) error {
-	content, closeInput, err := localSource{}.openContent(ctx, &t.exportedEntry, func(buffer []byte, offset int64) error { return output.WriteAt(ctx, buffer, offset) })
+	content, closeInput, err := localSource{t.hooks.CheckFile}.openContent(ctx, &t.exportedEntry, func(buffer []byte, offset int64) error { return output.WriteAt(ctx, buffer, offset) })
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,9 @@ type Session struct {
 	Caller core.Credentials
 	// NewAttributes returns the owner, group and permissions of a new copy of source in parent.
 	NewAttributes func(parent, source *pb.Inode) (*pb.AttributeChange, error)
-	Statistics    Statistics
+	// OnOverwrite, unless nil, follows the save of each file that existed or was open.
+	OnOverwrite func(*fsclient.Entry)
+	Statistics  Statistics
 }
 
 // checkAccess requires access, a mask as in access(2), to inode.

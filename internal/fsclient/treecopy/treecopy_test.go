@@ -76,7 +76,7 @@ func describeTree(t *testing.T, root string) map[string]string {
 // requireRoundTrip returns the numbers of files that the import and the export copied.
 func requireRoundTrip(t *testing.T, client *fsclient.Client, source, destination string) []int64 {
 	var imported, exported Statistics
-	require.NoError(t, Import(t.Context(), client, source, "/tree", &imported))
+	require.NoError(t, Import(t.Context(), client, source, "/tree", ImportHooks{}, &imported))
 	require.NoError(t, Export(t.Context(), client, "/tree", destination, &exported))
 	require.Equal(t, describeTree(t, source), describeTree(t, destination))
 	return []int64{imported.ChangedFiles.Load(), exported.ChangedFiles.Load()}
@@ -117,7 +117,7 @@ func TestInterruptedImportResumes(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var statistics Statistics
 	var importing sync.WaitGroup
-	importing.Go(func() { _ = Import(ctx, client, source, "/tree", &statistics) })
+	importing.Go(func() { _ = Import(ctx, client, source, "/tree", ImportHooks{}, &statistics) })
 	harness.WaitUntil(t, func() error {
 		if statistics.ChangedFiles.Load() == 0 {
 			return errors.New("no file is copied yet")
@@ -129,9 +129,25 @@ func TestInterruptedImportResumes(t *testing.T) {
 	require.LessOrEqual(t, requireRoundTrip(t, client, source, t.TempDir())[0], fileCount-statistics.ChangedFiles.Load())
 }
 
+func TestImportRemovesTheTemporaryNameOfAKilledImport(t *testing.T) {
+	client, source := connectClient(t), t.TempDir()
+	leftover, unrelated := newTemporaryName("latest"), newTemporaryName("other")
+	for _, name := range []string{"latest", leftover, unrelated} {
+		require.NoError(t, os.Symlink("v001", filepath.Join(source, name)))
+	}
+	require.NoError(t, Import(t.Context(), client, source, "/tree", ImportHooks{}, &Statistics{}))
+	source = t.TempDir()
+	require.NoError(t, os.Symlink("v002", filepath.Join(source, "latest")))
+	require.NoError(t, Import(t.Context(), client, source, "/tree", ImportHooks{}, &Statistics{}))
+	_, err := client.Resolve(t.Context(), "/tree/"+leftover, false)
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	_, err = client.Resolve(t.Context(), "/tree/"+unrelated, false)
+	require.NoError(t, err)
+}
+
 func TestExportReportsASymlinkInPlaceOfADirectoryAndCopiesTheRest(t *testing.T) {
 	client, destination, outside := connectClient(t), t.TempDir(), t.TempDir()
-	require.NoError(t, Import(t.Context(), client, createMixedTree(t), "/tree", &Statistics{}))
+	require.NoError(t, Import(t.Context(), client, createMixedTree(t), "/tree", ImportHooks{}, &Statistics{}))
 	require.NoError(t, os.Symlink(outside, filepath.Join(destination, "a")))
 	require.ErrorContains(t, Export(t.Context(), client, "/tree", destination, &Statistics{}), `"/tree/a"`)
 	require.Len(t, describeTree(t, outside), 1)

@@ -27,6 +27,8 @@ type Lease struct {
 	stopRenewal context.CancelFunc
 	hasEnded    atomic.Bool
 	inodeCount  atomic.Uint64
+	// renewalTime is when the grant or the last successful renewal was requested.
+	renewalTime atomic.Pointer[time.Time]
 
 	liveFileCount atomic.Uint32
 	// siteLiveFileCount is as of the last renewal.
@@ -49,6 +51,7 @@ func (c *Client) AcquireLease(ctx context.Context, pins *PinSet) (*Lease, error)
 
 func (c *Client) acquireLease(ctx context.Context, pins *PinSet, isExtension bool) (*Lease, error) {
 	grant := &pb.Mutation{Operation: &pb.Mutation_GrantLease{GrantLease: &pb.GrantLease{Nonce: rand.Uint64()}}}
+	requestTime := time.Now()
 	result, err := CallReplica(ctx, c, bindRequest(pb.MetaClient.Mutate, grant))
 	if err != nil {
 		return nil, err
@@ -56,6 +59,7 @@ func (c *Client) acquireLease(ctx context.Context, pins *PinSet, isExtension boo
 	renewalContext, stopRenewal := context.WithCancel(c.lifetime)
 	lease := &Lease{client: c, grant: result.GetLease(), renewal: renewalContext, stopRenewal: stopRenewal, completedBelow: 1, outstanding: map[uint64]struct{}{}}
 	lease.isExtension = isExtension
+	lease.renewalTime.Store(&requestTime)
 	go lease.renewPeriodically(renewalContext, pins, result.GetIndex())
 	return lease, nil
 }
@@ -66,6 +70,14 @@ func (l *Lease) ID() core.LeaseID { return core.LeaseID(l.grant.GetId()) }
 // HasEnded reports whether the lease is known to have ended. Its locks,
 // reservations and uncommitted chunks are then lost.
 func (l *Lease) HasEnded() bool { return l.hasEnded.Load() }
+
+// WaitForRecentRenewal returns once the lease has ended, or cannot expire within half of core.LeaseTimeout.
+func (l *Lease) WaitForRecentRenewal(ctx context.Context) (err error) {
+	for err == nil && !l.HasEnded() && time.Since(*l.renewalTime.Load()) > core.LeaseTimeout/2 {
+		err = core.Sleep(ctx, core.LeaseRenewInterval/10)
+	}
+	return err
+}
 
 // RunAfterEnd runs callback in its own goroutine once the lease ends or its Client is closed.
 func (l *Lease) RunAfterEnd(callback func()) { context.AfterFunc(l.renewal, callback) }
@@ -154,8 +166,10 @@ func (l *Lease) renewPeriodically(ctx context.Context, pins *PinSet, index uint6
 			request.FailedSaves = summarizeFailedSaves()
 		}
 		request.LiveFileCount = l.liveFileCount.Load()
+		requestTime := time.Now()
 		response, err := l.client.renewLease(ctx, request)
 		if err == nil {
+			l.renewalTime.Store(&requestTime)
 			l.siteLiveFileCount.Store(response.GetLiveFileCount())
 			index, policyRevision = response.GetIndex(), response.GetPolicyRevision()
 			l.client.leader.name.Store(response.GetLeader())

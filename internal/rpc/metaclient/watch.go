@@ -26,7 +26,7 @@ type watchStream struct {
 func (c *Client) Watch(ctx context.Context, request *pb.WatchRequest, handle func(*pb.WatchResponse) error) error {
 	cursor := request.GetCursor()
 	for {
-		watch, err := c.openWatch(ctx, &pb.WatchRequest{Path: request.GetPath(), Match: request.GetMatch(), Cursor: cursor})
+		watch, err := c.openWatch(ctx, &pb.WatchRequest{Path: request.GetPath(), Match: request.GetMatch(), Cursor: cursor, WithAccessChanges: request.GetWithAccessChanges()})
 		if err != nil {
 			return err
 		}

@@ -25,12 +25,16 @@ const (
 	Renamed    EventType = "renamed"
 	Removed    EventType = "removed"
 	Checkpoint EventType = "checkpoint"
+	// AccessChanged occurs only with Request.WithAccessChanges.
+	AccessChanged EventType = "access_changed"
 )
 
 var eventTypes = map[pb.WatchEventType]EventType{
 	pb.WatchEventType_WATCH_EVENT_TYPE_SAVED:   Saved,
 	pb.WatchEventType_WATCH_EVENT_TYPE_RENAMED: Renamed,
 	pb.WatchEventType_WATCH_EVENT_TYPE_REMOVED: Removed,
+
+	pb.WatchEventType_WATCH_EVENT_TYPE_ACCESS_CHANGED: AccessChanged,
 }
 
 // ErrCursorExpired means that the changes after a cursor are no longer retained.
@@ -50,8 +54,11 @@ type Event struct {
 	Time         time.Time `json:"time,omitzero"`
 	Cursor       string    `json:"cursor"` // Resumes after this event.
 
-	directory, previousDirectory uint64
+	inode, directory, previousDirectory uint64
 }
+
+// GetInode returns the inode that event is about.
+func GetInode(event *Event) uint64 { return event.inode }
 
 // GetDirectory returns the inode that contained eventPath, which is a path of event, or zero if the server did not say.
 func GetDirectory(event *Event, eventPath string) uint64 {
@@ -64,6 +71,7 @@ func GetDirectory(event *Event, eventPath string) uint64 {
 // Request has the fields of pb.WatchRequest.
 type Request struct {
 	Path, Match, Cursor string
+	WithAccessChanges   bool
 }
 
 // Follow yields events until it yields an error. It starts with a checkpoint, and
@@ -71,7 +79,7 @@ type Request struct {
 func Follow(ctx context.Context, meta *metaclient.Client, request Request) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		lastCursor := ""
-		encoded := &pb.WatchRequest{Path: []byte(path.Join("/", request.Path)), Match: request.Match, Cursor: request.Cursor}
+		encoded := &pb.WatchRequest{Path: []byte(path.Join("/", request.Path)), Match: request.Match, Cursor: request.Cursor, WithAccessChanges: request.WithAccessChanges}
 		err := meta.Watch(ctx, encoded, func(response *pb.WatchResponse) error {
 			events := []Event{{Type: Checkpoint, Cursor: cmp.Or(lastCursor, request.Cursor)}}
 			for _, event := range response.GetEvents() {
@@ -106,6 +114,6 @@ func decodeEvent(meta *metaclient.Client, event *pb.WatchEvent) Event {
 		Time:         time.Unix(0, event.GetTime()),
 		Cursor:       event.GetCursor(),
 
-		directory: event.GetDirectory(), previousDirectory: event.GetPreviousDirectory(),
+		inode: event.GetInode(), directory: event.GetDirectory(), previousDirectory: event.GetPreviousDirectory(),
 	}
 }

@@ -35,32 +35,37 @@ func (p *timePlan) hasCopy(ctx context.Context, group *fileGroup) (bool, error) 
 	return isEqual, core.DecodeError(cmp.Or(answers[0].GetError(), answers[1].GetError()))
 }
 
-// copyFile creates a copy of node.past with the name destination, and returns its inode.
-func (p *timePlan) copyFile(ctx context.Context, node *pathNode, destination *pb.Link) (id uint64, err error) {
+// isRefusedByRule reports whether err can mean that a durability or residency rule keeps an inode from a path. Like mv, restore then copies.
+func isRefusedByRule(err error) bool {
+	return core.GetKind(err) == core.KindUnprotected || core.GetKind(err) == core.KindCrossResidency
+}
+
+// copyFile creates, for path, a copy of past as of pastTime with the name destination, and returns its inode.
+func (r *restorer) copyFile(ctx context.Context, path string, past *pb.Inode, pastTime int64, destination *pb.Link) (id uint64, err error) {
 	var created *fsclient.Entry
-	link, past := fsclient.Link{Parent: core.InodeID(destination.GetParent()), Name: string(destination.GetName())}, node.past
+	link := fsclient.Link{Parent: core.InodeID(destination.GetParent()), Name: string(destination.GetName())}
 	if past.GetVersion() != nil {
-		created, err = p.copyRegularFile(ctx, past, link)
+		created, err = r.copyRegularFile(ctx, past, pastTime, link)
 	} else {
-		created, err = p.client.CreateInode(ctx, link, past.GetType(), newPastAttributes(past), string(past.GetSymlinkTarget()))
+		created, err = r.client.CreateInode(ctx, link, past.GetType(), newPastAttributes(past), string(past.GetSymlinkTarget()))
 	}
 	if err != nil {
-		return 0, fmt.Errorf("copy %s: %w", node.path, err)
+		return 0, fmt.Errorf("copy %s: %w", path, err)
 	}
 	return uint64(created.ID()), nil
 }
 
-func (p *timePlan) copyRegularFile(ctx context.Context, past *pb.Inode, link fsclient.Link) (_ *fsclient.Entry, err error) {
-	if err := p.copiers.Acquire(ctx, 1); err != nil {
+func (r *restorer) copyRegularFile(ctx context.Context, past *pb.Inode, pastTime int64, link fsclient.Link) (_ *fsclient.Entry, err error) {
+	if err := r.copiers.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer p.copiers.Release(1)
-	input, err := p.client.OpenPastVersion(ctx, core.InodeID(past.GetId()), p.pastTime)
+	defer r.copiers.Release(1)
+	input, err := r.client.OpenPastVersion(ctx, core.InodeID(past.GetId()), pastTime)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, input.Close(ctx)) }()
-	output, err := p.client.Create(ctx, link, newPastAttributes(past), fsclient.OpenOptions{Truncate: true, Hidden: true})
+	output, err := r.client.Create(ctx, link, newPastAttributes(past), fsclient.OpenOptions{Truncate: true, Hidden: true})
 	if err != nil {
 		return nil, err
 	}

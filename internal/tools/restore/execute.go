@@ -72,6 +72,10 @@ func (p *timePlan) restoreDirectory(ctx context.Context, node *pathNode) error {
 	case node.interval.GetInode().GetLinkCount() == 0:
 		node.restoredID = node.past.GetId()
 		mutation.Operation = &pb.Mutation_RevertEntry{RevertEntry: &pb.RevertEntry{Link: node.getRestoredLink(), Inode: node.restoredID, Attributes: permissions}}
+		if err := p.submitChange(ctx, node.path, mutation); !isRefusedByRule(err) {
+			return err
+		}
+		fallthrough
 	default:
 		id, err := p.lease.AllocateInode()
 		if err != nil {
@@ -95,7 +99,7 @@ func (p *timePlan) restoreFile(ctx context.Context, group *fileGroup) (err error
 		case index > 0:
 		case group.isCopied:
 			request.Source = newTemporaryLink(node.parent.restoredID)
-			request.Inode, err = p.copyFile(ctx, node, request.Source)
+			request.Inode, err = p.copyFile(ctx, node.path, node.past, p.pastTime, request.Source)
 			if err != nil {
 				return err
 			}
@@ -109,11 +113,19 @@ func (p *timePlan) restoreFile(ctx context.Context, group *fileGroup) (err error
 		if node.isReplacedInPlace() {
 			request.ExpectedInode = node.live.GetId()
 		}
+		var source *pathNode
 		if !node.keepsInode() && len(group.surplusNodes) > 0 {
-			source := group.surplusNodes[0]
+			source = group.surplusNodes[0]
 			request.Source, source.liveLink, group.surplusNodes = source.liveLink, nil, group.surplusNodes[1:]
 		}
-		if err := p.submitChange(ctx, node.path, &pb.Mutation{Operation: &pb.Mutation_RevertEntry{RevertEntry: request}}); err != nil {
+		err := p.submitChange(ctx, node.path, &pb.Mutation{Operation: &pb.Mutation_RevertEntry{RevertEntry: request}})
+		if isRefusedByRule(err) && index == 0 && !group.isCopied && !node.keepsInode() {
+			if source != nil {
+				source.liveLink = request.Source
+			}
+			group.surplusNodes, group.isCopied = nil, true // removeSurplus removes the present names.
+			return p.restoreFile(ctx, group)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -125,7 +137,7 @@ func (p *timePlan) removeSurplus(ctx context.Context, node *pathNode) error {
 	err := visitConcurrently(ctx, p.workers, node.children, p.removeSurplus)
 	if err == nil && node.liveLink != nil && (node.action == ActionRemove || node.hasTemporaryName) {
 		request := &pb.RemoveEntry{Link: node.liveLink, Directory: core.IsDirectory(node.live), ExpectedVersionId: node.live.GetVersion().GetId()}
-		if group := p.fileByID[node.live.GetId()]; group != nil && len(group.restoredNodes) > 0 {
+		if group := p.fileByID[node.live.GetId()]; group != nil && len(group.restoredNodes) > 0 && !group.isCopied {
 			request.ExpectedVersionId = 0 // Restoring its other names has added a version.
 		}
 		err = p.submitMutation(ctx, node.path, &pb.Mutation{Operation: &pb.Mutation_RemoveEntry{RemoveEntry: request}})

@@ -7,8 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -22,7 +20,6 @@ type timePlan struct {
 	*restorer
 	pastTime     int64
 	root, target *pathNode
-	copiers      *semaphore.Weighted
 
 	fileByID map[uint64]*fileGroup
 	// keptIDs are the files with a name that needs no change.
@@ -39,7 +36,7 @@ type fileGroup struct {
 
 func newTimePlan(r *restorer) *timePlan {
 	return &timePlan{
-		restorer: r, pastTime: r.request.Time.UnixNano(), copiers: semaphore.NewWeighted(copyConcurrency),
+		restorer: r, pastTime: r.request.Time.UnixNano(),
 		fileByID: map[uint64]*fileGroup{}, keptIDs: map[uint64]bool{},
 	}
 }

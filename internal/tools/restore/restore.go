@@ -43,6 +43,8 @@ type Request struct {
 	DryRun bool
 	// OnProgress, unless nil, receives the number of changes made so far and their total, from any goroutine.
 	OnProgress func(completedCount, totalCount int64)
+	// OnOverwrite, unless nil, follows each new version of a file, from any goroutine.
+	OnOverwrite func(core.InodeID)
 }
 
 // Action is what a restore does to one path.
@@ -81,7 +83,10 @@ type restorer struct {
 	request Request
 	client  *fsclient.Client
 	lease   *metaclient.Lease
-	workers *semaphore.Weighted
+	// holdsLock means that each mutation depends on a lock of the caller, which lease does not hold.
+	holdsLock bool
+
+	workers, copiers *semaphore.Weighted
 
 	mutex          sync.Mutex // Guards report, failures and the maps of a plan.
 	report         Report
@@ -93,7 +98,8 @@ type restorer struct {
 func Run(ctx context.Context, client *fsclient.Client, request Request) (Report, error) {
 	r := &restorer{
 		Reader: Reader{Meta: client.Meta(), Caller: request.Caller}, request: request, client: client,
-		workers: semaphore.NewWeighted(concurrency), report: Report{Changes: []Change{}, ApproximatePaths: []string{}},
+		workers: semaphore.NewWeighted(concurrency), copiers: semaphore.NewWeighted(copyConcurrency),
+		report: Report{Changes: []Change{}, ApproximatePaths: []string{}},
 	}
 	var selected plan = &undoPlan{restorer: r}
 	if !request.Time.IsZero() {
@@ -118,6 +124,9 @@ func Run(ctx context.Context, client *fsclient.Client, request Request) (Report,
 }
 
 func (r *restorer) executePlan(ctx context.Context, selected plan) (err error) {
+	if r.holdsLock, err = r.client.ConfirmCallerLocks(ctx); err != nil {
+		return err
+	}
 	r.lease, err = r.Meta.AcquireLease(ctx, nil)
 	if err != nil {
 		return err
@@ -142,9 +151,18 @@ func (r *restorer) countCompletedChange() {
 	}
 }
 
-func (r *restorer) submitMutation(ctx context.Context, path string, mutation *pb.Mutation) error {
-	if _, err := r.lease.Mutate(ctx, mutation); err != nil {
+func (r *restorer) submitMutation(ctx context.Context, path string, mutation *pb.Mutation) (err error) {
+	if r.holdsLock {
+		_, err = r.client.ConfirmCallerLocks(ctx)
+	}
+	if err == nil {
+		_, err = r.lease.Mutate(ctx, mutation)
+	}
+	if err != nil {
 		return fmt.Errorf("restore %s: %w", path, err)
+	}
+	if revert := mutation.GetRevertEntry(); r.request.OnOverwrite != nil && (revert.GetVersionNumber() != 0 || mutation.GetRestoreVersion() != nil) {
+		r.request.OnOverwrite(core.InodeID(cmp.Or(revert.GetInode(), mutation.GetRestoreVersion().GetInode())))
 	}
 	return nil
 }

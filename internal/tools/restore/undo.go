@@ -3,6 +3,7 @@ package restore
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -22,6 +23,8 @@ type undoPlan struct {
 	// At most one of these is set: the version of the target to commit again, or the file that the target replaced.
 	versionNumber uint64
 	replacedFile  *pb.Inode
+	// versionEndTime is when versionNumber was superseded.
+	versionEndTime int64
 }
 
 // undoNode is an entry that is undeleted, unless it is live.
@@ -135,7 +138,7 @@ func (p *undoPlan) prepareUndeletion(ctx context.Context, node *undoNode) (err e
 
 // runTimePlan returns the path of node to node.pastTime.
 func (p *undoPlan) runTimePlan(ctx context.Context, node *undoNode, isDryRun bool) error {
-	_, err := Run(ctx, p.client, Request{Path: node.Path, Caller: p.Caller, Time: time.Unix(0, node.pastTime), DryRun: isDryRun})
+	_, err := Run(ctx, p.client, Request{Path: node.Path, Caller: p.Caller, Time: time.Unix(0, node.pastTime), DryRun: isDryRun, OnOverwrite: p.request.OnOverwrite})
 	if err == nil && !isDryRun {
 		p.countCompletedChange()
 	}
@@ -229,7 +232,7 @@ func (p *undoPlan) prepareContent(ctx context.Context) error {
 	} else if index < 0 {
 		return err
 	}
-	p.versionNumber = versions[index].Version.GetNumber()
+	p.versionNumber, p.versionEndTime = versions[index].Version.GetNumber(), versions[index].EndTime
 	if requestedNumber == 0 && target.precedesName(versions[index]) {
 		return core.Errorf(core.KindNotFound, "%s had another name at its version %d: restore that with --version", target.Path, p.versionNumber)
 	}
@@ -261,6 +264,7 @@ func (p *undoPlan) undeletesVersion(node *undoNode) bool {
 func (p *undoPlan) restoreNode(ctx context.Context, node *undoNode) error {
 	// A RevertEntry undeletes its inode, or else links it, so the names of one file can be restored in any order.
 	request := &pb.RevertEntry{Link: node.getLink(), Inode: cmp.Or(node.relinked, node.Deleted).GetId()}
+	mutation, endTime := &pb.Mutation{Operation: &pb.Mutation_RevertEntry{RevertEntry: request}}, node.Deleted.GetChangeTime()
 	switch {
 	case node.pastTime != 0:
 		return p.runTimePlan(ctx, node, false)
@@ -268,10 +272,35 @@ func (p *undoPlan) restoreNode(ctx context.Context, node *undoNode) error {
 		return nil
 	case p.undeletesVersion(node):
 		request.VersionNumber, request.NewVersionId = p.versionNumber, core.NewVersionID()
+		endTime = min(endTime, p.versionEndTime)
 	case node.relinked == nil:
-		return p.submitChange(ctx, node.Path, newUndeletion(node.getLink(), node.Deleted))
+		mutation = newUndeletion(node.getLink(), node.Deleted)
+	default:
+		endTime = node.findRemovedHardLink().endTime
 	}
+	refusal := p.submitChange(ctx, node.Path, mutation)
+	if !isRefusedByRule(refusal) {
+		return refusal
+	}
+	temporary := newTemporaryLink(node.parent.GetId())
+	id, err := p.copyRefusedFile(ctx, node.Path, cmp.Or(node.relinked, node.Deleted), endTime, temporary, refusal)
+	if err != nil {
+		return err
+	}
+	request = &pb.RevertEntry{Link: node.getLink(), Inode: id, Source: temporary}
 	return p.submitChange(ctx, node.Path, &pb.Mutation{Operation: &pb.Mutation_RevertEntry{RevertEntry: request}})
+}
+
+// copyRefusedFile is copyFile for the state of file that ended at endTime. Its error has the kind of refusal.
+func (p *undoPlan) copyRefusedFile(ctx context.Context, path string, file *pb.Inode, endTime int64, destination *pb.Link, refusal error) (uint64, error) {
+	if core.IsDirectory(file) || !p.hasHistory() {
+		return 0, refusal
+	}
+	id, err := p.copyFile(ctx, path, file, endTime-1, destination)
+	if err != nil {
+		return 0, fmt.Errorf("%w; %s", refusal, err.Error())
+	}
+	return id, nil
 }
 
 func (p *undoPlan) undeleteTree(ctx context.Context, node *undoNode) error {
@@ -294,7 +323,11 @@ func (p *undoPlan) undeleteTree(ctx context.Context, node *undoNode) error {
 // restoreReplacedFile goes through a temporary name, so that readers never find the name missing.
 func (p *undoPlan) restoreReplacedFile(ctx context.Context) error {
 	temporary := newTemporaryLink(p.target.parent.GetId())
-	if err := p.submitMutation(ctx, p.target.Path, newUndeletion(temporary, p.replacedFile)); err != nil {
+	err := p.submitMutation(ctx, p.target.Path, newUndeletion(temporary, p.replacedFile))
+	if isRefusedByRule(err) {
+		_, err = p.copyRefusedFile(ctx, p.target.Path, p.replacedFile, p.replacedFile.GetChangeTime(), temporary, err)
+	}
+	if err != nil {
 		return err
 	}
 	return p.submitChange(ctx, p.target.Path, newRename(temporary, p.target.getLink()))
