@@ -50,6 +50,8 @@ type lockedRanges struct {
 	lease *metaclient.Lease
 	// failedUnlocks has the ranges that were unlocked although their save failed.
 	failedUnlocks content.RangeSet
+	// failedRanges has what a failed save had changed under an exclusive lock.
+	failedRanges content.RangeSet
 	// lockedInodes are those on which a lock was granted through the file, the latest last. The slice is immutable.
 	lockedInodes []core.InodeID
 }
@@ -85,6 +87,27 @@ func (l *lockedRanges) recordFailedUnlock(released content.RangeSet) {
 	defer l.mutex.Unlock()
 	for _, byteRange := range released {
 		l.failedUnlocks = l.failedUnlocks.Add(byteRange)
+	}
+}
+
+// recordFailedSave needs the lock of changes.
+func (l *lockedRanges) recordFailedSave() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.lease != nil {
+		l.failedRanges = slices.Clone(l.changes.written).Add(content.Range{Start: l.changes.keptSize, End: math.MaxInt64})
+	}
+}
+
+// recordUnlock precedes the end of an exclusive lock on released. If that covers a save which has failed, such as
+// the close of the holder's other descriptor, another client may change those bytes, as after a failed unlock.
+func (l *lockedRanges) recordUnlock(released content.RangeSet) {
+	var hasFailed bool
+	l.runLocked(func() {
+		hasFailed = slices.ContainsFunc(released, func(byteRange content.Range) bool { return len(l.failedRanges.Intersect(byteRange)) > 0 })
+	})
+	if hasFailed {
+		l.recordFailedUnlock(released)
 	}
 }
 
@@ -151,7 +174,7 @@ func (f *File) trackChange(ctx context.Context, change content.Change) error {
 	}
 	ranges.runLocked(func() {
 		if !f.content.IsChanged() {
-			changes.keptSize, changes.minSize, ranges.lease, ranges.failedUnlocks = math.MaxInt64, 0, nil, nil
+			changes.keptSize, changes.minSize, ranges.lease, ranges.failedUnlocks, ranges.failedRanges = math.MaxInt64, 0, nil, nil, nil
 			if !f.hasSealedAppend() {
 				changes.written = nil
 			}

@@ -223,6 +223,13 @@ func (f *File) commitLockedWrites(ctx context.Context, lock *pb.Lock, selectDraf
 		}
 		err = cmp.Or(err, syncError)
 	}
+	if lock.GetType() == pb.LockType_LOCK_TYPE_UNLOCK || err == nil { // A downgrade ends at an error.
+		for _, file := range f.client.drafts.findByInode(f.GetEntry().ID()) {
+			if file.IsRewritten() {
+				file.ranges.recordUnlock(released)
+			}
+		}
+	}
 	return err
 }
 

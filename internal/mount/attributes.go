@@ -63,7 +63,7 @@ func (fs *fileSystem) fillAttributesLocked(n *node, out *fuse.Attr) time.Duratio
 	if draft := n.getDraft(); draft != nil {
 		out.Size = inode.GetVersion().GetSize()
 		out.Blocks = countSectors(out.Size)
-		return cacheTimeout
+		return n.getFileAttributeTimeout()
 	}
 	out.SetTimes(nil, new(time.Unix(0, n.kernelModifyTime)), nil)
 	if opened := n.entry.Inode; opened.GetVersion().GetId() != inode.GetVersion().GetId() {
@@ -76,7 +76,7 @@ func (fs *fileSystem) fillAttributesLocked(n *node, out *fuse.Attr) time.Duratio
 			out.Blocks += countSectors(uint64(chunk.GetLength()))
 		}
 	}
-	return cacheTimeout
+	return n.getFileAttributeTimeout()
 }
 
 func countSectors(size uint64) uint64 { return (size + sectorSize - 1) / sectorSize }
@@ -133,6 +133,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 		out.SetTimeout(fs.fillAttributesLocked(n, &out.Attr))
 	})
 	fs.dropMovedPages(n.id)
+	n.recordTailRead(input)
 	fs.recordDeniedSearch(input.Caller, n)
 	return fuse.OK
 }

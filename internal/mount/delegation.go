@@ -132,11 +132,19 @@ func (fs *fileSystem) blockEntryLocked(n *node) {
 	if n.directory == nil || n.parent == nil || !time.Now().Before(n.directory.cachedUntil) {
 		return
 	}
+	n.parent.directory.uncachedUntil = time.Now().Add(uncachedDuration)
+	fs.blockParentLocked(n)
+}
+
+// blockParentLocked is blockEntryLocked for a directory whose entry may be cached again afterwards.
+func (fs *fileSystem) blockParentLocked(n *node) {
+	if n.parent == nil {
+		return
+	}
 	parent := n.parent.directory
 	if parent.blockedUntil.Before(n.directory.cachedUntil) {
 		parent.blockedUntil = n.directory.cachedUntil
 	}
-	parent.uncachedUntil = time.Now().Add(uncachedDuration)
 	fs.invalidateAttributes(n.parent)
 }
 
@@ -144,7 +152,10 @@ func (fs *fileSystem) blockEntryLocked(n *node) {
 func (fs *fileSystem) waitUntilUnblocked(n *node) {
 	for n.directory != nil {
 		var remaining time.Duration
-		fs.runLocked(func() { remaining = time.Until(n.directory.blockedUntil) })
+		fs.runLocked(func() {
+			fs.checkForStallLocked()
+			remaining = time.Until(n.directory.blockedUntil)
+		})
 		if remaining <= 0 {
 			return
 		}

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -77,6 +78,7 @@ type fileSystem struct {
 	tasksByProcess        map[uint32]*task
 	unlockCounts          map[core.InodeID]int // RELEASE requests that are giving up locks.
 	allDirectoriesEpoch   uint64               // The last epoch at which any directory may have changed.
+	stallCheckTime        time.Time
 }
 
 func newFileSystem(ctx context.Context, endpoint *transport.Endpoint) *fileSystem {

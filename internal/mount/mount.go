@@ -142,6 +142,7 @@ func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
 	holderContext, stopHolder := context.WithCancel(ctx)
 	defer stopHolder()
 	go fs.holdDelegations(holderContext)
+	go fs.watchForStalls(holderContext)
 	go fs.saveLiveFiles(holderContext)
 	unmounted := make(chan struct{})
 	go func() {

@@ -31,6 +31,9 @@ func (fs *fileSystem) prepareLockFile(open *openFile) (contentFile, lockFile *fs
 	open.node.openMutex.Lock()
 	defer open.node.openMutex.Unlock()
 	fs.mutex.Lock()
+	if open.lockFile == nil {
+		defer fs.startTrackingReads(open.node)
+	}
 	if !open.isDraft {
 		fs.removeKeysLocked(open.node) // Later readers get a node of their own.
 	}

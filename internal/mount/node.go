@@ -24,6 +24,7 @@ type node struct {
 	truncation atomic.Pointer[truncation] // The latest that reduced the size, or nil.
 
 	invalidation invalidationState
+	tailReaders  tailReaders
 
 	lookupCount uint64
 	lookupTime  time.Time // Of the latest reply that named the node.

@@ -273,6 +273,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	fs.clearDenials(input.Pid, input.Flags, n, "")
 	fillOpenReply(out, handle)
 	fs.selectDirectReads(out, handle)
+	fs.startTrackingReads(n)
 	return fuse.OK
 }
 
@@ -342,7 +343,7 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 	if err != nil {
 		return err
 	}
-	if access != accessTruncate && file.GetEntry().Inode.GetVersion().GetId() != entry.Inode.GetVersion().GetId() {
+	if access != accessTruncate && !fs.adoptOpenedVersion(n, entry, file) {
 		return errors.Join(errUnsuitableNode, file.Close(fs.ctx))
 	}
 	fs.runLocked(func() {

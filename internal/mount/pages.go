@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,9 @@ type invalidationState struct {
 	hadDirectReader bool
 	// read has the READs while either is set, and earlierRead those whose pages an active invalidation will drop.
 	read, earlierRead content.RangeSet
+	// writeOffset and writeData are those of the WRITE in progress, unless it appends.
+	writeOffset int64
+	writeData   []byte
 }
 
 func (s *invalidationState) startInvalidation() {
@@ -52,6 +56,33 @@ func (s *invalidationState) recordDirectReader() {
 	s.hadDirectReader = true
 }
 
+func (s *invalidationState) isActive() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.activeCount > 0
+}
+
+// startWrite precedes the application of a WRITE. data must stay valid until finishWrite.
+func (s *invalidationState) startWrite(offset int64, data []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.writeOffset, s.writeData = offset, data
+}
+
+// addMissingBytes copies the WRITE in progress into those of pages that may lack it.
+// A store to a mapping can have made such a page dirty, and its writeback would undo the WRITE.
+func (s *invalidationState) addMissingBytes(offset int64, pages []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	overlap := content.Range{Start: max(offset, s.writeOffset), End: min(offset+int64(len(pages)), s.writeOffset+int64(len(s.writeData)))}
+	if overlap.Start >= overlap.End {
+		return
+	}
+	for _, missing := range slices.Concat(s.read.Intersect(overlap), s.earlierRead.Intersect(overlap)) {
+		copy(pages[missing.Start-offset:missing.End-offset], s.writeData[missing.Start-s.writeOffset:])
+	}
+}
+
 // recordRead precedes a READ that fills the page cache.
 func (s *invalidationState) recordRead(read content.Range) {
 	s.mutex.Lock()
@@ -74,7 +105,7 @@ func (s *invalidationState) mayLackWrite(written content.Range) bool {
 func (s *invalidationState) finishWrite() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.mayOverlapWrite, s.read, s.earlierRead = s.activeCount > 0, nil, nil
+	s.mayOverlapWrite, s.read, s.earlierRead, s.writeData = s.activeCount > 0, nil, nil, nil
 }
 
 // invalidatePages makes the kernel write the dirty pages of n and drop all its
@@ -82,13 +113,22 @@ func (s *invalidationState) finishWrite() {
 func (fs *fileSystem) invalidatePages(n *node) {
 	n.invalidation.startInvalidation()
 	defer n.invalidation.finishInvalidation()
+	fs.dropPages(n)
+}
+
+// dropPages is the part of an invalidation after which n may grow.
+func (fs *fileSystem) dropPages(n *node) {
 	fs.server.InodeNotify(n.id, 0, 0)
+	n.tailReaders.waitForReads()
 }
 
 // dropOutdatedPages precedes the reply to the WRITE of written.
 func (fs *fileSystem) dropOutdatedPages(n *node, written content.Range) {
 	if n.invalidation.mayLackWrite(written) {
 		fs.invalidateDuringWrite(n, func() {})
+	}
+	if n.invalidation.isActive() { // The reply may raise the size.
+		n.tailReaders.waitForReads()
 	}
 	n.invalidation.finishWrite()
 }
@@ -101,7 +141,7 @@ func (fs *fileSystem) invalidateDuringWrite(n *node, prepare func()) {
 		defer close(done)
 		defer n.invalidation.finishInvalidation()
 		prepare()
-		fs.server.InodeNotify(n.id, 0, 0)
+		fs.dropPages(n)
 	}()
 	select {
 	case <-done:

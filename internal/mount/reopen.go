@@ -100,6 +100,13 @@ func (fs *fileSystem) updateNode(n *node, current *fsclient.Entry) bool {
 	return hasVersion || isIdle
 }
 
+// adoptOpenedVersion reports whether n can serve file. An open of entry that has waited may have found a newer version,
+// and may have used the kernel's one repetition.
+func (fs *fileSystem) adoptOpenedVersion(n *node, entry *fsclient.Entry, file *fsclient.File) bool {
+	opened := file.GetEntry()
+	return opened.Inode.GetVersion().GetId() == entry.Inode.GetVersion().GetId() || fs.updateNode(n, cmp.Or(opened.Committed, opened))
+}
+
 // isReopeningDescriptor reports whether thread opens a path such as /dev/stdin, which reads what the descriptor reads.
 func isReopeningDescriptor(thread uint32) bool {
 	path := proc.WaitForCall(thread).Paths[0]

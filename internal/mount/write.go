@@ -38,6 +38,7 @@ func (fs *fileSystem) writeMappedPages(open *openFile, data []byte, offset int64
 	open.writebackCount.Add(1)
 	open.sizeMutex.RLock()
 	defer open.sizeMutex.RUnlock()
+	open.node.invalidation.addMissingBytes(offset, data)
 	return fs.countChange(open, open.recordStore, func() error { return open.file.WriteMappedPages(fs.ctx, data, offset) })
 }
 
@@ -56,6 +57,9 @@ func (fs *fileSystem) writeForCaller(handle *fileHandle, input *fuse.WriteIn, da
 		return fs.changeDraft(handle, input.Pid, changeAppend, func() error { return fs.appendData(ctx, open, input, data) })
 	}
 	fs.prepareLiveWrite(open)
+	open.sizeMutex.Lock() // A writeback that has not seen data must precede it.
+	open.node.invalidation.startWrite(offset, data)
+	open.sizeMutex.Unlock()
 	return fs.changeDraft(handle, input.Pid, changeOverwrite, func() error { return open.file.WriteAt(ctx, data, offset) })
 }
 

@@ -71,7 +71,8 @@ func testReaderOfDraftBypassesPageCache(t *testing.T, w workspace) {
 
 	const content = "first line\n"
 	require.NoError(t, os.WriteFile(w.b.getPath("f"), []byte(content), 0o600))
-	writer, reader := w.a.openFile(t, "f", os.O_RDWR|os.O_APPEND), w.a.openFile(t, "f", os.O_RDONLY)
+	w.a.openFile(t, "f", os.O_WRONLY|os.O_APPEND) // A reader that finds an O_RDWR handle uses the page cache.
+	reader, writer := w.a.openFile(t, "f", os.O_RDONLY), w.a.openFile(t, "f", os.O_RDWR|os.O_APPEND)
 	mapContent := func(file *os.File, protection int) []byte {
 		mapping, err := unix.Mmap(int(file.Fd()), 0, len(content), protection, unix.MAP_SHARED)
 		require.NoError(t, err)

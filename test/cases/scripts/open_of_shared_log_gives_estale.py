@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """B15, G7: in an outage, open(2) of a log that several mounts append to gives ESTALE instead of success or EIO.
 
 The mount has an unsaved append, and another site's append arrives while the open waits to save it. --control omits the partition.

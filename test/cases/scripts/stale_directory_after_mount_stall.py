@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """G4, B12 (known bug 21): if the mount stalls before it sends the reply to a LOOKUP, chdir enters a directory that another mount has replaced.
 
 strace, which must be installed, stalls the mount just before that reply. --control omits the stall.

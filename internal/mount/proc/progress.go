@@ -1,0 +1,42 @@
+package proc
+
+import (
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	progressPollInterval = 100 * time.Microsecond
+	// minProgressDuration exceeds by far the time of a few instructions in the kernel.
+	minProgressDuration = 500 * time.Microsecond
+)
+
+// readRunTime returns the processor time of thread, as of the last tick or context switch.
+func readRunTime(thread uint32) time.Duration {
+	field, _, _ := strings.Cut(readFile(thread, "schedstat"), " ")
+	nanoseconds, _ := strconv.ParseInt(field, 10, 64)
+	return time.Duration(nanoseconds)
+}
+
+// WaitForProgress returns true once thread is not runnable, or has run for minProgressDuration since the call.
+// So it has passed any short section of code that does not sleep. It returns false if thread has gone, or once isCanceled returns true.
+func WaitForProgress(thread uint32, isCanceled func() bool) bool {
+	var firstTime, baseTime time.Duration
+	for pollCount := 0; !isCanceled(); pollCount++ {
+		if state := findField(readFile(thread, "status"), "State"); state != "R" {
+			return state != ""
+		}
+		switch runTime := readRunTime(thread); {
+		case pollCount == 0:
+			firstTime = runTime
+		case runTime == firstTime:
+		case baseTime == 0: // The first update may add time from before the call.
+			baseTime = runTime
+		case runTime-baseTime >= minProgressDuration:
+			return true
+		}
+		time.Sleep(progressPollInterval)
+	}
+	return false
+}
