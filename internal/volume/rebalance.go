@@ -127,7 +127,28 @@ func (s *server) convertDisk(ctx context.Context) error {
 // rebalanceDisk runs on every volume for its own copies, so at the speed of all disks.
 // Only a copy that moves costs the meta nodes a read. A batch that has one is not rate-limited.
 func (s *server) rebalanceDisk(ctx context.Context) error {
-	return s.visitAllBatches(ctx, func(infos []store.Info) (bool, error) { return s.rebalanceCopies(ctx, infos) })
+	record := &pb.RebalanceRecord{Incarnations: map[string]uint64{}}
+	for _, peer := range s.network.List(s.node.Site) {
+		record.Incarnations[peer.Node.Name] = peer.GetStatus().GetIncarnation()
+		if peer.IsDown() {
+			record.Incarnations[peer.Node.Name] = 0
+		}
+	}
+	isComplete := true
+	err := s.visitAllBatches(ctx, func(infos []store.Info) (bool, error) {
+		isBalanced, err := s.rebalanceCopies(ctx, infos)
+		isComplete = isComplete && (err == nil || isLastingFailure(err))
+		return isBalanced, err
+	})
+	if isComplete && ctx.Err() == nil && (err == nil || isLastingFailure(err)) {
+		s.lastRebalance.Store(record)
+	}
+	return err
+}
+
+// isLastingFailure reports whether err is a problem of its own in `status`, which another pass cannot end.
+func isLastingFailure(err error) bool {
+	return errors.Is(err, errDeletionRefused) || slices.Contains([]core.ErrorKind{core.KindNoSpace, core.KindCorrupt, core.KindChunkMissing}, core.GetKind(err))
 }
 
 // planRebalancing keeps each copy's layout, unless its conversion lacks only the deletion. Repairing it would undo that.

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -51,6 +52,7 @@ func (s *server) getStatus(withLinks bool) *pb.VolumeStatus {
 	if !withLinks {
 		return status
 	}
+	status.LastRebalance = cmp.Or(s.lastRebalance.Load(), &pb.RebalanceRecord{})
 	status.BucketError, status.BucketSweptPolicyRevision = s.network.describeBucketProblem(), new(s.bucketSweptPolicyRevision.Load())
 	for location := range s.network.getRemoteLocations().All() {
 		status.Links = append(status.Links, &pb.VolumeLinkStatus{

@@ -58,6 +58,7 @@ type server struct {
 	senders        senderGate
 	rebuildMutexes [256]sync.Mutex // By core.ChunkID.GetShard.
 
+	lastRebalance             atomic.Pointer[pb.RebalanceRecord]
 	isInventoryChecked        atomic.Bool
 	sweptPolicyRevision       atomic.Uint64
 	bucketSweptPolicyRevision atomic.Uint64

@@ -12,4 +12,4 @@
 - **Test:** `test/cases/scripts/lost_instances_never_audited.py`, also with `--three-volumes`; `TestAuditIsPendingUntilEveryLostCopyIsReplaced`,
   `TestEndOfARecoveryStartsAnAudit`.
 - **Cost:** Each volume restart costs its site a scan of the namespace and an index lookup per chunk, and a rolling restart that waits for `status
-  --check` waits for that scan. The refill of a site's second local copy is still not reported.
+  --check` waits for that scan. The refill of a site's second local copy is [reported separately](status_passes_during_volume_refill.md).

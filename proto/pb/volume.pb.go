@@ -1629,6 +1629,7 @@ type VolumeStatus struct {
 	BucketError               string                 `protobuf:"bytes,40,opt,name=bucket_error,json=bucketError,proto3" json:"bucket_error,omitempty"`                                                      // Why the latest requests to the bucket failed, if they did.
 	BucketSweptPolicyRevision *uint64                `protobuf:"varint,41,opt,name=bucket_swept_policy_revision,json=bucketSweptPolicyRevision,proto3,oneof" json:"bucket_swept_policy_revision,omitempty"` // Like swept_policy_revision, for this volume's share of the bucket.
 	DiskDelayNanoseconds      int64                  `protobuf:"varint,42,opt,name=disk_delay_nanoseconds,json=diskDelayNanoseconds,proto3" json:"disk_delay_nanoseconds,omitempty"`                        // The age of the oldest running disk operation.
+	LastRebalance             *RebalanceRecord       `protobuf:"bytes,43,opt,name=last_rebalance,json=lastRebalance,proto3" json:"last_rebalance,omitempty"`                                                // Only with with_links. Absent from an older build.
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -1803,6 +1804,58 @@ func (x *VolumeStatus) GetDiskDelayNanoseconds() int64 {
 	return 0
 }
 
+func (x *VolumeStatus) GetLastRebalance() *RebalanceRecord {
+	if x != nil {
+		return x.LastRebalance
+	}
+	return nil
+}
+
+// RebalanceRecord describes the site at the start of a volume's last complete rebalancing pass, which gave those volumes their copies.
+type RebalanceRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnations  map[string]uint64      `protobuf:"bytes,1,rep,name=incarnations,proto3" json:"incarnations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // By volume, zero for one that was down. Empty before the first pass.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebalanceRecord) Reset() {
+	*x = RebalanceRecord{}
+	mi := &file_volume_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebalanceRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebalanceRecord) ProtoMessage() {}
+
+func (x *RebalanceRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebalanceRecord.ProtoReflect.Descriptor instead.
+func (*RebalanceRecord) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RebalanceRecord) GetIncarnations() map[string]uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
 // VolumeLinkStatus counts the chunk bytes that one volume has moved since its start.
 type VolumeLinkStatus struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -1817,7 +1870,7 @@ type VolumeLinkStatus struct {
 
 func (x *VolumeLinkStatus) Reset() {
 	*x = VolumeLinkStatus{}
-	mi := &file_volume_proto_msgTypes[23]
+	mi := &file_volume_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1882,7 @@ func (x *VolumeLinkStatus) String() string {
 func (*VolumeLinkStatus) ProtoMessage() {}
 
 func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[23]
+	mi := &file_volume_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1895,7 @@ func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeLinkStatus.ProtoReflect.Descriptor instead.
 func (*VolumeLinkStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{23}
+	return file_volume_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VolumeLinkStatus) GetLocation() uint32 {
@@ -1996,7 +2049,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x13retransmitted_bytes\x18\x06 \x01(\x04R\x12retransmittedBytes\"4\n" +
 	"\x13VolumeStatusRequest\x12\x1d\n" +
 	"\n" +
-	"with_links\x18\x01 \x01(\bR\twithLinks\"\x80\a\n" +
+	"with_links\x18\x01 \x01(\bR\twithLinks\"\xc3\a\n" +
 	"\fVolumeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05state\x12 \n" +
@@ -2019,9 +2072,15 @@ const file_volume_proto_rawDesc = "" +
 	"\x12site_health_digest\x18F \x01(\x06R\x10siteHealthDigest\x12!\n" +
 	"\fbucket_error\x18( \x01(\tR\vbucketError\x12D\n" +
 	"\x1cbucket_swept_policy_revision\x18) \x01(\x04H\x00R\x19bucketSweptPolicyRevision\x88\x01\x01\x124\n" +
-	"\x16disk_delay_nanoseconds\x18* \x01(\x03R\x14diskDelayNanosecondsB\x1f\n" +
+	"\x16disk_delay_nanoseconds\x18* \x01(\x03R\x14diskDelayNanoseconds\x12A\n" +
+	"\x0elast_rebalance\x18+ \x01(\v2\x1a.shotfs.v1.RebalanceRecordR\rlastRebalanceB\x1f\n" +
 	"\x1d_bucket_swept_policy_revisionJ\x04\b\n" +
-	"\x10\v\"\xc8\x01\n" +
+	"\x10\v\"\xa4\x01\n" +
+	"\x0fRebalanceRecord\x12P\n" +
+	"\fincarnations\x18\x01 \x03(\v2,.shotfs.v1.RebalanceRecord.IncarnationsEntryR\fincarnations\x1a?\n" +
+	"\x11IncarnationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xc8\x01\n" +
 	"\x10VolumeLinkStatus\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\rR\blocation\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x124\n" +
@@ -2083,7 +2142,7 @@ func file_volume_proto_rawDescGZIP() []byte {
 }
 
 var file_volume_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_volume_proto_goTypes = []any{
 	(TrafficClass)(0),               // 0: shotfs.v1.TrafficClass
 	(VolumeScope)(0),                // 1: shotfs.v1.VolumeScope
@@ -2111,90 +2170,94 @@ var file_volume_proto_goTypes = []any{
 	(*AcquireBandwidthRequest)(nil), // 23: shotfs.v1.AcquireBandwidthRequest
 	(*VolumeStatusRequest)(nil),     // 24: shotfs.v1.VolumeStatusRequest
 	(*VolumeStatus)(nil),            // 25: shotfs.v1.VolumeStatus
-	(*VolumeLinkStatus)(nil),        // 26: shotfs.v1.VolumeLinkStatus
-	nil,                             // 27: shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
-	(*Chunk)(nil),                   // 28: shotfs.v1.Chunk
-	(*ChunkStamp)(nil),              // 29: shotfs.v1.ChunkStamp
-	(*ChunkDeletion)(nil),           // 30: shotfs.v1.ChunkDeletion
-	(NodeState)(0),                  // 31: shotfs.v1.NodeState
-	(*ReadStampRequest)(nil),        // 32: shotfs.v1.ReadStampRequest
-	(*WriteStampRequest)(nil),       // 33: shotfs.v1.WriteStampRequest
-	(*StoreStamp)(nil),              // 34: shotfs.v1.StoreStamp
+	(*RebalanceRecord)(nil),         // 26: shotfs.v1.RebalanceRecord
+	(*VolumeLinkStatus)(nil),        // 27: shotfs.v1.VolumeLinkStatus
+	nil,                             // 28: shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
+	nil,                             // 29: shotfs.v1.RebalanceRecord.IncarnationsEntry
+	(*Chunk)(nil),                   // 30: shotfs.v1.Chunk
+	(*ChunkStamp)(nil),              // 31: shotfs.v1.ChunkStamp
+	(*ChunkDeletion)(nil),           // 32: shotfs.v1.ChunkDeletion
+	(NodeState)(0),                  // 33: shotfs.v1.NodeState
+	(*ReadStampRequest)(nil),        // 34: shotfs.v1.ReadStampRequest
+	(*WriteStampRequest)(nil),       // 35: shotfs.v1.WriteStampRequest
+	(*StoreStamp)(nil),              // 36: shotfs.v1.StoreStamp
 }
 var file_volume_proto_depIdxs = []int32{
-	28, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	28, // 1: shotfs.v1.CloneChunkRequest.source:type_name -> shotfs.v1.Chunk
+	30, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	30, // 1: shotfs.v1.CloneChunkRequest.source:type_name -> shotfs.v1.Chunk
 	5,  // 2: shotfs.v1.CloneChunkRequest.clone:type_name -> shotfs.v1.SaveChunkRequest
 	1,  // 3: shotfs.v1.CloneChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	28, // 4: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	30, // 4: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	0,  // 5: shotfs.v1.ReadChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
 	1,  // 6: shotfs.v1.ReadChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
 	10, // 7: shotfs.v1.ReadChunkResponse.referral:type_name -> shotfs.v1.Referral
-	28, // 8: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	30, // 8: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
 	1,  // 9: shotfs.v1.ConfirmChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	29, // 10: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
+	31, // 10: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
 	13, // 11: shotfs.v1.ConfirmChunksResponse.fragments:type_name -> shotfs.v1.HeldFragment
-	29, // 12: shotfs.v1.HeldFragment.stamp:type_name -> shotfs.v1.ChunkStamp
-	28, // 13: shotfs.v1.ReadFragmentRequest.chunk:type_name -> shotfs.v1.Chunk
+	31, // 12: shotfs.v1.HeldFragment.stamp:type_name -> shotfs.v1.ChunkStamp
+	30, // 13: shotfs.v1.ReadFragmentRequest.chunk:type_name -> shotfs.v1.Chunk
 	0,  // 14: shotfs.v1.ReadFragmentRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	28, // 15: shotfs.v1.RebuildFragmentsRequest.chunk:type_name -> shotfs.v1.Chunk
-	27, // 16: shotfs.v1.RebuildFragmentsRequest.fragment_by_node:type_name -> shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
-	28, // 17: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	30, // 15: shotfs.v1.RebuildFragmentsRequest.chunk:type_name -> shotfs.v1.Chunk
+	28, // 16: shotfs.v1.RebuildFragmentsRequest.fragment_by_node:type_name -> shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
+	30, // 17: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
 	1,  // 18: shotfs.v1.DiscardChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	28, // 19: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	30, // 19: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	0,  // 20: shotfs.v1.ReplicateChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	28, // 21: shotfs.v1.ChunkBatch.chunks:type_name -> shotfs.v1.Chunk
+	30, // 21: shotfs.v1.ChunkBatch.chunks:type_name -> shotfs.v1.Chunk
 	0,  // 22: shotfs.v1.ChunkBatch.traffic_class:type_name -> shotfs.v1.TrafficClass
 	2,  // 23: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
-	30, // 24: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
-	28, // 25: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	32, // 24: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
+	30, // 25: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
 	1,  // 26: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
 	0,  // 27: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	31, // 28: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
-	26, // 29: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
-	5,  // 30: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
-	7,  // 31: shotfs.v1.Volume.CloneChunk:input_type -> shotfs.v1.CloneChunkRequest
-	8,  // 32: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
-	11, // 33: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
-	16, // 34: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
-	24, // 35: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
-	17, // 36: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
-	18, // 37: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
-	5,  // 38: shotfs.v1.Volume.CopyChunkOffSite:input_type -> shotfs.v1.SaveChunkRequest
-	21, // 39: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
-	32, // 40: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
-	33, // 41: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
-	22, // 42: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
-	14, // 43: shotfs.v1.Volume.ReadFragment:input_type -> shotfs.v1.ReadFragmentRequest
-	15, // 44: shotfs.v1.Volume.RebuildFragments:input_type -> shotfs.v1.RebuildFragmentsRequest
-	18, // 45: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
-	18, // 46: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
-	23, // 47: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
-	3,  // 48: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
-	6,  // 49: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
-	6,  // 50: shotfs.v1.Volume.CloneChunk:output_type -> shotfs.v1.SaveChunkResponse
-	9,  // 51: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
-	12, // 52: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
-	4,  // 53: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	25, // 54: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
-	4,  // 55: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	19, // 56: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
-	6,  // 57: shotfs.v1.Volume.CopyChunkOffSite:output_type -> shotfs.v1.SaveChunkResponse
-	4,  // 58: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	34, // 59: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
-	4,  // 60: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 61: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	9,  // 62: shotfs.v1.Volume.ReadFragment:output_type -> shotfs.v1.ReadChunkResponse
-	4,  // 63: shotfs.v1.Volume.RebuildFragments:output_type -> shotfs.v1.VolumeAcknowledgement
-	20, // 64: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
-	4,  // 65: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 66: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 67: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
-	49, // [49:68] is the sub-list for method output_type
-	30, // [30:49] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	33, // 28: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
+	27, // 29: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
+	26, // 30: shotfs.v1.VolumeStatus.last_rebalance:type_name -> shotfs.v1.RebalanceRecord
+	29, // 31: shotfs.v1.RebalanceRecord.incarnations:type_name -> shotfs.v1.RebalanceRecord.IncarnationsEntry
+	5,  // 32: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
+	7,  // 33: shotfs.v1.Volume.CloneChunk:input_type -> shotfs.v1.CloneChunkRequest
+	8,  // 34: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
+	11, // 35: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
+	16, // 36: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
+	24, // 37: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
+	17, // 38: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
+	18, // 39: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
+	5,  // 40: shotfs.v1.Volume.CopyChunkOffSite:input_type -> shotfs.v1.SaveChunkRequest
+	21, // 41: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
+	34, // 42: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
+	35, // 43: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
+	22, // 44: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
+	14, // 45: shotfs.v1.Volume.ReadFragment:input_type -> shotfs.v1.ReadFragmentRequest
+	15, // 46: shotfs.v1.Volume.RebuildFragments:input_type -> shotfs.v1.RebuildFragmentsRequest
+	18, // 47: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
+	18, // 48: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
+	23, // 49: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
+	3,  // 50: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
+	6,  // 51: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
+	6,  // 52: shotfs.v1.Volume.CloneChunk:output_type -> shotfs.v1.SaveChunkResponse
+	9,  // 53: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
+	12, // 54: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
+	4,  // 55: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	25, // 56: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
+	4,  // 57: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	19, // 58: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
+	6,  // 59: shotfs.v1.Volume.CopyChunkOffSite:output_type -> shotfs.v1.SaveChunkResponse
+	4,  // 60: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	36, // 61: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
+	4,  // 62: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 63: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	9,  // 64: shotfs.v1.Volume.ReadFragment:output_type -> shotfs.v1.ReadChunkResponse
+	4,  // 65: shotfs.v1.Volume.RebuildFragments:output_type -> shotfs.v1.VolumeAcknowledgement
+	20, // 66: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
+	4,  // 67: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 68: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
+	3,  // 69: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
+	51, // [51:70] is the sub-list for method output_type
+	32, // [32:51] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_volume_proto_init() }
@@ -2211,7 +2274,7 @@ func file_volume_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_volume_proto_rawDesc), len(file_volume_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
