@@ -2,7 +2,6 @@ package fsclient
 
 import (
 	"context"
-	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
@@ -11,9 +10,6 @@ import (
 
 // An overwrite replaces whatever version is current while its caller waits. Once the caller has
 // gone, a newer version may be that of a task which started later, so the save keeps its base.
-
-// backgroundSaveDelay is how long a save without a caller follows the current version.
-const backgroundSaveDelay = time.Second
 
 type callerExitKey struct{}
 
@@ -25,12 +21,9 @@ func WithCallerExit(ctx context.Context, exited <-chan struct{}) context.Context
 	return context.WithValue(ctx, callerExitKey{}, callerExitCheck(func(bool) bool { return core.IsClosed(exited) }))
 }
 
-// WithoutCaller returns the context of a save that starts now, and for which no application waits.
+// WithoutCaller returns the context of a save for which no application waits. It replaces only the version that it first sees.
 func WithoutCaller(ctx context.Context) context.Context {
-	startTime := time.Now()
-	return context.WithValue(ctx, callerExitKey{}, callerExitCheck(func(hasObserved bool) bool {
-		return hasObserved && time.Since(startTime) > backgroundSaveDelay
-	}))
+	return context.WithValue(ctx, callerExitKey{}, callerExitCheck(func(hasObserved bool) bool { return hasObserved }))
 }
 
 // keepBaseAfterCallerExit makes s fail instead of moving to a newer base once the caller of ctx has gone.

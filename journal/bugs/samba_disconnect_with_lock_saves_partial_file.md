@@ -1,8 +1,7 @@
-# The unlock of a disconnected SMB client saved its partial file
+# A disconnected SMB client with a lock published its partial file
 
-- **Found by:** the tester of the mount, a model.
-- **Symptom:** A client with a byte-range lock disconnected, logged off or left the share during an overwrite. Its partial file became the current version.
-- **Cause:** smbd releases the locks before it closes the file, and the mount looked for [a lost client](samba_disconnect_saves_partial_file.md) only at the close.
-- **Fix:** An unlock or downgrade by smbd makes the same check, and leaves the draft to the close.
+- **Found by:** a tester of the mount, a model.
+- **Symptom:** After a disconnect, a logoff or a tree disconnect, the partial file of a client that held a byte-range lock became the current version.
+- **Cause:** `smbd` unlocks before it closes, and only a close checked for the end of its session.
+- **Fix:** An unlock checks too, and leaves the draft to the close, which discards it.
 - **Test:** `test/cases/scripts/samba_disconnect_with_lock_saves_partial_file.py`.
-- **Cost:** Each such request through a writable SMB handle reads `/proc`.

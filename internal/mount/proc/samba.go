@@ -22,7 +22,7 @@ const (
 
 // Each call chain starts with its innermost function.
 var (
-	sambaCloseChain     = []string{"smbd_smb2_request_process_close", "smbd_smb2_request_dispatch"}
+	sambaRequestChain   = []string{"smbd_smb2_request_dispatch"} // A teardown runs after the dispatch of its request has returned.
 	sambaTeardownChains = [][]string{
 		{"files_forall", "file_close_user", "smbXsrv_session_logoff"},
 		{"files_forall", "file_close_conn", "close_cnum"},
@@ -33,7 +33,7 @@ var (
 var sambaSymbolsByFile sync.Map
 
 // IsEndingSambaSession reports whether thread, of an smbd, is closing the files that a client has left open. It may block.
-// The stack can have addresses of calls that have returned, so a CLOSE request takes precedence.
+// The stack can have addresses of calls that have returned, so a request in progress takes precedence.
 func IsEndingSambaSession(thread uint32) bool {
 	callers := listSambaCallers(thread)
 	hasChain := func(chain []string) bool {
@@ -44,7 +44,7 @@ func IsEndingSambaSession(thread uint32) bool {
 		}
 		return len(chain) == 0
 	}
-	return !hasChain(sambaCloseChain) && slices.ContainsFunc(sambaTeardownChains, hasChain)
+	return !hasChain(sambaRequestChain) && slices.ContainsFunc(sambaTeardownChains, hasChain)
 }
 
 // listSambaCallers returns the functions of the chains into which the words on the stack of thread point, innermost first.
@@ -102,6 +102,6 @@ func readSambaSymbols(path string) []elf.Symbol {
 	}
 	defer library.Close()
 	symbols, _ := library.DynamicSymbols()
-	names := append(slices.Concat(sambaTeardownChains...), sambaCloseChain...)
+	names := append(slices.Concat(sambaTeardownChains...), sambaRequestChain...)
 	return slices.Clone(slices.DeleteFunc(symbols, func(symbol elf.Symbol) bool { return !slices.Contains(names, symbol.Name) }))
 }
