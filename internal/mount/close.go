@@ -175,7 +175,7 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 func (fs *fileSystem) releaseHandle(handle *fileHandle) {
 	open := handle.open
 	fs.discardUnflushedOverwrite(handle)
-	var needsSave, isLastReference bool
+	var needsSave, hasOtherAuthor, isLastReference bool
 	fs.runLocked(func() {
 		handle.isClosed, handle.isReleased = true, true
 		if handle.isWriter {
@@ -185,9 +185,14 @@ func (fs *fileSystem) releaseHandle(handle *fileHandle) {
 	err := fs.releaseHandleLocks(handle)
 	fs.runLocked(func() { // A new writer may have joined the draft during the unlock.
 		needsSave = handle.isWriter && open.failure == nil && open.hasUnsavedState() && (!open.hasOtherWriter(handle) || handle.isUnsaved(handle.author.storeCount))
+		hasOtherAuthor = open.countHandles(func(other *fileHandle) bool { return !other.isReleased && other.hasUnsavedChange() }) > 0
 	})
 	if needsSave {
-		err = cmp.Or(open.file.SyncNewChanges(fsclient.WithoutCaller(fs.ctx)), err)
+		ctx := fs.ctx
+		if !hasOtherAuthor { // Otherwise this save also has the changes of a close that is waiting, or is yet to come.
+			ctx = fsclient.WithoutCaller(ctx)
+		}
+		err = cmp.Or(open.file.SyncNewChanges(ctx), err)
 	}
 	fs.runLocked(func() {
 		delete(open.handles, handle)
