@@ -21,9 +21,6 @@ type lockRequest struct {
 // selectUnlockDrafts returns the drafts that must be saved before the exclusive lock of request, which was taken through
 // locker, is released or downgraded. It discards those of killed writers. The error means that the holder's changes are lost.
 func (fs *fileSystem) selectUnlockDrafts(locker *fileHandle, request lockRequest) (files []*fsclient.File, err error) {
-	if len(locker.sambaSockets) > 0 && locker.isEndedAbnormallyBy(proc.ReadStatus(locker.opener)) { // smbd unlocks before it closes.
-		fs.runLocked(func() { locker.isCloserKilled = true })
-	}
 	for _, draft := range fs.writeInodePages(locker.open.node) {
 		author := fs.findHolderAuthor(draft, locker, request)
 		if author == nil {
