@@ -8,4 +8,4 @@
   call it.
 - **Test:** `test/cases/scripts/stalled_uploads_block_all_saves.py`.
 - **Cost:** A goroutine per upload. A paused mount repeats its uploads.
-- **Not covered:** Two certificates together can still fill the memory.
+- **Several certificates** can still fill the memory until their streams time out. With three, each on three connections, a save took 7.9 s and succeeded.
