@@ -57,6 +57,8 @@ mount -t 9p -o trans=virtio,version=9p2000.L,msize=512000,cache=loose,ro host /r
 mount -t proc proc /root/proc
 mount -t sysfs sysfs /root/sys
 mount -t devtmpfs devtmpfs /root/dev
+mkdir /root/dev/shm
+mount -t tmpfs tmpfs /root/dev/shm
 mount -t tmpfs tmpfs /root/tmp
 mount -t tmpfs tmpfs /root/run
 ln -s /proc/self/fd /root/dev/fd
