@@ -1,6 +1,6 @@
 # `--restored` also gave up the records of a later recovery
 
-- **Found by:** a helper that read the code, a model.
+- **Found by:** a model that read the code.
 - **Symptom:** Long after a restore, a volume returned whose stamp was ahead. The site superseded that stamp without asking.
 - **Cause:** The consent lasted as long as the process, in three places.
 - **Fix:** There is one consent. Each meta node ends it once the site serves after a read barrier.
