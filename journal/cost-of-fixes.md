@@ -15,3 +15,10 @@ No run had a wrong read or a failure.
 | 1 MiB calls, MB/s | 316; 2,050; 1,563 | 127; 140; 485 |
 
 Publishing is unchanged; the slow first run was the machine's first. Write calls pay for [dropping the writeback cache](draft-authorship.md#the-writeback-cache).
+
+Commits 1c2dda9 and 7e5259e then ran the same mix alternately, on a busier host. No run had a wrong read or a failure, and the ranges overlap.
+
+| Figure | 1c2dda9 | 7e5259e |
+| --- | --- | --- |
+| Frames/min of 40,000 offered | 27,674; 34,180; 37,770 | 31,165; 38,462; 35,187 |
+| Publish p99, ms | 1,670; 1,220; 759 | 1,120; 626; 640 |

@@ -6,4 +6,4 @@
 - **Fix:** It replaces only the version that it first sees.
 - **Cost:** It becomes a failed save if an earlier save of another site has not arrived by then.
 - **Not covered:** A later save that arrives between `munmap` and that first read, for which the kernel does not wait.
-- **Test:** `TestBackgroundSaveReplacesNoLaterSave`.
+- **Tests:** `TestBackgroundSaveReplacesNoLaterSave`, `test/cases/scripts/background_save_replaces_later_save.py`.
