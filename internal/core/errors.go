@@ -48,7 +48,7 @@ const (
 	KindUnprotected       // A commit names a chunk whose locations do not satisfy the policy.
 	KindCursorExpired     // The changes after a watch cursor are no longer retained.
 	KindRequestExpired    // The request's sequence is below its lease's completed_below.
-	KindHolderUnreachable // Refused for a lock or reservation whose site has been silent for LeaseTimeout.
+	KindHolderUnreachable // Refused for a lock or reservation of a lost site that cannot be revoked.
 )
 
 var errnoByKind = map[ErrorKind]syscall.Errno{

@@ -14,14 +14,13 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-func sendLock(ctx context.Context, sender *orderedSender, inode core.InodeID, lock *pb.Lock, isTest bool) (conflict *pb.Lock, err error) {
+func sendLock(ctx context.Context, sender *orderedSender, inode core.InodeID, lock *pb.Lock, isTest bool) (*pb.MutationResult, error) {
 	lock = proto.CloneOf(lock)
-	lock.Lease = uint64(sender.lease.ID())
+	lock.Lease, lock.Revocable = uint64(sender.lease.ID()), true
 	// An interrupted caller still waits for the answer, so that it knows whether it holds the lock.
-	result, err := sender.sendMutation(context.WithoutCancel(ctx), &pb.Mutation{
+	return sender.sendMutation(context.WithoutCancel(ctx), &pb.Mutation{
 		Operation: &pb.Mutation_SetLock{SetLock: &pb.SetLock{Inode: uint64(inode), Lock: lock, Test: isTest}},
 	})
-	return result.GetConflictingLock(), err
 }
 
 // TestLock returns a lock that conflicts with lock, or nil.
@@ -33,7 +32,8 @@ func (f *File) TestLock(ctx context.Context, lock *pb.Lock) (*pb.Lock, error) {
 	if err != nil {
 		return nil, err
 	}
-	conflict, err := sendLock(ctx, &orderedSender{lease: lease}, f.GetEntry().ID(), lock, true)
+	result, err := sendLock(ctx, &orderedSender{lease: lease}, f.GetEntry().ID(), lock, true)
+	conflict := result.GetConflictingLock()
 	if err == nil && conflict.GetLease() != uint64(lease.ID()) {
 		err = f.checkWALUser(ctx, lock, conflict != nil)
 	}
@@ -140,14 +140,15 @@ func (c *Client) tryLock(ctx context.Context, inode core.InodeID, lock *pb.Lock)
 		if err := holder.settleRanges(ctx, inode, key); err != nil {
 			return err
 		}
-		conflict, err := sendLock(ctx, &holder.sender, inode, lock, false)
-		switch {
+		result, err := sendLock(ctx, &holder.sender, inode, lock, false)
+		switch conflict := result.GetConflictingLock(); {
 		case core.GetKind(err) == core.KindLeaseEnded:
 			continue
 		case conflict != nil:
 			return core.Errorf(core.KindWouldBlock, "process %d of lease %x holds a conflicting lock", conflict.GetPid(), conflict.GetLease())
 		case err == nil:
 			holder.recordGrant(lock)
+			holder.isRevocable = holder.isRevocable || result.GetRevocableLock()
 		case isInDoubt(err) && lock.GetType() == pb.LockType_LOCK_TYPE_SHARED: // Like an unlock, a downgrade cannot be taken back.
 			holder.downgradeRange(getLockRange(lock))
 		case isInDoubt(err):

@@ -38,8 +38,9 @@ func (k holderKey) newLock(lockType pb.LockType, byteRange content.Range) *pb.Lo
 // lockHolder has the locks of one holder on one inode, as its application knows them.
 // Its range sets are replaced, never modified.
 type lockHolder struct {
-	sender  orderedSender
-	process uint32 // Of the latest granted request.
+	sender      orderedSender
+	process     uint32 // Of the latest granted request.
+	isRevocable bool   // See pb.Lock.
 
 	granted, exclusive content.RangeSet // exclusive is a subset of granted.
 	// added and addedExclusive are what the latest granted request added to them.

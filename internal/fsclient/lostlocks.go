@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 )
 
@@ -17,6 +18,8 @@ type LostLock struct {
 	Holder  uint64
 	IsFlock bool
 	Process uint32 // That requested it.
+
+	isRevocable bool
 }
 
 type callerKey struct{}
@@ -29,33 +32,36 @@ func WithCaller(ctx context.Context, reliesOn func(LostLock) bool) context.Conte
 
 type lockCheckKey struct{}
 
-// WithLockCheck is WithCaller for a caller whose locks belong to another client. checkLocks fails if one of them is lost.
-func WithLockCheck(ctx context.Context, checkLocks func(context.Context) error) context.Context {
+// WithLockCheck is WithCaller for a caller whose locks belong to another client. checkLocks has the results of checkCallerLocks.
+func WithLockCheck(ctx context.Context, checkLocks func(context.Context) (lockLease uint64, err error)) context.Context {
 	return context.WithValue(ctx, lockCheckKey{}, checkLocks)
 }
 
 // ConfirmCallerLocks precedes a change under another lease than the client's, which the loss of a lock does not void.
 // It fails if the caller of ctx relies on a lost lock. holdsLock is false only if that caller is known to have none.
-func (c *Client) ConfirmCallerLocks(ctx context.Context) (holdsLock bool, err error) {
+// lockLease is for pb.Mutation.
+func (c *Client) ConfirmCallerLocks(ctx context.Context) (holdsLock bool, lockLease uint64, err error) {
 	lease := c.lease.Load()
 	reliesOn, hasCaller := ctx.Value(callerKey{}).(func(LostLock) bool)
 	if !hasCaller {
-		return true, c.checkCallerLocks(ctx, lease)
+		lockLease, err = c.checkCallerLocks(ctx, lease)
+		return true, lockLease, err
 	}
 	held := c.locks.listLostLocks(nil)
 	index := slices.IndexFunc(held, reliesOn)
 	if index < 0 {
-		return false, nil
+		return false, 0, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.meta.GetTimeout())
 	defer cancel()
 	if err := lease.WaitForRecentRenewal(ctx); err != nil {
-		return true, core.Errorf(core.KindTimeout, "cannot confirm the lock on inode %d, because its lease is not being renewed", held[index].Inode)
+		return true, 0, core.Errorf(core.KindTimeout, "cannot confirm the lock on inode %d, because its lease is not being renewed", held[index].Inode)
 	}
 	if lease.HasEnded() {
-		return true, newLostLockError(held[index].Inode)
+		return true, 0, newLostLockError(held[index].Inode)
 	}
-	return true, c.checkCallerLocks(ctx, lease)
+	lockLease, err = c.checkCallerLocks(ctx, lease)
+	return true, lockLease, err
 }
 
 func newLostLockError(inode core.InodeID) error {
@@ -69,7 +75,7 @@ func (t *lockTable) listLostLocks(lease *metaclient.Lease) (lost []LostLock) {
 	for inode, holders := range t.holders {
 		for key, holder := range holders {
 			if len(holder.exclusive) > 0 && holder.sender.lease != lease {
-				lost = append(lost, LostLock{Inode: inode, Holder: key.holder, IsFlock: key.isFlock, Process: holder.process})
+				lost = append(lost, LostLock{Inode: inode, Holder: key.holder, IsFlock: key.isFlock, Process: holder.process, isRevocable: holder.isRevocable})
 			}
 		}
 	}
@@ -77,20 +83,47 @@ func (t *lockTable) listLostLocks(lease *metaclient.Lease) (lost []LostLock) {
 }
 
 // checkCallerLocks forbids a mutation under lease if the caller of ctx relies on a lock of an earlier lease.
-func (c *Client) checkCallerLocks(ctx context.Context, lease *metaclient.Lease) error {
-	if checkLocks, exists := ctx.Value(lockCheckKey{}).(func(context.Context) error); exists {
+// It returns the lock_lease of the mutation.
+func (c *Client) checkCallerLocks(ctx context.Context, lease *metaclient.Lease) (lockLease uint64, err error) {
+	return c.checkSelectedLocks(ctx, lease, func(LostLock) bool { return true })
+}
+
+// checkSelectedLocks is checkCallerLocks that ignores the locks for which isSelected is false.
+func (c *Client) checkSelectedLocks(ctx context.Context, lease *metaclient.Lease, isSelected func(LostLock) bool) (lockLease uint64, err error) {
+	if checkLocks, exists := ctx.Value(lockCheckKey{}).(func(context.Context) (uint64, error)); exists {
 		return checkLocks(ctx)
 	}
 	reliesOn, hasCaller := ctx.Value(callerKey{}).(func(LostLock) bool)
 	if !hasCaller {
-		return nil
+		return 0, nil
 	}
 	for _, lost := range c.locks.listLostLocks(lease) {
-		if reliesOn(lost) {
-			return newLostLockError(lost.Inode)
+		if isSelected(lost) && reliesOn(lost) {
+			return 0, newLostLockError(lost.Inode)
 		}
 	}
-	return nil
+	for _, held := range c.locks.listLostLocks(nil) {
+		if held.isRevocable && isSelected(held) && reliesOn(held) {
+			return uint64(lease.ID()), nil
+		}
+	}
+	return 0, nil
+}
+
+// checkLocksBeforeStep is checkCallerLocks for a step of the save.
+func (s *save) checkLocksBeforeStep(ctx context.Context, lease *metaclient.Lease, step pendingsave.Step) (lockLease uint64, err error) {
+	switch {
+	case s.checkLease == nil:
+		return 0, nil
+	case step == pendingsave.StepResolve: // The save may be committed, but unknown to the owner that has revoked a lock on another file.
+		return s.store.client.checkSelectedLocks(ctx, lease, func(lock LostLock) bool {
+			return lock.isRevocable && uint64(lock.Inode) != s.state.GetCommit().GetInode()
+		})
+	}
+	if err := s.checkLease(lease); err != nil {
+		return 0, err
+	}
+	return s.store.client.checkCallerLocks(ctx, lease)
 }
 
 // checkLocks forbids a commit under lease while the file has an exclusive lock of an

@@ -111,10 +111,9 @@ func (s *save) executeStep(ctx context.Context, machine *pendingsave.Machine) er
 		return err
 	}
 	step := machine.BeginStep(lease)
-	if s.checkLease != nil && step != pendingsave.StepResolve {
-		if err := cmp.Or(s.checkLease(lease), client.checkCallerLocks(ctx, lease)); err != nil {
-			return err
-		}
+	lockLease, err := s.checkLocksBeforeStep(ctx, lease, step)
+	if err != nil {
+		return err
 	}
 	switch step {
 	case pendingsave.StepReadTarget:
@@ -123,6 +122,7 @@ func (s *save) executeStep(ctx context.Context, machine *pendingsave.Machine) er
 		machine.HandleContent(s.storeContent(ctx, lease.ID(), machine.GetRefusal()))
 	case pendingsave.StepSend, pendingsave.StepResolve:
 		mutation := machine.BuildMutation()
+		mutation.LockLease = lockLease
 		if s.stored != nil && step == pendingsave.StepSend {
 			if err := client.failedSaves.storeProgress(s.stored, s.state, nil); err != nil {
 				return err

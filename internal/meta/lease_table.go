@@ -32,6 +32,7 @@ type leaseTable struct {
 type leaseState struct {
 	renewal         *pb.RenewLeaseRequest
 	silentTickCount int
+	isRevoked       bool
 }
 
 // position is the applied vector at a Raft index.
@@ -80,7 +81,7 @@ func (t *leaseTable) advanceClock(activeLeases []*pb.Lease, current position) *l
 	pinsIndex := current.index
 	pins := map[[2]uint64]*pb.Pin{}
 	for _, state := range states {
-		if state.silentTickCount > leaseTimeoutTicks {
+		if state.silentTickCount > leaseTimeoutTicks || state.isRevoked {
 			report.expiredLeases = append(report.expiredLeases, state.renewal.GetLease())
 		}
 		report.purgedPolicyRevision = min(report.purgedPolicyRevision, state.renewal.GetPurgedPolicyRevision())
@@ -120,6 +121,7 @@ func (t *leaseTable) ageLeases(activeLeases []*pb.Lease) []leaseState {
 			state.renewal = &pb.RenewLeaseRequest{Lease: lease.GetId(), PinsIndex: previousIndex}
 		}
 		state.silentTickCount++
+		state.isRevoked = lease.GetRevoked()
 		leases[core.LeaseID(lease.GetId())] = state
 	}
 	t.leases = leases

@@ -82,8 +82,8 @@ func (fs *fileSystem) executeControl(ctx context.Context, caller fuse.Caller, ha
 	case pb.MountOperation_MOUNT_OPERATION_ENTER_DIRECTORY:
 		return fs.enterDirectory(ctx, caller, handle, string(request.GetName()))
 	case pb.MountOperation_MOUNT_OPERATION_CHECK_LOCKS:
-		holdsLock, err := fs.client.ConfirmCallerLocks(fs.withLockCheck(caller.Pid))
-		response.HoldsLock = holdsLock
+		holdsLock, lockLease, err := fs.client.ConfirmCallerLocks(fs.withLockCheck(caller.Pid))
+		response.HoldsLock, response.LockLease = holdsLock, lockLease
 		return err
 	case pb.MountOperation_MOUNT_OPERATION_REPORT_OVERWRITE:
 		fs.moveDraftsAfterCommand(handle.getControlNode(), core.InodeID(request.GetInode()), nil)

@@ -821,14 +821,17 @@ func (x *Pin) GetVersionNumber() uint64 {
 
 // Lock is an advisory lock. Its holder is the pair (lease, holder).
 type Lock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Type          LockType               `protobuf:"varint,1,opt,name=type,proto3,enum=shotfs.v1.LockType" json:"type,omitempty"`
-	Start         uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	End           uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`     // Inclusive.
-	Flock         bool                   `protobuf:"varint,4,opt,name=flock,proto3" json:"flock,omitempty"` // flock(2) and fcntl(2) locks do not conflict with each other.
-	Lease         uint64                 `protobuf:"varint,5,opt,name=lease,proto3" json:"lease,omitempty"`
-	Holder        uint64                 `protobuf:"varint,6,opt,name=holder,proto3" json:"holder,omitempty"`
-	Pid           uint32                 `protobuf:"varint,7,opt,name=pid,proto3" json:"pid,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Type   LockType               `protobuf:"varint,1,opt,name=type,proto3,enum=shotfs.v1.LockType" json:"type,omitempty"`
+	Start  uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	End    uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`     // Inclusive.
+	Flock  bool                   `protobuf:"varint,4,opt,name=flock,proto3" json:"flock,omitempty"` // flock(2) and fcntl(2) locks do not conflict with each other.
+	Lease  uint64                 `protobuf:"varint,5,opt,name=lease,proto3" json:"lease,omitempty"`
+	Holder uint64                 `protobuf:"varint,6,opt,name=holder,proto3" json:"holder,omitempty"`
+	Pid    uint32                 `protobuf:"varint,7,opt,name=pid,proto3" json:"pid,omitempty"`
+	// The holder's changes have Mutation.lock_lease, so the owner may revoke the lock. An owner clears
+	// it for a lease of its own site, and below cluster version 4.
+	Revocable     bool `protobuf:"varint,12,opt,name=revocable,proto3" json:"revocable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,6 +913,13 @@ func (x *Lock) GetPid() uint32 {
 		return x.Pid
 	}
 	return 0
+}
+
+func (x *Lock) GetRevocable() bool {
+	if x != nil {
+		return x.Revocable
+	}
+	return false
 }
 
 // PolicyDocument is the text of the active placement rules.
@@ -1302,7 +1312,7 @@ const file_common_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\fR\x04name\"B\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12%\n" +
-	"\x0eversion_number\x18\x02 \x01(\x04R\rversionNumber\"\xad\x01\n" +
+	"\x0eversion_number\x18\x02 \x01(\x04R\rversionNumber\"\xcb\x01\n" +
 	"\x04Lock\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.shotfs.v1.LockTypeR\x04type\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x10\n" +
@@ -1310,7 +1320,8 @@ const file_common_proto_rawDesc = "" +
 	"\x05flock\x18\x04 \x01(\bR\x05flock\x12\x14\n" +
 	"\x05lease\x18\x05 \x01(\x04R\x05lease\x12\x16\n" +
 	"\x06holder\x18\x06 \x01(\x04R\x06holder\x12\x10\n" +
-	"\x03pid\x18\a \x01(\rR\x03pid\"s\n" +
+	"\x03pid\x18\a \x01(\rR\x03pid\x12\x1c\n" +
+	"\trevocable\x18\f \x01(\bR\trevocable\"s\n" +
 	"\x0ePolicyDocument\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\fR\x06source\x12-\n" +

@@ -229,6 +229,7 @@ type MountResponse struct {
 	DirectoryToken      []byte                 `protobuf:"bytes,20,opt,name=directory_token,json=directoryToken,proto3" json:"directory_token,omitempty"` // Names the directory in other requests to this mount, and proves that it was open.
 	JobProgress         *JobProgress           `protobuf:"bytes,21,opt,name=job_progress,json=jobProgress,proto3" json:"job_progress,omitempty"`
 	HoldsLock           bool                   `protobuf:"varint,22,opt,name=holds_lock,json=holdsLock,proto3" json:"holds_lock,omitempty"`
+	LockLease           uint64                 `protobuf:"varint,32,opt,name=lock_lease,json=lockLease,proto3" json:"lock_lease,omitempty"` // Mutation.lock_lease
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -324,6 +325,13 @@ func (x *MountResponse) GetHoldsLock() bool {
 		return x.HoldsLock
 	}
 	return false
+}
+
+func (x *MountResponse) GetLockLease() uint64 {
+	if x != nil {
+		return x.LockLease
+	}
+	return 0
 }
 
 type CopySource struct {
@@ -695,7 +703,7 @@ const file_mount_proto_rawDesc = "" +
 	"\targuments\x18\x04 \x03(\fR\targuments\x12-\n" +
 	"\x06source\x18\x14 \x01(\v2\x15.shotfs.v1.CopySourceR\x06source\x12\x14\n" +
 	"\x05umask\x18\x15 \x01(\rR\x05umask\x12\x14\n" +
-	"\x05inode\x18\x16 \x01(\x04R\x05inode\"\xce\x03\n" +
+	"\x05inode\x18\x16 \x01(\x04R\x05inode\"\xed\x03\n" +
 	"\rMountResponse\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12=\n" +
 	"\vdescription\x18\x02 \x01(\v2\x1b.shotfs.v1.MountDescriptionR\vdescription\x123\n" +
@@ -706,7 +714,9 @@ const file_mount_proto_rawDesc = "" +
 	"\x0fdirectory_token\x18\x14 \x01(\fR\x0edirectoryToken\x129\n" +
 	"\fjob_progress\x18\x15 \x01(\v2\x16.shotfs.v1.JobProgressR\vjobProgress\x12\x1d\n" +
 	"\n" +
-	"holds_lock\x18\x16 \x01(\bR\tholdsLock\"I\n" +
+	"holds_lock\x18\x16 \x01(\bR\tholdsLock\x12\x1d\n" +
+	"\n" +
+	"lock_lease\x18  \x01(\x04R\tlockLease\"I\n" +
 	"\n" +
 	"CopySource\x12'\n" +
 	"\x0fdirectory_token\x18\x01 \x01(\fR\x0edirectoryToken\x12\x12\n" +

@@ -197,6 +197,9 @@ type Mutation struct {
 	RequestId *RequestId             `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Durable   bool                   `protobuf:"varint,2,opt,name=durable,proto3" json:"durable,omitempty"` // Succeed only once a second site has the change.
 	Origin    uint32                 `protobuf:"varint,3,opt,name=origin,proto3" json:"origin,omitempty"`   // The caller's site; set by the server.
+	// The lease of an exclusive, revocable lock on which the caller relies, from cluster version 4.
+	// The mutation succeeds only if the next holder of that lock will see it.
+	LockLease uint64 `protobuf:"varint,4,opt,name=lock_lease,json=lockLease,proto3" json:"lock_lease,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Mutation_CommitFile
@@ -213,6 +216,7 @@ type Mutation struct {
 	//	*Mutation_RevertEntry
 	//	*Mutation_GrantLease
 	//	*Mutation_EndLease
+	//	*Mutation_RevokeLeases
 	//	*Mutation_ApplyPolicy
 	//	*Mutation_SetOwner
 	//	*Mutation_SetNodeState
@@ -281,6 +285,13 @@ func (x *Mutation) GetDurable() bool {
 func (x *Mutation) GetOrigin() uint32 {
 	if x != nil {
 		return x.Origin
+	}
+	return 0
+}
+
+func (x *Mutation) GetLockLease() uint64 {
+	if x != nil {
+		return x.LockLease
 	}
 	return 0
 }
@@ -413,6 +424,15 @@ func (x *Mutation) GetEndLease() *EndLease {
 	if x != nil {
 		if x, ok := x.Operation.(*Mutation_EndLease); ok {
 			return x.EndLease
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetRevokeLeases() *RevokeLeases {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_RevokeLeases); ok {
+			return x.RevokeLeases
 		}
 	}
 	return nil
@@ -622,6 +642,10 @@ type Mutation_EndLease struct {
 	EndLease *EndLease `protobuf:"bytes,31,opt,name=end_lease,json=endLease,proto3,oneof"`
 }
 
+type Mutation_RevokeLeases struct {
+	RevokeLeases *RevokeLeases `protobuf:"bytes,32,opt,name=revoke_leases,json=revokeLeases,proto3,oneof"`
+}
+
 type Mutation_ApplyPolicy struct {
 	ApplyPolicy *ApplyPolicy `protobuf:"bytes,40,opt,name=apply_policy,json=applyPolicy,proto3,oneof"`
 }
@@ -714,6 +738,8 @@ func (*Mutation_GrantLease) isMutation_Operation() {}
 
 func (*Mutation_EndLease) isMutation_Operation() {}
 
+func (*Mutation_RevokeLeases) isMutation_Operation() {}
+
 func (*Mutation_ApplyPolicy) isMutation_Operation() {}
 
 func (*Mutation_SetOwner) isMutation_Operation() {}
@@ -755,8 +781,9 @@ type MutationResult struct {
 	Lease           *Lease `protobuf:"bytes,3,opt,name=lease,proto3" json:"lease,omitempty"`
 	ConflictingLock *Lock  `protobuf:"bytes,4,opt,name=conflicting_lock,json=conflictingLock,proto3" json:"conflicting_lock,omitempty"` // SetLock: present if the lock was not granted.
 	PolicyRevision  uint64 `protobuf:"varint,5,opt,name=policy_revision,json=policyRevision,proto3" json:"policy_revision,omitempty"`
-	Index           uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`     // A Raft index of the caller's site that includes the change.
-	Durable         bool   `protobuf:"varint,7,opt,name=durable,proto3" json:"durable,omitempty"` // The change survives the loss of the caller's site, as does all that the site had applied before it.
+	Index           uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`                                       // A Raft index of the caller's site that includes the change.
+	Durable         bool   `protobuf:"varint,7,opt,name=durable,proto3" json:"durable,omitempty"`                                   // The change survives the loss of the caller's site, as does all that the site had applied before it.
+	RevocableLock   bool   `protobuf:"varint,12,opt,name=revocable_lock,json=revocableLock,proto3" json:"revocable_lock,omitempty"` // SetLock: Lock.revocable of the granted lock.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -836,6 +863,13 @@ func (x *MutationResult) GetIndex() uint64 {
 func (x *MutationResult) GetDurable() bool {
 	if x != nil {
 		return x.Durable
+	}
+	return false
+}
+
+func (x *MutationResult) GetRevocableLock() bool {
+	if x != nil {
+		return x.RevocableLock
 	}
 	return false
 }
@@ -2107,6 +2141,7 @@ type Lease struct {
 	InodeCount    uint64                 `protobuf:"varint,3,opt,name=inode_count,json=inodeCount,proto3" json:"inode_count,omitempty"`
 	ClientName    string                 `protobuf:"bytes,4,opt,name=client_name,json=clientName,proto3" json:"client_name,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Revoked       bool                   `protobuf:"varint,6,opt,name=revoked,proto3" json:"revoked,omitempty"` // Owners refuse its requests, and its site ends it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2176,6 +2211,66 @@ func (x *Lease) GetNonce() uint64 {
 	return 0
 }
 
+func (x *Lease) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
+// RevokeLeases fences leases of a lost site, from cluster version 4. Only a leader's replication engine proposes it.
+type RevokeLeases struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leases        []uint64               `protobuf:"varint,1,rep,packed,name=leases,proto3" json:"leases,omitempty"`
+	Release       bool                   `protobuf:"varint,2,opt,name=release,proto3" json:"release,omitempty"` // Every other site has the fence: also remove their revocable locks and reservations at this owner.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeLeases) Reset() {
+	*x = RevokeLeases{}
+	mi := &file_mutation_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeLeases) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeLeases) ProtoMessage() {}
+
+func (x *RevokeLeases) ProtoReflect() protoreflect.Message {
+	mi := &file_mutation_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeLeases.ProtoReflect.Descriptor instead.
+func (*RevokeLeases) Descriptor() ([]byte, []int) {
+	return file_mutation_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RevokeLeases) GetLeases() []uint64 {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
+func (x *RevokeLeases) GetRelease() bool {
+	if x != nil {
+		return x.Release
+	}
+	return false
+}
+
 type EndLease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Leases        []uint64               `protobuf:"varint,1,rep,packed,name=leases,proto3" json:"leases,omitempty"`
@@ -2185,7 +2280,7 @@ type EndLease struct {
 
 func (x *EndLease) Reset() {
 	*x = EndLease{}
-	mi := &file_mutation_proto_msgTypes[22]
+	mi := &file_mutation_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2292,7 @@ func (x *EndLease) String() string {
 func (*EndLease) ProtoMessage() {}
 
 func (x *EndLease) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[22]
+	mi := &file_mutation_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2305,7 @@ func (x *EndLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLease.ProtoReflect.Descriptor instead.
 func (*EndLease) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{22}
+	return file_mutation_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EndLease) GetLeases() []uint64 {
@@ -2229,7 +2324,7 @@ type ApplyPolicy struct {
 
 func (x *ApplyPolicy) Reset() {
 	*x = ApplyPolicy{}
-	mi := &file_mutation_proto_msgTypes[23]
+	mi := &file_mutation_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2336,7 @@ func (x *ApplyPolicy) String() string {
 func (*ApplyPolicy) ProtoMessage() {}
 
 func (x *ApplyPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[23]
+	mi := &file_mutation_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2349,7 @@ func (x *ApplyPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyPolicy.ProtoReflect.Descriptor instead.
 func (*ApplyPolicy) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{23}
+	return file_mutation_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ApplyPolicy) GetSource() []byte {
@@ -2275,7 +2370,7 @@ type SetOwner struct {
 
 func (x *SetOwner) Reset() {
 	*x = SetOwner{}
-	mi := &file_mutation_proto_msgTypes[24]
+	mi := &file_mutation_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2382,7 @@ func (x *SetOwner) String() string {
 func (*SetOwner) ProtoMessage() {}
 
 func (x *SetOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[24]
+	mi := &file_mutation_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2395,7 @@ func (x *SetOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwner.ProtoReflect.Descriptor instead.
 func (*SetOwner) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{24}
+	return file_mutation_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetOwner) GetInodes() []uint64 {
@@ -2329,7 +2424,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_mutation_proto_msgTypes[25]
+	mi := &file_mutation_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2436,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[25]
+	mi := &file_mutation_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2449,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{25}
+	return file_mutation_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetNodeState) GetNode() string {
@@ -2388,7 +2483,7 @@ type AddSite struct {
 
 func (x *AddSite) Reset() {
 	*x = AddSite{}
-	mi := &file_mutation_proto_msgTypes[26]
+	mi := &file_mutation_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2495,7 @@ func (x *AddSite) String() string {
 func (*AddSite) ProtoMessage() {}
 
 func (x *AddSite) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[26]
+	mi := &file_mutation_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2508,7 @@ func (x *AddSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSite.ProtoReflect.Descriptor instead.
 func (*AddSite) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{26}
+	return file_mutation_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AddSite) GetSite() uint32 {
@@ -2441,7 +2536,7 @@ type RetireSite struct {
 
 func (x *RetireSite) Reset() {
 	*x = RetireSite{}
-	mi := &file_mutation_proto_msgTypes[27]
+	mi := &file_mutation_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2548,7 @@ func (x *RetireSite) String() string {
 func (*RetireSite) ProtoMessage() {}
 
 func (x *RetireSite) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[27]
+	mi := &file_mutation_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2561,7 @@ func (x *RetireSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSite.ProtoReflect.Descriptor instead.
 func (*RetireSite) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{27}
+	return file_mutation_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RetireSite) GetSite() uint32 {
@@ -2500,7 +2595,7 @@ type RaiseClusterVersion struct {
 
 func (x *RaiseClusterVersion) Reset() {
 	*x = RaiseClusterVersion{}
-	mi := &file_mutation_proto_msgTypes[28]
+	mi := &file_mutation_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2607,7 @@ func (x *RaiseClusterVersion) String() string {
 func (*RaiseClusterVersion) ProtoMessage() {}
 
 func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[28]
+	mi := &file_mutation_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2620,7 @@ func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseClusterVersion.ProtoReflect.Descriptor instead.
 func (*RaiseClusterVersion) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{28}
+	return file_mutation_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RaiseClusterVersion) GetVersion() uint32 {
@@ -2548,7 +2643,7 @@ type LocationChange struct {
 
 func (x *LocationChange) Reset() {
 	*x = LocationChange{}
-	mi := &file_mutation_proto_msgTypes[29]
+	mi := &file_mutation_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2655,7 @@ func (x *LocationChange) String() string {
 func (*LocationChange) ProtoMessage() {}
 
 func (x *LocationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[29]
+	mi := &file_mutation_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2668,7 @@ func (x *LocationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationChange.ProtoReflect.Descriptor instead.
 func (*LocationChange) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{29}
+	return file_mutation_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LocationChange) GetInode() uint64 {
@@ -2614,7 +2709,7 @@ type AddLocations struct {
 
 func (x *AddLocations) Reset() {
 	*x = AddLocations{}
-	mi := &file_mutation_proto_msgTypes[30]
+	mi := &file_mutation_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2721,7 @@ func (x *AddLocations) String() string {
 func (*AddLocations) ProtoMessage() {}
 
 func (x *AddLocations) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[30]
+	mi := &file_mutation_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2734,7 @@ func (x *AddLocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLocations.ProtoReflect.Descriptor instead.
 func (*AddLocations) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{30}
+	return file_mutation_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AddLocations) GetChanges() []*LocationChange {
@@ -2659,7 +2754,7 @@ type DropLocations struct {
 
 func (x *DropLocations) Reset() {
 	*x = DropLocations{}
-	mi := &file_mutation_proto_msgTypes[31]
+	mi := &file_mutation_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2766,7 @@ func (x *DropLocations) String() string {
 func (*DropLocations) ProtoMessage() {}
 
 func (x *DropLocations) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[31]
+	mi := &file_mutation_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2779,7 @@ func (x *DropLocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropLocations.ProtoReflect.Descriptor instead.
 func (*DropLocations) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{31}
+	return file_mutation_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DropLocations) GetChanges() []*LocationChange {
@@ -2706,7 +2801,7 @@ type ExpireVersions struct {
 
 func (x *ExpireVersions) Reset() {
 	*x = ExpireVersions{}
-	mi := &file_mutation_proto_msgTypes[32]
+	mi := &file_mutation_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2813,7 @@ func (x *ExpireVersions) String() string {
 func (*ExpireVersions) ProtoMessage() {}
 
 func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[32]
+	mi := &file_mutation_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2826,7 @@ func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireVersions.ProtoReflect.Descriptor instead.
 func (*ExpireVersions) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{32}
+	return file_mutation_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExpireVersions) GetVersions() []*Pin {
@@ -2752,7 +2847,7 @@ type AcknowledgeDeletions struct {
 
 func (x *AcknowledgeDeletions) Reset() {
 	*x = AcknowledgeDeletions{}
-	mi := &file_mutation_proto_msgTypes[33]
+	mi := &file_mutation_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2859,7 @@ func (x *AcknowledgeDeletions) String() string {
 func (*AcknowledgeDeletions) ProtoMessage() {}
 
 func (x *AcknowledgeDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[33]
+	mi := &file_mutation_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2872,7 @@ func (x *AcknowledgeDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeDeletions.ProtoReflect.Descriptor instead.
 func (*AcknowledgeDeletions) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{33}
+	return file_mutation_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AcknowledgeDeletions) GetCursors() map[string]uint64 {
@@ -2805,7 +2900,7 @@ type SetLocalValue struct {
 
 func (x *SetLocalValue) Reset() {
 	*x = SetLocalValue{}
-	mi := &file_mutation_proto_msgTypes[34]
+	mi := &file_mutation_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2912,7 @@ func (x *SetLocalValue) String() string {
 func (*SetLocalValue) ProtoMessage() {}
 
 func (x *SetLocalValue) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[34]
+	mi := &file_mutation_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2925,7 @@ func (x *SetLocalValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLocalValue.ProtoReflect.Descriptor instead.
 func (*SetLocalValue) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{34}
+	return file_mutation_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetLocalValue) GetValues() map[string][]byte {
@@ -2850,7 +2945,7 @@ type SetPrefetchPins struct {
 
 func (x *SetPrefetchPins) Reset() {
 	*x = SetPrefetchPins{}
-	mi := &file_mutation_proto_msgTypes[35]
+	mi := &file_mutation_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2957,7 @@ func (x *SetPrefetchPins) String() string {
 func (*SetPrefetchPins) ProtoMessage() {}
 
 func (x *SetPrefetchPins) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[35]
+	mi := &file_mutation_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +2970,7 @@ func (x *SetPrefetchPins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPrefetchPins.ProtoReflect.Descriptor instead.
 func (*SetPrefetchPins) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{35}
+	return file_mutation_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetPrefetchPins) GetEncodedPins() []byte {
@@ -2894,7 +2989,7 @@ type BeginOfflineMode struct {
 
 func (x *BeginOfflineMode) Reset() {
 	*x = BeginOfflineMode{}
-	mi := &file_mutation_proto_msgTypes[36]
+	mi := &file_mutation_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3001,7 @@ func (x *BeginOfflineMode) String() string {
 func (*BeginOfflineMode) ProtoMessage() {}
 
 func (x *BeginOfflineMode) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[36]
+	mi := &file_mutation_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3014,7 @@ func (x *BeginOfflineMode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginOfflineMode.ProtoReflect.Descriptor instead.
 func (*BeginOfflineMode) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{36}
+	return file_mutation_proto_rawDescGZIP(), []int{37}
 }
 
 // EndOfflineMode is refused while the backlog has a chunk.
@@ -2931,7 +3026,7 @@ type EndOfflineMode struct {
 
 func (x *EndOfflineMode) Reset() {
 	*x = EndOfflineMode{}
-	mi := &file_mutation_proto_msgTypes[37]
+	mi := &file_mutation_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3038,7 @@ func (x *EndOfflineMode) String() string {
 func (*EndOfflineMode) ProtoMessage() {}
 
 func (x *EndOfflineMode) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[37]
+	mi := &file_mutation_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3051,7 @@ func (x *EndOfflineMode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndOfflineMode.ProtoReflect.Descriptor instead.
 func (*EndOfflineMode) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{37}
+	return file_mutation_proto_rawDescGZIP(), []int{38}
 }
 
 // AddDeferredCopies removes chunks from the backlog.
@@ -2969,7 +3064,7 @@ type AddDeferredCopies struct {
 
 func (x *AddDeferredCopies) Reset() {
 	*x = AddDeferredCopies{}
-	mi := &file_mutation_proto_msgTypes[38]
+	mi := &file_mutation_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2981,7 +3076,7 @@ func (x *AddDeferredCopies) String() string {
 func (*AddDeferredCopies) ProtoMessage() {}
 
 func (x *AddDeferredCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[38]
+	mi := &file_mutation_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2994,7 +3089,7 @@ func (x *AddDeferredCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDeferredCopies.ProtoReflect.Descriptor instead.
 func (*AddDeferredCopies) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{38}
+	return file_mutation_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AddDeferredCopies) GetCopies() []*DeferredCopy {
@@ -3016,7 +3111,7 @@ type DeferredCopy struct {
 
 func (x *DeferredCopy) Reset() {
 	*x = DeferredCopy{}
-	mi := &file_mutation_proto_msgTypes[39]
+	mi := &file_mutation_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3123,7 @@ func (x *DeferredCopy) String() string {
 func (*DeferredCopy) ProtoMessage() {}
 
 func (x *DeferredCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[39]
+	mi := &file_mutation_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3136,7 @@ func (x *DeferredCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredCopy.ProtoReflect.Descriptor instead.
 func (*DeferredCopy) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{39}
+	return file_mutation_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DeferredCopy) GetInode() uint64 {
@@ -3073,12 +3168,14 @@ const file_mutation_proto_rawDesc = "" +
 	"\tRequestId\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\x8b\x10\n" +
+	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\xea\x10\n" +
 	"\bMutation\x123\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\v2\x14.shotfs.v1.RequestIdR\trequestId\x12\x18\n" +
 	"\adurable\x18\x02 \x01(\bR\adurable\x12\x16\n" +
-	"\x06origin\x18\x03 \x01(\rR\x06origin\x128\n" +
+	"\x06origin\x18\x03 \x01(\rR\x06origin\x12\x1d\n" +
+	"\n" +
+	"lock_lease\x18\x04 \x01(\x04R\tlockLease\x128\n" +
 	"\vcommit_file\x18\n" +
 	" \x01(\v2\x15.shotfs.v1.CommitFileH\x00R\n" +
 	"commitFile\x12;\n" +
@@ -3096,7 +3193,8 @@ const file_mutation_proto_rawDesc = "" +
 	"\frevert_entry\x18\x1c \x01(\v2\x16.shotfs.v1.RevertEntryH\x00R\vrevertEntry\x128\n" +
 	"\vgrant_lease\x18\x1e \x01(\v2\x15.shotfs.v1.GrantLeaseH\x00R\n" +
 	"grantLease\x122\n" +
-	"\tend_lease\x18\x1f \x01(\v2\x13.shotfs.v1.EndLeaseH\x00R\bendLease\x12;\n" +
+	"\tend_lease\x18\x1f \x01(\v2\x13.shotfs.v1.EndLeaseH\x00R\bendLease\x12>\n" +
+	"\rrevoke_leases\x18  \x01(\v2\x17.shotfs.v1.RevokeLeasesH\x00R\frevokeLeases\x12;\n" +
 	"\fapply_policy\x18( \x01(\v2\x16.shotfs.v1.ApplyPolicyH\x00R\vapplyPolicy\x122\n" +
 	"\tset_owner\x18) \x01(\v2\x13.shotfs.v1.SetOwnerH\x00R\bsetOwner\x12?\n" +
 	"\x0eset_node_state\x18* \x01(\v2\x17.shotfs.v1.SetNodeStateH\x00R\fsetNodeState\x12/\n" +
@@ -3114,7 +3212,7 @@ const file_mutation_proto_rawDesc = "" +
 	"\x12begin_offline_mode\x18F \x01(\v2\x1b.shotfs.v1.BeginOfflineModeH\x00R\x10beginOfflineMode\x12N\n" +
 	"\x13add_deferred_copies\x18G \x01(\v2\x1c.shotfs.v1.AddDeferredCopiesH\x00R\x11addDeferredCopies\x12E\n" +
 	"\x10end_offline_mode\x18H \x01(\v2\x19.shotfs.v1.EndOfflineModeH\x00R\x0eendOfflineModeB\v\n" +
-	"\toperation\"\x9c\x02\n" +
+	"\toperation\"\xc3\x02\n" +
 	"\x0eMutationResult\x12&\n" +
 	"\x05inode\x18\x01 \x01(\v2\x10.shotfs.v1.InodeR\x05inode\x12%\n" +
 	"\x0eversion_number\x18\x02 \x01(\x04R\rversionNumber\x12&\n" +
@@ -3122,7 +3220,8 @@ const file_mutation_proto_rawDesc = "" +
 	"\x10conflicting_lock\x18\x04 \x01(\v2\x0f.shotfs.v1.LockR\x0fconflictingLock\x12'\n" +
 	"\x0fpolicy_revision\x18\x05 \x01(\x04R\x0epolicyRevision\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x18\n" +
-	"\adurable\x18\a \x01(\bR\adurable\"\xd5\x05\n" +
+	"\adurable\x18\a \x01(\bR\adurable\x12%\n" +
+	"\x0erevocable_lock\x18\f \x01(\bR\rrevocableLock\"\xd5\x05\n" +
 	"\n" +
 	"CommitFile\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12#\n" +
@@ -3235,7 +3334,7 @@ const file_mutation_proto_rawDesc = "" +
 	"GrantLease\x12\x1f\n" +
 	"\vclient_name\x18\x01 \x01(\tR\n" +
 	"clientName\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x90\x01\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xaa\x01\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vfirst_inode\x18\x02 \x01(\x04R\n" +
@@ -3244,7 +3343,11 @@ const file_mutation_proto_rawDesc = "" +
 	"inodeCount\x12\x1f\n" +
 	"\vclient_name\x18\x04 \x01(\tR\n" +
 	"clientName\x12\x14\n" +
-	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\"\"\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x12\x18\n" +
+	"\arevoked\x18\x06 \x01(\bR\arevoked\"@\n" +
+	"\fRevokeLeases\x12\x16\n" +
+	"\x06leases\x18\x01 \x03(\x04R\x06leases\x12\x18\n" +
+	"\arelease\x18\x02 \x01(\bR\arelease\"\"\n" +
 	"\bEndLease\x12\x16\n" +
 	"\x06leases\x18\x01 \x03(\x04R\x06leases\"%\n" +
 	"\vApplyPolicy\x12\x16\n" +
@@ -3322,7 +3425,7 @@ func file_mutation_proto_rawDescGZIP() []byte {
 }
 
 var file_mutation_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_mutation_proto_goTypes = []any{
 	(CommitMode)(0),              // 0: shotfs.v1.CommitMode
 	(XattrCondition)(0),          // 1: shotfs.v1.XattrCondition
@@ -3348,36 +3451,37 @@ var file_mutation_proto_goTypes = []any{
 	(*Flush)(nil),                // 21: shotfs.v1.Flush
 	(*GrantLease)(nil),           // 22: shotfs.v1.GrantLease
 	(*Lease)(nil),                // 23: shotfs.v1.Lease
-	(*EndLease)(nil),             // 24: shotfs.v1.EndLease
-	(*ApplyPolicy)(nil),          // 25: shotfs.v1.ApplyPolicy
-	(*SetOwner)(nil),             // 26: shotfs.v1.SetOwner
-	(*SetNodeState)(nil),         // 27: shotfs.v1.SetNodeState
-	(*AddSite)(nil),              // 28: shotfs.v1.AddSite
-	(*RetireSite)(nil),           // 29: shotfs.v1.RetireSite
-	(*RaiseClusterVersion)(nil),  // 30: shotfs.v1.RaiseClusterVersion
-	(*LocationChange)(nil),       // 31: shotfs.v1.LocationChange
-	(*AddLocations)(nil),         // 32: shotfs.v1.AddLocations
-	(*DropLocations)(nil),        // 33: shotfs.v1.DropLocations
-	(*ExpireVersions)(nil),       // 34: shotfs.v1.ExpireVersions
-	(*AcknowledgeDeletions)(nil), // 35: shotfs.v1.AcknowledgeDeletions
-	(*SetLocalValue)(nil),        // 36: shotfs.v1.SetLocalValue
-	(*SetPrefetchPins)(nil),      // 37: shotfs.v1.SetPrefetchPins
-	(*BeginOfflineMode)(nil),     // 38: shotfs.v1.BeginOfflineMode
-	(*EndOfflineMode)(nil),       // 39: shotfs.v1.EndOfflineMode
-	(*AddDeferredCopies)(nil),    // 40: shotfs.v1.AddDeferredCopies
-	(*DeferredCopy)(nil),         // 41: shotfs.v1.DeferredCopy
-	nil,                          // 42: shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	nil,                          // 43: shotfs.v1.SetLocalValue.ValuesEntry
-	(*Inode)(nil),                // 44: shotfs.v1.Inode
-	(*Lock)(nil),                 // 45: shotfs.v1.Lock
-	(*Link)(nil),                 // 46: shotfs.v1.Link
-	(*Version)(nil),              // 47: shotfs.v1.Version
-	(*Credentials)(nil),          // 48: shotfs.v1.Credentials
-	(*Xattr)(nil),                // 49: shotfs.v1.Xattr
-	(FileType)(0),                // 50: shotfs.v1.FileType
-	(NodeState)(0),               // 51: shotfs.v1.NodeState
-	(*ChunkStamp)(nil),           // 52: shotfs.v1.ChunkStamp
-	(*Pin)(nil),                  // 53: shotfs.v1.Pin
+	(*RevokeLeases)(nil),         // 24: shotfs.v1.RevokeLeases
+	(*EndLease)(nil),             // 25: shotfs.v1.EndLease
+	(*ApplyPolicy)(nil),          // 26: shotfs.v1.ApplyPolicy
+	(*SetOwner)(nil),             // 27: shotfs.v1.SetOwner
+	(*SetNodeState)(nil),         // 28: shotfs.v1.SetNodeState
+	(*AddSite)(nil),              // 29: shotfs.v1.AddSite
+	(*RetireSite)(nil),           // 30: shotfs.v1.RetireSite
+	(*RaiseClusterVersion)(nil),  // 31: shotfs.v1.RaiseClusterVersion
+	(*LocationChange)(nil),       // 32: shotfs.v1.LocationChange
+	(*AddLocations)(nil),         // 33: shotfs.v1.AddLocations
+	(*DropLocations)(nil),        // 34: shotfs.v1.DropLocations
+	(*ExpireVersions)(nil),       // 35: shotfs.v1.ExpireVersions
+	(*AcknowledgeDeletions)(nil), // 36: shotfs.v1.AcknowledgeDeletions
+	(*SetLocalValue)(nil),        // 37: shotfs.v1.SetLocalValue
+	(*SetPrefetchPins)(nil),      // 38: shotfs.v1.SetPrefetchPins
+	(*BeginOfflineMode)(nil),     // 39: shotfs.v1.BeginOfflineMode
+	(*EndOfflineMode)(nil),       // 40: shotfs.v1.EndOfflineMode
+	(*AddDeferredCopies)(nil),    // 41: shotfs.v1.AddDeferredCopies
+	(*DeferredCopy)(nil),         // 42: shotfs.v1.DeferredCopy
+	nil,                          // 43: shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	nil,                          // 44: shotfs.v1.SetLocalValue.ValuesEntry
+	(*Inode)(nil),                // 45: shotfs.v1.Inode
+	(*Lock)(nil),                 // 46: shotfs.v1.Lock
+	(*Link)(nil),                 // 47: shotfs.v1.Link
+	(*Version)(nil),              // 48: shotfs.v1.Version
+	(*Credentials)(nil),          // 49: shotfs.v1.Credentials
+	(*Xattr)(nil),                // 50: shotfs.v1.Xattr
+	(FileType)(0),                // 51: shotfs.v1.FileType
+	(NodeState)(0),               // 52: shotfs.v1.NodeState
+	(*ChunkStamp)(nil),           // 53: shotfs.v1.ChunkStamp
+	(*Pin)(nil),                  // 54: shotfs.v1.Pin
 }
 var file_mutation_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Mutation.request_id:type_name -> shotfs.v1.RequestId
@@ -3394,67 +3498,68 @@ var file_mutation_proto_depIdxs = []int32{
 	21, // 11: shotfs.v1.Mutation.flush:type_name -> shotfs.v1.Flush
 	20, // 12: shotfs.v1.Mutation.revert_entry:type_name -> shotfs.v1.RevertEntry
 	22, // 13: shotfs.v1.Mutation.grant_lease:type_name -> shotfs.v1.GrantLease
-	24, // 14: shotfs.v1.Mutation.end_lease:type_name -> shotfs.v1.EndLease
-	25, // 15: shotfs.v1.Mutation.apply_policy:type_name -> shotfs.v1.ApplyPolicy
-	26, // 16: shotfs.v1.Mutation.set_owner:type_name -> shotfs.v1.SetOwner
-	27, // 17: shotfs.v1.Mutation.set_node_state:type_name -> shotfs.v1.SetNodeState
-	28, // 18: shotfs.v1.Mutation.add_site:type_name -> shotfs.v1.AddSite
-	29, // 19: shotfs.v1.Mutation.retire_site:type_name -> shotfs.v1.RetireSite
-	30, // 20: shotfs.v1.Mutation.raise_cluster_version:type_name -> shotfs.v1.RaiseClusterVersion
-	32, // 21: shotfs.v1.Mutation.add_locations:type_name -> shotfs.v1.AddLocations
-	33, // 22: shotfs.v1.Mutation.drop_locations:type_name -> shotfs.v1.DropLocations
-	34, // 23: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
-	35, // 24: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
-	36, // 25: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
-	37, // 26: shotfs.v1.Mutation.set_prefetch_pins:type_name -> shotfs.v1.SetPrefetchPins
-	9,  // 27: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
-	38, // 28: shotfs.v1.Mutation.begin_offline_mode:type_name -> shotfs.v1.BeginOfflineMode
-	40, // 29: shotfs.v1.Mutation.add_deferred_copies:type_name -> shotfs.v1.AddDeferredCopies
-	39, // 30: shotfs.v1.Mutation.end_offline_mode:type_name -> shotfs.v1.EndOfflineMode
-	44, // 31: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
-	23, // 32: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
-	45, // 33: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
-	46, // 34: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
-	0,  // 35: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
-	47, // 36: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
-	10, // 37: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
-	10, // 38: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
-	7,  // 39: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
-	2,  // 40: shotfs.v1.CommitFile.resolved_request:type_name -> shotfs.v1.RequestId
-	8,  // 41: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
-	7,  // 42: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	6,  // 43: shotfs.v1.CommitFile.writer:type_name -> shotfs.v1.Writer
-	48, // 44: shotfs.v1.Writer.credentials:type_name -> shotfs.v1.Credentials
-	46, // 45: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
-	49, // 46: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
-	1,  // 47: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
-	46, // 48: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
-	50, // 49: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
-	10, // 50: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
-	46, // 51: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
-	46, // 52: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
-	46, // 53: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
-	46, // 54: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
-	46, // 55: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
-	10, // 56: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
-	45, // 57: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
-	46, // 58: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
-	46, // 59: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
-	46, // 60: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
-	10, // 61: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
-	51, // 62: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
-	52, // 63: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
-	31, // 64: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
-	31, // 65: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
-	53, // 66: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
-	42, // 67: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	43, // 68: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
-	41, // 69: shotfs.v1.AddDeferredCopies.copies:type_name -> shotfs.v1.DeferredCopy
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	25, // 14: shotfs.v1.Mutation.end_lease:type_name -> shotfs.v1.EndLease
+	24, // 15: shotfs.v1.Mutation.revoke_leases:type_name -> shotfs.v1.RevokeLeases
+	26, // 16: shotfs.v1.Mutation.apply_policy:type_name -> shotfs.v1.ApplyPolicy
+	27, // 17: shotfs.v1.Mutation.set_owner:type_name -> shotfs.v1.SetOwner
+	28, // 18: shotfs.v1.Mutation.set_node_state:type_name -> shotfs.v1.SetNodeState
+	29, // 19: shotfs.v1.Mutation.add_site:type_name -> shotfs.v1.AddSite
+	30, // 20: shotfs.v1.Mutation.retire_site:type_name -> shotfs.v1.RetireSite
+	31, // 21: shotfs.v1.Mutation.raise_cluster_version:type_name -> shotfs.v1.RaiseClusterVersion
+	33, // 22: shotfs.v1.Mutation.add_locations:type_name -> shotfs.v1.AddLocations
+	34, // 23: shotfs.v1.Mutation.drop_locations:type_name -> shotfs.v1.DropLocations
+	35, // 24: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
+	36, // 25: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
+	37, // 26: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
+	38, // 27: shotfs.v1.Mutation.set_prefetch_pins:type_name -> shotfs.v1.SetPrefetchPins
+	9,  // 28: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
+	39, // 29: shotfs.v1.Mutation.begin_offline_mode:type_name -> shotfs.v1.BeginOfflineMode
+	41, // 30: shotfs.v1.Mutation.add_deferred_copies:type_name -> shotfs.v1.AddDeferredCopies
+	40, // 31: shotfs.v1.Mutation.end_offline_mode:type_name -> shotfs.v1.EndOfflineMode
+	45, // 32: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
+	23, // 33: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
+	46, // 34: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
+	47, // 35: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
+	0,  // 36: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
+	48, // 37: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
+	10, // 38: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
+	10, // 39: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
+	7,  // 40: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
+	2,  // 41: shotfs.v1.CommitFile.resolved_request:type_name -> shotfs.v1.RequestId
+	8,  // 42: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
+	7,  // 43: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	6,  // 44: shotfs.v1.CommitFile.writer:type_name -> shotfs.v1.Writer
+	49, // 45: shotfs.v1.Writer.credentials:type_name -> shotfs.v1.Credentials
+	47, // 46: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
+	50, // 47: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
+	1,  // 48: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
+	47, // 49: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
+	51, // 50: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
+	10, // 51: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
+	47, // 52: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
+	47, // 53: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
+	47, // 54: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
+	47, // 55: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
+	47, // 56: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
+	10, // 57: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
+	46, // 58: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
+	47, // 59: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
+	47, // 60: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
+	47, // 61: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
+	10, // 62: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
+	52, // 63: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
+	53, // 64: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
+	32, // 65: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
+	32, // 66: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
+	54, // 67: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
+	43, // 68: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	44, // 69: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
+	42, // 70: shotfs.v1.AddDeferredCopies.copies:type_name -> shotfs.v1.DeferredCopy
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_mutation_proto_init() }
@@ -3478,6 +3583,7 @@ func file_mutation_proto_init() {
 		(*Mutation_RevertEntry)(nil),
 		(*Mutation_GrantLease)(nil),
 		(*Mutation_EndLease)(nil),
+		(*Mutation_RevokeLeases)(nil),
 		(*Mutation_ApplyPolicy)(nil),
 		(*Mutation_SetOwner)(nil),
 		(*Mutation_SetNodeState)(nil),
@@ -3502,7 +3608,7 @@ func file_mutation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mutation_proto_rawDesc), len(file_mutation_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

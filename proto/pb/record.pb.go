@@ -1254,6 +1254,7 @@ type Effect struct {
 	//	*Effect_RaiseClusterVersion
 	//	*Effect_GrantLease
 	//	*Effect_EndLease
+	//	*Effect_RevokeLease
 	//	*Effect_SetPolicy
 	//	*Effect_SetNodeState
 	//	*Effect_AddSite
@@ -1485,6 +1486,15 @@ func (x *Effect) GetEndLease() uint64 {
 	return 0
 }
 
+func (x *Effect) GetRevokeLease() uint64 {
+	if x != nil {
+		if x, ok := x.Change.(*Effect_RevokeLease); ok {
+			return x.RevokeLease
+		}
+	}
+	return 0
+}
+
 func (x *Effect) GetSetPolicy() *PolicyEffect {
 	if x != nil {
 		if x, ok := x.Change.(*Effect_SetPolicy); ok {
@@ -1651,6 +1661,10 @@ type Effect_EndLease struct {
 	EndLease uint64 `protobuf:"varint,19,opt,name=end_lease,json=endLease,proto3,oneof"`
 }
 
+type Effect_RevokeLease struct {
+	RevokeLease uint64 `protobuf:"varint,32,opt,name=revoke_lease,json=revokeLease,proto3,oneof"`
+}
+
 type Effect_SetPolicy struct {
 	SetPolicy *PolicyEffect `protobuf:"bytes,20,opt,name=set_policy,json=setPolicy,proto3,oneof"`
 }
@@ -1720,6 +1734,8 @@ func (*Effect_RaiseClusterVersion) isEffect_Change() {}
 func (*Effect_GrantLease) isEffect_Change() {}
 
 func (*Effect_EndLease) isEffect_Change() {}
+
+func (*Effect_RevokeLease) isEffect_Change() {}
 
 func (*Effect_SetPolicy) isEffect_Change() {}
 
@@ -2416,6 +2432,7 @@ type RequestOutcome struct {
 	PolicyRevision  uint64                 `protobuf:"varint,4,opt,name=policy_revision,json=policyRevision,proto3" json:"policy_revision,omitempty"`
 	Error           *Error                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	Lease           *Lease                 `protobuf:"bytes,6,opt,name=lease,proto3" json:"lease,omitempty"`
+	RevocableLock   bool                   `protobuf:"varint,12,opt,name=revocable_lock,json=revocableLock,proto3" json:"revocable_lock,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2490,6 +2507,13 @@ func (x *RequestOutcome) GetLease() *Lease {
 		return x.Lease
 	}
 	return nil
+}
+
+func (x *RequestOutcome) GetRevocableLock() bool {
+	if x != nil {
+		return x.RevocableLock
+	}
+	return false
 }
 
 var File_record_proto protoreflect.FileDescriptor
@@ -2580,7 +2604,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05inode\x18\x04 \x01(\x04R\x05inode\x120\n" +
 	"\tfile_type\x18\x05 \x01(\x0e2\x13.shotfs.v1.FileTypeR\bfileType\x12%\n" +
 	"\x0eversion_number\x18\x06 \x01(\x04R\rversionNumber\x12\x12\n" +
-	"\x04size\x18\a \x01(\x04R\x04size\"\x86\r\n" +
+	"\x04size\x18\a \x01(\x04R\x04size\"\xab\r\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x121\n" +
 	"\x06create\x18\x02 \x01(\v2\x17.shotfs.v1.CreateEffectH\x00R\x06create\x12C\n" +
@@ -2607,7 +2631,8 @@ const file_record_proto_rawDesc = "" +
 	"\x15raise_cluster_version\x18' \x01(\rH\x00R\x13raiseClusterVersion\x123\n" +
 	"\vgrant_lease\x18\x12 \x01(\v2\x10.shotfs.v1.LeaseH\x00R\n" +
 	"grantLease\x12\x1d\n" +
-	"\tend_lease\x18\x13 \x01(\x04H\x00R\bendLease\x128\n" +
+	"\tend_lease\x18\x13 \x01(\x04H\x00R\bendLease\x12#\n" +
+	"\frevoke_lease\x18  \x01(\x04H\x00R\vrevokeLease\x128\n" +
 	"\n" +
 	"set_policy\x18\x14 \x01(\v2\x17.shotfs.v1.PolicyEffectH\x00R\tsetPolicy\x12?\n" +
 	"\x0eset_node_state\x18\x15 \x01(\v2\x17.shotfs.v1.SetNodeStateH\x00R\fsetNodeState\x12/\n" +
@@ -2670,14 +2695,15 @@ const file_record_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\v2\x14.shotfs.v1.RequestIdR\x02id\x123\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x19.shotfs.v1.RequestOutcomeR\aoutcome\x12*\n" +
 	"\asave_id\x18\x03 \x01(\v2\x11.shotfs.v1.SaveIdR\x06saveId\x12@\n" +
-	"\x12acknowledged_saves\x18\x04 \x03(\v2\x11.shotfs.v1.SaveIdR\x11acknowledgedSaves\"\x82\x02\n" +
+	"\x12acknowledged_saves\x18\x04 \x03(\v2\x11.shotfs.v1.SaveIdR\x11acknowledgedSaves\"\xa9\x02\n" +
 	"\x0eRequestOutcome\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12%\n" +
 	"\x0eversion_number\x18\x02 \x01(\x04R\rversionNumber\x12:\n" +
 	"\x10conflicting_lock\x18\x03 \x01(\v2\x0f.shotfs.v1.LockR\x0fconflictingLock\x12'\n" +
 	"\x0fpolicy_revision\x18\x04 \x01(\x04R\x0epolicyRevision\x12&\n" +
 	"\x05error\x18\x05 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12&\n" +
-	"\x05lease\x18\x06 \x01(\v2\x10.shotfs.v1.LeaseR\x05lease*>\n" +
+	"\x05lease\x18\x06 \x01(\v2\x10.shotfs.v1.LeaseR\x05lease\x12%\n" +
+	"\x0erevocable_lock\x18\f \x01(\bR\rrevocableLock*>\n" +
 	"\x05Right\x12\x15\n" +
 	"\x11RIGHT_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2866,6 +2892,7 @@ func file_record_proto_init() {
 		(*Effect_RaiseClusterVersion)(nil),
 		(*Effect_GrantLease)(nil),
 		(*Effect_EndLease)(nil),
+		(*Effect_RevokeLease)(nil),
 		(*Effect_SetPolicy)(nil),
 		(*Effect_SetNodeState)(nil),
 		(*Effect_AddSite)(nil),

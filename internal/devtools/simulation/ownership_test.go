@@ -168,6 +168,7 @@ func TestConflictWithAClientOfALostSiteFails(t *testing.T) {
 		s.mum.requireFailure(core.KindExists, s.mum.newMakeDirectory(reserved))
 		s.mum.requireFailure(core.KindNotEmpty, newRemove(newLink(s.lon.directory, "empty"), true))
 	}
+	s.isolateSite(s.syd.site) // Without it, lon would revoke the lease.
 	heal := s.isolateSite(s.van.site)
 	s.runFor(core.LeaseTimeout - 5*time.Second)
 	requireOrdinaryRefusals()

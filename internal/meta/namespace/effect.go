@@ -40,6 +40,8 @@ func (t *transaction) applyEffect(effect *pb.Effect) {
 		t.grantLease(change.GrantLease)
 	case *pb.Effect_EndLease:
 		t.endLease(change.EndLease)
+	case *pb.Effect_RevokeLease:
+		t.revokeLease(change.RevokeLease)
 	case *pb.Effect_SetPolicy:
 		t.setPolicy(change.SetPolicy)
 	case *pb.Effect_SetNodeState:

@@ -61,7 +61,7 @@ func (p *planner) checkNameIsFree(target entry) error {
 	}
 	for key := range p.scanPrefix(tableReservation.makeLinkPrefix(target.link)) {
 		if getTrailingNumber(key) != p.getLeaseID() {
-			p.blockingLease = getTrailingNumber(key)
+			p.blockingPrefix = tableReservation.makeLinkPrefix(target.link)
 			return newEntryError(core.KindExists, target.link, "is reserved by another client")
 		}
 	}
@@ -251,8 +251,8 @@ func (p *planner) planRemoval(target entry, expectDirectory bool) error {
 	case !node.isDirectory() && expectDirectory:
 		return newEntryError(core.KindNotDirectory, target.link, "is not a directory")
 	case node.isDirectory() && !p.isEmpty(node):
-		if prefix := tableReservation.makeKey(node.id); !p.hasPrefix(tableEntry.makeKey(node.id)) {
-			p.blockingLease = getTrailingNumber(p.findFirstKey(prefix, prefix))
+		if !p.hasPrefix(tableEntry.makeKey(node.id)) {
+			p.blockingPrefix = tableReservation.makeKey(node.id)
 		}
 		return newEntryError(core.KindNotEmpty, target.link, "is not empty")
 	}

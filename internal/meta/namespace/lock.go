@@ -40,6 +40,7 @@ func (p *planner) planSetLock(request *pb.SetLock) error {
 	if len(effect.Locks) > maxLockCount {
 		return core.Errorf(core.KindNoSpace, "lease %d has reached the limit of %d locks on inode %d", lock.Lease, maxLockCount, node.id)
 	}
+	p.outcome.RevocableLock = lock.Revocable
 	p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_SetLocks{SetLocks: effect}})
 	return nil
 }
@@ -54,6 +55,7 @@ func (p *planner) normalizeLock(requested *pb.Lock) (*pb.Lock, error) {
 	}
 	lock := proto.CloneOf(requested)
 	lock.Lease = p.getLeaseID()
+	lock.Revocable = lock.Revocable && core.LeaseID(lock.Lease).Site() != p.site && p.hasClusterVersion(core.ClusterVersion4)
 	if lock.Flock {
 		lock.Start, lock.End = 0, math.MaxUint64
 	}

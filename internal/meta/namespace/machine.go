@@ -28,8 +28,6 @@ type Result struct {
 	Outcome *pb.MutationResult
 	// Refusal is the reason why the command was refused.
 	Refusal error
-	// BlockingLease is the lease whose lock or reservation has refused the mutation, or zero.
-	BlockingLease core.LeaseID
 	// Required lists every object that the mutation needs, in inode order, if
 	// this site does not own them all.
 	Required []Object

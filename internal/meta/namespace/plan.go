@@ -20,12 +20,13 @@ type planner struct {
 	// lease is the request's lease, or nil.
 	lease *pb.StoredLease
 
-	required      []Object
-	blockingLease uint64 // See Result.
-	remainder     *pb.Mutation
-	outcome       *pb.RequestOutcome
-	record        *pb.Record
-	backlog       []*pb.StoredBacklogEntry
+	required []Object
+	// blockingPrefix selects the reservations that have refused the mutation.
+	blockingPrefix []byte
+	remainder      *pb.Mutation
+	outcome        *pb.RequestOutcome
+	record         *pb.Record
+	backlog        []*pb.StoredBacklogEntry
 	// localChange is a change to local tables, which needs no record.
 	localChange func(*transaction)
 }
@@ -64,7 +65,6 @@ func (t *transaction) executePlan(plan func(*planner) error) error {
 		t.emitRecord(p.record)
 		t.extendBacklog(p.backlog)
 	}
-	t.result.BlockingLease = core.LeaseID(cmp.Or(p.blockingLease, p.outcome.ConflictingLock.GetLease()))
 	if p.outcome.Error != nil {
 		return core.DecodeError(p.outcome.Error)
 	}
@@ -78,6 +78,7 @@ func (v *View) exportOutcome(outcome *pb.RequestOutcome) *pb.MutationResult {
 		Lease:           outcome.Lease,
 		ConflictingLock: outcome.ConflictingLock,
 		PolicyRevision:  outcome.PolicyRevision,
+		RevocableLock:   outcome.RevocableLock,
 	}
 	if node := v.findInode(outcome.Inode); node != nil {
 		result.Inode = v.exportInode(node, false)
@@ -97,6 +98,8 @@ func (p *planner) planMutation(mutation *pb.Mutation) error {
 		return p.planGrantLease(operation.GrantLease)
 	case *pb.Mutation_EndLease:
 		return p.planEndLease(operation.EndLease)
+	case *pb.Mutation_RevokeLeases:
+		return p.planRevokeLeases(operation.RevokeLeases)
 	case *pb.Mutation_SetOwner:
 		return p.planSetOwner(operation.SetOwner, mutation.GetDurable())
 	case *pb.Mutation_SetNodeState:

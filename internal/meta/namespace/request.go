@@ -24,8 +24,11 @@ func (p *planner) planRequest(mutation *pb.Mutation) error {
 		return p.planOperation(mutation)
 	}
 	stored := p.findLease(id.Lease)
-	if stored == nil {
+	if !isActiveLease(stored) {
 		return newLeaseEndedError(id.Lease)
+	}
+	if err := p.checkLockLease(mutation); err != nil {
+		return err
 	}
 	if completedBelow := max(stored.CompletedBelow, id.CompletedBelow); id.Sequence < completedBelow {
 		return core.Errorf(core.KindRequestExpired, "sequence %d of lease %d is below completed_below %d", id.Sequence, id.Lease, completedBelow)

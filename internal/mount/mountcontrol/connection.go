@@ -35,18 +35,18 @@ func (c *Connection) sendRequestLocked(ctx context.Context, request *pb.MountReq
 
 // CheckLocks fails if this process or an ancestor has lost an exclusive lock.
 // Once the mount has reported that they hold none, or if it is older, it is not asked again.
-func (c *Connection) CheckLocks(ctx context.Context) error {
+func (c *Connection) CheckLocks(ctx context.Context) (lockLease uint64, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.holdsNoLock {
-		return nil
+		return 0, nil
 	}
 	response, err := c.sendRequestLocked(ctx, &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_CHECK_LOCKS})
 	if err != nil && core.GetKind(err) != core.KindUnsupported {
-		return err
+		return 0, err
 	}
 	c.holdsNoLock = !response.GetHoldsLock()
-	return nil
+	return response.GetLockLease(), nil
 }
 
 // ReportOverwrite moves the mount's unchanged writable descriptors of inode to its new version.

@@ -124,7 +124,7 @@ func Run(ctx context.Context, client *fsclient.Client, request Request) (Report,
 }
 
 func (r *restorer) executePlan(ctx context.Context, selected plan) (err error) {
-	if r.holdsLock, err = r.client.ConfirmCallerLocks(ctx); err != nil {
+	if r.holdsLock, _, err = r.client.ConfirmCallerLocks(ctx); err != nil {
 		return err
 	}
 	r.lease, err = r.Meta.AcquireLease(ctx, nil)
@@ -153,7 +153,7 @@ func (r *restorer) countCompletedChange() {
 
 func (r *restorer) submitMutation(ctx context.Context, path string, mutation *pb.Mutation) (err error) {
 	if r.holdsLock {
-		_, err = r.client.ConfirmCallerLocks(ctx)
+		_, mutation.LockLease, err = r.client.ConfirmCallerLocks(ctx)
 	}
 	if err == nil {
 		_, err = r.lease.Mutate(ctx, mutation)

@@ -144,15 +144,6 @@ func (e *Engine) newUnreachableError(site core.SiteID) error {
 		name, ownName, countBacklog(p.applied, e.state.applied), countBacklog(e.state.applied, p.applied))
 }
 
-// checkHolderSite fails if lease would have expired by now, had it been lost with its site. Only that site can end it.
-func (e *Engine) checkHolderSite(lease core.LeaseID) error {
-	if site := lease.Site(); site != e.Site && e.getTimeSinceContact(site) >= core.LeaseTimeout {
-		return core.Errorf(core.KindHolderUnreachable, "a client of site %s holds a conflicting lock or reserved name until that site returns or is retired: "+
-			"it has been unreachable from site %s for %v", e.getSiteName(site), e.getSiteName(e.Site), e.getTimeSinceContact(site).Round(time.Second))
-	}
-	return nil
-}
-
 // isIsolated reports whether other sites exist and none can import a new record. This site's own backlog is no obstacle.
 func (e *Engine) isIsolated() bool {
 	for site := range e.getActivePeers().all() {

@@ -43,6 +43,9 @@ func (t *task) submitMutation(mutation *pb.Mutation, required []namespace.Object
 	if mutation.GetDurable() && (mutation.GetFlush() == nil || mutation.GetFlush().GetProbe()) && t.isIsolated() && !t.acknowledgesLocally() {
 		return nil, t.newIsolationError()
 	}
+	if mutation.GetLockLease() != 0 && t.isIsolated() {
+		return nil, t.newIsolationError()
+	}
 	if err := t.checkOfflineMutation(mutation); err != nil {
 		return nil, err
 	}
@@ -94,10 +97,16 @@ func (t *task) executeAt(site core.SiteID, mutation *pb.Mutation) (outcome, erro
 }
 
 func (t *task) waitUntilDurable(mutation *pb.Mutation) error {
+	position := t.state.applied.Get(t.Site)
+	if mutation.GetLockLease() != 0 {
+		if err := t.confirmLockLease(mutation, position); err != nil {
+			return err
+		}
+	}
 	if !mutation.GetDurable() {
 		return nil
 	}
-	return t.waitForSecondSite(t.state.applied.Get(t.Site))
+	return t.waitForSecondSite(position)
 }
 
 // requireSecondSite waits for a condition that only another site can make true.
@@ -139,10 +148,10 @@ func (t *task) commitAsOwner(mutation *pb.Mutation) (outcome, error) {
 		if retirement := mutation.GetRetireSite(); retirement != nil {
 			return t.retireSite(retirement)
 		}
-		result, err := t.commitCommand(&pb.Command{Step: &pb.Command_Mutation{Mutation: mutation}})
-		if result != nil && result.BlockingLease != 0 && !mutation.GetSetLock().GetTest() {
-			err = cmp.Or(t.checkHolderSite(result.BlockingLease), err)
+		if err := t.revokeLostBlockers(mutation); err != nil {
+			return outcome{}, err
 		}
+		result, err := t.commitCommand(&pb.Command{Step: &pb.Command_Mutation{Mutation: mutation}})
 		if err != nil {
 			return outcome{}, err
 		}

@@ -9,13 +9,18 @@ import (
 // for which that failed. It repeats if the survey reveals a new member or a new fence,
 // so every site that answered had committed all fences that this site knows.
 func (t *task) surveySites(query *pb.PositionQuery) (siteSet, error) {
+	return t.surveySitesAfter(nil, 0, query)
+}
+
+// surveySitesAfter is surveySites that omits skipped, and has the other sites apply vector first.
+func (t *task) surveySitesAfter(vector core.Vector, skipped siteSet, query *pb.PositionQuery) (siteSet, error) {
 	for {
-		members, fenced, unanswered := t.state.members, t.state.fenced, t.getActivePeers()
+		members, fenced, unanswered := t.state.members, t.state.fenced, t.getActivePeers()&^skipped
 		remainingCount := 0
 		for site := range unanswered.all() {
 			remainingCount++
 			t.startTask(t.deadline, func(t *task) {
-				if _, err := t.callAndCatchUp(site, &pb.PeerRequest{Body: &pb.PeerRequest_PositionQuery{PositionQuery: query}}); err == nil {
+				if _, err := t.callAndCatchUp(site, &pb.PeerRequest{Vector: vector, Body: &pb.PeerRequest_PositionQuery{PositionQuery: query}}); err == nil {
 					unanswered = unanswered.without(site)
 				}
 				remainingCount--
