@@ -164,8 +164,12 @@ func (w *alignmentWaiter) listPendingAudits(ctx context.Context, survey *pb.Surv
 	}
 	status, err := w.client.placement.GetStatus(ctx, &pb.PlacementStatusRequest{AllSites: true, AuditPath: []byte(w.path), PeerSites: uint64(holders)})
 	for _, site := range status.GetSites() {
-		if holders.Contains(core.Location(site.GetSite())) && (site.GetAuditPending() || site.GetError() != "") {
-			audits = append(audits, fmt.Sprintf("audit at %s: %s", w.client.getLocationName(site.GetSite()), cmp.Or(site.GetError(), "in progress")))
+		switch name := w.client.getLocationName(site.GetSite()); {
+		case !holders.Contains(core.Location(site.GetSite())):
+		case site.GetAuditPending() || site.GetError() != "":
+			audits = append(audits, fmt.Sprintf("audit at %s: %s", name, cmp.Or(site.GetError(), "in progress")))
+		case site.GetRefillPending():
+			audits = append(audits, fmt.Sprintf("the volumes of site %s have not finished restoring their copies", name))
 		}
 	}
 	return audits, err

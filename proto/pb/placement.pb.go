@@ -1141,6 +1141,7 @@ type SitePlacementStatus struct {
 	Pins              []*PrefetchPin `protobuf:"bytes,9,rep,name=pins,proto3" json:"pins,omitempty"`
 	ResidencyBlocker  string         `protobuf:"bytes,10,opt,name=residency_blocker,json=residencyBlocker,proto3" json:"residency_blocker,omitempty"` // Why residency_revision is behind policy_revision.
 	AuditPending      bool           `protobuf:"varint,11,opt,name=audit_pending,json=auditPending,proto3" json:"audit_pending,omitempty"`            // The site may have lost listed copies in audit_path that it has not yet replaced.
+	RefillPending     bool           `protobuf:"varint,50,opt,name=refill_pending,json=refillPending,proto3" json:"refill_pending,omitempty"`         // With audit_path: the site's volumes have not finished restoring their copies.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1248,6 +1249,13 @@ func (x *SitePlacementStatus) GetResidencyBlocker() string {
 func (x *SitePlacementStatus) GetAuditPending() bool {
 	if x != nil {
 		return x.AuditPending
+	}
+	return false
+}
+
+func (x *SitePlacementStatus) GetRefillPending() bool {
+	if x != nil {
+		return x.RefillPending
 	}
 	return false
 }
@@ -1833,7 +1841,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x06survey\x18\x02 \x01(\v2\x11.shotfs.v1.SurveyR\x06survey\x12\x1f\n" +
 	"\vsurvey_time\x18\x03 \x01(\x03R\n" +
 	"surveyTime\x12'\n" +
-	"\x0fsurvey_outdated\x18\x04 \x01(\bR\x0esurveyOutdated\"\xa5\x03\n" +
+	"\x0fsurvey_outdated\x18\x04 \x01(\bR\x0esurveyOutdated\"\xcc\x03\n" +
 	"\x13SitePlacementStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12'\n" +
@@ -1846,7 +1854,8 @@ const file_placement_proto_rawDesc = "" +
 	"\x04pins\x18\t \x03(\v2\x16.shotfs.v1.PrefetchPinR\x04pins\x12+\n" +
 	"\x11residency_blocker\x18\n" +
 	" \x01(\tR\x10residencyBlocker\x12#\n" +
-	"\raudit_pending\x18\v \x01(\bR\fauditPending\"<\n" +
+	"\raudit_pending\x18\v \x01(\bR\fauditPending\x12%\n" +
+	"\x0erefill_pending\x182 \x01(\bR\rrefillPending\"<\n" +
 	"\vPrefetchPin\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x19\n" +
 	"\bend_time\x18\x02 \x01(\x03R\aendTime\"\xfd\x01\n" +

@@ -85,12 +85,16 @@ func (r *reconciler) schedulePeriodicAudit() {
 	r.store.accessCheckpoint(func(checkpoint *pb.PlacementCheckpoint) { checkpoint.AuditTime = now })
 }
 
-// isAuditPending reports whether the site may lack a listed copy in the tree at treePath. It
-// asks the volumes itself, because one may have been replaced since watchTopology last did.
-func (r *reconciler) isAuditPending(ctx context.Context, treePath string) (bool, error) {
-	probeContext, cancel := context.WithTimeout(ctx, auditProbeTimeout)
+// probeVolumes serves a status request, because a volume may have been replaced since watchTopology last asked.
+func (r *reconciler) probeVolumes(ctx context.Context) []volumeclient.NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, auditProbeTimeout)
 	defer cancel()
-	identity, err := r.readStorageIdentity(r.volumes.GetStatus(probeContext))
+	return r.volumes.GetStatus(ctx)
+}
+
+// isAuditPending reports whether the site may lack a listed copy in the tree at treePath.
+func (r *reconciler) isAuditPending(ctx context.Context, volumes []volumeclient.NodeStatus, treePath string) (bool, error) {
+	identity, err := r.readStorageIdentity(volumes)
 	if isChanged, _ := r.compareWithAudited(identity); isChanged || err != nil {
 		return true, err
 	}

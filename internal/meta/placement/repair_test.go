@@ -12,7 +12,8 @@ import (
 )
 
 func (c *testCluster) isAuditPending(location core.Location, treePath string) bool {
-	isPending, err := c.sites[location].service.reconciler.Load().isAuditPending(c.t.Context(), treePath)
+	r := c.sites[location].service.reconciler.Load()
+	isPending, err := r.isAuditPending(c.t.Context(), r.probeVolumes(c.t.Context()), treePath)
 	require.NoError(c.t, err)
 	return isPending
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -96,7 +97,9 @@ func (r *reconciler) querySite(ctx context.Context, site core.Location, auditPat
 	if !r.isOtherSite(uint32(site)) {
 		status, err := r.getSiteStatus()
 		if err == nil && auditPath != "" {
-			status.AuditPending, err = r.isAuditPending(ctx, auditPath)
+			volumes := r.probeVolumes(ctx)
+			status.RefillPending = volumeclient.IsRefillPending(volumes)
+			status.AuditPending, err = r.isAuditPending(ctx, volumes, auditPath)
 		}
 		return status, err
 	}

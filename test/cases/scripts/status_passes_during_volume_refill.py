@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Variant: --only-wait
 """`status --check` and `wait` pass while a replaced volume still lacks its copies, so the next disk replacement loses files."""
 from operator_helpers import *
 
@@ -25,7 +26,7 @@ def check_disk_replacements():
         wait_until_healthy(cluster)
         expected_bytes = get_stored_bytes(cluster)
         replace_disk(cluster, "lon-volume-1")
-        if not wait_until(lambda: cluster.run_cli("status", "--check", check=False).returncode == 0, 120, 0.2):
+        if "--only-wait" not in sys.argv and not wait_until(lambda: cluster.run_cli("status", "--check", check=False).returncode == 0, 120, 0.2):
             raise RuntimeError("status --check does not pass within 120 s")
         cluster.run_cli("wait", root)
         if IS_CONTROL and not wait_until(lambda: get_stored_bytes(cluster) >= expected_bytes, 120, 1):
@@ -34,7 +35,7 @@ def check_disk_replacements():
         replace_disk(cluster, "lon-volume-2")
         time.sleep(10)
         result = cluster.run_cli("fsck", check=False)
-        check_promise(result.returncode == 0, f"`status --check` and `wait` passed with {stored_bytes >> 20} of {expected_bytes >> 20} MiB stored; "
+        check_promise(result.returncode == 0, f"`wait` passed with {stored_bytes >> 20} of {expected_bytes >> 20} MiB stored; "
                       f"after the next replacement: {result.stdout[-300:]}")
 
 
