@@ -17,12 +17,15 @@ import (
 type activePolicy struct {
 	parse     func() (*policy.Policy, error)
 	isOffline bool
+	// mayOmitResidency is set for the excerpt of a subtree, whose files may have, or get, a name under any other rule.
+	mayOmitResidency bool
 }
 
 func (c *Client) applySiteState(state *pb.SiteState) {
 	c.volumes.SetNodeStates(state.GetNodeStates())
 	c.volumes.SetClusterVersion(state.GetClusterVersion())
-	c.policy.Store(&activePolicy{isOffline: state.GetOffline(), parse: sync.OnceValues(func() (*policy.Policy, error) {
+	mayOmitResidency := c.options.Endpoint.Identity().Subtree != "" && state.GetPolicy().GetResidencyRevision() != 0
+	c.policy.Store(&activePolicy{isOffline: state.GetOffline(), mayOmitResidency: mayOmitResidency, parse: sync.OnceValues(func() (*policy.Policy, error) {
 		return policy.ParseExcerpt(state.GetPolicy().GetSource(), state.GetSites())
 	})})
 }
@@ -32,6 +35,11 @@ func (c *Client) getPolicy() (*policy.Policy, error) {
 		return active.parse()
 	}
 	return nil, nil
+}
+
+func (c *Client) mayHaveHiddenResidency() bool {
+	active := c.policy.Load()
+	return active != nil && active.mayOmitResidency
 }
 
 // evaluatePolicy returns the objective of a file of the given size that is saved now.

@@ -50,7 +50,7 @@ func (c *Client) mayHoldExcludedFiles(ctx context.Context) bool {
 	_, index, barrierErr := c.meta.Query(ctx)
 	rules, err := c.getPolicy()
 	location := c.options.Site.Location()
-	if err := errors.Join(barrierErr, err); err != nil || !rules.Excludes(location) {
+	if err := errors.Join(barrierErr, err); err != nil || !rules.Excludes(location) && !c.mayHaveHiddenResidency() {
 		return err != nil
 	}
 	c.purgeIndex.Store(index)
@@ -75,8 +75,11 @@ func (c *Client) mayHoldExcludedFiles(ctx context.Context) bool {
 			Link{Parent: core.InodeID(state.GetLink().GetParent()), Name: string(state.GetLink().GetName())})
 	}
 	return slices.ContainsFunc(links, func(link Link) bool {
-		paths, err := c.meta.GetPaths(ctx, link.Parent)
-		return (err != nil && !core.IsNotFound(err)) || slices.ContainsFunc(paths, func(parent string) bool { return isExcluded(path.Join(parent, link.Name)) })
+		answer, err := c.meta.QueryOne(ctx, metaclient.NewPathsQuery(link.Parent))
+		if answer.GetHasHiddenPaths() {
+			return !core.LocationSet(answer.GetAllowedLocations()).Contains(location)
+		}
+		return (err != nil && !core.IsNotFound(err)) || slices.ContainsFunc(metaclient.DecodePaths(answer), func(parent string) bool { return isExcluded(path.Join(parent, link.Name)) })
 	})
 }
 
@@ -114,10 +117,10 @@ func (c *Client) purgeForbiddenChunks(ctx context.Context) error {
 		return err
 	}
 	rules, err := c.getPolicy()
-	if err != nil || !slices.ContainsFunc(rules.Rules(), (*policy.Rule).HasResidency) {
+	if err != nil || !slices.ContainsFunc(rules.Rules(), (*policy.Rule).HasResidency) && !c.mayHaveHiddenResidency() {
 		return err
 	}
-	if rules.Excludes(c.options.Site.Location()) {
+	if rules.Excludes(c.options.Site.Location()) || c.mayHaveHiddenResidency() {
 		c.cache.ClearMemory()
 	}
 	for batch := range slices.Chunk(c.cache.ListChunks(), core.MaxListCount) {
