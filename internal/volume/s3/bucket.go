@@ -40,7 +40,7 @@ func OpenBucket(endpoint *transport.Endpoint) (*Bucket, error) {
 		Creds:      credentials.New(provider),
 		Secure:     address.Scheme == "https",
 		Region:     configured.Region,
-		Transport:  stallDetector{next: b.httpTransport},
+		Transport:  gatewayErrorDetector{stallDetector{next: b.httpTransport}},
 		MaxRetries: 1, // The library cannot repeat a paced upload. See sendRequest.
 	})
 	return b, err

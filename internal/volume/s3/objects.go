@@ -73,8 +73,11 @@ func (b *Bucket) UploadObject(ctx context.Context, key string, upload Upload, co
 		ifUnchanged = Condition(object.ETag)
 		return err
 	})
-	if core.GetKind(err) == core.KindChunkMissing {
-		err = core.Errorf(core.KindConflict, "object %s was deleted: %w", key, err)
+	if core.GetKind(err) != core.KindChunkMissing {
+		return ifUnchanged, err
 	}
-	return ifUnchanged, err
+	if condition == IfAbsent || condition == Unconditional { // Callers take a conflict of these for a stored object.
+		return ifUnchanged, core.Errorf(core.KindUnavailable, "object %s was not stored: %w", key, err)
+	}
+	return ifUnchanged, core.Errorf(core.KindConflict, "object %s was deleted: %w", key, err)
 }
