@@ -114,6 +114,9 @@ func (f *File) runSave(ctx context.Context, attempt *save) error {
 	if result := f.commitContent(ctx, attempt); result.Outcome != pendingsave.Committed && !errors.Is(result.Err, errUnlinked) {
 		return result.Err
 	}
+	if f.base != nil {
+		f.client.drafts.commits.recordCommit(f.base)
+	}
 	f.removeCoveredSaves(isRewritten)
 	f.truncateOlderDrafts()
 	f.client.failedSaves.markSuperseded(f.link, attempt.state.GetSequence(), replacedSize)

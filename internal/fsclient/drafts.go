@@ -36,6 +36,7 @@ type draftState struct {
 type draftTable struct {
 	lastDraftID       atomic.Uint64
 	lastGrantSequence atomic.Uint64
+	commits           recentCommits
 
 	mutex   sync.Mutex
 	byInode multimap[core.InodeID]

@@ -144,6 +144,12 @@ func (t *lockTable) getExclusiveLocks(inode core.InodeID) (locks exclusiveLocks)
 	return locks
 }
 
+// HasRangeLock reports whether holder has an exclusive fcntl or OFD lock on a part of the file.
+func (f *File) HasRangeLock(holder uint64) bool {
+	exclusive := f.client.locks.getHolder(f.GetEntry().ID(), holderKey{holder: holder}).exclusive
+	return len(exclusive) > 0 && exclusive[0] != wholeFile
+}
+
 // findLease returns the lease of a holder that has a lock in byteRange, or nil. It prefers one that has not ended.
 func (t *lockTable) findLease(inode core.InodeID, byteRange content.Range) (lease *metaclient.Lease) {
 	t.mutex.Lock()

@@ -31,6 +31,11 @@ func (f *File) moveToCurrentVersion(ctx context.Context, lock *pb.Lock, beforeDr
 	}
 	defer f.publishAndUnlock()
 	f.adoptRetriedSaves()
+	return f.applyMoveRule(ctx, saveContext, lock, beforeDrop)
+}
+
+// applyMoveRule needs f to be locked. It reads the current version under ctx, and saves under saveContext.
+func (f *File) applyMoveRule(ctx, saveContext context.Context, lock *pb.Lock, beforeDrop func()) (hasMoved bool, err error) {
 	for {
 		rule := f.selectMoveRule(lock)
 		if rule == moveNever {
@@ -57,6 +62,23 @@ func (f *File) moveToCurrentVersion(ctx context.Context, lock *pb.Lock, beforeDr
 			return false, err
 		}
 	}
+}
+
+// MoveUnderLock moves f to the current version while it has a range lock, and keeps its uncommitted ranges on top.
+// It does nothing if f has any other uncommitted content or a failed save. If it reports true, the caller must call FinishMove.
+func (f *File) MoveUnderLock(ctx context.Context) (hasMoved bool, err error) {
+	ctx, cancel := f.withOutageProbe(ctx)
+	defer cancel()
+	if err := f.lockWithContext(ctx); err != nil {
+		return false, err
+	}
+	defer f.publishAndUnlock()
+	lock := &pb.Lock{Flock: true} // It adds no range to those that are held.
+	rule := f.selectMoveRule(lock)
+	if canMove := rule == moveWithChanges || rule == moveAfterCommit && !f.content.IsChanged(); !canMove || f.commitError != nil {
+		return false, nil
+	}
+	return f.applyMoveRule(ctx, ctx, lock, nil)
 }
 
 // moveRule is what a lock does with the uncommitted changes of a file.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
@@ -21,9 +22,28 @@ func (f *File) isBehind(state *draftState, committed *Entry) bool {
 	return !state.isRewritten && version.GetId() != state.contentVersionID && !isLookupOlder && !isOwnCommit
 }
 
-// SaveHiddenAppends precedes an open of committed. It saves this client's appends that lookups do not show,
-// as intermediate versions, and reports whether it saved any. After a failure they remain with their drafts.
-func (c *Client) SaveHiddenAppends(ctx context.Context, committed *Entry) (hasSaved bool) {
+// recentCommits has the latest version that this client has committed of an inode, until another inode takes its slot.
+type recentCommits [4096]atomic.Pointer[metaclient.Pin]
+
+func (r *recentCommits) getSlot(inode core.InodeID) *atomic.Pointer[metaclient.Pin] {
+	return &r[uint64(inode)%uint64(len(r))]
+}
+
+func (r *recentCommits) recordCommit(committed *Entry) {
+	slot, version := r.getSlot(committed.ID()), new(getPin(committed.Inode))
+	for previous := slot.Load(); !isNewerVersion(previous, committed) && !slot.CompareAndSwap(previous, version); {
+		previous = slot.Load()
+	}
+}
+
+func isNewerVersion(version *metaclient.Pin, entry *Entry) bool {
+	return version != nil && version.Inode == entry.ID() && version.VersionNumber > entry.Inode.GetVersion().GetNumber()
+}
+
+// SaveHiddenAppends precedes an open of committed or, unless that is nil, of shared, whose base committed is. It saves this client's
+// appends that the open would miss, as intermediate versions. After a failure they remain with their drafts.
+// isOutdated means that the open lacks a save of this client, which may have followed its lookup, and needs a new lookup.
+func (c *Client) SaveHiddenAppends(ctx context.Context, committed *Entry, shared *File) (isOutdated bool) {
 	var hidden, shown []*File
 	for _, file := range slices.Concat(c.drafts.findByInode(committed.ID()), c.drafts.findUnnamed(committed.Link)) {
 		switch state := file.state.Load(); {
@@ -37,13 +57,14 @@ func (c *Client) SaveHiddenAppends(ctx context.Context, committed *Entry) (hasSa
 	saveAppends := func(files []*File) {
 		for _, file := range files {
 			_ = file.SaveIntermediate(ctx)
-			hasSaved = hasSaved || file.GetEntry().Inode.GetVersion().GetNumber() > committed.Inode.GetVersion().GetNumber()
 		}
 	}
-	if saveAppends(hidden); hasSaved { // The new version hides the others.
+	saveAppends(hidden)
+	isOutdated = isNewerVersion(c.drafts.commits.getSlot(committed.ID()).Load(), committed) || shared != nil && shared.state.Load().contentVersionID == 0
+	if isOutdated { // The newer version hides the others.
 		saveAppends(shown)
 	}
-	return hasSaved
+	return isOutdated
 }
 
 // HasVersion reports whether the content of f is that of the committed version with the given ID.

@@ -44,6 +44,7 @@ func (fs *fileSystem) closeDraft(handle *fileHandle, thread uint32) fuse.Status 
 	}
 	switch action {
 	case actionDefer:
+		fs.moveRangeHolders(handle) // Another handle may have saved its changes.
 		return fuse.OK
 	case actionFail:
 		return fs.reportError(thread, "save", handle.open.node, errInspectionTimeout)
@@ -111,6 +112,7 @@ func (fs *fileSystem) commitDraft(thread uint32, handle *fileHandle, sync func(*
 			if err == nil && wasDirty && handle.isTruncating {
 				fs.moveOlderDrafts(handle)
 			}
+			fs.moveRangeHolders(handle)
 			return err
 		})
 		if changeCount > file.GetSavedCount() || file.GetEntry().Committed == nil { // The draft may have been abandoned meanwhile.

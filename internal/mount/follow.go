@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"time"
@@ -15,8 +16,11 @@ import (
 // olderDraftTimeout ends the wait for a move, which needs the lock of the root. Its holder may wait for the file that an fsync has locked.
 const olderDraftTimeout = 9 * time.Second
 
-// moveOpenFiles moves to the current version each unchanged file that has a handle for which isSelected, which runs with the mutex, is true.
-func (fs *fileSystem) moveOpenFiles(isSelected func(*fileHandle) bool) (err error) {
+// moveFunction is a method of File that may move it to the current version.
+type moveFunction func(*fsclient.File, context.Context) (hasMoved bool, err error)
+
+// moveOpenFiles applies move to each file that has a handle for which isSelected, which runs with the mutex, is true.
+func (fs *fileSystem) moveOpenFiles(move moveFunction, isSelected func(*fileHandle) bool) (err error) {
 	references := map[*openFile]*retry{} // Each keeps its file open.
 	fs.runLocked(func() {
 		for _, handle := range fs.fileHandles {
@@ -27,13 +31,13 @@ func (fs *fileSystem) moveOpenFiles(isSelected func(*fileHandle) bool) (err erro
 		}
 	})
 	for open := range references {
-		err = errors.Join(err, fs.moveIfUnchanged(open))
+		err = errors.Join(err, fs.moveOpenFile(open, move))
 		fs.runLocked(func() { fs.holdFileLocked(references[open], nil) })
 	}
 	return err
 }
 
-func (fs *fileSystem) moveIfUnchanged(open *openFile) error {
+func (fs *fileSystem) moveOpenFile(open *openFile, move moveFunction) error {
 	open.lockMutex.Lock()
 	defer open.lockMutex.Unlock()
 	contentFile, lockFile, err := fs.prepareLockFile(open)
@@ -42,7 +46,7 @@ func (fs *fileSystem) moveIfUnchanged(open *openFile) error {
 	}
 	fs.writeDirtyPages(open.node)
 	previous := contentFile.GetEntry().Inode.GetVersion()
-	moved, err := lockFile.MoveIfUnchanged(fs.ctx)
+	moved, err := move(lockFile, fs.ctx)
 	if err != nil {
 		return err
 	}
@@ -52,13 +56,13 @@ func (fs *fileSystem) moveIfUnchanged(open *openFile) error {
 // moveOlderDrafts follows a save through saver. An open with O_TRUNC has a draft of its own, and a later write
 // through an earlier open must not restore the old bytes. A draft with a reader keeps its content.
 func (fs *fileSystem) moveOlderDrafts(saver *fileHandle) {
-	fs.moveWithTimeout(saver.open.node, saver.replacesContentOf)
+	fs.moveWithTimeout(saver.open.node, (*fsclient.File).MoveIfUnchanged, saver.replacesContentOf)
 }
 
 // moveDraftsAfterCommand is moveOlderDrafts for an inode that a command has saved below directory.
 // Unless link is nil, it also moves the drafts that have that name and were never saved.
 func (fs *fileSystem) moveDraftsAfterCommand(directory *node, inode core.InodeID, link *fsclient.Link) {
-	fs.moveWithTimeout(directory, func(older *fileHandle) bool {
+	fs.moveWithTimeout(directory, (*fsclient.File).MoveIfUnchanged, func(older *fileHandle) bool {
 		if !older.canOverwrite() {
 			return false
 		}
@@ -68,11 +72,11 @@ func (fs *fileSystem) moveDraftsAfterCommand(directory *node, inode core.InodeID
 }
 
 // moveWithTimeout is moveOpenFiles that records a failure for n.
-func (fs *fileSystem) moveWithTimeout(n *node, isSelected func(*fileHandle) bool) {
+func (fs *fileSystem) moveWithTimeout(n *node, move moveFunction, isSelected func(*fileHandle) bool) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		fs.recordFailure(nil, "refresh", n, "", fs.moveOpenFiles(isSelected))
+		fs.recordFailure(nil, "refresh", n, "", fs.moveOpenFiles(move, isSelected))
 	}()
 	select {
 	case <-done:
@@ -104,7 +108,7 @@ func (fs *fileSystem) moveDatabaseReaders(locker *fileHandle, process uint32) er
 	if !isIndex {
 		return nil
 	}
-	return fs.moveOpenFiles(func(handle *fileHandle) bool {
+	return fs.moveOpenFiles((*fsclient.File).MoveIfUnchanged, func(handle *fileHandle) bool {
 		n := handle.open.node
 		return !handle.open.isDraft && handle.lockHolders != nil && n.parent == parent && n.name == name && proc.IsThreadOf(process, handle.openerThread)
 	})

@@ -283,6 +283,13 @@ func (fs *fileSystem) openNode(caller fuse.Caller, n *node, flags uint32) (*file
 	if fs.readOnly && access != accessRead {
 		return nil, fuse.EROFS
 	}
+	if draft := fs.prepareHolderDraft(thread, n, access); draft != nil {
+		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
+		status := fs.startRetryLocked(thread, access)
+		fs.retriesByThread[thread].holderDraft = draft
+		return nil, status
+	}
 	handle := &fileHandle{openerThread: thread}
 	if access != accessRead {
 		handle = fs.newWriteHandle(caller, flags)

@@ -35,12 +35,13 @@ func (fs *fileSystem) refreshNodeForOpen(thread uint32, n *node, access accessMo
 	if draft != nil && !isRepeated && !isSelected && access != accessTruncate {
 		return fs.checkOtherAppenders(thread, draft)
 	}
-	if willBeRepeated := access != accessRead && !isRepeated && !isSelected; draft != nil || willBeRepeated {
+	if draft != nil {
 		return nil
 	}
 	ctx, cancel := fs.withCaller(thread)
 	defer cancel()
-	if hasSaved := access != accessTruncate && fs.client.SaveHiddenAppends(ctx, entry); isCurrent && !hasSaved {
+	isOutdated := access != accessTruncate && fs.client.SaveHiddenAppends(ctx, entry, nil) // A repeated open may find another appender's draft.
+	if willBeRepeated := access != accessRead && !isRepeated && !isSelected; willBeRepeated || isCurrent && !isOutdated {
 		return nil
 	}
 	current, err := fs.client.GetEntry(ctx, entry.ID())
@@ -70,7 +71,7 @@ func (fs *fileSystem) checkOtherAppenders(thread uint32, draft *openFile) error 
 	}
 	ctx, cancel := fs.withCaller(thread)
 	defer cancel()
-	if fs.client.SaveHiddenAppends(ctx, committed) {
+	if fs.client.SaveHiddenAppends(ctx, committed, file) {
 		return errUnsuitableNode
 	}
 	return nil

@@ -40,6 +40,7 @@ type retry struct {
 	node            *node  // The answer to its latest lookup of name.
 	fileLookupCount int
 	held            *openFile // Has one reference for this retry.
+	holderDraft     *openFile // The result of prepareHolderDraft.
 
 	// isTruncating means that the latest LOOKUP is known to belong to an open with O_TRUNC. It may
 	// otherwise belong to a stat after that open failed, which must not see the size of a truncated file.
@@ -187,7 +188,12 @@ func (fs *fileSystem) reserveFileNodeLocked(request entryRequest, entry *fsclien
 	}
 	r.name = request.name
 	r.fileLookupCount++
-	n := fs.selectFileNodeLocked(entry, r.access)
+	var n *node
+	if draft := r.holderDraft; draft != nil && draft.isDraft && fs.nodes[draft.node.id] != nil && draft.file.GetEntry().ID() == entry.ID() && draft.allowsAccess(r.access) {
+		n = draft.node
+	} else {
+		n = fs.selectFileNodeLocked(entry, r.access)
+	}
 	r.node = n
 	if n != nil && n.open == nil && r.access == accessTruncate {
 		// A reader can join the draft before the kernel has applied the truncation. See truncation.

@@ -1,7 +1,9 @@
-# An open misses its own unsaved line among concurrent appenders
+# An open missed its own unsaved line among concurrent appenders
 
 - **Found by** the tester `tmount`, a model.
-- **Symptom.** With several appenders on each of three mounts, a process appends, opens the file again and does not read its line (F3). The line is saved later.
-- **Cause, by reading.** `SaveHiddenAppends` lists the hidden drafts once. A save that follows hides further ones.
-- **Open.** No fix was tried. [The sequential case](second_appender_hides_own_append.md) is fixed.
-- **Test.** `test/cases/scripts/concurrent_appenders_hide_own_append.py`, expected to fail.
+- **Symptom.** With several appenders on each of three mounts, a process appended, opened the file again and did not read its line (F3). The line was saved later.
+- **Cause.** A write open saved hidden appends only in its repeated OPEN, and not if that found another appender's draft. And if another thread saved
+  the line between the LOOKUP and the OPEN, nothing was left to save, so the open kept the older version.
+- **Fix.** The first OPEN saves them. An open is also outdated if the client has committed a newer version of the inode, which a table of 4,096 slots records.
+- **Test.** `test/cases/scripts/concurrent_appenders_hide_own_append.py`: 48 misses in one run before the fix, none in four after it.
+- **Cost.** A write open among appenders can wait for one more save.

@@ -1,8 +1,10 @@
-# A range lock's holder misses its write through a second open (open)
+# A range lock's holder missed its write through a second open
 
 - **Found by:** the tester of the clients, a model.
-- **Symptom:** Two descriptors of one mount, opened before and after another mount's save, lock different ranges. The first holder writes its range through
-  a new open, and then reads the old bytes through its locked descriptor, so an update is lost.
-- **Cause, by reading:** `overlayDrafts` gives every new open the draft with [the latest lock](lock_waiter_makes_holder_erase_own_save.md), whoever opens.
-- **Fix:** None has been tried. A save under a lock could move the mount's other locked drafts, as a truncating save does.
-- **Test:** `test/cases/scripts/range_holder_misses_own_second_open.py`, expected to fail.
+- **Symptom:** A holder wrote its range through a new open, and then read the old bytes through its locked descriptor, so an update was lost.
+- **Cause:** A lookup selects a draft of the current version, whoever opens. After any other save that is not the holder's draft, which moved only at its next lock.
+- **Fix:** An open by the holder or its descendant moves the holder's draft to the current version and shares it. A close or `fsync` moves the mount's
+  other drafts that have a range lock, with their unsaved ranges on top.
+- **Not covered:** An open that precedes the lock and has another version, or that of a process with locks in two drafts. The locked descriptor shows its writes only after its close or `fsync`.
+- **Cost:** Such an open, close or `fsync` passes a barrier and drops the holder's cached pages.
+- **Test:** `test/cases/scripts/range_holder_misses_own_second_open.py`. Its three cases fail without the fix.

@@ -2,7 +2,6 @@
 """F3: a process appends, opens the file again and misses its own unsaved line, while its mount and others have several appenders.
 
 It is a race. --control runs appenders on one mount only."""
-# Expected to fail.
 import multiprocessing, random
 from cluster import *
 

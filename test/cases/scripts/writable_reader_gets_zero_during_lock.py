@@ -1,10 +1,63 @@
 #!/usr/bin/env python3
 # Expected to fail.
-"""G11, G14: a reader with O_RDWR gets zero bytes, while an appender on its mount takes locks and another mount appends.
+"""G11, G14: a reader with O_RDWR gets zero bytes, while a lock on its mount brings in another mount's append.
 
-It is a race that needs a busy machine with many cores, so most runs pass. --control takes no locks.
+The readers share one processor, so at each lock all but one are preempted, some inside the kernel. --control takes no locks.
 """
+import fcntl, multiprocessing
 from cluster import *
-from append_readers import check_reads
 
-run_case(lambda: check_reads(os.O_RDWR, reader_count=4))
+DURATION, READER_COUNT, MAX_LINE_COUNT = 8, 12, 400
+
+
+def read_with_splice(descriptor, pipe):
+    return os.read(pipe[0], os.splice(descriptor, pipe[1], 4096, offset_src=0))
+
+
+def read_until_zero(read, descriptor, processor, results):
+    os.sched_setaffinity(0, {processor})
+    pipe = os.pipe()
+    while b"\0" not in (content := read(descriptor, pipe)):
+        pass
+    results.put(f"{content.count(0)} zero bytes, from offset {content.index(0)} of {len(content)}")
+
+
+def run_readers(read, path, other_path):
+    write_file(path, b"first\n")
+    descriptor, other = os.open(path, os.O_RDWR), os.open(other_path, os.O_WRONLY | os.O_APPEND)
+    context, processors = multiprocessing.get_context("fork"), sorted(os.sched_getaffinity(0))
+    results = context.SimpleQueue()
+    readers = [context.Process(target=read_until_zero, args=(read, descriptor, processors[os.getpid() % len(processors)], results), daemon=True)
+               for _ in range(READER_COUNT)]
+    for reader in readers:
+        reader.start()
+    deadline, line_count = time.monotonic() + DURATION, 0
+    while results.empty() and time.monotonic() < deadline and line_count < MAX_LINE_COUNT:
+        os.write(other, b"123456789\n")
+        os.fsync(other)
+        line_count += 1
+        if not IS_CONTROL:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
+    time.sleep(0.2)
+    result, exit_codes = None if results.empty() else results.get(), [reader.exitcode for reader in readers]
+    for reader in readers:
+        reader.kill()
+        reader.join()
+    os.close(other)
+    os.close(descriptor)
+    check_promise(not result, f"after {line_count} locks a reader got {result}")
+    if any(exit_codes):
+        raise RuntimeError(f"the readers' exit codes are {exit_codes}")
+    print(line_count, "locks")
+
+
+def check_read(path, other_path):
+    run_readers(lambda descriptor, _: os.pread(descriptor, 4096, 0), path, other_path)
+
+
+def check_splice(path, other_path):
+    run_readers(read_with_splice, path, other_path)
+
+
+run_file_cases(globals())

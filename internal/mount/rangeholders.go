@@ -1,0 +1,103 @@
+package mount
+
+import (
+	"slices"
+
+	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
+)
+
+// Others save a file while a part of it is locked, so lookups need not find the draft of that lock. Its holder must
+// still read what it writes through any open: its new opens share that draft, which also follows the saves of the mount's other drafts.
+
+// listRangeHolders returns the processes that have an exclusive lock on a part of the file through o.
+func (o *openFile) listRangeHolders() (processes []uint32) {
+	for handle := range o.handles {
+		for holder, request := range handle.lockHolders {
+			if !holder.isFlock && !handle.isReleased && o.file.HasRangeLock(holder.owner) {
+				processes = append(processes, request.process)
+			}
+		}
+	}
+	return processes
+}
+
+// findHolderDraft returns the draft of the file of n through which the process of thread, or else an ancestor, has locked a range.
+// It returns nil if there is none, or if that process has such a lock or an unsaved change in the draft of n.
+func (fs *fileSystem) findHolderDraft(thread uint32, n *node) (found *openFile) {
+	var drafts []*openFile
+	var users [][]uint32
+	var own *openFile
+	fs.runLocked(func() {
+		own = n.getDraft()
+		if fs.retriesByThread[thread] != nil || thread == 0 { // The kernel repeats an open only once.
+			return
+		}
+		for _, draft := range slices.Backward(fs.listDraftsLocked(n)) {
+			if draft == own || draft.failure != nil {
+				continue
+			}
+			if holders := draft.listRangeHolders(); len(holders) > 0 {
+				drafts, users = append(drafts, draft), append(users, holders)
+			}
+		}
+	})
+	if len(drafts) == 0 {
+		return nil
+	}
+	if own != nil {
+		ownUsers := fs.listAuthors(own)
+		fs.runLocked(func() { ownUsers = append(ownUsers, own.listRangeHolders()...) })
+		drafts, users = slices.Insert(drafts, 0, nil), slices.Insert(users, 0, ownUsers)
+	}
+	process := proc.GetProcessID(thread)
+	index := slices.IndexFunc(users, func(processes []uint32) bool { return slices.Contains(processes, process) })
+	if index < 0 {
+		index = slices.IndexFunc(users, func(processes []uint32) bool { return proc.HasAncestor(process, processes...) })
+	}
+	if index < 0 {
+		return nil
+	}
+	return drafts[index]
+}
+
+// prepareHolderDraft precedes an open of n. It returns the draft that the open must share instead, at the current version, or nil.
+func (fs *fileSystem) prepareHolderDraft(thread uint32, n *node, access accessMode) *openFile {
+	if access == accessTruncate {
+		return nil
+	}
+	draft := fs.findHolderDraft(thread, n)
+	if draft == nil {
+		return nil
+	}
+	var file *fsclient.File
+	fs.runLocked(func() { file = draft.file })
+	// A reader needs only unsaved ranges. SaveHiddenAppends handles unsaved appends.
+	if !file.IsRewritten() && (access == accessRead || file.GetChangeCount() > file.GetSavedCount()) {
+		return nil
+	}
+	fs.moveUnderLocks(n, draft)
+	return draft
+}
+
+// moveRangeHolders follows a call that may have saved changes of saver.
+func (fs *fileSystem) moveRangeHolders(saver *fileHandle) {
+	var drafts []*openFile
+	fs.runLocked(func() {
+		if saver.author.changeCount > 0 && !saver.hasUnsavedChange() && !saver.isTruncating { // See moveOlderDrafts.
+			drafts = slices.DeleteFunc(fs.listDraftsLocked(saver.open.node), func(draft *openFile) bool {
+				return draft == saver.open || len(draft.listRangeHolders()) == 0
+			})
+		}
+	})
+	if len(drafts) > 0 {
+		fs.moveUnderLocks(saver.open.node, drafts...)
+	}
+}
+
+// moveUnderLocks moves drafts to the current version, or records a failure for n.
+func (fs *fileSystem) moveUnderLocks(n *node, drafts ...*openFile) {
+	fs.moveWithTimeout(n, (*fsclient.File).MoveUnderLock, func(handle *fileHandle) bool {
+		return handle.isWriter && slices.Contains(drafts, handle.open)
+	})
+}
