@@ -128,7 +128,7 @@ func (f *File) commitContent(ctx context.Context, attempt *save) pendingsave.Res
 	if f.canMerge() {
 		return f.runMerge(ctx, attempt)
 	}
-	attempt.keepBaseAfterCallerExit(ctx)
+	f.restrictReplacement(ctx, attempt)
 	result := attempt.runMachine(ctx, pendingsave.WaitingCaller)
 	if f.yieldReservation(ctx, result.Err) {
 		attempt.state.Commit.Attributes = f.pendingAttributes

@@ -77,9 +77,6 @@ func (f *File) recordFailure(ctx context.Context, state *pb.PendingSave, cause e
 // keepFailedSave stores the bytes of the commit that failed.
 func (f *File) keepFailedSave(ctx context.Context, failed *failedSave) {
 	state := proto.CloneOf(failed.state.Load())
-	if f.unkeptSave != nil && !f.content.IsRewritten() && f.unkeptSave.state.GetCommit().GetMode() == pb.CommitMode_COMMIT_MODE_REPLACE {
-		f.unkeptSave = nil // An extension in doubt has no bytes to keep. See joinsSuffix.
-	}
 	if f.unkeptSave != nil && !f.content.IsRewritten() && !f.keepUnkeptSave(ctx, state) {
 		state.Commit = nil
 		failed.state.Store(state)
@@ -99,7 +96,11 @@ func (f *File) keepUnkeptSave(ctx context.Context, next *pb.PendingSave) bool {
 	store, unkept, state := &f.client.failedSaves, f.unkeptSave, proto.CloneOf(next)
 	state.Commit, state.Sequence, state.BaseVersionNumber = unkept.state.GetCommit(), unkept.state.GetSequence(), unkept.state.GetBaseVersionNumber()
 	state.UnresolvedRequest, state.RequestId = unkept.state.GetUnresolvedRequest(), unkept.state.GetRequestId()
-	failed := store.addSave(proto.CloneOf(state))
+	state = proto.CloneOf(state)
+	if state.GetCommit().GetMode() == pb.CommitMode_COMMIT_MODE_REPLACE { // An extension. See joinsSuffix.
+		state.Commit.Mode = pb.CommitMode_COMMIT_MODE_APPEND
+	}
+	failed := store.addSave(state)
 	f.failedSaves = append(f.failedSaves, failed)
 	isKept := store.keepBytes(ctx, failed, func(ctx context.Context, output io.WriterAt) (*pb.Version, error) {
 		return f.content.ExportSealed(ctx, output, unkept.suffixOffset)

@@ -37,6 +37,9 @@ type File struct {
 	savedCount    atomic.Uint64
 	backlogEnded  core.Signal
 
+	earlierVersion earlierVersion
+	possibleAppend atomic.Pointer[possibleAppend]
+
 	// operations serializes everything but reads and writes, in the order of arrival.
 	// It is taken before mutex, and a commit holds it throughout.
 	operations *semaphore.Weighted

@@ -21,3 +21,19 @@ func TestSyncRepeatsASaveWhoseBytesWereNotKept(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedAppendKeepsAnExtensionInDoubt(t *testing.T) {
+	f := newFixture(t)
+	for _, wasApplied := range []bool{false, true} {
+		name := fmt.Sprint(wasApplied)
+		f.writer.writeFile(name, []byte("A"))
+		file := f.writer.openFile(name, OpenOptions{Write: true})
+		require.NoError(t, file.Truncate(t.Context(), 3))
+		f.writer.loseNextCommit(wasApplied)
+		require.NoError(t, file.Append(t.Context(), []byte("B")))
+		f.writer.loseNextCommit(false)
+		require.Error(t, file.Sync(t.Context()))
+		require.NoError(t, file.Sync(t.Context()))
+		f.remote.requireContent(name, []byte("A\x00\x00B"))
+	}
+}

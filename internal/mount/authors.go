@@ -138,6 +138,9 @@ func (fs *fileSystem) changeDraft(handle *fileHandle, thread uint32, kind change
 		return err
 	}
 	open.isWritten.Store(true)
+	if kind == changeOverwrite {
+		fs.prepareBackgroundSave(open)
+	}
 	writeCallCount := fs.readWriteCallCount(handle, process)
 	return fs.countChange(open, func(count uint64) {
 		handle.isClosed = false // A child may write to a descriptor that no FLUSH has found.

@@ -36,6 +36,7 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 func (fs *fileSystem) writeMappedPages(open *openFile, data []byte, offset int64) error {
 	open.isWritten.Store(true)
 	open.writebackCount.Add(1)
+	defer fs.prepareBackgroundSave(open)
 	open.sizeMutex.RLock()
 	defer open.sizeMutex.RUnlock()
 	open.node.invalidation.addMissingBytes(offset, data)
@@ -53,23 +54,31 @@ func (fs *fileSystem) writeForCaller(handle *fileHandle, input *fuse.WriteIn, da
 	ctx, cancel := fs.withCaller(input.Pid)
 	defer cancel()
 	defer fs.dropOutdatedPages(open.node, content.Range{Start: offset, End: offset + int64(len(data))})
-	if open.isAppend(input) {
+	isAppend, mayBeAppend := fs.classifyWrite(open, input)
+	if isAppend {
 		return fs.changeDraft(handle, input.Pid, changeAppend, func() error { return fs.appendData(ctx, open, input, data) })
 	}
 	fs.prepareLiveWrite(open)
 	open.sizeMutex.Lock() // A writeback that has not seen data must precede it.
 	open.node.invalidation.startWrite(offset, data)
 	open.sizeMutex.Unlock()
-	return fs.changeDraft(handle, input.Pid, changeOverwrite, func() error { return open.file.WriteAt(ctx, data, offset) })
+	writeData := open.file.WriteAt
+	if mayBeAppend {
+		writeData = open.file.WritePossibleAppend
+	}
+	return fs.changeDraft(handle, input.Pid, changeOverwrite, func() error { return writeData(ctx, data, offset) })
 }
 
-// isAppend reports whether the call behind input appends. The request has the descriptor's flags but not those of
-// pwritev2, which are read only where they can matter: RWF_APPEND does not once the save replaces the file anyway.
-func (o *openFile) isAppend(input *fuse.WriteIn) bool {
-	if input.Flags&syscall.O_APPEND != 0 {
-		return int64(input.Offset) == getFileSize(o.file) || proc.ReadWriteFlags(input.Pid)&unix.RWF_NOAPPEND == 0
+// classifyWrite reports whether the call behind input appends, or else may do so. The request has the descriptor's flags but not
+// those of the call, which are read only where they can matter: RWF_APPEND does not once the save replaces the file anyway.
+func (fs *fileSystem) classifyWrite(open *openFile, input *fuse.WriteIn) (isAppend, mayBeAppend bool) {
+	hasAppendFlag, isAtEnd := input.Flags&syscall.O_APPEND != 0, int64(input.Offset) == getFileSize(open.file)
+	if hasAppendFlag && isAtEnd || !hasAppendFlag && open.file.IsRewritten() {
+		return hasAppendFlag, false
 	}
-	return !o.file.IsRewritten() && proc.ReadWriteFlags(input.Pid)&unix.RWF_APPEND != 0
+	write := proc.Write{File: fs.getTarget(open.node).FileID, Offset: int64(input.Offset), Length: int64(input.Size), IsAtEnd: isAtEnd}
+	flags, isKnown := proc.ReadAppendFlags(input.Pid, write)
+	return flags&unix.RWF_APPEND != 0 || hasAppendFlag && flags&unix.RWF_NOAPPEND == 0, isAtEnd && !isKnown
 }
 
 // appendData appends whatever the offset of input, which is outdated if a lock has just moved the file.
@@ -104,4 +113,20 @@ func (fs *fileSystem) getKernelSize(n *node) (int64, error) {
 		return 0, err
 	}
 	return int64(size), nil
+}
+
+// prepareBackgroundSave runs while the application waits for an overwrite. If no
+// FLUSH is certain to follow, RELEASE will save it, and cannot tell an earlier version from a later one.
+func (fs *fileSystem) prepareBackgroundSave(open *openFile) {
+	var expectsFlush bool
+	fs.runLocked(func() {
+		for handle := range open.handles {
+			if expectsFlush = handle.isActiveWriter() && handle.openerExit == nil; expectsFlush {
+				return
+			}
+		}
+	})
+	if !expectsFlush {
+		open.file.RecordEarlierVersion(fs.ctx)
+	}
 }

@@ -5,5 +5,5 @@
 - **Cause:** A save without a caller moved to newer bases during its first second.
 - **Fix:** It replaces only the version that it first sees.
 - **Cost:** It becomes a failed save if an earlier save of another site has not arrived by then.
-- **Not covered:** A later save that arrives between `munmap` and that first read, for which the kernel does not wait.
+- **Follow-up:** [A later save could precede that first read](late_background_save_replaces_later_save.md).
 - **Tests:** `TestBackgroundSaveReplacesNoLaterSave`, `test/cases/scripts/background_save_replaces_later_save.py`.

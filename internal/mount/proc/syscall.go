@@ -128,14 +128,6 @@ func readPathArgument(thread uint32, fields []string, index int) string {
 	return unix.ByteSliceToString(buffer)
 }
 
-// ReadWriteFlags returns the RWF_ flags of the pwritev2 in which thread waits, or zero.
-func ReadWriteFlags(thread uint32) (flags uint64) {
-	if fields := readSyscall(thread); getSyscallNumber(fields) == unix.SYS_PWRITEV2 {
-		flags, _ = strconv.ParseUint(fields[syscallFieldCount-1], 0, 64)
-	}
-	return flags
-}
-
 // IsSettingOFDLock reports whether thread is known to wait in an fcntl that takes or releases an OFD lock.
 func IsSettingOFDLock(thread uint32) bool {
 	fields := readSyscall(thread)

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """G2, G13: at a cut-off site a file gets fallocate, an append and a failed fsync. After the cut its fsync and close succeed, but the extension is gone.
 
 --control omits the fsync in the outage."""
