@@ -67,6 +67,10 @@ func (s *server) raiseClusterVersion(ctx context.Context) error {
 	if err := probes.Wait(); err != nil {
 		return err
 	}
+	// An old backup that raised the version would identify its stream anew, and then count as another namespace.
+	if err := s.stamps.CheckConfirmed(); err != nil {
+		return err
+	}
 	operation := &pb.Mutation_RaiseClusterVersion{RaiseClusterVersion: &pb.RaiseClusterVersion{Version: core.MaxClusterVersion}}
 	_, err = s.replicator.Submit(ctx, &pb.Mutation{Origin: uint32(s.node.Site), Operation: operation})
 	return err

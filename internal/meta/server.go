@@ -127,6 +127,7 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 		GetMembers:       s.listMembers,
 		Connect:          s.connectToMember,
 		ForceRecovery:    options.ForceRecovery,
+		Restored:         options.Restored,
 		PrepareCommand:   s.delegations.RecallForCommand,
 		LeaderDelay:      delegation.MaxRecallDuration,
 	})

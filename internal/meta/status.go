@@ -43,6 +43,7 @@ func (s *server) GetStatus(ctx context.Context, _ *pb.MetaStatusRequest) (*pb.Me
 		status.Recovering, status.Offline, status.StreamIds = namespaceStatus.Recovering, namespaceStatus.Offline, namespaceStatus.StreamIDs
 		if refusal := errors.Join(s.replicator.CheckServing(view), s.stamps.CheckServing()); refusal != nil {
 			status.ServingRefusal = strings.ReplaceAll(errors.Join(refusal, s.replicator.GetRecoveryFailure()).Error(), "\n", "; ")
+			status.HasLossConsent = s.replicator.HasLossConsent()
 		}
 		status.Ready = groupStatus.Ready && status.ServingRefusal == ""
 		return err

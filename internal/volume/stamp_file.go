@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -18,6 +19,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/internal/storage/pebbleio"
+	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -25,6 +27,8 @@ const (
 	// stampFilePath is inside the chunk store, so that the stamp moves and disappears with the chunks.
 	stampFilePath    = "chunks/stamp-v1"
 	volumeSampleSize = 256
+	// laterSampleSize is the number of further chunks in the sample, from all ages. The oldest are often deleted together.
+	laterSampleSize = 64
 )
 
 // stampFile is the stampStorage of a volume's own disk.
@@ -42,7 +46,7 @@ func openStampFile(d *disk, endpoint *transport.Endpoint) (*stampFile, error) {
 		return nil, err
 	}
 	if backup := f.backup.readIfNewer(f.stamp.Load(), endpoint.GetClusterID(), d.node.Site); backup != nil {
-		slog.Warn("the data directory is empty or old, and the site had saves that no other location has: check that the disk is mounted",
+		slog.Warn("the data directory is empty, or older than the backup of its stamp: check that the right disk is mounted",
 			"data_directory", d.node.DataDirectory, "stamp_backup", f.backup.path)
 		f.stamp.Store(backup)
 		if err := writeStampFile(f.path, backup); err != nil {
@@ -80,12 +84,33 @@ func (f *stampFile) loadStamp(d *disk) error {
 	return nil
 }
 
-func (f *stampFile) sampleStore(d *disk) error {
+// listSample returns the oldest chunks of d, and the first of each of laterSampleSize intervals since.
+func listSample(d *disk) ([]store.Info, error) {
 	infos, err := d.store.List(nil, volumeSampleSize)
+	if err != nil || len(infos) == 0 {
+		return nil, err
+	}
+	getTime := func(id core.ChunkID) uint32 { return binary.BigEndian.Uint32(id[:]) }
+	endTime := getTime(core.NewChunkID())
+	interval := (endTime - min(endTime, getTime(infos[len(infos)-1].ID))) / laterSampleSize
+	for range laterSampleSize {
+		after := infos[len(infos)-1].ID
+		binary.BigEndian.PutUint32(after[:], max(getTime(after), getTime(after)+interval))
+		next, err := d.store.List(after[:], 1)
+		if err != nil || len(next) == 0 {
+			return infos, err
+		}
+		infos = append(infos, next[0])
+	}
+	return infos, nil
+}
+
+func (f *stampFile) sampleStore(d *disk) error {
+	infos, err := listSample(d)
 	if err != nil {
 		return err
 	}
-	stamp := &pb.StoreStamp{}
+	stamp := &pb.StoreStamp{LateSample: len(infos) > 0 && d.store.HasClusterVersion(core.ClusterVersion4)}
 	for _, info := range infos {
 		stamp.Sample = append(stamp.Sample, info.EncodeStamp())
 	}

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -87,7 +88,25 @@ func (o stampObject) downloadStamp(ctx context.Context, key string) (*pb.StoreSt
 	if err != nil {
 		return nil, err
 	}
-	return decodeStamp(key, encoded)
+	stamp, err := decodeStamp(key, encoded)
+	if err != nil {
+		err = cmp.Or(o.confirmContent(ctx, key, encoded), err)
+	}
+	return stamp, err
+}
+
+// confirmContent fails unless the object itself is content, and not only one download of it. An undecodable object is replaced.
+func (o stampObject) confirmContent(ctx context.Context, key string, content []byte) error {
+	repeated, _, err := o.network.bucket.GetObject(ctx, key)
+	if err != nil {
+		return err
+	}
+	for object, err := range o.network.bucket.ListObjects(ctx, key) {
+		if err != nil || object.Key == key && object.Size == int64(len(content)) && bytes.Equal(repeated, content) {
+			return err
+		}
+	}
+	return core.Errorf(core.KindCorrupt, "a download of %s has %d bytes that do not match the listed size or a second download", key, len(content))
 }
 
 func (o stampObject) uploadStamp(ctx context.Context, stamp *pb.StoreStamp, condition s3.Condition) error {

@@ -41,3 +41,20 @@ func TestStampIsReplacedOnlyByACallerThatHasReadIt(t *testing.T) {
 		require.Equal(t, core.KindConflict, core.GetKind(err), "location %d: %v", location, err)
 	}
 }
+
+func TestBackupReplacesOnlyAnEarlierStampOfItsNamespace(t *testing.T) {
+	t.Parallel()
+	clusterID, backup := []byte("cluster"), newStampBackup(t.TempDir())
+	newStamp := func(streamID string, epoch, position uint64) *pb.StoreStamp {
+		return &pb.StoreStamp{Site: 1, ClusterId: clusterID, StreamIds: [][]byte{[]byte(streamID)}, Epoch: epoch, AppliedVector: []uint64{0, position}}
+	}
+	backup.update(newStamp("own", 1, 5))
+	unreplicated := newStamp("own", 0, 9)
+	unreplicated.UnreplicatedSaves = true
+	for diskStamp, isReplaced := range map[*pb.StoreStamp]bool{
+		newStamp("own", 1, 4): true, newStamp("own", 0, 9): true,
+		newStamp("own", 1, 6): false, newStamp("other", 0, 1): false, unreplicated: false, {}: false,
+	} {
+		require.Equal(t, isReplaced, backup.readIfNewer(diskStamp, clusterID, 1) != nil, "disk stamp {%v}", diskStamp)
+	}
+}

@@ -7,7 +7,7 @@
 - **Fix:** While a stamp shows offline mode or unreplicated saves, each volume copies it to a state directory on its system disk. An empty or older
   disk gets that stamp, so the recovery stops as it does [without the meta disks](known16_unmounted_disks_discard_saves.md).
   Committing the saves again on the other branch was rejected: the site would still have served without them, and conflicts would need a rule.
-  A permanent copy was rejected too, because emptying the data directories would no longer start a new cluster.
+  Giving an empty disk the copy in any state was rejected too, because emptying the data directories would no longer start a new cluster.
 - **Test:** `test/cases/scripts/unmounted_site_discards_offline_saves.py`, which now also requires that the empty site does not serve.
   `forked_site_discards_offline_saves.py` and `known17_offline_backup_diverges.py` now erase the state directories, to reach their faults as before.
 - **Cost:** A second directory for each node, and one more synced write a second in those states. A site that loses every data disk then needs `--restored`.

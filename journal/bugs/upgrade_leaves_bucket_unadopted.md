@@ -5,5 +5,4 @@
 - **Cause:** Its stored sample named objects that another site had yet to delete, and that its own namespace had forgotten.
 - **Fix:** While its stamp is provisional, a site also accepts the stream IDs of a site that has adopted the bucket.
 - **Test:** `test/cases/scripts/upgrade_leaves_bucket_unadopted.py`.
-- **Not covered:** The tester also saw volumes from a backup of 0.1.0 stay unadopted, after most of their chunks had been deleted. Such a volume has no
-  identity, and nothing distinguishes it from another cluster's. It serves, and the manual has the remedy.
+- **Related:** [Volumes from a backup of 0.1.0](volume_backup_stays_unadopted.md).

@@ -1897,9 +1897,10 @@ type MetaStatus struct {
 	Stamps         *StampStatus           `protobuf:"bytes,31,opt,name=stamps,proto3" json:"stamps,omitempty"`
 	StreamIds      map[uint32][]byte      `protobuf:"bytes,32,rep,name=stream_ids,json=streamIds,proto3" json:"stream_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // Each StoredSite.stream_id, by site. Earlier builds neither send nor read it.
 	Archive        *ArchiveStatus         `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
-	Offline        *OfflineState          `protobuf:"bytes,50,opt,name=offline,proto3" json:"offline,omitempty"`                                     // Present in offline mode.
-	BacklogProblem []byte                 `protobuf:"bytes,51,opt,name=backlog_problem,json=backlogProblem,proto3" json:"backlog_problem,omitempty"` // On the leader only: why a chunk of the backlog cannot be copied.
-	DiskFull       bool                   `protobuf:"varint,60,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                  // The node refuses changes for lack of space.
+	Offline        *OfflineState          `protobuf:"bytes,50,opt,name=offline,proto3" json:"offline,omitempty"`                                        // Present in offline mode.
+	BacklogProblem []byte                 `protobuf:"bytes,51,opt,name=backlog_problem,json=backlogProblem,proto3" json:"backlog_problem,omitempty"`    // On the leader only: why a chunk of the backlog cannot be copied.
+	DiskFull       bool                   `protobuf:"varint,60,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                     // The node refuses changes for lack of space.
+	HasLossConsent bool                   `protobuf:"varint,80,opt,name=has_loss_consent,json=hasLossConsent,proto3" json:"has_loss_consent,omitempty"` // The site does not serve, and an operator has given up the records that its recovery does not find.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2070,6 +2071,13 @@ func (x *MetaStatus) GetBacklogProblem() []byte {
 func (x *MetaStatus) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *MetaStatus) GetHasLossConsent() bool {
+	if x != nil {
+		return x.HasLossConsent
 	}
 	return false
 }
@@ -2404,7 +2412,7 @@ const file_meta_proto_rawDesc = "" +
 	"may_delete\x18\x02 \x01(\bR\tmayDelete\x12)\n" +
 	"\x10deletion_refusal\x18\x03 \x01(\tR\x0fdeletionRefusal\x12#\n" +
 	"\rforeign_store\x18\x04 \x01(\bR\fforeignStore\"\x13\n" +
-	"\x11MetaStatusRequest\"\xe1\x06\n" +
+	"\x11MetaStatusRequest\"\x8b\a\n" +
 	"\n" +
 	"MetaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
@@ -2433,7 +2441,8 @@ const file_meta_proto_rawDesc = "" +
 	"\aarchive\x18( \x01(\v2\x18.shotfs.v1.ArchiveStatusR\aarchive\x121\n" +
 	"\aoffline\x182 \x01(\v2\x17.shotfs.v1.OfflineStateR\aoffline\x12'\n" +
 	"\x0fbacklog_problem\x183 \x01(\fR\x0ebacklogProblem\x12\x1b\n" +
-	"\tdisk_full\x18< \x01(\bR\bdiskFull\x1a<\n" +
+	"\tdisk_full\x18< \x01(\bR\bdiskFull\x12(\n" +
+	"\x10has_loss_consent\x18P \x01(\bR\x0ehasLossConsent\x1a<\n" +
 	"\x0eStreamIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xdd\x02\n" +

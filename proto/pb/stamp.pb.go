@@ -41,6 +41,7 @@ type StoreStamp struct {
 	AcknowledgedPosition *uint64 `protobuf:"varint,11,opt,name=acknowledged_position,json=acknowledgedPosition,proto3,oneof" json:"acknowledged_position,omitempty"`
 	Offline              bool    `protobuf:"varint,12,opt,name=offline,proto3" json:"offline,omitempty"`                                              // The site is in offline mode, so records after applied_vector may hold acknowledged saves too.
 	UnreplicatedSaves    bool    `protobuf:"varint,13,opt,name=unreplicated_saves,json=unreplicatedSaves,proto3" json:"unreplicated_saves,omitempty"` // No peer has confirmed some saves of offline mode or with `durability: site`.
+	LateSample           bool    `protobuf:"varint,14,opt,name=late_sample,json=lateSample,proto3" json:"late_sample,omitempty"`                      // The sample was taken after the volume had run at cluster version 4, so it may have chunks of a wrong namespace.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -162,6 +163,13 @@ func (x *StoreStamp) GetOffline() bool {
 func (x *StoreStamp) GetUnreplicatedSaves() bool {
 	if x != nil {
 		return x.UnreplicatedSaves
+	}
+	return false
+}
+
+func (x *StoreStamp) GetLateSample() bool {
+	if x != nil {
+		return x.LateSample
 	}
 	return false
 }
@@ -351,7 +359,7 @@ var File_stamp_proto protoreflect.FileDescriptor
 
 const file_stamp_proto_rawDesc = "" +
 	"\n" +
-	"\vstamp.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\xf6\x03\n" +
+	"\vstamp.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\x97\x04\n" +
 	"\n" +
 	"StoreStamp\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x1d\n" +
@@ -370,7 +378,9 @@ const file_stamp_proto_rawDesc = "" +
 	" \x01(\x04R\fretiredSites\x128\n" +
 	"\x15acknowledged_position\x18\v \x01(\x04H\x00R\x14acknowledgedPosition\x88\x01\x01\x12\x18\n" +
 	"\aoffline\x18\f \x01(\bR\aoffline\x12-\n" +
-	"\x12unreplicated_saves\x18\r \x01(\bR\x11unreplicatedSavesB\x18\n" +
+	"\x12unreplicated_saves\x18\r \x01(\bR\x11unreplicatedSaves\x12\x1f\n" +
+	"\vlate_sample\x18\x0e \x01(\bR\n" +
+	"lateSampleB\x18\n" +
 	"\x16_acknowledged_position\"B\n" +
 	"\x10ReadStampRequest\x12\x1a\n" +
 	"\blocation\x18\x01 \x01(\rR\blocation\x12\x12\n" +

@@ -1357,6 +1357,7 @@ type StoredLocalState struct {
 	InstallProgress         *InstallProgress       `protobuf:"bytes,15,opt,name=install_progress,json=installProgress,proto3" json:"install_progress,omitempty"` // Present while installing.
 	ArchiveEpoch            uint64                 `protobuf:"varint,40,opt,name=archive_epoch,json=archiveEpoch,proto3" json:"archive_epoch,omitempty"`         // The sequence of the fence after which the site was last rebuilt.
 	Offline                 *OfflineState          `protobuf:"bytes,50,opt,name=offline,proto3" json:"offline,omitempty"`                                        // Present in offline mode.
+	RebuildPending          bool                   `protobuf:"varint,80,opt,name=rebuild_pending,json=rebuildPending,proto3" json:"rebuild_pending,omitempty"`   // The state is a checkpoint of the archive, and may lack a part of its log. From cluster version 4.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1466,6 +1467,13 @@ func (x *StoredLocalState) GetOffline() *OfflineState {
 		return x.Offline
 	}
 	return nil
+}
+
+func (x *StoredLocalState) GetRebuildPending() bool {
+	if x != nil {
+		return x.RebuildPending
+	}
+	return false
 }
 
 // StoredBacklogEntry is a chunk that awaits its DeferredCopy.
@@ -1683,7 +1691,7 @@ const file_storage_proto_rawDesc = "" +
 	"\bdeletion\x18\x01 \x01(\v2\x18.shotfs.v1.ChunkDeletionR\bdeletion\x12!\n" +
 	"\ffrom_volumes\x18\x02 \x01(\bR\vfromVolumes\x12\x1f\n" +
 	"\vfrom_bucket\x18\x03 \x01(\bR\n" +
-	"fromBucket\"\xfb\x05\n" +
+	"fromBucket\"\xa4\x06\n" +
 	"\x10StoredLocalState\x12!\n" +
 	"\ffenced_sites\x18\x01 \x01(\x04R\vfencedSites\x12\x1e\n" +
 	"\n" +
@@ -1697,7 +1705,8 @@ const file_storage_proto_rawDesc = "" +
 	"\x10deletion_cursors\x18\t \x03(\v20.shotfs.v1.StoredLocalState.DeletionCursorsEntryR\x0fdeletionCursors\x12E\n" +
 	"\x10install_progress\x18\x0f \x01(\v2\x1a.shotfs.v1.InstallProgressR\x0finstallProgress\x12#\n" +
 	"\rarchive_epoch\x18( \x01(\x04R\farchiveEpoch\x121\n" +
-	"\aoffline\x182 \x01(\v2\x17.shotfs.v1.OfflineStateR\aoffline\x1aA\n" +
+	"\aoffline\x182 \x01(\v2\x17.shotfs.v1.OfflineStateR\aoffline\x12'\n" +
+	"\x0frebuild_pending\x18P \x01(\bR\x0erebuildPending\x1aA\n" +
 	"\x13GarbageCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aB\n" +

@@ -1630,6 +1630,7 @@ type VolumeStatus struct {
 	BucketSweptPolicyRevision *uint64                `protobuf:"varint,41,opt,name=bucket_swept_policy_revision,json=bucketSweptPolicyRevision,proto3,oneof" json:"bucket_swept_policy_revision,omitempty"` // Like swept_policy_revision, for this volume's share of the bucket.
 	DiskDelayNanoseconds      int64                  `protobuf:"varint,42,opt,name=disk_delay_nanoseconds,json=diskDelayNanoseconds,proto3" json:"disk_delay_nanoseconds,omitempty"`                        // The age of the oldest running disk operation.
 	LastRebalance             *RebalanceRecord       `protobuf:"bytes,43,opt,name=last_rebalance,json=lastRebalance,proto3" json:"last_rebalance,omitempty"`                                                // Only with with_links. Absent from an older build.
+	StampBackupError          string                 `protobuf:"bytes,80,opt,name=stamp_backup_error,json=stampBackupError,proto3" json:"stamp_backup_error,omitempty"`                                     // Why the state directory lacks a stamp that shows offline mode or unreplicated saves.
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
@@ -1809,6 +1810,13 @@ func (x *VolumeStatus) GetLastRebalance() *RebalanceRecord {
 		return x.LastRebalance
 	}
 	return nil
+}
+
+func (x *VolumeStatus) GetStampBackupError() string {
+	if x != nil {
+		return x.StampBackupError
+	}
+	return ""
 }
 
 // RebalanceRecord describes the site at the start of a volume's last complete rebalancing pass, which gave those volumes their copies.
@@ -2049,7 +2057,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x13retransmitted_bytes\x18\x06 \x01(\x04R\x12retransmittedBytes\"4\n" +
 	"\x13VolumeStatusRequest\x12\x1d\n" +
 	"\n" +
-	"with_links\x18\x01 \x01(\bR\twithLinks\"\xc3\a\n" +
+	"with_links\x18\x01 \x01(\bR\twithLinks\"\xf1\a\n" +
 	"\fVolumeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05state\x12 \n" +
@@ -2073,7 +2081,8 @@ const file_volume_proto_rawDesc = "" +
 	"\fbucket_error\x18( \x01(\tR\vbucketError\x12D\n" +
 	"\x1cbucket_swept_policy_revision\x18) \x01(\x04H\x00R\x19bucketSweptPolicyRevision\x88\x01\x01\x124\n" +
 	"\x16disk_delay_nanoseconds\x18* \x01(\x03R\x14diskDelayNanoseconds\x12A\n" +
-	"\x0elast_rebalance\x18+ \x01(\v2\x1a.shotfs.v1.RebalanceRecordR\rlastRebalanceB\x1f\n" +
+	"\x0elast_rebalance\x18+ \x01(\v2\x1a.shotfs.v1.RebalanceRecordR\rlastRebalance\x12,\n" +
+	"\x12stamp_backup_error\x18P \x01(\tR\x10stampBackupErrorB\x1f\n" +
 	"\x1d_bucket_swept_policy_revisionJ\x04\b\n" +
 	"\x10\v\"\xa4\x01\n" +
 	"\x0fRebalanceRecord\x12P\n" +

@@ -61,6 +61,7 @@ type Group struct {
 	leader           atomic.Pointer[knownLeader] // Nil while it is unknown.
 	leaderChanged    core.Signal
 	membershipWakeup wakeupChannel
+	isRestored       atomic.Bool // Options.Restored, until this node first has a leader.
 	forceRecovery    atomic.Bool // Options.ForceRecovery, until this node first has a leader.
 }
 
@@ -74,6 +75,7 @@ func Open(options Options) (*Group, error) {
 	g.proposals.wakeup = make(wakeupChannel, 1)
 	g.retained.bySlot = map[uint32]*retainedSnapshot{}
 	g.flushThreshold = chooseFlushThreshold(maxUnflushedBytes)
+	g.isRestored.Store(options.Restored)
 	g.forceRecovery.Store(options.ForceRecovery)
 	var err error
 	err = options.FileSystem.MkdirAll(options.Directory, directoryMode)

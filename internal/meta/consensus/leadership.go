@@ -121,6 +121,7 @@ func (r *replica) setLeader(id uint64) {
 	if id != raft.None {
 		r.ticksUntilCampaign = 0
 		r.group.forceRecovery.Store(false)
+		r.group.isRestored.Store(false)
 		leaderChangesCounter.Inc()
 		r.group.logger.Info("the Raft leader changed", "leader", r.group.GetLeader(), "term", r.term)
 	}

@@ -48,6 +48,8 @@ type Options struct {
 	// ForceRecovery is the operator's override: with no leader, this node restarts the
 	// group from the members that answer, however few. Committed changes may be lost.
 	ForceRecovery bool
+	// Restored means that the disks are backups. It implies ForceRecovery if only the voters that have been replaced since are missing.
+	Restored bool
 	// PrepareCommand is optional, and runs in each call of ProposeAsync. If it returns a
 	// function, the command and all later ones enter the log only once that has returned.
 	PrepareCommand func(command []byte) (waitUntilPrepared func())

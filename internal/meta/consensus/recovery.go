@@ -72,7 +72,7 @@ func (g *Group) planRecovery(peerReports []*pb.RaftReport) (*recoveryPlan, error
 	}); err != nil {
 		return nil, err
 	}
-	return newRecoveryPlan(own, peerReports, membership, listNames(g.options.GetMembers(), true))
+	return newRecoveryPlan(own, peerReports, membership, g.options.GetMembers(), g.isRestored.Load())
 }
 
 // findLatestMembership returns the last membership in the log, committed or not.
@@ -105,12 +105,12 @@ func chooseRecoveryTerm(reports []*pb.RaftReport) uint64 {
 }
 
 func (g *Group) coordinateRecovery(plan *recoveryPlan) error {
-	term := chooseRecoveryTerm(plan.reports)
+	term := chooseRecoveryTerm(plan.evidence)
 	own, err := g.fenceReplica(term)
 	if err != nil {
 		return err
 	}
-	fenced := g.collectReports(listReportNames(plan.reports), fenceTimeout, func(ctx context.Context, client pb.RaftClient) (*pb.RaftReport, error) {
+	fenced := g.collectReports(listReportNames(plan.evidence), fenceTimeout, func(ctx context.Context, client pb.RaftClient) (*pb.RaftReport, error) {
 		return client.Fence(ctx, &pb.RaftFenceRequest{Term: term})
 	})
 	// Only the reports of fenced nodes are final, so the decision is made again.

@@ -16,12 +16,13 @@ const foundingEntryCount = 2
 type recoveryPlan struct {
 	voters, outgoingVoters []string
 	reports                []*pb.RaftReport // Of the nodes that take part, this one included.
+	evidence               []*pb.RaftReport // reports, and the others on which the decision rests. All are fenced.
 	forced                 bool             // The reports are no recovery quorum.
 }
 
 // newRecoveryPlan returns a plan if the node that reports own must coordinate, or else
 // the reason why not. membership is the latest in its log.
-func newRecoveryPlan(own *pb.RaftReport, peerReports []*pb.RaftReport, membership *pb.RaftMembership, configuredVoters []string) (*recoveryPlan, error) {
+func newRecoveryPlan(own *pb.RaftReport, peerReports []*pb.RaftReport, membership *pb.RaftMembership, members []Member, isRestored bool) (*recoveryPlan, error) {
 	all := append([]*pb.RaftReport{own}, peerReports...)
 	plan := &recoveryPlan{voters: getSortedNames(membership.GetVoters()), outgoingVoters: getSortedNames(membership.GetOutgoingVoters())}
 	isFounding := !slices.ContainsFunc(all, func(report *pb.RaftReport) bool { return report.GetLast().GetIndex() > foundingEntryCount })
@@ -29,10 +30,12 @@ func newRecoveryPlan(own *pb.RaftReport, peerReports []*pb.RaftReport, membershi
 		if !isFounding {
 			return nil, fmt.Errorf("node %s is empty and waits for the nodes that have data", own.GetName())
 		}
-		plan.voters = configuredVoters
+		plan.voters = listNames(members, true)
 	}
 	plan.reports = selectReports(all, slices.Concat(plan.voters, plan.outgoingVoters))
-	quorumErr := cmp.Or(checkRecoveryQuorum(plan.voters, all, isFounding), checkRecoveryQuorum(plan.outgoingVoters, all, isFounding))
+	replaced := plan.listReplacedVoters(own, all, members)
+	counted := slices.Concat(all, replaced)
+	quorumErr := cmp.Or(checkRecoveryQuorum(plan.voters, counted, isFounding), checkRecoveryQuorum(plan.outgoingVoters, counted, isFounding))
 	for _, report := range all {
 		if quorumErr != nil && report.GetForceRecovery() && !slices.Contains(plan.reports, report) { // A learner may have the last log.
 			plan.reports = append(plan.reports, report)
@@ -42,10 +45,14 @@ func newRecoveryPlan(own *pb.RaftReport, peerReports []*pb.RaftReport, membershi
 		return nil, fmt.Errorf("node %s is not a voter and waits for the voters %v", own.GetName(), plan.voters)
 	}
 	if quorumErr != nil {
-		if !slices.ContainsFunc(plan.reports, (*pb.RaftReport).GetForceRecovery) {
+		if !slices.ContainsFunc(plan.reports, (*pb.RaftReport).GetForceRecovery) && (!isRestored || len(replaced) == 0) {
 			return nil, quorumErr
 		}
 		plan.voters, plan.outgoingVoters, plan.forced = listReportNames(plan.reports), nil, true
+	}
+	plan.evidence = plan.reports
+	if len(replaced) > 0 {
+		plan.evidence = all
 	}
 	coordinator := slices.MaxFunc(plan.reports, func(a, b *pb.RaftReport) int {
 		return cmp.Or(comparePositions(a.GetLast(), b.GetLast()), cmp.Compare(b.GetName(), a.GetName()))
@@ -54,6 +61,22 @@ func newRecoveryPlan(own *pb.RaftReport, peerReports []*pb.RaftReport, membershi
 		return nil, fmt.Errorf("node %s has the most up-to-date log and must coordinate the recovery", coordinator.GetName())
 	}
 	return plan, nil
+}
+
+// listReplacedVoters returns the report of an empty disk for each voter that has left the configuration since this log was
+// written. It returns none unless every configured voter has answered, and no node has a later log with the present membership.
+func (p *recoveryPlan) listReplacedVoters(own *pb.RaftReport, all []*pb.RaftReport, members []Member) (replaced []*pb.RaftReport) {
+	isLater := func(report *pb.RaftReport) bool { return comparePositions(report.GetLast(), own.GetLast()) > 0 }
+	if voters := listNames(members, true); len(selectReports(all, voters)) < len(voters) || slices.ContainsFunc(all, isLater) || own.GetLast().GetIndex() <= foundingEntryCount {
+		return nil
+	}
+	knownNames := slices.Concat(listNames(members, false), listReportNames(all))
+	for _, name := range slices.Concat(p.voters, p.outgoingVoters) {
+		if !slices.Contains(knownNames, name) {
+			replaced, knownNames = append(replaced, &pb.RaftReport{Name: name}), append(knownNames, name)
+		}
+	}
+	return replaced
 }
 
 // checkRecoveryQuorum requires reports that intersect every majority of voters even

@@ -12,7 +12,7 @@ const BucketRecipient = core.SiteID(core.LocationBucket)
 type ArchiveState struct {
 	ClusterVersion core.ClusterVersion
 	IsOnlySite     bool
-	// IsRebuilding means that a checkpoint of the archive is partly installed.
+	// IsRebuilding means that the archive is partly installed.
 	IsRebuilding bool
 	Epoch        uint64
 	StreamID     []byte
@@ -28,7 +28,7 @@ func (v *View) GetArchiveState(site core.SiteID) (ArchiveState, error) {
 	return finishRead(v, ArchiveState{
 		ClusterVersion:   settings.Format,
 		IsOnlySite:       v.isBootstrapped() && !v.isOffline() && v.getActiveSites() == core.NewLocationSet(site.Location()),
-		IsRebuilding:     core.SiteID(local.GetInstallProgress().GetSource()) == site,
+		IsRebuilding:     core.SiteID(local.GetInstallProgress().GetSource()) == site || local.RebuildPending,
 		Epoch:            local.ArchiveEpoch,
 		StreamID:         v.findSite(site).GetStreamId(),
 		Position:         v.readVector().Get(site),
@@ -54,7 +54,7 @@ func (v *View) HasEntries() (bool, error) {
 // completeRebuild also discards the progress of the background tasks, which describes
 // the previous state. Placement then starts with an audit, which refills the volumes.
 func (t *transaction) completeRebuild(epoch uint64) {
-	t.loadLocalState().ArchiveEpoch = epoch
+	t.loadLocalState().ArchiveEpoch, t.loadLocalState().RebuildPending = epoch, false
 	t.writeLocalState()
 	t.deleteKeys(tableLocalValue.makeKey(), getPrefixEnd(tableLocalValue.makeKey()))
 }

@@ -227,6 +227,14 @@ func (v *View) compareProvisionalStamp(site core.SiteID, stamp *pb.StoreStamp) S
 	return StampUnrecognized
 }
 
+// IsVolumeBackup reports whether a volume with a StampUnrecognized stamp is a backup from before the upgrade, most of whose chunks this
+// namespace has deleted since. One known chunk suffices: the sample predates each chunk that a wrong namespace could have added,
+// and an old namespace does not reach cluster version 4 while most stores refuse it.
+func (v *View) IsVolumeBackup(stamp *pb.StoreStamp) (bool, error) {
+	isKnown := func(chunk *pb.ChunkStamp) bool { return v.isChunkKnown(chunk.GetId()) }
+	return finishRead(v, v.hasClusterVersion(core.ClusterVersion4) && !stamp.GetLateSample() && slices.ContainsFunc(stamp.GetSample(), isKnown), nil)
+}
+
 // sharesIdentity relies on stream IDs and chunk IDs being unique across all namespaces.
 func (v *View) sharesIdentity(stamp *pb.StoreStamp) bool {
 	return hasCommonID(v.listStreamIDs(), stamp.StreamIds) || slices.ContainsFunc(stamp.WitnessChunkIds, v.isChunkKnown)

@@ -23,6 +23,8 @@ const (
 	// effect, and one that a restarted volume forgot returns with the next renewal.
 	pinRenewInterval = 10 * time.Minute
 	pinLeaseDuration = 3 * pinRenewInterval
+	// pinMigrationInterval bounds how long the pins stay a local value at cluster version 4.
+	pinMigrationInterval = time.Second
 )
 
 // pinSet holds the site's prefetch pins. A pin keeps a tree in the site's cache and creates no instance, so it needs no owner.
@@ -158,9 +160,6 @@ func (s *pinSet) getEndTime(filePath string) int64 {
 
 func (r *reconciler) renewPins(ctx context.Context) error {
 	for {
-		if err := r.pins.replicateLocalPins(ctx); err != nil {
-			return err
-		}
 		for _, pin := range r.pins.listPins() {
 			inode, err := r.resolvePath(string(pin.GetPath()))
 			if err != nil {
@@ -170,8 +169,13 @@ func (r *reconciler) renewPins(ctx context.Context) error {
 				r.store.scheduleTask(tableSubtree, 0, newTreeTask(inode, nil))
 			}
 		}
-		if err := core.Sleep(ctx, pinRenewInterval); err != nil {
-			return err
+		for range pinRenewInterval / pinMigrationInterval {
+			if err := r.pins.replicateLocalPins(ctx); err != nil {
+				return err
+			}
+			if err := core.SleepUntilTick(ctx, pinMigrationInterval); err != nil {
+				return err
+			}
 		}
 	}
 }

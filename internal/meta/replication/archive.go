@@ -3,6 +3,8 @@ package replication
 import (
 	"context"
 	"errors"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +17,28 @@ var errRebuildRequested = errors.New("a rebuild from the bucket was requested")
 
 // rebuildCallback receives the outcome of a rebuild.
 type rebuildCallback func(*pb.RebuildSiteResponse, error)
+
+// rebuildBackoff spaces the automatic repetitions of a failed rebuild, each of which leaves a permanent fence in the bucket.
+type rebuildBackoff struct {
+	mutex       sync.Mutex
+	delay       time.Duration
+	attemptTime time.Time
+}
+
+func (b *rebuildBackoff) recordOutcome(err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.delay, b.attemptTime = min(max(2*b.delay, time.Second), time.Hour), time.Now()
+	if err == nil {
+		b.delay = 0
+	}
+}
+
+func (b *rebuildBackoff) hasElapsed() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return time.Since(b.attemptTime) >= b.delay
+}
 
 func (r *Replicator) newArchive() *archive.Archive {
 	return archive.New(archive.Options{
@@ -50,6 +74,7 @@ func (r *Replicator) runTermWithArchive(ctx context.Context) error {
 	finishGrant := r.consent.grant()
 	defer finishGrant()
 	response, err := r.archive.Rebuild(ctx)
+	r.rebuildBackoff.recordOutcome(err)
 	reportRebuild(response, err)
 	return err
 }
@@ -57,7 +82,7 @@ func (r *Replicator) runTermWithArchive(ctx context.Context) error {
 // handleDivergence is called repeatedly, so it ignores errors. HasLossConsent is the operator's
 // statement that these disks replace the site's previous ones, and so requests the rebuild of a rollback.
 func (r *Replicator) handleDivergence(ctx context.Context, divergence *archive.DivergenceError) {
-	if r.RequestRecovery(ctx, divergence.Error()) == nil && divergence.IsRollback && r.HasLossConsent() {
+	if r.RequestRecovery(ctx, divergence.Error()) == nil && divergence.IsRollback && r.HasLossConsent() && r.rebuildBackoff.hasElapsed() {
 		_, _ = r.rebuildSite(ctx, true)
 	}
 }

@@ -24,15 +24,22 @@ func (r *Replicator) getPreviousPeers() (peers []*pb.PeerStatus, age time.Durati
 	return nil, 0
 }
 
-// pollLeader keeps the leader's view of the other sites, for the case that this voter succeeds it.
+// pollLeader keeps the leader's view of the other sites, and its consent to lose records, for the case that this voter succeeds it.
 func (r *Replicator) pollLeader(ctx context.Context) {
 	if !r.options.Group.GetStatus().Voter {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, leaderPollInterval)
 	defer cancel()
-	if status, err := r.GetLeaderStatus(ctx); err == nil && len(status.GetPeers()) > 0 {
+	status, err := r.GetLeaderStatus(ctx)
+	if err != nil {
+		return
+	}
+	if len(status.GetPeers()) > 0 {
 		r.leaderStatus.Store(&polledStatus{status.GetPeers(), time.Now()})
+	}
+	if status.GetHasLossConsent() && !r.HasLossConsent() {
+		r.consent.grant()()
 	}
 }
 

@@ -62,6 +62,7 @@ type Replicator struct {
 
 	archive         *archive.Archive
 	rebuildRequests chan rebuildCallback
+	rebuildBackoff  rebuildBackoff
 }
 
 // New returns a Replicator that does nothing until Run.

@@ -29,6 +29,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -85,6 +86,19 @@ func (k *Keeper) GetStatus() *pb.StampStatus { return k.status.Load() }
 // CheckServing fails while this node must not answer from its namespace.
 func (k *Keeper) CheckServing() error {
 	if refusal := k.GetStatus().GetServingRefusal(); refusal != "" {
+		return core.Errorf(core.KindUnavailable, "%s", refusal)
+	}
+	return nil
+}
+
+// CheckConfirmed fails unless the namespace is confirmed, and at least half of the stores accept it.
+func (k *Keeper) CheckConfirmed() error {
+	status := k.GetStatus()
+	refusal := cmp.Or(status.GetServingRefusal(), status.GetDeletionRefusal())
+	if stores := volumeclient.ListStores(k.options.Endpoint.Config(), k.site, k.options.GetSiteState().GetNodeStates()); 2*len(status.GetStoreRefusals()) > len(stores) {
+		refusal = cmp.Or(refusal, status.GetStoreRefusals()[0])
+	}
+	if refusal != "" {
 		return core.Errorf(core.KindUnavailable, "%s", refusal)
 	}
 	return nil

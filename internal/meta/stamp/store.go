@@ -129,6 +129,12 @@ func (t *term) evaluateStore(ctx context.Context, s *store) (next *pb.StoreStamp
 		}
 		isRecovering = recoveryErr != nil
 		result, err = t.compareStamp(view, s.describe(), s.stamp)
+		if err == nil && result.relation == namespace.StampUnrecognized && s.name != config.BucketName && t.GetStatus().GetDeletionRefusal() == "" {
+			var isBackup bool
+			if isBackup, err = view.IsVolumeBackup(s.stamp); isBackup {
+				result = comparison{relation: namespace.StampCovered, isUsed: true}
+			}
+		}
 		if err != nil || result.relation != namespace.StampCovered || isRecovering {
 			return err
 		}

@@ -33,3 +33,12 @@ func (s *Status) addOfflineProblems(site config.Site, leader *pb.MetaStatus) *Of
 	}
 	return offline
 }
+
+func (s *Status) addStampBackupProblems(site config.Site, probes Probes) {
+	for _, probe := range probes {
+		if problem := probe.Volume.GetStampBackupError(); problem != "" && probe.Node.Site == site.ID {
+			s.addProblemf("volume %s cannot write its state directory, so a start without the data disks would give up the saves that only site %s has: %s",
+				probe.Node.Name, site.Name, problem)
+		}
+	}
+}

@@ -159,6 +159,7 @@ func (s *Status) addSite(site config.Site, probes Probes, placement *pb.SitePlac
 	}
 	s.addSiteProblems(summary, leader.Meta)
 	summary.Offline = s.addOfflineProblems(site, leader.Meta)
+	s.addStampBackupProblems(site, probes)
 	s.addBucketProblems(site, leader.Meta, probes)
 	firstNodeIndex := len(s.Nodes)
 	for _, probe := range probes {

@@ -21,5 +21,10 @@ func (s *Store) RaiseClusterVersion(version core.ClusterVersion) error {
 	return err
 }
 
+// HasClusterVersion reports whether the store has run in a cluster of version, which must be above 2, or later.
+func (s *Store) HasClusterVersion(version core.ClusterVersion) bool {
+	return s.version.Load() >= version
+}
+
 // AcceptsFragments reports whether the builds that know only whole copies refuse the store.
-func (s *Store) AcceptsFragments() bool { return s.version.Load() >= core.ClusterVersion3 }
+func (s *Store) AcceptsFragments() bool { return s.HasClusterVersion(core.ClusterVersion3) }

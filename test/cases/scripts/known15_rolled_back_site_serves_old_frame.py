@@ -11,12 +11,14 @@ def check_rolled_back_site():
         cluster.run_dev("pause", "van")
         for name in names:
             copy_directory(cluster.get_data_directory(name), f"{cluster.work_directory}/backup-{name}")
+            copy_directory(f"{cluster.directory}/state/{name}", f"{cluster.work_directory}/state-{name}")
         cluster.run_dev("resume", "van")
         write_frames(shot, 1)
         cluster.run_dev("kill", "van")
         cluster.run_dev("partition", "van")
         for name in names:
             copy_directory(f"{cluster.work_directory}/backup-{name}", cluster.get_data_directory(name))
+            copy_directory(f"{cluster.work_directory}/state-{name}", f"{cluster.directory}/state/{name}")
         start_nodes(cluster, names, *(["--restored"] if IS_CONTROL else []))
         if not wait_until(lambda: get_node_states(cluster)["van-meta-1"] == "ready", 15, 1):
             return "van does not serve"
