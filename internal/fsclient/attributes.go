@@ -23,7 +23,9 @@ func (c *Client) SetAttributes(ctx context.Context, id core.InodeID, change *pb.
 func (f *File) SetAttributes(ctx context.Context, change *pb.AttributeChange) error {
 	others := slices.DeleteFunc(slices.Clone(f.client.drafts.findByInode(f.GetEntry().ID())), func(other *File) bool { return other == f })
 	_, err := f.client.setAttributes(ctx, append(others, f), func() core.InodeID { return f.GetEntry().ID() }, change)
-	if err != nil {
+	if core.IsNotFound(err) && f.state.Load().isNamed {
+		return f.observeExpiry(change)
+	} else if err != nil {
 		return err
 	}
 	return f.setSuccessorAttributes(ctx, change)
@@ -91,8 +93,8 @@ func (f *File) foldAttributes(ctx context.Context, change *pb.AttributeChange) (
 			return false, err
 		}
 	}
-	isPrivate := f.base == nil || f.options.Hidden                  // No other caller knows the draft.
-	hasNoInode := f.inode.GetLinkCount() == 0 && f.options.Write || // At its owner.
+	isPrivate := f.base == nil || f.options.Hidden                                                   // No other caller knows the draft.
+	hasNoInode := f.inode.GetLinkCount() == 0 && f.options.Write && (f.isUnlinked || f.isDirty()) || // At its owner.
 		f.base == nil && f.truncation.isTruncated() && f.truncation.successor.Load().GetId() != f.inode.GetId()
 	if !hasNoInode && (!f.isDirty() || !isPrivate && !hasOnlyTimes(change) && !f.testsPendingXattr(change)) {
 		return false, nil

@@ -18,6 +18,17 @@ func (f *File) observeAttributes(inode *pb.Inode) {
 	}
 }
 
+// observeExpiry records that the inode no longer exists at its owner. change, which may be nil, therefore applies only to f.
+func (f *File) observeExpiry(change *pb.AttributeChange) error {
+	inode := copyAttributesWithVersionID(f.GetEntry().Inode)
+	inode.LinkCount, inode.ChangeTime = 0, max(inode.GetChangeTime(), f.state.Load().committedChangeTime)+1
+	if err := core.ApplyAttributes(inode, change); err != nil {
+		return err
+	}
+	f.observeAttributes(inode)
+	return nil
+}
+
 func copyAttributesWithVersionID(inode *pb.Inode) *pb.Inode {
 	copied := copyAttributes(inode)
 	copied.Version = &pb.Version{Id: inode.GetVersion().GetId()}

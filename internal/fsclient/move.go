@@ -42,7 +42,9 @@ func (f *File) applyMoveRule(ctx, saveContext context.Context, lock *pb.Lock, be
 			return false, nil
 		}
 		current, err := f.client.queryEntry(ctx, f.link, setChunkListing(metaclient.NewInodeQuery(core.InodeID(f.inode.GetId())), false))
-		if err != nil {
+		if core.IsNotFound(err) && (rule == moveAfterCommit || rule == moveWithChanges) { // No other version is left.
+			return false, f.observeExpiry(nil)
+		} else if err != nil {
 			return false, err
 		}
 		f.observeAttributes(current.Inode)

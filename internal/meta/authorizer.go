@@ -100,7 +100,8 @@ func (a authorizer) checkMutation(mutation *pb.Mutation, operation operationInfo
 			return err
 		}
 	}
-	if err := a.checkInodes(operation.inodes...); err != nil {
+	// An expired inode has no path, but may still be open and locked.
+	if err := a.checkInodes(operation.inodes...); err != nil && (mutation.GetSetLock() == nil || !core.IsNotFound(err)) {
 		return err
 	}
 	return a.checkRestoredVersion(mutation)

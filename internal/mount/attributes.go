@@ -199,7 +199,7 @@ func (fs *fileSystem) changeAttributes(thread uint32, n *node, makeChange func(*
 
 func (fs *fileSystem) applyAttributeChange(ctx context.Context, n *node, makeChange func(*pb.Inode) (*pb.AttributeChange, error)) error {
 	fs.mutex.Lock()
-	inode, draft := n.getAttributes(), n.getDraft()
+	inode, draft, isOpen := n.getAttributes(), n.getDraft(), n.open != nil
 	fs.mutex.Unlock()
 	change, err := makeChange(inode)
 	if err != nil || proto.Size(change) == 0 {
@@ -209,6 +209,10 @@ func (fs *fileSystem) applyAttributeChange(ctx context.Context, n *node, makeCha
 		return draft.file.SetAttributes(ctx, change)
 	}
 	entry, err := fs.client.SetAttributes(ctx, core.InodeID(inode.GetId()), change)
+	if core.IsNotFound(err) && isOpen { // The inode has expired.
+		entry = &fsclient.Entry{Inode: proto.CloneOf(inode)}
+		entry.Inode.LinkCount, err = 0, core.ApplyAttributes(entry.Inode, change)
+	}
 	if err == nil {
 		fs.runLocked(func() { n.setAttributes(entry.Inode) })
 	}

@@ -81,7 +81,8 @@ func (v *View) checkPair(key, value []byte) error {
 	case tableHardLink, tableBorrowed, tableUnprotected:
 		return checkInvariant(v.findInode(getKeyNumber(key, 0)) != nil, "an indexed inode exists")
 	case tableReservation, tableLock:
-		return checkInvariant(v.findInode(getKeyNumber(key, 0)) != nil && v.hasKey(makeLeaseIndexKey(getTrailingNumber(key), key)),
+		id := getKeyNumber(key, 0)
+		return checkInvariant((id&expiredLockBit != 0 || v.findInode(id) != nil) && v.hasKey(makeLeaseIndexKey(getTrailingNumber(key), key)),
 			"a lock or reservation has an inode and is indexed by its lease")
 	case tableLeaseNonce:
 		return checkInvariant(v.hasKey(makeLeaseIndexKey(getTrailingNumber(value), key)), "a nonce is indexed by its lease")

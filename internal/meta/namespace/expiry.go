@@ -187,9 +187,7 @@ func (t *transaction) expireInode(node *inode) {
 	for _, expired := range t.listCurrentExtents(node) {
 		t.expireExtent(node, expired)
 	}
-	for key := range t.scanPrefix(tableLock.makeKey(node.id)) {
-		t.deleteLeasedKey(getKeyNumber(key, 1), key)
-	}
+	t.expireLocks(node.id)
 	t.setDeletionKeys(node, false)
 	t.setOwner(node, nil)
 	t.removeInode(node)

@@ -17,12 +17,12 @@ func (p *planner) planSetLock(request *pb.SetLock) error {
 	if err != nil {
 		return err
 	}
-	node, err := p.requireInode(request.Inode)
+	id, err := p.requireLockOwner(request.Inode)
 	if err != nil {
 		return err
 	}
 	var leaseLocks []*pb.Lock
-	for _, value := range p.scanPrefix(tableLock.makeKey(node.id)) {
+	for _, value := range p.scanPrefix(tableLock.makeKey(id)) {
 		for _, held := range decodeMessage[pb.LockEffect](p.View, value).Locks {
 			if isConflicting(held, lock) {
 				p.outcome.ConflictingLock = held
@@ -38,10 +38,10 @@ func (p *planner) planSetLock(request *pb.SetLock) error {
 	}
 	effect := &pb.LockEffect{Lease: lock.Lease, Locks: mergeLock(leaseLocks, lock)}
 	if len(effect.Locks) > maxLockCount {
-		return core.Errorf(core.KindNoSpace, "lease %d has reached the limit of %d locks on inode %d", lock.Lease, maxLockCount, node.id)
+		return core.Errorf(core.KindNoSpace, "lease %d has reached the limit of %d locks on inode %d", lock.Lease, maxLockCount, request.Inode)
 	}
 	p.outcome.RevocableLock = lock.Revocable
-	p.addEffect(&pb.Effect{Inode: node.id, Change: &pb.Effect_SetLocks{SetLocks: effect}})
+	p.addEffect(&pb.Effect{Inode: id, Change: &pb.Effect_SetLocks{SetLocks: effect}})
 	return nil
 }
 

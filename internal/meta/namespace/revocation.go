@@ -33,7 +33,7 @@ func (v *View) ListBlockers(mutation *pb.Mutation, site core.SiteID, now int64) 
 			blockers = append(blockers, Blocker{core.LeaseID(getTrailingNumber(key)), v.hasClusterVersion(core.ClusterVersion4)})
 		}
 	} else if requested, err := p.normalizeLock(mutation.GetSetLock().GetLock()); err == nil && p.outcome.ConflictingLock != nil {
-		for _, value := range v.scanPrefix(tableLock.makeKey(mutation.GetSetLock().GetInode())) {
+		for _, value := range v.scanPrefix(tableLock.makeKey(v.getLockID(mutation.GetSetLock().GetInode()))) {
 			for _, held := range decodeMessage[pb.LockEffect](v, value).Locks {
 				if isConflicting(held, requested) {
 					blockers = append(blockers, Blocker{core.LeaseID(held.Lease), held.Revocable})
@@ -85,7 +85,7 @@ func (p *planner) planLeaseRelease(lease uint64) {
 			name := getKeySuffix(key[:len(key)-numberSize-1], 1)
 			effect := &pb.ReservationEffect{Link: &pb.Link{Parent: id, Name: name}, Lease: lease}
 			p.addEffect(&pb.Effect{Change: &pb.Effect_SetReservation{SetReservation: effect}})
-		case table(key[0]) == tableLock && p.isOwned(p.loadInode(id)):
+		case table(key[0]) == tableLock && p.getLockObject(id).Owner == p.site:
 			if effect := readMessage[pb.LockEffect](p.View, key); slices.ContainsFunc(effect.GetLocks(), (*pb.Lock).GetRevocable) {
 				effect.Locks = slices.DeleteFunc(effect.Locks, (*pb.Lock).GetRevocable)
 				p.addEffect(&pb.Effect{Inode: id, Change: &pb.Effect_SetLocks{SetLocks: effect}})
