@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"io/fs"
 
@@ -39,13 +40,16 @@ func getCopyLink(entry *fsclient.Entry) fsclient.Link {
 // RemoveAll durably removes name and everything below it, in parallel. A missing name is not an error.
 func (c *Client) RemoveAll(ctx context.Context, name string) (err error) {
 	defer wrapPathError(&err, "remove", name)
+	walk, err := c.inodes.Meta().WalkPath(ctx, name, false)
+	if err != nil {
+		return err
+	}
+	flushRemoval := func(parent core.InodeID) error {
+		return cmp.Or(c.inodes.SyncDirectory(ctx, parent), c.inodes.FlushGlobalSubtrees(ctx, walk.Last.Path))
+	}
 	entry, err := c.inodes.Resolve(ctx, name, false)
 	if core.IsNotFound(err) { // An earlier call may have removed it at this site only.
-		walk, err := c.inodes.Meta().WalkPath(ctx, name, false)
-		if err != nil {
-			return err
-		}
-		return c.inodes.SyncDirectory(ctx, walk.Last.Parent)
+		return flushRemoval(walk.Last.Parent)
 	} else if err != nil {
 		return err
 	}
@@ -57,5 +61,5 @@ func (c *Client) RemoveAll(ctx context.Context, name string) (err error) {
 	if err := c.inodes.Remove(ctx, entry.Link, core.IsDirectory(entry.Inode)); err != nil {
 		return err
 	}
-	return c.inodes.SyncDirectory(ctx, entry.Link.Parent)
+	return flushRemoval(entry.Link.Parent)
 }

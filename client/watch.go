@@ -6,6 +6,7 @@ import (
 	"path"
 
 	"github.com/tallowmere/shotfs/internal/tools/changefeed"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // Event is one change of the namespace, or a checkpoint.
@@ -22,7 +23,7 @@ const (
 	EventCheckpoint = changefeed.Checkpoint // Only Cursor is set.
 )
 
-// ErrCursorExpired means that the changes after a cursor are no longer retained.
+// ErrCursorExpired means that the changes after a cursor are no longer retained, or that a symbolic link has redirected the path.
 // Start a watch without a cursor, and then rescan the tree.
 var ErrCursorExpired = changefeed.ErrCursorExpired
 
@@ -39,6 +40,7 @@ type WatchOptions struct {
 // checkpoint, and so is any later progress that has no matching change: store
 // every cursor. The sequence ends with an error, at the latest when ctx ends.
 // Symbolic links in name are resolved at the start, and the paths of events have none.
+// When one of them changes, or an element of name becomes one, the error is ErrCursorExpired.
 func (c *Client) Watch(ctx context.Context, name string, options WatchOptions) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		walk, err := c.inodes.Meta().WalkPath(ctx, name, true)
@@ -47,6 +49,9 @@ func (c *Client) Watch(ctx context.Context, name string, options WatchOptions) i
 			return
 		}
 		request := changefeed.Request{Path: path.Join(walk.Last.Path, walk.Remainder), Match: options.Match, Cursor: options.Cursor}
+		for _, symlink := range walk.Symlinks {
+			request.Symlinks = append(request.Symlinks, &pb.FollowedSymlink{Path: []byte(symlink.Path), Inode: symlink.Inode.GetId()})
+		}
 		changefeed.Follow(ctx, c.inodes.Meta(), request)(yield)
 	}
 }

@@ -108,7 +108,11 @@ func checkCallerAccess(ctx context.Context, namespacePath string, access uint32)
 		return core.Errorf(core.KindPermission, "%s is outside the mount", namespacePath)
 	}
 	if namespacePath != mounted.Subtree {
-		if err := checkCallerAccess(ctx, path.Dir(namespacePath), unix.X_OK); err != nil {
+		parentAccess := uint32(unix.X_OK)
+		if core.IsWithin(path.Dir(namespacePath), mounted.Path) { // The user has not named the directories below the command's path.
+			parentAccess |= access & unix.R_OK
+		}
+		if err := checkCallerAccess(ctx, path.Dir(namespacePath), parentAccess); err != nil {
 			return err
 		}
 	}
@@ -139,6 +143,9 @@ func wasHiddenFromCaller(ctx context.Context, namespacePath string, event *chang
 		return false, nil
 	}
 	isHidden, err := isAncestorHidden(ctx, mounted, path.Dir(namespacePath))
+	if isHidden && err == nil && (event.Type == changefeed.Removed || namespacePath != event.Path) {
+		isHidden, err = isRemainingAncestorHidden(ctx, mounted, path.Dir(namespacePath), event.Time.UnixNano())
+	}
 	if isHidden || mounted.Caller.UID == 0 {
 		return isHidden, err
 	}

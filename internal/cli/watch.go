@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
@@ -53,7 +55,12 @@ func runWatch(command *cobra.Command, localPath string, request changefeed.Reque
 // followLocalPath passes the changes under a path inside a mount to handle, until ctx ends or handle fails.
 func followLocalPath(ctx context.Context, localPath string, request changefeed.Request, handle func(changefeed.Event) error) error {
 	if mounted := getMountedCommand(ctx); mounted != nil {
-		request.Path, request.WithAccessChanges = mounted.Path, mounted.Caller.UID != 0
+		request.Path, request.Symlinks, request.WithAccessChanges = mounted.Path, mounted.Symlinks, mounted.Caller.UID != 0
+		for _, symlink := range mounted.Symlinks {
+			if err := checkCallerAccess(ctx, path.Dir(string(symlink.GetPath())), unix.X_OK); err != nil {
+				return err
+			}
+		}
 		expander := &accessExpander{mounted: mounted, match: request.Match, handle: handle}
 		return followChanges(ctx, mounted.Client.Meta(), request, func(event changefeed.Event) error { return expander.handleEvent(ctx, event) })
 	}
@@ -64,7 +71,7 @@ func followLocalPath(ctx context.Context, localPath string, request changefeed.R
 	defer endpoint.Close()
 	meta := metaclient.New(endpoint, located.Site, metaclient.Options{})
 	defer meta.Close()
-	request.Path = located.NamespacePath
+	request.Path, request.Symlinks = located.NamespacePath, located.Symlinks
 	return followChanges(ctx, meta, request, handle)
 }
 

@@ -6,10 +6,12 @@ package cli
 import (
 	"cmp"
 	"context"
+	"math"
 	"path"
 	"strings"
 
 	"github.com/bmatcuk/doublestar/v4"
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/mount"
@@ -65,8 +67,8 @@ func (e *accessExpander) expandAccessChange(ctx context.Context, event *changefe
 // Permissions that are no longer retained count as a denial, which can only repeat events.
 func (e *accessExpander) isAccessGranted(ctx context.Context, event *changefeed.Event) (bool, error) {
 	reader, directory := restore.Reader{Meta: e.mounted.Client.Meta(), Caller: e.mounted.Caller}, &pb.Inode{Id: changefeed.GetInode(event)}
-	commitTime := event.Time.UnixNano()
-	answers, _, err := reader.Meta.Query(ctx, reader.NewAccessQuery(directory, commitTime-1, listAccess), reader.NewAccessQuery(directory, commitTime, listAccess),
+	commitTime, access := event.Time.UnixNano(), getWatchAccess(e.mounted, event.Path)
+	answers, _, err := reader.Meta.Query(ctx, reader.NewAccessQuery(directory, commitTime-1, access), reader.NewAccessQuery(directory, commitTime, access),
 		metaclient.NewPastInodeQuery(core.InodeID(directory.GetId()), commitTime-1))
 	if err != nil {
 		return false, err
@@ -102,4 +104,33 @@ func (e *accessExpander) reportTree(ctx context.Context, event changefeed.Event,
 		return nil
 	}
 	return e.handle(event)
+}
+
+// isRemainingAncestorHidden is isAncestorHidden without the directories that have taken their paths after commitTime.
+func isRemainingAncestorHidden(ctx context.Context, mounted *mount.Command, directoryPath string, commitTime int64) (bool, error) {
+	meta, parent, parentPath := mounted.Client.Meta(), uint64(core.RootInode), "/"
+	if meta.GetClusterVersion() < core.ClusterVersion4 {
+		return true, nil // Nothing else checks the earlier directories.
+	}
+	for _, name := range core.SplitPath(directoryPath) {
+		query := &pb.NameHistoryQuery{Directory: parent, Name: []byte(name), SinceTime: math.MaxInt64}
+		answer, err := meta.QueryOne(ctx, &pb.Query{Query: &pb.Query_NameHistory{NameHistory: query}})
+		intervals := answer.GetNameHistory().GetIntervals()
+		if err != nil {
+			return classifyAccessError(err)
+		}
+		if len(intervals) == 0 || intervals[0].GetStartTime() > commitTime {
+			return classifyAccessError(checkCallerAccess(ctx, parentPath, getWatchAccess(mounted, parentPath)))
+		}
+		parent, parentPath = intervals[0].GetInodeId(), path.Join(parentPath, name)
+	}
+	return true, nil
+}
+
+// getWatchAccess returns the access that a watch needs to a directory. Above the watched path, searching suffices.
+func getWatchAccess(mounted *mount.Command, directoryPath string) uint32 {
+	if core.IsWithin(directoryPath, mounted.Path) {
+		return listAccess
+	}
+	return unix.X_OK
 }

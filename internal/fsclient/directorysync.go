@@ -3,9 +3,11 @@ package fsclient
 import (
 	"cmp"
 	"context"
+	"path"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/policy"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -67,6 +69,19 @@ func (c *Client) SyncDirectory(ctx context.Context, id core.InodeID) error {
 		c.unsynced.removeDirectoryChanges(id, changes)
 	}
 	return err
+}
+
+// FlushGlobalSubtrees completes the SyncDirectory of a changed tree or of its parent, which
+// waits for no second site under `durability: site`, although a part of the tree may need one.
+func (c *Client) FlushGlobalSubtrees(ctx context.Context, treePath string) error {
+	rules, err := c.getPolicy()
+	isSiteDurable := func(path string) bool {
+		return rules.Evaluate(path, policy.Attributes{IsDirectory: true}, 0).SiteDurability
+	}
+	if err != nil || (!isSiteDurable(treePath) && !isSiteDurable(path.Dir(treePath))) || rules.HasSiteDurabilityWithin(treePath) {
+		return err
+	}
+	return c.submitFlush(ctx, &pb.Flush{})
 }
 
 func (c *Client) submitFlush(ctx context.Context, flush *pb.Flush) error {

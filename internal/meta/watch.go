@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bmatcuk/doublestar/v4"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/namespace"
@@ -30,6 +31,7 @@ type watcher struct {
 	send      func(*pb.WatchResponse) error
 	filter    watchFilter
 	subtree   string
+	symlinks  []*pb.FollowedSymlink
 
 	reportsAccessChanges bool
 	// position covers the records whose events are all sent or in events.
@@ -77,11 +79,14 @@ func (s *server) Watch(request *pb.WatchRequest, stream pb.Meta_WatchServer) err
 }
 
 func newWatcher(request *pb.WatchRequest, identity transport.Identity) (w *watcher, err error) {
-	w = &watcher{filter: watchFilter{root: path.Clean(string(request.GetPath()))}, subtree: identity.Subtree}
+	w = &watcher{filter: watchFilter{root: path.Clean(string(request.GetPath()))}, subtree: identity.Subtree, symlinks: request.GetSymlinks()}
 	switch access := (authorizer{identity: identity}); {
 	case !path.IsAbs(w.filter.root):
 		err = core.Errorf(core.KindInvalid, "watch path %.80q is not absolute", request.GetPath())
-	case !access.isInSubtree(w.filter.root):
+	case len(w.symlinks) > core.MaxSymlinkCount:
+		err = core.Errorf(core.KindLoop, "the watch path has %d symbolic links, the limit is %d", len(w.symlinks), core.MaxSymlinkCount)
+	case !access.isInSubtree(w.filter.root),
+		slices.ContainsFunc(w.symlinks, func(symlink *pb.FollowedSymlink) bool { return !access.isInSubtree(string(symlink.GetPath())) }):
 		err = access.newSubtreeError()
 	case request.GetCursor() != "":
 		w.position, err = parseWatchPosition(request.GetCursor())
@@ -118,6 +123,9 @@ func (w *watcher) readBatch(view *namespace.View) (batch []recordEvents, err err
 			return nil, err
 		}
 		w.position.vector = append(core.Vector{}, w.names.vector...)
+		if err := w.verifySymlinks(view); err != nil {
+			return nil, err
+		}
 	}
 	if err = w.position.verifyRecords(view); err == nil && len(w.records) == 0 {
 		w.records, err = view.GetRecordsAfter(w.position.vector, watchBatchSize, 0)
@@ -150,11 +158,11 @@ func (w *watcher) readBatch(view *namespace.View) (batch []recordEvents, err err
 // events the cursor before it. Resuming inside a record repeats events and skips none.
 func (w *watcher) emitBatch(ctx context.Context, batch []recordEvents) error {
 	for _, item := range batch {
+		if err := w.checkRedirection(item.events); err != nil {
+			return cmp.Or(w.flushEvents(), err)
+		}
 		var lastEvent *pb.WatchEvent
 		emit := func(event *pb.WatchEvent) (err error) {
-			if ctx.Err() != nil || !w.filter.filterEvent(event) {
-				return cmp.Or(ctx.Err(), w.sendHeartbeat())
-			}
 			if len(w.events) >= core.MaxQueryCount {
 				err = w.flushEvents()
 			}
@@ -162,10 +170,8 @@ func (w *watcher) emitBatch(ctx context.Context, batch []recordEvents) error {
 			w.events = append(w.events, event)
 			return err
 		}
-		for _, event := range item.events {
-			if err := w.expandEvent(event, emit); err != nil {
-				return err
-			}
+		if err := w.selectEvents(ctx, item.events, emit); err != nil {
+			return err
 		}
 		w.position.addRecord(item.record)
 		if lastEvent != nil {
@@ -173,6 +179,37 @@ func (w *watcher) emitBatch(ctx context.Context, batch []recordEvents) error {
 		}
 	}
 	return nil
+}
+
+// selectEvents emits what the watcher gets of the events of one record.
+// An exchange vacates the paths that it fills, so its removals precede its other events.
+func (w *watcher) selectEvents(ctx context.Context, events []*pb.WatchEvent, emit func(*pb.WatchEvent) error) error {
+	emitSelected := func(isSelected func(*pb.WatchEvent) bool) (err error) {
+		for index := 0; index < len(events) && err == nil; index++ {
+			err = w.expandEvent(proto.CloneOf(events[index]), func(event *pb.WatchEvent) error {
+				if ctx.Err() != nil || !w.filter.filterEvent(event) || !isSelected(event) {
+					return cmp.Or(ctx.Err(), w.sendHeartbeat())
+				}
+				return emit(event)
+			})
+		}
+		return err
+	}
+	if !isExchange(events) {
+		return emitSelected(func(*pb.WatchEvent) bool { return true })
+	}
+	emitPhase := func(isRemoval bool, convertRename func(*pb.WatchEvent)) error {
+		return emitSelected(func(event *pb.WatchEvent) bool {
+			if w.reportsAccessChanges && event.GetType() == pb.WatchEventType_WATCH_EVENT_TYPE_RENAMED { // This client may hide either path.
+				convertRename(event)
+			}
+			return isRemoval == (event.GetType() == pb.WatchEventType_WATCH_EVENT_TYPE_REMOVED)
+		})
+	}
+	if err := emitPhase(true, convertToRemoval); err != nil {
+		return err
+	}
+	return emitPhase(false, convertToSave)
 }
 
 // expandEvent emits event. If it renames a directory and the watch has a pattern, it also

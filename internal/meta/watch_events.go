@@ -186,14 +186,29 @@ func (f watchFilter) filterEvent(event *pb.WatchEvent) bool {
 		return eventPath != "" && (core.IsWithin(eventPath, f.root) || core.IsWithin(f.root, eventPath))
 	case f.matchesPath(eventPath):
 		if event.GetType() == pb.WatchEventType_WATCH_EVENT_TYPE_RENAMED && !core.IsWithin(string(event.GetPreviousPath()), f.root) {
-			event.Type, event.PreviousPath = pb.WatchEventType_WATCH_EVENT_TYPE_SAVED, nil
+			convertToSave(event)
 		}
 		return true
 	case f.matchesPath(string(event.GetPreviousPath())):
-		event.Type, event.Path, event.PreviousPath = pb.WatchEventType_WATCH_EVENT_TYPE_REMOVED, event.GetPreviousPath(), nil
-		event.Directory = event.GetPreviousDirectory()
+		convertToRemoval(event)
 		return true
 	default:
 		return false
 	}
+}
+
+func convertToSave(rename *pb.WatchEvent) {
+	rename.Type, rename.PreviousPath = pb.WatchEventType_WATCH_EVENT_TYPE_SAVED, nil
+}
+
+func convertToRemoval(rename *pb.WatchEvent) {
+	rename.Type, rename.Path, rename.PreviousPath = pb.WatchEventType_WATCH_EVENT_TYPE_REMOVED, rename.GetPreviousPath(), nil
+	rename.Directory = rename.GetPreviousDirectory()
+}
+
+// isExchange reports whether the events of a record have two renames.
+func isExchange(events []*pb.WatchEvent) bool {
+	isRename := func(event *pb.WatchEvent) bool { return event.GetType() == pb.WatchEventType_WATCH_EVENT_TYPE_RENAMED }
+	index := slices.IndexFunc(events, isRename)
+	return index >= 0 && slices.ContainsFunc(events[index+1:], isRename)
 }

@@ -20,12 +20,13 @@ const (
 )
 
 // Command is a request to run a shotfs command for a user who has no certificate.
-// Whoever runs it must check the permissions of Caller: Path and Arguments are untrusted.
+// Whoever runs it must check the permissions of Caller: Path, Symlinks and Arguments are untrusted.
 type Command struct {
 	Client         *fsclient.Client
 	Caller         core.Credentials
 	Subtree        string // The namespace path of the mount's root.
 	Path           string // In the namespace.
+	Symlinks       []*pb.FollowedSymlink
 	Arguments      []string
 	WriteRefusal   error // Unless nil, why the command may change nothing.
 	Stdout, Stderr io.Writer
@@ -93,7 +94,7 @@ func (fs *fileSystem) startCommand(ctx context.Context, caller fuse.Caller, hand
 	}
 	directory := handle.getControlNode()
 	command.OnOverwrite = func(inode core.InodeID) { fs.moveDraftsAfterCommand(directory, inode, nil) }
-	command.WriteRefusal = fs.checkCallerMount(caller, handle)
+	command.WriteRefusal, command.Symlinks = fs.checkCallerMount(caller, handle), request.GetSymlinks()
 	for _, argument := range request.GetArguments() {
 		command.Arguments = append(command.Arguments, string(argument))
 	}

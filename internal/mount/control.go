@@ -57,6 +57,11 @@ func (fs *fileSystem) executeControl(ctx context.Context, caller fuse.Caller, ha
 	case pb.MountOperation_MOUNT_OPERATION_VERIFY:
 		return fs.verifyFile(ctx, handle.getControlNode(), string(request.GetName()))
 	case pb.MountOperation_MOUNT_OPERATION_CHECK_SAVED:
+		if link := handle.getControlNode().getChildLink(string(request.GetName())); request.GetRejectsFailedSave() {
+			if err := fs.client.CheckRename(link); err != nil {
+				return err
+			}
+		}
 		return fs.checkSaved(ctx, handle.getControlNode(), string(request.GetName()))
 	case pb.MountOperation_MOUNT_OPERATION_LIST_FAILED_SAVES:
 		response.Failures = fs.listFailedSaves(caller)
@@ -88,6 +93,15 @@ func (fs *fileSystem) executeControl(ctx context.Context, caller fuse.Caller, ha
 	case pb.MountOperation_MOUNT_OPERATION_REPORT_OVERWRITE:
 		fs.moveDraftsAfterCommand(handle.getControlNode(), core.InodeID(request.GetInode()), nil)
 		return nil
+	case pb.MountOperation_MOUNT_OPERATION_REPORT_REFUSED_REMOVAL:
+		fs.recordFailure(fs.findTasks(caller.Pid), "removal", handle.getControlNode(), string(request.GetName()), newDenialError(caller))
+		return nil
+	case pb.MountOperation_MOUNT_OPERATION_FLUSH_TREE:
+		treePath, err := fs.client.GetPath(ctx, handle.getControlNode().getChildLink(string(request.GetName())))
+		if err != nil {
+			return err
+		}
+		return fs.client.FlushGlobalSubtrees(ctx, treePath)
 	case pb.MountOperation_MOUNT_OPERATION_GET_TOKEN:
 		response.DirectoryToken = newDirectoryToken(handle.getControlNode().inode)
 		return nil

@@ -1,4 +1,4 @@
-// The kernel checks permissions, so the mount gets no request for an open that fails with EACCES. It does get the
+// The kernel checks permissions, so the mount gets no request for an open that fails with EACCES or EROFS. It does get the
 // lookup of the file, and a GETATTR of a directory before the kernel refuses it. For a task, this file repeats the check there.
 
 package mount
@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -61,17 +62,20 @@ type deniedOpen struct {
 // recordDenial records an open with flags if caller lacks access to inode.
 func (fs *fileSystem) recordDenial(caller fuse.Caller, flags uint64, inode *pb.Inode, access uint32, n *node, name string) {
 	if !fs.getCredentials(caller).HasAccess(inode, access) {
-		fs.addDenial(caller, "open", flags, n, name)
+		fs.addDenial(caller, "open", flags, n, name, newDenialError(caller))
 	}
 }
 
+func newDenialError(caller fuse.Caller) error {
+	return core.Errorf(core.KindPermission, "permission denied for uid %d", caller.Uid)
+}
+
 // addDenial records a refused operation, which a later open with flags can make up for.
-func (fs *fileSystem) addDenial(caller fuse.Caller, operation string, flags uint64, n *node, name string) {
+func (fs *fileSystem) addDenial(caller fuse.Caller, operation string, flags uint64, n *node, name string, err error) {
 	tasks := fs.findTasks(caller.Pid)
 	if len(tasks) == 0 {
 		return
 	}
-	err := core.Errorf(core.KindPermission, "permission denied for uid %d", caller.Uid)
 	fs.recordFailure(nil, operation, n, name, err)
 	denial := deniedOpen{process: proc.GetProcessID(caller.Pid), requiredAccess: accessByOpenMode[flags&unix.O_ACCMODE]}
 	if flags&(unix.O_ACCMODE|unix.O_TRUNC|unix.O_APPEND) == unix.O_RDWR {
@@ -139,6 +143,9 @@ func (fs *fileSystem) recordDeniedOpen(caller fuse.Caller, request entryRequest,
 	if status == fuse.ENOENT {
 		fs.recordDeniedCreation(caller, request)
 	}
+	if status == fuse.ENOENT || status.Ok() && request.out.Mode&unix.S_IFMT == unix.S_IFREG {
+		fs.recordReadOnlyRefusal(caller, request, status.Ok())
+	}
 	if status == fuse.ENOENT || status.Ok() && request.out.Mode&unix.S_IFMT != unix.S_IFDIR {
 		fs.recordDeniedRename(caller, request, status.Ok())
 	}
@@ -158,11 +165,52 @@ func (fs *fileSystem) recordDeniedCreation(caller fuse.Caller, request entryRequ
 	if fs.findRestrictedInode(caller, request.parent.id, unix.W_OK) == nil {
 		return
 	}
-	if call := proc.WaitForCall(caller.Pid); call.Operation != proc.NameOpen || path.Base(call.GetLastPath()) != request.name {
+	operation := getCreatingOperation(proc.WaitForCall(caller.Pid), request.name)
+	if operation == "" {
 		return
 	}
-	if parent, err := fs.client.Meta().GetInode(fs.ctx, request.parent.inode); err == nil { // The kernel too refreshes it before it refuses.
-		fs.recordDenial(caller, unix.O_WRONLY, parent, unix.W_OK, request.parent, request.name)
+	parent, err := fs.client.Meta().GetInode(fs.ctx, request.parent.inode) // The kernel too refreshes it before it refuses.
+	if err == nil && !fs.getCredentials(caller).HasAccess(parent, unix.W_OK) {
+		fs.addDenial(caller, operation, unix.O_WRONLY, request.parent, request.name, newDenialError(caller))
+	}
+}
+
+var creatingOperations = map[proc.NameOperation]string{proc.NameOpen: "open", proc.NameCreate: "creation", proc.NameLink: "link"}
+
+// getCreatingOperation returns the empty string unless call creates the free name.
+func getCreatingOperation(call proc.Call, name string) string {
+	isLastElement := slices.Index(core.SplitPath(call.GetLastPath()), name) == len(core.SplitPath(call.GetLastPath()))-1
+	isInSource := call.Paths[1] != "" && slices.Contains(core.SplitPath(call.Paths[0]), name)
+	if call.GetLastPath() == "" || !isLastElement || isInSource || name == bytecodeDirectoryName {
+		return ""
+	}
+	return creatingOperations[call.Operation]
+}
+
+// recordReadOnlyRefusal follows the lookup of a free name or a regular file, which the kernel will not change through a read-only bind mount.
+func (fs *fileSystem) recordReadOnlyRefusal(caller fuse.Caller, request entryRequest, exists bool) {
+	var filePath string
+	fs.runLocked(func() {
+		if len(fs.tasksByProcess) > 0 && request.parent.name != bytecodeDirectoryName {
+			filePath = path.Join("/", strings.TrimPrefix(request.parent.getPath(), fs.nodes[fuse.FUSE_ROOT_ID].name), request.name)
+		}
+	})
+	if filePath == "" {
+		return
+	}
+	operation, flags := "open", uint64(unix.O_WRONLY)
+	if exists {
+		var isOpening bool
+		if flags, isOpening = readFileOpenFlags(caller.Pid); !isOpening || flags&unix.O_ACCMODE == unix.O_RDONLY || flags&unix.O_EXCL != 0 {
+			return
+		}
+	}
+	call := proc.WaitForCall(caller.Pid)
+	if !exists {
+		operation = getCreatingOperation(call, request.name)
+	}
+	if operation != "" && call.IsOnReadOnlyMount(caller.Pid, fs.device, filePath) {
+		fs.addDenial(caller, operation, flags, request.parent, request.name, mountcontrol.ErrReadOnly)
 	}
 }
 
@@ -184,6 +232,6 @@ func (fs *fileSystem) recordDeniedRename(caller fuse.Caller, request entryReques
 		return
 	}
 	if parent, err := fs.client.Meta().GetInode(fs.ctx, request.parent.inode); err == nil && isDenied(fs.getCredentials(caller), parent) {
-		fs.addDenial(caller, "rename", unix.O_WRONLY, request.parent, request.name)
+		fs.addDenial(caller, "rename", unix.O_WRONLY, request.parent, request.name, newDenialError(caller))
 	}
 }

@@ -48,10 +48,11 @@ var jobNameByOperation = map[pb.MountOperation]string{
 	pb.MountOperation_MOUNT_OPERATION_START_COPY: "copy", pb.MountOperation_MOUNT_OPERATION_START_REMOVAL: "removal",
 }
 
-// containsFailure is isFailure for any of the errors that err joins.
+// containsFailure reports whether one of the errors that err joins is a failure, or a name that another file keeps from its copy.
 func containsFailure(err error) bool {
 	var joined interface{ Unwrap() []error }
-	return err != nil && (isFailure(err) || errors.As(err, &joined) && slices.ContainsFunc(joined.Unwrap(), containsFailure))
+	isNameTaken := slices.Contains([]syscall.Errno{syscall.EEXIST, syscall.EISDIR, syscall.ENOTDIR}, core.ConvertToErrno(err))
+	return err != nil && (isFailure(err) || isNameTaken || errors.As(err, &joined) && slices.ContainsFunc(joined.Unwrap(), containsFailure))
 }
 
 type treeJob struct {

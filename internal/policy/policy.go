@@ -240,6 +240,18 @@ func (r *Rule) applyTo(objective *Objective) {
 	r.keepInline.assignTo(&objective.KeepInline)
 }
 
+// HasSiteDurabilityWithin reports whether the absolute path subtree has `durability: site`, and no later rule can revoke that below it.
+func (p *Policy) HasSiteDurabilityWithin(subtree string) bool {
+	rules := p.Rules()
+	for index, rule := range slices.Backward(rules) {
+		if rule.HasDurability() && !rule.siteDurability.value && rule.CanMatchWithin(subtree) {
+			rules = rules[index+1:]
+			break
+		}
+	}
+	return p.SelectRules(func(rule *Rule) bool { return rule.HasDurability() && slices.Contains(rules, rule) }).Evaluate(subtree, Attributes{IsDirectory: true}, 0).SiteDurability
+}
+
 // SelectRules returns a policy of the rules for which isSelected is true.
 func (p *Policy) SelectRules(isSelected func(*Rule) bool) *Policy {
 	return compileRules(slices.DeleteFunc(slices.Clone(p.Rules()), func(rule *Rule) bool { return !isSelected(rule) }))

@@ -1,8 +1,12 @@
-# `exec` misses EROFS, a denied mkdir and some refusals of `rm` and `cp` (open)
+# `exec` missed EROFS, a denied mkdir and some refusals of `rm` and `cp`
 
-- **Found by** models: the fixer of [denied opens](exec_misses_permission_failures.md), and the tester of the clients.
-- **Symptom.** A task that ignores these errors passes.
-- **Cause.** The kernel refuses the first two without a request. `shotfs rm` checks its permission before it asks the mount, and the EEXIST of
-  `shotfs cp` counts as an answer, not as a failure.
-- **Fix.** None was tried. A lookup does not tell which bind mount it came through, so the mount would have to infer EROFS from an open that never arrives.
-- **Test.** `test/cases/scripts/exec_misses_other_refusals.py`, expected to fail.
+Found by models: the fixer of [denied opens](exec_misses_permission_failures.md), and the tester of the clients. A task that ignored these errors passed.
+
+- **Cause.** The kernel refuses the first two without a request. `shotfs rm` checked its permission before it asked the mount, and the EEXIST of
+  `shotfs cp` counted as an answer.
+- **Fix.** The lookup that precedes a refusal repeats the kernel's check for every call that creates a name. For a write it finds the caller's
+  mount of the file in `/proc/PID/mountinfo`. `rm` reports its refusal, and a taken name fails a copy.
+- **Cost.** While a task runs on a mount, a lookup of a file reads the caller's system call, and one for a write its mounts too. Not measured.
+- **Not covered.** A request does not name its mount. If a process has both a writable and a read-only mount of a file, and reaches the
+  second through a symbolic link, the refusal is not seen.
+- **Test.** [exec_misses_other_refusals.py](../../test/cases/scripts/exec_misses_other_refusals.py).

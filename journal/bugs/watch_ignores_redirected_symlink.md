@@ -1,7 +1,9 @@
-# A watch does not follow a redirected symbolic link (open)
+# A watch ignored a redirected symbolic link
 
-- **Found by** a model, while fixing [the Go client's watch](go_watch_ignores_symlinked_path.md).
-- **Symptom.** A watch of `latest` goes on reporting the link's first target, as inotify does, and says nothing of the new one.
-- **Cause.** The path is resolved once, and the server filters by the result.
-- **Fix.** None was tried. Ending the watch at each redirection would stop the watches that rely on the present behaviour.
-- **Test.** `test/cases/scripts/watch_ignores_redirected_symlink.py`, expected to fail.
+Found by a model, while fixing [the Go client's watch](go_watch_ignores_symlinked_path.md). A watch of `latest` went on reporting the link's first target.
+
+- **Cause.** The path is resolved once, and the server filtered by the result alone.
+- **Fix.** The request names the links that were followed. At the record that changes one, or puts a link into the resolved path, the watch ends
+  with an expired cursor, for which consumers already rescan. Following the link instead would hide what its new target already holds.
+- **Cost.** One ioctl for each symbolic link in the path of a command.
+- **Test.** [watch_ignores_redirected_symlink.py](../../test/cases/scripts/watch_ignores_redirected_symlink.py).

@@ -376,6 +376,7 @@ type Version struct {
 	CommitTime int64                  `protobuf:"varint,6,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"` // Unix nanoseconds, like every time in this package.
 	// A periodic save of a live file, which is not retained once it is superseded. Queries do not report it.
 	Intermediate  bool `protobuf:"varint,7,opt,name=intermediate,proto3" json:"intermediate,omitempty"`
+	Rewrite       bool `protobuf:"varint,8,opt,name=rewrite,proto3" json:"rewrite,omitempty"` // It has the bytes of its predecessor, and only added copies. Set by the owner, from cluster version 4.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +456,13 @@ func (x *Version) GetCommitTime() int64 {
 func (x *Version) GetIntermediate() bool {
 	if x != nil {
 		return x.Intermediate
+	}
+	return false
+}
+
+func (x *Version) GetRewrite() bool {
+	if x != nil {
+		return x.Rewrite
 	}
 	return false
 }
@@ -1247,6 +1255,59 @@ func (x *OfflineState) GetWithheldPosition() uint64 {
 	return 0
 }
 
+// FollowedSymlink is a symbolic link through which a client has resolved a path.
+type FollowedSymlink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Inode         uint64                 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowedSymlink) Reset() {
+	*x = FollowedSymlink{}
+	mi := &file_common_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowedSymlink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowedSymlink) ProtoMessage() {}
+
+func (x *FollowedSymlink) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowedSymlink.ProtoReflect.Descriptor instead.
+func (*FollowedSymlink) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *FollowedSymlink) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *FollowedSymlink) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
@@ -1270,7 +1331,7 @@ const file_common_proto_rawDesc = "" +
 	"\x11bucket_generation\x18\a \x01(\rR\x10bucketGeneration\x12\x1f\n" +
 	"\vinline_data\x18\b \x01(\fR\n" +
 	"inlineData\x12\x10\n" +
-	"\x03new\x18\t \x01(\bR\x03new\"\xcc\x01\n" +
+	"\x03new\x18\t \x01(\bR\x03new\"\xe6\x01\n" +
 	"\aVersion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -1279,7 +1340,8 @@ const file_common_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\rR\x06origin\x12\x1f\n" +
 	"\vcommit_time\x18\x06 \x01(\x03R\n" +
 	"commitTime\x12\"\n" +
-	"\fintermediate\x18\a \x01(\bR\fintermediate\"1\n" +
+	"\fintermediate\x18\a \x01(\bR\fintermediate\x12\x18\n" +
+	"\arewrite\x18\b \x01(\bR\arewrite\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\xb0\x03\n" +
@@ -1349,7 +1411,10 @@ const file_common_proto_rawDesc = "" +
 	"chunkCount\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x03 \x01(\x04R\tbyteCount\x12+\n" +
-	"\x11withheld_position\x18\x04 \x01(\x04R\x10withheldPosition*\x96\x01\n" +
+	"\x11withheld_position\x18\x04 \x01(\x04R\x10withheldPosition\";\n" +
+	"\x0fFollowedSymlink\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
+	"\x05inode\x18\x02 \x01(\x04R\x05inode*\x96\x01\n" +
 	"\bFileType\x12\x19\n" +
 	"\x15FILE_TYPE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11FILE_TYPE_REGULAR\x10\x01\x12\x17\n" +
@@ -1379,25 +1444,26 @@ func file_common_proto_rawDescGZIP() []byte {
 }
 
 var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_common_proto_goTypes = []any{
-	(FileType)(0),          // 0: shotfs.v1.FileType
-	(LockType)(0),          // 1: shotfs.v1.LockType
-	(NodeState)(0),         // 2: shotfs.v1.NodeState
-	(*Error)(nil),          // 3: shotfs.v1.Error
-	(*Chunk)(nil),          // 4: shotfs.v1.Chunk
-	(*Version)(nil),        // 5: shotfs.v1.Version
-	(*Xattr)(nil),          // 6: shotfs.v1.Xattr
-	(*Inode)(nil),          // 7: shotfs.v1.Inode
-	(*Credentials)(nil),    // 8: shotfs.v1.Credentials
-	(*Link)(nil),           // 9: shotfs.v1.Link
-	(*Pin)(nil),            // 10: shotfs.v1.Pin
-	(*Lock)(nil),           // 11: shotfs.v1.Lock
-	(*PolicyDocument)(nil), // 12: shotfs.v1.PolicyDocument
-	(*SiteInfo)(nil),       // 13: shotfs.v1.SiteInfo
-	(*ChunkStamp)(nil),     // 14: shotfs.v1.ChunkStamp
-	(*ChunkDeletion)(nil),  // 15: shotfs.v1.ChunkDeletion
-	(*OfflineState)(nil),   // 16: shotfs.v1.OfflineState
+	(FileType)(0),           // 0: shotfs.v1.FileType
+	(LockType)(0),           // 1: shotfs.v1.LockType
+	(NodeState)(0),          // 2: shotfs.v1.NodeState
+	(*Error)(nil),           // 3: shotfs.v1.Error
+	(*Chunk)(nil),           // 4: shotfs.v1.Chunk
+	(*Version)(nil),         // 5: shotfs.v1.Version
+	(*Xattr)(nil),           // 6: shotfs.v1.Xattr
+	(*Inode)(nil),           // 7: shotfs.v1.Inode
+	(*Credentials)(nil),     // 8: shotfs.v1.Credentials
+	(*Link)(nil),            // 9: shotfs.v1.Link
+	(*Pin)(nil),             // 10: shotfs.v1.Pin
+	(*Lock)(nil),            // 11: shotfs.v1.Lock
+	(*PolicyDocument)(nil),  // 12: shotfs.v1.PolicyDocument
+	(*SiteInfo)(nil),        // 13: shotfs.v1.SiteInfo
+	(*ChunkStamp)(nil),      // 14: shotfs.v1.ChunkStamp
+	(*ChunkDeletion)(nil),   // 15: shotfs.v1.ChunkDeletion
+	(*OfflineState)(nil),    // 16: shotfs.v1.OfflineState
+	(*FollowedSymlink)(nil), // 17: shotfs.v1.FollowedSymlink
 }
 var file_common_proto_depIdxs = []int32{
 	4, // 0: shotfs.v1.Version.chunks:type_name -> shotfs.v1.Chunk
@@ -1423,7 +1489,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

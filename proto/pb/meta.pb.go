@@ -1467,6 +1467,7 @@ type WatchRequest struct {
 	Match             string                 `protobuf:"bytes,2,opt,name=match,proto3" json:"match,omitempty"`   // Optional glob, matched against the path relative to path.
 	Cursor            string                 `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"` // Empty starts at the present. An expired one gives KindCursorExpired.
 	WithAccessChanges bool                   `protobuf:"varint,4,opt,name=with_access_changes,json=withAccessChanges,proto3" json:"with_access_changes,omitempty"`
+	Symlinks          []*FollowedSymlink     `protobuf:"bytes,5,rep,name=symlinks,proto3" json:"symlinks,omitempty"` // A change of one gives KindCursorExpired.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1527,6 +1528,13 @@ func (x *WatchRequest) GetWithAccessChanges() bool {
 		return x.WithAccessChanges
 	}
 	return false
+}
+
+func (x *WatchRequest) GetSymlinks() []*FollowedSymlink {
+	if x != nil {
+		return x.Symlinks
+	}
+	return nil
 }
 
 type WatchEvent struct {
@@ -2377,12 +2385,13 @@ const file_meta_proto_rawDesc = "" +
 	"\vSyncRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\"9\n" +
 	"\fSyncResponse\x12)\n" +
-	"\x10unreachable_site\x18\x01 \x01(\tR\x0funreachableSite\"\x80\x01\n" +
+	"\x10unreachable_site\x18\x01 \x01(\tR\x0funreachableSite\"\xb8\x01\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05match\x18\x02 \x01(\tR\x05match\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12.\n" +
-	"\x13with_access_changes\x18\x04 \x01(\bR\x11withAccessChanges\"\x88\x03\n" +
+	"\x13with_access_changes\x18\x04 \x01(\bR\x11withAccessChanges\x126\n" +
+	"\bsymlinks\x18\x05 \x03(\v2\x1a.shotfs.v1.FollowedSymlinkR\bsymlinks\"\x88\x03\n" +
 	"\n" +
 	"WatchEvent\x12-\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x19.shotfs.v1.WatchEventTypeR\x04type\x12\x12\n" +
@@ -2551,12 +2560,13 @@ var file_meta_proto_goTypes = []any{
 	(*Pin)(nil),                 // 42: shotfs.v1.Pin
 	(*GrantLease)(nil),          // 43: shotfs.v1.GrantLease
 	(*MutationResult)(nil),      // 44: shotfs.v1.MutationResult
-	(FileType)(0),               // 45: shotfs.v1.FileType
-	(*ChunkStamp)(nil),          // 46: shotfs.v1.ChunkStamp
-	(*StoreStamp)(nil),          // 47: shotfs.v1.StoreStamp
-	(*StampStatus)(nil),         // 48: shotfs.v1.StampStatus
-	(*OfflineState)(nil),        // 49: shotfs.v1.OfflineState
-	(NodeState)(0),              // 50: shotfs.v1.NodeState
+	(*FollowedSymlink)(nil),     // 45: shotfs.v1.FollowedSymlink
+	(FileType)(0),               // 46: shotfs.v1.FileType
+	(*ChunkStamp)(nil),          // 47: shotfs.v1.ChunkStamp
+	(*StoreStamp)(nil),          // 48: shotfs.v1.StoreStamp
+	(*StampStatus)(nil),         // 49: shotfs.v1.StampStatus
+	(*OfflineState)(nil),        // 50: shotfs.v1.OfflineState
+	(NodeState)(0),              // 51: shotfs.v1.NodeState
 }
 var file_meta_proto_depIdxs = []int32{
 	30, // 0: shotfs.v1.RelayedMutation.mutation:type_name -> shotfs.v1.Mutation
@@ -2587,45 +2597,46 @@ var file_meta_proto_depIdxs = []int32{
 	43, // 25: shotfs.v1.RelayLeasesRequest.grants:type_name -> shotfs.v1.GrantLease
 	14, // 26: shotfs.v1.RelayLeasesResponse.common:type_name -> shotfs.v1.RenewLeaseResponse
 	44, // 27: shotfs.v1.RelayLeasesResponse.grants:type_name -> shotfs.v1.MutationResult
-	0,  // 28: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
-	45, // 29: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
-	20, // 30: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
-	46, // 31: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
-	47, // 32: shotfs.v1.CheckChunksRequest.store_stamp:type_name -> shotfs.v1.StoreStamp
-	1,  // 33: shotfs.v1.CheckChunksResponse.statuses:type_name -> shotfs.v1.ChunkStatus
-	26, // 34: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
-	6,  // 35: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
-	13, // 36: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
-	48, // 37: shotfs.v1.MetaStatus.stamps:type_name -> shotfs.v1.StampStatus
-	29, // 38: shotfs.v1.MetaStatus.stream_ids:type_name -> shotfs.v1.MetaStatus.StreamIdsEntry
-	27, // 39: shotfs.v1.MetaStatus.archive:type_name -> shotfs.v1.ArchiveStatus
-	49, // 40: shotfs.v1.MetaStatus.offline:type_name -> shotfs.v1.OfflineState
-	50, // 41: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	4,  // 42: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
-	30, // 43: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
-	3,  // 44: shotfs.v1.Meta.RelayMutation:input_type -> shotfs.v1.RelayedMutation
-	2,  // 45: shotfs.v1.Meta.Ping:input_type -> shotfs.v1.PingMessage
-	12, // 46: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
-	15, // 47: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
-	17, // 48: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
-	19, // 49: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
-	22, // 50: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
-	24, // 51: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
-	5,  // 52: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
-	44, // 53: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
-	44, // 54: shotfs.v1.Meta.RelayMutation:output_type -> shotfs.v1.MutationResult
-	2,  // 55: shotfs.v1.Meta.Ping:output_type -> shotfs.v1.PingMessage
-	14, // 56: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
-	16, // 57: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
-	18, // 58: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
-	21, // 59: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
-	23, // 60: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
-	25, // 61: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
-	52, // [52:62] is the sub-list for method output_type
-	42, // [42:52] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	45, // 28: shotfs.v1.WatchRequest.symlinks:type_name -> shotfs.v1.FollowedSymlink
+	0,  // 29: shotfs.v1.WatchEvent.type:type_name -> shotfs.v1.WatchEventType
+	46, // 30: shotfs.v1.WatchEvent.file_type:type_name -> shotfs.v1.FileType
+	20, // 31: shotfs.v1.WatchResponse.events:type_name -> shotfs.v1.WatchEvent
+	47, // 32: shotfs.v1.CheckChunksRequest.chunks:type_name -> shotfs.v1.ChunkStamp
+	48, // 33: shotfs.v1.CheckChunksRequest.store_stamp:type_name -> shotfs.v1.StoreStamp
+	1,  // 34: shotfs.v1.CheckChunksResponse.statuses:type_name -> shotfs.v1.ChunkStatus
+	26, // 35: shotfs.v1.MetaStatus.peers:type_name -> shotfs.v1.PeerStatus
+	6,  // 36: shotfs.v1.MetaStatus.site_state:type_name -> shotfs.v1.SiteState
+	13, // 37: shotfs.v1.MetaStatus.failed_saves:type_name -> shotfs.v1.FailedSaveSummary
+	49, // 38: shotfs.v1.MetaStatus.stamps:type_name -> shotfs.v1.StampStatus
+	29, // 39: shotfs.v1.MetaStatus.stream_ids:type_name -> shotfs.v1.MetaStatus.StreamIdsEntry
+	27, // 40: shotfs.v1.MetaStatus.archive:type_name -> shotfs.v1.ArchiveStatus
+	50, // 41: shotfs.v1.MetaStatus.offline:type_name -> shotfs.v1.OfflineState
+	51, // 42: shotfs.v1.SiteState.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	4,  // 43: shotfs.v1.Meta.Read:input_type -> shotfs.v1.ReadRequest
+	30, // 44: shotfs.v1.Meta.Mutate:input_type -> shotfs.v1.Mutation
+	3,  // 45: shotfs.v1.Meta.RelayMutation:input_type -> shotfs.v1.RelayedMutation
+	2,  // 46: shotfs.v1.Meta.Ping:input_type -> shotfs.v1.PingMessage
+	12, // 47: shotfs.v1.Meta.RenewLease:input_type -> shotfs.v1.RenewLeaseRequest
+	15, // 48: shotfs.v1.Meta.RelayLeases:input_type -> shotfs.v1.RelayLeasesRequest
+	17, // 49: shotfs.v1.Meta.Sync:input_type -> shotfs.v1.SyncRequest
+	19, // 50: shotfs.v1.Meta.Watch:input_type -> shotfs.v1.WatchRequest
+	22, // 51: shotfs.v1.Meta.CheckChunks:input_type -> shotfs.v1.CheckChunksRequest
+	24, // 52: shotfs.v1.Meta.GetStatus:input_type -> shotfs.v1.MetaStatusRequest
+	5,  // 53: shotfs.v1.Meta.Read:output_type -> shotfs.v1.ReadResponse
+	44, // 54: shotfs.v1.Meta.Mutate:output_type -> shotfs.v1.MutationResult
+	44, // 55: shotfs.v1.Meta.RelayMutation:output_type -> shotfs.v1.MutationResult
+	2,  // 56: shotfs.v1.Meta.Ping:output_type -> shotfs.v1.PingMessage
+	14, // 57: shotfs.v1.Meta.RenewLease:output_type -> shotfs.v1.RenewLeaseResponse
+	16, // 58: shotfs.v1.Meta.RelayLeases:output_type -> shotfs.v1.RelayLeasesResponse
+	18, // 59: shotfs.v1.Meta.Sync:output_type -> shotfs.v1.SyncResponse
+	21, // 60: shotfs.v1.Meta.Watch:output_type -> shotfs.v1.WatchResponse
+	23, // 61: shotfs.v1.Meta.CheckChunks:output_type -> shotfs.v1.CheckChunksResponse
+	25, // 62: shotfs.v1.Meta.GetStatus:output_type -> shotfs.v1.MetaStatus
+	53, // [53:63] is the sub-list for method output_type
+	43, // [43:53] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

@@ -48,9 +48,11 @@ const (
 	MountOperation_MOUNT_OPERATION_CHECK_LOCKS MountOperation = 19
 	MountOperation_MOUNT_OPERATION_GET_TOKEN   MountOperation = 20 // MountResponse.directory_token
 	// The next two start a tree job, which runs with the caller's permissions until the directory is closed.
-	MountOperation_MOUNT_OPERATION_START_COPY    MountOperation = 21 // Make name a copy of MountRequest.source.
-	MountOperation_MOUNT_OPERATION_START_REMOVAL MountOperation = 22 // Remove everything below the directory.
-	MountOperation_MOUNT_OPERATION_POLL_JOB      MountOperation = 23 // MountResponse.job_progress, and the error of a finished job.
+	MountOperation_MOUNT_OPERATION_START_COPY             MountOperation = 21 // Make name a copy of MountRequest.source.
+	MountOperation_MOUNT_OPERATION_START_REMOVAL          MountOperation = 22 // Remove everything below the directory.
+	MountOperation_MOUNT_OPERATION_POLL_JOB               MountOperation = 23 // MountResponse.job_progress, and the error of a finished job.
+	MountOperation_MOUNT_OPERATION_REPORT_REFUSED_REMOVAL MountOperation = 26 // Record a failure of name for the tasks of the caller.
+	MountOperation_MOUNT_OPERATION_FLUSH_TREE             MountOperation = 27 // Wait for a second site if the tree at name needs one, and an fsync of the directory would not.
 )
 
 // Enum value maps for MountOperation.
@@ -75,27 +77,31 @@ var (
 		21: "MOUNT_OPERATION_START_COPY",
 		22: "MOUNT_OPERATION_START_REMOVAL",
 		23: "MOUNT_OPERATION_POLL_JOB",
+		26: "MOUNT_OPERATION_REPORT_REFUSED_REMOVAL",
+		27: "MOUNT_OPERATION_FLUSH_TREE",
 	}
 	MountOperation_value = map[string]int32{
-		"MOUNT_OPERATION_UNSPECIFIED":       0,
-		"MOUNT_OPERATION_DESCRIBE":          1,
-		"MOUNT_OPERATION_SYNC":              2,
-		"MOUNT_OPERATION_VERIFY":            3,
-		"MOUNT_OPERATION_LIST_FAILED_SAVES": 4,
-		"MOUNT_OPERATION_RETRY_SAVE":        5,
-		"MOUNT_OPERATION_DISCARD_SAVE":      6,
-		"MOUNT_OPERATION_START_TASK":        7,
-		"MOUNT_OPERATION_FINISH_TASK":       8,
-		"MOUNT_OPERATION_START_COMMAND":     9,
-		"MOUNT_OPERATION_POLL_COMMAND":      10,
-		"MOUNT_OPERATION_ENTER_DIRECTORY":   15,
-		"MOUNT_OPERATION_CHECK_SAVED":       16,
-		"MOUNT_OPERATION_REPORT_OVERWRITE":  18,
-		"MOUNT_OPERATION_CHECK_LOCKS":       19,
-		"MOUNT_OPERATION_GET_TOKEN":         20,
-		"MOUNT_OPERATION_START_COPY":        21,
-		"MOUNT_OPERATION_START_REMOVAL":     22,
-		"MOUNT_OPERATION_POLL_JOB":          23,
+		"MOUNT_OPERATION_UNSPECIFIED":            0,
+		"MOUNT_OPERATION_DESCRIBE":               1,
+		"MOUNT_OPERATION_SYNC":                   2,
+		"MOUNT_OPERATION_VERIFY":                 3,
+		"MOUNT_OPERATION_LIST_FAILED_SAVES":      4,
+		"MOUNT_OPERATION_RETRY_SAVE":             5,
+		"MOUNT_OPERATION_DISCARD_SAVE":           6,
+		"MOUNT_OPERATION_START_TASK":             7,
+		"MOUNT_OPERATION_FINISH_TASK":            8,
+		"MOUNT_OPERATION_START_COMMAND":          9,
+		"MOUNT_OPERATION_POLL_COMMAND":           10,
+		"MOUNT_OPERATION_ENTER_DIRECTORY":        15,
+		"MOUNT_OPERATION_CHECK_SAVED":            16,
+		"MOUNT_OPERATION_REPORT_OVERWRITE":       18,
+		"MOUNT_OPERATION_CHECK_LOCKS":            19,
+		"MOUNT_OPERATION_GET_TOKEN":              20,
+		"MOUNT_OPERATION_START_COPY":             21,
+		"MOUNT_OPERATION_START_REMOVAL":          22,
+		"MOUNT_OPERATION_POLL_JOB":               23,
+		"MOUNT_OPERATION_REPORT_REFUSED_REMOVAL": 26,
+		"MOUNT_OPERATION_FLUSH_TREE":             27,
 	}
 )
 
@@ -127,16 +133,18 @@ func (MountOperation) EnumDescriptor() ([]byte, []int) {
 }
 
 type MountRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Operation     MountOperation         `protobuf:"varint,1,opt,name=operation,proto3,enum=shotfs.v1.MountOperation" json:"operation,omitempty"`
-	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // An entry of the directory; empty for the directory itself.
-	SaveId        string                 `protobuf:"bytes,3,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"`
-	Arguments     [][]byte               `protobuf:"bytes,4,rep,name=arguments,proto3" json:"arguments,omitempty"` // The name of a command, and its flags.
-	Source        *CopySource            `protobuf:"bytes,20,opt,name=source,proto3" json:"source,omitempty"`
-	Umask         uint32                 `protobuf:"varint,21,opt,name=umask,proto3" json:"umask,omitempty"`
-	Inode         uint64                 `protobuf:"varint,22,opt,name=inode,proto3" json:"inode,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Operation         MountOperation         `protobuf:"varint,1,opt,name=operation,proto3,enum=shotfs.v1.MountOperation" json:"operation,omitempty"`
+	Name              []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // An entry of the directory; empty for the directory itself.
+	SaveId            string                 `protobuf:"bytes,3,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"`
+	Arguments         [][]byte               `protobuf:"bytes,4,rep,name=arguments,proto3" json:"arguments,omitempty"` // The name of a command, and its flags.
+	Source            *CopySource            `protobuf:"bytes,20,opt,name=source,proto3" json:"source,omitempty"`
+	Umask             uint32                 `protobuf:"varint,21,opt,name=umask,proto3" json:"umask,omitempty"`
+	Inode             uint64                 `protobuf:"varint,22,opt,name=inode,proto3" json:"inode,omitempty"`
+	Symlinks          []*FollowedSymlink     `protobuf:"bytes,26,rep,name=symlinks,proto3" json:"symlinks,omitempty"`                                               // Those that led to the path of a command.
+	RejectsFailedSave bool                   `protobuf:"varint,27,opt,name=rejects_failed_save,json=rejectsFailedSave,proto3" json:"rejects_failed_save,omitempty"` // For CHECK_SAVED.
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MountRequest) Reset() {
@@ -216,6 +224,20 @@ func (x *MountRequest) GetInode() uint64 {
 		return x.Inode
 	}
 	return 0
+}
+
+func (x *MountRequest) GetSymlinks() []*FollowedSymlink {
+	if x != nil {
+		return x.Symlinks
+	}
+	return nil
+}
+
+func (x *MountRequest) GetRejectsFailedSave() bool {
+	if x != nil {
+		return x.RejectsFailedSave
+	}
+	return false
 }
 
 type MountResponse struct {
@@ -695,7 +717,7 @@ var File_mount_proto protoreflect.FileDescriptor
 
 const file_mount_proto_rawDesc = "" +
 	"\n" +
-	"\vmount.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\xed\x01\n" +
+	"\vmount.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\xd5\x02\n" +
 	"\fMountRequest\x127\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x19.shotfs.v1.MountOperationR\toperation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x17\n" +
@@ -703,7 +725,9 @@ const file_mount_proto_rawDesc = "" +
 	"\targuments\x18\x04 \x03(\fR\targuments\x12-\n" +
 	"\x06source\x18\x14 \x01(\v2\x15.shotfs.v1.CopySourceR\x06source\x12\x14\n" +
 	"\x05umask\x18\x15 \x01(\rR\x05umask\x12\x14\n" +
-	"\x05inode\x18\x16 \x01(\x04R\x05inode\"\xed\x03\n" +
+	"\x05inode\x18\x16 \x01(\x04R\x05inode\x126\n" +
+	"\bsymlinks\x18\x1a \x03(\v2\x1a.shotfs.v1.FollowedSymlinkR\bsymlinks\x12.\n" +
+	"\x13rejects_failed_save\x18\x1b \x01(\bR\x11rejectsFailedSave\"\xed\x03\n" +
 	"\rMountResponse\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12=\n" +
 	"\vdescription\x18\x02 \x01(\v2\x1b.shotfs.v1.MountDescriptionR\vdescription\x123\n" +
@@ -749,7 +773,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x04size\x18\x06 \x01(\x04R\x04size\x12\x1b\n" +
 	"\tdata_path\x18\a \x01(\fR\bdataPath\x12\x14\n" +
 	"\x05retry\x18\b \x01(\tR\x05retry\x12\x18\n" +
-	"\aoutcome\x18\t \x01(\tR\aoutcome*\x81\x05\n" +
+	"\aoutcome\x18\t \x01(\tR\aoutcome*\xcd\x05\n" +
 	"\x0eMountOperation\x12\x1f\n" +
 	"\x1bMOUNT_OPERATION_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18MOUNT_OPERATION_DESCRIBE\x10\x01\x12\x18\n" +
@@ -770,7 +794,9 @@ const file_mount_proto_rawDesc = "" +
 	"\x19MOUNT_OPERATION_GET_TOKEN\x10\x14\x12\x1e\n" +
 	"\x1aMOUNT_OPERATION_START_COPY\x10\x15\x12!\n" +
 	"\x1dMOUNT_OPERATION_START_REMOVAL\x10\x16\x12\x1c\n" +
-	"\x18MOUNT_OPERATION_POLL_JOB\x10\x17B'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
+	"\x18MOUNT_OPERATION_POLL_JOB\x10\x17\x12*\n" +
+	"&MOUNT_OPERATION_REPORT_REFUSED_REMOVAL\x10\x1a\x12\x1e\n" +
+	"\x1aMOUNT_OPERATION_FLUSH_TREE\x10\x1bB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
 	file_mount_proto_rawDescOnce sync.Once
@@ -795,21 +821,23 @@ var file_mount_proto_goTypes = []any{
 	(*CommandOutput)(nil),    // 5: shotfs.v1.CommandOutput
 	(*MountDescription)(nil), // 6: shotfs.v1.MountDescription
 	(*MountFailure)(nil),     // 7: shotfs.v1.MountFailure
-	(*Error)(nil),            // 8: shotfs.v1.Error
+	(*FollowedSymlink)(nil),  // 8: shotfs.v1.FollowedSymlink
+	(*Error)(nil),            // 9: shotfs.v1.Error
 }
 var file_mount_proto_depIdxs = []int32{
 	0, // 0: shotfs.v1.MountRequest.operation:type_name -> shotfs.v1.MountOperation
 	3, // 1: shotfs.v1.MountRequest.source:type_name -> shotfs.v1.CopySource
-	8, // 2: shotfs.v1.MountResponse.error:type_name -> shotfs.v1.Error
-	6, // 3: shotfs.v1.MountResponse.description:type_name -> shotfs.v1.MountDescription
-	7, // 4: shotfs.v1.MountResponse.failures:type_name -> shotfs.v1.MountFailure
-	5, // 5: shotfs.v1.MountResponse.command_output:type_name -> shotfs.v1.CommandOutput
-	4, // 6: shotfs.v1.MountResponse.job_progress:type_name -> shotfs.v1.JobProgress
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 2: shotfs.v1.MountRequest.symlinks:type_name -> shotfs.v1.FollowedSymlink
+	9, // 3: shotfs.v1.MountResponse.error:type_name -> shotfs.v1.Error
+	6, // 4: shotfs.v1.MountResponse.description:type_name -> shotfs.v1.MountDescription
+	7, // 5: shotfs.v1.MountResponse.failures:type_name -> shotfs.v1.MountFailure
+	5, // 6: shotfs.v1.MountResponse.command_output:type_name -> shotfs.v1.CommandOutput
+	4, // 7: shotfs.v1.MountResponse.job_progress:type_name -> shotfs.v1.JobProgress
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_mount_proto_init() }

@@ -44,24 +44,26 @@ type StoredInode struct {
 	FirstExtent   *StoredExtent          `protobuf:"bytes,15,opt,name=first_extent,json=firstExtent,proto3" json:"first_extent,omitempty"` // The current extent at offset 0; the others have their own keys.
 	// Nonzero if the current version is intermediate. The extents that this version number
 	// or a later one added are released as soon as a version removes them.
-	FirstDisposableVersion uint64          `protobuf:"varint,50,opt,name=first_disposable_version,json=firstDisposableVersion,proto3" json:"first_disposable_version,omitempty"`
-	OtherExtentCount       uint32          `protobuf:"varint,16,opt,name=other_extent_count,json=otherExtentCount,proto3" json:"other_extent_count,omitempty"`                   // Current extents at other offsets.
-	InlineSize             uint64          `protobuf:"varint,17,opt,name=inline_size,json=inlineSize,proto3" json:"inline_size,omitempty"`                                       // Inline bytes of the current version.
-	UnprotectedExtentCount uint32          `protobuf:"varint,18,opt,name=unprotected_extent_count,json=unprotectedExtentCount,proto3" json:"unprotected_extent_count,omitempty"` // Current extents with fewer than two failure domains.
-	Xattrs                 []*Xattr        `protobuf:"bytes,19,rep,name=xattrs,proto3" json:"xattrs,omitempty"`
-	SymlinkTarget          []byte          `protobuf:"bytes,20,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
-	Owner                  uint32          `protobuf:"varint,21,opt,name=owner,proto3" json:"owner,omitempty"` // Zero if the owner of parent owns this inode. May name a retired site.
-	Home                   uint32          `protobuf:"varint,22,opt,name=home,proto3" json:"home,omitempty"`   // Nonzero while borrowed.
-	SubdirectoryCount      uint32          `protobuf:"varint,23,opt,name=subdirectory_count,json=subdirectoryCount,proto3" json:"subdirectory_count,omitempty"`
-	HardLinked             bool            `protobuf:"varint,24,opt,name=hard_linked,json=hardLinked,proto3" json:"hard_linked,omitempty"` // Once set, each link has its own key.
-	HardLinkCount          uint32          `protobuf:"varint,25,opt,name=hard_link_count,json=hardLinkCount,proto3" json:"hard_link_count,omitempty"`
-	Deletion               *StoredDeletion `protobuf:"bytes,26,opt,name=deletion,proto3" json:"deletion,omitempty"`
-	ExpiredVersionNumber   uint64          `protobuf:"varint,27,opt,name=expired_version_number,json=expiredVersionNumber,proto3" json:"expired_version_number,omitempty"` // This version and all earlier ones have expired.
-	ExpiredVersionTime     int64           `protobuf:"varint,40,opt,name=expired_version_time,json=expiredVersionTime,proto3" json:"expired_version_time,omitempty"`       // When that version was superseded, unless it expired at cluster version 2.
-	History                *StoredHistory  `protobuf:"bytes,41,opt,name=history,proto3" json:"history,omitempty"`
-	NameHolder             uint32          `protobuf:"varint,51,opt,name=name_holder,json=nameHolder,proto3" json:"name_holder,omitempty"`             // The site that has borrowed RIGHT_NAME, or zero.
-	MoveHolder             uint32          `protobuf:"varint,52,opt,name=move_holder,json=moveHolder,proto3" json:"move_holder,omitempty"`             // Likewise for RIGHT_MOVE.
-	DepartureCount         uint32          `protobuf:"varint,53,opt,name=departure_count,json=departureCount,proto3" json:"departure_count,omitempty"` // Departures that the owner has not settled.
+	FirstDisposableVersion uint64               `protobuf:"varint,50,opt,name=first_disposable_version,json=firstDisposableVersion,proto3" json:"first_disposable_version,omitempty"`
+	OtherExtentCount       uint32               `protobuf:"varint,16,opt,name=other_extent_count,json=otherExtentCount,proto3" json:"other_extent_count,omitempty"`                   // Current extents at other offsets.
+	InlineSize             uint64               `protobuf:"varint,17,opt,name=inline_size,json=inlineSize,proto3" json:"inline_size,omitempty"`                                       // Inline bytes of the current version.
+	UnprotectedExtentCount uint32               `protobuf:"varint,18,opt,name=unprotected_extent_count,json=unprotectedExtentCount,proto3" json:"unprotected_extent_count,omitempty"` // Current extents with fewer than two failure domains.
+	Xattrs                 []*Xattr             `protobuf:"bytes,19,rep,name=xattrs,proto3" json:"xattrs,omitempty"`
+	SymlinkTarget          []byte               `protobuf:"bytes,20,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
+	Owner                  uint32               `protobuf:"varint,21,opt,name=owner,proto3" json:"owner,omitempty"` // Zero if the owner of parent owns this inode. May name a retired site.
+	Home                   uint32               `protobuf:"varint,22,opt,name=home,proto3" json:"home,omitempty"`   // Nonzero while borrowed.
+	SubdirectoryCount      uint32               `protobuf:"varint,23,opt,name=subdirectory_count,json=subdirectoryCount,proto3" json:"subdirectory_count,omitempty"`
+	HardLinked             bool                 `protobuf:"varint,24,opt,name=hard_linked,json=hardLinked,proto3" json:"hard_linked,omitempty"` // Once set, each link has its own key.
+	HardLinkCount          uint32               `protobuf:"varint,25,opt,name=hard_link_count,json=hardLinkCount,proto3" json:"hard_link_count,omitempty"`
+	Deletion               *StoredDeletion      `protobuf:"bytes,26,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	ExpiredVersionNumber   uint64               `protobuf:"varint,27,opt,name=expired_version_number,json=expiredVersionNumber,proto3" json:"expired_version_number,omitempty"` // This version and all earlier ones have expired.
+	ExpiredVersionTime     int64                `protobuf:"varint,40,opt,name=expired_version_time,json=expiredVersionTime,proto3" json:"expired_version_time,omitempty"`       // When that version was superseded, unless it expired at cluster version 2.
+	History                *StoredHistory       `protobuf:"bytes,41,opt,name=history,proto3" json:"history,omitempty"`
+	NameHolder             uint32               `protobuf:"varint,51,opt,name=name_holder,json=nameHolder,proto3" json:"name_holder,omitempty"`             // The site that has borrowed RIGHT_NAME, or zero.
+	MoveHolder             uint32               `protobuf:"varint,52,opt,name=move_holder,json=moveHolder,proto3" json:"move_holder,omitempty"`             // Likewise for RIGHT_MOVE.
+	DepartureCount         uint32               `protobuf:"varint,53,opt,name=departure_count,json=departureCount,proto3" json:"departure_count,omitempty"` // Departures that the owner has not settled.
+	Rewrite                bool                 `protobuf:"varint,60,opt,name=rewrite,proto3" json:"rewrite,omitempty"`                                     // Of the current version.
+	RemovedLinks           []*StoredRemovedLink `protobuf:"bytes,61,rep,name=removed_links,json=removedLinks,proto3" json:"removed_links,omitempty"`        // From cluster version 4.
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -327,6 +329,73 @@ func (x *StoredInode) GetDepartureCount() uint32 {
 	return 0
 }
 
+func (x *StoredInode) GetRewrite() bool {
+	if x != nil {
+		return x.Rewrite
+	}
+	return false
+}
+
+func (x *StoredInode) GetRemovedLinks() []*StoredRemovedLink {
+	if x != nil {
+		return x.RemovedLinks
+	}
+	return nil
+}
+
+// StoredRemovedLink locates the history entry of a hard link that was removed.
+type StoredRemovedLink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parent        uint64                 `protobuf:"fixed64,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Time          int64                  `protobuf:"fixed64,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredRemovedLink) Reset() {
+	*x = StoredRemovedLink{}
+	mi := &file_storage_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredRemovedLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredRemovedLink) ProtoMessage() {}
+
+func (x *StoredRemovedLink) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredRemovedLink.ProtoReflect.Descriptor instead.
+func (*StoredRemovedLink) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StoredRemovedLink) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *StoredRemovedLink) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 // StoredHistory summarizes the history entries of one inode.
 type StoredHistory struct {
 	state                  protoimpl.MessageState `protogen:"open.v1"`
@@ -341,7 +410,7 @@ type StoredHistory struct {
 
 func (x *StoredHistory) Reset() {
 	*x = StoredHistory{}
-	mi := &file_storage_proto_msgTypes[1]
+	mi := &file_storage_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +422,7 @@ func (x *StoredHistory) String() string {
 func (*StoredHistory) ProtoMessage() {}
 
 func (x *StoredHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[1]
+	mi := &file_storage_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +435,7 @@ func (x *StoredHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredHistory.ProtoReflect.Descriptor instead.
 func (*StoredHistory) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{1}
+	return file_storage_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoredHistory) GetLastSequence() uint64 {
@@ -418,7 +487,7 @@ type StoredHistoryEntry struct {
 
 func (x *StoredHistoryEntry) Reset() {
 	*x = StoredHistoryEntry{}
-	mi := &file_storage_proto_msgTypes[2]
+	mi := &file_storage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +499,7 @@ func (x *StoredHistoryEntry) String() string {
 func (*StoredHistoryEntry) ProtoMessage() {}
 
 func (x *StoredHistoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[2]
+	mi := &file_storage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +512,7 @@ func (x *StoredHistoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredHistoryEntry.ProtoReflect.Descriptor instead.
 func (*StoredHistoryEntry) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{2}
+	return file_storage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredHistoryEntry) GetState() isStoredHistoryEntry_State {
@@ -499,7 +568,7 @@ type StoredRemoval struct {
 
 func (x *StoredRemoval) Reset() {
 	*x = StoredRemoval{}
-	mi := &file_storage_proto_msgTypes[3]
+	mi := &file_storage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +580,7 @@ func (x *StoredRemoval) String() string {
 func (*StoredRemoval) ProtoMessage() {}
 
 func (x *StoredRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[3]
+	mi := &file_storage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +593,7 @@ func (x *StoredRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRemoval.ProtoReflect.Descriptor instead.
 func (*StoredRemoval) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{3}
+	return file_storage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoredRemoval) GetName() []byte {
@@ -560,7 +629,7 @@ type StoredLinkOrigin struct {
 
 func (x *StoredLinkOrigin) Reset() {
 	*x = StoredLinkOrigin{}
-	mi := &file_storage_proto_msgTypes[4]
+	mi := &file_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +641,7 @@ func (x *StoredLinkOrigin) String() string {
 func (*StoredLinkOrigin) ProtoMessage() {}
 
 func (x *StoredLinkOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[4]
+	mi := &file_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +654,7 @@ func (x *StoredLinkOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLinkOrigin.ProtoReflect.Descriptor instead.
 func (*StoredLinkOrigin) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{4}
+	return file_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredLinkOrigin) GetTime() int64 {
@@ -620,7 +689,7 @@ type StoredDeletion struct {
 
 func (x *StoredDeletion) Reset() {
 	*x = StoredDeletion{}
-	mi := &file_storage_proto_msgTypes[5]
+	mi := &file_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +701,7 @@ func (x *StoredDeletion) String() string {
 func (*StoredDeletion) ProtoMessage() {}
 
 func (x *StoredDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[5]
+	mi := &file_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +714,7 @@ func (x *StoredDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDeletion.ProtoReflect.Descriptor instead.
 func (*StoredDeletion) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{5}
+	return file_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredDeletion) GetTime() int64 {
@@ -681,7 +750,7 @@ type StoredExtent struct {
 
 func (x *StoredExtent) Reset() {
 	*x = StoredExtent{}
-	mi := &file_storage_proto_msgTypes[6]
+	mi := &file_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +762,7 @@ func (x *StoredExtent) String() string {
 func (*StoredExtent) ProtoMessage() {}
 
 func (x *StoredExtent) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[6]
+	mi := &file_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +775,7 @@ func (x *StoredExtent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredExtent.ProtoReflect.Descriptor instead.
 func (*StoredExtent) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{6}
+	return file_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredExtent) GetFirstVersion() uint64 {
@@ -741,7 +810,7 @@ type StoredExtentKey struct {
 
 func (x *StoredExtentKey) Reset() {
 	*x = StoredExtentKey{}
-	mi := &file_storage_proto_msgTypes[7]
+	mi := &file_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +822,7 @@ func (x *StoredExtentKey) String() string {
 func (*StoredExtentKey) ProtoMessage() {}
 
 func (x *StoredExtentKey) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[7]
+	mi := &file_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +835,7 @@ func (x *StoredExtentKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredExtentKey.ProtoReflect.Descriptor instead.
 func (*StoredExtentKey) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{7}
+	return file_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoredExtentKey) GetLastVersion() uint64 {
@@ -794,7 +863,7 @@ type StoredChunk struct {
 
 func (x *StoredChunk) Reset() {
 	*x = StoredChunk{}
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +875,7 @@ func (x *StoredChunk) String() string {
 func (*StoredChunk) ProtoMessage() {}
 
 func (x *StoredChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +888,7 @@ func (x *StoredChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredChunk.ProtoReflect.Descriptor instead.
 func (*StoredChunk) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{8}
+	return file_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoredChunk) GetInode() uint64 {
@@ -850,7 +919,7 @@ type StoredVersion struct {
 
 func (x *StoredVersion) Reset() {
 	*x = StoredVersion{}
-	mi := &file_storage_proto_msgTypes[9]
+	mi := &file_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +931,7 @@ func (x *StoredVersion) String() string {
 func (*StoredVersion) ProtoMessage() {}
 
 func (x *StoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[9]
+	mi := &file_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +944,7 @@ func (x *StoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
 func (*StoredVersion) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{9}
+	return file_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoredVersion) GetVersion() *Version {
@@ -928,7 +997,7 @@ type StoredLease struct {
 
 func (x *StoredLease) Reset() {
 	*x = StoredLease{}
-	mi := &file_storage_proto_msgTypes[10]
+	mi := &file_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1009,7 @@ func (x *StoredLease) String() string {
 func (*StoredLease) ProtoMessage() {}
 
 func (x *StoredLease) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[10]
+	mi := &file_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1022,7 @@ func (x *StoredLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLease.ProtoReflect.Descriptor instead.
 func (*StoredLease) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{10}
+	return file_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredLease) GetLease() *Lease {
@@ -1004,7 +1073,7 @@ type StoredSite struct {
 
 func (x *StoredSite) Reset() {
 	*x = StoredSite{}
-	mi := &file_storage_proto_msgTypes[11]
+	mi := &file_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1085,7 @@ func (x *StoredSite) String() string {
 func (*StoredSite) ProtoMessage() {}
 
 func (x *StoredSite) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[11]
+	mi := &file_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1098,7 @@ func (x *StoredSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSite.ProtoReflect.Descriptor instead.
 func (*StoredSite) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{11}
+	return file_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredSite) GetInfo() *SiteInfo {
@@ -1081,7 +1150,7 @@ type StoredSettings struct {
 
 func (x *StoredSettings) Reset() {
 	*x = StoredSettings{}
-	mi := &file_storage_proto_msgTypes[12]
+	mi := &file_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1162,7 @@ func (x *StoredSettings) String() string {
 func (*StoredSettings) ProtoMessage() {}
 
 func (x *StoredSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[12]
+	mi := &file_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1175,7 @@ func (x *StoredSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSettings.ProtoReflect.Descriptor instead.
 func (*StoredSettings) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{12}
+	return file_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredSettings) GetFormat() uint32 {
@@ -1155,7 +1224,7 @@ type StoredTrimMark struct {
 
 func (x *StoredTrimMark) Reset() {
 	*x = StoredTrimMark{}
-	mi := &file_storage_proto_msgTypes[13]
+	mi := &file_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1236,7 @@ func (x *StoredTrimMark) String() string {
 func (*StoredTrimMark) ProtoMessage() {}
 
 func (x *StoredTrimMark) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[13]
+	mi := &file_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1249,7 @@ func (x *StoredTrimMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredTrimMark.ProtoReflect.Descriptor instead.
 func (*StoredTrimMark) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{13}
+	return file_storage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoredTrimMark) GetPosition() uint64 {
@@ -1212,7 +1281,7 @@ type StoredGarbage struct {
 
 func (x *StoredGarbage) Reset() {
 	*x = StoredGarbage{}
-	mi := &file_storage_proto_msgTypes[14]
+	mi := &file_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1293,7 @@ func (x *StoredGarbage) String() string {
 func (*StoredGarbage) ProtoMessage() {}
 
 func (x *StoredGarbage) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[14]
+	mi := &file_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1306,7 @@ func (x *StoredGarbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredGarbage.ProtoReflect.Descriptor instead.
 func (*StoredGarbage) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{14}
+	return file_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoredGarbage) GetDeletion() *ChunkDeletion {
@@ -1294,7 +1363,7 @@ type StoredQueuedDeletion struct {
 
 func (x *StoredQueuedDeletion) Reset() {
 	*x = StoredQueuedDeletion{}
-	mi := &file_storage_proto_msgTypes[15]
+	mi := &file_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1375,7 @@ func (x *StoredQueuedDeletion) String() string {
 func (*StoredQueuedDeletion) ProtoMessage() {}
 
 func (x *StoredQueuedDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[15]
+	mi := &file_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1388,7 @@ func (x *StoredQueuedDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredQueuedDeletion.ProtoReflect.Descriptor instead.
 func (*StoredQueuedDeletion) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{15}
+	return file_storage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoredQueuedDeletion) GetDeletion() *ChunkDeletion {
@@ -1364,7 +1433,7 @@ type StoredLocalState struct {
 
 func (x *StoredLocalState) Reset() {
 	*x = StoredLocalState{}
-	mi := &file_storage_proto_msgTypes[16]
+	mi := &file_storage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1445,7 @@ func (x *StoredLocalState) String() string {
 func (*StoredLocalState) ProtoMessage() {}
 
 func (x *StoredLocalState) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[16]
+	mi := &file_storage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1458,7 @@ func (x *StoredLocalState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredLocalState.ProtoReflect.Descriptor instead.
 func (*StoredLocalState) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{16}
+	return file_storage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoredLocalState) GetFencedSites() uint64 {
@@ -1491,7 +1560,7 @@ type StoredBacklogEntry struct {
 
 func (x *StoredBacklogEntry) Reset() {
 	*x = StoredBacklogEntry{}
-	mi := &file_storage_proto_msgTypes[17]
+	mi := &file_storage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1572,7 @@ func (x *StoredBacklogEntry) String() string {
 func (*StoredBacklogEntry) ProtoMessage() {}
 
 func (x *StoredBacklogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[17]
+	mi := &file_storage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1585,7 @@ func (x *StoredBacklogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredBacklogEntry.ProtoReflect.Descriptor instead.
 func (*StoredBacklogEntry) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{17}
+	return file_storage_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoredBacklogEntry) GetPosition() uint64 {
@@ -1565,7 +1634,8 @@ var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\frecord.proto\"\xc0\t\n" +
+	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\frecord.proto\"\x9d\n" +
+	"\n" +
 	"\vStoredInode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.shotfs.v1.FileTypeR\x04type\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -1609,7 +1679,12 @@ const file_storage_proto_rawDesc = "" +
 	"nameHolder\x12\x1f\n" +
 	"\vmove_holder\x184 \x01(\rR\n" +
 	"moveHolder\x12'\n" +
-	"\x0fdeparture_count\x185 \x01(\rR\x0edepartureCount\"\xe0\x01\n" +
+	"\x0fdeparture_count\x185 \x01(\rR\x0edepartureCount\x12\x18\n" +
+	"\arewrite\x18< \x01(\bR\arewrite\x12A\n" +
+	"\rremoved_links\x18= \x03(\v2\x1c.shotfs.v1.StoredRemovedLinkR\fremovedLinks\"?\n" +
+	"\x11StoredRemovedLink\x12\x16\n" +
+	"\x06parent\x18\x01 \x01(\x06R\x06parent\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x10R\x04time\"\xe0\x01\n" +
 	"\rStoredHistory\x12#\n" +
 	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x12\x1d\n" +
 	"\n" +
@@ -1733,69 +1808,71 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_storage_proto_goTypes = []any{
 	(*StoredInode)(nil),          // 0: shotfs.v1.StoredInode
-	(*StoredHistory)(nil),        // 1: shotfs.v1.StoredHistory
-	(*StoredHistoryEntry)(nil),   // 2: shotfs.v1.StoredHistoryEntry
-	(*StoredRemoval)(nil),        // 3: shotfs.v1.StoredRemoval
-	(*StoredLinkOrigin)(nil),     // 4: shotfs.v1.StoredLinkOrigin
-	(*StoredDeletion)(nil),       // 5: shotfs.v1.StoredDeletion
-	(*StoredExtent)(nil),         // 6: shotfs.v1.StoredExtent
-	(*StoredExtentKey)(nil),      // 7: shotfs.v1.StoredExtentKey
-	(*StoredChunk)(nil),          // 8: shotfs.v1.StoredChunk
-	(*StoredVersion)(nil),        // 9: shotfs.v1.StoredVersion
-	(*StoredLease)(nil),          // 10: shotfs.v1.StoredLease
-	(*StoredSite)(nil),           // 11: shotfs.v1.StoredSite
-	(*StoredSettings)(nil),       // 12: shotfs.v1.StoredSettings
-	(*StoredTrimMark)(nil),       // 13: shotfs.v1.StoredTrimMark
-	(*StoredGarbage)(nil),        // 14: shotfs.v1.StoredGarbage
-	(*StoredQueuedDeletion)(nil), // 15: shotfs.v1.StoredQueuedDeletion
-	(*StoredLocalState)(nil),     // 16: shotfs.v1.StoredLocalState
-	(*StoredBacklogEntry)(nil),   // 17: shotfs.v1.StoredBacklogEntry
-	nil,                          // 18: shotfs.v1.StoredSite.NodeStatesEntry
-	nil,                          // 19: shotfs.v1.StoredLocalState.GarbageCursorsEntry
-	nil,                          // 20: shotfs.v1.StoredLocalState.DeletionCursorsEntry
-	(FileType)(0),                // 21: shotfs.v1.FileType
-	(*Xattr)(nil),                // 22: shotfs.v1.Xattr
-	(*Inode)(nil),                // 23: shotfs.v1.Inode
-	(*Chunk)(nil),                // 24: shotfs.v1.Chunk
-	(*Version)(nil),              // 25: shotfs.v1.Version
-	(*Lease)(nil),                // 26: shotfs.v1.Lease
-	(*SiteInfo)(nil),             // 27: shotfs.v1.SiteInfo
-	(*ChunkDeletion)(nil),        // 28: shotfs.v1.ChunkDeletion
-	(*InstallProgress)(nil),      // 29: shotfs.v1.InstallProgress
-	(*OfflineState)(nil),         // 30: shotfs.v1.OfflineState
-	(NodeState)(0),               // 31: shotfs.v1.NodeState
+	(*StoredRemovedLink)(nil),    // 1: shotfs.v1.StoredRemovedLink
+	(*StoredHistory)(nil),        // 2: shotfs.v1.StoredHistory
+	(*StoredHistoryEntry)(nil),   // 3: shotfs.v1.StoredHistoryEntry
+	(*StoredRemoval)(nil),        // 4: shotfs.v1.StoredRemoval
+	(*StoredLinkOrigin)(nil),     // 5: shotfs.v1.StoredLinkOrigin
+	(*StoredDeletion)(nil),       // 6: shotfs.v1.StoredDeletion
+	(*StoredExtent)(nil),         // 7: shotfs.v1.StoredExtent
+	(*StoredExtentKey)(nil),      // 8: shotfs.v1.StoredExtentKey
+	(*StoredChunk)(nil),          // 9: shotfs.v1.StoredChunk
+	(*StoredVersion)(nil),        // 10: shotfs.v1.StoredVersion
+	(*StoredLease)(nil),          // 11: shotfs.v1.StoredLease
+	(*StoredSite)(nil),           // 12: shotfs.v1.StoredSite
+	(*StoredSettings)(nil),       // 13: shotfs.v1.StoredSettings
+	(*StoredTrimMark)(nil),       // 14: shotfs.v1.StoredTrimMark
+	(*StoredGarbage)(nil),        // 15: shotfs.v1.StoredGarbage
+	(*StoredQueuedDeletion)(nil), // 16: shotfs.v1.StoredQueuedDeletion
+	(*StoredLocalState)(nil),     // 17: shotfs.v1.StoredLocalState
+	(*StoredBacklogEntry)(nil),   // 18: shotfs.v1.StoredBacklogEntry
+	nil,                          // 19: shotfs.v1.StoredSite.NodeStatesEntry
+	nil,                          // 20: shotfs.v1.StoredLocalState.GarbageCursorsEntry
+	nil,                          // 21: shotfs.v1.StoredLocalState.DeletionCursorsEntry
+	(FileType)(0),                // 22: shotfs.v1.FileType
+	(*Xattr)(nil),                // 23: shotfs.v1.Xattr
+	(*Inode)(nil),                // 24: shotfs.v1.Inode
+	(*Chunk)(nil),                // 25: shotfs.v1.Chunk
+	(*Version)(nil),              // 26: shotfs.v1.Version
+	(*Lease)(nil),                // 27: shotfs.v1.Lease
+	(*SiteInfo)(nil),             // 28: shotfs.v1.SiteInfo
+	(*ChunkDeletion)(nil),        // 29: shotfs.v1.ChunkDeletion
+	(*InstallProgress)(nil),      // 30: shotfs.v1.InstallProgress
+	(*OfflineState)(nil),         // 31: shotfs.v1.OfflineState
+	(NodeState)(0),               // 32: shotfs.v1.NodeState
 }
 var file_storage_proto_depIdxs = []int32{
-	21, // 0: shotfs.v1.StoredInode.type:type_name -> shotfs.v1.FileType
-	6,  // 1: shotfs.v1.StoredInode.first_extent:type_name -> shotfs.v1.StoredExtent
-	22, // 2: shotfs.v1.StoredInode.xattrs:type_name -> shotfs.v1.Xattr
-	5,  // 3: shotfs.v1.StoredInode.deletion:type_name -> shotfs.v1.StoredDeletion
-	1,  // 4: shotfs.v1.StoredInode.history:type_name -> shotfs.v1.StoredHistory
-	3,  // 5: shotfs.v1.StoredHistoryEntry.removal:type_name -> shotfs.v1.StoredRemoval
-	23, // 6: shotfs.v1.StoredHistoryEntry.permissions:type_name -> shotfs.v1.Inode
-	24, // 7: shotfs.v1.StoredExtent.chunk:type_name -> shotfs.v1.Chunk
-	7,  // 8: shotfs.v1.StoredChunk.extents:type_name -> shotfs.v1.StoredExtentKey
-	25, // 9: shotfs.v1.StoredVersion.version:type_name -> shotfs.v1.Version
-	26, // 10: shotfs.v1.StoredLease.lease:type_name -> shotfs.v1.Lease
-	27, // 11: shotfs.v1.StoredSite.info:type_name -> shotfs.v1.SiteInfo
-	18, // 12: shotfs.v1.StoredSite.node_states:type_name -> shotfs.v1.StoredSite.NodeStatesEntry
-	11, // 13: shotfs.v1.StoredSettings.sites:type_name -> shotfs.v1.StoredSite
-	28, // 14: shotfs.v1.StoredGarbage.deletion:type_name -> shotfs.v1.ChunkDeletion
-	28, // 15: shotfs.v1.StoredQueuedDeletion.deletion:type_name -> shotfs.v1.ChunkDeletion
-	19, // 16: shotfs.v1.StoredLocalState.garbage_cursors:type_name -> shotfs.v1.StoredLocalState.GarbageCursorsEntry
-	20, // 17: shotfs.v1.StoredLocalState.deletion_cursors:type_name -> shotfs.v1.StoredLocalState.DeletionCursorsEntry
-	29, // 18: shotfs.v1.StoredLocalState.install_progress:type_name -> shotfs.v1.InstallProgress
-	30, // 19: shotfs.v1.StoredLocalState.offline:type_name -> shotfs.v1.OfflineState
-	24, // 20: shotfs.v1.StoredBacklogEntry.chunk:type_name -> shotfs.v1.Chunk
-	31, // 21: shotfs.v1.StoredSite.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	22, // 0: shotfs.v1.StoredInode.type:type_name -> shotfs.v1.FileType
+	7,  // 1: shotfs.v1.StoredInode.first_extent:type_name -> shotfs.v1.StoredExtent
+	23, // 2: shotfs.v1.StoredInode.xattrs:type_name -> shotfs.v1.Xattr
+	6,  // 3: shotfs.v1.StoredInode.deletion:type_name -> shotfs.v1.StoredDeletion
+	2,  // 4: shotfs.v1.StoredInode.history:type_name -> shotfs.v1.StoredHistory
+	1,  // 5: shotfs.v1.StoredInode.removed_links:type_name -> shotfs.v1.StoredRemovedLink
+	4,  // 6: shotfs.v1.StoredHistoryEntry.removal:type_name -> shotfs.v1.StoredRemoval
+	24, // 7: shotfs.v1.StoredHistoryEntry.permissions:type_name -> shotfs.v1.Inode
+	25, // 8: shotfs.v1.StoredExtent.chunk:type_name -> shotfs.v1.Chunk
+	8,  // 9: shotfs.v1.StoredChunk.extents:type_name -> shotfs.v1.StoredExtentKey
+	26, // 10: shotfs.v1.StoredVersion.version:type_name -> shotfs.v1.Version
+	27, // 11: shotfs.v1.StoredLease.lease:type_name -> shotfs.v1.Lease
+	28, // 12: shotfs.v1.StoredSite.info:type_name -> shotfs.v1.SiteInfo
+	19, // 13: shotfs.v1.StoredSite.node_states:type_name -> shotfs.v1.StoredSite.NodeStatesEntry
+	12, // 14: shotfs.v1.StoredSettings.sites:type_name -> shotfs.v1.StoredSite
+	29, // 15: shotfs.v1.StoredGarbage.deletion:type_name -> shotfs.v1.ChunkDeletion
+	29, // 16: shotfs.v1.StoredQueuedDeletion.deletion:type_name -> shotfs.v1.ChunkDeletion
+	20, // 17: shotfs.v1.StoredLocalState.garbage_cursors:type_name -> shotfs.v1.StoredLocalState.GarbageCursorsEntry
+	21, // 18: shotfs.v1.StoredLocalState.deletion_cursors:type_name -> shotfs.v1.StoredLocalState.DeletionCursorsEntry
+	30, // 19: shotfs.v1.StoredLocalState.install_progress:type_name -> shotfs.v1.InstallProgress
+	31, // 20: shotfs.v1.StoredLocalState.offline:type_name -> shotfs.v1.OfflineState
+	25, // 21: shotfs.v1.StoredBacklogEntry.chunk:type_name -> shotfs.v1.Chunk
+	32, // 22: shotfs.v1.StoredSite.NodeStatesEntry.value:type_name -> shotfs.v1.NodeState
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -1806,18 +1883,18 @@ func file_storage_proto_init() {
 	file_common_proto_init()
 	file_mutation_proto_init()
 	file_record_proto_init()
-	file_storage_proto_msgTypes[2].OneofWrappers = []any{
+	file_storage_proto_msgTypes[3].OneofWrappers = []any{
 		(*StoredHistoryEntry_Removal)(nil),
 		(*StoredHistoryEntry_Permissions)(nil),
 	}
-	file_storage_proto_msgTypes[9].OneofWrappers = []any{}
+	file_storage_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

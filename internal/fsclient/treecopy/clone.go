@@ -2,6 +2,7 @@ package treecopy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -48,7 +49,7 @@ func (s *Session) Copy(ctx context.Context, source, destination fsclient.Link) e
 		return err
 	}
 	// Even if this call changed nothing: an earlier one may have left entries that only this site has.
-	return s.Client.SyncDirectory(ctx, destination.Parent)
+	return cmp.Or(s.Client.SyncDirectory(ctx, destination.Parent), s.Client.FlushGlobalSubtrees(ctx, destinationPath))
 }
 
 func (s *Session) resolveLink(ctx context.Context, link fsclient.Link) (parent, inode *pb.Inode, err error) {

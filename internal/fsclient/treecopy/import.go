@@ -39,7 +39,7 @@ func Import(ctx context.Context, client *fsclient.Client, source, destination st
 		return err
 	}
 	// Directories, links and attributes have so far been committed at this site only.
-	return client.SyncDirectory(ctx, cmp.Or(root.directory, entry.Link.Parent))
+	return cmp.Or(client.SyncDirectory(ctx, cmp.Or(root.directory, entry.Link.Parent)), client.FlushGlobalSubtrees(ctx, destination))
 }
 
 type importer struct {

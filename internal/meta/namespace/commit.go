@@ -37,14 +37,15 @@ func (p *planner) planCommitFile(request *pb.CommitFile) error {
 	if node == nil {
 		return p.planFirstCommit(request)
 	}
-	if request.KeepsModifyTime && p.hasClusterVersion(core.ClusterVersion4) {
+	isRewrite := request.KeepsModifyTime && p.hasClusterVersion(core.ClusterVersion4)
+	if isRewrite {
 		attributes = &pb.AttributeChange{ModifyTime: new(node.ModifyTime)}
 	}
 	p.outcome.Inode, p.outcome.VersionNumber = node.id, node.VersionNumber
 	if request.Mode == pb.CommitMode_COMMIT_MODE_APPEND {
 		err = p.planAppend(node, target.link, request.Version)
 	} else if request.Mode != pb.CommitMode_COMMIT_MODE_CREATE_OR_JOIN {
-		err = p.planReplace(node, target.link, request.Version)
+		err = p.planReplace(node, target.link, request.Version, isRewrite)
 	}
 	return cmp.Or(err, p.planAttributes(node, attributes))
 }
@@ -98,7 +99,7 @@ func (p *planner) planFirstCommit(request *pb.CommitFile) error {
 	}
 	p.outcome.Inode = node.id
 	p.planAddLink(node, request.Link)
-	if err := p.planReplace(node, request.Link, request.Version); err != nil {
+	if err := p.planReplace(node, request.Link, request.Version, false); err != nil {
 		return err
 	}
 	return p.planAttributes(node, request.InitialAttributes, request.Attributes)

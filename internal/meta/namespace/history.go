@@ -148,6 +148,9 @@ func (t *transaction) recordRemoval(node *inode, effect *pb.Effect) {
 	removal := &pb.StoredRemoval{Name: link.GetName(), Entry: t.readBytes(makeEntryKey(link))}
 	removal.RemovedHardLink = node.HardLinked && t.record.Format >= core.ClusterVersion4 &&
 		!slices.ContainsFunc(t.record.Effects, func(other *pb.Effect) bool { return other.Inode == node.id && other.GetAddLink() != nil })
+	if removal.RemovedHardLink {
+		node.addRemovedLink(&pb.StoredRemovedLink{Parent: link.GetParent(), Time: t.record.Time})
+	}
 	parent, entry := t.modifyInode(link.GetParent()), &pb.StoredHistoryEntry{State: &pb.StoredHistoryEntry_Removal{Removal: removal}}
 	if effect.GetHasForeignParent() {
 		t.addDeparture(parent, entry)

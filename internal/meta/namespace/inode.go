@@ -45,7 +45,7 @@ func (n *inode) getLinkCount() uint32 {
 
 // getVersion returns the current version without its chunks.
 func (n *inode) getVersion() *pb.Version {
-	return &pb.Version{Id: n.VersionId, Number: n.VersionNumber, Size: n.Size, Origin: n.Origin, CommitTime: n.CommitTime}
+	return &pb.Version{Id: n.VersionId, Number: n.VersionNumber, Size: n.Size, Origin: n.Origin, CommitTime: n.CommitTime, Rewrite: n.Rewrite}
 }
 
 // shiftTimes converts between absolute times and differences from ChangeTime. Overflow wraps, losslessly.

@@ -3,6 +3,7 @@ package namespace
 import (
 	"cmp"
 	"path"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -12,6 +13,17 @@ import (
 
 // maxPathTraceStepCount bounds the ancestors and renames that are followed to find one earlier path.
 const maxPathTraceStepCount = 1 << 14
+
+// maxRemovedLinkCount bounds StoredInode.removed_links.
+const maxRemovedLinkCount = 16
+
+// addRemovedLink keeps the first removals, one of which is usually of the original name, and the latest.
+func (n *inode) addRemovedLink(removed *pb.StoredRemovedLink) {
+	if len(n.RemovedLinks) == maxRemovedLinkCount {
+		n.RemovedLinks = slices.Delete(n.RemovedLinks, maxRemovedLinkCount/2, maxRemovedLinkCount/2+1)
+	}
+	n.RemovedLinks = append(n.RemovedLinks, removed)
+}
 
 // pathTracer follows names back through renames, to their paths at pastTime.
 type pathTracer struct {
@@ -63,8 +75,24 @@ func (v *View) CheckPastAccess(query *pb.PastAccessQuery, subtree string) error 
 }
 
 func (t *pathTracer) tracePaths(node *inode) (paths []string) {
+	if node == nil {
+		return nil
+	}
+	paths = t.traceLastNames(node)
+	for _, removed := range node.RemovedLinks {
+		if removed.Time <= t.pastTime || removed.Time == node.Deletion.GetTime() {
+			continue
+		}
+		if removal := t.findRemoval(removed.Parent, removed.Time, node); removal != nil {
+			paths = append(paths, t.traceEntry(node, &pb.Link{Parent: removed.Parent, Name: removal.Name}, removal.Entry)...)
+		}
+	}
+	return paths
+}
+
+// traceLastNames traces the names of node or, if it is deleted, the last that it had.
+func (t *pathTracer) traceLastNames(node *inode) (paths []string) {
 	switch {
-	case node == nil:
 	case node.id == rootInode:
 		return []string{"/"}
 	case node.isLinked():

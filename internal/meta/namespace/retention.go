@@ -116,7 +116,7 @@ func (p *planner) planRestoreVersion(request *pb.RestoreVersion) error {
 		return err
 	}
 	version.Id = request.NewVersionId
-	return p.planReplace(node, node.getLink(), version)
+	return p.planReplace(node, node.getLink(), version, false)
 }
 
 // planDeletion retains node, which is losing its only name. It becomes an object of

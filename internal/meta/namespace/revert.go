@@ -93,5 +93,5 @@ func (p *planner) planRevertedVersion(request *pb.RevertEntry, node *inode) erro
 	renamed.Parent, renamed.Name, renamed.Deletion = request.Link.Parent, request.Link.Name, nil
 	renamed.HardLinked = node.HardLinkCount > 1
 	p.record.Events = slices.DeleteFunc(p.record.Events, func(event *pb.RecordEvent) bool { return event.Type == pb.WatchEventType_WATCH_EVENT_TYPE_SAVED })
-	return p.planReplace(renamed, request.Link, version)
+	return p.planReplace(renamed, request.Link, version, false)
 }

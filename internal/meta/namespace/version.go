@@ -40,9 +40,10 @@ func (p *planner) startVersion(node *inode, id, size uint64) *versionPlan {
 	return plan
 }
 
-// planReplace makes version, which is valid, the content of node.
-func (p *planner) planReplace(node *inode, link *pb.Link, version *pb.Version) error {
+// planReplace makes version, which is valid, the content of node. isRewrite means that it has the bytes of the current one.
+func (p *planner) planReplace(node *inode, link *pb.Link, version *pb.Version, isRewrite bool) error {
 	plan := p.startVersion(node, version.Id, version.Size)
+	plan.effect.Version.Rewrite = isRewrite
 	plan.markIntermediate(version, cmp.Or(node.FirstDisposableVersion, node.VersionNumber+1))
 	remaining := p.listCurrentExtents(node)
 	removeExtentsBefore := func(offset uint64) {
@@ -215,7 +216,7 @@ func (t *transaction) addVersion(node *inode, effect *pb.VersionEffect) {
 	node.FirstDisposableVersion = effect.GetFirstDisposableVersion()
 	version := effect.GetVersion()
 	node.VersionId, node.VersionNumber, node.Size, node.Origin = version.GetId(), version.GetNumber(), version.GetSize(), version.GetOrigin()
-	node.CommitTime, node.ModifyTime = t.record.Time, t.record.Time
+	node.CommitTime, node.ModifyTime, node.Rewrite = t.record.Time, t.record.Time, version.GetRewrite()
 	node.advanceChangeTime(t.record.Time)
 	for _, chunk := range version.GetChunks() {
 		t.addExtent(node, chunk)

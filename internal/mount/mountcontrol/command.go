@@ -15,7 +15,7 @@ func (p *Path) RunCommand(ctx context.Context, arguments []string, stdout, stder
 		return 0, err
 	}
 	defer directory.Close()
-	request := &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_START_COMMAND, Name: []byte(p.Remainder)}
+	request := &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_START_COMMAND, Name: []byte(p.Remainder), Symlinks: p.Symlinks}
 	for _, argument := range arguments {
 		request.Arguments = append(request.Arguments, []byte(argument))
 	}

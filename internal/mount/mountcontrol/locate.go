@@ -27,6 +27,8 @@ type Path struct {
 	Directory string
 	// Remainder is the rest of the path. It is empty if the path is a directory.
 	Remainder string
+	// Symlinks are the symbolic links of this mount that lead to the path.
+	Symlinks []*pb.FollowedSymlink
 }
 
 // Contains reports whether namespacePath may be at or below p. A relative path
@@ -49,8 +51,17 @@ func CheckWritable(localPath string) error {
 
 // CheckSaved fails if the mount shows unsaved changes in the file at localPath. A missing file and an older mount pass.
 func CheckSaved(ctx context.Context, localPath string) error {
+	return checkSaved(ctx, localPath, false)
+}
+
+// CheckLastSave is CheckSaved, and also fails if the mount's last save of the file has failed.
+func CheckLastSave(ctx context.Context, localPath string) error {
+	return checkSaved(ctx, localPath, true)
+}
+
+func checkSaved(ctx context.Context, localPath string, rejectsFailedSave bool) error {
 	directory, name := splitEntry(localPath)
-	_, err := Call(ctx, directory, &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_CHECK_SAVED, Name: []byte(name)})
+	_, err := Call(ctx, directory, &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_CHECK_SAVED, Name: []byte(name), RejectsFailedSave: rejectsFailedSave})
 	if kind := core.GetKind(err); kind == core.KindNotFound || kind == core.KindUnsupported {
 		return nil
 	}
@@ -74,6 +85,10 @@ func Locate(ctx context.Context, localPath string) (*Path, error) {
 	if err != nil {
 		return nil, err
 	}
+	followed, err := describeSymlinks(ctx, symlinks, target.device)
+	if err != nil {
+		return nil, err
+	}
 	description := response.GetDescription()
 	return &Path{
 		ConfigPath:      string(description.GetConfigPath()),
@@ -82,7 +97,24 @@ func Locate(ctx context.Context, localPath string) (*Path, error) {
 		NamespacePath:   path.Join(string(description.GetDirectoryPath()), target.remainder),
 		Directory:       target.directory,
 		Remainder:       target.remainder,
+		Symlinks:        followed,
 	}, nil
+}
+
+// describeSymlinks returns the namespace paths of those symlinks that are on device.
+func describeSymlinks(ctx context.Context, symlinks []splitPath, device uint64) (followed []*pb.FollowedSymlink, err error) {
+	for _, symlink := range symlinks {
+		if symlink.device != device {
+			continue
+		}
+		response, err := Call(ctx, symlink.directory, &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_DESCRIBE})
+		if err != nil {
+			return nil, err
+		}
+		symlinkPath := path.Join(string(response.GetDescription().GetDirectoryPath()), symlink.remainder)
+		followed = append(followed, &pb.FollowedSymlink{Path: []byte(symlinkPath), Inode: symlink.symlinkInode})
+	}
+	return followed, nil
 }
 
 // IsOutsideMounts reports whether localPath leads out of every mount, even into a directory that the caller may not read or search.
@@ -106,12 +138,12 @@ func SyncTree(ctx context.Context, localPath string) (unreachableSite string, er
 	isSynced := map[splitPath]bool{}
 	for range core.MaxDirectoryDepth {
 		target, symlinks, err := resolvePath(localPath)
-		unsynced := slices.DeleteFunc(append(symlinks, target), func(step splitPath) bool { return isSynced[step] })
+		unsynced := slices.DeleteFunc(append(symlinks, target), func(step splitPath) bool { return isSynced[step.getName()] })
 		if err != nil || len(unsynced) == 0 {
 			return unreachableSite, err
 		}
 		step := unsynced[0]
-		isSynced[step] = true
+		isSynced[step.getName()] = true
 		if step.device != target.device {
 			if _, err := getToken(ctx, step.directory); err != nil {
 				continue // The symbolic link is outside every mount.

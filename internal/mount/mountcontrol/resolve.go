@@ -15,6 +15,13 @@ type splitPath struct {
 	directory     string // Absolute, without symbolic links.
 	remainder     string
 	device, inode uint64 // Of directory.
+	symlinkInode  uint64 // Of remainder, if that is a symbolic link which was followed.
+}
+
+// getName returns what identifies the name, whichever symbolic link has it.
+func (p splitPath) getName() splitPath {
+	p.symlinkInode = 0
+	return p
 }
 
 func newSplitPath(directory string, names []string) (splitPath, error) {
@@ -23,7 +30,7 @@ func newSplitPath(directory string, names []string) (splitPath, error) {
 		return splitPath{}, err
 	}
 	status := info.Sys().(*syscall.Stat_t)
-	return splitPath{directory, strings.Join(names, "/"), status.Dev, status.Ino}, nil
+	return splitPath{directory: directory, remainder: strings.Join(names, "/"), device: status.Dev, inode: status.Ino}, nil
 }
 
 // resolvePath walks localPath as the kernel does, up to its first element that is missing or not a directory.
@@ -56,6 +63,7 @@ func resolvePath(localPath string) (target splitPath, symlinks []splitPath, err 
 		if err := errors.Join(readErr, err); err != nil {
 			return splitPath{}, nil, err
 		}
+		symlink.symlinkInode = info.Sys().(*syscall.Stat_t).Ino
 		symlinks, names = append(symlinks, symlink), append(core.SplitPath(linkTarget), names[1:]...)
 		if filepath.IsAbs(linkTarget) {
 			directory = "/"

@@ -77,6 +77,8 @@ func RemoveTree(ctx context.Context, localPath string, onProgress func(*pb.JobPr
 		return err
 	}
 	if err := checkRemovable(parentPath, info); err != nil {
+		// The error of an older mount adds nothing to the refusal.
+		_, _ = Call(ctx, parentPath, &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_REPORT_REFUSED_REMOVAL, Name: []byte(name)})
 		return &os.PathError{Op: "remove", Path: localPath, Err: err}
 	}
 	if info.IsDir() {
@@ -94,7 +96,11 @@ func RemoveTree(ctx context.Context, localPath string, onProgress func(*pb.JobPr
 	if err != nil {
 		return err
 	}
-	return errors.Join(parent.file.Sync(), parent.Close())
+	_, err = Call(ctx, parentPath, &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_FLUSH_TREE, Name: []byte(name)})
+	if core.GetKind(err) == core.KindUnsupported { // An older mount has only the fsync.
+		err = nil
+	}
+	return errors.Join(err, parent.file.Sync(), parent.Close())
 }
 
 // checkRemovable predicts the kernel's check, so that a directory that must stay keeps its content.

@@ -11,15 +11,20 @@ import (
 // ReadStartDirectory identifies the directory at which a relative path of the call starts, or returns
 // the zero value. The call must have one path and not be a CallWalk, and thread must wait in its walk.
 func (c Call) ReadStartDirectory(thread uint32) FileID {
-	fields, entry := strings.Fields(c.registers), "cwd"
-	descriptor, _ := strconv.ParseUint(fields[1], 0, 64)
-	if takesDescriptor := signaturesByNumber[getSyscallNumber(fields)].pathIndexes[0] == 1; takesDescriptor && int32(descriptor) != unix.AT_FDCWD {
-		entry = "fd/" + strconv.Itoa(int(int32(descriptor)))
-	}
 	return probePathWalk(callTimeout, func() FileID {
-		directory, _ := GetFileID(unix.AT_FDCWD, GetPath(thread, entry))
+		directory, _ := GetFileID(unix.AT_FDCWD, GetPath(thread, c.getStartEntry()))
 		return directory
 	})
+}
+
+// getStartEntry returns the entry of /proc/PID that links to the directory at which the first path of the call starts.
+func (c Call) getStartEntry() string {
+	fields := strings.Fields(c.registers)
+	descriptor, _ := strconv.ParseUint(fields[1], 0, 64)
+	if takesDescriptor := signaturesByNumber[getSyscallNumber(fields)].pathIndexes[0] == 1; takesDescriptor && int32(descriptor) != unix.AT_FDCWD {
+		return "fd/" + strconv.Itoa(int(int32(descriptor)))
+	}
+	return "cwd"
 }
 
 // MayFollowLastSymlink reports false for the calls that ls -l and du make.

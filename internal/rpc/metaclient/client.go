@@ -14,12 +14,14 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // Endpoint is the part of transport.Endpoint that a Client uses.
 type Endpoint interface {
 	Config() *config.Cluster
+	Identity() transport.Identity
 	GetConnection(node config.Node) (*grpc.ClientConn, error)
 }
 
@@ -89,6 +91,9 @@ func (c *Client) Config() *config.Cluster { return c.endpoint.Config() }
 
 // Site returns the site that c talks to.
 func (c *Client) Site() core.SiteID { return c.site }
+
+// Subtree returns the subtree of the client's certificate, or the empty string.
+func (c *Client) Subtree() string { return c.endpoint.Identity().Subtree }
 
 func (c *Client) getSiteName() string { return c.Config().GetLocationName(c.site.Location()) }
 

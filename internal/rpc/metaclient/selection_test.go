@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -82,6 +83,8 @@ func newRecordingEndpoint(t *testing.T, nodeCount int) *recordingEndpoint {
 }
 
 func (e *recordingEndpoint) Config() *config.Cluster { return &e.cluster }
+
+func (*recordingEndpoint) Identity() transport.Identity { return transport.Identity{} }
 
 func (e *recordingEndpoint) GetConnection(node config.Node) (*grpc.ClientConn, error) {
 	e.mutex.Lock()

@@ -26,7 +26,9 @@ type watchStream struct {
 func (c *Client) Watch(ctx context.Context, request *pb.WatchRequest, handle func(*pb.WatchResponse) error) error {
 	cursor := request.GetCursor()
 	for {
-		watch, err := c.openWatch(ctx, &pb.WatchRequest{Path: request.GetPath(), Match: request.GetMatch(), Cursor: cursor, WithAccessChanges: request.GetWithAccessChanges()})
+		watch, err := c.openWatch(ctx, &pb.WatchRequest{
+			Path: request.GetPath(), Match: request.GetMatch(), Cursor: cursor, WithAccessChanges: request.GetWithAccessChanges(), Symlinks: request.GetSymlinks(),
+		})
 		if err != nil {
 			return err
 		}

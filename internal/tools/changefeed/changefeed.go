@@ -37,7 +37,7 @@ var eventTypes = map[pb.WatchEventType]EventType{
 	pb.WatchEventType_WATCH_EVENT_TYPE_ACCESS_CHANGED: AccessChanged,
 }
 
-// ErrCursorExpired means that the changes after a cursor are no longer retained.
+// ErrCursorExpired means that the changes after a cursor are no longer retained, or that a symbolic link has redirected the path.
 var ErrCursorExpired = errors.New("the cursor has expired")
 
 var errConsumerStopped = errors.New("the consumer stopped")
@@ -72,6 +72,7 @@ func GetDirectory(event *Event, eventPath string) uint64 {
 type Request struct {
 	Path, Match, Cursor string
 	WithAccessChanges   bool
+	Symlinks            []*pb.FollowedSymlink
 }
 
 // Follow yields events until it yields an error. It starts with a checkpoint, and
@@ -79,7 +80,10 @@ type Request struct {
 func Follow(ctx context.Context, meta *metaclient.Client, request Request) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		lastCursor := ""
-		encoded := &pb.WatchRequest{Path: []byte(path.Join("/", request.Path)), Match: request.Match, Cursor: request.Cursor, WithAccessChanges: request.WithAccessChanges}
+		encoded := &pb.WatchRequest{
+			Path: []byte(path.Join("/", request.Path)), Match: request.Match, Cursor: request.Cursor,
+			WithAccessChanges: request.WithAccessChanges, Symlinks: request.Symlinks,
+		}
 		err := meta.Watch(ctx, encoded, func(response *pb.WatchResponse) error {
 			events := []Event{{Type: Checkpoint, Cursor: cmp.Or(lastCursor, request.Cursor)}}
 			for _, event := range response.GetEvents() {

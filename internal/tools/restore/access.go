@@ -72,9 +72,15 @@ func (r Reader) requirePermission(isPermitted bool, path, operation string) erro
 	return core.Errorf(core.KindPermission, "%s: permission denied: user %d may not %s", path, r.Caller.UID, operation)
 }
 
+// hasAccess ignores the permissions above the certificate's subtree, as its mount does.
+func (r Reader) hasAccess(path string, state *pb.Inode, access uint32) bool {
+	subtree := r.Meta.Subtree()
+	return (path != subtree && core.IsWithin(subtree, path)) || r.Caller.HasAccess(state, access)
+}
+
 // checkReadable requires access, a mask as in access(2), to each of states.
 func (r Reader) checkReadable(path string, access uint32, states ...*pb.Inode) error {
-	isDenied := slices.ContainsFunc(states, func(state *pb.Inode) bool { return !r.Caller.HasAccess(state, access) })
+	isDenied := slices.ContainsFunc(states, func(state *pb.Inode) bool { return !r.hasAccess(path, state, access) })
 	return r.requirePermission(!isDenied, path, "read it, by its present or its earlier permissions")
 }
 

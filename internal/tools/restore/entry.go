@@ -157,7 +157,7 @@ func (s *childSet) addHistory(directory *pb.Inode, history *pb.NameHistory) {
 		startTime = heldPeriods[len(heldPeriods)-1].startTime // Until then, the permissions of another directory applied.
 	}
 	for _, permissions := range history.GetPermissions() {
-		if !s.Caller.HasAccess(permissions.GetInode(), getDirectoryAccess(s.name)) {
+		if !s.hasAccess(s.parent.Path, permissions.GetInode(), getDirectoryAccess(s.name)) {
 			s.denied = append(s.denied, period{startTime, permissions.GetEndTime()})
 		}
 		startTime = permissions.GetEndTime()

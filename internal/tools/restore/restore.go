@@ -136,6 +136,9 @@ func (r *restorer) executePlan(ctx context.Context, selected plan) (err error) {
 	if err == nil {
 		_, err = r.lease.Mutate(ctx, &pb.Mutation{Durable: true, Operation: &pb.Mutation_Flush{Flush: &pb.Flush{Inode: inode}}})
 	}
+	if err == nil {
+		err = r.client.FlushGlobalSubtrees(ctx, r.request.Path)
+	}
 	return err
 }
 

@@ -172,10 +172,10 @@ func (p *undoPlan) isUndeleted(entry *Entry) bool {
 	return entry.Live == nil && removalTime != 0 && isRecent && !strings.HasPrefix(path.Base(entry.Path), temporaryNamePrefix)
 }
 
-// findReplacedHolder returns what the path of the live entry e held before its current version. It returns
+// findReplacedHolder returns what the path of the live entry e held before its version current. It returns
 // nil if that version was committed under the path, or if history has nothing earlier.
-func (e *Entry) findReplacedHolder() *holder {
-	commitTime := e.Live.GetVersion().GetCommitTime()
+func (e *Entry) findReplacedHolder(current *pb.Version) *holder {
+	commitTime := current.GetCommitTime()
 	for _, held := range e.holders {
 		if held.inode.GetId() != e.Live.GetId() || held.endTime <= commitTime {
 			return &held
@@ -195,9 +195,19 @@ func (e *Entry) precedesName(version HeldVersion) bool {
 }
 
 // wasReplacedByRename reports whether a replacement by rename, not an overwrite in place, is the last change of a live entry.
-func (e *Entry) wasReplacedByRename() bool {
-	current := e.Live.GetVersion()
+func (e *Entry) wasReplacedByRename(current *pb.Version) bool {
 	return e.Deleted != nil && !core.IsDirectory(e.Deleted) && (current.GetNumber() <= 1 || e.Deleted.GetChangeTime() >= current.GetCommitTime())
+}
+
+// findContentVersion returns the version that gave latest its bytes: the rewrites after it, which
+// only added copies, are not changes to undo. versions are those of its file, newest first.
+func findContentVersion(latest *pb.Version, versions []HeldVersion) *pb.Version {
+	for _, held := range versions {
+		if latest.GetRewrite() && held.Version.GetNumber() == latest.GetNumber()-1 {
+			latest = held.Version
+		}
+	}
+	return latest
 }
 
 func (p *undoPlan) prepareContent(ctx context.Context) error {
@@ -205,8 +215,13 @@ func (p *undoPlan) prepareContent(ctx context.Context) error {
 	if requestedNumber != 0 && (target.pastTime != 0 || cmp.Or(target.relinked, file).GetId() != file.GetId()) {
 		return core.Errorf(core.KindInvalid, "%s is a removed hard link: restore it without --version, or with --at", target.Path)
 	}
-	isReplaced := requestedNumber == 0 && target.wasReplacedByRename()
-	if held := target.findReplacedHolder(); held != nil && requestedNumber == 0 && target.isLastHolder(held) {
+	versions, err := p.listInodeVersions(ctx, target.Entry, file)
+	if err != nil {
+		return err
+	}
+	current := findContentVersion(target.Live.GetVersion(), versions)
+	isReplaced := requestedNumber == 0 && target.wasReplacedByRename(current)
+	if held := target.findReplacedHolder(current); held != nil && requestedNumber == 0 && target.isLastHolder(held) {
 		if core.IsDirectory(held.inode) {
 			return core.Errorf(core.KindInvalid, "%s has replaced a directory: restore it with --at", target.Path)
 		}
@@ -222,15 +237,14 @@ func (p *undoPlan) prepareContent(ctx context.Context) error {
 		p.addChange(target.Path, ActionReplace)
 		return cmp.Or(p.checkRestorable(target.Path, target.Deleted, target.Deleted), p.checkNameWritable(target.Path, target.parent, target.Live))
 	}
-	versions, err := p.listInodeVersions(ctx, target.Entry, file)
 	index := slices.IndexFunc(versions, func(held HeldVersion) bool {
 		number := held.Version.GetNumber()
-		return number != 0 && (number == requestedNumber || (requestedNumber == 0 && held.EndTime != presentTime))
+		return number != 0 && (number == requestedNumber || (requestedNumber == 0 && number < current.GetNumber()))
 	})
 	if index < 0 && requestedNumber != 0 {
-		return cmp.Or(err, core.Errorf(core.KindNotFound, "version %d of %s is not retained", requestedNumber, target.Path))
+		return core.Errorf(core.KindNotFound, "version %d of %s is not retained", requestedNumber, target.Path)
 	} else if index < 0 {
-		return err
+		return nil
 	}
 	p.versionNumber, p.versionEndTime = versions[index].Version.GetNumber(), versions[index].EndTime
 	if requestedNumber == 0 && target.precedesName(versions[index]) {

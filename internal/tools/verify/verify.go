@@ -135,6 +135,11 @@ func (c *checker) checkEntry(ctx context.Context, path string, info fs.FileInfo,
 		return content
 	}
 	isRequired := sequences.addFile(info.Name(), c.frames)
+	if isPassLink(info) {
+		if _, _, err := c.followSymlink(ctx, path); errors.Is(err, fs.ErrNotExist) {
+			return contentNone
+		}
+	}
 	if info.Mode()&fs.ModeSymlink != 0 {
 		if target, err := os.Stat(path); err == nil && target.IsDir() {
 			return c.checkLinkedDirectory(ctx, path)
@@ -148,6 +153,11 @@ func (c *checker) checkEntry(ctx context.Context, path string, info fs.FileInfo,
 		return contentNone
 	}
 	return contentFiles
+}
+
+// isPassLink reports whether info is a symbolic link that may stand for a pass: one without a file's extension.
+func isPassLink(info fs.FileInfo) bool {
+	return info.Mode()&fs.ModeSymlink != 0 && filepath.Ext(info.Name()) == "" && !transientNamePattern.MatchString(info.Name())
 }
 
 // followSymlink syncs the symbolic link at path, and returns its target. That is empty if it is outside every mount.
@@ -187,10 +197,10 @@ func (c *checker) checkFile(ctx context.Context, path string, info fs.FileInfo, 
 		targetPath, isCheckedElsewhere, err = c.followSymlink(ctx, path)
 	}
 	if err == nil && isRequired && targetPath != "" {
-		err = mountcontrol.CheckSaved(ctx, targetPath)
+		err = mountcontrol.CheckLastSave(ctx, targetPath)
 	}
 	if err == nil && (isRequired || targetPath != path && targetPath != "") {
-		info, err = os.Stat(path) // After CheckSaved, this is the size of a saved version.
+		info, err = os.Stat(path) // After CheckLastSave, this is the size of a saved version.
 	}
 	switch isMissing := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP); {
 	case isMissing && isRequired:
@@ -229,7 +239,7 @@ func (c *checker) checkDirectory(ctx context.Context, path string) (treeContent,
 		for _, info := range infos {
 			entryPath := filepath.Join(path, info.Name())
 			entryContent := c.checkEntry(ctx, entryPath, info, sequences)
-			if entryContent == contentNone && info.IsDir() && !auxiliaryDirectoryPattern.MatchString(info.Name()) {
+			if entryContent == contentNone && (info.IsDir() || isPassLink(info)) && !auxiliaryDirectoryPattern.MatchString(info.Name()) {
 				emptyPaths = append(emptyPaths, entryPath)
 			}
 			content = max(content, entryContent)

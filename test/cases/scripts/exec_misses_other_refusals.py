@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """C2: `exec` exits with 0 after a write through a read-only bind mount, a denied mkdir, and a `shotfs rm` or `cp` that was refused.
 
 With --control the task is denied an open instead."""
