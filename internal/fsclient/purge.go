@@ -75,12 +75,29 @@ func (c *Client) mayHoldExcludedFiles(ctx context.Context) bool {
 			Link{Parent: core.InodeID(state.GetLink().GetParent()), Name: string(state.GetLink().GetName())})
 	}
 	return slices.ContainsFunc(links, func(link Link) bool {
-		answer, err := c.meta.QueryOne(ctx, metaclient.NewPathsQuery(link.Parent))
-		if answer.GetHasHiddenPaths() {
-			return !core.LocationSet(answer.GetAllowedLocations()).Contains(location)
-		}
-		return (err != nil && !core.IsNotFound(err)) || slices.ContainsFunc(metaclient.DecodePaths(answer), func(parent string) bool { return isExcluded(path.Join(parent, link.Name)) })
+		allowed, err := c.readAllowedLocations(ctx, link)
+		return err != nil || !allowed.Contains(location)
 	})
+}
+
+// readAllowedLocations returns the present residency of link or, if it has no name, of the inode link.Parent. One that has expired has none.
+func (c *Client) readAllowedLocations(ctx context.Context, link Link) (core.LocationSet, error) {
+	query := metaclient.NewPathsQuery(link.Parent)
+	if link.Name == "" {
+		query = setChunkListing(metaclient.NewInodeQuery(link.Parent), false)
+	}
+	answer, err := c.meta.QueryOne(ctx, query)
+	if core.IsNotFound(err) {
+		return core.AllLocations, nil
+	} else if err != nil || link.Name == "" {
+		return core.LocationSet(answer.GetAllowedLocations()), err
+	}
+	paths := metaclient.DecodePaths(answer)
+	for index, parent := range paths {
+		paths[index] = path.Join(parent, link.Name)
+	}
+	objective, err := c.evaluatePolicy(paths, 0)
+	return objective.Allowed, err
 }
 
 // checkPinnedResidency is checkResidency for an entry that has just been pinned. A purge may have missed that pin.
@@ -106,8 +123,14 @@ func (c *Client) mayHaveForbiddenUploads(ctx context.Context) bool {
 		if observed == nil {
 			return false
 		}
-		current, err := c.evaluatePolicy([]string{observed.path}, 0)
-		return err != nil || observed.objective.Allowed&^current.Allowed != 0
+		state := file.state.Load()
+		link := state.entry.Link
+		if state.isNamed {
+			link = Link{Parent: state.entry.ID()}
+		}
+		allowed, readErr := c.readAllowedLocations(ctx, link)
+		atUpload, err := c.evaluatePolicy([]string{observed.path}, 0)
+		return err != nil || readErr != nil || observed.objective.Allowed&^(allowed&atUpload.Allowed) != 0
 	})
 }
 

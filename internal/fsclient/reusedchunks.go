@@ -1,5 +1,5 @@
 // A partial overwrite names chunks that earlier saves stored, and promises that they too survive the loss of a site.
-// A listed copy may be corrupt, so the sites that hold such a chunk checksum it before the commit.
+// A listed copy may be corrupt, so the locations that hold such a chunk checksum it before the commit.
 
 package fsclient
 
@@ -21,6 +21,9 @@ const (
 	// verificationLifetime is how long later opens of a file reuse the verification of a chunk.
 	verificationLifetime  = time.Hour
 	maxVerifiedChunkCount = 65536
+
+	// maxDownloadedChunkCount bounds the small objects that one save verifies. Any request for one costs about as much as moving it.
+	maxDownloadedChunkCount = 8
 
 	maxVerificationCallCount = 32
 	// A prompt call takes less than 1/promptCallDivisor of save_timeout.
@@ -49,29 +52,48 @@ func (s *chunkStore) isKnownIntact(chunk *pb.Chunk) bool {
 	return exists && time.Since(verificationTime) < verificationLifetime
 }
 
-// addCorruptChunks adds to unprotected each other one of chunks of which too few locations read an intact copy.
-func (s *save) addCorruptChunks(ctx context.Context, chunks []*pb.Chunk, unprotected map[string]bool) error {
+// findUnusableChunks is findUnprotectedChunks in which a location counts only with an intact copy.
+func (s *save) findUnusableChunks(ctx context.Context, chunks []*pb.Chunk) (map[string]bool, error) {
 	objective := s.store.observed.objective
-	if s.keepsContent || objective.SiteDurability || objective.MayDeferOffSiteCopy {
-		return nil
+	unprotected, err := s.findUnprotectedChunks(ctx, chunks)
+	if err != nil || s.keepsContent || objective.SiteDurability || objective.MayDeferOffSiteCopy {
+		return unprotected, err
 	}
 	chunks = slices.DeleteFunc(slices.Clone(chunks), func(chunk *pb.Chunk) bool {
 		return unprotected[string(chunk.GetId())] || s.store.isKnownIntact(chunk)
 	})
-	isProtected := make([]bool, len(chunks))
-	if err := s.verifyAllChunks(ctx, chunks, isProtected); err != nil {
-		return err
+	requested, intact := describeVerifiedCopies(chunks), make([]core.LocationSet, len(chunks))
+	if err := s.verifyAllChunks(ctx, requested, intact); err != nil {
+		return nil, err
 	}
 	for index, chunk := range chunks {
-		if !isProtected[index] {
+		if s.isProtected(intact[index]) {
+			s.store.markIntact(chunk)
+			s.store.client.verifications.Add(core.ChunkID(chunk.GetId()), time.Now())
+		} else if unread := core.GetLocations(chunk) &^ core.GetLocations(requested[index]); !s.isProtected(intact[index] | unread) {
 			unprotected[string(chunk.GetId())] = true
 		}
 	}
-	return nil
+	return unprotected, nil
 }
 
-// verifyAllChunks is verifyChunks in concurrent calls. They share disks, so their number grows only while each ends promptly.
-func (s *save) verifyAllChunks(ctx context.Context, chunks []*pb.Chunk, isProtected []bool) error {
+// describeVerifiedCopies returns chunks without the bucket's copies that would exceed maxDownloadedChunkCount.
+func describeVerifiedCopies(chunks []*pb.Chunk) []*pb.Chunk {
+	described, smallCount := make([]*pb.Chunk, len(chunks)), 0
+	for index, chunk := range chunks {
+		locations := core.GetLocations(chunk)
+		if locations.Contains(core.LocationBucket) && chunk.GetLength() < volumeclient.MinBucketChecksumSize {
+			if smallCount++; smallCount > maxDownloadedChunkCount {
+				locations = locations.Without(core.LocationBucket)
+			}
+		}
+		described[index] = volumeclient.DescribeChunk(chunk, locations)
+	}
+	return described
+}
+
+// verifyAllChunks fills intact, in concurrent calls. They share disks, so their number grows only while each ends promptly.
+func (s *save) verifyAllChunks(ctx context.Context, chunks []*pb.Chunk, intact []core.LocationSet) error {
 	slots := make(chan struct{}, maxVerificationCallCount)
 	slots <- struct{}{}
 	releaseSlot := func() {
@@ -88,7 +110,9 @@ func (s *save) verifyAllChunks(ctx context.Context, chunks []*pb.Chunk, isProtec
 		calls.Go(func() error {
 			defer releaseSlot()
 			startTime := time.Now()
-			err := s.verifyChunks(callContext, chunks[first:end], isProtected[first:end])
+			results, err := s.store.client.volumes.VerifyAtHolders(callContext, chunks[first:end])
+			copy(intact[first:end], results)
+			s.store.RecordProgress()
 			if time.Since(startTime) < s.store.client.getSaveTimeout(chunkTimeoutMargin)/promptCallDivisor {
 				releaseSlot()
 			}
@@ -107,24 +131,4 @@ func countChunksPerCall(chunks []*pb.Chunk) (count int) {
 		}
 	}
 	return count
-}
-
-// verifyChunks fills isProtected. Sites read their own disks. The bucket's copy counts unread, because only a download could verify it.
-func (s *save) verifyChunks(ctx context.Context, chunks []*pb.Chunk, isProtected []bool) error {
-	defer s.store.RecordProgress()
-	bucket, requested := core.NewLocationSet(core.LocationBucket), make([]*pb.Chunk, len(chunks))
-	for index, chunk := range chunks {
-		requested[index] = volumeclient.DescribeChunk(chunk, core.GetLocations(chunk)&^bucket)
-	}
-	results, err := s.store.client.volumes.Verify(ctx, requested)
-	if err != nil {
-		return err
-	}
-	for index, chunk := range chunks {
-		if isProtected[index] = s.isProtected(results[index] | core.GetLocations(chunk)&bucket); isProtected[index] {
-			s.store.markIntact(chunk)
-			s.store.client.verifications.Add(core.ChunkID(chunk.GetId()), time.Now())
-		}
-	}
-	return nil
 }

@@ -50,10 +50,8 @@ func (s *save) buildVersion(ctx context.Context, lease core.LeaseID) (*pb.Versio
 	var unprotected map[string]bool
 	var confirmation errgroup.Group
 	confirmation.Go(func() (err error) {
-		if unprotected, err = s.findUnprotectedChunks(ctx, stored); err != nil {
-			return err
-		}
-		return s.addCorruptChunks(ctx, stored, unprotected)
+		unprotected, err = s.findUnusableChunks(ctx, stored)
+		return err
 	})
 	version, err := s.uploadContent(ctx, lease)
 	if confirmationError := confirmation.Wait(); err == nil {

@@ -98,6 +98,10 @@ func (s *chunkStore) uploadChunk(ctx context.Context, target content.Target, chu
 	var progress core.Progress
 	ctx, cancel := progress.WithIdleTimeout(ctx, s.client.getSaveTimeout(chunkTimeoutMargin), errSaveTimeout)
 	defer cancel()
+	// A large file can have thousands of small chunks, which a site can verify without a transfer and the bucket cannot.
+	if target.Preferred == 0 && chunk.GetOffset() >= core.MaxChunkSize && len(data) < volumeclient.MinBucketChecksumSize {
+		target.Preferred = target.Allowed.Without(core.LocationBucket)
+	}
 	locations, err := s.client.volumes.Save(ctx, volumeclient.SaveRequest{
 		Chunk: chunk, Data: data, Lease: target.Lease, Allowed: target.Allowed, Preferred: target.Preferred, SiteOnly: target.SiteOnly,
 		MayDeferOffSiteCopy: target.MayDeferOffSiteCopy,

@@ -109,7 +109,8 @@ func (s *server) RelayLeases(ctx context.Context, request *pb.RelayLeasesRequest
 		return nil, err
 	}
 	response := &pb.RelayLeasesResponse{Common: &pb.RenewLeaseResponse{
-		PolicyRevision: s.state.siteState.Load().GetPolicy().GetRevision(), Leader: s.node.Name, LiveFileCount: table.report.Load().liveFileCount,
+		PolicyRevision: s.placement.GetRevisionToPurge(s.state.siteState.Load().GetPolicy().GetRevision()),
+		Leader:         s.node.Name, LiveFileCount: table.report.Load().liveFileCount,
 	}}
 	err = s.readLocal(func(view *namespace.View, index uint64) error {
 		response.Common.Index = index

@@ -125,7 +125,12 @@ func (s *server) prepareMutation(view *namespace.View, mutation *pb.Mutation) er
 		if err := policy.CheckClusterVersion(request.GetSource(), s.getClusterVersion()); err != nil {
 			return err
 		}
-		return newPolicy.CheckLocations(s.endpoint.Config().GetLocations())
+		available := s.endpoint.Config().GetLocations()
+		request.LacksBucket = !available.Contains(core.LocationBucket)
+		if err := newPolicy.CheckLocations(available); err != nil {
+			return err
+		}
+		return checkHardLinkedFiles(view, newPolicy, available)
 	}
 	if addition := mutation.GetAddSite(); addition != nil {
 		return view.CheckSiteAddition(addition)

@@ -21,7 +21,8 @@ type confirmation struct {
 	chunks []*pb.Chunk
 	verify bool
 	// bucketReader is the site that verifies the bucket's objects. Zero is this one.
-	bucketReader core.SiteID
+	bucketReader     core.SiteID
+	checksumInBucket bool
 
 	mutex            sync.Mutex
 	locations        []uint64
@@ -33,6 +34,9 @@ type confirmation struct {
 // newRequest returns the request for the chunks at indexes, listing only location.
 func (c *confirmation) newRequest(indexes []int, location core.Location, scope pb.VolumeScope) *pb.ConfirmChunksRequest {
 	request := &pb.ConfirmChunksRequest{Verify: c.verify, Scope: scope}
+	if c.checksumInBucket && location == core.LocationBucket {
+		request.ChecksumInBucket, request.Verify = true, c.verify && scope != scopeRelay // A residency rule may exclude the relay.
+	}
 	for _, index := range indexes {
 		request.Chunks = append(request.Chunks, volumeclient.DescribeChunk(c.chunks[index], core.NewLocationSet(location)))
 	}
@@ -97,6 +101,7 @@ func (s *server) ConfirmChunks(ctx context.Context, request *pb.ConfirmChunksReq
 	}
 	c := &confirmation{chunks: request.GetChunks(), verify: request.GetVerify(), locations: make([]uint64, len(request.GetChunks()))}
 	c.fragments, c.bucketReader = map[int][]stripe.Fragment{}, core.SiteID(request.GetBucketReaderSite())
+	c.checksumInBucket = request.GetChecksumInBucket()
 	inScope := core.NewLocationSet(s.location)
 	if request.GetScope() < scopeSite {
 		inScope |= s.network.getRemoteLocations()
@@ -128,7 +133,7 @@ func (s *server) confirmRemotely(ctx context.Context, c *confirmation, indexes [
 	if scope == scopeRelay {
 		relaySites = 0
 	}
-	if c.verify && location == core.LocationBucket {
+	if c.verify && !c.checksumInBucket && location == core.LocationBucket {
 		relaySites = 0 // Verifying an object downloads it.
 	}
 	routes := s.network.listRoutes([]core.Location{location}, c.chunks[indexes[0]].GetId(), relaySites)
@@ -159,7 +164,7 @@ func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksR
 	requests.SetLimit(s3.MaxConcurrentRequests)
 	for index, chunk := range request.GetChunks() {
 		requests.Go(func() error {
-			if s.checkObject(ctx, chunk, request.GetVerify()) == nil {
+			if s.checkObject(ctx, chunk, request) == nil {
 				response.Locations[index] = chunk.GetLocations()
 			}
 			return ctx.Err()
@@ -168,8 +173,16 @@ func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksR
 	return response, requests.Wait()
 }
 
-func (s *server) checkObject(ctx context.Context, chunk *pb.Chunk, verify bool) error {
-	if err := s.network.bucket.CheckChunk(ctx, chunk); err != nil || !verify {
+func (s *server) checkObject(ctx context.Context, chunk *pb.Chunk, request *pb.ConfirmChunksRequest) error {
+	if request.GetChecksumInBucket() && chunk.GetLength() >= volumeclient.MinBucketChecksumSize {
+		if isVerified, err := s.network.bucket.VerifyChunk(ctx, chunk, s.node.Site); isVerified || err != nil {
+			return err
+		}
+	}
+	if request.GetChecksumInBucket() && request.GetVerify() {
+		return s.verifyObject(ctx, chunk, classDemand) // A save waits.
+	}
+	if err := s.network.bucket.CheckChunk(ctx, chunk); err != nil || !request.GetVerify() {
 		return err
 	}
 	return s.verifyObject(ctx, chunk, classRepair)

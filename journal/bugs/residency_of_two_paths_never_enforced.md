@@ -6,4 +6,3 @@
 - **Fix:** If fewer than two remain, the present path alone decides.
 - **Test:** `test/cases/scripts/residency_of_two_paths_never_enforced.py`.
 - **Cost:** That file can stay at a site which its earlier path excludes.
-- **Not covered:** [A cluster without a bucket](exclusions_of_two_paths_block_wait.md).

@@ -2318,6 +2318,7 @@ func (x *EndLease) GetLeases() []uint64 {
 type ApplyPolicy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Source        []byte                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	LacksBucket   bool                   `protobuf:"varint,50,opt,name=lacks_bucket,json=lacksBucket,proto3" json:"lacks_bucket,omitempty"` // Set by the meta node, from its configuration. Ignored below cluster version 4.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2357,6 +2358,13 @@ func (x *ApplyPolicy) GetSource() []byte {
 		return x.Source
 	}
 	return nil
+}
+
+func (x *ApplyPolicy) GetLacksBucket() bool {
+	if x != nil {
+		return x.LacksBucket
+	}
+	return false
 }
 
 // SetOwner hands directories and hard-linked files to a site.
@@ -3349,9 +3357,10 @@ const file_mutation_proto_rawDesc = "" +
 	"\x06leases\x18\x01 \x03(\x04R\x06leases\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\bR\arelease\"\"\n" +
 	"\bEndLease\x12\x16\n" +
-	"\x06leases\x18\x01 \x03(\x04R\x06leases\"%\n" +
+	"\x06leases\x18\x01 \x03(\x04R\x06leases\"H\n" +
 	"\vApplyPolicy\x12\x16\n" +
-	"\x06source\x18\x01 \x01(\fR\x06source\"6\n" +
+	"\x06source\x18\x01 \x01(\fR\x06source\x12!\n" +
+	"\flacks_bucket\x182 \x01(\bR\vlacksBucket\"6\n" +
 	"\bSetOwner\x12\x16\n" +
 	"\x06inodes\x18\x01 \x03(\x04R\x06inodes\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\"y\n" +

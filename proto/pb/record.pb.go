@@ -2305,7 +2305,8 @@ func (x *LockEffect) GetLocks() []*Lock {
 type PolicyEffect struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Document      *PolicyDocument        `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
-	Sites         []*SiteInfo            `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"` // The sites against which the document was validated.
+	Sites         []*SiteInfo            `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`                                  // The sites against which the document was validated.
+	LacksBucket   bool                   `protobuf:"varint,50,opt,name=lacks_bucket,json=lacksBucket,proto3" json:"lacks_bucket,omitempty"` // As of the last ApplyPolicy.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2352,6 +2353,13 @@ func (x *PolicyEffect) GetSites() []*SiteInfo {
 		return x.Sites
 	}
 	return nil
+}
+
+func (x *PolicyEffect) GetLacksBucket() bool {
+	if x != nil {
+		return x.LacksBucket
+	}
+	return false
 }
 
 // RequestEffect enters a request into the deduplication table.
@@ -2687,10 +2695,11 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"LockEffect\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12%\n" +
-	"\x05locks\x18\x02 \x03(\v2\x0f.shotfs.v1.LockR\x05locks\"p\n" +
+	"\x05locks\x18\x02 \x03(\v2\x0f.shotfs.v1.LockR\x05locks\"\x93\x01\n" +
 	"\fPolicyEffect\x125\n" +
 	"\bdocument\x18\x01 \x01(\v2\x19.shotfs.v1.PolicyDocumentR\bdocument\x12)\n" +
-	"\x05sites\x18\x02 \x03(\v2\x13.shotfs.v1.SiteInfoR\x05sites\"\xd8\x01\n" +
+	"\x05sites\x18\x02 \x03(\v2\x13.shotfs.v1.SiteInfoR\x05sites\x12!\n" +
+	"\flacks_bucket\x182 \x01(\bR\vlacksBucket\"\xd8\x01\n" +
 	"\rRequestEffect\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.shotfs.v1.RequestIdR\x02id\x123\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x19.shotfs.v1.RequestOutcomeR\aoutcome\x12*\n" +

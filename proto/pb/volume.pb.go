@@ -749,6 +749,8 @@ type ConfirmChunksRequest struct {
 	Scope            VolumeScope            `protobuf:"varint,3,opt,name=scope,proto3,enum=shotfs.v1.VolumeScope" json:"scope,omitempty"`
 	IncludeGarbage   bool                   `protobuf:"varint,9,opt,name=include_garbage,json=includeGarbage,proto3" json:"include_garbage,omitempty"`          // With the node scope: the copies are not checked against the namespace.
 	BucketReaderSite uint32                 `protobuf:"varint,10,opt,name=bucket_reader_site,json=bucketReaderSite,proto3" json:"bucket_reader_site,omitempty"` // With verify: the site that downloads the bucket's objects. Zero is the receiver's.
+	// The bucket computes the checksums of its objects, where that costs less than a download. A relay downloads none.
+	ChecksumInBucket bool `protobuf:"varint,50,opt,name=checksum_in_bucket,json=checksumInBucket,proto3" json:"checksum_in_bucket,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -816,6 +818,13 @@ func (x *ConfirmChunksRequest) GetBucketReaderSite() uint32 {
 		return x.BucketReaderSite
 	}
 	return 0
+}
+
+func (x *ConfirmChunksRequest) GetChecksumInBucket() bool {
+	if x != nil {
+		return x.ChecksumInBucket
+	}
+	return false
 }
 
 type ConfirmChunksResponse struct {
@@ -1990,14 +1999,15 @@ const file_volume_proto_rawDesc = "" +
 	"\vserver_name\x18\x02 \x01(\tR\n" +
 	"serverName\x12\x18\n" +
 	"\adigests\x18\x03 \x01(\fR\adigests\x12%\n" +
-	"\x0echecksum_table\x18\x04 \x01(\fR\rchecksumTable\"\xdd\x01\n" +
+	"\x0echecksum_table\x18\x04 \x01(\fR\rchecksumTable\"\x8b\x02\n" +
 	"\x14ConfirmChunksRequest\x12(\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x10.shotfs.v1.ChunkR\x06chunks\x12\x16\n" +
 	"\x06verify\x18\x02 \x01(\bR\x06verify\x12,\n" +
 	"\x05scope\x18\x03 \x01(\x0e2\x16.shotfs.v1.VolumeScopeR\x05scope\x12'\n" +
 	"\x0finclude_garbage\x18\t \x01(\bR\x0eincludeGarbage\x12,\n" +
 	"\x12bucket_reader_site\x18\n" +
-	" \x01(\rR\x10bucketReaderSite\"\x9b\x01\n" +
+	" \x01(\rR\x10bucketReaderSite\x12,\n" +
+	"\x12checksum_in_bucket\x182 \x01(\bR\x10checksumInBucket\"\x9b\x01\n" +
 	"\x15ConfirmChunksResponse\x12\x1c\n" +
 	"\tlocations\x18\x01 \x03(\x04R\tlocations\x12-\n" +
 	"\x06stamps\x18\x02 \x03(\v2\x15.shotfs.v1.ChunkStampR\x06stamps\x125\n" +

@@ -15,8 +15,9 @@ import (
 )
 
 type compiledPolicy struct {
-	digest []byte
-	rules  *policy.Policy
+	digest      []byte
+	rules       *policy.Policy
+	lacksBucket bool
 }
 
 // lastCompiledPolicy memoizes policy.Parse, a pure function, across short-lived Views.
@@ -42,7 +43,7 @@ func (v *View) loadPolicy() *policy.Policy {
 		if v.err != nil {
 			return nil
 		}
-		compiled = &compiledPolicy{digest: digest, rules: rules}
+		compiled = &compiledPolicy{digest: digest, rules: rules, lacksBucket: stored.LacksBucket}
 		lastCompiledPolicy.Store(compiled)
 	}
 	v.policy = compiled.rules
@@ -87,12 +88,26 @@ func (v *View) evaluateRules(rules *policy.Policy, node *inode, attributes polic
 	if !node.isLinked() { // A move of its directory neither frees it from residency, nor adds a copy to it.
 		atDeletion := rules.Evaluate(string(node.Deletion.Path), attributes, now)
 		// No policy check can see that the rules of the two paths conflict. The present path then decides.
-		if allowed := objective.Allowed & atDeletion.Allowed; (allowed & v.getActiveSites().With(core.LocationBucket)).Len() >= core.FailureDomainCount {
+		if allowed := objective.Allowed & atDeletion.Allowed; v.hasEnoughLocations(allowed) {
 			objective.Allowed, objective.PlaceOn = allowed, objective.PlaceOn&allowed
 		}
 		objective.Confined, objective.SiteDurability = objective.Confined || atDeletion.Confined, atDeletion.SiteDurability
 	}
 	return objective
+}
+
+// hasEnoughLocations reports whether a file can be stored within allowed.
+func (v *View) hasEnoughLocations(allowed core.LocationSet) bool {
+	missingCount := core.FailureDomainCount - (allowed & v.getActiveSites()).Len()
+	return missingCount <= 0 || missingCount == 1 && allowed.Contains(core.LocationBucket) && !v.lacksBucket()
+}
+
+// lacksBucket is pb.PolicyEffect.LacksBucket of the active policy.
+func (v *View) lacksBucket() bool {
+	if compiled := lastCompiledPolicy.Load(); compiled != nil && bytes.Equal(compiled.digest, v.loadSettings().PolicyDigest) {
+		return compiled.lacksBucket
+	}
+	return v.readPolicy().LacksBucket
 }
 
 // getRulePath returns the path by which rules match node, which has at most one name.
@@ -121,6 +136,20 @@ func (v *View) scanScopes(rules *policy.Policy, node *inode) iter.Seq2[policy.Sc
 			if !yield(scope, string(link.Name)) {
 				return
 			}
+		}
+	}
+}
+
+// ScanHardLinkedInodes yields each inode that has, or once had, several names. The next read of v reports a storage error.
+func (v *View) ScanHardLinkedInodes() iter.Seq[core.InodeID] {
+	return func(yield func(core.InodeID) bool) {
+		var previousID uint64
+		for key := range v.scanPrefix(tableHardLink.makeKey()) {
+			id := getKeyNumber(key, 0)
+			if id != previousID && !yield(core.InodeID(id)) {
+				return
+			}
+			previousID = id
 		}
 	}
 }
@@ -166,19 +195,19 @@ func (p *planner) planApplyPolicy(request *pb.ApplyPolicy) error {
 	if err := rules.CheckLocations(p.getActiveSites().With(core.LocationBucket)); err != nil {
 		return err
 	}
-	p.planSetPolicy(request.GetSource(), sites, rules)
+	p.planSetPolicy(request.GetSource(), sites, rules, request.GetLacksBucket() && p.hasClusterVersion(core.ClusterVersion4))
 	return nil
 }
 
 // planSetPolicy adds a revision of the policy. rules is source, compiled with sites.
-func (p *planner) planSetPolicy(source []byte, sites []*pb.SiteInfo, rules *policy.Policy) {
+func (p *planner) planSetPolicy(source []byte, sites []*pb.SiteInfo, rules *policy.Policy, lacksBucket bool) {
 	active := p.readPolicy().Document
 	p.outcome.PolicyRevision = active.GetRevision() + 1
 	document := &pb.PolicyDocument{Revision: p.outcome.PolicyRevision, Source: source, ResidencyRevision: active.GetResidencyRevision()}
 	if len(policy.SelectNewResidencyRules(p.loadPolicy(), rules).Rules()) > 0 {
 		document.ResidencyRevision = document.Revision
 	}
-	p.addEffect(&pb.Effect{Change: &pb.Effect_SetPolicy{SetPolicy: &pb.PolicyEffect{Document: document, Sites: sites}}})
+	p.addEffect(&pb.Effect{Change: &pb.Effect_SetPolicy{SetPolicy: &pb.PolicyEffect{Document: document, Sites: sites, LacksBucket: lacksBucket}}})
 }
 
 // compileWithSites returns the active policy with its site names resolved in sites, or nil if no name changes its meaning.
@@ -201,7 +230,7 @@ func (v *View) compileWithSites(sites []*pb.SiteInfo) (*policy.Policy, error) {
 func (p *planner) planPolicyRebinding(sites []*pb.SiteInfo) error {
 	rules, err := p.compileWithSites(sites)
 	if rules != nil {
-		p.planSetPolicy(p.readPolicy().Document.GetSource(), sites, rules)
+		p.planSetPolicy(p.readPolicy().Document.GetSource(), sites, rules, p.lacksBucket())
 	}
 	return err
 }

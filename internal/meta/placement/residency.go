@@ -21,6 +21,8 @@ const (
 	residencyPollInterval = 500 * time.Millisecond
 	// residencyIdleFactor bounds the share of time spent on repeating an unfinished check.
 	residencyIdleFactor = 4
+	// stableRevisionFlag, in the policy revision of a lease renewal, makes a client of any release purge again and return the flag.
+	stableRevisionFlag = 1 << 63
 )
 
 // enforceResidency advances r.residencyRevision once nothing that a revision
@@ -75,6 +77,8 @@ type residencyRemoval struct {
 	revision uint64
 	rules    *policy.Policy
 	scan     residencyScan
+	// policyVector covers the record of revision.
+	policyVector core.Vector
 	// barrier is set once a scan has found no forbidden instance.
 	barrier *collector.DeletionBarrier
 }
@@ -84,8 +88,12 @@ func (r *residencyRemoval) removeForbiddenBytes(ctx context.Context, state *site
 	if len(r.rules.Rules()) == 0 {
 		return nil
 	}
+	if err := r.checkPolicyIsStable(); err != nil {
+		return err
+	}
+	r.stableRevision.Store(r.revision)
 	// Mounts go first: until one knows the rules, its reads can refill the volumes' caches.
-	if r.options.GetPurgedPolicyRevision() < r.revision {
+	if r.options.GetPurgedPolicyRevision() < r.revision|stableRevisionFlag {
 		return errors.New("a mount has not yet purged its cache, has a file open since before the rule, or keeps a failed save of one (see `shotfs errors`)")
 	}
 	if r.barrier == nil {
@@ -101,6 +109,29 @@ func (r *residencyRemoval) removeForbiddenBytes(ctx context.Context, state *site
 		return err
 	}
 	return r.eraseReplicas(ctx, state)
+}
+
+// checkPolicyIsStable fails while a record may arrive that was made without the rules, such as a move into a confined tree.
+func (r *residencyRemoval) checkPolicyIsStable() error {
+	status, err := namespace.ReadView(r.options.View, (*namespace.View).GetStatus)
+	if err != nil {
+		return err
+	}
+	if r.policyVector == nil {
+		r.policyVector = status.Vector
+	}
+	if !status.StableVector.Covers(r.policyVector) {
+		return errors.New("a site has not yet confirmed the rules")
+	}
+	return nil
+}
+
+// GetRevisionToPurge returns pb.RenewLeaseResponse.PolicyRevision for the active revision.
+func (s *Service) GetRevisionToPurge(revision uint64) uint64 {
+	if revision != 0 && revision == s.stableRevision.Load() {
+		return revision | stableRevisionFlag
+	}
+	return revision
 }
 
 // checkSweeps waits for the inventory sweeps, which delete the copies that the namespace never listed.

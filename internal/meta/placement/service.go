@@ -72,6 +72,8 @@ type Service struct {
 	observedVector atomic.Pointer[core.Vector]
 	recordsApplied core.Signal
 	reconciler     atomic.Pointer[reconciler] // Nil except on the leader.
+	// stableRevision is the latest policy revision with new residency rules that has passed checkPolicyIsStable.
+	stableRevision atomic.Uint64
 }
 
 // New returns a Service. It performs no I/O.

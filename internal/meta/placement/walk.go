@@ -116,6 +116,7 @@ func (w *walker) readPage(ctx context.Context, start *pb.WalkPosition) page {
 	defer w.walkSlots.Release(1)
 	result.err = w.options.View(func(view *namespace.View) (err error) {
 		reader := pageReader{filter: w.filter, subtree: getCallerSubtree(ctx), isRecursive: w.task.GetRecursive(), following: []*pb.WalkPosition{start}}
+		reader.objectiveByInode = map[uint64]policy.Objective{}
 		reader.fileReader, err = newFileReader(view, w.policy)
 		for err == nil && len(reader.following) > 0 && reader.entryCount < walkPageSize {
 			var files []*file
@@ -136,6 +137,8 @@ type pageReader struct {
 	// following are the positions that the page leads to, the first last.
 	following  []*pb.WalkPosition
 	entryCount int // Listed so far.
+	// objectiveByInode has the hard-linked files of the page, whose evaluation reads every name.
+	objectiveByInode map[uint64]policy.Objective
 }
 
 // isSelected reports whether a walk of root includes f, a deleted file. A subtree excludes what was deleted outside it.
@@ -204,8 +207,11 @@ func (r *pageReader) readDirectoryPage(directory *file, afterName []byte) ([]*fi
 // readEntry is readFile for a regular file whose inode and path are known, in the directory of scope.
 func (r *pageReader) readEntry(scope policy.Scope, inode *pb.Inode, path, name string) (f *file, err error) {
 	f = &file{inode: inode, path: path}
-	if inode.GetLinkCount() > 1 {
+	if objective, isKnown := r.objectiveByInode[inode.GetId()]; isKnown {
+		f.objective = objective
+	} else if inode.GetLinkCount() > 1 {
 		f.objective, err = r.view.EvaluateRules(r.policy, core.InodeID(inode.GetId()), r.now)
+		r.objectiveByInode[inode.GetId()] = f.objective
 	} else {
 		f.objective = scope.EvaluateEntry(name, policy.GetAttributes(inode), r.now)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
@@ -25,7 +26,7 @@ func (c *Client) Replicate(ctx context.Context, chunk *pb.Chunk, allowed core.Lo
 // Confirm asks the locations that each chunk lists, and returns for each chunk those
 // that hold it now. An unreachable location is left out; an inline one is kept.
 func (c *Client) Confirm(ctx context.Context, chunks []*pb.Chunk) ([]core.LocationSet, error) {
-	return c.confirmChunks(ctx, chunks, false, 0)
+	return c.confirmChunks(ctx, chunks, &pb.ConfirmChunksRequest{})
 }
 
 // Verify is Confirm, except that a location counts only after reading an intact copy.
@@ -35,7 +36,15 @@ func (c *Client) Verify(ctx context.Context, chunks []*pb.Chunk) ([]core.Locatio
 
 // VerifyThrough is Verify in which the site bucketReader, unless it is zero, downloads the bucket's objects.
 func (c *Client) VerifyThrough(ctx context.Context, chunks []*pb.Chunk, bucketReader core.Location) ([]core.LocationSet, error) {
-	return c.confirmChunks(ctx, chunks, true, bucketReader)
+	return c.confirmChunks(ctx, chunks, &pb.ConfirmChunksRequest{Verify: true, BucketReaderSite: uint32(bucketReader)})
+}
+
+// MinBucketChecksumSize is the size from which a chunk has more bytes than the requests that make the bucket checksum it.
+const MinBucketChecksumSize = 8 << 10
+
+// VerifyAtHolders is Verify in which the bucket checksums its own objects of at least MinBucketChecksumSize bytes, if it can.
+func (c *Client) VerifyAtHolders(ctx context.Context, chunks []*pb.Chunk) ([]core.LocationSet, error) {
+	return c.confirmChunks(ctx, chunks, &pb.ConfirmChunksRequest{Verify: true, ChecksumInBucket: true})
 }
 
 // DescribeUnlistedCopies is DescribeChunk for copies that Replicate has made and the namespace does not list.
@@ -59,12 +68,13 @@ func (c *Client) GetReachableLocations(ctx context.Context) core.LocationSet {
 // maxConcurrentBatches bounds the calls in flight for one very large file.
 const maxConcurrentBatches = 8
 
-func (c *Client) confirmChunks(ctx context.Context, chunks []*pb.Chunk, verify bool, bucketReader core.Location) ([]core.LocationSet, error) {
+func (c *Client) confirmChunks(ctx context.Context, chunks []*pb.Chunk, template *pb.ConfirmChunksRequest) ([]core.LocationSet, error) {
 	confirmed := make([]core.LocationSet, len(chunks))
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxConcurrentBatches)
 	for start := 0; start < len(chunks); start += core.MaxListCount {
-		request := &pb.ConfirmChunksRequest{Chunks: describeChunks(chunks[start:min(start+core.MaxListCount, len(chunks))]), Verify: verify, BucketReaderSite: uint32(bucketReader)}
+		request := proto.CloneOf(template)
+		request.Chunks = describeChunks(chunks[start:min(start+core.MaxListCount, len(chunks))])
 		calls.Go(func() error {
 			response, err := callPrimary(ctx, c, chunks[start].GetId(), func(ctx context.Context, volume pb.VolumeClient) (*pb.ConfirmChunksResponse, error) {
 				return ConfirmChunks(ctx, volume, request)

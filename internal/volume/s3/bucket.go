@@ -22,6 +22,8 @@ type Bucket struct {
 	client        *minio.Core
 	httpTransport *versionDetector
 	breakers      [operationCount]breaker
+	// refusesDeletion is set once the service has refused to delete a temporary copy, as under Object Lock.
+	refusesDeletion atomic.Bool
 }
 
 // OpenBucket returns a client of the bucket in endpoint's configuration. It does no network I/O.

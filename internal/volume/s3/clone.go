@@ -31,20 +31,54 @@ func (b *Bucket) CloneChunk(ctx context.Context, source, clone *pb.Chunk, info O
 		return false, err
 	}
 	if core.GetKind(err) == core.KindChunkMissing {
-		headers := info.encodeMetadata()
-		headers["X-Amz-Metadata-Directive"] = "REPLACE"
-		if info.crc32c != "" {
-			headers["X-Amz-Checksum-Algorithm"] = minio.ChecksumCRC32C.String()
-		}
-		err = b.sendRequest(ctx, operationCopy, key.String(), func() error {
-			_, err := b.client.CopyObject(ctx, b.name, GetObjectKey(source).String(), b.name, key.String(), headers, minio.CopySrcOptions{}, minio.PutObjectOptions{})
-			return err
-		})
+		err = b.copyObject(ctx, GetObjectKey(source), key, info)
 	}
 	if err != nil {
 		return false, err
 	}
 	return b.checkClone(ctx, clone, info.crc32c)
+}
+
+// copyObject has the service compute the CRC32C of the copy, if info has one.
+func (b *Bucket) copyObject(ctx context.Context, source, destination ObjectKey, info ObjectInfo) error {
+	headers := info.encodeMetadata()
+	headers["X-Amz-Metadata-Directive"] = "REPLACE"
+	if info.crc32c != "" {
+		headers["X-Amz-Checksum-Algorithm"] = minio.ChecksumCRC32C.String()
+	}
+	return b.sendRequest(ctx, operationCopy, destination.String(), func() error {
+		_, err := b.client.CopyObject(ctx, b.name, source.String(), b.name, destination.String(), headers, minio.CopySrcOptions{}, minio.PutObjectOptions{})
+		return err
+	})
+}
+
+// VerifyChunk fails if a temporary copy of the object of chunk lacks the CRC32C of its upload: S3 computes a checksum
+// only for a new object. Without isVerified, only a download can tell. The sweeps of site collect a copy that remains.
+func (b *Bucket) VerifyChunk(ctx context.Context, chunk *pb.Chunk, site core.SiteID) (isVerified bool, err error) {
+	if b.refusesDeletion.Load() {
+		return false, nil
+	}
+	info, err := b.GetChunkInfo(ctx, GetObjectKey(chunk))
+	if err != nil || info.crc32c == "" || info.Table.Verify(int(chunk.GetLength()), chunk.GetChecksum()) != nil {
+		return false, nil
+	}
+	temporaryKey := ObjectKey{ID: core.NewChunkID()}
+	defer func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), core.RemoteTimeout)
+		defer cancel()
+		if core.GetKind(b.deleteObject(ctx, temporaryKey.String())) == core.KindUnreachable {
+			b.refusesDeletion.Store(true)
+		}
+	}()
+	info.Lease, info.Site = 0, site
+	if b.copyObject(ctx, GetObjectKey(chunk), temporaryKey, info) != nil {
+		return false, nil
+	}
+	copied, err := b.GetChunkInfo(ctx, temporaryKey)
+	if isVerified = err == nil && copied.crc32c != ""; isVerified && copied.crc32c != info.crc32c {
+		return false, core.Errorf(core.KindCorrupt, "object %v has CRC32C %s, expected %s", GetObjectKey(chunk), copied.crc32c, info.crc32c)
+	}
+	return isVerified, nil
 }
 
 func (b *Bucket) checkClone(ctx context.Context, clone *pb.Chunk, expectedCRC32C string) (isVerified bool, err error) {

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """R12: without a bucket, `wait` never passes for a deleted file whose earlier and present paths exclude all sites but one.
 
 With --control the file is not deleted."""

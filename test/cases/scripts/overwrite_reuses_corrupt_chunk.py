@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """B10, G2: the save of a partial overwrite does not checksum the bucket's copies of the chunks that it reuses. If those
 copies have a flipped bit, fsync and close succeed with one intact copy, and the file is lost with its site.
 
