@@ -1,14 +1,17 @@
-# With two sites and a bucket, the loss of one site fails every save (open)
+# With two sites and a bucket, the loss of one site failed every save
 
 - **Found by** the tester `meta`, a model.
-- **Symptom.** With one of two sites down, each close, fsync and rename at the other gives EIO, even in its own directories (G16).
-- **Cause.** A record is durable once a second site has it. The [archive](../bucket-archive.md) in the bucket stands in for one only in a cluster of one site.
-- **Fix.** None. The survivor could archive the records that its peer lacks, but an acknowledgement then binds everything that reads a lost site's stream,
-  all of which asks only the peers today. Without each of these, the loss of the survivor would lose acknowledged saves, which is worse than this error:
-  - A retirement must fence the lost site in the bucket, and adopt its archived records. Both sides of a cut reach the bucket, so both may be writing.
-  - A recovery on restored or empty disks must read the archive before it emits a record at those positions.
-  - The archived records depend on the peer's, including ones that a restored peer has lost, and `sync` assumes that a second site has each durable rename.
-  - Inline bytes that a rule excludes from the bucket have no second location, so those saves must still fail.
-
-  The simulation has no model of the archive, so none of that could be checked under faults. [Adding a second site](site_add_stops_saves.md) needs the same mechanism.
-- **Test.** The script, expected to fail.
+- **Symptom.** With one of two sites down, each close, fsync and rename at the other gave EIO, even in its own directories (G16).
+- **Cause.** A record was durable only once a second site had it. The [archive](../bucket-archive.md) stands in for one only in a cluster of one site.
+- **Fix.** From 3 s into its peer's outage, a site writes the tail of its stream to the bucket, and acknowledges what is there. The peer's state and the
+  tail together have every acknowledged save. Everything that asked only the peers now reads the tail too:
+  - A retirement writes a fence and then imports the tail. The writer lists the fences after each upload, so nothing is acknowledged and left out.
+  - A recovery imports the own tail before it emits a record. A restart compares it with the namespace, and an unconfirmed namespace writes none.
+  - `sync` imports the tail of the unreachable site, which may have renamed an ancestor.
+- **Rejected.** The archive itself: saves would wait for a checkpoint of the whole namespace in each outage, and a peer with records of its own cannot install one.
+- **Tests.** The script of this name, `saves_without_peer_survive_their_site.py`, and the simulation's `tail_test.go`.
+  `TestTailSeeds` fails without the retirement's import, its fence, or the recovery's import.
+- **Cost.** New objects in the bucket at cluster version 4. In the outage a save takes two more requests to the bucket. With two sites, a retirement and a recovery
+  need the bucket, and so does a `sync` below a directory of the unreachable site.
+- **Limits.** If both sites are destroyed, the tail restores nothing: only a single site has a checkpoint. Saves still fail if all of the survivor's meta nodes restart during the outage,
+  or if a new rule excludes inline bytes from the bucket that the tail does not have yet.

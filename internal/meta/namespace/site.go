@@ -31,6 +31,9 @@ type Status struct {
 	Vector, StableVector core.Vector
 	// Offline is nil unless the site is in offline mode.
 	Offline *pb.OfflineState
+	// Epoch rises with each recovery.
+	Epoch          uint64
+	ClusterVersion core.ClusterVersion
 }
 
 // GetStatus returns the Status of this site.
@@ -46,6 +49,7 @@ func (v *View) GetStatus() (Status, error) {
 		Bootstrapped: v.isBootstrapped(), Recovering: local.Recovering,
 		Sites: v.listSites(), FencedSites: core.LocationSet(local.FencedSites),
 		Vector: v.readVector(), StableVector: local.StableVector, Offline: local.Offline,
+		Epoch: local.MinimumLeaseNumber, ClusterVersion: v.loadSettings().Format,
 	}, nil)
 }
 

@@ -46,6 +46,8 @@ type Options struct {
 	AuditRebuild func(ctx context.Context, request *pb.RebuildSiteRequest, rebuild func() error) error
 	// CheckStamps is archive.Options.CheckStamps.
 	CheckStamps func() error
+	// IsStateConfirmed is that of protocol.TailStore. Nil means never.
+	IsStateConfirmed func() bool
 	// CheckRecovery fails if a stamp forbids the end of a recovery.
 	CheckRecovery func(context.Context, namespace.RecoveryConditions) error
 }

@@ -54,9 +54,15 @@ func (e *Engine) getCoordinator() core.SiteID {
 // SubmitRetirement is Submit for a RetireSite. Every check precedes the fence, which is permanent.
 // A recovering site accepts it too, because its recovery may be waiting for the site that is lost.
 func (e *Engine) SubmitRetirement(mutation *pb.Mutation, timeout time.Duration, done func(*pb.MutationResult, error)) (cancel func()) {
-	return e.startTask(e.uptime+min(timeout, core.RemoteTimeout), func(t *task) {
+	site, deadline := core.SiteID(mutation.GetRetireSite().GetSite()), e.uptime+min(timeout, core.RemoteTimeout)
+	return e.startTask(deadline, func(t *task) {
 		result, err := t.submitRetirement(mutation)
-		if site := core.SiteID(mutation.GetRetireSite().GetSite()); err != nil && t.state.fenced.contains(site) {
+		// A stamp of the new epoch starts a second recovery, which cancels this task.
+		if err != nil && t.state.fenced.contains(site) && t.isRecovering() && t.deadline != deadline {
+			t.deadline = deadline
+			result, err = t.submitRetirement(mutation)
+		}
+		if err != nil && t.state.fenced.contains(site) {
 			err = core.Errorf(core.GetKind(err), "site %s is fenced for good, but its retirement is incomplete; repeat the command: %w", t.getSiteName(site), err)
 		}
 		done(result, err)
@@ -168,7 +174,11 @@ func (t *task) retireSite(retirement *pb.RetireSite) (outcome, error) {
 	if err := t.commitFences(); err != nil {
 		return outcome{}, err
 	}
+	if err := t.adoptTail(site); err != nil {
+		return outcome{}, err
+	}
 	_, err := t.commitCommand(&pb.Command{Step: &pb.Command_Retire{Retire: retirement}})
+	t.tail.isRemovalDue = true
 	return outcome{result: &pb.MutationResult{}}, err
 }
 

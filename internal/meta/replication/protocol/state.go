@@ -21,6 +21,8 @@ type siteState struct {
 	incomplete               bool // The site has no state, or part of a peer's. Implies recovering.
 	offline                  bool
 	withheldPosition         uint64 // See pb.OfflineState.
+	epoch                    uint64
+	clusterVersion           core.ClusterVersion
 }
 
 func newSiteState(status namespace.Status) siteState {
@@ -33,6 +35,8 @@ func newSiteState(status namespace.Status) siteState {
 
 		offline:          status.Offline != nil,
 		withheldPosition: status.Offline.GetWithheldPosition(),
+		epoch:            status.Epoch,
+		clusterVersion:   status.ClusterVersion,
 	}
 	for _, site := range status.Sites {
 		if id := core.SiteID(site.GetId()); site.GetRetired() {
