@@ -80,8 +80,11 @@ func (s *server) StoreChunk(stream pb.Volume_StoreChunkServer) error {
 	} else if header.GetFragment() != 0 {
 		return core.Errorf(core.KindInvalid, "got a fragment with %v, expected %v", header.GetScope(), scopeNode)
 	}
-	if err := memory.Acquire(ctx, int64(chunk.GetLength())); err != nil {
-		return err
+	var progress core.Progress
+	upload, endUpload := s.watchSender(ctx, &progress)
+	defer endUpload()
+	if err := memory.Acquire(upload, int64(chunk.GetLength())); err != nil {
+		return context.Cause(upload)
 	}
 	defer memory.Release(int64(chunk.GetLength()))
 	releaseSlot := func() {}
@@ -90,7 +93,12 @@ func (s *server) StoreChunk(stream pb.Volume_StoreChunkServer) error {
 		defer releaseSlot()
 		_ = stream.SendHeader(nil) // It requests the data. A failure ends the stream.
 	}
-	content, err := receiveCopy(header, store.Stamp{Lease: core.LeaseID(header.GetLease()), Generation: chunk.GetGeneration()}, stream, &pb.StoreChunkRequest{}, releaseSlot)
+	content, err := receiveUntilDone(upload, func() (chunkCopy, error) {
+		return receiveCopy(header, store.Stamp{Lease: core.LeaseID(header.GetLease()), Generation: chunk.GetGeneration()}, stream, &pb.StoreChunkRequest{}, func() {
+			releaseSlot()
+			progress.Record()
+		})
+	})
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ const (
 	certificateShareSize = minLinkMemory
 	connectionShareSize  = certificateShareSize / 2 // The machines of a farm may share a certificate.
 	uploadIdleTimeout    = 10 * time.Second
+	silentSenderTimeout  = 2 * time.Second
 )
 
 var errUploadIdle = core.Errorf(core.KindUnavailable, "the connection sent no chunk data for %v", uploadIdleTimeout)
@@ -79,10 +80,33 @@ func (s *uploadShares) addReferences(key any, size int64, count int) *uploadShar
 	return share
 }
 
-// receiveUnlessIdle returns the result of receive, or errUploadIdle once progress stops. gRPC then ends receive when the handler returns.
+// receiveUnlessIdle returns the result of receive, or errUploadIdle once progress stops.
 func receiveUnlessIdle(ctx context.Context, progress *core.Progress, receive func() (chunkCopy, error)) (chunkCopy, error) {
 	idle, cancel := progress.WithIdleTimeout(context.WithoutCancel(ctx), uploadIdleTimeout, errUploadIdle)
 	defer cancel()
+	return receiveUntilDone(idle, receive)
+}
+
+// watchSender returns a context that ends once the calling volume answers no probe, and progress has stopped for silentSenderTimeout.
+// A stop alone proves nothing, because a sender's pacer can hold back a transfer for any time.
+func (s *server) watchSender(ctx context.Context, progress *core.Progress) (context.Context, context.CancelFunc) {
+	progress.Record()
+	return core.CancelOnFailure(ctx, silentSenderTimeout/4, func() error {
+		if time.Since(progress.GetTime()) < silentSenderTimeout {
+			return nil
+		}
+		sender := transport.GetPeerIdentity(ctx)
+		for _, peer := range s.network.List(sender.Site) {
+			if peer.Node.Name == sender.Name && peer.IsSilent() && peer.GetOutageDuration() >= silentSenderTimeout {
+				return core.Errorf(core.KindUnavailable, "volume %s sends no chunk data and answers no probe", sender.Name)
+			}
+		}
+		return nil
+	})
+}
+
+// receiveUntilDone returns the result of receive, or the cause of the end of ctx. gRPC then ends receive when the handler returns.
+func receiveUntilDone(ctx context.Context, receive func() (chunkCopy, error)) (chunkCopy, error) {
 	var content chunkCopy
 	received := make(chan error, 1)
 	go func() {
@@ -93,7 +117,7 @@ func receiveUnlessIdle(ctx context.Context, progress *core.Progress, receive fun
 	select {
 	case err := <-received:
 		return content, err
-	case <-idle.Done():
-		return chunkCopy{}, errUploadIdle
+	case <-ctx.Done():
+		return chunkCopy{}, context.Cause(ctx)
 	}
 }
