@@ -687,6 +687,7 @@ type SiteHeartbeat struct {
 	DiskFull           bool                   `protobuf:"varint,19,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`                                                                              // The site cannot import records.
 	DeferredCopyDigest *DeferredCopyDigest    `protobuf:"bytes,25,opt,name=deferred_copy_digest,json=deferredCopyDigest,proto3" json:"deferred_copy_digest,omitempty"`                                               // Of its own stream, outside offline mode.
 	Sequence           uint64                 `protobuf:"varint,35,opt,name=sequence,proto3" json:"sequence,omitempty"`                                                                                              // Counts the heartbeats of the incarnation, from 1. Earlier builds neither send nor read it.
+	ElectionDuration   *int64                 `protobuf:"varint,36,opt,name=election_duration,json=electionDuration,proto3,oneof" json:"election_duration,omitempty"`                                                // If known, a bound on the time for which the site had no leader before this one. Likewise.
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -815,6 +816,13 @@ func (x *SiteHeartbeat) GetDeferredCopyDigest() *DeferredCopyDigest {
 func (x *SiteHeartbeat) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *SiteHeartbeat) GetElectionDuration() int64 {
+	if x != nil && x.ElectionDuration != nil {
+		return *x.ElectionDuration
 	}
 	return 0
 }
@@ -1335,7 +1343,7 @@ const file_peer_proto_rawDesc = "" +
 	"lastRecord\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"<\n" +
 	"\rStreamSegment\x12+\n" +
-	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"\xef\x04\n" +
+	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\"\xb7\x05\n" +
 	"\rSiteHeartbeat\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -1353,10 +1361,12 @@ const file_peer_proto_rawDesc = "" +
 	"stream_ids\x18\x12 \x03(\v2'.shotfs.v1.SiteHeartbeat.StreamIdsEntryR\tstreamIds\x12\x1b\n" +
 	"\tdisk_full\x18\x13 \x01(\bR\bdiskFull\x12O\n" +
 	"\x14deferred_copy_digest\x18\x19 \x01(\v2\x1d.shotfs.v1.DeferredCopyDigestR\x12deferredCopyDigest\x12\x1a\n" +
-	"\bsequence\x18# \x01(\x04R\bsequence\x1a<\n" +
+	"\bsequence\x18# \x01(\x04R\bsequence\x120\n" +
+	"\x11election_duration\x18$ \x01(\x03H\x00R\x10electionDuration\x88\x01\x01\x1a<\n" +
 	"\x0eStreamIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9f\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\x14\n" +
+	"\x12_election_duration\"\x9f\x01\n" +
 	"\vInboundLink\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\x12\x16\n" +
 	"\x06direct\x18\x02 \x01(\bR\x06direct\x12 \n" +
@@ -1497,6 +1507,7 @@ func file_peer_proto_init() {
 		(*Envelope_Response)(nil),
 		(*Envelope_StabilityReport)(nil),
 	}
+	file_peer_proto_msgTypes[11].OneofWrappers = []any{}
 	file_peer_proto_msgTypes[13].OneofWrappers = []any{
 		(*PeerRequest_Mutation)(nil),
 		(*PeerRequest_BorrowInode)(nil),

@@ -150,6 +150,21 @@ func TestBacklogOfACutOfAnyDurationFailsChangesInBoundedTime(t *testing.T) {
 	}
 }
 
+func TestElectionLateInACutDoesNotHideTheCut(t *testing.T) {
+	s := newScenario(t)
+	heal := s.isolateSite(s.van.site)
+	s.withholdStream(s.lon, s.van)
+	s.lon.createFiles(s.lon.directory, 3)
+	s.runFor(core.OutageTimeout - 2*time.Second)
+	s.van.replaceLeader()()
+	heal()
+	s.runFor(2 * core.OutageTimeout)
+	for _, peer := range s.lon.leader.engine.GetPeerStatus() {
+		require.Equal(t, core.SiteID(peer.GetSite()) == s.van.id, peer.GetOutageNanoseconds() > 0, "the outage of site %d", peer.GetSite())
+	}
+	require.Less(t, s.measureDuration(func() { s.lon.requireFailure(core.KindUnreachable, s.lon.newAppend(s.van.directory)) }), commitAllowance)
+}
+
 func TestStallOrElectionOfALaggingSiteFailsNoChange(t *testing.T) {
 	const silence = core.OutageTimeout - 2*time.Second
 	for name, silenceSite := range map[string]func(*site){

@@ -116,6 +116,9 @@ func (e *Engine) sendHeartbeats() error {
 
 		DeferredCopyDigest: e.readDeferredCopyDigest(e.Site),
 	}
+	if len(e.PreviousPeers) > 0 {
+		heartbeat.ElectionDuration = new(int64(e.PreviousPeersAge))
+	}
 	for site := range (e.state.members | e.state.fenced | e.knownSites | e.queriedSites).without(e.Site).all() {
 		e.peers[site].unansweredCount++
 		e.transmitEnvelope(site, e.addressEnvelope(site, &pb.Envelope{Body: &pb.Envelope_Heartbeat{Heartbeat: heartbeat}}))
@@ -173,6 +176,9 @@ func (e *Engine) measureStall(p *peer, envelope *pb.Envelope) time.Duration {
 		return 0
 	} else if envelope.GetIncarnation() != p.incarnation {
 		elapsed, sentCount = e.uptime-p.heartbeatTime, heartbeat.GetSequence()
+		if heartbeat.ElectionDuration != nil { // The previous leader may have sent into a cut.
+			elapsed = min(elapsed, time.Duration(heartbeat.GetElectionDuration()+heartbeat.GetUptime()))
+		}
 	}
 	return max(0, elapsed-time.Duration(sentCount)*maxSilencePerHeartbeat)
 }
