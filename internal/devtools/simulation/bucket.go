@@ -43,7 +43,7 @@ func (l *leader) callBucket(execute func() error, done func(error)) {
 	}
 	wasRestored := l.restored
 	l.scheduleEvent(drawDelay(), func() {
-		var err error = errBucketUnreachable
+		err := errBucketUnreachable
 		if !l.bucket.cutSites.Contains(l.id.Location()) && l.restored == wasRestored && !l.drawChance(l.faultRate) {
 			if result := execute(); !l.drawChance(l.faultRate) {
 				err = result
