@@ -239,7 +239,7 @@ func (s *failedSaveStore) writeData(ctx context.Context, id string, commit *pb.C
 	version, err := export(ctx, file)
 	if err == nil {
 		commit.Version.Size, commit.Version.Chunks = version.GetSize(), version.GetChunks()
-		err = file.CloseAtomicallyReplace()
+		err = errors.Join(file.CloseAtomicallyReplace(), syncLocalDirectory(filepath.Join(s.directory, id)))
 	}
 	return errors.Join(err, file.Cleanup())
 }
@@ -251,10 +251,13 @@ func (s *failedSaveStore) writeRecord(id string, state *pb.PendingSave) error {
 	}
 	directory := filepath.Join(s.directory, id)
 	return s.retryWrite(func() error {
-		if err := os.MkdirAll(directory, 0o700); err != nil {
+		if err := createDurableDirectory(directory); err != nil {
 			return err
 		}
-		return renameio.WriteFile(filepath.Join(directory, recordFileName), encoded, 0o600, renameio.WithTempDir(directory))
+		if err := renameio.WriteFile(filepath.Join(directory, recordFileName), encoded, 0o600, renameio.WithTempDir(directory)); err != nil {
+			return err
+		}
+		return syncLocalDirectory(directory)
 	})
 }
 
@@ -314,7 +317,7 @@ func (s *failedSaveStore) removeSave(failed *failedSave, result *pb.MutationResu
 	s.saves = slices.DeleteFunc(s.saves, func(other *failedSave) bool { return other == failed })
 	s.mutex.Unlock()
 	directory := filepath.Join(s.directory, failed.id)
-	return errors.Join(os.RemoveAll(filepath.Join(directory, recordFileName)), os.RemoveAll(directory))
+	return errors.Join(os.RemoveAll(filepath.Join(directory, recordFileName)), os.RemoveAll(directory), syncLocalDirectory(s.directory))
 }
 
 func (s *failedSaveStore) listSavesOfLink(link Link, isSelected func(*pb.PendingSave) bool) []*failedSave {

@@ -32,6 +32,18 @@ func (f *File) lockUnlessCutOff(ctx context.Context) error {
 	return f.lockWithContext(ctx)
 }
 
+// WaitUnlessCutOff waits until done is closed, and fails like SyncUnlessCutOff if a commit of f is waiting for an outage to end.
+func (f *File) WaitUnlessCutOff(ctx context.Context, done <-chan struct{}) error {
+	ctx, cancel := f.withOutageProbe(ctx)
+	defer cancel()
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
 func (f *File) unlock() {
 	f.mutex.Unlock()
 	f.operations.Release(1)

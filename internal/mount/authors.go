@@ -141,12 +141,15 @@ func (fs *fileSystem) changeDraft(handle *fileHandle, thread uint32, kind change
 	if kind == changeOverwrite {
 		fs.prepareBackgroundSave(open)
 	}
-	writeCallCount := fs.readWriteCallCount(handle, process)
+	writeCallCount, poolOwner := fs.inspectWorker(handle, process)
 	return fs.countChange(open, func(count uint64) {
 		handle.isClosed = false // A child may write to a descriptor that no FLUSH has found.
 		handle.recordChange(process, kind, count)
 		handle.author.hasAppended = handle.author.hasAppended || kind == changeAppend
 		open.writers.recordWrite(process, kind, writeCallCount)
+		if writeCallCount > 0 && kind == changeOverwrite {
+			fs.recordWorkerOverwriteLocked(&open.writers, process, poolOwner)
+		}
 	}, change)
 }
 

@@ -129,6 +129,7 @@ func (fs *fileSystem) commitDraft(thread uint32, handle *fileHandle, sync func(*
 
 func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	handle, _ := fs.getFileHandle(input.Fh)
+	defer fs.recordFsync(handle)()
 	for _, writer := range fs.listLaterWriters(handle) {
 		if status := fs.commitDraft(input.Pid, writer, (*fsclient.File).Sync); !status.Ok() {
 			return status

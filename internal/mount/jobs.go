@@ -66,36 +66,6 @@ func (i *closeInspection) inspectJob(result *inspectionResult) {
 	result.exit.isProducer = result.exit.isOutput || isCommand && parentCount > 0 && !closer.IsInBackground // As in `job 3>f`.
 }
 
-// isTerminatedHelper reports whether SIGTERM ends process, which is a worker of a job that has the file as its output.
-// It must have written elsewhere since its last change to the file, as it does to return the result of a task.
-func (i *closeInspection) isTerminatedHelper(process uint32) bool {
-	writeCallCount := i.participants[process].writeCallCount
-	return writeCallCount > 0 && proc.RunProbeFor(i.closer, func() bool {
-		status := proc.ReadProcessStatus(process)
-		return status.IsTerminated() && proc.ReadWriteCallCount(process) > writeCallCount &&
-			(i.participants[status.Parent].hasOutput || i.hasOutput(status.Parent))
-	})
-}
-
-// readWriteCallCount returns participant.writeCallCount for a change that process is making through handle.
-func (fs *fileSystem) readWriteCallCount(handle *fileHandle, process uint32) uint64 {
-	if process == handle.opener {
-		return 0
-	}
-	var state participant
-	fs.runLocked(func() { state = handle.open.writers.participants[process] })
-	isClassified := state.hasWritten && !state.isFinished
-	if isClassified && state.writeCallCount == 0 {
-		return 0
-	}
-	return proc.RunProbe(func() uint64 {
-		if !isClassified && !proc.IsWorker(process) {
-			return 0
-		}
-		return proc.ReadWriteCallCount(process) + 1
-	})
-}
-
 // recordProducerExit follows each FLUSH that closer sends for the unwritten file of h while it exits.
 func (h *fileHandle) recordProducerExit(closer proc.Status, exit jobExit, isKilled bool) {
 	previous := h.killedProducer
@@ -134,14 +104,17 @@ func (w *writerSet) recordTerminatedHelpers(parents map[uint32]uint32) {
 }
 
 // recordParentExit applies the exit of closer to the terminated helpers, and reports whether it confirms a kill.
-// A success also covers those whose parent is a descendant that still runs, such as Python's fork server.
+// That also covers those whose parent is a descendant that still runs, such as Python's fork server.
 func (w *writerSet) recordParentExit(closer uint32, isSuccess bool) (isConfirmed bool) {
 	for helper, parent := range w.terminatedHelpers {
-		if isSuccess && (parent == closer || proc.HasAncestor(parent, closer)) {
-			delete(w.terminatedHelpers, helper)
-			w.updateParticipant(helper, func(state *participant) { state.isKillCanceled = true })
+		if parent != closer && !proc.HasAncestor(parent, closer) {
+			continue
 		}
-		isConfirmed = isConfirmed || !isSuccess && parent == closer
+		if !isSuccess {
+			return true
+		}
+		delete(w.terminatedHelpers, helper)
+		w.updateParticipant(helper, func(state *participant) { state.isKillCanceled = true })
 	}
-	return isConfirmed
+	return false
 }

@@ -57,8 +57,8 @@ func (fs *fileSystem) answerLookup(request entryRequest) fuse.Status {
 	if status, isAnswered := fs.lookUpDelegatedDirectory(request); isAnswered {
 		return status
 	}
-	status, draftClosed := fs.lookUpEntry(request, false)
-	if draftClosed {
+	status, isOutdated := fs.lookUpEntry(request, false)
+	if isOutdated {
 		request.walk = nil
 		fs.runLocked(func() { fs.endEarlyLookupLocked(request.thread) })
 		status, _ = fs.lookUpEntry(request, true)
@@ -85,10 +85,15 @@ func (fs *fileSystem) lookUpDelegatedDirectory(request entryRequest) (status fus
 	return fuse.OK, n != nil
 }
 
-// lookUpEntry answers request. Unless isLastAttempt is set, it gives up if it finds
-// a draft that was closed meanwhile, whose commit the client's answer may lack.
-func (fs *fileSystem) lookUpEntry(request entryRequest, isLastAttempt bool) (status fuse.Status, draftClosed bool) {
+// lookUpEntry answers request. Unless isLastAttempt is set, it gives up if it has waited for an fsync,
+// or finds a draft that was closed meanwhile, whose commit the client's answer may lack.
+func (fs *fileSystem) lookUpEntry(request entryRequest, isLastAttempt bool) (status fuse.Status, isOutdated bool) {
 	entry, err := fs.findEntry(&request)
+	if err == nil && !isLastAttempt {
+		if isOutdated, err = fs.waitForFsync(request.thread, entry); isOutdated && err == nil {
+			return fuse.OK, true
+		}
+	}
 	if err != nil && !core.IsNotFound(err) {
 		return fs.reportEntryError(request, "lookup", err), false
 	}

@@ -40,7 +40,8 @@ type node struct {
 	// kernelModifyTime is the modification time that a regular file shows while it has no draft.
 	kernelModifyTime int64
 
-	open *openFile // Nil unless the node is an open regular file.
+	open  *openFile     // Nil unless the node is an open regular file.
+	fsync *runningFsync // Nil unless one is in progress.
 	// diverged means that the kernel's size or pages are not those of entry, so
 	// the node cannot be opened again once it is closed.
 	diverged bool

@@ -18,6 +18,10 @@ const retryTimeout = 10 * time.Second
 // walk looks the file up twice, and again whenever another thread replaces the entry.
 const maxRetryLookupCount = 64
 
+// maxOpenLookupCount applies instead while the thread is in an open with the retry's access. Each
+// concurrent open with O_TRUNC has a node of its own, so such opens replace each other's entry many times.
+const maxOpenLookupCount = 1 << 16
+
 // accessMode is how a thread is going to use the file that it looks up.
 type accessMode int
 
@@ -42,9 +46,9 @@ type retry struct {
 	held            *openFile // Has one reference for this retry.
 	holderDraft     *openFile // The result of prepareHolderDraft.
 
-	// isTruncating means that the latest LOOKUP is known to belong to an open with O_TRUNC. It may
+	// isOpening means that the latest LOOKUP is known to belong to an open with access. It may
 	// otherwise belong to a stat after that open failed, which must not see the size of a truncated file.
-	isTruncating bool
+	isOpening bool
 
 	// missingNameCount counts the ENOENT replies to the repeated walk of an open with O_CREAT. After a revalidation,
 	// of which one precedes the directory lock and one follows, the kernel looks the name up again and may find a new file.
@@ -91,7 +95,7 @@ func (fs *fileSystem) expireRetry(thread uint32, r *retry) {
 
 // startLookup returns ESTALE if the kernel ignored the thread's last one.
 func (fs *fileSystem) startLookup(request entryRequest) fuse.Status {
-	fs.identifyTruncatingCall(request.thread)
+	fs.identifyOpenCall(request.thread)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	if r := fs.retriesByThread[request.thread]; r != nil {
@@ -103,13 +107,23 @@ func (fs *fileSystem) startLookup(request entryRequest) fuse.Status {
 	return fuse.OK
 }
 
-func (fs *fileSystem) identifyTruncatingCall(thread uint32) {
+func (fs *fileSystem) identifyOpenCall(thread uint32) {
 	var r *retry
-	fs.runLocked(func() { r = fs.retriesByThread[thread] })
-	if r != nil && r.access == accessTruncate {
-		flags, _ := proc.ReadOpenFlags(thread)
-		fs.runLocked(func() { r.isTruncating = flags&(unix.O_TRUNC|unix.O_PATH) == unix.O_TRUNC })
+	var needsCall bool
+	fs.runLocked(func() {
+		r = fs.retriesByThread[thread]
+		needsCall = r != nil && (r.access == accessTruncate || r.fileLookupCount >= maxRetryLookupCount)
+	})
+	if needsCall {
+		flags, isInOpenCall := proc.ReadOpenFlags(thread)
+		fs.runLocked(func() {
+			r.isOpening = isInOpenCall && flags&unix.O_PATH == 0 && getAccessMode(uint32(flags)) == r.access
+		})
 	}
+}
+
+func (r *retry) hasReachedLookupLimit() bool {
+	return r.fileLookupCount >= maxRetryLookupCount && (!r.isOpening || r.fileLookupCount >= maxOpenLookupCount)
 }
 
 // finishLookup ends the thread's retry if status ends its system call.
@@ -182,7 +196,7 @@ func (fs *fileSystem) shareDraftWithRetriesLocked(n *node) {
 // reserveFileNodeLocked returns the node that answers a lookup of a regular file.
 func (fs *fileSystem) reserveFileNodeLocked(request entryRequest, entry *fsclient.Entry) *node {
 	r := fs.retriesByThread[request.thread]
-	if r == nil || r.name != "" && r.name != request.name || r.fileLookupCount == maxRetryLookupCount {
+	if r == nil || r.name != "" && r.name != request.name || r.hasReachedLookupLimit() {
 		fs.endRetryLocked(request.thread)
 		return fs.selectFileNodeLocked(entry, accessRead)
 	}
@@ -197,7 +211,7 @@ func (fs *fileSystem) reserveFileNodeLocked(request entryRequest, entry *fsclien
 	r.node = n
 	if n != nil && n.open == nil && r.access == accessTruncate {
 		// A reader can join the draft before the kernel has applied the truncation. See truncation.
-		n.awaitsTruncation = r.isTruncating
+		n.awaitsTruncation = r.isOpening
 	}
 	if n != nil && r.access != accessUnknown {
 		fs.holdFileLocked(r, n.open)

@@ -22,6 +22,8 @@ type participant struct {
 	exitFlushCount   int  // The FLUSH requests of its exit, while the file is unwritten.
 	// writeCallCount is proc.ReadWriteCallCount at the end of its last change. It is zero unless proc.IsWorker.
 	writeCallCount uint64
+	// hasAwaitedTask means that watchWorker has seen it idle since its last change. isWatched means that watchWorker is running.
+	hasAwaitedTask, isWatched bool
 	// overwriteCount is that of its last O_TRUNC, or of the last store that may be its own. See authorship.
 	overwriteCount uint64
 }

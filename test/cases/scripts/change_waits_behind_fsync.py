@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """G8: at a cut-off site, calls that need the kernel's lock of a file wait for another process's fsync of it, far longer than 10 s."""
 from fsync_helpers import *
 

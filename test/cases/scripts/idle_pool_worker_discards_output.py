@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """B10, G2: `python3 job.py >f 2>&1` exits with 0 and saves nothing, if a worker of `with Pool()` printed at its start and got no task.
 
 A warning of an imported module suffices. --control calls close and join first."""
@@ -7,8 +6,10 @@ from cluster import *
 
 RUN_COUNT = 3
 JOB = f"""
-import multiprocessing, time, warnings
+import multiprocessing, pathlib, sys, time, warnings
 with multiprocessing.get_context("spawn").Pool(8, initializer=warnings.warn, initargs=["no GPU was found"]) as pool:
+    while pathlib.Path(sys.argv[1]).read_text().count("no GPU was found") < 8:  # On a busy machine a worker may still be starting.
+        time.sleep(0.1)
     pool.map(time.sleep, [1])
     print("all frames are good", flush=True)
     if {IS_CONTROL}:
@@ -21,9 +22,20 @@ def check_pool_output(path, other_path):
     lost_count = 0
     for _ in range(RUN_COUNT):
         write_file(other_path, b"old report\n")
-        subprocess.run(["bash", "-c", '"$1" -c "$2" >"$0" 2>&1', path, sys.executable, JOB], check=True)
+        subprocess.run(["bash", "-c", '"$1" -c "$2" "$0" >"$0" 2>&1', path, sys.executable, JOB], check=True)
         lost_count += not wait_until(lambda: b"are good" in read_file(other_path), 0.5)
     check_promise(lost_count == 0, f"{lost_count} of {RUN_COUNT} jobs exited with 0 and their output was not saved")
+
+
+def run_tasks(path, other_path, task):
+    job = "import multiprocessing, sys\nwith multiprocessing.get_context('fork').Pool(4) as pool: pool.map(exec, sys.argv[1:] * 8, 1)"
+    write_file(path, b"old report\n")
+    subprocess.run(["bash", "-c", '"$@" >"$0"', path, sys.executable, "-c", job, task], check=True)
+    check_promise(read_file(other_path) == b"x" * 8, f"the job exited with 0, but the file has {read_file(other_path)}")
+
+
+def check_output_of_subprocesses(path, other_path):
+    run_tasks(path, other_path, "import subprocess, sys; subprocess.run([sys.executable, '-c', 'print(end=chr(120))'])")
 
 
 run_file_cases(globals())
