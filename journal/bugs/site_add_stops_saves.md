@@ -1,8 +1,10 @@
-# Open: adding the second site stops saves
+# Adding the second site stopped saves
 
 - **Found by:** the tester `operator`, a model.
-- **Symptom:** Saves fail until the new site has copied the namespace.
-- **Cause:** The archive stops counting when the addition commits.
-- **Fix:** None was built. The archive must stay sufficient until the new site has a state, and a recovery must then consult both.
-  Otherwise the loss of the first site just after the copy would lose acknowledged saves, which is worse than this error.
-- **Test:** `test/cases/scripts/site_add_stops_saves.py`, expected to fail. It saves once the addition has committed; a fixed sleep let it pass by chance.
+- **Symptom:** Saves failed until the new site had copied the namespace.
+- **Cause:** The archive stopped counting when the addition committed.
+- **Fix:** From cluster version 4 it suffices until the first site admits the second. That site must ask for the first one's position before it serves. The first
+  answers once it has nearly caught up, after a commit that ends the use of the archive. So a serving site has every save that only the archive had.
+  A first site that may lack a part of its archive does not answer, and a site that has never served is no heir without `--restored` and `--force`.
+- **Test:** `test/cases/scripts/site_add_stops_saves.py`, `first_site_is_lost_during_site_add.py`.
+- **Cost:** A first site that is lost during the copy needs `site rebuild`. After that, or any recovery, its saves wait for the new site, because the lost state may have admitted it.

@@ -1193,8 +1193,12 @@ type OfflineState struct {
 	ChunkCount       uint64                 `protobuf:"varint,2,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
 	ByteCount        uint64                 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	WithheldPosition uint64                 `protobuf:"varint,4,opt,name=withheld_position,json=withheldPosition,proto3" json:"withheld_position,omitempty"` // The first record of the site that may not leave it, or zero.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The first withheld record with a lost chunk. It leaves only with all records up to superseded_position.
+	LossSite           uint32 `protobuf:"varint,80,opt,name=loss_site,json=lossSite,proto3" json:"loss_site,omitempty"`
+	LossPosition       uint64 `protobuf:"varint,81,opt,name=loss_position,json=lossPosition,proto3" json:"loss_position,omitempty"`
+	SupersededPosition uint64 `protobuf:"varint,82,opt,name=superseded_position,json=supersededPosition,proto3" json:"superseded_position,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *OfflineState) Reset() {
@@ -1251,6 +1255,27 @@ func (x *OfflineState) GetByteCount() uint64 {
 func (x *OfflineState) GetWithheldPosition() uint64 {
 	if x != nil {
 		return x.WithheldPosition
+	}
+	return 0
+}
+
+func (x *OfflineState) GetLossSite() uint32 {
+	if x != nil {
+		return x.LossSite
+	}
+	return 0
+}
+
+func (x *OfflineState) GetLossPosition() uint64 {
+	if x != nil {
+		return x.LossPosition
+	}
+	return 0
+}
+
+func (x *OfflineState) GetSupersededPosition() uint64 {
+	if x != nil {
+		return x.SupersededPosition
 	}
 	return 0
 }
@@ -1403,7 +1428,7 @@ const file_common_proto_rawDesc = "" +
 	"\rChunkDeletion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12)\n" +
 	"\x10below_generation\x18\x02 \x01(\rR\x0fbelowGeneration\x12+\n" +
-	"\x11bucket_generation\x18\x03 \x01(\rR\x10bucketGeneration\"\x9a\x01\n" +
+	"\x11bucket_generation\x18\x03 \x01(\rR\x10bucketGeneration\"\x8d\x02\n" +
 	"\fOfflineState\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\x01 \x01(\x03R\tstartTime\x12\x1f\n" +
@@ -1411,7 +1436,10 @@ const file_common_proto_rawDesc = "" +
 	"chunkCount\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x03 \x01(\x04R\tbyteCount\x12+\n" +
-	"\x11withheld_position\x18\x04 \x01(\x04R\x10withheldPosition\";\n" +
+	"\x11withheld_position\x18\x04 \x01(\x04R\x10withheldPosition\x12\x1b\n" +
+	"\tloss_site\x18P \x01(\rR\blossSite\x12#\n" +
+	"\rloss_position\x18Q \x01(\x04R\flossPosition\x12/\n" +
+	"\x13superseded_position\x18R \x01(\x04R\x12supersededPosition\";\n" +
 	"\x0fFollowedSymlink\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode*\x96\x01\n" +

@@ -3109,12 +3109,14 @@ func (x *AddDeferredCopies) GetCopies() []*DeferredCopy {
 
 // DeferredCopy is the second copy of a chunk that a site in offline mode committed without one.
 type DeferredCopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
-	ChunkId       []byte                 `protobuf:"bytes,2,opt,name=chunk_id,json=chunkId,proto3" json:"chunk_id,omitempty"`
-	Location      uint32                 `protobuf:"varint,3,opt,name=location,proto3" json:"location,omitempty"` // Zero if the chunk was lost before it could be copied.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Inode    uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	ChunkId  []byte                 `protobuf:"bytes,2,opt,name=chunk_id,json=chunkId,proto3" json:"chunk_id,omitempty"`
+	Location uint32                 `protobuf:"varint,3,opt,name=location,proto3" json:"location,omitempty"` // Zero if the chunk was lost before it could be copied.
+	// For a lost chunk, from cluster version 4: a position of the same stream at which no current version names it. The Raft command sets it.
+	SupersededPosition uint64 `protobuf:"varint,80,opt,name=superseded_position,json=supersededPosition,proto3" json:"superseded_position,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DeferredCopy) Reset() {
@@ -3164,6 +3166,13 @@ func (x *DeferredCopy) GetChunkId() []byte {
 func (x *DeferredCopy) GetLocation() uint32 {
 	if x != nil {
 		return x.Location
+	}
+	return 0
+}
+
+func (x *DeferredCopy) GetSupersededPosition() uint64 {
+	if x != nil {
+		return x.SupersededPosition
 	}
 	return 0
 }
@@ -3405,11 +3414,12 @@ const file_mutation_proto_rawDesc = "" +
 	"\x10BeginOfflineMode\"\x10\n" +
 	"\x0eEndOfflineMode\"D\n" +
 	"\x11AddDeferredCopies\x12/\n" +
-	"\x06copies\x18\x01 \x03(\v2\x17.shotfs.v1.DeferredCopyR\x06copies\"[\n" +
+	"\x06copies\x18\x01 \x03(\v2\x17.shotfs.v1.DeferredCopyR\x06copies\"\x8c\x01\n" +
 	"\fDeferredCopy\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x19\n" +
 	"\bchunk_id\x18\x02 \x01(\fR\achunkId\x12\x1a\n" +
-	"\blocation\x18\x03 \x01(\rR\blocation*x\n" +
+	"\blocation\x18\x03 \x01(\rR\blocation\x12/\n" +
+	"\x13superseded_position\x18P \x01(\x04R\x12supersededPosition*x\n" +
 	"\n" +
 	"CommitMode\x12\x17\n" +
 	"\x13COMMIT_MODE_REPLACE\x10\x00\x12\x16\n" +

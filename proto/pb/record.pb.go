@@ -476,10 +476,11 @@ func (x *TransferCommand) GetRight() Right {
 
 // FenceCommand adds to the site-local set of fenced sites.
 type FenceCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sites         []uint32               `protobuf:"varint,1,rep,packed,name=sites,proto3" json:"sites,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Sites            []uint32               `protobuf:"varint,1,rep,packed,name=sites,proto3" json:"sites,omitempty"`
+	AdmitsSecondSite bool                   `protobuf:"varint,80,opt,name=admits_second_site,json=admitsSecondSite,proto3" json:"admits_second_site,omitempty"` // Clears StoredLocalState.awaits_second_site.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FenceCommand) Reset() {
@@ -517,6 +518,13 @@ func (x *FenceCommand) GetSites() []uint32 {
 		return x.Sites
 	}
 	return nil
+}
+
+func (x *FenceCommand) GetAdmitsSecondSite() bool {
+	if x != nil {
+		return x.AdmitsSecondSite
+	}
+	return false
 }
 
 // RecoveryCommand sets the site-local flag under which no record is emitted.
@@ -2554,9 +2562,10 @@ const file_record_proto_rawDesc = "" +
 	"\x06inodes\x18\x01 \x03(\x04R\x06inodes\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x16\n" +
 	"\x06borrow\x18\x03 \x01(\bR\x06borrow\x12&\n" +
-	"\x05right\x18\x04 \x01(\x0e2\x10.shotfs.v1.RightR\x05right\"$\n" +
+	"\x05right\x18\x04 \x01(\x0e2\x10.shotfs.v1.RightR\x05right\"R\n" +
 	"\fFenceCommand\x12\x14\n" +
-	"\x05sites\x18\x01 \x03(\rR\x05sites\"V\n" +
+	"\x05sites\x18\x01 \x03(\rR\x05sites\x12,\n" +
+	"\x12admits_second_site\x18P \x01(\bR\x10admitsSecondSite\"V\n" +
 	"\x0fRecoveryCommand\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x01 \x01(\bR\n" +

@@ -1423,10 +1423,11 @@ type StoredLocalState struct {
 	LastDeletionSequence    uint64                 `protobuf:"varint,7,opt,name=last_deletion_sequence,json=lastDeletionSequence,proto3" json:"last_deletion_sequence,omitempty"`
 	TrimmedDeletionSequence uint64                 `protobuf:"varint,8,opt,name=trimmed_deletion_sequence,json=trimmedDeletionSequence,proto3" json:"trimmed_deletion_sequence,omitempty"`
 	DeletionCursors         map[string]uint64      `protobuf:"bytes,9,rep,name=deletion_cursors,json=deletionCursors,proto3" json:"deletion_cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	InstallProgress         *InstallProgress       `protobuf:"bytes,15,opt,name=install_progress,json=installProgress,proto3" json:"install_progress,omitempty"` // Present while installing.
-	ArchiveEpoch            uint64                 `protobuf:"varint,40,opt,name=archive_epoch,json=archiveEpoch,proto3" json:"archive_epoch,omitempty"`         // The sequence of the fence after which the site was last rebuilt.
-	Offline                 *OfflineState          `protobuf:"bytes,50,opt,name=offline,proto3" json:"offline,omitempty"`                                        // Present in offline mode.
-	RebuildPending          bool                   `protobuf:"varint,80,opt,name=rebuild_pending,json=rebuildPending,proto3" json:"rebuild_pending,omitempty"`   // The state is a checkpoint of the archive, and may lack a part of its log. From cluster version 4.
+	InstallProgress         *InstallProgress       `protobuf:"bytes,15,opt,name=install_progress,json=installProgress,proto3" json:"install_progress,omitempty"`       // Present while installing.
+	ArchiveEpoch            uint64                 `protobuf:"varint,40,opt,name=archive_epoch,json=archiveEpoch,proto3" json:"archive_epoch,omitempty"`               // The sequence of the fence after which the site was last rebuilt.
+	Offline                 *OfflineState          `protobuf:"bytes,50,opt,name=offline,proto3" json:"offline,omitempty"`                                              // Present in offline mode.
+	RebuildPending          bool                   `protobuf:"varint,80,opt,name=rebuild_pending,json=rebuildPending,proto3" json:"rebuild_pending,omitempty"`         // The state is a checkpoint of the archive, and may lack a part of its log. From cluster version 4.
+	AwaitsSecondSite        bool                   `protobuf:"varint,81,opt,name=awaits_second_site,json=awaitsSecondSite,proto3" json:"awaits_second_site,omitempty"` // The only site has added others, and has let none of them serve yet. From cluster version 4.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1541,6 +1542,13 @@ func (x *StoredLocalState) GetOffline() *OfflineState {
 func (x *StoredLocalState) GetRebuildPending() bool {
 	if x != nil {
 		return x.RebuildPending
+	}
+	return false
+}
+
+func (x *StoredLocalState) GetAwaitsSecondSite() bool {
+	if x != nil {
+		return x.AwaitsSecondSite
 	}
 	return false
 }
@@ -1766,7 +1774,7 @@ const file_storage_proto_rawDesc = "" +
 	"\bdeletion\x18\x01 \x01(\v2\x18.shotfs.v1.ChunkDeletionR\bdeletion\x12!\n" +
 	"\ffrom_volumes\x18\x02 \x01(\bR\vfromVolumes\x12\x1f\n" +
 	"\vfrom_bucket\x18\x03 \x01(\bR\n" +
-	"fromBucket\"\xa4\x06\n" +
+	"fromBucket\"\xd2\x06\n" +
 	"\x10StoredLocalState\x12!\n" +
 	"\ffenced_sites\x18\x01 \x01(\x04R\vfencedSites\x12\x1e\n" +
 	"\n" +
@@ -1781,7 +1789,8 @@ const file_storage_proto_rawDesc = "" +
 	"\x10install_progress\x18\x0f \x01(\v2\x1a.shotfs.v1.InstallProgressR\x0finstallProgress\x12#\n" +
 	"\rarchive_epoch\x18( \x01(\x04R\farchiveEpoch\x121\n" +
 	"\aoffline\x182 \x01(\v2\x17.shotfs.v1.OfflineStateR\aoffline\x12'\n" +
-	"\x0frebuild_pending\x18P \x01(\bR\x0erebuildPending\x1aA\n" +
+	"\x0frebuild_pending\x18P \x01(\bR\x0erebuildPending\x12,\n" +
+	"\x12awaits_second_site\x18Q \x01(\bR\x10awaitsSecondSite\x1aA\n" +
 	"\x13GarbageCursorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aB\n" +

@@ -130,6 +130,13 @@ func (a *Archive) MakeDurable(ctx context.Context, timeout time.Duration, failsE
 	if err := initial.checkOutage(); err != nil && failsEarly && initial.isRequired {
 		return err
 	}
+	if !initial.isRunning {
+		status, err := namespace.ReadView(a.options.View, a.readStatus)
+		if err != nil {
+			return err
+		}
+		initial.siteStatus = status
+	}
 	if err := a.confirmConfiguration(ctx, deadline); err != nil {
 		return err
 	}

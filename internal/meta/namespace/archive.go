@@ -11,7 +11,7 @@ const BucketRecipient = core.SiteID(core.LocationBucket)
 // ArchiveState is what the archive of a site in the bucket is compared with.
 type ArchiveState struct {
 	ClusterVersion core.ClusterVersion
-	IsOnlySite     bool
+	IsOnlySite     bool // Others may be copying the namespace.
 	// IsRebuilding means that the archive is partly installed.
 	IsRebuilding bool
 	Epoch        uint64
@@ -27,7 +27,7 @@ func (v *View) GetArchiveState(site core.SiteID) (ArchiveState, error) {
 	local, settings := v.loadLocalState(), v.loadSettings()
 	return finishRead(v, ArchiveState{
 		ClusterVersion:   settings.Format,
-		IsOnlySite:       v.isBootstrapped() && !v.isOffline() && v.getActiveSites() == core.NewLocationSet(site.Location()),
+		IsOnlySite:       v.isBootstrapped() && !v.isOffline() && v.getActiveSites().Contains(site.Location()) && v.lacksSecondSite(),
 		IsRebuilding:     core.SiteID(local.GetInstallProgress().GetSource()) == site || local.RebuildPending,
 		Epoch:            local.ArchiveEpoch,
 		StreamID:         v.findSite(site).GetStreamId(),

@@ -135,6 +135,9 @@ func (t *transaction) applyCommand(command *pb.Command) error {
 	case *pb.Command_Transfer:
 		return t.executePlan(func(p *planner) error { return p.planTransfer(step.Transfer) })
 	case *pb.Command_Fence:
+		if step.Fence.GetAdmitsSecondSite() {
+			t.setAwaitsSecondSite(false)
+		}
 		return t.fenceSites(step.Fence.GetSites())
 	case *pb.Command_Retire:
 		return t.executePlan(func(p *planner) error { return p.planRetireSite(step.Retire) })

@@ -16,6 +16,9 @@ import (
 // a later record would leave a dangling name if the site died between the two. The deferred copies therefore travel beside
 // the record, and an import applies both at once. The record's own site applies them to its later state. The results
 // are equal, because no other site knows the chunk until then, and no location of a chunk with two can be dropped.
+//
+// A chunk that is lost before its copy is skipped once no current version names it. Its version must never become
+// current elsewhere, so its record leaves, and is imported, together with those that have superseded or removed it.
 
 // offlineRevisionBit distinguishes the revision of a SiteState in offline mode, which changes no settings.
 const offlineRevisionBit = 1 << 63
@@ -146,6 +149,12 @@ func (t *transaction) addDeferredCopies(copies []*pb.DeferredCopy) {
 		t.setIndexKey(makeBacklogOrderKey(stored), false)
 		state.ChunkCount--
 		state.ByteCount -= uint64(stored.Chunk.GetLength())
+		deferred = &pb.DeferredCopy{Inode: deferred.Inode, ChunkId: deferred.ChunkId, Location: deferred.Location}
+		if deferred.Location == 0 && t.hasClusterVersion(core.ClusterVersion4) {
+			deferred.SupersededPosition = t.machine.vector.Get(t.machine.site)
+			state.LossSite, state.SupersededPosition = uint32(t.machine.site), deferred.SupersededPosition
+			state.LossPosition = min(cmp.Or(state.LossPosition, stored.Position), stored.Position)
+		}
 		t.applyDeferredCopy(t.machine.site, stored.Position, deferred)
 		if stored.Digested {
 			hash, err := t.GetRecordHash(t.machine.site, stored.Position)
@@ -157,6 +166,11 @@ func (t *transaction) addDeferredCopies(copies []*pb.DeferredCopy) {
 	state.WithheldPosition = 0
 	if first != nil {
 		state.WithheldPosition = getKeyNumber(first, 0)
+	}
+	if first != nil && state.WithheldPosition <= state.SupersededPosition {
+		state.WithheldPosition = min(state.WithheldPosition, state.LossPosition)
+	} else {
+		state.LossSite, state.LossPosition, state.SupersededPosition = 0, 0, 0
 	}
 	t.setOfflineState(state)
 }
@@ -199,6 +213,9 @@ func (v *View) GetDeferredCopyDigest(site core.SiteID) (*pb.DeferredCopyDigest, 
 // attachDeferredCopies fills in record.DeferredCopies, and reports whether the record may leave this site.
 func (v *View) attachDeferredCopies(record *pb.Record) bool {
 	if record.DeferredCopyCount > 0 {
+		if state := v.loadLocalState().Offline; record.Site == state.GetLossSite() && record.Position >= state.GetLossPosition() {
+			return false
+		}
 		pairs := v.scanPrefix(tableDeferredCopy.makeKey(uint64(record.Site), record.Position))
 		record.DeferredCopies = collectPage(pairs, math.MaxInt, func(_, value []byte) *pb.DeferredCopy { return decodeMessage[pb.DeferredCopy](v, value) })
 	}

@@ -20,6 +20,7 @@ func (t *transaction) setRecovering(recovering bool) error {
 	local.Recovering = recovering
 	if !recovering {
 		local.MinimumLeaseNumber = max(local.MinimumLeaseNumber, t.findSite(t.machine.site).GetLastLeaseNumber()) + recoveryLeaseGap
+		local.AwaitsSecondSite = false // The lost state may have admitted that site.
 	}
 	t.writeLocalState()
 	t.result.ControlChanged = true

@@ -34,6 +34,8 @@ type Status struct {
 	// Epoch rises with each recovery.
 	Epoch          uint64
 	ClusterVersion core.ClusterVersion
+	// AwaitsSecondSite means that the other members are new, and none serves yet. RebuildPending means that the archive is partly installed.
+	AwaitsSecondSite, RebuildPending bool
 }
 
 // GetStatus returns the Status of this site.
@@ -50,6 +52,7 @@ func (v *View) GetStatus() (Status, error) {
 		Sites: v.listSites(), FencedSites: core.LocationSet(local.FencedSites),
 		Vector: v.readVector(), StableVector: local.StableVector, Offline: local.Offline,
 		Epoch: local.MinimumLeaseNumber, ClusterVersion: v.loadSettings().Format,
+		AwaitsSecondSite: v.awaitsSecondSite(), RebuildPending: local.RebuildPending,
 	}, nil)
 }
 
@@ -220,6 +223,9 @@ func (p *planner) planAddSite(request *pb.AddSite) error {
 	p.addEffect(&pb.Effect{Change: &pb.Effect_AddSite{AddSite: request}})
 	if err := checkNewSite(p.listSites(), request.GetSite(), request.GetName()); err != nil || !p.hasClusterVersion(core.ClusterVersion4) {
 		return err
+	}
+	if p.getActiveSites().Len() == 1 {
+		p.localChange = func(t *transaction) { t.setAwaitsSecondSite(!t.isOffline()) }
 	}
 	return p.planPolicyRebinding(p.listSitesAfter(request))
 }

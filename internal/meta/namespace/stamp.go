@@ -60,7 +60,7 @@ type Summary struct {
 
 // GetSummary returns a value that changes only with Result.ControlChanged.
 func (v *View) GetSummary() (Summary, error) {
-	summary := Summary{streamIDs: v.listStreamIDs(), MayHaveUnreplicatedSaves: v.isOffline() || v.getActiveSites().Len() == 1 || v.hasDurabilityRule()}
+	summary := Summary{streamIDs: v.listStreamIDs(), MayHaveUnreplicatedSaves: v.isOffline() || v.lacksSecondSite() || v.hasDurabilityRule()}
 	return finishRead(v, summary, nil)
 }
 
@@ -102,7 +102,7 @@ func (v *View) CompleteStamp(stamp, previous *pb.StoreStamp, clusterID []byte, r
 	}
 	stamp.ClusterId, stamp.KnownSites, stamp.RetiredSites = clusterID, uint64(v.getKnownSites()), uint64(v.getKnownSites()&^v.getActiveSites())
 	stamp.Offline, stamp.UnreplicatedSaves = v.isOffline(), v.loadLocalState().Offline.GetWithheldPosition() != 0
-	if stamp.Offline || v.getActiveSites().Len() == 1 {
+	if stamp.Offline || v.lacksSecondSite() {
 		return v.err
 	}
 	if previous.GetEpoch() == stamp.Epoch && !previous.GetUnreplicatedSaves() {

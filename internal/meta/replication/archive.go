@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/archive"
+	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -92,8 +93,12 @@ func (r *Replicator) rebuildSite(ctx context.Context, isRollback bool) (*pb.Rebu
 	if leader := r.options.Group.GetLeader(); leader != r.options.Endpoint.Identity().Name {
 		return nil, &core.Error{Kind: core.KindNotLeader, Message: "only the leader rebuilds its site", Leader: leader}
 	}
+	status, err := namespace.ReadView(r.viewNamespace, (*namespace.View).GetStatus)
+	if err != nil {
+		return nil, err
+	}
 	for _, peer := range r.GetPeerStatus() {
-		if peer.GetReachable() {
+		if peer.GetReachable() && !status.AwaitsSecondSite && !status.RebuildPending {
 			return nil, core.Errorf(core.KindNotPermitted, "site %s is reachable, so this site recovers from its peers by itself",
 				r.options.Endpoint.Config().GetLocationName(core.Location(peer.GetSite())))
 		}

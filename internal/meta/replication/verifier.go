@@ -44,8 +44,34 @@ func (r *runner) VerifyStreamEnd(end *pb.StreamHead, isForced bool, done func(er
 		if isForced && r.replicator.HasLossConsent() {
 			return nil
 		}
+		if err := r.replicator.checkJoinIsComplete(); err != nil {
+			return err
+		}
 		return r.replicator.checkUnfinishedRecovery(ctx, namespace.RecoveryConditions{RetiredStreamEnd: end})
 	})
+}
+
+// checkJoinIsComplete fails if this site has never served, and at most one has. The archive of that one may have further saves.
+func (r *Replicator) checkJoinIsComplete() error {
+	status, err := namespace.ReadView(r.viewNamespace, (*namespace.View).GetStatus)
+	cluster, servedCount := r.options.Endpoint.Config(), 0
+	for _, site := range cluster.Sites {
+		if hasServed := !site.Joined || status.Vector.Get(site.ID) > 0; hasServed && site.ID == r.site {
+			return err
+		} else if hasServed && status.ActiveSites.Contains(site.ID.Location()) {
+			servedCount++
+		}
+	}
+	if err != nil || cluster.Bucket == nil || servedCount > 1 {
+		return err
+	}
+	return core.Errorf(core.KindNotPermitted, "it has not finished joining, so the bucket may have later saves: restore the lost site with `shotfs site rebuild`; "+
+		"to give up those saves, start the heir's meta nodes with --restored and pass --force")
+}
+
+// VerifyArchive implements protocol.Verifier.
+func (r *runner) VerifyArchive(done func(error)) {
+	r.startVerification(done, r.replicator.compareArchive)
 }
 
 func (r *runner) startVerification(done func(error), verify func(context.Context) error) {
@@ -78,7 +104,11 @@ func (r *Replicator) verifyRecovery(ctx context.Context, fencedSites core.Locati
 		return err
 	}
 	// The state may predate the upgrade or the retirement that started the archive.
-	err = r.archive.CompareLog(ctx)
+	return r.compareArchive(ctx)
+}
+
+func (r *Replicator) compareArchive(ctx context.Context) error {
+	err := r.archive.CompareLog(ctx)
 	if divergence, isDiverged := errors.AsType[*archive.DivergenceError](err); isDiverged {
 		r.handleDivergence(ctx, divergence)
 	}

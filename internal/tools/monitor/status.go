@@ -218,7 +218,7 @@ func (p Probes) getSiteState(site core.SiteID) State {
 		return StateOffline
 	case len(leader.Meta.GetPeers()) > 0 && leader.getConnectedSites().Len() == 1:
 		return StateCutOff
-	case len(leader.Meta.GetPeers()) == 0 && leader.Meta.GetArchive().GetBlocksSaves() && leader.Meta.GetArchive().GetProblem() != "":
+	case leader.Meta.GetArchive().GetBlocksSaves() && leader.Meta.GetArchive().GetProblem() != "":
 		return StateNotReady
 	case len(workingMachines) < min(core.SiteCopyCount, len(machines)):
 		return StateTooFewVolumes

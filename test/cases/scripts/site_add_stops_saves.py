@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """G16, M2, O6: while a second site copies the namespace, every save at the first site fails, although its bucket and all its nodes work."""
 import threading
 from concurrent.futures import ThreadPoolExecutor

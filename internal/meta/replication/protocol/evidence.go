@@ -19,6 +19,8 @@ type Verifier interface {
 	// VerifyRecovery compares the state with the stamps and the archive, as if fencedSites were fenced. With
 	// isFinal, no peer will add to that state. The caller of the Engine's methods later calls done.
 	VerifyRecovery(fencedSites core.LocationSet, isFinal bool, done func(error))
+	// VerifyArchive fails if the archive has state that this site lacks.
+	VerifyArchive(done func(error))
 	// VerifyDiscard fails if own records that no peer has may hold acknowledged saves, unless an operator has given them up.
 	VerifyDiscard(isOffline bool, done func(error))
 	// VerifyStreamEnd fails if a stamp shows a record after end, unless an operator has given it up.

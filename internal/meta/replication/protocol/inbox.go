@@ -66,14 +66,7 @@ func (b *inbox) addRecord(record *pb.Record) {
 	}
 }
 
-func (b *inbox) hasReadyRecord() bool {
-	next, isReceived := b.records[b.proposed+1]
-	return isReceived && (next.isReady == nil || next.isReady())
-}
-
-// peekRecord and takeRecord require proposed < received.
-func (b *inbox) peekRecord() *pb.Record { return b.records[b.proposed+1].record }
-
+// takeRecord requires proposed < received.
 func (b *inbox) takeRecord() sizedRecord {
 	b.proposed++
 	next := b.records[b.proposed]

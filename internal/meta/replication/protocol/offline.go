@@ -53,7 +53,7 @@ func (t *task) checkOfflineMutation(mutation *pb.Mutation) error {
 		return err
 	}
 	switch name, connected := t.getSiteName(t.Site), t.findConnectedPeer(); {
-	case isBegin && t.isOnlySite():
+	case isBegin && t.lacksSecondSite():
 		return core.Errorf(core.KindNotPermitted, "site %s is the only site; use `durability: site` to save without the bucket", name)
 	case isBegin && connected != 0:
 		return core.Errorf(core.KindNotPermitted, "site %s is not cut off: it reaches site %s", name, t.getSiteName(connected))
@@ -73,7 +73,7 @@ func (e *Engine) acknowledgesLocally() bool {
 // waitForSecondSite waits until a peer or the tail in the bucket has the own stream up to position, unless offline mode waives that.
 func (t *task) waitForSecondSite(position uint64) error {
 	t.tail.requestedPosition = max(t.tail.requestedPosition, position)
-	isReplicated := func() bool { return t.GetReplicatedPosition() >= position || t.isOnlySite() }
+	isReplicated := func() bool { return t.GetReplicatedPosition() >= position || t.lacksSecondSite() }
 	err := t.waitUntil(func() bool { return isReplicated() || t.acknowledgesLocally() || !t.canProtectRecords() })
 	switch {
 	case err != nil || isReplicated():

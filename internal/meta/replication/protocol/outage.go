@@ -64,6 +64,9 @@ func (e *Engine) newDiskFullError(site core.SiteID) error {
 func (e *Engine) updateOutages() {
 	for site := range e.state.members.without(e.Site).all() {
 		p := &e.peers[site]
+		if e.awaitsSecondSite() { // No change needs the site yet.
+			p.outage.startTime = e.uptime
+		}
 		isDown := !e.isServing(site) || p.heartbeat == nil || e.findOfflineEnd(site) != 0
 		isSilent := e.getTimeSinceContact(site) >= minOutageSilence && e.getOutageDuration(site) < core.OutageTimeout
 		switch outage := &p.outage; {
@@ -151,7 +154,7 @@ func (e *Engine) isIsolated() bool {
 			return false
 		}
 	}
-	return !e.isOnlySite()
+	return !e.lacksSecondSite()
 }
 
 // newIsolationError requires isIsolated.

@@ -101,7 +101,7 @@ func (t *task) confirmLockLease(mutation *pb.Mutation, position uint64) error {
 				return true
 			}
 		}
-		return t.isOnlySite()
+		return t.lacksSecondSite()
 	}); err != nil {
 		return err
 	}

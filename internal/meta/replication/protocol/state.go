@@ -23,6 +23,8 @@ type siteState struct {
 	withheldPosition         uint64 // See pb.OfflineState.
 	epoch                    uint64
 	clusterVersion           core.ClusterVersion
+
+	awaitsSecondSite, rebuildPending bool
 }
 
 func newSiteState(status namespace.Status) siteState {
@@ -37,6 +39,8 @@ func newSiteState(status namespace.Status) siteState {
 		withheldPosition: status.Offline.GetWithheldPosition(),
 		epoch:            status.Epoch,
 		clusterVersion:   status.ClusterVersion,
+		awaitsSecondSite: status.AwaitsSecondSite,
+		rebuildPending:   status.RebuildPending,
 	}
 	for _, site := range status.Sites {
 		if id := core.SiteID(site.GetId()); site.GetRetired() {

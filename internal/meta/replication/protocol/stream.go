@@ -128,21 +128,61 @@ func (e *Engine) takeImportableRecords() []*pb.Record {
 		progressed = false
 		for stream := range e.streams.all() {
 			queue := &e.inboxes[stream]
-			for size < segmentSize && queue.hasReadyRecord() && e.areDependenciesProposed(queue.peekRecord()) {
-				next := queue.takeRecord()
-				records, size, progressed = append(records, next.record), size+next.size, true
+			for size < segmentSize && queue.proposed < queue.received {
+				count := e.countImportableGroup(stream)
+				if count == 0 {
+					break
+				}
+				for range count {
+					next := queue.takeRecord()
+					records, size, progressed = append(records, next.record), size+next.size, true
+				}
 			}
 		}
 	}
 	return records
 }
 
+// countImportableGroup returns how many of the next records of stream one command must import, or zero if they are not ready.
+// It is above 1 only if a version has lost a chunk in offline mode. A group that overflows the inbox is split.
+func (e *Engine) countImportableGroup(stream core.SiteID) uint64 {
+	queue, size := &e.inboxes[stream], 0
+	for position, endPosition := queue.proposed+1, uint64(0); ; position++ {
+		next, isReceived := queue.records[position]
+		size += next.size
+		if count := position - 1 - queue.proposed; count > 0 && (size > fetchLimit || !isReceived && queue.size >= fetchLimit) {
+			return count
+		}
+		if !isReceived || next.isReady != nil && !next.isReady() || !e.areDependenciesProposed(next.record) {
+			return 0
+		}
+		for _, deferred := range next.record.GetDeferredCopies() {
+			endPosition = max(endPosition, deferred.GetSupersededPosition())
+		}
+		if position >= endPosition || e.hasPeerAt(stream, position) {
+			return position - queue.proposed
+		}
+	}
+}
+
+// hasPeerAt reports whether a site has applied stream up to exactly position. If that site has split a
+// group, its own records may depend on the first part, and the rest may be lost with the stream's site.
+func (e *Engine) hasPeerAt(stream core.SiteID, position uint64) bool {
+	for site := range e.knownSites.all() {
+		if e.peers[site].applied.Get(stream) == position {
+			return true
+		}
+	}
+	return false
+}
+
+// areDependenciesProposed checks the other streams. The inbox orders the record's own.
 func (e *Engine) areDependenciesProposed(record *pb.Record) bool {
 	if e.mayDependOnAnotherBranch(record) {
 		return false
 	}
 	for stream, position := range record.GetDependencies() {
-		if position > e.state.applied.Get(core.SiteID(stream)) && (stream >= len(e.inboxes) || position > e.inboxes[stream].proposed) {
+		if stream != int(record.GetSite()) && position > e.state.applied.Get(core.SiteID(stream)) && (stream >= len(e.inboxes) || position > e.inboxes[stream].proposed) {
 			return false
 		}
 	}

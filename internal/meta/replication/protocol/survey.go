@@ -51,6 +51,9 @@ func (t *task) surveyAllSites(query *pb.PositionQuery) error {
 // The commit also proves that this node still leads, and follows every proposed import.
 func (t *task) servePositionQuery(source core.SiteID, query *pb.PositionQuery) error {
 	if query.GetForRecovery() {
+		if err := t.admitSite(source); err != nil {
+			return err
+		}
 		t.discardUnproposedRecords(source)
 	} else if err := t.waitUntil(func() bool { return !t.isRecovering() || t.recovery.blockedByFork }); err != nil {
 		return err

@@ -46,6 +46,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 	cluster := &Cluster{t: t, directory: t.TempDir(), host: transport.ChooseLoopbackHost(), nextPort: transport.FirstLoopbackPort}
 	configuration := &config.Cluster{
 		Version:              config.FormatVersion,
+		Path:                 filepath.Join(cluster.directory, "shotfs.yaml"), // It locates the state directories.
 		CertificateDirectory: filepath.Join(cluster.directory, config.DefaultCertificateDirectory),
 		Administrator:        config.AdminName,
 		SaveTimeout:          config.DefaultSaveTimeout,
