@@ -15,7 +15,9 @@ type authorship struct {
 	isCreator      bool
 	hasAppended    bool // Possibly by O_APPEND that was set after the open.
 	// countsByProcess has the count of each process's last change, since the handle last had no unsaved change.
-	countsByProcess map[uint32]uint64
+	countsByProcess   map[uint32]uint64
+	mapper            mapperState
+	waitingCloseCount int // The FLUSH requests in progress.
 }
 
 type changeKind int

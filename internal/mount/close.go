@@ -38,6 +38,8 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 
 // closeDraft applies the result of decideClose to the FLUSH that thread sends for handle.
 func (fs *fileSystem) closeDraft(handle *fileHandle, thread uint32) fuse.Status {
+	fs.runLocked(func() { handle.author.waitingCloseCount++ })
+	defer fs.runLocked(func() { handle.author.waitingCloseCount-- })
 	action, facts := fs.inspectClose(handle, thread)
 	if facts.isSharedDatabase && facts.isCloserKilled {
 		fs.abandonDraft(handle, fs.saveDatabaseLogs(handle))
@@ -74,6 +76,11 @@ func (fs *fileSystem) recordFlush(handle *fileHandle, thread uint32) {
 func (h *fileHandle) hasUnreportedFailure() bool {
 	_, hasUnsavedAppend := h.open.file.CheckFailedAppends(h.failedAppendCount.Load())
 	return h.failure != nil || hasUnsavedAppend && h.author.changeCount > 0
+}
+
+// awaitsSaveByClose is false for a handle that only a mapping keeps open.
+func (h *fileHandle) awaitsSaveByClose() bool {
+	return (!h.isClosed || h.author.waitingCloseCount > 0) && h.hasUnsavedChange()
 }
 
 func (o *openFile) hasOtherWriter(handle *fileHandle) bool {
@@ -185,10 +192,11 @@ func (fs *fileSystem) releaseHandle(handle *fileHandle) {
 			fs.countWriteHandleLocked(handle, -1)
 		}
 	})
+	fs.discardStoresOfKilledMapper(handle)
 	err := fs.releaseHandleLocks(handle)
 	fs.runLocked(func() { // A new writer may have joined the draft during the unlock.
 		needsSave = handle.isWriter && open.failure == nil && open.hasUnsavedState() && (!open.hasOtherWriter(handle) || handle.isUnsaved(handle.author.storeCount))
-		hasOtherAuthor = open.countHandles(func(other *fileHandle) bool { return !other.isReleased && other.hasUnsavedChange() }) > 0
+		hasOtherAuthor = open.countHandles((*fileHandle).awaitsSaveByClose) > 0
 	})
 	if needsSave {
 		ctx := fs.ctx

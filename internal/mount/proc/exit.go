@@ -18,6 +18,11 @@ func WatchIndirectOpener(process, thread uint32) *ExitWatch {
 	if _, isInOpenCall := decodeOpenFlags(probePathWalk(callTimeout, func() []string { return pollSyscall(thread) })); isInOpenCall {
 		return nil
 	}
+	return WatchExit(process)
+}
+
+// WatchExit returns nil if process has gone.
+func WatchExit(process uint32) *ExitWatch {
 	descriptor, err := unix.PidfdOpen(int(process), 0)
 	if err != nil {
 		return nil
@@ -48,4 +53,11 @@ func (w *ExitWatch) Close() {
 	if w != nil {
 		_ = unix.Close(w.descriptor)
 	}
+}
+
+// IsBeingKilled is Status.IsKilled for a process that may still be removing its mappings, and so has its descriptors.
+func IsBeingKilled(process uint32) bool {
+	status := ReadStatus(process)
+	status.IsExiting = !status.IsInExecve // IsKilled checks the flags, which execve can block.
+	return status.IsKilled()
 }

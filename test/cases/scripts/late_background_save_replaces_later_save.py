@@ -2,19 +2,7 @@
 """B4, G13, F7: the background save of stores after close replaces a save that followed their munmap, if the mount learns of it first.
 
 A second, unused mapping delays the kernel's RELEASE, as a stall of the mount would. --control omits it."""
-import ctypes, mmap
-from cluster import *
-
-SIZE = 4096
-libc = ctypes.CDLL(None)
-libc.mmap.restype, libc.mmap.argtypes = ctypes.c_void_p, [ctypes.c_void_p, ctypes.c_size_t] + [ctypes.c_int] * 3 + [ctypes.c_long]
-libc.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
-
-
-def map_and_close(path, mapping_count):
-    write_file(path, bytes(SIZE))
-    with open(path, "r+b") as file:
-        return [libc.mmap(None, SIZE, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), 0) for _ in range(mapping_count)]
+from mapping_helpers import *
 
 
 def store_and_unmap(address):
@@ -23,6 +11,7 @@ def store_and_unmap(address):
 
 
 def check_later_save(path, other_path):
+    write_file(path, bytes(SIZE))
     address, *unused_addresses = map_and_close(path, 1 if IS_CONTROL else 2)
     store_and_unmap(address)
     time.sleep(0.5)  # On older kernels munmap does not wait for the mount.
@@ -33,6 +22,7 @@ def check_later_save(path, other_path):
 
 
 def check_earlier_save(path, other_path):
+    write_file(path, bytes(SIZE))
     [address] = map_and_close(path, 1)
     write_file(other_path, b"earlier")
     store_and_unmap(address)
