@@ -70,12 +70,20 @@ func (d *OutageDetector) getWaitLimit() time.Duration {
 	return max(GetOutageWaitLimit(d.GetSaveTimeout()), RemoteTimeout)
 }
 
+// GetDuration returns the age of the suspected outage, or zero. d may be nil.
+func (d *OutageDetector) GetDuration() time.Duration {
+	if d != nil {
+		if startTime := d.startTime.Load(); startTime != nil {
+			return time.Since(*startTime)
+		}
+	}
+	return 0
+}
+
 // checkOutage fails if the service has been down for getWaitLimit.
 func (d *OutageDetector) checkOutage() error {
-	if startTime := d.startTime.Load(); startTime != nil {
-		if duration := time.Since(*startTime); duration >= d.getWaitLimit() {
-			return NewOutageError(duration, "%s for %v", d.Description, duration.Round(time.Second))
-		}
+	if duration := d.GetDuration(); duration > 0 && duration >= d.getWaitLimit() {
+		return NewOutageError(duration, "%s for %v", d.Description, duration.Round(time.Second))
 	}
 	return nil
 }

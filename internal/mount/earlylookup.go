@@ -57,6 +57,7 @@ func (fs *fileSystem) lookUpEarly(caller fuse.Caller, parent *node) (isCurrent b
 		return false, nil
 	default:
 		call = proc.ReadCall(thread)
+		fs.recordRenameStart(thread, call)
 	}
 	var names []string
 	var credentials core.Credentials

@@ -77,6 +77,7 @@ type intentTable struct {
 	// spentRetries has the threads whose current call may have had its one ESTALE for another reason.
 	spentRetries map[uint32]*time.Timer
 	answers      intent.AnswerTable
+	renameStarts renameStartTable
 }
 
 func newIntentTable() *intentTable {
@@ -89,6 +90,9 @@ func (fs *fileSystem) changeName(change nameChange, entry *fuse.EntryOut, open *
 		changed.parent.directory.lockedRequestCount.Add(1)
 	}
 	result, status := fs.obtainResult(change)
+	if change.operation == proc.NameRename && status != statusStale {
+		fs.intents.renameStarts.removeStart(change.caller.Pid)
+	}
 	if result.fillReply != nil {
 		result.fillReply(entry, open)
 	}

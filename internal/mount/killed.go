@@ -18,14 +18,19 @@ const killPollInterval = time.Second
 
 var errCallerKilled = core.Errorf(core.KindCanceled, "the caller was killed while it waited")
 
-// withCaller returns the context of a request of thread, which ends if thread is killed. Other signals do not end it.
+// withCaller returns the context of a request of thread, which ends if thread is killed or checkRenameQueue fails. Other signals do not end it.
 func (fs *fileSystem) withCaller(thread uint32) (context.Context, context.CancelFunc) {
+	if err := fs.checkRenameQueue(thread); err != nil {
+		ctx, cancel := context.WithCancelCause(fs.withLockCheck(thread))
+		cancel(err)
+		return ctx, func() {}
+	}
 	return core.CancelOnFailure(fs.withLockCheck(thread), killPollInterval, func() error {
 		// A normal exit can leave SIGKILL pending too, and must wait for its saves.
 		if status := proc.ReadStatus(thread); status.HasPendingKill && !status.IsExiting {
 			return errCallerKilled
 		}
-		return nil
+		return fs.checkRenameQueue(thread)
 	})
 }
 

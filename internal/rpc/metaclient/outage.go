@@ -28,6 +28,11 @@ func (c *Client) DetectOutages(volumes *core.OutageDetector) {
 	}
 }
 
+// GetOutageDuration returns for how long the site's meta nodes or their leader have not answered, or zero.
+func (c *Client) GetOutageDuration() time.Duration {
+	return max(c.replicaOutages.GetDuration(), c.leaderOutages.GetDuration())
+}
+
 func (c *Client) probeReplicas(ctx context.Context) error {
 	_, err := callWithFailover(ctx, c, &c.replica, c.rankNodes(), c.passBarrier)
 	return err

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """G17: renames that are queued in the kernel when their own site is killed take over 30 s to fail,
 because a timeout counts from the start of a request, not of the system call.
 
@@ -29,6 +28,7 @@ def check_queued_renames():
             cluster.run_dev("kill", "van-mount-1")
         duration = max(call.result()[1] for call in calls)
         check_promise(duration < 30, f"the slowest rename took {duration:.1f} s, and {pending_count} were pending 40 s after the kill")
+        return f"the slowest rename took {duration:.1f} s"
 
 
 run_case(check_queued_renames)
