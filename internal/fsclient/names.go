@@ -278,13 +278,18 @@ func (c *Client) prepareMove(ctx context.Context, moved nameState, destinationPa
 }
 
 func (c *Client) commitRename(ctx context.Context, from, to nameState, options RenameOptions) error {
-	isDurable := false
+	rules, err := c.getPolicy()
+	if err != nil {
+		return err
+	}
+	isDirectory := func(state nameState) bool { return state.committed != nil && core.IsDirectory(state.committed.Inode) }
+	isDurable, movesDirectory := false, isDirectory(from) || isDirectory(to)
 	for _, path := range []string{from.path, to.path} {
 		objective, err := c.evaluatePolicy([]string{path}, 0)
 		if err != nil {
 			return err
 		}
-		isDurable = isDurable || !objective.SiteDurability
+		isDurable = isDurable || !objective.SiteDurability || (movesDirectory && !rules.HasSiteDurabilityWithin(path))
 	}
 	unlock, err := lockFiles(ctx, slices.Concat(from.drafts, to.drafts))
 	if err != nil {

@@ -165,7 +165,7 @@ func (fs *fileSystem) recordDeniedCreation(caller fuse.Caller, request entryRequ
 	if fs.findRestrictedInode(caller, request.parent.id, unix.W_OK) == nil {
 		return
 	}
-	operation := getCreatingOperation(proc.WaitForCall(caller.Pid), request.name)
+	operation := fs.getCreatingOperation(proc.WaitForCall(caller.Pid), request)
 	if operation == "" {
 		return
 	}
@@ -177,12 +177,26 @@ func (fs *fileSystem) recordDeniedCreation(caller fuse.Caller, request entryRequ
 
 var creatingOperations = map[proc.NameOperation]string{proc.NameOpen: "open", proc.NameCreate: "creation", proc.NameLink: "link"}
 
-// getCreatingOperation returns the empty string unless call creates the free name.
-func getCreatingOperation(call proc.Call, name string) string {
-	isLastElement := slices.Index(core.SplitPath(call.GetLastPath()), name) == len(core.SplitPath(call.GetLastPath()))-1
-	isInSource := call.Paths[1] != "" && slices.Contains(core.SplitPath(call.Paths[0]), name)
-	if call.GetLastPath() == "" || !isLastElement || isInSource || name == bytecodeDirectoryName {
+// getCreatingOperation returns the empty string unless call creates the free name of request.
+func (fs *fileSystem) getCreatingOperation(call proc.Call, request entryRequest) string {
+	var parentName, sourcePath string
+	fs.runLocked(func() { parentName = request.parent.name })
+	if call.Paths[1] != "" {
+		sourcePath = call.Paths[0]
+	}
+	names := core.SplitPath(call.GetLastPath())
+	if len(names) == 0 || names[len(names)-1] != request.name || request.name == bytecodeDirectoryName {
 		return ""
+	}
+	// The lookup may be of an earlier element with the same name, and the call then gives ENOENT.
+	for _, earlierNames := range [][]string{names[:len(names)-1], core.SplitPath(sourcePath)} {
+		for index, name := range earlierNames {
+			isInParent := index > 0 && earlierNames[index-1] == parentName
+			mayBeInParent := index == 0 && (len(names) < 2 || names[len(names)-2] != parentName)
+			if name == request.name && (isInParent || mayBeInParent) {
+				return ""
+			}
+		}
 	}
 	return creatingOperations[call.Operation]
 }
@@ -207,7 +221,7 @@ func (fs *fileSystem) recordReadOnlyRefusal(caller fuse.Caller, request entryReq
 	}
 	call := proc.WaitForCall(caller.Pid)
 	if !exists {
-		operation = getCreatingOperation(call, request.name)
+		operation = fs.getCreatingOperation(call, request)
 	}
 	if operation != "" && call.IsOnReadOnlyMount(caller.Pid, fs.device, filePath) {
 		fs.addDenial(caller, operation, flags, request.parent, request.name, mountcontrol.ErrReadOnly)

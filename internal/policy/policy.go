@@ -242,6 +242,9 @@ func (r *Rule) applyTo(objective *Objective) {
 
 // HasSiteDurabilityWithin reports whether the absolute path subtree has `durability: site`, and no later rule can revoke that below it.
 func (p *Policy) HasSiteDurabilityWithin(subtree string) bool {
+	if !p.Evaluate(subtree, Attributes{IsDirectory: true}, 0).SiteDurability {
+		return false
+	}
 	rules := p.Rules()
 	for index, rule := range slices.Backward(rules) {
 		if rule.HasDurability() && !rule.siteDurability.value && rule.CanMatchWithin(subtree) {

@@ -165,6 +165,8 @@ func (v *View) HasSiteDurability(mutation *pb.Mutation) (bool, error) {
 	var result bool
 	switch rename, commit := mutation.GetRenameEntry(), mutation.GetCommitFile(); {
 	case v.loadPolicy() == nil:
+	case rename != nil && (v.findChild(rename.Source).isDirectory() || v.findChild(rename.Destination).isDirectory()):
+		result = v.isSiteDurableTree(rename.Source) && v.isSiteDurableTree(rename.Destination)
 	case rename != nil:
 		result = v.isSiteDurableLink(rename.Source) && v.isSiteDurableLink(rename.Destination)
 	case commit.GetLink() != nil:
@@ -174,6 +176,10 @@ func (v *View) HasSiteDurability(mutation *pb.Mutation) (bool, error) {
 		result = node != nil && v.getObjective(node, 0).SiteDurability
 	}
 	return finishRead(v, result, nil)
+}
+
+func (v *View) isSiteDurableTree(link *pb.Link) bool {
+	return v.findInode(link.GetParent()).isLinked() && v.loadPolicy().HasSiteDurabilityWithin(v.getPath(link))
 }
 
 func (v *View) isSiteDurableLink(link *pb.Link) bool {

@@ -3,9 +3,11 @@
 package diskcache
 
 import (
+	"errors"
 	"maps"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -191,9 +193,26 @@ func (c *Cache) updateChunk(id core.ChunkID, e entry, write fileWrite) error {
 	return err
 }
 
-// Pin protects a cached chunk from Trim until end, as long as anything else can be
+// Pin makes a cached chunk durable, and protects it from Trim until end, as long as anything else can be
 // evicted. It fails with KindNoSpace if the pinned chunks would exceed sizeLimit.
 func (c *Cache) Pin(chunk *pb.Chunk, end time.Time, sizeLimit int64) error {
+	if err := c.markPinned(chunk, end, sizeLimit); err != nil {
+		return err
+	}
+	chunkPath := c.getPath(core.ChunkID(chunk.GetId()))
+	for _, path := range []string{chunkPath, filepath.Dir(chunkPath), c.directory} {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Cache) markPinned(chunk *pb.Chunk, end time.Time, sizeLimit int64) error {
 	id := core.ChunkID(chunk.GetId())
 	defer c.lockChunk(id)()
 	e := c.getEntry(chunk)

@@ -70,8 +70,14 @@ func isListingRefused(err error) bool {
 	return err != nil && classifyResponse(minio.ToErrorResponse(err)) == core.KindUnreachable
 }
 
-// readPage returns about options.MaxKeys entries, with all the versions of each of their keys.
+// versionResponseCount is the number of responses that one page of versions is cut from.
+const versionResponseCount = 4
+
+// readPage returns the first entries in key order, with all the versions of each of their keys.
+// A response may list its delete markers apart from its versions, and the library does not say where one
+// ends. The last options.MaxKeys entries may therefore have gaps, and are left to the next page.
 func (b *Bucket) readPage(ctx context.Context, options minio.ListObjectsOptions) (page []minio.ObjectInfo, hasMore bool, err error) {
+	compareKeys := func(a, b minio.ObjectInfo) int { return cmp.Compare(a.Key, b.Key) }
 	for entry := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if entry.Err != nil {
 			return nil, false, entry.Err
@@ -80,15 +86,16 @@ func (b *Bucket) readPage(ctx context.Context, options minio.ListObjectsOptions)
 			b.httpTransport.isVersioned.Store(true)
 		}
 		page = append(page, entry)
-		if len(page) < options.MaxKeys {
-			continue
-		}
-		if !options.WithVersions {
+		if !options.WithVersions && len(page) == options.MaxKeys {
 			return page, true, nil
 		}
-		if entry.Key != page[0].Key {
-			return slices.DeleteFunc(page, func(version minio.ObjectInfo) bool { return version.Key == entry.Key }), true, nil
+		if len(page)%(versionResponseCount*options.MaxKeys) == 0 {
+			slices.SortStableFunc(page, compareKeys)
+			if end, _ := slices.BinarySearchFunc(page, page[len(page)-options.MaxKeys-1], compareKeys); end > 0 {
+				return page[:end], true, nil
+			}
 		}
 	}
+	slices.SortStableFunc(page, compareKeys)
 	return page, false, ctx.Err() // The library ends a canceled listing as if it were complete.
 }
