@@ -90,6 +90,7 @@ type Client struct {
 	clones       *cloneState
 	policy       atomic.Pointer[activePolicy]
 
+	mergeFailureTime atomic.Pointer[time.Time]
 	verifications    *verificationCache
 	acknowledgements acknowledgementQueue
 	retrier          sync.WaitGroup // Of retryAutomatically.

@@ -82,6 +82,7 @@ func (f *File) sealDraft() *save {
 	f.wasLockHeld = f.wasLockHeld || f.client.holdsAnyLock()
 	attempt := f.client.sealSave(f.store, f.content, f.buildRequest(0))
 	attempt.checkLease = f.checkLocks
+	f.allowChunkMerge(attempt)
 	attempt.targetReader = func(ctx context.Context) (*observation, error) {
 		defer f.updateTarget(attempt.state.GetCommit())
 		return f.readCommitTarget(ctx)

@@ -107,6 +107,9 @@ func (c *Client) Create(ctx context.Context, link Link, attributes *pb.Attribute
 	if err := core.ValidateName([]byte(link.Name)); err != nil {
 		return nil, err
 	}
+	if err := c.checkNewPathResidency(ctx, options.Path); err != nil {
+		return nil, err
+	}
 	id, err := c.allocateInode(ctx)
 	if err != nil {
 		return nil, err

@@ -102,6 +102,10 @@ func (f *File) MoveIfUnchanged(ctx context.Context) (hasMoved bool, err error) {
 // retainPin precedes the move of the pin to a version that has another client's changes. If that client has replaced
 // the file, the content of f still needs the earlier pin, which therefore stays until a later version is seen to have its chunks.
 func (f *File) retainPin() {
+	if f.client.meta.GetClusterVersion() >= core.ClusterVersion4 {
+		f.pinLaterVersions()
+		return
+	}
 	pin, chunks := new(f.pin), slices.DeleteFunc(f.content.ListCommittedChunks(), isInline)
 	if pin.Inode == 0 || len(chunks) == 0 {
 		return

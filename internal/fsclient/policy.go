@@ -70,6 +70,21 @@ func (c *Client) checkResidency(allowed core.LocationSet, name string) error {
 	return nil
 }
 
+// checkNewPathResidency refuses a file before it has bytes that a failed save would keep. filePath is empty if it is unknown.
+func (c *Client) checkNewPathResidency(ctx context.Context, filePath string) error {
+	check := func() error {
+		objective, _ := c.evaluatePolicy([]string{filePath}, 0) // A save reports a policy that cannot be parsed.
+		return c.checkResidency(objective.Allowed, filePath)
+	}
+	if filePath == "" || check() == nil {
+		return nil
+	}
+	if err := c.Barrier(ctx); err != nil { // The rule may have been withdrawn.
+		return err
+	}
+	return check()
+}
+
 // GetPath returns the absolute path of link.
 func (c *Client) GetPath(ctx context.Context, link Link) (string, error) {
 	answer, err := c.meta.QueryOne(ctx, metaclient.NewPathsQuery(link.Parent))

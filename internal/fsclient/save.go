@@ -56,11 +56,15 @@ type save struct {
 	stored *failedSave
 	// keepsContent is set for a rewrite of the current version, which confirms the chunks that it reuses without reading them.
 	keepsContent bool
+	// beforeChunkMerge, if set, decides whether an append merges chunks of version.
+	beforeChunkMerge func(version *pb.Version) (isAllowed bool)
 
 	version         *pb.Version    // The content as last stored.
 	target          content.Target // Of version, without a lease.
 	lease           core.LeaseID   // Under which the content was last stored.
 	isInlineRefused bool
+	listedEntry     *Entry         // See listCurrentChunks.
+	chunkMerge      *pb.ChunkMerge // Stored with version.
 }
 
 // sealSave starts the save of buffer, whose bytes must not change until it has run.
@@ -94,6 +98,7 @@ func (s *save) runMachine(ctx context.Context, trigger pendingsave.Trigger) pend
 	if s.version != nil && result.Outcome == pendingsave.Committed {
 		s.content.MarkCommitted(s.version)
 		s.store.firstEarlyObservation.Store(nil)
+		s.discardUnusedMerge(ctx, core.InodeID(result.Commit.GetInode().GetId()))
 	} else if s.version != nil && result.Outcome == pendingsave.Unknown {
 		s.content.RetainUploads()
 	}
@@ -127,6 +132,9 @@ func (s *save) executeStep(ctx context.Context, machine *pendingsave.Machine) er
 			if err := client.failedSaves.storeProgress(s.stored, s.state, nil); err != nil {
 				return err
 			}
+		}
+		if step == pendingsave.StepSend && lease.ID() == s.lease {
+			mutation.GetCommitFile().ChunkMerge = s.chunkMerge
 		}
 		mutation.GetCommitFile().AcknowledgedSaves = client.acknowledgements.takeSaves()
 		response, err := lease.Mutate(ctx, mutation)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
+	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -16,13 +17,14 @@ func (s *save) storeContent(ctx context.Context, lease core.LeaseID, refusal err
 	if s.version != nil && s.lease != lease && pendingsave.GetOutcome(s.state) == pendingsave.Unknown {
 		s.content.RetainUploads() // Below cluster version 3 the doubt outlasts its lease, and the owner may have committed them.
 	}
-	s.lease = lease
+	s.lease, s.listedEntry, s.chunkMerge = lease, nil, nil
+	isAppend := s.state.GetCommit().GetMode() == pb.CommitMode_COMMIT_MODE_APPEND
 	if s.content == nil {
 		s.content, err = s.store.client.loadContent(ctx, s.stored, s.store)
 	} else if refusal != nil {
 		err = s.recoverFromRefusal(ctx, refusal)
 	}
-	if err == nil && s.state.GetCommit().GetMode() == pb.CommitMode_COMMIT_MODE_APPEND {
+	if err == nil && isAppend {
 		err = s.protectCurrentVersion(ctx)
 	}
 	if err != nil {
@@ -31,6 +33,9 @@ func (s *save) storeContent(ctx context.Context, lease core.LeaseID, refusal err
 	version, err = s.buildVersion(ctx, lease)
 	if err == nil {
 		s.version, s.target = version, s.store.observed.getTarget(0)
+	}
+	if err == nil && isAppend {
+		s.prepareChunkMerge(ctx)
 	}
 	return version, err
 }
@@ -168,4 +173,12 @@ func (s *save) replaceChunks(ctx context.Context, refusal error, isSelected func
 		return refusal
 	}
 	return err
+}
+
+// listCurrentChunks reads the observed file again, with its chunks, once for each storeContent.
+func (s *save) listCurrentChunks(ctx context.Context) (entry *Entry, err error) {
+	if s.listedEntry == nil {
+		s.listedEntry, err = s.store.client.queryEntry(ctx, Link{}, metaclient.NewInodeQuery(s.store.observed.current.ID()))
+	}
+	return s.listedEntry, err
 }

@@ -158,6 +158,7 @@ func (f *File) adoptRetriedSaves() {
 
 func (f *File) adoptEarlierCommit(result *pb.MutationResult) {
 	shown := f.inode
+	f.pinLaterVersions()
 	f.adoptName(result)
 	shown.Id = f.inode.GetId()
 	f.inode, f.contentVersionID = shown, 0

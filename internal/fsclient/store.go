@@ -109,6 +109,9 @@ func (s *chunkStore) uploadChunk(ctx context.Context, target content.Target, chu
 			progress.Record()
 			onProgress()
 		},
+		OnAbandonedCopies: func(abandoned core.LocationSet) {
+			chunk.AbandonedLocations = uint64(abandoned & s.client.options.Endpoint.Config().GetLocations())
+		},
 	})
 	if err == nil {
 		savedBytes.Add(float64(len(data)))

@@ -12,7 +12,6 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 	"github.com/tallowmere/shotfs/internal/policy"
-	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -171,7 +170,7 @@ func (s *save) protectCurrentVersion(ctx context.Context) error {
 	if observed.getVersion().GetSize() == 0 || objective.SiteDurability || objective.MayDeferOffSiteCopy {
 		return nil
 	}
-	entry, err := c.queryEntry(ctx, Link{}, metaclient.NewInodeQuery(observed.current.ID()))
+	entry, err := s.listCurrentChunks(ctx)
 	if core.IsNotFound(err) {
 		return nil // The commit handles a deleted file.
 	} else if err != nil {

@@ -25,6 +25,7 @@ func (s *server) newPlacement() *placement.Service {
 			return s.replicator.Submit(ctx, mutation)
 		},
 		CheckArchiveRemoved:     s.replicator.GetArchive().CheckRemoved,
+		ReplaceArchive:          s.replicator.GetArchive().ReplaceCheckpoint,
 		GetPeerStatus:           s.replicator.GetPeerStatus,
 		GetPurgedPolicyRevision: func() uint64 { return s.getLeaseReport().purgedPolicyRevision },
 		EraseDeletedData: func(ctx context.Context) error {

@@ -35,6 +35,7 @@ type disk struct {
 	cache        *diskcache.Cache
 	pendingBytes atomic.Int64 // Of the durable copies that are being written.
 	backoff      presyncBackoff
+	writes       writeHealth
 	operations   operationTracker // Other than the store's commits, which it times itself.
 }
 
@@ -128,7 +129,11 @@ func (d *disk) putCopies(copies ...chunkCopy) error {
 	if isSave := len(copies) == 1 && copies[0].Stamp.Lease != 0; isSave {
 		defer d.backoff.beginSave(byteCount)()
 	}
-	return d.store.Put(copies...)
+	err := d.store.Put(copies...)
+	if isDiskFailure(err) {
+		d.writes.isSuspected.Store(true)
+	}
+	return err
 }
 
 // findCopy returns the durable copy that is the given fragment of chunk's content, or fails with KindChunkMissing.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -69,11 +70,11 @@ func (s *server) SaveChunk(stream pb.Volume_SaveChunkServer) error {
 		return err
 	}
 	defer content.Buffer.Release()
-	locations, err := s.saveCopy(ctx, content, candidates, core.LocationSet(header.GetPreferredLocations()), reportQueue)
+	locations, abandoned, err := s.saveCopy(ctx, content, candidates, core.LocationSet(header.GetPreferredLocations()), reportQueue)
 	if err != nil {
 		return err
 	}
-	return stream.Send(&pb.SaveChunkResponse{Locations: uint64(locations)})
+	return stream.Send(&pb.SaveChunkResponse{Locations: uint64(locations), AbandonedLocations: uint64(abandoned)})
 }
 
 // reportQueueProgress tells the writer, until stop is called, whenever the saves to a reachable
@@ -119,8 +120,10 @@ func (n *network) getOutageDuration(locations core.LocationSet) time.Duration {
 }
 
 // saveCopy stores content in this site and, in parallel, at one of candidates if there are any.
-func (s *server) saveCopy(ctx context.Context, content chunkCopy, candidates, preferred core.LocationSet, reportQueue func() (stop func())) (core.LocationSet, error) {
-	locations := core.NewLocationSet(s.location)
+// abandoned is the set of the other candidates that it tried.
+func (s *server) saveCopy(ctx context.Context, content chunkCopy, candidates, preferred core.LocationSet, reportQueue func() (stop func())) (locations, abandoned core.LocationSet, err error) {
+	locations = core.NewLocationSet(s.location)
+	var attempted atomic.Uint64
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.Go(func() error { return s.storeInSite(ctx, content) })
 	if candidates != 0 {
@@ -128,14 +131,15 @@ func (s *server) saveCopy(ctx context.Context, content chunkCopy, candidates, pr
 			defer reportQueue()()
 			routes := s.network.listDirectRoutes(s.sortSaveLocations(candidates, preferred), content.ID[:])
 			location, err := hedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r route) (core.Location, error) {
+				attempted.Or(uint64(core.NewLocationSet(r.location)))
 				return r.location, s.network.sendCopy(ctx, r, content, classDemand)
 			})
 			locations = locations.With(location)
 			return err
 		})
 	}
-	err := copies.Wait()
-	return locations, err
+	err = copies.Wait()
+	return locations, core.LocationSet(attempted.Load()) &^ locations, err
 }
 
 // sortSaveLocations orders candidates by delay, except that a site whose heartbeats

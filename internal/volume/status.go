@@ -22,6 +22,9 @@ func (s *server) GetVolumeStatus(_ context.Context, request *pb.VolumeStatusRequ
 	if delay := s.getDiskDelay(); delay > diskTimeout {
 		return nil, core.Errorf(core.KindUnavailable, "the disk of volume %s has not completed an operation after %v", s.node.Name, delay.Round(time.Second))
 	}
+	if failure := s.disk.writes.failure.Load(); failure != nil {
+		return nil, core.Errorf(core.KindUnavailable, "the disk of volume %s fails its writes: %v", s.node.Name, *failure)
+	}
 	return s.getStatus(request.GetWithLinks()), nil
 }
 

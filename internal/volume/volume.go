@@ -73,7 +73,7 @@ func Run(ctx context.Context, endpoint *transport.Endpoint) error {
 	if err != nil {
 		return err
 	}
-	return s.serveRequests(ctx, s.runSweeps, s.runRebalances, s.runConversions, s.runScrubs, s.runBucketSweeps)
+	return s.serveRequests(ctx, s.runSweeps, s.runRebalances, s.runConversions, s.runScrubs, s.disk.runWriteProbes, s.runBucketSweeps)
 }
 
 func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {

@@ -268,8 +268,10 @@ type Chunk struct {
 	BucketGeneration uint32                 `protobuf:"varint,7,opt,name=bucket_generation,json=bucketGeneration,proto3" json:"bucket_generation,omitempty"` // Generation in the key of the bucket's copy.
 	InlineData       []byte                 `protobuf:"bytes,8,opt,name=inline_data,json=inlineData,proto3" json:"inline_data,omitempty"`                    // Present while locations contains core.LocationInline.
 	New              bool                   `protobuf:"varint,9,opt,name=new,proto3" json:"new,omitempty"`                                                   // In a commit only: no earlier commit has named this chunk.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With new: the core.LocationSet that may store a copy of an upload that did not complete. Ignored below cluster version 4.
+	AbandonedLocations uint64 `protobuf:"varint,50,opt,name=abandoned_locations,json=abandonedLocations,proto3" json:"abandoned_locations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Chunk) Reset() {
@@ -363,6 +365,13 @@ func (x *Chunk) GetNew() bool {
 		return x.New
 	}
 	return false
+}
+
+func (x *Chunk) GetAbandonedLocations() uint64 {
+	if x != nil {
+		return x.AbandonedLocations
+	}
+	return 0
 }
 
 // Version is one immutable state of a file's content.
@@ -778,7 +787,7 @@ func (x *Link) GetName() []byte {
 type Pin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
-	VersionNumber uint64                 `protobuf:"varint,2,opt,name=version_number,json=versionNumber,proto3" json:"version_number,omitempty"`
+	VersionNumber uint64                 `protobuf:"varint,2,opt,name=version_number,json=versionNumber,proto3" json:"version_number,omitempty"` // From cluster version 4, it may include core.PinLaterVersions.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1343,7 +1352,7 @@ const file_common_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12!\n" +
 	"\fnot_executed\x18\x04 \x01(\bR\vnotExecuted\x12-\n" +
-	"\x12outage_nanoseconds\x18\x05 \x01(\x03R\x11outageNanoseconds\"\x81\x02\n" +
+	"\x12outage_nanoseconds\x18\x05 \x01(\x03R\x11outageNanoseconds\"\xb2\x02\n" +
 	"\x05Chunk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
@@ -1356,7 +1365,8 @@ const file_common_proto_rawDesc = "" +
 	"\x11bucket_generation\x18\a \x01(\rR\x10bucketGeneration\x12\x1f\n" +
 	"\vinline_data\x18\b \x01(\fR\n" +
 	"inlineData\x12\x10\n" +
-	"\x03new\x18\t \x01(\bR\x03new\"\xe6\x01\n" +
+	"\x03new\x18\t \x01(\bR\x03new\x12/\n" +
+	"\x13abandoned_locations\x182 \x01(\x04R\x12abandonedLocations\"\xe6\x01\n" +
 	"\aVersion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +

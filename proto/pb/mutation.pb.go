@@ -898,7 +898,8 @@ type CommitFile struct {
 	// the versions of saves that began before the base version was committed. Unset below cluster version 4.
 	ReplacesConcurrentSaves bool `protobuf:"varint,35,opt,name=replaces_concurrent_saves,json=replacesConcurrentSaves,proto3" json:"replaces_concurrent_saves,omitempty"`
 	// The version has the bytes of its base, so the file keeps its modification time and attributes is ignored. Unset below cluster version 4.
-	KeepsModifyTime bool `protobuf:"varint,36,opt,name=keeps_modify_time,json=keepsModifyTime,proto3" json:"keeps_modify_time,omitempty"`
+	KeepsModifyTime bool        `protobuf:"varint,36,opt,name=keeps_modify_time,json=keepsModifyTime,proto3" json:"keeps_modify_time,omitempty"`
+	ChunkMerge      *ChunkMerge `protobuf:"bytes,50,opt,name=chunk_merge,json=chunkMerge,proto3" json:"chunk_merge,omitempty"` // With COMMIT_MODE_APPEND. Ignored below cluster version 4, and if it does not apply.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1031,6 +1032,66 @@ func (x *CommitFile) GetKeepsModifyTime() bool {
 	return false
 }
 
+func (x *CommitFile) GetChunkMerge() *ChunkMerge {
+	if x != nil {
+		return x.ChunkMerge
+	}
+	return nil
+}
+
+// ChunkMerge replaces adjacent chunks of the current version with a new one that has their bytes.
+type ChunkMerge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chunk         *Chunk                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	ReplacedIds   [][]byte               `protobuf:"bytes,2,rep,name=replaced_ids,json=replacedIds,proto3" json:"replaced_ids,omitempty"` // In the order of their offsets.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkMerge) Reset() {
+	*x = ChunkMerge{}
+	mi := &file_mutation_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkMerge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkMerge) ProtoMessage() {}
+
+func (x *ChunkMerge) ProtoReflect() protoreflect.Message {
+	mi := &file_mutation_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkMerge.ProtoReflect.Descriptor instead.
+func (*ChunkMerge) Descriptor() ([]byte, []int) {
+	return file_mutation_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ChunkMerge) GetChunk() *Chunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *ChunkMerge) GetReplacedIds() [][]byte {
+	if x != nil {
+		return x.ReplacedIds
+	}
+	return nil
+}
+
 // Writer is the user of a commit. The kernel has checked only the inode that this user opened,
 // so the owner checks any other inode that has the name, and clears the present setuid and setgid bits.
 type Writer struct {
@@ -1044,7 +1105,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_mutation_proto_msgTypes[4]
+	mi := &file_mutation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1117,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[4]
+	mi := &file_mutation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1130,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{4}
+	return file_mutation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Writer) GetCredentials() *Credentials {
@@ -1104,7 +1165,7 @@ type SaveId struct {
 
 func (x *SaveId) Reset() {
 	*x = SaveId{}
-	mi := &file_mutation_proto_msgTypes[5]
+	mi := &file_mutation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1177,7 @@ func (x *SaveId) String() string {
 func (*SaveId) ProtoMessage() {}
 
 func (x *SaveId) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[5]
+	mi := &file_mutation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1190,7 @@ func (x *SaveId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveId.ProtoReflect.Descriptor instead.
 func (*SaveId) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{5}
+	return file_mutation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SaveId) GetTime() int64 {
@@ -1160,7 +1221,7 @@ type RetryCondition struct {
 
 func (x *RetryCondition) Reset() {
 	*x = RetryCondition{}
-	mi := &file_mutation_proto_msgTypes[6]
+	mi := &file_mutation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1233,7 @@ func (x *RetryCondition) String() string {
 func (*RetryCondition) ProtoMessage() {}
 
 func (x *RetryCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[6]
+	mi := &file_mutation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1246,7 @@ func (x *RetryCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryCondition.ProtoReflect.Descriptor instead.
 func (*RetryCondition) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{6}
+	return file_mutation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RetryCondition) GetLink() *Link {
@@ -1233,7 +1294,7 @@ type ExpireSaveOutcomes struct {
 
 func (x *ExpireSaveOutcomes) Reset() {
 	*x = ExpireSaveOutcomes{}
-	mi := &file_mutation_proto_msgTypes[7]
+	mi := &file_mutation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1306,7 @@ func (x *ExpireSaveOutcomes) String() string {
 func (*ExpireSaveOutcomes) ProtoMessage() {}
 
 func (x *ExpireSaveOutcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[7]
+	mi := &file_mutation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1319,7 @@ func (x *ExpireSaveOutcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireSaveOutcomes.ProtoReflect.Descriptor instead.
 func (*ExpireSaveOutcomes) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{7}
+	return file_mutation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExpireSaveOutcomes) GetBeforeTime() int64 {
@@ -1285,7 +1346,7 @@ type AttributeChange struct {
 
 func (x *AttributeChange) Reset() {
 	*x = AttributeChange{}
-	mi := &file_mutation_proto_msgTypes[8]
+	mi := &file_mutation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1358,7 @@ func (x *AttributeChange) String() string {
 func (*AttributeChange) ProtoMessage() {}
 
 func (x *AttributeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[8]
+	mi := &file_mutation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1371,7 @@ func (x *AttributeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeChange.ProtoReflect.Descriptor instead.
 func (*AttributeChange) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{8}
+	return file_mutation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AttributeChange) GetMode() uint32 {
@@ -1384,7 +1445,7 @@ type CreateInode struct {
 
 func (x *CreateInode) Reset() {
 	*x = CreateInode{}
-	mi := &file_mutation_proto_msgTypes[9]
+	mi := &file_mutation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1457,7 @@ func (x *CreateInode) String() string {
 func (*CreateInode) ProtoMessage() {}
 
 func (x *CreateInode) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[9]
+	mi := &file_mutation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1470,7 @@ func (x *CreateInode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInode.ProtoReflect.Descriptor instead.
 func (*CreateInode) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{9}
+	return file_mutation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateInode) GetLink() *Link {
@@ -1459,7 +1520,7 @@ type ReserveName struct {
 
 func (x *ReserveName) Reset() {
 	*x = ReserveName{}
-	mi := &file_mutation_proto_msgTypes[10]
+	mi := &file_mutation_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1532,7 @@ func (x *ReserveName) String() string {
 func (*ReserveName) ProtoMessage() {}
 
 func (x *ReserveName) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[10]
+	mi := &file_mutation_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1545,7 @@ func (x *ReserveName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveName.ProtoReflect.Descriptor instead.
 func (*ReserveName) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{10}
+	return file_mutation_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReserveName) GetLink() *Link {
@@ -1513,7 +1574,7 @@ type RemoveEntry struct {
 
 func (x *RemoveEntry) Reset() {
 	*x = RemoveEntry{}
-	mi := &file_mutation_proto_msgTypes[11]
+	mi := &file_mutation_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1586,7 @@ func (x *RemoveEntry) String() string {
 func (*RemoveEntry) ProtoMessage() {}
 
 func (x *RemoveEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[11]
+	mi := &file_mutation_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1599,7 @@ func (x *RemoveEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveEntry.ProtoReflect.Descriptor instead.
 func (*RemoveEntry) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{11}
+	return file_mutation_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoveEntry) GetLink() *Link {
@@ -1582,7 +1643,7 @@ type RenameEntry struct {
 
 func (x *RenameEntry) Reset() {
 	*x = RenameEntry{}
-	mi := &file_mutation_proto_msgTypes[12]
+	mi := &file_mutation_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1655,7 @@ func (x *RenameEntry) String() string {
 func (*RenameEntry) ProtoMessage() {}
 
 func (x *RenameEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[12]
+	mi := &file_mutation_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1668,7 @@ func (x *RenameEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameEntry.ProtoReflect.Descriptor instead.
 func (*RenameEntry) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{12}
+	return file_mutation_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RenameEntry) GetSource() *Link {
@@ -1655,7 +1716,7 @@ type LinkEntry struct {
 
 func (x *LinkEntry) Reset() {
 	*x = LinkEntry{}
-	mi := &file_mutation_proto_msgTypes[13]
+	mi := &file_mutation_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1728,7 @@ func (x *LinkEntry) String() string {
 func (*LinkEntry) ProtoMessage() {}
 
 func (x *LinkEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[13]
+	mi := &file_mutation_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1741,7 @@ func (x *LinkEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkEntry.ProtoReflect.Descriptor instead.
 func (*LinkEntry) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{13}
+	return file_mutation_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LinkEntry) GetInode() uint64 {
@@ -1707,7 +1768,7 @@ type SetAttributes struct {
 
 func (x *SetAttributes) Reset() {
 	*x = SetAttributes{}
-	mi := &file_mutation_proto_msgTypes[14]
+	mi := &file_mutation_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1780,7 @@ func (x *SetAttributes) String() string {
 func (*SetAttributes) ProtoMessage() {}
 
 func (x *SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[14]
+	mi := &file_mutation_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1793,7 @@ func (x *SetAttributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttributes.ProtoReflect.Descriptor instead.
 func (*SetAttributes) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{14}
+	return file_mutation_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetAttributes) GetInode() uint64 {
@@ -1761,7 +1822,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_mutation_proto_msgTypes[15]
+	mi := &file_mutation_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1834,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[15]
+	mi := &file_mutation_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1847,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{15}
+	return file_mutation_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetLock) GetInode() uint64 {
@@ -1822,7 +1883,7 @@ type RestoreVersion struct {
 
 func (x *RestoreVersion) Reset() {
 	*x = RestoreVersion{}
-	mi := &file_mutation_proto_msgTypes[16]
+	mi := &file_mutation_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1895,7 @@ func (x *RestoreVersion) String() string {
 func (*RestoreVersion) ProtoMessage() {}
 
 func (x *RestoreVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[16]
+	mi := &file_mutation_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1908,7 @@ func (x *RestoreVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreVersion.ProtoReflect.Descriptor instead.
 func (*RestoreVersion) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{16}
+	return file_mutation_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RestoreVersion) GetInode() uint64 {
@@ -1882,7 +1943,7 @@ type RestoreEntry struct {
 
 func (x *RestoreEntry) Reset() {
 	*x = RestoreEntry{}
-	mi := &file_mutation_proto_msgTypes[17]
+	mi := &file_mutation_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1955,7 @@ func (x *RestoreEntry) String() string {
 func (*RestoreEntry) ProtoMessage() {}
 
 func (x *RestoreEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[17]
+	mi := &file_mutation_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +1968,7 @@ func (x *RestoreEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreEntry.ProtoReflect.Descriptor instead.
 func (*RestoreEntry) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{17}
+	return file_mutation_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RestoreEntry) GetLink() *Link {
@@ -1941,7 +2002,7 @@ type RevertEntry struct {
 
 func (x *RevertEntry) Reset() {
 	*x = RevertEntry{}
-	mi := &file_mutation_proto_msgTypes[18]
+	mi := &file_mutation_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2014,7 @@ func (x *RevertEntry) String() string {
 func (*RevertEntry) ProtoMessage() {}
 
 func (x *RevertEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[18]
+	mi := &file_mutation_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2027,7 @@ func (x *RevertEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertEntry.ProtoReflect.Descriptor instead.
 func (*RevertEntry) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{18}
+	return file_mutation_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RevertEntry) GetLink() *Link {
@@ -2032,7 +2093,7 @@ type Flush struct {
 
 func (x *Flush) Reset() {
 	*x = Flush{}
-	mi := &file_mutation_proto_msgTypes[19]
+	mi := &file_mutation_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2105,7 @@ func (x *Flush) String() string {
 func (*Flush) ProtoMessage() {}
 
 func (x *Flush) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[19]
+	mi := &file_mutation_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2118,7 @@ func (x *Flush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flush.ProtoReflect.Descriptor instead.
 func (*Flush) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{19}
+	return file_mutation_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Flush) GetInode() uint64 {
@@ -2091,7 +2152,7 @@ type GrantLease struct {
 
 func (x *GrantLease) Reset() {
 	*x = GrantLease{}
-	mi := &file_mutation_proto_msgTypes[20]
+	mi := &file_mutation_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2164,7 @@ func (x *GrantLease) String() string {
 func (*GrantLease) ProtoMessage() {}
 
 func (x *GrantLease) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[20]
+	mi := &file_mutation_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2177,7 @@ func (x *GrantLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantLease.ProtoReflect.Descriptor instead.
 func (*GrantLease) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{20}
+	return file_mutation_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GrantLease) GetClientName() string {
@@ -2148,7 +2209,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_mutation_proto_msgTypes[21]
+	mi := &file_mutation_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2221,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[21]
+	mi := &file_mutation_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2234,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{21}
+	return file_mutation_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -2229,7 +2290,7 @@ type RevokeLeases struct {
 
 func (x *RevokeLeases) Reset() {
 	*x = RevokeLeases{}
-	mi := &file_mutation_proto_msgTypes[22]
+	mi := &file_mutation_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2302,7 @@ func (x *RevokeLeases) String() string {
 func (*RevokeLeases) ProtoMessage() {}
 
 func (x *RevokeLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[22]
+	mi := &file_mutation_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2315,7 @@ func (x *RevokeLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeLeases.ProtoReflect.Descriptor instead.
 func (*RevokeLeases) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{22}
+	return file_mutation_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RevokeLeases) GetLeases() []uint64 {
@@ -2280,7 +2341,7 @@ type EndLease struct {
 
 func (x *EndLease) Reset() {
 	*x = EndLease{}
-	mi := &file_mutation_proto_msgTypes[23]
+	mi := &file_mutation_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2353,7 @@ func (x *EndLease) String() string {
 func (*EndLease) ProtoMessage() {}
 
 func (x *EndLease) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[23]
+	mi := &file_mutation_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2366,7 @@ func (x *EndLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLease.ProtoReflect.Descriptor instead.
 func (*EndLease) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{23}
+	return file_mutation_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EndLease) GetLeases() []uint64 {
@@ -2325,7 +2386,7 @@ type ApplyPolicy struct {
 
 func (x *ApplyPolicy) Reset() {
 	*x = ApplyPolicy{}
-	mi := &file_mutation_proto_msgTypes[24]
+	mi := &file_mutation_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2398,7 @@ func (x *ApplyPolicy) String() string {
 func (*ApplyPolicy) ProtoMessage() {}
 
 func (x *ApplyPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[24]
+	mi := &file_mutation_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2411,7 @@ func (x *ApplyPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyPolicy.ProtoReflect.Descriptor instead.
 func (*ApplyPolicy) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{24}
+	return file_mutation_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ApplyPolicy) GetSource() []byte {
@@ -2378,7 +2439,7 @@ type SetOwner struct {
 
 func (x *SetOwner) Reset() {
 	*x = SetOwner{}
-	mi := &file_mutation_proto_msgTypes[25]
+	mi := &file_mutation_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2451,7 @@ func (x *SetOwner) String() string {
 func (*SetOwner) ProtoMessage() {}
 
 func (x *SetOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[25]
+	mi := &file_mutation_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2464,7 @@ func (x *SetOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwner.ProtoReflect.Descriptor instead.
 func (*SetOwner) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{25}
+	return file_mutation_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetOwner) GetInodes() []uint64 {
@@ -2432,7 +2493,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_mutation_proto_msgTypes[26]
+	mi := &file_mutation_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2505,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[26]
+	mi := &file_mutation_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2518,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{26}
+	return file_mutation_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetNodeState) GetNode() string {
@@ -2491,7 +2552,7 @@ type AddSite struct {
 
 func (x *AddSite) Reset() {
 	*x = AddSite{}
-	mi := &file_mutation_proto_msgTypes[27]
+	mi := &file_mutation_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2564,7 @@ func (x *AddSite) String() string {
 func (*AddSite) ProtoMessage() {}
 
 func (x *AddSite) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[27]
+	mi := &file_mutation_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2577,7 @@ func (x *AddSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSite.ProtoReflect.Descriptor instead.
 func (*AddSite) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{27}
+	return file_mutation_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AddSite) GetSite() uint32 {
@@ -2544,7 +2605,7 @@ type RetireSite struct {
 
 func (x *RetireSite) Reset() {
 	*x = RetireSite{}
-	mi := &file_mutation_proto_msgTypes[28]
+	mi := &file_mutation_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2617,7 @@ func (x *RetireSite) String() string {
 func (*RetireSite) ProtoMessage() {}
 
 func (x *RetireSite) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[28]
+	mi := &file_mutation_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2630,7 @@ func (x *RetireSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSite.ProtoReflect.Descriptor instead.
 func (*RetireSite) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{28}
+	return file_mutation_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RetireSite) GetSite() uint32 {
@@ -2603,7 +2664,7 @@ type RaiseClusterVersion struct {
 
 func (x *RaiseClusterVersion) Reset() {
 	*x = RaiseClusterVersion{}
-	mi := &file_mutation_proto_msgTypes[29]
+	mi := &file_mutation_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2676,7 @@ func (x *RaiseClusterVersion) String() string {
 func (*RaiseClusterVersion) ProtoMessage() {}
 
 func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[29]
+	mi := &file_mutation_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2689,7 @@ func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseClusterVersion.ProtoReflect.Descriptor instead.
 func (*RaiseClusterVersion) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{29}
+	return file_mutation_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RaiseClusterVersion) GetVersion() uint32 {
@@ -2651,7 +2712,7 @@ type LocationChange struct {
 
 func (x *LocationChange) Reset() {
 	*x = LocationChange{}
-	mi := &file_mutation_proto_msgTypes[30]
+	mi := &file_mutation_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2724,7 @@ func (x *LocationChange) String() string {
 func (*LocationChange) ProtoMessage() {}
 
 func (x *LocationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[30]
+	mi := &file_mutation_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2737,7 @@ func (x *LocationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationChange.ProtoReflect.Descriptor instead.
 func (*LocationChange) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{30}
+	return file_mutation_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LocationChange) GetInode() uint64 {
@@ -2717,7 +2778,7 @@ type AddLocations struct {
 
 func (x *AddLocations) Reset() {
 	*x = AddLocations{}
-	mi := &file_mutation_proto_msgTypes[31]
+	mi := &file_mutation_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2790,7 @@ func (x *AddLocations) String() string {
 func (*AddLocations) ProtoMessage() {}
 
 func (x *AddLocations) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[31]
+	mi := &file_mutation_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2803,7 @@ func (x *AddLocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLocations.ProtoReflect.Descriptor instead.
 func (*AddLocations) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{31}
+	return file_mutation_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AddLocations) GetChanges() []*LocationChange {
@@ -2762,7 +2823,7 @@ type DropLocations struct {
 
 func (x *DropLocations) Reset() {
 	*x = DropLocations{}
-	mi := &file_mutation_proto_msgTypes[32]
+	mi := &file_mutation_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2835,7 @@ func (x *DropLocations) String() string {
 func (*DropLocations) ProtoMessage() {}
 
 func (x *DropLocations) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[32]
+	mi := &file_mutation_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2848,7 @@ func (x *DropLocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropLocations.ProtoReflect.Descriptor instead.
 func (*DropLocations) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{32}
+	return file_mutation_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DropLocations) GetChanges() []*LocationChange {
@@ -2809,7 +2870,7 @@ type ExpireVersions struct {
 
 func (x *ExpireVersions) Reset() {
 	*x = ExpireVersions{}
-	mi := &file_mutation_proto_msgTypes[33]
+	mi := &file_mutation_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +2882,7 @@ func (x *ExpireVersions) String() string {
 func (*ExpireVersions) ProtoMessage() {}
 
 func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[33]
+	mi := &file_mutation_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +2895,7 @@ func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireVersions.ProtoReflect.Descriptor instead.
 func (*ExpireVersions) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{33}
+	return file_mutation_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExpireVersions) GetVersions() []*Pin {
@@ -2855,7 +2916,7 @@ type AcknowledgeDeletions struct {
 
 func (x *AcknowledgeDeletions) Reset() {
 	*x = AcknowledgeDeletions{}
-	mi := &file_mutation_proto_msgTypes[34]
+	mi := &file_mutation_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2928,7 @@ func (x *AcknowledgeDeletions) String() string {
 func (*AcknowledgeDeletions) ProtoMessage() {}
 
 func (x *AcknowledgeDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[34]
+	mi := &file_mutation_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +2941,7 @@ func (x *AcknowledgeDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeDeletions.ProtoReflect.Descriptor instead.
 func (*AcknowledgeDeletions) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{34}
+	return file_mutation_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AcknowledgeDeletions) GetCursors() map[string]uint64 {
@@ -2908,7 +2969,7 @@ type SetLocalValue struct {
 
 func (x *SetLocalValue) Reset() {
 	*x = SetLocalValue{}
-	mi := &file_mutation_proto_msgTypes[35]
+	mi := &file_mutation_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +2981,7 @@ func (x *SetLocalValue) String() string {
 func (*SetLocalValue) ProtoMessage() {}
 
 func (x *SetLocalValue) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[35]
+	mi := &file_mutation_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +2994,7 @@ func (x *SetLocalValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLocalValue.ProtoReflect.Descriptor instead.
 func (*SetLocalValue) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{35}
+	return file_mutation_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetLocalValue) GetValues() map[string][]byte {
@@ -2953,7 +3014,7 @@ type SetPrefetchPins struct {
 
 func (x *SetPrefetchPins) Reset() {
 	*x = SetPrefetchPins{}
-	mi := &file_mutation_proto_msgTypes[36]
+	mi := &file_mutation_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3026,7 @@ func (x *SetPrefetchPins) String() string {
 func (*SetPrefetchPins) ProtoMessage() {}
 
 func (x *SetPrefetchPins) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[36]
+	mi := &file_mutation_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3039,7 @@ func (x *SetPrefetchPins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPrefetchPins.ProtoReflect.Descriptor instead.
 func (*SetPrefetchPins) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{36}
+	return file_mutation_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SetPrefetchPins) GetEncodedPins() []byte {
@@ -2997,7 +3058,7 @@ type BeginOfflineMode struct {
 
 func (x *BeginOfflineMode) Reset() {
 	*x = BeginOfflineMode{}
-	mi := &file_mutation_proto_msgTypes[37]
+	mi := &file_mutation_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +3070,7 @@ func (x *BeginOfflineMode) String() string {
 func (*BeginOfflineMode) ProtoMessage() {}
 
 func (x *BeginOfflineMode) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[37]
+	mi := &file_mutation_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +3083,7 @@ func (x *BeginOfflineMode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginOfflineMode.ProtoReflect.Descriptor instead.
 func (*BeginOfflineMode) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{37}
+	return file_mutation_proto_rawDescGZIP(), []int{38}
 }
 
 // EndOfflineMode is refused while the backlog has a chunk.
@@ -3034,7 +3095,7 @@ type EndOfflineMode struct {
 
 func (x *EndOfflineMode) Reset() {
 	*x = EndOfflineMode{}
-	mi := &file_mutation_proto_msgTypes[38]
+	mi := &file_mutation_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3046,7 +3107,7 @@ func (x *EndOfflineMode) String() string {
 func (*EndOfflineMode) ProtoMessage() {}
 
 func (x *EndOfflineMode) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[38]
+	mi := &file_mutation_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3059,7 +3120,7 @@ func (x *EndOfflineMode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndOfflineMode.ProtoReflect.Descriptor instead.
 func (*EndOfflineMode) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{38}
+	return file_mutation_proto_rawDescGZIP(), []int{39}
 }
 
 // AddDeferredCopies removes chunks from the backlog.
@@ -3072,7 +3133,7 @@ type AddDeferredCopies struct {
 
 func (x *AddDeferredCopies) Reset() {
 	*x = AddDeferredCopies{}
-	mi := &file_mutation_proto_msgTypes[39]
+	mi := &file_mutation_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3145,7 @@ func (x *AddDeferredCopies) String() string {
 func (*AddDeferredCopies) ProtoMessage() {}
 
 func (x *AddDeferredCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[39]
+	mi := &file_mutation_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3158,7 @@ func (x *AddDeferredCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDeferredCopies.ProtoReflect.Descriptor instead.
 func (*AddDeferredCopies) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{39}
+	return file_mutation_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AddDeferredCopies) GetCopies() []*DeferredCopy {
@@ -3121,7 +3182,7 @@ type DeferredCopy struct {
 
 func (x *DeferredCopy) Reset() {
 	*x = DeferredCopy{}
-	mi := &file_mutation_proto_msgTypes[40]
+	mi := &file_mutation_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3194,7 @@ func (x *DeferredCopy) String() string {
 func (*DeferredCopy) ProtoMessage() {}
 
 func (x *DeferredCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[40]
+	mi := &file_mutation_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3207,7 @@ func (x *DeferredCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredCopy.ProtoReflect.Descriptor instead.
 func (*DeferredCopy) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{40}
+	return file_mutation_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DeferredCopy) GetInode() uint64 {
@@ -3238,7 +3299,7 @@ const file_mutation_proto_rawDesc = "" +
 	"\x0fpolicy_revision\x18\x05 \x01(\x04R\x0epolicyRevision\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x18\n" +
 	"\adurable\x18\a \x01(\bR\adurable\x12%\n" +
-	"\x0erevocable_lock\x18\f \x01(\bR\rrevocableLock\"\xd5\x05\n" +
+	"\x0erevocable_lock\x18\f \x01(\bR\rrevocableLock\"\x8d\x06\n" +
 	"\n" +
 	"CommitFile\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12#\n" +
@@ -3256,7 +3317,13 @@ const file_mutation_proto_rawDesc = "" +
 	"\x12acknowledged_saves\x18\x14 \x03(\v2\x11.shotfs.v1.SaveIdR\x11acknowledgedSaves\x12)\n" +
 	"\x06writer\x18\x1c \x01(\v2\x11.shotfs.v1.WriterR\x06writer\x12:\n" +
 	"\x19replaces_concurrent_saves\x18# \x01(\bR\x17replacesConcurrentSaves\x12*\n" +
-	"\x11keeps_modify_time\x18$ \x01(\bR\x0fkeepsModifyTime\"\x85\x01\n" +
+	"\x11keeps_modify_time\x18$ \x01(\bR\x0fkeepsModifyTime\x126\n" +
+	"\vchunk_merge\x182 \x01(\v2\x15.shotfs.v1.ChunkMergeR\n" +
+	"chunkMerge\"W\n" +
+	"\n" +
+	"ChunkMerge\x12&\n" +
+	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12!\n" +
+	"\freplaced_ids\x18\x02 \x03(\fR\vreplacedIds\"\x85\x01\n" +
 	"\x06Writer\x128\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x16.shotfs.v1.CredentialsR\vcredentials\x12\x16\n" +
 	"\x06access\x18\x02 \x01(\rR\x06access\x12)\n" +
@@ -3444,7 +3511,7 @@ func file_mutation_proto_rawDescGZIP() []byte {
 }
 
 var file_mutation_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_mutation_proto_goTypes = []any{
 	(CommitMode)(0),              // 0: shotfs.v1.CommitMode
 	(XattrCondition)(0),          // 1: shotfs.v1.XattrCondition
@@ -3452,133 +3519,137 @@ var file_mutation_proto_goTypes = []any{
 	(*Mutation)(nil),             // 3: shotfs.v1.Mutation
 	(*MutationResult)(nil),       // 4: shotfs.v1.MutationResult
 	(*CommitFile)(nil),           // 5: shotfs.v1.CommitFile
-	(*Writer)(nil),               // 6: shotfs.v1.Writer
-	(*SaveId)(nil),               // 7: shotfs.v1.SaveId
-	(*RetryCondition)(nil),       // 8: shotfs.v1.RetryCondition
-	(*ExpireSaveOutcomes)(nil),   // 9: shotfs.v1.ExpireSaveOutcomes
-	(*AttributeChange)(nil),      // 10: shotfs.v1.AttributeChange
-	(*CreateInode)(nil),          // 11: shotfs.v1.CreateInode
-	(*ReserveName)(nil),          // 12: shotfs.v1.ReserveName
-	(*RemoveEntry)(nil),          // 13: shotfs.v1.RemoveEntry
-	(*RenameEntry)(nil),          // 14: shotfs.v1.RenameEntry
-	(*LinkEntry)(nil),            // 15: shotfs.v1.LinkEntry
-	(*SetAttributes)(nil),        // 16: shotfs.v1.SetAttributes
-	(*SetLock)(nil),              // 17: shotfs.v1.SetLock
-	(*RestoreVersion)(nil),       // 18: shotfs.v1.RestoreVersion
-	(*RestoreEntry)(nil),         // 19: shotfs.v1.RestoreEntry
-	(*RevertEntry)(nil),          // 20: shotfs.v1.RevertEntry
-	(*Flush)(nil),                // 21: shotfs.v1.Flush
-	(*GrantLease)(nil),           // 22: shotfs.v1.GrantLease
-	(*Lease)(nil),                // 23: shotfs.v1.Lease
-	(*RevokeLeases)(nil),         // 24: shotfs.v1.RevokeLeases
-	(*EndLease)(nil),             // 25: shotfs.v1.EndLease
-	(*ApplyPolicy)(nil),          // 26: shotfs.v1.ApplyPolicy
-	(*SetOwner)(nil),             // 27: shotfs.v1.SetOwner
-	(*SetNodeState)(nil),         // 28: shotfs.v1.SetNodeState
-	(*AddSite)(nil),              // 29: shotfs.v1.AddSite
-	(*RetireSite)(nil),           // 30: shotfs.v1.RetireSite
-	(*RaiseClusterVersion)(nil),  // 31: shotfs.v1.RaiseClusterVersion
-	(*LocationChange)(nil),       // 32: shotfs.v1.LocationChange
-	(*AddLocations)(nil),         // 33: shotfs.v1.AddLocations
-	(*DropLocations)(nil),        // 34: shotfs.v1.DropLocations
-	(*ExpireVersions)(nil),       // 35: shotfs.v1.ExpireVersions
-	(*AcknowledgeDeletions)(nil), // 36: shotfs.v1.AcknowledgeDeletions
-	(*SetLocalValue)(nil),        // 37: shotfs.v1.SetLocalValue
-	(*SetPrefetchPins)(nil),      // 38: shotfs.v1.SetPrefetchPins
-	(*BeginOfflineMode)(nil),     // 39: shotfs.v1.BeginOfflineMode
-	(*EndOfflineMode)(nil),       // 40: shotfs.v1.EndOfflineMode
-	(*AddDeferredCopies)(nil),    // 41: shotfs.v1.AddDeferredCopies
-	(*DeferredCopy)(nil),         // 42: shotfs.v1.DeferredCopy
-	nil,                          // 43: shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	nil,                          // 44: shotfs.v1.SetLocalValue.ValuesEntry
-	(*Inode)(nil),                // 45: shotfs.v1.Inode
-	(*Lock)(nil),                 // 46: shotfs.v1.Lock
-	(*Link)(nil),                 // 47: shotfs.v1.Link
-	(*Version)(nil),              // 48: shotfs.v1.Version
-	(*Credentials)(nil),          // 49: shotfs.v1.Credentials
-	(*Xattr)(nil),                // 50: shotfs.v1.Xattr
-	(FileType)(0),                // 51: shotfs.v1.FileType
-	(NodeState)(0),               // 52: shotfs.v1.NodeState
-	(*ChunkStamp)(nil),           // 53: shotfs.v1.ChunkStamp
-	(*Pin)(nil),                  // 54: shotfs.v1.Pin
+	(*ChunkMerge)(nil),           // 6: shotfs.v1.ChunkMerge
+	(*Writer)(nil),               // 7: shotfs.v1.Writer
+	(*SaveId)(nil),               // 8: shotfs.v1.SaveId
+	(*RetryCondition)(nil),       // 9: shotfs.v1.RetryCondition
+	(*ExpireSaveOutcomes)(nil),   // 10: shotfs.v1.ExpireSaveOutcomes
+	(*AttributeChange)(nil),      // 11: shotfs.v1.AttributeChange
+	(*CreateInode)(nil),          // 12: shotfs.v1.CreateInode
+	(*ReserveName)(nil),          // 13: shotfs.v1.ReserveName
+	(*RemoveEntry)(nil),          // 14: shotfs.v1.RemoveEntry
+	(*RenameEntry)(nil),          // 15: shotfs.v1.RenameEntry
+	(*LinkEntry)(nil),            // 16: shotfs.v1.LinkEntry
+	(*SetAttributes)(nil),        // 17: shotfs.v1.SetAttributes
+	(*SetLock)(nil),              // 18: shotfs.v1.SetLock
+	(*RestoreVersion)(nil),       // 19: shotfs.v1.RestoreVersion
+	(*RestoreEntry)(nil),         // 20: shotfs.v1.RestoreEntry
+	(*RevertEntry)(nil),          // 21: shotfs.v1.RevertEntry
+	(*Flush)(nil),                // 22: shotfs.v1.Flush
+	(*GrantLease)(nil),           // 23: shotfs.v1.GrantLease
+	(*Lease)(nil),                // 24: shotfs.v1.Lease
+	(*RevokeLeases)(nil),         // 25: shotfs.v1.RevokeLeases
+	(*EndLease)(nil),             // 26: shotfs.v1.EndLease
+	(*ApplyPolicy)(nil),          // 27: shotfs.v1.ApplyPolicy
+	(*SetOwner)(nil),             // 28: shotfs.v1.SetOwner
+	(*SetNodeState)(nil),         // 29: shotfs.v1.SetNodeState
+	(*AddSite)(nil),              // 30: shotfs.v1.AddSite
+	(*RetireSite)(nil),           // 31: shotfs.v1.RetireSite
+	(*RaiseClusterVersion)(nil),  // 32: shotfs.v1.RaiseClusterVersion
+	(*LocationChange)(nil),       // 33: shotfs.v1.LocationChange
+	(*AddLocations)(nil),         // 34: shotfs.v1.AddLocations
+	(*DropLocations)(nil),        // 35: shotfs.v1.DropLocations
+	(*ExpireVersions)(nil),       // 36: shotfs.v1.ExpireVersions
+	(*AcknowledgeDeletions)(nil), // 37: shotfs.v1.AcknowledgeDeletions
+	(*SetLocalValue)(nil),        // 38: shotfs.v1.SetLocalValue
+	(*SetPrefetchPins)(nil),      // 39: shotfs.v1.SetPrefetchPins
+	(*BeginOfflineMode)(nil),     // 40: shotfs.v1.BeginOfflineMode
+	(*EndOfflineMode)(nil),       // 41: shotfs.v1.EndOfflineMode
+	(*AddDeferredCopies)(nil),    // 42: shotfs.v1.AddDeferredCopies
+	(*DeferredCopy)(nil),         // 43: shotfs.v1.DeferredCopy
+	nil,                          // 44: shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	nil,                          // 45: shotfs.v1.SetLocalValue.ValuesEntry
+	(*Inode)(nil),                // 46: shotfs.v1.Inode
+	(*Lock)(nil),                 // 47: shotfs.v1.Lock
+	(*Link)(nil),                 // 48: shotfs.v1.Link
+	(*Version)(nil),              // 49: shotfs.v1.Version
+	(*Chunk)(nil),                // 50: shotfs.v1.Chunk
+	(*Credentials)(nil),          // 51: shotfs.v1.Credentials
+	(*Xattr)(nil),                // 52: shotfs.v1.Xattr
+	(FileType)(0),                // 53: shotfs.v1.FileType
+	(NodeState)(0),               // 54: shotfs.v1.NodeState
+	(*ChunkStamp)(nil),           // 55: shotfs.v1.ChunkStamp
+	(*Pin)(nil),                  // 56: shotfs.v1.Pin
 }
 var file_mutation_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Mutation.request_id:type_name -> shotfs.v1.RequestId
 	5,  // 1: shotfs.v1.Mutation.commit_file:type_name -> shotfs.v1.CommitFile
-	11, // 2: shotfs.v1.Mutation.create_inode:type_name -> shotfs.v1.CreateInode
-	12, // 3: shotfs.v1.Mutation.reserve_name:type_name -> shotfs.v1.ReserveName
-	13, // 4: shotfs.v1.Mutation.remove_entry:type_name -> shotfs.v1.RemoveEntry
-	14, // 5: shotfs.v1.Mutation.rename_entry:type_name -> shotfs.v1.RenameEntry
-	15, // 6: shotfs.v1.Mutation.link_entry:type_name -> shotfs.v1.LinkEntry
-	16, // 7: shotfs.v1.Mutation.set_attributes:type_name -> shotfs.v1.SetAttributes
-	17, // 8: shotfs.v1.Mutation.set_lock:type_name -> shotfs.v1.SetLock
-	18, // 9: shotfs.v1.Mutation.restore_version:type_name -> shotfs.v1.RestoreVersion
-	19, // 10: shotfs.v1.Mutation.restore_entry:type_name -> shotfs.v1.RestoreEntry
-	21, // 11: shotfs.v1.Mutation.flush:type_name -> shotfs.v1.Flush
-	20, // 12: shotfs.v1.Mutation.revert_entry:type_name -> shotfs.v1.RevertEntry
-	22, // 13: shotfs.v1.Mutation.grant_lease:type_name -> shotfs.v1.GrantLease
-	25, // 14: shotfs.v1.Mutation.end_lease:type_name -> shotfs.v1.EndLease
-	24, // 15: shotfs.v1.Mutation.revoke_leases:type_name -> shotfs.v1.RevokeLeases
-	26, // 16: shotfs.v1.Mutation.apply_policy:type_name -> shotfs.v1.ApplyPolicy
-	27, // 17: shotfs.v1.Mutation.set_owner:type_name -> shotfs.v1.SetOwner
-	28, // 18: shotfs.v1.Mutation.set_node_state:type_name -> shotfs.v1.SetNodeState
-	29, // 19: shotfs.v1.Mutation.add_site:type_name -> shotfs.v1.AddSite
-	30, // 20: shotfs.v1.Mutation.retire_site:type_name -> shotfs.v1.RetireSite
-	31, // 21: shotfs.v1.Mutation.raise_cluster_version:type_name -> shotfs.v1.RaiseClusterVersion
-	33, // 22: shotfs.v1.Mutation.add_locations:type_name -> shotfs.v1.AddLocations
-	34, // 23: shotfs.v1.Mutation.drop_locations:type_name -> shotfs.v1.DropLocations
-	35, // 24: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
-	36, // 25: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
-	37, // 26: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
-	38, // 27: shotfs.v1.Mutation.set_prefetch_pins:type_name -> shotfs.v1.SetPrefetchPins
-	9,  // 28: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
-	39, // 29: shotfs.v1.Mutation.begin_offline_mode:type_name -> shotfs.v1.BeginOfflineMode
-	41, // 30: shotfs.v1.Mutation.add_deferred_copies:type_name -> shotfs.v1.AddDeferredCopies
-	40, // 31: shotfs.v1.Mutation.end_offline_mode:type_name -> shotfs.v1.EndOfflineMode
-	45, // 32: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
-	23, // 33: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
-	46, // 34: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
-	47, // 35: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
+	12, // 2: shotfs.v1.Mutation.create_inode:type_name -> shotfs.v1.CreateInode
+	13, // 3: shotfs.v1.Mutation.reserve_name:type_name -> shotfs.v1.ReserveName
+	14, // 4: shotfs.v1.Mutation.remove_entry:type_name -> shotfs.v1.RemoveEntry
+	15, // 5: shotfs.v1.Mutation.rename_entry:type_name -> shotfs.v1.RenameEntry
+	16, // 6: shotfs.v1.Mutation.link_entry:type_name -> shotfs.v1.LinkEntry
+	17, // 7: shotfs.v1.Mutation.set_attributes:type_name -> shotfs.v1.SetAttributes
+	18, // 8: shotfs.v1.Mutation.set_lock:type_name -> shotfs.v1.SetLock
+	19, // 9: shotfs.v1.Mutation.restore_version:type_name -> shotfs.v1.RestoreVersion
+	20, // 10: shotfs.v1.Mutation.restore_entry:type_name -> shotfs.v1.RestoreEntry
+	22, // 11: shotfs.v1.Mutation.flush:type_name -> shotfs.v1.Flush
+	21, // 12: shotfs.v1.Mutation.revert_entry:type_name -> shotfs.v1.RevertEntry
+	23, // 13: shotfs.v1.Mutation.grant_lease:type_name -> shotfs.v1.GrantLease
+	26, // 14: shotfs.v1.Mutation.end_lease:type_name -> shotfs.v1.EndLease
+	25, // 15: shotfs.v1.Mutation.revoke_leases:type_name -> shotfs.v1.RevokeLeases
+	27, // 16: shotfs.v1.Mutation.apply_policy:type_name -> shotfs.v1.ApplyPolicy
+	28, // 17: shotfs.v1.Mutation.set_owner:type_name -> shotfs.v1.SetOwner
+	29, // 18: shotfs.v1.Mutation.set_node_state:type_name -> shotfs.v1.SetNodeState
+	30, // 19: shotfs.v1.Mutation.add_site:type_name -> shotfs.v1.AddSite
+	31, // 20: shotfs.v1.Mutation.retire_site:type_name -> shotfs.v1.RetireSite
+	32, // 21: shotfs.v1.Mutation.raise_cluster_version:type_name -> shotfs.v1.RaiseClusterVersion
+	34, // 22: shotfs.v1.Mutation.add_locations:type_name -> shotfs.v1.AddLocations
+	35, // 23: shotfs.v1.Mutation.drop_locations:type_name -> shotfs.v1.DropLocations
+	36, // 24: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
+	37, // 25: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
+	38, // 26: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
+	39, // 27: shotfs.v1.Mutation.set_prefetch_pins:type_name -> shotfs.v1.SetPrefetchPins
+	10, // 28: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
+	40, // 29: shotfs.v1.Mutation.begin_offline_mode:type_name -> shotfs.v1.BeginOfflineMode
+	42, // 30: shotfs.v1.Mutation.add_deferred_copies:type_name -> shotfs.v1.AddDeferredCopies
+	41, // 31: shotfs.v1.Mutation.end_offline_mode:type_name -> shotfs.v1.EndOfflineMode
+	46, // 32: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
+	24, // 33: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
+	47, // 34: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
+	48, // 35: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
 	0,  // 36: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
-	48, // 37: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
-	10, // 38: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
-	10, // 39: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
-	7,  // 40: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
+	49, // 37: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
+	11, // 38: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
+	11, // 39: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
+	8,  // 40: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
 	2,  // 41: shotfs.v1.CommitFile.resolved_request:type_name -> shotfs.v1.RequestId
-	8,  // 42: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
-	7,  // 43: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	6,  // 44: shotfs.v1.CommitFile.writer:type_name -> shotfs.v1.Writer
-	49, // 45: shotfs.v1.Writer.credentials:type_name -> shotfs.v1.Credentials
-	47, // 46: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
-	50, // 47: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
-	1,  // 48: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
-	47, // 49: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
-	51, // 50: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
-	10, // 51: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
-	47, // 52: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
-	47, // 53: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
-	47, // 54: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
-	47, // 55: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
-	47, // 56: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
-	10, // 57: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
-	46, // 58: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
-	47, // 59: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
-	47, // 60: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
-	47, // 61: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
-	10, // 62: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
-	52, // 63: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
-	53, // 64: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
-	32, // 65: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
-	32, // 66: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
-	54, // 67: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
-	43, // 68: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	44, // 69: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
-	42, // 70: shotfs.v1.AddDeferredCopies.copies:type_name -> shotfs.v1.DeferredCopy
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	9,  // 42: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
+	8,  // 43: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	7,  // 44: shotfs.v1.CommitFile.writer:type_name -> shotfs.v1.Writer
+	6,  // 45: shotfs.v1.CommitFile.chunk_merge:type_name -> shotfs.v1.ChunkMerge
+	50, // 46: shotfs.v1.ChunkMerge.chunk:type_name -> shotfs.v1.Chunk
+	51, // 47: shotfs.v1.Writer.credentials:type_name -> shotfs.v1.Credentials
+	48, // 48: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
+	52, // 49: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
+	1,  // 50: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
+	48, // 51: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
+	53, // 52: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
+	11, // 53: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
+	48, // 54: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
+	48, // 55: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
+	48, // 56: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
+	48, // 57: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
+	48, // 58: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
+	11, // 59: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
+	47, // 60: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
+	48, // 61: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
+	48, // 62: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
+	48, // 63: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
+	11, // 64: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
+	54, // 65: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
+	55, // 66: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
+	33, // 67: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
+	33, // 68: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
+	56, // 69: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
+	44, // 70: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	45, // 71: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
+	43, // 72: shotfs.v1.AddDeferredCopies.copies:type_name -> shotfs.v1.DeferredCopy
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_mutation_proto_init() }
@@ -3620,14 +3691,14 @@ func file_mutation_proto_init() {
 		(*Mutation_AddDeferredCopies)(nil),
 		(*Mutation_EndOfflineMode)(nil),
 	}
-	file_mutation_proto_msgTypes[8].OneofWrappers = []any{}
+	file_mutation_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mutation_proto_rawDesc), len(file_mutation_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

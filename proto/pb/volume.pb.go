@@ -358,11 +358,12 @@ func (x *SaveChunkRequest) GetMayDeferOffSiteCopy() bool {
 }
 
 type SaveChunkResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Locations     uint64                 `protobuf:"varint,1,opt,name=locations,proto3" json:"locations,omitempty"`
-	Queued        bool                   `protobuf:"varint,2,opt,name=queued,proto3" json:"queued,omitempty"` // An extra response, at any time: the chunk waits for a link whose queue has advanced.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Locations          uint64                 `protobuf:"varint,1,opt,name=locations,proto3" json:"locations,omitempty"`
+	Queued             bool                   `protobuf:"varint,2,opt,name=queued,proto3" json:"queued,omitempty"`                                                    // An extra response, at any time: the chunk waits for a link whose queue has advanced.
+	AbandonedLocations uint64                 `protobuf:"varint,50,opt,name=abandoned_locations,json=abandonedLocations,proto3" json:"abandoned_locations,omitempty"` // See Chunk.abandoned_locations.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SaveChunkResponse) Reset() {
@@ -407,6 +408,13 @@ func (x *SaveChunkResponse) GetQueued() bool {
 		return x.Queued
 	}
 	return false
+}
+
+func (x *SaveChunkResponse) GetAbandonedLocations() uint64 {
+	if x != nil {
+		return x.AbandonedLocations
+	}
+	return 0
 }
 
 type CloneChunkRequest struct {
@@ -1965,10 +1973,11 @@ const file_volume_proto_rawDesc = "" +
 	"\x13preferred_locations\x18\x04 \x01(\x04R\x12preferredLocations\x12\x1b\n" +
 	"\tsite_only\x18\x05 \x01(\bR\bsiteOnly\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x124\n" +
-	"\x17may_defer_off_site_copy\x18\x10 \x01(\bR\x13mayDeferOffSiteCopy\"I\n" +
+	"\x17may_defer_off_site_copy\x18\x10 \x01(\bR\x13mayDeferOffSiteCopy\"z\n" +
 	"\x11SaveChunkResponse\x12\x1c\n" +
 	"\tlocations\x18\x01 \x01(\x04R\tlocations\x12\x16\n" +
-	"\x06queued\x18\x02 \x01(\bR\x06queued\"\x9e\x01\n" +
+	"\x06queued\x18\x02 \x01(\bR\x06queued\x12/\n" +
+	"\x13abandoned_locations\x182 \x01(\x04R\x12abandonedLocations\"\x9e\x01\n" +
 	"\x11CloneChunkRequest\x12(\n" +
 	"\x06source\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x06source\x121\n" +
 	"\x05clone\x18\x02 \x01(\v2\x1b.shotfs.v1.SaveChunkRequestR\x05clone\x12,\n" +

@@ -66,6 +66,7 @@ type progress struct {
 	head               *pb.ArchiveSegment // The last segment, without records.
 	checkpointSequence uint64
 	hasBegunCheckpoint bool
+	distrustedSequence uint64 // Of the checkpoint for whose replacement ReplaceCheckpoint waits, or zero.
 	requestedPosition  uint64 // The highest for which a caller has waited.
 
 	failure, checkpointFailure error

@@ -59,7 +59,7 @@ func (w *logWriter) writeCheckpoint(ctx context.Context) error {
 	if err := w.store.ensureObject(ctx, checkpointPrefix.formatKey(sequence), manifest); err != nil {
 		return err
 	}
-	w.updateProgress(func(p *progress) { p.checkpointSequence = sequence })
+	w.updateProgress(func(p *progress) { p.checkpointSequence, p.distrustedSequence = sequence, 0 })
 	slog.Info("wrote a checkpoint to the bucket", "sequence", sequence, "position", manifest.GetPosition(), "bytes", manifest.GetByteCount())
 	return w.store.deleteBelow(ctx, sequence)
 }

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -130,6 +132,12 @@ func (w *logWriter) takeHead(ctx context.Context) (logHead, error) {
 		return *known, nil
 	}
 	head, err := w.readConfirmedHead(ctx)
+	if known != nil && core.GetKind(err) == core.KindCorrupt && head.lastSequence == known.lastSequence {
+		// Nothing follows the segment that this term has confirmed. The log starts again, so saves wait for a new checkpoint.
+		known.segment = proto.CloneOf(known.segment)
+		known.segment.FirstSequence = known.lastSequence + 1
+		return *known, nil
+	}
 	if err == nil || isDivergence(err) {
 		w.headTime = time.Now()
 		w.updateProgress(func(p *progress) { p.isConfirmed = err == nil })

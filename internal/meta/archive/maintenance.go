@@ -44,8 +44,9 @@ func (w *logWriter) maintainCheckpoints(ctx context.Context) {
 		case current.head == nil || !current.isConfirmed:
 			w.waitForHead(ctx)
 			pause = 0
-		case !current.hasCheckpoint() || time.Now().After(nextInspectionTime) || status.SettingsRevision != inspectedRevision:
-			nextInspectionTime, err = w.renewCheckpoint(ctx, current.head.GetFirstSequence())
+		case !current.hasCheckpoint() || current.checkpointSequence <= current.distrustedSequence ||
+			time.Now().After(nextInspectionTime) || status.SettingsRevision != inspectedRevision:
+			nextInspectionTime, err = w.renewCheckpoint(ctx, max(current.head.GetFirstSequence(), current.distrustedSequence+1))
 			inspectedRevision = status.SettingsRevision
 		}
 		if err != nil && ctx.Err() == nil {
@@ -56,6 +57,16 @@ func (w *logWriter) maintainCheckpoints(ctx context.Context) {
 		}
 		w.updateProgress(func(p *progress) { p.checkpointFailure = err })
 	}
+}
+
+// ReplaceCheckpoint has the leader write a checkpoint, which replaces every object that a rebuild would read, corrupt or not.
+// It returns once that is done, or the archive has a failure, which GetStatus reports.
+func (a *Archive) ReplaceCheckpoint(ctx context.Context) error {
+	a.updateProgress(func(p *progress) { p.distrustedSequence = p.checkpointSequence })
+	return a.changed.WaitUntil(ctx, func() bool {
+		current := a.getProgress()
+		return !current.isRequired || current.distrustedSequence == 0 || current.failure != nil || current.checkpointFailure != nil
+	})
 }
 
 func (w *logWriter) waitForHead(ctx context.Context) {

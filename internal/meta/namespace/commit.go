@@ -43,7 +43,7 @@ func (p *planner) planCommitFile(request *pb.CommitFile) error {
 	}
 	p.outcome.Inode, p.outcome.VersionNumber = node.id, node.VersionNumber
 	if request.Mode == pb.CommitMode_COMMIT_MODE_APPEND {
-		err = p.planAppend(node, target.link, request.Version)
+		err = p.planAppend(node, target.link, request.ChunkMerge, request.Version)
 	} else if request.Mode != pb.CommitMode_COMMIT_MODE_CREATE_OR_JOIN {
 		err = p.planReplace(node, target.link, request.Version, isRewrite)
 	}

@@ -79,7 +79,9 @@ func (t *transaction) advanceStability(command *pb.StabilityCommand) error {
 	}
 	pins := pinSet{}
 	for _, pin := range command.GetPins() {
-		pins[pin.GetInode()] = append(pins[pin.GetInode()], pin.GetVersionNumber())
+		if pin.GetVersionNumber() < core.PinLaterVersions || t.hasClusterVersion(core.ClusterVersion4) {
+			pins[pin.GetInode()] = append(pins[pin.GetInode()], pin.GetVersionNumber())
+		}
 	}
 	collector := garbageCollector{transaction: t, pins: pins, bound: stable.Min(command.GetPinVector())}
 	if collector.collectStream(pinnedStream, tableGarbage.makeKey(uint64(pinnedStream)+1)) {
@@ -137,7 +139,7 @@ func (c garbageCollector) collectStream(stream core.SiteID, end []byte) bool {
 // isCollectable checks position too, because a later pin report can be older than the one that found the pin.
 func (c garbageCollector) isCollectable(garbage *pb.StoredGarbage, position uint64) bool {
 	return position <= c.bound.Get(core.SiteID(garbage.Site)) && !slices.ContainsFunc(c.pins[garbage.Inode], func(number uint64) bool {
-		return garbage.FirstVersion <= number && number <= garbage.LastVersion
+		return garbage.FirstVersion <= number && number&^core.PinLaterVersions <= garbage.LastVersion
 	})
 }
 

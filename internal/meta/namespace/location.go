@@ -105,6 +105,25 @@ func (p *planner) planDropLocations(request *pb.DropLocations) error {
 	return nil
 }
 
+// dropAbandonedCopies drops the new chunks from their abandoned locations, although they do not list them. That
+// deletes a copy which has arrived by then, and the higher generation lets a sweep delete one that arrives later.
+func (p *versionPlan) dropAbandonedCopies() {
+	if len(p.abandoning) == 0 {
+		return
+	}
+	for location := range p.getActiveLocations().Without(core.LocationInline).All() {
+		change := &pb.LocationChange{Location: uint32(location)}
+		for _, chunk := range p.abandoning {
+			if core.LocationSet(chunk.AbandonedLocations &^ chunk.Locations).Contains(location) {
+				change.Chunks = append(change.Chunks, &pb.ChunkStamp{Id: chunk.Id})
+			}
+		}
+		if len(change.Chunks) > 0 {
+			p.addEffect(&pb.Effect{Inode: p.node.id, Change: &pb.Effect_DropLocation{DropLocation: change}})
+		}
+	}
+}
+
 // updateChunk applies update to the chunk in each extent that names it, and returns those extents.
 func (t *transaction) updateChunk(node *inode, chunkID []byte, update func(*pb.Chunk)) []extent {
 	extents := t.listChunkExtents(node, chunkID)

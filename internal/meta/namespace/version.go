@@ -29,6 +29,8 @@ type versionPlan struct {
 	effect    *pb.VersionEffect
 	// inlineSize is the total of the next version's inline chunks so far.
 	inlineSize uint64
+	// abandoning has the new chunks, as requested, that have abandoned locations.
+	abandoning []*pb.Chunk
 }
 
 func (p *planner) startVersion(node *inode, id, size uint64) *versionPlan {
@@ -74,12 +76,13 @@ func isSameChunk(a, b *pb.Chunk) bool {
 }
 
 // planAppend appends suffix, which is valid, without reading the file's other extents.
-func (p *planner) planAppend(node *inode, link *pb.Link, suffix *pb.Version) error {
+func (p *planner) planAppend(node *inode, link *pb.Link, merge *pb.ChunkMerge, suffix *pb.Version) error {
 	size := node.Size + suffix.Size
-	if err := checkVersionLimits(size, 1+int(node.OtherExtentCount)+len(suffix.Chunks)); err != nil {
+	plan := p.startVersion(node, suffix.Id, size)
+	eliminatedCount := plan.mergeChunks(merge, suffix)
+	if err := checkVersionLimits(size, 1+int(node.OtherExtentCount)+len(suffix.Chunks)-eliminatedCount); err != nil {
 		return err
 	}
-	plan := p.startVersion(node, suffix.Id, size)
 	plan.inlineSize = node.InlineSize
 	// No extent is disposable: an appender goes on reading the chunks that it knows, but pins only its latest version.
 	plan.markIntermediate(suffix, node.VersionNumber+2)
@@ -114,6 +117,10 @@ func (p *versionPlan) addChunk(requested *pb.Chunk, offset uint64) error {
 	}
 	if chunk.New && isInline(chunk) {
 		p.record.InlineData = append(p.record.InlineData, requested.InlineData)
+	}
+	// In offline mode, the deferred copy of a chunk has the same stamp as an abandoned one.
+	if chunk.New && requested.AbandonedLocations != 0 && core.GetLocations(chunk).SurvivesSiteLoss() && p.hasClusterVersion(core.ClusterVersion4) {
+		p.abandoning = append(p.abandoning, requested)
 	}
 	p.effect.Version.Chunks = append(p.effect.Version.Chunks, chunk)
 	return p.countChunk(chunk)
@@ -181,6 +188,7 @@ func (p *versionPlan) finishVersion(link *pb.Link) error {
 	}
 	p.effect.Version.Origin = p.chooseOrigin()
 	p.addEffect(&pb.Effect{Inode: p.node.id, Change: &pb.Effect_AddVersion{AddVersion: p.effect}})
+	p.dropAbandonedCopies()
 	event := p.addEvent(pb.WatchEventType_WATCH_EVENT_TYPE_SAVED, p.node, link)
 	event.VersionNumber, event.Size = p.effect.Version.Number, p.effect.Version.Size
 	p.outcome.VersionNumber = event.VersionNumber

@@ -35,6 +35,11 @@ func (s server) CheckTree(request *pb.CheckTreeRequest, stream grpc.ServerStream
 		if err := s.options.View(func(view *namespace.View) error { return view.CheckInvariants(ctx) }); err != nil {
 			return err
 		}
+		if replaceArchive := s.options.ReplaceArchive; replaceArchive != nil && requireAdministrator(ctx, "replace the archive") == nil {
+			if err := replaceArchive(ctx); err != nil {
+				return err
+			}
+		}
 	}
 	reporter := newProgressReporter(stream)
 	task := includeDeleted(newTreeTask(core.InodeID(request.GetInode()), nil))

@@ -38,6 +38,8 @@ type Options struct {
 	GetPeerStatus func() []*pb.PeerStatus
 	// CheckArchiveRemoved is archive.Archive.CheckRemoved.
 	CheckArchiveRemoved func() error
+	// ReplaceArchive, if set, writes the only site's namespace to the bucket again.
+	ReplaceArchive func(context.Context) error
 	// GetPurgedPolicyRevision returns the highest policy revision for which every client has purged its cache.
 	GetPurgedPolicyRevision func() uint64
 	// EraseDeletedData removes the values that the namespace has deleted from this node's disk.

@@ -3,6 +3,7 @@ package volumeclient
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
@@ -38,6 +39,8 @@ type SaveRequest struct {
 	MayDeferOffSiteCopy bool
 	// OnProgress, if set, is called repeatedly while the chunk waits in a queue that moves.
 	OnProgress func()
+	// OnAbandonedCopies, if set, is called before a successful return, with pb.Chunk.AbandonedLocations.
+	OnAbandonedCopies func(core.LocationSet)
 }
 
 func (r SaveRequest) encodeHeader() *pb.SaveChunkRequest {
@@ -60,21 +63,32 @@ func (c *Client) Save(ctx context.Context, request SaveRequest) (core.LocationSe
 	isOutage := func(err error) bool {
 		return peers.IsTransient(err) || core.GetKind(err) == core.KindUnreachable && !core.IsLastingOutage(err, c.getSaveTimeout())
 	}
-	return peers.Retry(ctx, isOutage, func() (core.LocationSet, error) {
-		return callConnectedVolume(ctx, c, c.newPrimaryOrder(header.GetChunk().GetId()), func(ctx context.Context, volume pb.VolumeClient) (core.LocationSet, error) {
-			return c.uploadChunk(ctx, volume, header, request)
+	var sendCount atomic.Int64
+	response, err := peers.Retry(ctx, isOutage, func() (*pb.SaveChunkResponse, error) {
+		return callConnectedVolume(ctx, c, c.newPrimaryOrder(header.GetChunk().GetId()), func(ctx context.Context, volume pb.VolumeClient) (*pb.SaveChunkResponse, error) {
+			return c.uploadChunk(ctx, volume, header, request, &sendCount)
 		})
 	})
+	locations, abandoned := core.LocationSet(response.GetLocations()), core.LocationSet(response.GetAbandonedLocations())
+	if sendCount.Load() > 1 && !request.SiteOnly { // Another volume may have chosen any location.
+		abandoned = request.Allowed &^ locations
+	}
+	if err == nil && request.OnAbandonedCopies != nil {
+		request.OnAbandonedCopies(abandoned)
+	}
+	return locations, err
 }
 
-func (c *Client) uploadChunk(ctx context.Context, volume pb.VolumeClient, header *pb.SaveChunkRequest, request SaveRequest) (core.LocationSet, error) {
+// uploadChunk increments sendCount if it sends the data.
+func (c *Client) uploadChunk(ctx context.Context, volume pb.VolumeClient, header *pb.SaveChunkRequest, request SaveRequest, sendCount *atomic.Int64) (*pb.SaveChunkResponse, error) {
 	stream, err := volume.SaveChunk(ctx)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	// A failed Send aborts the stream, and Recv returns the cause.
 	_ = stream.Send(header)
 	sendData := func() {
+		sendCount.Add(1)
 		for piece := range slices.Chunk(request.Data, PieceSize) {
 			_ = stream.SendMsg(&transport.Payload{Message: &pb.SaveChunkRequest{}, Data: piece, TotalLength: len(request.Data)})
 		}
@@ -90,13 +104,12 @@ func (c *Client) uploadChunk(ctx context.Context, volume pb.VolumeClient, header
 		c.earlyBytes.Release(byteCount)
 	}
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	if !isEarly {
 		sendData()
 	}
-	response, err := receiveSaveResponse(stream, request.OnProgress)
-	return core.LocationSet(response.GetLocations()), err
+	return receiveSaveResponse(stream, request.OnProgress)
 }
 
 // receiveSaveResponse returns the next response that is not a report of progress.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """R4: a save whose off-site location stalls sends the chunk to another. If the first stores it too, that copy is not
 listed, and so is not dropped. It takes space until the writer's mount stops.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """F26, G14 (known bug 22): past 1 MiB, each append to a log that two mounts write stays a chunk of its own.
 
 A version has at most 524,288 chunks, so a log of 100-byte lines stops near 53 MB. The script shows the growth, not the limit.
