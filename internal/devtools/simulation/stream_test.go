@@ -165,6 +165,19 @@ func TestElectionLateInACutDoesNotHideTheCut(t *testing.T) {
 	require.Less(t, s.measureDuration(func() { s.lon.requireFailure(core.KindUnreachable, s.lon.newAppend(s.van.directory)) }), commitAllowance)
 }
 
+func TestSlowHeartbeatsOfAReturningSiteFailNoChange(t *testing.T) {
+	s := newScenario(t)
+	heal := s.isolateSite(s.van.site)
+	s.lon.createFiles(s.lon.directory, 3)
+	s.runFor(outageDuration)
+	for path := range s.latencies {
+		s.latencies[path] = 800 * time.Millisecond
+	}
+	heal()
+	s.runFor(2 * time.Second)
+	s.lon.requireSuccess(s.lon.newAppend(s.van.directory))
+}
+
 func TestStallOrElectionOfALaggingSiteFailsNoChange(t *testing.T) {
 	const silence = core.OutageTimeout - 2*time.Second
 	for name, silenceSite := range map[string]func(*site){

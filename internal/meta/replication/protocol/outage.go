@@ -127,7 +127,7 @@ func (e *Engine) hasKnownOutage(site core.SiteID) bool {
 func (e *Engine) isReturning(site core.SiteID) bool {
 	p := &e.peers[site]
 	return e.isServing(site) && (e.uptime < p.outage.returnTime+reconnectTimeout ||
-		e.uptime < p.outage.downTime+core.OutageTimeout && p.outage.isTargetFinal && e.countLargerBacklog(p) <= maxBacklogWithoutOutage)
+		e.uptime < p.outage.downTime+core.OutageTimeout && e.countLargerBacklog(p) <= maxBacklogWithoutOutage)
 }
 
 // newUnreachableError explains why site cannot answer a request.
