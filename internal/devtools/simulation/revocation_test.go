@@ -93,6 +93,28 @@ func TestHolderContinuesWhileTheOwnerOfItsLockIsCutOff(t *testing.T) {
 	s.van.requireSuccess(s.van.newGuardedChange(s.lon.directory))
 }
 
+func TestOwnerThatReturnsFromItsOwnCutRevokesNothing(t *testing.T) {
+	for name, create := range map[string]func(*testing.T) *scenario{"four sites": newScenario, "two sites": newTwoSiteScenario} {
+		t.Run(name, func(t *testing.T) {
+			s := create(t)
+			s.createBucket()
+			file := s.createLockFile()
+			require.True(t, s.van.tryLock(file, pb.LockType_LOCK_TYPE_EXCLUSIVE))
+			heal := s.isolateSite(s.lon.site)
+			s.bucket.cutSites = core.NewLocationSet(s.lon.id.Location())
+			s.runFor(2 * core.LeaseTimeout)
+			s.lon.requireFailure(core.KindHolderUnreachable, newRevocableLock(file, pb.LockType_LOCK_TYPE_EXCLUSIVE))
+			s.isolateSite(s.van.site)
+			heal()
+			s.bucket.cutSites = 0
+			s.runFor(outageDuration)
+			require.False(t, s.lon.tryLock(file, pb.LockType_LOCK_TYPE_EXCLUSIVE))
+			s.runFor(core.LeaseTimeout - outageDuration)
+			require.True(t, s.lon.tryLock(file, pb.LockType_LOCK_TYPE_EXCLUSIVE))
+		})
+	}
+}
+
 func TestReturningHolderFailsBeforeItsSiteHasTheRevocation(t *testing.T) {
 	s := newScenario(t)
 	file := s.createLockFile()

@@ -41,6 +41,9 @@ func (t *task) revokeLostBlockers(mutation *pb.Mutation) error {
 			}
 			return err
 		}
+		if t.wasRecentlyCutOff(lost) {
+			break
+		}
 		if err := t.revokeLeases(blockers); err != nil {
 			return err
 		}
@@ -49,17 +52,29 @@ func (t *task) revokeLostBlockers(mutation *pb.Mutation) error {
 }
 
 // checkRevocable requires every site but the holder's. Any other may have acknowledged its changes, and this one may be cut off.
+// With two sites only the bucket shows that it is not, which a new leader has yet to find out.
 func (e *Engine) checkRevocable(blockers []namespace.Blocker, lost siteSet) error {
 	site := blockers[0].Lease.Site()
 	isRevocable := !slices.ContainsFunc(blockers, func(blocker namespace.Blocker) bool { return !blocker.IsRevocable })
 	for other := range e.state.members.without(e.Site).without(site).all() {
 		isRevocable = isRevocable && !lost.contains(other) && e.isServing(other)
 	}
-	if isRevocable {
+	if isRevocable && (!e.mayHaveTail(e.Site) || e.uptime < e.tail.usableUntil || e.uptime < core.OutageTimeout) {
 		return nil
 	}
 	return core.Errorf(core.KindHolderUnreachable, "a client of site %s holds a conflicting lock or reserved name that cannot be revoked: "+
 		"that site has been unreachable from site %s for %v", e.getSiteName(site), e.getSiteName(e.Site), e.getTimeSinceContact(site).Round(time.Second))
+}
+
+// wasRecentlyCutOff reports whether a cut of this site, whose links return one by one, may explain much of the silence of lost.
+func (e *Engine) wasRecentlyCutOff(lost siteSet) bool {
+	const minConnectedDuration = core.LeaseTimeout * 2 / 3
+	for other := range (e.state.members.without(e.Site) &^ lost).all() {
+		if e.uptime-e.peers[other].outage.downTime < minConnectedDuration {
+			return true
+		}
+	}
+	return e.mayHaveTail(e.Site) && (e.uptime >= e.tail.usableUntil || e.uptime-e.tail.usableSince < minConnectedDuration)
 }
 
 // revokeLeases requires blockers of one site.

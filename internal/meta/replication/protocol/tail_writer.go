@@ -25,8 +25,9 @@ const (
 // tailProgress is what this leader knows of the tails in the bucket.
 type tailProgress struct {
 	isHeadKnown        bool
-	position           uint64        // The bucket protects the own stream up to here.
-	requestedPosition  uint64        // The highest for which a change has waited.
+	position           uint64 // The bucket protects the own stream up to here.
+	requestedPosition  uint64 // The highest for which a change has waited.
+	usableSince        time.Duration
 	usableUntil        time.Duration // An uptime. Changes wait for the bucket until then.
 	isRemovalDue       bool
 	hasDiscardedBranch bool                            // See recoverTail.
@@ -58,6 +59,9 @@ func (t *task) writeTail() error {
 	for hasFailed := false; err == nil && t.findTailPeer() != 0; {
 		failure := t.appendTailSegment(t.findTailPeer())
 		if failure == nil {
+			if t.uptime >= t.tail.usableUntil {
+				t.tail.usableSince = t.uptime
+			}
 			t.tail.usableUntil = t.uptime + core.OutageTimeout
 			err = t.waitAtMost(tailInterval, func() bool { return t.tail.requestedPosition > t.tail.position })
 		} else {
