@@ -77,6 +77,7 @@ func (f *File) recordFailure(ctx context.Context, state *pb.PendingSave, cause e
 // keepFailedSave stores the bytes of the commit that failed.
 func (f *File) keepFailedSave(ctx context.Context, failed *failedSave) {
 	state := proto.CloneOf(failed.state.Load())
+	f.repeatUnkeptContent() // failed may have the appends that followed it.
 	if f.unkeptSave != nil && !f.content.IsRewritten() && !f.keepUnkeptSave(ctx, state) {
 		state.Commit = nil
 		failed.state.Store(state)

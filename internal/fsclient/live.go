@@ -61,7 +61,17 @@ func (f *File) trackLiveChange(change content.Change) {
 	if change.Kind == content.KindAppend && f.live.isSaved {
 		f.content.MarkAppended()
 	}
+	if change.Kind != content.KindAppend {
+		f.repeatUnkeptContent()
+	}
 	f.live.endsWithWrite = change.Kind != content.KindAppend && change.Kind != content.KindTruncate
+}
+
+// repeatUnkeptContent keeps a rewritten file so, even if its save in doubt turns out to be committed.
+func (f *File) repeatUnkeptContent() {
+	if f.unkeptSave != nil {
+		f.unkeptSave.precedesOnlyAppends = false
+	}
 }
 
 // prepareGrowth precedes each change of the content.
@@ -71,9 +81,12 @@ func (f *File) prepareGrowth(change content.Change) {
 	}
 }
 
+// canCompact is false during a doubt, after which the appended suffix may be committed alone.
+func (f *File) canCompact() bool { return !f.canMerge() && f.unkeptSave == nil }
+
 // compactGrownContent precedes a commit. After a failure the content merely has more chunks.
 func (f *File) compactGrownContent(ctx context.Context) {
-	if f.live.expectsGrowth.Load() && f.content.IsRewritten() && !f.canMerge() {
+	if f.live.expectsGrowth.Load() && f.content.IsRewritten() && f.canCompact() {
 		_ = f.content.CompactSegments(ctx)
 	}
 }
@@ -113,12 +126,18 @@ func (f *File) saveIntermediateContent(ctx context.Context) error {
 	if f.canMerge() {
 		return f.commitIntermediate(ctx)
 	}
-	if err := f.content.CompactSegments(ctx); err != nil {
-		return err
+	if f.canCompact() {
+		if err := f.content.CompactSegments(ctx); err != nil {
+			return err
+		}
 	}
+	earlier := f.unkeptSave
 	err := f.commitIntermediate(ctx)
+	if f.unkeptSave != nil && f.unkeptSave != earlier {
+		f.unkeptSave.precedesOnlyAppends = !f.live.endsWithWrite
+	}
 	// An overwriter's last close wins, whole, also if it adds nothing. That of an appender must keep other clients' appends.
-	if err != nil || f.live.endsWithWrite {
+	if f.live.endsWithWrite {
 		f.content.MarkRewritten()
 	}
 	return err

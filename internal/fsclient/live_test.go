@@ -31,3 +31,20 @@ func TestIntermediateAppendsAreCompacted(t *testing.T) {
 	require.NoError(t, file.Close(t.Context()))
 	f.neighbor.requireContent("task.log", expected)
 }
+
+func TestIntermediateTruncationInDoubtIsCommittedOnce(t *testing.T) {
+	f := newFixture(t)
+	for wasApplied, expected := range map[bool]string{false: "AC", true: "ABC"} {
+		name := fmt.Sprint(wasApplied)
+		f.writer.writeFile(name, []byte("old"))
+		file := f.writer.openFile(name, OpenOptions{Write: true, Truncate: true})
+		file.ExpectGrowth()
+		require.NoError(t, file.Append(t.Context(), []byte("A")))
+		f.writer.loseNextCommit(wasApplied)
+		require.Error(t, file.SaveIntermediate(t.Context()))
+		require.NoError(t, f.neighbor.startAppend(name, "B").Close(t.Context()))
+		require.NoError(t, file.Append(t.Context(), []byte("C")))
+		require.NoError(t, file.Close(t.Context()))
+		f.neighbor.requireContent(name, []byte(expected))
+	}
+}

@@ -18,6 +18,8 @@ import (
 type unkeptSave struct {
 	state        *pb.PendingSave
 	suffixOffset int64
+	// precedesOnlyAppends means that it is an intermediate save whose content, once committed, no later save has to repeat.
+	precedesOnlyAppends bool
 }
 
 // rememberUnkeptSave leaves the content of a save that failed to the file's next one.
@@ -123,6 +125,9 @@ func (f *File) resolveUnkeptSave(ctx context.Context) error {
 	switch {
 	case result.Outcome == pendingsave.Committed:
 		f.adoptEarlierCommit(result.Commit)
+		if f.unkeptSave.precedesOnlyAppends {
+			f.content.MarkAppended()
+		}
 	case result.Outcome == pendingsave.Rejected:
 		f.content.Unseal(f.unkeptSave.suffixOffset)
 	case result.Err != nil && !isRefusal(result.Err):

@@ -107,10 +107,7 @@ func (fs *fileSystem) recordStoresOfKilledFork(handle *fileHandle, closer proc.S
 			mayHaveStored = mayHaveStored && holder.isFlock
 		}
 	})
-	if !mayHaveStored || !closer.IsKilled() || !closer.IsExitingFork() || !proc.RunProbe(func() bool {
-		isPoolWorker := closer.IsTerminated() && proc.ReadWriteCallCount(closer.Process) > 0 // It has returned a result.
-		return !isPoolWorker && proc.HasDirtiedPages(closer.Process)
-	}) {
+	if !mayHaveStored || !isKilledStoringFork(closer) {
 		return
 	}
 	fs.runLocked(func() {

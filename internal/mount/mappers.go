@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/mount/proc"
@@ -8,7 +9,7 @@ import (
 
 // A process that has mapped and closed a file sends no FLUSH when it is killed. Its exit waits only for the writeback of its dirty pages.
 
-// mapperState describes the opener of a closed handle, as of the latest stores that may be its own.
+// mapperState describes the opener of a closed handle and its forks, as of the latest stores that may be theirs.
 type mapperState struct {
 	exit      *proc.ExitWatch
 	storeTime time.Time // Zero before the first such store.
@@ -29,10 +30,24 @@ func (fs *fileSystem) inspectMappers(open *openFile) {
 		}
 	})
 	for _, handle := range closed {
-		if proc.IsBeingKilled(handle.opener) {
+		if proc.ReadUnmappingStatus(handle.opener).IsKilled() || handle.hasKilledStoringFork() {
 			fs.runLocked(func() { handle.author.mapper.isKilled = true })
 		}
 	}
+}
+
+func (h *fileHandle) hasKilledStoringFork() bool {
+	return slices.ContainsFunc(proc.ListDescendants(h.opener, maxDescendantCount), func(process uint32) bool {
+		return h.forkMark.Precedes(process) && isKilledStoringFork(proc.ReadUnmappingStatus(process))
+	})
+}
+
+// isKilledStoringFork reports whether a signal ends a fork that has dirtied a page, other than a pool's worker.
+func isKilledStoringFork(status proc.Status) bool {
+	return status.IsKilled() && status.IsExitingFork() && proc.RunProbe(func() bool {
+		isPoolWorker := status.IsTerminated() && proc.ReadWriteCallCount(status.Process) > 0 // It has returned a result.
+		return !isPoolWorker && proc.HasDirtiedPages(status.Process)
+	})
 }
 
 // discardStoresOfKilledMapper applies the rule for killed writers to handle, which has just been released.

@@ -6,3 +6,4 @@
 - **Fix:** That close discards it if the last child to exit with the file was killed.
 - **Test:** `TestAuthors/ParentOutlivesJobWithoutOutput`.
 - **Cost:** `{ sleep 9 & kill $!; wait; } > f` sends the same requests. Its truncation is listed by `shotfs errors`, and not saved.
+  It is `{ job & wait; } > f` with a killed job, except for the signal's sender, which `/proc` does not show.

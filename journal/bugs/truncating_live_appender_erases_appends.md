@@ -4,5 +4,5 @@
 - **Symptom:** After `O_APPEND|O_TRUNC` or `ftruncate`, every periodic save and the close replaced the whole log.
 - **Cause:** A periodic save left the draft marked as rewritten, so that an overwriter's last close wins.
 - **Fix:** It does so only if the last change was a plain write, and an append that follows a periodic save clears the mark.
-- **Not covered:** A truncation whose periodic save is in doubt is saved again.
-- **Test:** `test/cases/scripts/truncating_live_appender_erases_appends.py`.
+  So does a periodic save in doubt that turns out to be committed, if only appends have followed it.
+- **Test:** `test/cases/scripts/truncating_live_appender_erases_appends.py`, `TestIntermediateTruncationInDoubtIsCommittedOnce`.

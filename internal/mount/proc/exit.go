@@ -55,9 +55,10 @@ func (w *ExitWatch) Close() {
 	}
 }
 
-// IsBeingKilled is Status.IsKilled for a process that may still be removing its mappings, and so has its descriptors.
-func IsBeingKilled(process uint32) bool {
+// ReadUnmappingStatus is ReadStatus for a process that may be removing its mappings in its exit, and so still has its descriptors.
+// IsExiting is only presumed, until IsKilled confirms it.
+func ReadUnmappingStatus(process uint32) Status {
 	status := ReadStatus(process)
-	status.IsExiting = !status.IsInExecve // IsKilled checks the flags, which execve can block.
-	return status.IsKilled()
+	status.IsExiting = !status.IsInExecve // execve can block the reads of IsKilled.
+	return status
 }

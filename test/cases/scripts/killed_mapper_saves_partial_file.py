@@ -32,4 +32,27 @@ def check_kill_after_writeback(path, other_path):
     check_promise(not wait_until(lambda: read_file(other_path) != b"o" * SIZE, 3), "another mount reads the partial file of a killed writer")
 
 
+def run_killed_fork(path, stored_size):
+    """With a stored_size of zero, the parent stores instead of the fork."""
+    write_file(path, b"o" * SIZE)
+    [address] = map_and_close(path)
+    if stored_size == 0:
+        ctypes.memset(address, ord("n"), SIZE)
+    if not (process := os.fork()):
+        ctypes.memset(address, ord("n"), stored_size)
+        os.kill(os.getpid(), signal.SIGKILL)
+    os.waitpid(process, 0)
+    libc.munmap(address, SIZE)
+
+
+def check_killed_fork(path, other_path):
+    run_killed_fork(path, SIZE // 2)
+    check_promise(not wait_until(lambda: read_file(other_path) != b"o" * SIZE, 3), "another mount reads the partial file of a killed fork")
+
+
+def check_killed_idle_fork(path, other_path):
+    run_killed_fork(path, 0)
+    check_promise(wait_until(lambda: read_file(other_path) == b"n" * SIZE, 20), "the parent's stores were not saved")
+
+
 run_file_cases(globals())
