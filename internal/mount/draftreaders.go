@@ -1,7 +1,9 @@
 package mount
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 // read(2) takes its cached pages first and the file's size afterwards, without a lock. If the last page is dropped and the
 // file grows in between, it returns that page's padding as data. No notification waits for such a call, so the mount does:
 // a read that may cross the end sends a GETATTR unless the size is cached, and a thread between those two steps is runnable.
+// splice(2) and sendfile(2) send no GETATTR, so a move also waits for every thread of the processes that have the node open.
 
 const (
 	// maxTailReadAge is how long after its GETATTR a read may reach the last page.
@@ -47,29 +50,61 @@ func (r *tailReaders) removeExpiredLocked() {
 	maps.DeleteFunc(r.startTimes, func(_ uint32, startTime time.Time) bool { return r.pruneTime.Sub(startTime) > maxTailReadAge })
 }
 
-// waitForReads follows a drop of the pages. It returns once no thread can copy from one of them beyond the present size.
-func (r *tailReaders) waitForReads() {
+// waitForReads is fileSystem.waitForReads. It also waits for otherThreads.
+func (r *tailReaders) waitForReads(otherThreads []uint32) {
+	startTimes := map[uint32]time.Time{}
+	for _, thread := range otherThreads {
+		startTimes[thread] = time.Time{}
+	}
 	r.mutex.Lock()
 	r.removeExpiredLocked()
-	startTimes := maps.Clone(r.startTimes)
+	maps.Copy(startTimes, r.startTimes)
 	r.mutex.Unlock()
 	deadline := time.Now().Add(tailReadTimeout)
+	var group sync.WaitGroup
 	for thread, startTime := range startTimes {
-		isSameRead := func() bool {
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			return r.startTimes[thread].Equal(startTime)
-		}
-		if proc.WaitForProgress(thread, func() bool { return !isSameRead() || time.Now().After(deadline) }) {
-			continue
-		}
+		group.Go(func() { r.waitForRead(thread, startTime, deadline) })
+	}
+	group.Wait()
+}
+
+func (r *tailReaders) waitForRead(thread uint32, startTime, deadline time.Time) {
+	isSameRead := func() bool {
 		r.mutex.Lock()
-		if r.startTimes[thread].Equal(startTime) {
-			delete(r.startTimes, thread)
-		}
-		r.mutex.Unlock()
+		defer r.mutex.Unlock()
+		return r.startTimes[thread].Equal(startTime)
+	}
+	if proc.WaitForProgress(thread, func() bool { return !isSameRead() || time.Now().After(deadline) }) {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.startTimes[thread].Equal(startTime) {
+		delete(r.startTimes, thread)
 	}
 }
+
+// waitForReads follows a drop of the pages of n. It returns once no thread can copy from one of them beyond the present size.
+func (fs *fileSystem) waitForReads(n *node) {
+	var readers []*fileHandle
+	fs.runLocked(func() {
+		if n.open != nil && n.open.file.GetMoveCount() != n.open.droppedMoveCount.Load() {
+			readers = slices.DeleteFunc(slices.Collect(maps.Keys(n.open.handles)), func(handle *fileHandle) bool { return !handle.canRead() })
+		}
+	})
+	slices.SortFunc(readers, func(a, b *fileHandle) int { return cmp.Compare(a.id, b.id) })
+	var threads []uint32
+	isListed := map[uint32]bool{0: true}
+	for _, handle := range readers {
+		if opener := cmp.Or(handle.opener, proc.GetProcessID(handle.openerThread)); !isListed[opener] {
+			isListed[opener] = true
+			threads = append(threads, proc.ListUserThreads(opener, handle.forkMark, fs.getTarget(n).FileID)...)
+		}
+	}
+	n.tailReaders.waitForReads(threads)
+}
+
+func (h *fileHandle) canRead() bool { return h.isReadable || h.isReader() }
 
 // mayGrowUnderReader reports whether n has a handle that can read, and a write or a lock can change its size.
 func (n *node) mayGrowUnderReader() bool {
@@ -77,7 +112,7 @@ func (n *node) mayGrowUnderReader() bool {
 		return false
 	}
 	for handle := range n.open.handles {
-		if handle.isReader() || handle.isReadable {
+		if handle.canRead() {
 			return true
 		}
 	}

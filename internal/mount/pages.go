@@ -119,7 +119,7 @@ func (fs *fileSystem) invalidatePages(n *node) {
 // dropPages is the part of an invalidation after which n may grow.
 func (fs *fileSystem) dropPages(n *node) {
 	fs.server.InodeNotify(n.id, 0, 0)
-	n.tailReaders.waitForReads()
+	fs.waitForReads(n)
 }
 
 // dropOutdatedPages precedes the reply to the WRITE of written.
@@ -128,7 +128,7 @@ func (fs *fileSystem) dropOutdatedPages(n *node, written content.Range) {
 		fs.invalidateDuringWrite(n, func() {})
 	}
 	if n.invalidation.isActive() { // The reply may raise the size.
-		n.tailReaders.waitForReads()
+		fs.waitForReads(n)
 	}
 	n.invalidation.finishWrite()
 }

@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	progressPollInterval = 100 * time.Microsecond
+	minProgressPollInterval = 100 * time.Microsecond
+	maxProgressPollInterval = 4 * time.Millisecond
 	// minProgressDuration exceeds by far the time of a few instructions in the kernel.
 	minProgressDuration = 500 * time.Microsecond
 )
@@ -36,7 +37,7 @@ func WaitForProgress(thread uint32, isCanceled func() bool) bool {
 		case runTime-baseTime >= minProgressDuration:
 			return true
 		}
-		time.Sleep(progressPollInterval)
+		time.Sleep(min(time.Duration(pollCount+1)*minProgressPollInterval, maxProgressPollInterval))
 	}
 	return false
 }

@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """G11, G14: a reader with O_RDWR gets zero bytes, while a lock on its mount brings in another mount's append.
 
-The readers share one processor, so at each lock all but one are preempted, some inside the kernel. --control takes no locks.
+The readers share one processor, so at each lock all but one are preempted, some inside the kernel. That needs `preempt=full`;
+other kernels rarely show the bug. --control takes no locks.
 """
+# Variant: --splice
 import fcntl, multiprocessing
 from cluster import *
 
-DURATION, READER_COUNT, MAX_LINE_COUNT = 8, 12, 400
+DURATION, READER_COUNT, MAX_LINE_COUNT = 8, 64, 400
 
 
 def read_with_splice(descriptor, pipe):
@@ -16,6 +17,7 @@ def read_with_splice(descriptor, pipe):
 
 def read_until_zero(read, descriptor, processor, results):
     os.sched_setaffinity(0, {processor})
+    os.nice(19)  # Together they weigh as much as one process.
     pipe = os.pipe()
     while b"\0" not in (content := read(descriptor, pipe)):
         pass
@@ -49,15 +51,13 @@ def run_readers(read, path, other_path):
     check_promise(not result, f"after {line_count} locks a reader got {result}")
     if any(exit_codes):
         raise RuntimeError(f"the readers' exit codes are {exit_codes}")
-    print(line_count, "locks")
+    return f"no zeros after {line_count} locks"
 
 
-def check_read(path, other_path):
-    run_readers(lambda descriptor, _: os.pread(descriptor, 4096, 0), path, other_path)
+def check_readers():
+    with Cluster(sites=["lon"], round_trip_ms=dict(lon=dict(bucket=2)), meta_nodes=1) as cluster:
+        read = read_with_splice if "--splice" in sys.argv else lambda descriptor, _: os.pread(descriptor, 4096, 0)
+        return run_readers(read, cluster.get_mount("lon") + "/records", cluster.get_mount("lon", 2) + "/records")
 
 
-def check_splice(path, other_path):
-    run_readers(read_with_splice, path, other_path)
-
-
-run_file_cases(globals())
+run_case(check_readers)
