@@ -102,6 +102,7 @@ func (f *File) updateTarget(request *pb.CommitFile) {
 
 // runSave commits attempt after the earlier saves of its file, while the caller waits.
 func (f *File) runSave(ctx context.Context, attempt *save) error {
+	ctx = f.withAuthors(ctx)
 	unlock, err := f.settleEarlierSaves(ctx, attempt.state)
 	defer unlock()
 	f.updateTarget(attempt.state.GetCommit())

@@ -44,6 +44,9 @@ type lockedRanges struct {
 	// a change. It is never reset: after a merge the content lacks the other clients' ranges.
 	usesRangeLocks atomic.Bool
 	isAppending    atomic.Bool // The latest change was an append.
+	isMerging      atomic.Bool // The latest save applies the changes to another version.
+	// authorsRelyOn is nil until SetAuthorCheck.
+	authorsRelyOn atomic.Pointer[func(LostLock) bool]
 
 	mutex sync.Mutex
 	// lease is that of an exclusive lock during a change, until that lock is released.

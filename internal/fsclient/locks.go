@@ -256,6 +256,7 @@ func (f *File) unlockInode(ctx context.Context, inode core.InodeID, lock *pb.Loc
 	case len(holder.exclusive.Intersect(byteRange)) == 0:
 	case lease.HasEnded():
 		err = newLostLockError(inode)
+		f.client.markGuardedDrafts(LostLock{Inode: inode, Holder: key.holder, IsFlock: key.isFlock, Process: holder.process}, lease)
 	case f.client.locks.getExclusiveLocks(inode).lease == nil:
 		for _, file := range f.client.drafts.findByInode(f.GetEntry().ID()) {
 			file.ranges.recordLastUnlock(lease)

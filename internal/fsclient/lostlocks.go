@@ -30,6 +30,30 @@ func WithCaller(ctx context.Context, reliesOn func(LostLock) bool) context.Conte
 	return context.WithValue(ctx, callerKey{}, reliesOn)
 }
 
+// SetAuthorCheck is WithCaller for those who have overwritten f, whoever saves it. reliesOn may run with f locked.
+func (f *File) SetAuthorCheck(reliesOn func(LostLock) bool) { f.ranges.authorsRelyOn.Store(&reliesOn) }
+
+// reliesOnLock is false for appends, which undo no other holder's work.
+func (f *File) reliesOnLock(lock LostLock) bool {
+	reliesOn := f.ranges.authorsRelyOn.Load()
+	return reliesOn != nil && f.IsRewritten() && (*reliesOn)(lock)
+}
+
+// withAuthors adds the authors of f to the caller of ctx.
+func (f *File) withAuthors(ctx context.Context) context.Context {
+	reliesOn, hasCaller := ctx.Value(callerKey{}).(func(LostLock) bool)
+	return WithCaller(ctx, func(lock LostLock) bool { return hasCaller && reliesOn(lock) || f.reliesOnLock(lock) })
+}
+
+// markGuardedDrafts follows the release of lock, which was lost with lease. What was written under it remains unsafe to save.
+func (c *Client) markGuardedDrafts(lock LostLock, lease *metaclient.Lease) {
+	for _, file := range c.drafts.listAll() {
+		if file.reliesOnLock(lock) {
+			file.ranges.runLocked(func() { file.ranges.lease = lease })
+		}
+	}
+}
+
 type lockCheckKey struct{}
 
 // WithLockCheck is WithCaller for a caller whose locks belong to another client. checkLocks has the results of checkCallerLocks.

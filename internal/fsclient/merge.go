@@ -22,11 +22,28 @@ type rangeMerge struct {
 	base *Entry // Pinned. Nil unless the content of attempt is merged.
 }
 
+// LacksSavedRanges reports whether f has uncommitted ranges on top of a version that is known not to be current.
+func (f *File) LacksSavedRanges() bool {
+	state, observed := f.state.Load(), f.observedInode.Load()
+	hasObservedOther := observed.GetId() == state.entry.Inode.GetId() && observed.GetChangeTime() >= state.committedChangeTime &&
+		observed.GetVersion().GetId() != state.contentVersionID
+	// The version of a save in progress has other ranges only if that merged them.
+	isOwnSave := observed.GetVersion().GetId() == f.store.sealedVersionID.Load() && !f.ranges.isMerging.Load()
+	return state.canMerge && f.ranges.usesRangeLocks.Load() && (state.contentVersionID == 0 || hasObservedOther && !isOwnSave)
+}
+
+// HasOnlyRangeChanges reports whether the content of f is one version, with at most unsaved ranges that no truncation has canceled.
+func (f *File) HasOnlyRangeChanges() bool {
+	state := f.state.Load()
+	return state.contentVersionID != 0 && state.failedSave == nil && (!state.replacesContent || state.canMerge && !f.truncation.isTruncated())
+}
+
 // runMerge is commitContent for a file that canMerge.
 func (f *File) runMerge(ctx context.Context, attempt *save) pendingsave.Result {
 	merge := &rangeMerge{file: f, attempt: attempt, targetReader: attempt.targetReader}
 	defer merge.dropMergedContent()
 	attempt.targetReader = merge.readTargetAndMerge
+	f.ranges.isMerging.Store(false)
 	result := attempt.runMachine(ctx, pendingsave.WaitingMerge)
 	switch {
 	case result.Outcome != pendingsave.Committed:
@@ -70,6 +87,7 @@ func (m *rangeMerge) readTargetAndMerge(ctx context.Context) (*observation, erro
 		return nil, err
 	}
 	observed.current = m.base
+	f.ranges.isMerging.Store(true)
 	m.attempt.content, m.attempt.version = f.client.buffers.NewBuffer(f.store, m.base.Inode.GetVersion()), nil
 	return observed, f.copyChangedRanges(ctx, m.attempt.content)
 }

@@ -77,7 +77,7 @@ func (f *File) MoveUnderLock(ctx context.Context) (hasMoved bool, err error) {
 	defer f.publishAndUnlock()
 	lock := &pb.Lock{Flock: true} // It adds no range to those that are held.
 	rule := f.selectMoveRule(lock)
-	if canMove := rule == moveWithChanges || rule == moveAfterCommit && !f.content.IsChanged(); !canMove || f.commitError != nil {
+	if canMove := rule == moveWithChanges || rule == moveAfterCommit && (!f.content.IsChanged() || f.truncation.isTruncated()); !canMove || f.commitError != nil {
 		return false, nil
 	}
 	return f.applyMoveRule(ctx, ctx, lock, nil)

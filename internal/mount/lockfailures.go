@@ -74,17 +74,27 @@ func (fs *fileSystem) withLockCheck(thread uint32) context.Context {
 }
 
 func (fs *fileSystem) withLockCheckOfProcesses(ctx context.Context, listProcesses func() []uint32) context.Context {
-	return fsclient.WithCaller(ctx, func(lost fsclient.LostLock) bool {
-		var lockers []*fileHandle
-		fs.runLocked(func() {
-			lockers = fs.listLockersLocked(lost.Inode, lockHolder{owner: lost.Holder, isFlock: lost.IsFlock})
-		})
-		holders := []uint32{lost.Process}
-		for _, locker := range lockers {
-			holders = append(holders, cmp.Or(locker.opener, proc.GetProcessID(locker.openerThread)))
-		}
-		return slices.ContainsFunc(listProcesses(), func(process uint32) bool {
-			return slices.Contains(holders, process) || proc.HasAncestor(process, holders...)
-		})
+	return fsclient.WithCaller(ctx, func(lost fsclient.LostLock) bool { return fs.reliesOnLock(listProcesses(), lost) })
+}
+
+// checkAuthorLocks makes every save of the draft of open depend on the locks of its authors.
+func (fs *fileSystem) checkAuthorLocks(open *openFile) {
+	open.file.SetAuthorCheck(func(lost fsclient.LostLock) bool { return fs.reliesOnLock(fs.listAuthors(open), lost) })
+}
+
+// reliesOnLock reports whether one of processes, or an ancestor, has requested or opened lock.
+// Once those have exited, as the parent of a daemon does, a descriptor of the locked file counts instead.
+func (fs *fileSystem) reliesOnLock(processes []uint32, lock fsclient.LostLock) bool {
+	var lockers []*fileHandle
+	fs.runLocked(func() {
+		lockers = fs.listLockersLocked(lock.Inode, lockHolder{owner: lock.Holder, isFlock: lock.IsFlock})
+	})
+	holders := []uint32{lock.Process}
+	for _, locker := range lockers {
+		holders = append(holders, cmp.Or(locker.opener, proc.GetProcessID(locker.openerThread)))
+	}
+	return slices.ContainsFunc(processes, func(process uint32) bool {
+		return slices.Contains(holders, process) || proc.HasAncestor(process, holders...) ||
+			len(lockers) > 0 && !slices.ContainsFunc(holders, proc.IsAlive) && proc.HasFileInAncestry(process, fs.getTarget(lockers[0].open.node).FileID)
 	})
 }

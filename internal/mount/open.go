@@ -194,6 +194,7 @@ func (fs *fileSystem) attachFileLocked(n *node, file *fsclient.File, isDraft boo
 	n.diverged, n.open.otherPaths = true, []string{n.getPath()}
 	fs.addKeyLocked(n, nodeKey{draftID: file.GetEntry().DraftID})
 	fs.drafts[n.open] = struct{}{}
+	fs.checkAuthorLocks(n.open)
 	if n.keys[0].forWriting {
 		fs.shareDraftWithRetriesLocked(n)
 	}

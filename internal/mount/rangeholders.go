@@ -61,30 +61,44 @@ func (fs *fileSystem) findHolderDraft(thread uint32, n *node) (found *openFile) 
 	return drafts[index]
 }
 
-// prepareHolderDraft precedes an open of n. It returns the draft that the open must share instead, at the current version, or nil.
+// prepareHolderDraft precedes an open of n. It returns the draft that the open must share instead, or nil.
+// The draft that it will share has the current version afterwards, if it was written under range locks.
 func (fs *fileSystem) prepareHolderDraft(thread uint32, n *node, access accessMode) *openFile {
 	if access == accessTruncate {
 		return nil
 	}
-	draft := fs.findHolderDraft(thread, n)
-	if draft == nil {
-		return nil
+	var found *openFile
+	var isOutdated bool
+	fs.runLocked(func() {
+		found = n.getDraft()
+		isOutdated = found != nil && found.file.LacksSavedRanges()
+	})
+	if draft := fs.findHolderDraft(thread, n); draft != nil && fs.needsHolderDraft(draft, access == accessRead && found == nil) {
+		fs.moveUnderLocks(n, draft)
+		var isMoved bool
+		if fs.runLocked(func() { isMoved = draft.file.HasOnlyRangeChanges() }); isMoved {
+			return draft
+		}
 	}
+	if isOutdated {
+		fs.moveUnderLocks(n, found)
+	}
+	return nil
+}
+
+// needsHolderDraft reports whether an open must share the result of findHolderDraft. SaveHiddenAppends handles unsaved appends.
+func (fs *fileSystem) needsHolderDraft(draft *openFile, readsCurrentVersion bool) bool {
 	var file *fsclient.File
 	fs.runLocked(func() { file = draft.file })
-	// A reader needs only unsaved ranges. SaveHiddenAppends handles unsaved appends.
-	if !file.IsRewritten() && (access == accessRead || file.GetChangeCount() > file.GetSavedCount()) {
-		return nil
-	}
-	fs.moveUnderLocks(n, draft)
-	return draft
+	fs.writeDirtyPages(draft.node)
+	return file.IsRewritten() || !readsCurrentVersion && file.GetChangeCount() <= file.GetSavedCount()
 }
 
 // moveRangeHolders follows a call that may have saved changes of saver.
 func (fs *fileSystem) moveRangeHolders(saver *fileHandle) {
 	var drafts []*openFile
 	fs.runLocked(func() {
-		if saver.author.changeCount > 0 && !saver.hasUnsavedChange() && !saver.isTruncating { // See moveOlderDrafts.
+		if saver.author.changeCount > 0 && !saver.hasUnsavedChange() {
 			drafts = slices.DeleteFunc(fs.listDraftsLocked(saver.open.node), func(draft *openFile) bool {
 				return draft == saver.open || len(draft.listRangeHolders()) == 0
 			})

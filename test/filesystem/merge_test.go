@@ -17,7 +17,8 @@ import (
 
 func TestLockedRanges(t *testing.T) {
 	runInParallel(t, testDisjointRangesMerge, testRangesBeyondTheEndMerge, testLockedTruncationMerges,
-		testUnlockedChangeBesideALockedRangeMerges, testSecondLockShowsAnotherWritersRange, testRecordLocksLoseNoUpdate, testRecordLocksExtendTheFile)
+		testUnlockedChangeBesideALockedRangeMerges, testSecondLockShowsAnotherWritersRange, testRecordLocksLoseNoUpdate, testRecordLocksExtendTheFile,
+		testUnlockSavesRecordInWriteback)
 }
 
 func writeLockedRange(t *testing.T, file *os.File, offset int, content string) {
@@ -102,6 +103,29 @@ for offset in offsets:
     fcntl.lockf(descriptor, fcntl.LOCK_UN, 8, offset)
 os.close(descriptor)'`, recordCount, roundCount), writers...)
 	require.Equal(t, strings.Repeat(fmt.Sprintf("%08d", roundCount*len(writers)), recordCount), w.a.runScript(t, "cat f"))
+}
+
+// testUnlockSavesRecordInWriteback increments a counter from two mounts in turn. Each unlock finds its page clean, but queued in the
+// kernel behind the pages of another file. Linux 6.1 does not wait for such a page when it invalidates it.
+func testUnlockSavesRecordInWriteback(t *testing.T, w workspace) {
+	const roundCount, queuedPageCount = 4, 512
+	a, b := w.openAtBothMounts(t, "0")
+	for round := range roundCount {
+		file, other := []*os.File{a, b}[round%2], []directory{w.a, w.b}[round%2].openFile(t, "other", os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
+		require.NoError(t, setRangeLock(file, unix.F_WRLCK, 0, 1))
+		requireDescriptorContent(t, file, fmt.Sprint(round))
+		_, err := file.WriteAt(fmt.Append(nil, round+1), 0)
+		require.NoError(t, err)
+		for index := range queuedPageCount { // Each page needs its own request.
+			_, err := other.WriteAt([]byte("x"), int64(2*index*os.Getpagesize()))
+			require.NoError(t, err)
+		}
+		for _, written := range []*os.File{other, file} {
+			require.NoError(t, unix.SyncFileRange(int(written.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE))
+		}
+		require.NoError(t, errors.Join(setRangeLock(file, unix.F_UNLCK, 0, 1), other.Close()))
+	}
+	w.a.requireContent(t, "f", fmt.Sprint(roundCount))
 }
 
 // testRecordLocksExtendTheFile has several processes of each mount write interleaved records beyond the end.
