@@ -140,7 +140,7 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 
 func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := fs.getNode(input.NodeId)
-	if fs.answerKernelUpdate(n, input, out) {
+	if fs.answerKernelUpdate(n, input, out) || fs.answerEventRequest(n, input, out) {
 		return fuse.OK
 	}
 	change := func() fuse.Status {
@@ -156,7 +156,9 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 			fs.evictDirtyPages(n)
 		}
 		defer fs.dropMovedPages(n.id)
-		status = change()
+		if status = change(); status.Ok() {
+			fs.notifyFileWatches(n, syscall.IN_ATTRIB)
+		}
 	}
 	fs.runLocked(func() {
 		if status.Ok() && input.Valid&fuse.FATTR_MTIME != 0 && n.getDraft() == nil && n.attributes.GetType() == pb.FileType_FILE_TYPE_REGULAR {

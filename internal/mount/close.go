@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -120,6 +121,9 @@ func (fs *fileSystem) commitDraft(thread uint32, handle *fileHandle, sync func(*
 				fs.moveOlderDrafts(handle)
 			}
 			fs.moveRangeHolders(handle)
+			if wasDirty {
+				fs.notifyFileWatches(open.node, syscall.IN_MODIFY)
+			}
 			return err
 		})
 		if changeCount > file.GetSavedCount() || file.GetEntry().Committed == nil { // The draft may have been abandoned meanwhile.
@@ -177,6 +181,9 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 	if input.Fh != selfAccessHandleID {
 		handle, _ := fs.getFileHandle(input.Fh)
 		fs.releaseHandle(handle)
+		if handle.isWriter {
+			fs.notifyFileWatches(handle.open.node, syscall.IN_CLOSE_WRITE)
+		}
 	}
 }
 

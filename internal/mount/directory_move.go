@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -95,6 +96,9 @@ func (fs *fileSystem) dropFormerEntry(request entryRequest) {
 	if former == nil || fs.crossDirectoryRenameCount.Load() == 0 && proc.ReadCall(request.thread).Operation != proc.NameRename {
 		return
 	}
+	moved := fs.getNode(request.out.NodeId)
+	fs.movedDirectoriesByThread.Store(request.thread, moved)
+	time.AfterFunc(retryTimeout, func() { fs.movedDirectoriesByThread.CompareAndDelete(request.thread, moved) })
 	request.out.SetEntryTimeout(0) // The reply may be late.
 	request.out.SetAttrTimeout(0)
 	done := make(chan error)
@@ -103,4 +107,17 @@ func (fs *fileSystem) dropFormerEntry(request entryRequest) {
 		fs.server.EntryNotify(former.parentID, former.name)
 	}()
 	_ = waitForAccess(done) // If the caller has locked the former parent, the entry goes before the kernel's retry.
+}
+
+// moveEntryInUse precedes a LOOKUP. If the entry that dropFormerEntry removed for its thread is in use, the kernel
+// repeats the call. It walks the parents without the rename mutex, so a lookup can move the entry now.
+func (fs *fileSystem) moveEntryInUse(request entryRequest) {
+	moved, isPending := fs.movedDirectoriesByThread.Load(request.thread)
+	if !isPending {
+		return
+	}
+	if directory := fs.findSubdirectory(request); directory != nil && directory != moved {
+		fs.movedDirectoriesByThread.Delete(request.thread)
+		fs.lookUpCurrentPath(request.thread, moved.(*node))
+	}
 }

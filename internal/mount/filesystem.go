@@ -48,6 +48,7 @@ type fileSystem struct {
 	runCommand               func(context.Context, *Command) int
 	disabledFeatures         kernelFeatures
 	selfOpeningThreads       sync.Map // See openAndClose.
+	movedDirectoriesByThread sync.Map // Of *node. See moveEntryInUse.
 	scanner                  proc.Scanner
 
 	// directoryEpoch counts the barriers that reported changed directories.
@@ -62,6 +63,7 @@ type fileSystem struct {
 	mutex                 sync.Mutex
 	lastID                uint64 // Of nodes and handles. IDs are never reused.
 	nodes                 map[uint64]*node
+	nodesByInode          map[core.InodeID][]*node
 	nodesByKey            map[nodeKey]*node
 	nodesByHiddenName     map[string]*node
 	directoriesByGrantKey map[delegation.Key]*node
@@ -88,6 +90,7 @@ func newFileSystem(ctx context.Context, endpoint *transport.Endpoint) *fileSyste
 		endpoint:              endpoint,
 		readOnly:              endpoint.Identity().ReadOnly,
 		nodes:                 map[uint64]*node{},
+		nodesByInode:          map[core.InodeID][]*node{},
 		nodesByKey:            map[nodeKey]*node{},
 		nodesByHiddenName:     map[string]*node{},
 		delegations:           delegation.NewHolder(),

@@ -34,10 +34,11 @@ func (r entryRequest) getLink() fsclient.Link { return r.parent.getChildLink(r.n
 
 func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	defer func() { fs.dropMovedPages(out.NodeId) }()
-	if header.NodeId == fuse.FUSE_ROOT_ID && fs.lookUpHiddenName(name, out) {
+	if fs.lookUpHiddenName(name, out) {
 		return fuse.OK
 	}
 	request := fs.newEntryRequest(header, name, out)
+	fs.moveEntryInUse(request)
 	if status := fs.startLookup(request); !status.Ok() {
 		return status
 	}

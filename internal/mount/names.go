@@ -249,6 +249,7 @@ func (fs *fileSystem) expireFileAttributes(request entryRequest, answered *node)
 	for n := range nodes {
 		fs.invalidateAttributes(n)
 	}
+	fs.notifyFileWatches(answered, unix.IN_ATTRIB)
 }
 
 // validateRemoval checks a name that is about to be removed or renamed. The kernel

@@ -3,6 +3,7 @@ package mount
 import (
 	"iter"
 	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,9 @@ type node struct {
 
 	invalidation invalidationState
 	tailReaders  tailReaders
+
+	pendingEvents   uint32 // See notifyFileWatches.
+	isRaisingEvents bool
 
 	lookupCount uint64
 	lookupTime  time.Time // Of the latest reply that named the node.
@@ -87,7 +91,7 @@ func (fs *fileSystem) addNodeLocked(entry *fsclient.Entry) *node {
 		// A change reported before the node existed may be newer than entry.
 		n.directory = &directoryState{children: map[string]*node{}, changedEpoch: fs.directoryEpoch.Load()}
 	}
-	fs.nodes[n.id] = n
+	fs.nodes[n.id], fs.nodesByInode[n.inode] = n, append(fs.nodesByInode[n.inode], n)
 	nodeCount.Inc()
 	return n
 }
@@ -140,6 +144,10 @@ func (fs *fileSystem) forgetNodeLocked(id, lookupCount uint64) {
 	fs.removeKeysLocked(n)
 	fs.removeGrantKeysLocked(n)
 	delete(fs.nodes, id)
+	fs.nodesByInode[n.inode] = slices.DeleteFunc(fs.nodesByInode[n.inode], func(other *node) bool { return other == n })
+	if len(fs.nodesByInode[n.inode]) == 0 {
+		delete(fs.nodesByInode, n.inode)
+	}
 	nodeCount.Dec()
 }
 

@@ -54,14 +54,17 @@ func (fs *fileSystem) startSelfAccess(access func() error) <-chan error {
 
 // startNodeAccess is startSelfAccess with a path of n: an unguessable name in the root.
 func (fs *fileSystem) startNodeAccess(n *node, access func(path string) error) <-chan error {
-	return fs.startSelfAccess(func() error {
-		name := rand.Text()
-		fs.runLocked(func() { fs.nodesByHiddenName[name] = n })
-		err := access(filepath.Join(fs.mountPoint, name))
-		fs.runLocked(func() { delete(fs.nodesByHiddenName, name) })
-		go fs.server.EntryNotify(fuse.FUSE_ROOT_ID, name)
-		return err
-	})
+	return fs.startSelfAccess(func() error { return fs.withHiddenName(fuse.FUSE_ROOT_ID, fs.mountPoint, n, access) })
+}
+
+// withHiddenName calls access with a path of n in the directory that has parentID and parentPath.
+func (fs *fileSystem) withHiddenName(parentID uint64, parentPath string, n *node, access func(path string) error) error {
+	name := rand.Text()
+	fs.runLocked(func() { fs.nodesByHiddenName[name] = n })
+	err := access(filepath.Join(parentPath, name))
+	fs.runLocked(func() { delete(fs.nodesByHiddenName, name) })
+	go fs.server.EntryNotify(parentID, name)
+	return err
 }
 
 // runNodeAccess returns the result of startNodeAccess, or fails after nodeAccessTimeout.
@@ -87,7 +90,11 @@ func (fs *fileSystem) openAndClose(path string) error {
 	thread := uint32(unix.Gettid())
 	fs.selfOpeningThreads.Store(thread, nil)
 	defer fs.selfOpeningThreads.Delete(thread)
-	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	return openAndClosePath(path, unix.O_RDONLY)
+}
+
+func openAndClosePath(path string, flags int) error {
+	descriptor, err := unix.Open(path, flags|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}

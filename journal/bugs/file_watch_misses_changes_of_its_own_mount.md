@@ -1,11 +1,10 @@
-# An inotify watch on a file misses its own mount's writes (open)
+# An inotify watch on a file missed its own mount's writes
 
 - **Found by** the tester "names", a model.
-- **Symptom.** A watch on a file gets no IN_MODIFY or IN_CLOSE_WRITE (F3).
-- **Cause.** A watch belongs to one kernel inode, and a writer gets another. On Linux 7.3, with `SHOTFS_LOG_LEVEL=debug`,
-  `inotify_add_watch` logged only a path walk. A read opened node 9 and raised three events on the watch. An append sent OPEN for node 9,
-  repeated its walk, and sent OPEN, WRITE, FLUSH and RELEASE for node 12. An overwrite wrote to node 17.
-  The file's watch got nothing for either, and the directory's got IN_MODIFY and IN_CLOSE_WRITE for both.
-- **No fix.** A writer on the watched node would share the page cache of its readers, which must keep their version (P7).
-  The manual now says to watch the directory.
-- **Test.** The script, marked as expected to fail.
+- **Symptom.** A watch on a file got no IN_MODIFY or IN_CLOSE_WRITE (F3).
+- **Cause.** A watch belongs to one kernel inode. A writer gets another, because readers must keep their version (P7).
+- **Fix.** A watch keeps the kernel from forgetting its node. After a save, a close, a change of attributes or a removal, the mount raises the event on the
+  file's other nodes, by a `utimensat` or an open that it answers without effect. It goes through a second node of the root, so no directory's watch sees that.
+- **Not covered.** IN_MODIFY follows the save, not each write. [Other events](file_watch_misses_later_rename.md) are not raised. A user's mount raises none for a file that the user may not change.
+- **Cost.** An index of nodes by inode. Each such change makes up to three system calls in the background for every other version that is open or watched.
+- **Test.** The script.

@@ -6,6 +6,6 @@
 - **Fix.** If the caller is renaming, or a rename between directories is in progress, the LOOKUP first removes the former entry.
   It does so only then, because that detaches mounts below the directory. Answering with a new node was considered and dropped: a
   working directory would keep the old one.
-- **What remains.** By reading: an entry that is in use, as a working directory is, survives, so the error lasts until a `stat` of the new path.
+- **Later.** [An entry that is in use](moved_directory_in_use_gives_estale.md) needed another fix.
 - **Test.** The script.
 - **Cost.** That LOOKUP waits 0.5 s if the former parent is locked.

@@ -1,25 +1,37 @@
 #!/usr/bin/env python3
-# Expected to fail.
-"""F3: an inotify watch on a file gets no event when the same mount overwrites it or appends to it."""
-import os, select
+"""F3: an inotify watch on a file gets no event when the same mount overwrites it or appends to it. --control watches the directory."""
 from cluster import *
-from names_helpers import check_errno, libc
-
-IN_MODIFY, IN_ATTRIB, IN_CLOSE_WRITE = 0x2, 0x4, 0x8
+from inotify_helpers import *
 
 
-def check_watch():
-    with Cluster() as cluster:
-        directory = cluster.get_mount("lon")
-        write_file(directory + "/manifest", b"version 1")
-        descriptor = libc.inotify_init()
-        watched_path = directory if IS_CONTROL else directory + "/manifest"
-        check_errno(libc.inotify_add_watch(descriptor, watched_path.encode(), IN_MODIFY | IN_ATTRIB | IN_CLOSE_WRITE))
-        write_file(directory + "/manifest", b"version 2")
-        write_file(directory + "/manifest", b"\n", os.O_APPEND)
-        has_event = bool(select.select([descriptor], [], [], 6)[0])
-        os.close(descriptor)
-        check_promise(has_event, "no event arrived within 6 s of an overwrite and an append on the watcher's own mount")
+def check_changes(path, _):
+    write_file(path, b"version 1")
+    watch, root_watch = Watch(os.path.dirname(path) if IS_CONTROL else path), Watch(os.path.dirname(path))
+    with open(path, "rb") as reader:
+        write_file(path, b"version 2")
+        watch.expect_events(IN_MODIFY | IN_CLOSE_WRITE, "an overwrite")
+        check_promise(reader.read() == b"version 1", "an earlier reader lost its version")
+    write_file(path, b"\n", os.O_APPEND)
+    modify_time = os.stat(path).st_mtime_ns
+    watch.expect_events(IN_MODIFY | IN_CLOSE_WRITE, "an append")
+    os.chmod(path, 0o600)
+    watch.expect_events(IN_ATTRIB, "a chmod")
+    check_promise((read_file(path), os.stat(path).st_mtime_ns) == (b"version 2\n", modify_time), "the events changed the file")
+    os.unlink(path)
+    watch.expect_events(IN_DELETE if IS_CONTROL else IN_DELETE_SELF, "an unlink")
+    names = {name for mask, name in root_watch.read_events(0) if mask & (IN_MODIFY | IN_ATTRIB | IN_CLOSE_WRITE)}
+    check_promise(names == {os.path.basename(path)}, f"the watch of the root reported changes of {names}")
 
 
-run_case(check_watch)
+def check_replacement(path, _):
+    for is_overwritten in (False, True):
+        write_file(path, b"version 1")
+        watch = Watch(os.path.dirname(path) if IS_CONTROL else path)
+        if is_overwritten:
+            write_file(path, b"version 2")
+        write_file(path + ".new", b"version 3")
+        os.rename(path + ".new", path)
+        watch.expect_events(IN_MOVED_TO if IS_CONTROL else IN_DELETE_SELF, f"a rename over the file, with {is_overwritten=}")
+
+
+run_file_cases(globals())
