@@ -2,11 +2,14 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"path"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -17,10 +20,14 @@ func newPrefetchCommand() *cobra.Command {
 	var pinDuration config.Duration
 	command := newPathCommand("prefetch PATH", "Bring a tree into a site's cache ahead of a job", func(command *cobra.Command, client siteClient, path string) error {
 		inode, err := client.resolveInode(command.Context(), path)
+		request := &pb.PrefetchTreeRequest{Inode: inode}
+		if isMissingPath(err) && command.Flags().Changed("pin") && pinDuration == 0 {
+			request.UnpinnedPath = []byte(path)
+			path, err = client.findExistingAncestor(command.Context(), path) // Whoever can create the path could also end its pin.
+		}
 		if err != nil {
 			return err
 		}
-		request := &pb.PrefetchTreeRequest{Inode: inode}
 		if siteName != "" {
 			site, err := client.cluster.FindSite(siteName)
 			if err != nil {
@@ -42,4 +49,16 @@ func newPrefetchCommand() *cobra.Command {
 	command.Flags().StringVar(&siteName, "site", "", "the destination `SITE` (default: the mount's)")
 	command.Flags().Var(&pinDuration, "pin", "for this `DURATION`, keep the tree cached and fetch its new versions; 0 ends a pin")
 	return command
+}
+
+func isMissingPath(err error) bool {
+	return core.IsNotFound(err) || core.GetKind(err) == core.KindNotDirectory
+}
+
+func (c siteClient) findExistingAncestor(ctx context.Context, missingPath string) (string, error) {
+	for ancestor := path.Dir(missingPath); ; ancestor = path.Dir(ancestor) {
+		if _, err := c.resolveInode(ctx, ancestor); !isMissingPath(err) || ancestor == path.Dir(ancestor) {
+			return ancestor, err
+		}
+	}
 }

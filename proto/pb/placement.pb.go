@@ -808,6 +808,7 @@ type PrefetchTreeRequest struct {
 	// Replaces the tree's pin. Until it ends, new versions are fetched too and nothing is evicted.
 	PinNanoseconds *int64   `protobuf:"varint,3,opt,name=pin_nanoseconds,json=pinNanoseconds,proto3,oneof" json:"pin_nanoseconds,omitempty"`
 	AppliedVector  []uint64 `protobuf:"varint,4,rep,packed,name=applied_vector,json=appliedVector,proto3" json:"applied_vector,omitempty"` // Between sites: the receiver first catches up to it.
+	UnpinnedPath   []byte   `protobuf:"bytes,5,opt,name=unpinned_path,json=unpinnedPath,proto3" json:"unpinned_path,omitempty"`            // With a zero inode: only end the pin of this path, which need not exist.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -866,6 +867,13 @@ func (x *PrefetchTreeRequest) GetPinNanoseconds() int64 {
 func (x *PrefetchTreeRequest) GetAppliedVector() []uint64 {
 	if x != nil {
 		return x.AppliedVector
+	}
+	return nil
+}
+
+func (x *PrefetchTreeRequest) GetUnpinnedPath() []byte {
+	if x != nil {
+		return x.UnpinnedPath
 	}
 	return nil
 }
@@ -1813,12 +1821,13 @@ const file_placement_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\rR\x02to\x12*\n" +
 	"\x05usage\x18\x03 \x01(\v2\x14.shotfs.v1.FileUsageR\x05usage\"(\n" +
 	"\x10CheckTreeRequest\x12\x14\n" +
-	"\x05inode\x18\x01 \x01(\x04R\x05inode\"\xa8\x01\n" +
+	"\x05inode\x18\x01 \x01(\x04R\x05inode\"\xcd\x01\n" +
 	"\x13PrefetchTreeRequest\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12,\n" +
 	"\x0fpin_nanoseconds\x18\x03 \x01(\x03H\x00R\x0epinNanoseconds\x88\x01\x01\x12%\n" +
-	"\x0eapplied_vector\x18\x04 \x03(\x04R\rappliedVectorB\x12\n" +
+	"\x0eapplied_vector\x18\x04 \x03(\x04R\rappliedVector\x12#\n" +
+	"\runpinned_path\x18\x05 \x01(\fR\funpinnedPathB\x12\n" +
 	"\x10_pin_nanoseconds\"\x91\x01\n" +
 	"\fTreeProgress\x12(\n" +
 	"\x04done\x18\x01 \x01(\v2\x14.shotfs.v1.FileUsageR\x04done\x12#\n" +

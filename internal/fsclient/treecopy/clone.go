@@ -235,7 +235,7 @@ func (t *cloneTask) saveCopy(ctx context.Context, input, output *fsclient.File) 
 		t.contentSlots.Release(1)
 	}
 	if err == nil {
-		err = output.SetAttributes(ctx, newCopiedAttributes(source, output.GetEntry().Inode))
+		err = setFileAttributes(ctx, output, newCopiedAttributes(source, output.GetEntry().Inode))
 	}
 	if err != nil {
 		output.Discard()

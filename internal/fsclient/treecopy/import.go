@@ -93,7 +93,7 @@ func (t *importTask) enterDirectory(ctx context.Context) error {
 	if err != nil || core.IsDirectory(existing) {
 		return err
 	}
-	entry, err := t.client.CreateInode(ctx, t.link, t.source.GetType(), t.buildAttributes(nil), "")
+	entry, err := t.client.CreateInode(ctx, t.link, t.source.GetType(), splitAttributeChange(t.buildAttributes(nil))[0], "") // finishDirectory sets the rest.
 	if err == nil {
 		t.directory = entry.ID()
 	} else if core.GetKind(err) == core.KindExists { // A concurrent copy may have created it.
@@ -119,8 +119,12 @@ func (t *importTask) finishDirectory(ctx context.Context) error {
 	if err != nil || isUpToDate(t.source, existing, true) {
 		return err
 	}
-	_, err = t.client.SetAttributes(ctx, t.directory, t.buildAttributes(existing))
-	return err
+	for _, part := range splitAttributeChange(t.buildAttributes(existing)) {
+		if _, err := t.client.SetAttributes(ctx, t.directory, part); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (t *importTask) visitFile(ctx context.Context) (isCopied bool, err error) {
@@ -224,7 +228,7 @@ func (t *importTask) writeRegularFile(ctx context.Context, link fsclient.Link, e
 	}
 	err = t.copyContent(ctx, file)
 	if err == nil {
-		err = file.SetAttributes(ctx, t.buildAttributes(existing))
+		err = setFileAttributes(ctx, file, t.buildAttributes(existing))
 	}
 	if err != nil {
 		file.Discard()

@@ -11,6 +11,9 @@ import (
 // a move can be checked against core.MaxDirectoryDepth without a scan. The bound only rises while the directory
 // exists, and depends on the order of concurrent records. It does not count what was created below cluster version 4.
 
+// maxUnorderedDepth is the depth up to which sites extend a tree without ordering their changes, so that none depends on the owner of an ancestor.
+const maxUnorderedDepth = core.MaxDirectoryDepth / 8
+
 func (v *View) readHeight(directory uint64) (height int) {
 	v.readValue(tableHeight.makeKey(directory), func(value []byte) { height = int(getTrailingNumber(value)) })
 	return height
@@ -35,6 +38,27 @@ func (t *transaction) deleteHeight(node *inode) {
 	if node.isDirectory() && t.readHeight(node.id) > 0 {
 		t.deleteKey(tableHeight.makeKey(node.id))
 	}
+}
+
+// listDepthRequirements returns the rights that order deep changes of one tree: the move rights of the top-level ancestors
+// of parent and of moved. moved is the directory that becomes a child of parent, or nil for a new one.
+func (p *planner) listDepthRequirements(parent, moved *inode) (rights []Object) {
+	if !parent.isLinked() || !p.hasClusterVersion(core.ClusterVersion4) {
+		return nil
+	}
+	ancestry, movedAncestry, height := p.listAncestry(parent), []*inode(nil), 0
+	if moved != nil {
+		movedAncestry, height = p.listAncestry(moved), p.readHeight(moved.id)
+	}
+	if isDeeper := len(ancestry) >= len(movedAncestry); !isDeeper || len(ancestry)+height <= maxUnorderedDepth {
+		return nil
+	}
+	for _, directories := range [][]*inode{ancestry, movedAncestry} {
+		if len(directories) > 1 { // The last is the root.
+			rights = append(rights, p.getRight(directories[len(directories)-2], pb.Right_RIGHT_MOVE))
+		}
+	}
+	return rights
 }
 
 // checkDepth checks the depth of a new subdirectory of parent.

@@ -122,6 +122,9 @@ func (p *planner) planCreateInode(request *pb.CreateInode) error {
 	if err := validateCreateInode(request); err != nil {
 		return err
 	}
+	if parent := p.findInode(request.Link.GetParent()); parent.isDirectory() && request.Type == pb.FileType_FILE_TYPE_DIRECTORY {
+		p.required = append(p.required, p.listDepthRequirements(parent, nil)...)
+	}
 	target, err := p.requireFreeEntry(request.Link)
 	if err != nil {
 		return err

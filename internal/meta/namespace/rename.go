@@ -67,6 +67,9 @@ func (p *planner) listRenameRequirements(request *pb.RenameEntry, moves []move) 
 			required = append(required, p.getRight(node, pb.Right_RIGHT_NAME))
 		}
 		directories := p.listFixedDirectories(m)
+		if len(directories) > 0 {
+			required = append(required, p.listDepthRequirements(m.to.parent, m.from.child)...)
+		}
 		if !request.Exchange && len(directories) > 0 && p.canSkipAncestors(m, directories) {
 			directories = []*inode{m.from.child}
 		}

@@ -68,6 +68,17 @@ func TestMoveKeepsTheWholeTreeWithinTheDepthLimit(t *testing.T) {
 	lon.requireSuccess(lon.newRename("/outer", "/parent/outer"))
 }
 
+func TestDeepChangesAtTwoSitesAreOrdered(t *testing.T) {
+	cluster := newTestCluster(t)
+	lon, van := cluster.lon, cluster.van
+	outer := lon.makeChain("/outer", core.MaxDirectoryDepth-maxUnorderedDepth)
+	lon.makeDirectories("/shows")
+	cluster.replicateAll()
+	van.makeChain("/shows/show", maxUnorderedDepth+2)
+	lon.requireRefusal(core.KindNameTooLong, lon.newRename("/shows", outer+"/shows"))
+	cluster.requireConvergence()
+}
+
 // mutationFuzzer replaces fields of valid requests with boundary values, and with values that exist in the namespace.
 type mutationFuzzer struct{ *testSite }
 

@@ -101,11 +101,18 @@ func (s *pinSet) stagePin(treePath string, duration time.Duration) error {
 	defer s.mutex.Unlock()
 	now := time.Now().UnixNano()
 	maps.DeleteFunc(s.endTimeByPath, func(pinnedPath string, endTime int64) bool { return endTime <= now || pinnedPath == treePath })
-	if len(s.endTimeByPath) >= maxPinCount {
+	if duration > 0 && len(s.endTimeByPath) >= maxPinCount {
 		return core.Errorf(core.KindTooLarge, "the site already has %d pins, which is the limit", maxPinCount)
 	}
 	s.endTimeByPath[treePath] = now + int64(duration)
 	return nil
+}
+
+// hasPin is also true for the pin that the latest change has ended, so that a failed change can be repeated.
+func (s *pinSet) hasPin(treePath string) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.endTimeByPath[treePath] != 0
 }
 
 func (s *pinSet) listPins() []*pb.PrefetchPin {

@@ -39,6 +39,9 @@ func (p *progressReporter) addFile(f *file, problem error) {
 }
 
 func (s server) PrefetchTree(request *pb.PrefetchTreeRequest, stream grpc.ServerStreamingServer[pb.TreeProgress]) error {
+	if len(request.GetUnpinnedPath()) > 0 {
+		return s.endPin(request, stream)
+	}
 	ctx := stream.Context()
 	if err := transport.GetPeerIdentity(ctx).CheckWritable(); err != nil && request.PinNanoseconds != nil {
 		return err
@@ -70,6 +73,31 @@ func (s server) PrefetchTree(request *pb.PrefetchTreeRequest, stream grpc.Server
 		return err
 	}
 	return stream.Send(reporter.progress)
+}
+
+// endPin serves a request with an unpinned_path.
+func (s server) endPin(request *pb.PrefetchTreeRequest, stream grpc.ServerStreamingServer[pb.TreeProgress]) error {
+	ctx, treePath := stream.Context(), string(request.GetUnpinnedPath())
+	if err := transport.GetPeerIdentity(ctx).CheckWritable(); err != nil {
+		return err
+	}
+	if subtree := getCallerSubtree(ctx); !core.IsWithin(treePath, subtree) {
+		return core.Errorf(core.KindPermission, "%q is outside the certificate's subtree %q", treePath, subtree)
+	}
+	r, err := s.getReconciler(ctx)
+	if err != nil {
+		return err
+	}
+	if r.isOtherSite(request.GetSite()) {
+		return r.forwardPrefetch(request, stream)
+	}
+	if !r.pins.hasPin(treePath) {
+		return core.Errorf(core.KindNotFound, "%q does not exist and has no pin", treePath)
+	}
+	if err := r.pins.setPin(ctx, treePath, 0); err != nil {
+		return err
+	}
+	return stream.Send(&pb.TreeProgress{Done: &pb.FileUsage{}})
 }
 
 // reportEvictedFiles follows a prefetch, because a tree larger than the cache evicts its own first files.
