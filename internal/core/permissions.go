@@ -61,14 +61,18 @@ func HaveEqualPermissions(a, b *pb.Inode) bool {
 type Credentials struct {
 	UID  uint32
 	GIDs []uint32
+	// PrivilegedUIDs are the owners whose files this user may treat as root does, by a capability.
+	PrivilegedUIDs []*pb.UidRange
 }
 
 // Encode returns the wire form of c.
-func (c Credentials) Encode() *pb.Credentials { return &pb.Credentials{Uid: c.UID, Gids: c.GIDs} }
+func (c Credentials) Encode() *pb.Credentials {
+	return &pb.Credentials{Uid: c.UID, Gids: c.GIDs, PrivilegedUids: c.PrivilegedUIDs}
+}
 
 // DecodeCredentials is the inverse of Credentials.Encode. It returns root for nil.
 func DecodeCredentials(encoded *pb.Credentials) Credentials {
-	return Credentials{UID: encoded.GetUid(), GIDs: encoded.GetGids()}
+	return Credentials{UID: encoded.GetUid(), GIDs: encoded.GetGids(), PrivilegedUIDs: encoded.GetPrivilegedUids()}
 }
 
 // CanLink reports whether the kernel lets c link inode, even under fs.protected_hardlinks.
@@ -86,14 +90,27 @@ func (c Credentials) RemovePrivileges(inode *pb.Inode) uint32 {
 	return mode
 }
 
-// IsOwner reports whether c is root or the owner of inode.
-func (c Credentials) IsOwner(inode *pb.Inode) bool { return c.UID == 0 || c.UID == inode.GetUid() }
+func (c Credentials) isPrivileged(inode *pb.Inode) bool {
+	return c.UID == 0 || slices.ContainsFunc(c.PrivilegedUIDs, func(uids *pb.UidRange) bool {
+		return inode.GetUid() >= uids.GetFirst() && inode.GetUid()-uids.GetFirst() < uids.GetCount()
+	})
+}
+
+// IsOwner reports whether c is privileged or the owner of inode.
+func (c Credentials) IsOwner(inode *pb.Inode) bool {
+	return c.UID == inode.GetUid() || c.isPrivileged(inode)
+}
+
+// IsDeniedByStickyBit reports whether directory is sticky, and c therefore may not remove or rename child.
+func (c Credentials) IsDeniedByStickyBit(directory, child *pb.Inode) bool {
+	return directory.GetMode()&unix.S_ISVTX != 0 && !c.IsOwner(directory) && !c.IsOwner(child)
+}
 
 // HasAccess reports whether the mode and the ACL of inode grant c all of access, a mask as in access(2).
 func (c Credentials) HasAccess(inode *pb.Inode, access uint32) bool {
 	isGranted := func(permissions uint32) bool { return permissions&access == access }
 	if c.IsOwner(inode) {
-		return c.UID == 0 || isGranted(inode.GetMode()>>6)
+		return c.isPrivileged(inode) || isGranted(inode.GetMode()>>6)
 	}
 	groupBits := inode.GetMode() >> 3 // With an ACL, these are its mask.
 	acl, _ := GetXattrValue(inode, AccessACLName)

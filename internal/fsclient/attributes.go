@@ -59,12 +59,12 @@ func (c *Client) setAttributes(ctx context.Context, drafts []*File, getID func()
 		}
 	}
 	operation := &pb.Mutation_SetAttributes{SetAttributes: &pb.SetAttributes{Inode: uint64(getID()), Attributes: change}}
-	result, err := c.submitMutation(ctx, &pb.Mutation{Operation: operation})
+	result, err := c.submitMutation(ctx, &pb.Mutation{Caller: getCredentials(ctx), Operation: operation})
 	if err != nil {
 		return nil, err
 	}
 	for _, file := range drafts {
-		file.repeatInCommit(change)
+		file.repeatInCommit(ctx, change)
 		file.refreshAttributes(result.GetInode())
 	}
 	return overlayDrafts(drafts, &Entry{Inode: result.GetInode()}), nil
@@ -100,18 +100,20 @@ func (f *File) foldAttributes(ctx context.Context, change *pb.AttributeChange) (
 		return false, nil
 	}
 	defer f.publishState()
+	f.recordAttributeWriter(ctx, change)
 	return true, f.applyAttributes(change)
 }
 
 // repeatInCommit adds a committed change to the next commit, if that would undo it: by its
 // pending attributes, or because the owner removes setuid and setgid from a written file.
-func (f *File) repeatInCommit(change *pb.AttributeChange) {
+func (f *File) repeatInCommit(ctx context.Context, change *pb.AttributeChange) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	state := f.state.Load()
 	if !state.isDirty || change.ModifyTime == nil && change.GetMode()&(syscall.S_ISUID|syscall.S_ISGID) == 0 && hasOnlyTimes(state.pendingAttributes) {
 		return
 	}
+	f.recordAttributeWriter(ctx, change)
 	unconditional := mergeAttributeChanges(nil, change)
 	if f.backlog != nil {
 		_ = f.deferAttributes(unconditional) // The owner has accepted it.

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
@@ -97,7 +95,7 @@ func (f *File) updateTarget(request *pb.CommitFile) {
 		request.Inode = current.GetInode()
 	}
 	request.Link, request.Mode, request.InitialAttributes = current.GetLink(), current.GetMode(), current.GetInitialAttributes()
-	request.Writer = current.GetWriter()
+	request.Writers = current.GetWriters()
 }
 
 // runSave commits attempt after the earlier saves of its file, while the caller waits.
@@ -176,9 +174,7 @@ func (f *File) readTargetAsNewFile(ctx context.Context) (*observation, error) {
 		return nil, err
 	}
 	f.initialAttributes, f.base, f.inode.Id = getCreationAttributes(f.inode), nil, uint64(id)
-	if writer := f.options.Writer; writer != nil { // The open checked no permission to create the name.
-		f.options.Writer = &pb.Writer{Credentials: writer.GetCredentials(), Access: writer.GetAccess(), DirectoryAccess: unix.W_OK | unix.X_OK}
-	}
+	f.isRecreated = true
 	observed, err := f.store.refreshObservation(ctx)
 	if core.IsNotFound(err) {
 		return nil, deletedError
@@ -195,7 +191,7 @@ func (f *File) buildRequest(baseVersionID uint64) *pb.CommitFile {
 	request := &pb.CommitFile{
 		Inode: f.inode.GetId(), BaseVersionId: baseVersionID, Attributes: f.pendingAttributes, Version: &pb.Version{Id: core.NewVersionID()},
 	}
-	request.Writer = f.options.Writer
+	request.Writers = f.listWriters()
 	if f.base == nil {
 		request.Link, request.InitialAttributes = f.link.encode(), f.initialAttributes
 		if f.isCreationInDoubt {

@@ -53,7 +53,7 @@ func (c *Client) expireUnsyncedChanges(lease core.LeaseID) {
 func (c *Client) submitRename(ctx context.Context, rename *pb.RenameEntry, isDurable bool) error {
 	lease := c.lease.Load()
 	changes := c.unsynced.getChangesSince(lease.ID())
-	_, err := c.submitMutation(ctx, &pb.Mutation{Durable: isDurable, Operation: &pb.Mutation_RenameEntry{RenameEntry: rename}})
+	_, err := c.submitMutation(ctx, &pb.Mutation{Durable: isDurable, Caller: getCredentials(ctx), Operation: &pb.Mutation_RenameEntry{RenameEntry: rename}})
 	if err == nil && isDurable && c.lease.Load() == lease { // A restore would have ended the lease.
 		c.unsynced.removeChanges(changes)
 	}

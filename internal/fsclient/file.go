@@ -28,6 +28,8 @@ type File struct {
 	readAhead readAhead
 	ranges    lockedRanges
 
+	openedInode   uint64
+	writers       writerList
 	failedAppends failedAppendList
 	truncation    truncationState
 	observedInode atomic.Pointer[pb.Inode] // See observeAttributes.
@@ -73,6 +75,7 @@ type File struct {
 	initialAttributes *pb.AttributeChange
 	pendingAttributes *pb.AttributeChange // Nil if there are none.
 	hasReservation    bool
+	isRecreated       bool // Another client has deleted or replaced the file, so it is saved by name.
 	isCreationInDoubt bool // A commit with an unknown outcome may have used the inode ID.
 
 	isUnlinked, isAbandoned, isClosed bool

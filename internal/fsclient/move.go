@@ -115,6 +115,11 @@ func (f *File) selectMoveRule(lock *pb.Lock) moveRule {
 
 // moveContent replaces the content with the version of current, or a newer one.
 func (f *File) moveContent(ctx context.Context, current *Entry, rule moveRule, lock *pb.Lock, beforeDrop func()) error {
+	if f.options.CheckMove != nil && current.Inode.GetId() != f.openedInode {
+		if err := f.options.CheckMove(f, current.Inode); err != nil {
+			return err
+		}
+	}
 	if rule == moveWithoutChanges {
 		_ = f.commitDraft(ctx) // checkLocks refuses it, which keeps the bytes as a failed save.
 	}

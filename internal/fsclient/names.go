@@ -211,7 +211,7 @@ func (c *Client) RemoveExpectedInode(ctx context.Context, link Link, isDirectory
 	isLocalName := state.committed == nil && len(state.drafts) > 0 && !slices.ContainsFunc(state.drafts, func(file *File) bool { return file.base != nil })
 	if !isLocalName {
 		operation := &pb.Mutation_RemoveEntry{RemoveEntry: &pb.RemoveEntry{Link: link.encode(), Directory: isDirectory, ExpectedInode: uint64(expectedInode)}}
-		if _, err := c.submitMutation(ctx, &pb.Mutation{Operation: operation}); err != nil {
+		if _, err := c.submitMutation(ctx, &pb.Mutation{Caller: getCredentials(ctx), Operation: operation}); err != nil {
 			return err
 		}
 	}

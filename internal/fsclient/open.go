@@ -22,8 +22,10 @@ type OpenOptions struct {
 	Uncached bool
 	// UID is the writer, who owns the file's failed saves.
 	UID uint32
-	// Writer, unless nil, is checked against the file that the commit changes.
+	// Writer, unless nil, is checked against the file that a commit changes, unless RecordWriter names that commit's users.
 	Writer *pb.Writer
+	// CheckMove, unless nil, may forbid file to take the content of inode, which a commit may have put in place of the opened one.
+	CheckMove func(file *File, inode *pb.Inode) error
 	// Path, if set, is the file's only path as of a barrier or delegation just before the call.
 	// It spares a barrier to a commit that follows at once.
 	Path string
@@ -162,6 +164,7 @@ func (c *Client) checkConcurrentCreation(ctx context.Context, link Link) error {
 func newExistsError(link Link) error { return core.Errorf(core.KindExists, "%q exists", link.Name) }
 
 func (f *File) finishOpen(ctx context.Context) error {
+	f.openedInode = f.inode.GetId()
 	if f.options.Write && f.options.Truncate {
 		f.recordOlderDrafts()
 		return f.Truncate(ctx, 0)

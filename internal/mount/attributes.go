@@ -144,7 +144,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 		return fuse.OK
 	}
 	change := func() fuse.Status {
-		return fs.changeAttributes(input.Pid, n, func(inode *pb.Inode) (*pb.AttributeChange, error) {
+		return fs.changeAttributes(input.Caller, n, func(inode *pb.Inode) (*pb.AttributeChange, error) {
 			return fs.newAttributeChange(inode, input)
 		})
 	}
@@ -182,10 +182,11 @@ func (fs *fileSystem) answerKernelUpdate(n *node, input *fuse.SetAttrIn, out *fu
 }
 
 // changeAttributes applies the change that makeChange derives from the current attributes.
-func (fs *fileSystem) changeAttributes(thread uint32, n *node, makeChange func(*pb.Inode) (*pb.AttributeChange, error)) fuse.Status {
+func (fs *fileSystem) changeAttributes(caller fuse.Caller, n *node, makeChange func(*pb.Inode) (*pb.AttributeChange, error)) fuse.Status {
 	if fs.readOnly {
 		return fuse.EROFS
 	}
+	thread := caller.Pid
 	var isCachedDirectory bool
 	// The kernel does not repeat a call on a descriptor, such as fchmod.
 	fs.runLocked(func() { isCachedDirectory = n.directory != nil && n.directory.handleCount == 0 })
@@ -196,10 +197,10 @@ func (fs *fileSystem) changeAttributes(thread uint32, n *node, makeChange func(*
 	}
 	ctx, cancel := fs.withCaller(thread)
 	defer cancel()
-	return fs.reportError(thread, "setattr", n, fs.applyAttributeChange(ctx, n, makeChange))
+	return fs.reportError(thread, "setattr", n, fs.applyAttributeChange(ctx, caller, n, makeChange))
 }
 
-func (fs *fileSystem) applyAttributeChange(ctx context.Context, n *node, makeChange func(*pb.Inode) (*pb.AttributeChange, error)) error {
+func (fs *fileSystem) applyAttributeChange(ctx context.Context, caller fuse.Caller, n *node, makeChange func(*pb.Inode) (*pb.AttributeChange, error)) error {
 	fs.mutex.Lock()
 	inode, draft, isOpen := n.getAttributes(), n.getDraft(), n.open != nil
 	fs.mutex.Unlock()
@@ -207,6 +208,7 @@ func (fs *fileSystem) applyAttributeChange(ctx context.Context, n *node, makeCha
 	if err != nil || proto.Size(change) == 0 {
 		return err
 	}
+	ctx = fsclient.WithCredentials(ctx, fs.getMutationCaller(caller))
 	if draft != nil {
 		return draft.file.SetAttributes(ctx, change)
 	}

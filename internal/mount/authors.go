@@ -68,6 +68,7 @@ func (fs *fileSystem) listAuthors(open *openFile) (processes []uint32) {
 }
 
 func (h *fileHandle) recordChange(process uint32, kind changeKind, count uint64) {
+	h.open.file.RecordWriter(h.writer, count)
 	if author := &h.author; !h.isUnsaved(author.changeCount) || author.countsByProcess == nil {
 		author.countsByProcess = map[uint32]uint64{}
 	}
@@ -135,6 +136,11 @@ func (fs *fileSystem) changeDraft(handle *fileHandle, thread uint32, kind change
 	open.node.truncation.Load().markApplied()
 	if err := fs.getFailure(handle); err != nil {
 		return err
+	}
+	if entry := open.file.GetEntry(); entry.Committed != nil {
+		if err := fs.checkOpener(handle, entry.Inode); err != nil {
+			return err
+		}
 	}
 	open.isWritten.Store(true)
 	if kind == changeOverwrite {

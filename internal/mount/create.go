@@ -38,13 +38,15 @@ func (fs *fileSystem) createFile(request entryRequest, input *fuse.CreateIn) (na
 	fs.runLocked(func() { path = fs.getVerifiedPathLocked(request.parent, request.name) })
 	ctx, cancel := fs.withCaller(input.Pid)
 	defer cancel()
+	writer := fs.describeWriter(input.Caller, input.Flags)
 	file, err := fs.client.Create(ctx, request.getLink(), attributes, fsclient.OpenOptions{
 		Write:     true,
 		Truncate:  input.Flags&syscall.O_TRUNC != 0,
 		Exclusive: input.Flags&syscall.O_EXCL != 0,
 		Path:      path,
 		UID:       input.Uid,
-		Writer:    fs.describeWriter(input.Caller, input.Flags),
+		Writer:    writer,
+		CheckMove: fs.checkReaders,
 	})
 	if err != nil {
 		return nameResult{}, fs.reportEntryError(request, "create", err)
@@ -56,6 +58,8 @@ func (fs *fileSystem) createFile(request entryRequest, input *fuse.CreateIn) (na
 	fs.setChildLocked(request.parent, request.name, n)
 	fs.attachFileLocked(n, file, true)
 	n.open.isExclusive = input.Flags&syscall.O_EXCL != 0
+	handle.writer = writer
+	handle.setCheckedInodeLocked(uint64(n.inode))
 	fs.attachHandleLocked(handle, n.open)
 	n.lookupCount++ // That of the reply. Other threads can find the node before it.
 	return nameResult{

@@ -76,6 +76,11 @@ func (fs *fileSystem) moveNode(open *openFile, kernelSize int64) error {
 	if fs.waitForHandles(ctx, func() bool { return !open.keepsVersion() }) != nil {
 		return errVersionInUse
 	}
+	if open.file != open.lockFile {
+		if err := fs.checkReaders(open.file, open.lockFile.GetEntry().Inode); err != nil {
+			return err
+		}
+	}
 	fs.runLocked(func() {
 		if !open.isDraft {
 			open.file, open.node.entry, open.node.diverged = open.lockFile, open.lockFile.GetEntry(), true

@@ -157,7 +157,7 @@ func (fs *fileSystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name strin
 }
 
 func (fs *fileSystem) answerRemoval(header *fuse.InHeader, name string, isDirectory bool) fuse.Status {
-	request := fs.newEntryRequest(header, name, nil)
+	request, caller := fs.newEntryRequest(header, name, nil), fs.getMutationCaller(header.Caller)
 	child, removal := fs.findSubdirectory(request), directoryRemoval{}
 	if isDirectory {
 		removal = fs.planDirectoryRemoval(request)
@@ -167,7 +167,7 @@ func (fs *fileSystem) answerRemoval(header *fuse.InHeader, name string, isDirect
 		commitsUnlocked: !isDirectory && child == nil && (fs.isRemote(request.parent) || fs.isRemote(fs.findAnsweredNode(request))),
 		validate:        func() fuse.Status { return fs.validateRemoval(request) },
 		commit: func() (nameResult, fuse.Status) {
-			return nameResult{}, fs.removeEntry(request, child, isDirectory, removal)
+			return nameResult{}, fs.removeEntry(caller, request, child, isDirectory, removal)
 		},
 	}, nil, nil)
 }
@@ -204,14 +204,14 @@ func (fs *fileSystem) findSubdirectory(request entryRequest) *node {
 }
 
 // removeEntry takes the result of findSubdirectory as child.
-func (fs *fileSystem) removeEntry(request entryRequest, child *node, isDirectory bool, removal directoryRemoval) fuse.Status {
+func (fs *fileSystem) removeEntry(caller *pb.Credentials, request entryRequest, child *node, isDirectory bool, removal directoryRemoval) fuse.Status {
 	if child != nil {
 		fs.runLocked(func() { child.directory.isBeingRemoved = true })
 	}
 	ctx, cancel := fs.withCaller(request.thread)
 	defer cancel()
 	removed := fs.findAnsweredNode(request)
-	err := fs.client.RemoveExpectedInode(ctx, request.getLink(), isDirectory, removal.expectedInode)
+	err := fs.client.RemoveExpectedInode(fsclient.WithCredentials(ctx, caller), request.getLink(), isDirectory, removal.expectedInode)
 	fs.expireFileAttributes(request, removed)
 	fs.runLocked(func() {
 		if err == nil && isDirectory {

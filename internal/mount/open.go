@@ -51,7 +51,9 @@ type openFile struct {
 
 // fileHandle is one open file description.
 type fileHandle struct {
-	writer *pb.Writer // For the draft that this open may start.
+	writer       *pb.Writer  // Nil for a reader.
+	caller       fuse.Caller // Of the open. Set only for readers.
+	checkedInode uint64      // See checkOpener.
 
 	id           uint64
 	open         *openFile
@@ -291,12 +293,20 @@ func (fs *fileSystem) openNode(caller fuse.Caller, n *node, flags uint32) (*file
 		fs.retriesByThread[thread].holderDraft = draft
 		return nil, status
 	}
-	handle := &fileHandle{openerThread: thread}
+	handle := &fileHandle{openerThread: thread, caller: caller}
 	if access != accessRead {
 		handle = fs.newWriteHandle(caller, flags)
 		handle.writer = fs.describeWriter(caller, flags)
 	}
-	err := fs.attachToNode(handle, thread, n, access)
+	var attributes *pb.Inode
+	fs.runLocked(func() {
+		attributes = n.getAttributes()
+		handle.setCheckedInodeLocked(uint64(n.inode))
+	})
+	err := fs.checkOpener(handle, attributes)
+	if err == nil {
+		err = fs.attachToNode(handle, thread, n, access)
+	}
 	if err != nil {
 		handle.openerExit.Close()
 	}
@@ -336,7 +346,7 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 	if access == accessTruncate {
 		fs.flushOtherDrafts(n)
 	}
-	options := fsclient.OpenOptions{Write: handle.isWriter, Truncate: access == accessTruncate, UID: handle.uid, Writer: handle.writer}
+	options := fsclient.OpenOptions{Write: handle.isWriter, Truncate: access == accessTruncate, UID: handle.uid, Writer: handle.writer, CheckMove: fs.checkReaders}
 	fs.runLocked(func() {
 		if n.awaitsTruncation && entry.Inode.GetLinkCount() == 1 { // This open has just looked it up.
 			options.Path = fs.getVerifiedPathLocked(n.parent, n.name)

@@ -140,7 +140,11 @@ func (fs *fileSystem) newPrivilegeRemoval(caller fuse.Caller, inode *pb.Inode) *
 }
 
 func (fs *fileSystem) removePrivileges(caller fuse.Caller, n *node) error {
-	return fs.applyAttributeChange(fs.ctx, n, func(inode *pb.Inode) (*pb.AttributeChange, error) { return fs.newPrivilegeRemoval(caller, inode), nil })
+	err := fs.applyAttributeChange(fs.ctx, caller, n, func(inode *pb.Inode) (*pb.AttributeChange, error) { return fs.newPrivilegeRemoval(caller, inode), nil })
+	if core.GetKind(err) == core.KindNotPermitted { // Another client has changed the mode. The commit clears the present bits.
+		return nil
+	}
+	return err
 }
 
 // removePrivilegesUnlessRoot precedes the changes whose requests have no flag that says whether to remove them.
@@ -160,12 +164,4 @@ func getOpenAccess(flags uint32) (access uint32) {
 		access |= unix.W_OK
 	}
 	return access
-}
-
-// describeWriter returns the pb.Writer of an open with flags, or nil if its commit needs no permission check.
-func (fs *fileSystem) describeWriter(caller fuse.Caller, flags uint32) *pb.Writer {
-	if caller.Uid == 0 || getAccessMode(flags) == accessRead {
-		return nil
-	}
-	return &pb.Writer{Credentials: fs.getCredentials(caller).Encode(), Access: getOpenAccess(flags)}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // Rename moves a directory only under the lock, so that the kernel's entry, which may be a working directory, moves with it.
@@ -32,17 +33,18 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 		removal = fs.planDirectoryRemoval(destination)
 		options.ExpectedDestination = removal.expectedInode
 	}
+	caller := fs.getMutationCaller(input.Caller)
 	return fs.changeName(nameChange{
 		operation: proc.NameRename, caller: input.Caller, names: append(source.listNames(), destination.listNames()...),
 		removedDirectory: replaced, commitsUnlocked: !movesDirectory,
 		validate: func() fuse.Status { return fs.validateRemoval(source) },
 		commit: func() (nameResult, fuse.Status) {
-			return nameResult{}, fs.renameEntry(source, destination, options, movesDirectory, removal)
+			return nameResult{}, fs.renameEntry(caller, source, destination, options, movesDirectory, removal)
 		},
 	}, nil, nil)
 }
 
-func (fs *fileSystem) renameEntry(source, destination entryRequest, options fsclient.RenameOptions, movesDirectory bool, removal directoryRemoval) fuse.Status {
+func (fs *fileSystem) renameEntry(caller *pb.Credentials, source, destination entryRequest, options fsclient.RenameOptions, movesDirectory bool, removal directoryRemoval) fuse.Status {
 	drafts, replacedNode := fs.findDraftNodes(source.parent, source.name), fs.findAnsweredNode(destination)
 	movedNodes := append([]*node{fs.findAnsweredNode(source)}, drafts...)
 	var exchangedDrafts []*node
@@ -55,7 +57,7 @@ func (fs *fileSystem) renameEntry(source, destination entryRequest, options fscl
 	}
 	ctx, cancel := fs.withCallerUnlessSaving(source.thread, len(drafts) > 0 || options.Exchange)
 	defer cancel()
-	err := fs.client.Rename(ctx, source.getLink(), destination.getLink(), options)
+	err := fs.client.Rename(fsclient.WithCredentials(ctx, caller), source.getLink(), destination.getLink(), options)
 	if status := fs.finishDirectoryRemoval(source.thread, removal, err); !status.Ok() {
 		return status
 	}

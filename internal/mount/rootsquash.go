@@ -19,9 +19,13 @@ const nobodyID = 65534
 
 var nobody = core.Credentials{UID: nobodyID, GIDs: []uint32{nobodyID}}
 
+func (fs *fileSystem) isSquashed(caller fuse.Caller) bool {
+	return caller.Uid == nobodyID && fs.endpoint.Identity().RootSquash
+}
+
 // getCredentials returns the user and the groups of a request that has passed any rootSquasher.
 func (fs *fileSystem) getCredentials(caller fuse.Caller) core.Credentials {
-	if caller.Uid == nobodyID && fs.endpoint.Identity().RootSquash {
+	if fs.isSquashed(caller) {
 		return nobody
 	}
 	return core.Credentials{UID: caller.Uid, GIDs: append(proc.ReadGroups(caller.Pid), caller.Gid)}
@@ -165,7 +169,11 @@ func (s rootSquasher) mayChangeParent(directoryID uint64, name string) bool {
 }
 
 func (s rootSquasher) SetAttr(cancel <-chan struct{}, input *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if squashCaller(&input.InHeader) && !s.allowsAttributes(input) {
+	switch {
+	case !squashCaller(&input.InHeader):
+	case input.Valid&(fuse.FATTR_SIZE|fuse.FATTR_FH) == fuse.FATTR_SIZE && !s.hasAccess(input.NodeId, unix.W_OK):
+		return fuse.EACCES
+	case !s.allowsAttributes(input):
 		return fuse.EPERM
 	}
 	return s.intentFilter.SetAttr(cancel, input, out)
@@ -197,7 +205,8 @@ func (s rootSquasher) allowsXattrChange(header *fuse.InHeader, name string) bool
 	case !squashCaller(header):
 		return true
 	case strings.HasPrefix(name, "user."):
-		return s.hasAccess(header.NodeId, unix.W_OK)
+		inode := s.getInode(header.NodeId)
+		return s.hasAccess(header.NodeId, unix.W_OK) && (!core.IsDirectory(inode) || !nobody.IsDeniedByStickyBit(inode, inode))
 	}
 	return strings.HasPrefix(name, "system.") && nobody.IsOwner(s.getInode(header.NodeId))
 }

@@ -54,7 +54,7 @@ func copyXattrReply(destination, value []byte) (uint32, fuse.Status) {
 }
 
 func (fs *fileSystem) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	return fs.changeAttributes(input.Pid, fs.getNode(input.NodeId), func(inode *pb.Inode) (*pb.AttributeChange, error) {
+	return fs.changeAttributes(input.Caller, fs.getNode(input.NodeId), func(inode *pb.Inode) (*pb.AttributeChange, error) {
 		if name == core.AccessACLName {
 			return newAccessACLChange(inode, value, input.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0)
 		}
@@ -70,7 +70,7 @@ func (fs *fileSystem) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name s
 }
 
 func (fs *fileSystem) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return fs.changeAttributes(header.Pid, fs.getNode(header.NodeId), func(inode *pb.Inode) (*pb.AttributeChange, error) {
+	return fs.changeAttributes(header.Caller, fs.getNode(header.NodeId), func(inode *pb.Inode) (*pb.AttributeChange, error) {
 		change := &pb.AttributeChange{RemoveXattrs: [][]byte{[]byte(name)}}
 		if !core.IsACLName(name) {
 			change.XattrCondition = pb.XattrCondition_XATTR_CONDITION_PRESENT

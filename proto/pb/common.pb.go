@@ -679,11 +679,12 @@ func (x *Inode) GetParent() uint64 {
 
 // Credentials is a core.Credentials on the wire.
 type Credentials struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
-	Gids          []uint32               `protobuf:"varint,2,rep,packed,name=gids,proto3" json:"gids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Uid            uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gids           []uint32               `protobuf:"varint,2,rep,packed,name=gids,proto3" json:"gids,omitempty"`
+	PrivilegedUids []*UidRange            `protobuf:"bytes,3,rep,name=privileged_uids,json=privilegedUids,proto3" json:"privileged_uids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Credentials) Reset() {
@@ -730,6 +731,65 @@ func (x *Credentials) GetGids() []uint32 {
 	return nil
 }
 
+func (x *Credentials) GetPrivilegedUids() []*UidRange {
+	if x != nil {
+		return x.PrivilegedUids
+	}
+	return nil
+}
+
+type UidRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UidRange) Reset() {
+	*x = UidRange{}
+	mi := &file_common_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UidRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UidRange) ProtoMessage() {}
+
+func (x *UidRange) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UidRange.ProtoReflect.Descriptor instead.
+func (*UidRange) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UidRange) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *UidRange) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // Link is one name of an inode.
 type Link struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -741,7 +801,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +813,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +826,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{6}
+	return file_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Link) GetParent() uint64 {
@@ -794,7 +854,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_common_proto_msgTypes[7]
+	mi := &file_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +866,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[7]
+	mi := &file_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +879,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{7}
+	return file_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pin) GetInode() uint64 {
@@ -855,7 +915,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_common_proto_msgTypes[8]
+	mi := &file_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +927,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[8]
+	mi := &file_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +940,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{8}
+	return file_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lock) GetType() LockType {
@@ -952,7 +1012,7 @@ type PolicyDocument struct {
 
 func (x *PolicyDocument) Reset() {
 	*x = PolicyDocument{}
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1024,7 @@ func (x *PolicyDocument) String() string {
 func (*PolicyDocument) ProtoMessage() {}
 
 func (x *PolicyDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1037,7 @@ func (x *PolicyDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyDocument.ProtoReflect.Descriptor instead.
 func (*PolicyDocument) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{9}
+	return file_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PolicyDocument) GetRevision() uint64 {
@@ -1013,7 +1073,7 @@ type SiteInfo struct {
 
 func (x *SiteInfo) Reset() {
 	*x = SiteInfo{}
-	mi := &file_common_proto_msgTypes[10]
+	mi := &file_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1085,7 @@ func (x *SiteInfo) String() string {
 func (*SiteInfo) ProtoMessage() {}
 
 func (x *SiteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[10]
+	mi := &file_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1098,7 @@ func (x *SiteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteInfo.ProtoReflect.Descriptor instead.
 func (*SiteInfo) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{10}
+	return file_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SiteInfo) GetId() uint32 {
@@ -1076,7 +1136,7 @@ type ChunkStamp struct {
 
 func (x *ChunkStamp) Reset() {
 	*x = ChunkStamp{}
-	mi := &file_common_proto_msgTypes[11]
+	mi := &file_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1148,7 @@ func (x *ChunkStamp) String() string {
 func (*ChunkStamp) ProtoMessage() {}
 
 func (x *ChunkStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[11]
+	mi := &file_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1161,7 @@ func (x *ChunkStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkStamp.ProtoReflect.Descriptor instead.
 func (*ChunkStamp) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{11}
+	return file_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChunkStamp) GetId() []byte {
@@ -1146,7 +1206,7 @@ type ChunkDeletion struct {
 
 func (x *ChunkDeletion) Reset() {
 	*x = ChunkDeletion{}
-	mi := &file_common_proto_msgTypes[12]
+	mi := &file_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1218,7 @@ func (x *ChunkDeletion) String() string {
 func (*ChunkDeletion) ProtoMessage() {}
 
 func (x *ChunkDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[12]
+	mi := &file_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1231,7 @@ func (x *ChunkDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkDeletion.ProtoReflect.Descriptor instead.
 func (*ChunkDeletion) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{12}
+	return file_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChunkDeletion) GetId() []byte {
@@ -1212,7 +1272,7 @@ type OfflineState struct {
 
 func (x *OfflineState) Reset() {
 	*x = OfflineState{}
-	mi := &file_common_proto_msgTypes[13]
+	mi := &file_common_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1284,7 @@ func (x *OfflineState) String() string {
 func (*OfflineState) ProtoMessage() {}
 
 func (x *OfflineState) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[13]
+	mi := &file_common_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1297,7 @@ func (x *OfflineState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfflineState.ProtoReflect.Descriptor instead.
 func (*OfflineState) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{13}
+	return file_common_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OfflineState) GetStartTime() int64 {
@@ -1300,7 +1360,7 @@ type FollowedSymlink struct {
 
 func (x *FollowedSymlink) Reset() {
 	*x = FollowedSymlink{}
-	mi := &file_common_proto_msgTypes[14]
+	mi := &file_common_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1372,7 @@ func (x *FollowedSymlink) String() string {
 func (*FollowedSymlink) ProtoMessage() {}
 
 func (x *FollowedSymlink) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[14]
+	mi := &file_common_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1385,7 @@ func (x *FollowedSymlink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowedSymlink.ProtoReflect.Descriptor instead.
 func (*FollowedSymlink) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{14}
+	return file_common_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FollowedSymlink) GetPath() []byte {
@@ -1400,10 +1460,14 @@ const file_common_proto_rawDesc = "" +
 	"\x0esymlink_target\x18\f \x01(\fR\rsymlinkTarget\x12\x1d\n" +
 	"\n" +
 	"owner_site\x18\r \x01(\rR\townerSite\x12\x16\n" +
-	"\x06parent\x18\x0e \x01(\x04R\x06parent\"3\n" +
+	"\x06parent\x18\x0e \x01(\x04R\x06parent\"q\n" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x12\n" +
-	"\x04gids\x18\x02 \x03(\rR\x04gids\"2\n" +
+	"\x04gids\x18\x02 \x03(\rR\x04gids\x12<\n" +
+	"\x0fprivileged_uids\x18\x03 \x03(\v2\x13.shotfs.v1.UidRangeR\x0eprivilegedUids\"6\n" +
+	"\bUidRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"2\n" +
 	"\x04Link\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\"B\n" +
@@ -1482,7 +1546,7 @@ func file_common_proto_rawDescGZIP() []byte {
 }
 
 var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_common_proto_goTypes = []any{
 	(FileType)(0),           // 0: shotfs.v1.FileType
 	(LockType)(0),           // 1: shotfs.v1.LockType
@@ -1493,27 +1557,29 @@ var file_common_proto_goTypes = []any{
 	(*Xattr)(nil),           // 6: shotfs.v1.Xattr
 	(*Inode)(nil),           // 7: shotfs.v1.Inode
 	(*Credentials)(nil),     // 8: shotfs.v1.Credentials
-	(*Link)(nil),            // 9: shotfs.v1.Link
-	(*Pin)(nil),             // 10: shotfs.v1.Pin
-	(*Lock)(nil),            // 11: shotfs.v1.Lock
-	(*PolicyDocument)(nil),  // 12: shotfs.v1.PolicyDocument
-	(*SiteInfo)(nil),        // 13: shotfs.v1.SiteInfo
-	(*ChunkStamp)(nil),      // 14: shotfs.v1.ChunkStamp
-	(*ChunkDeletion)(nil),   // 15: shotfs.v1.ChunkDeletion
-	(*OfflineState)(nil),    // 16: shotfs.v1.OfflineState
-	(*FollowedSymlink)(nil), // 17: shotfs.v1.FollowedSymlink
+	(*UidRange)(nil),        // 9: shotfs.v1.UidRange
+	(*Link)(nil),            // 10: shotfs.v1.Link
+	(*Pin)(nil),             // 11: shotfs.v1.Pin
+	(*Lock)(nil),            // 12: shotfs.v1.Lock
+	(*PolicyDocument)(nil),  // 13: shotfs.v1.PolicyDocument
+	(*SiteInfo)(nil),        // 14: shotfs.v1.SiteInfo
+	(*ChunkStamp)(nil),      // 15: shotfs.v1.ChunkStamp
+	(*ChunkDeletion)(nil),   // 16: shotfs.v1.ChunkDeletion
+	(*OfflineState)(nil),    // 17: shotfs.v1.OfflineState
+	(*FollowedSymlink)(nil), // 18: shotfs.v1.FollowedSymlink
 }
 var file_common_proto_depIdxs = []int32{
 	4, // 0: shotfs.v1.Version.chunks:type_name -> shotfs.v1.Chunk
 	0, // 1: shotfs.v1.Inode.type:type_name -> shotfs.v1.FileType
 	6, // 2: shotfs.v1.Inode.xattrs:type_name -> shotfs.v1.Xattr
 	5, // 3: shotfs.v1.Inode.version:type_name -> shotfs.v1.Version
-	1, // 4: shotfs.v1.Lock.type:type_name -> shotfs.v1.LockType
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	9, // 4: shotfs.v1.Credentials.privileged_uids:type_name -> shotfs.v1.UidRange
+	1, // 5: shotfs.v1.Lock.type:type_name -> shotfs.v1.LockType
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -1527,7 +1593,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

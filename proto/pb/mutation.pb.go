@@ -200,6 +200,9 @@ type Mutation struct {
 	// The lease of an exclusive, revocable lock on which the caller relies, from cluster version 4.
 	// The mutation succeeds only if the next holder of that lock will see it.
 	LockLease uint64 `protobuf:"varint,4,opt,name=lock_lease,json=lockLease,proto3" json:"lock_lease,omitempty"`
+	// Unless absent, the owner checks this user's permission for a RemoveEntry, RenameEntry or SetAttributes,
+	// because the caller's kernel may have checked an earlier state. Ignored below cluster version 4.
+	Caller *Credentials `protobuf:"bytes,8,opt,name=caller,proto3" json:"caller,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Mutation_CommitFile
@@ -294,6 +297,13 @@ func (x *Mutation) GetLockLease() uint64 {
 		return x.LockLease
 	}
 	return 0
+}
+
+func (x *Mutation) GetCaller() *Credentials {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
 }
 
 func (x *Mutation) GetOperation() isMutation_Operation {
@@ -893,7 +903,7 @@ type CommitFile struct {
 	ResolvedRequest   *RequestId      `protobuf:"bytes,17,opt,name=resolved_request,json=resolvedRequest,proto3" json:"resolved_request,omitempty"`
 	RetryCondition    *RetryCondition `protobuf:"bytes,19,opt,name=retry_condition,json=retryCondition,proto3" json:"retry_condition,omitempty"`          // Present if no caller waits for the save.
 	AcknowledgedSaves []*SaveId       `protobuf:"bytes,20,rep,name=acknowledged_saves,json=acknowledgedSaves,proto3" json:"acknowledged_saves,omitempty"` // Committed saves whose outcomes the client no longer needs.
-	Writer            *Writer         `protobuf:"bytes,28,opt,name=writer,proto3" json:"writer,omitempty"`                                                // Ignored below cluster version 4.
+	Writers           []*Writer       `protobuf:"bytes,28,rep,name=writers,proto3" json:"writers,omitempty"`                                              // The users whose changes the commit has. Ignored below cluster version 4.
 	// The content does not depend on base_version_id, and a caller waits. The owner may then also replace
 	// the versions of saves that began before the base version was committed. Unset below cluster version 4.
 	ReplacesConcurrentSaves bool `protobuf:"varint,35,opt,name=replaces_concurrent_saves,json=replacesConcurrentSaves,proto3" json:"replaces_concurrent_saves,omitempty"`
@@ -1011,9 +1021,9 @@ func (x *CommitFile) GetAcknowledgedSaves() []*SaveId {
 	return nil
 }
 
-func (x *CommitFile) GetWriter() *Writer {
+func (x *CommitFile) GetWriters() []*Writer {
 	if x != nil {
-		return x.Writer
+		return x.Writers
 	}
 	return nil
 }
@@ -1092,13 +1102,14 @@ func (x *ChunkMerge) GetReplacedIds() [][]byte {
 	return nil
 }
 
-// Writer is the user of a commit. The kernel has checked only the inode that this user opened,
+// Writer is a user of a commit. The kernel has checked only the inode that this user opened,
 // so the owner checks any other inode that has the name, and clears the present setuid and setgid bits.
 type Writer struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Credentials     *Credentials           `protobuf:"bytes,1,opt,name=credentials,proto3" json:"credentials,omitempty"`
-	Access          uint32                 `protobuf:"varint,2,opt,name=access,proto3" json:"access,omitempty"`                                          // What the open required of the file: a mask as in access(2).
+	Access          uint32                 `protobuf:"varint,2,opt,name=access,proto3" json:"access,omitempty"`                                          // What the open required of the file: a mask as in access(2). Zero for a change of attributes.
 	DirectoryAccess uint32                 `protobuf:"varint,3,opt,name=directory_access,json=directoryAccess,proto3" json:"directory_access,omitempty"` // Required of the directory if the commit creates the name.
+	CheckedInode    uint64                 `protobuf:"varint,4,opt,name=checked_inode,json=checkedInode,proto3" json:"checked_inode,omitempty"`          // The inode that this user opened. Zero means CommitFile.inode.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1150,6 +1161,13 @@ func (x *Writer) GetAccess() uint32 {
 func (x *Writer) GetDirectoryAccess() uint32 {
 	if x != nil {
 		return x.DirectoryAccess
+	}
+	return 0
+}
+
+func (x *Writer) GetCheckedInode() uint64 {
+	if x != nil {
+		return x.CheckedInode
 	}
 	return 0
 }
@@ -3246,14 +3264,15 @@ const file_mutation_proto_rawDesc = "" +
 	"\tRequestId\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\xea\x10\n" +
+	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\x9a\x11\n" +
 	"\bMutation\x123\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\v2\x14.shotfs.v1.RequestIdR\trequestId\x12\x18\n" +
 	"\adurable\x18\x02 \x01(\bR\adurable\x12\x16\n" +
 	"\x06origin\x18\x03 \x01(\rR\x06origin\x12\x1d\n" +
 	"\n" +
-	"lock_lease\x18\x04 \x01(\x04R\tlockLease\x128\n" +
+	"lock_lease\x18\x04 \x01(\x04R\tlockLease\x12.\n" +
+	"\x06caller\x18\b \x01(\v2\x16.shotfs.v1.CredentialsR\x06caller\x128\n" +
 	"\vcommit_file\x18\n" +
 	" \x01(\v2\x15.shotfs.v1.CommitFileH\x00R\n" +
 	"commitFile\x12;\n" +
@@ -3299,7 +3318,7 @@ const file_mutation_proto_rawDesc = "" +
 	"\x0fpolicy_revision\x18\x05 \x01(\x04R\x0epolicyRevision\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x18\n" +
 	"\adurable\x18\a \x01(\bR\adurable\x12%\n" +
-	"\x0erevocable_lock\x18\f \x01(\bR\rrevocableLock\"\x8d\x06\n" +
+	"\x0erevocable_lock\x18\f \x01(\bR\rrevocableLock\"\x8f\x06\n" +
 	"\n" +
 	"CommitFile\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12#\n" +
@@ -3314,8 +3333,8 @@ const file_mutation_proto_rawDesc = "" +
 	"\asave_id\x18\x10 \x01(\v2\x11.shotfs.v1.SaveIdR\x06saveId\x12?\n" +
 	"\x10resolved_request\x18\x11 \x01(\v2\x14.shotfs.v1.RequestIdR\x0fresolvedRequest\x12B\n" +
 	"\x0fretry_condition\x18\x13 \x01(\v2\x19.shotfs.v1.RetryConditionR\x0eretryCondition\x12@\n" +
-	"\x12acknowledged_saves\x18\x14 \x03(\v2\x11.shotfs.v1.SaveIdR\x11acknowledgedSaves\x12)\n" +
-	"\x06writer\x18\x1c \x01(\v2\x11.shotfs.v1.WriterR\x06writer\x12:\n" +
+	"\x12acknowledged_saves\x18\x14 \x03(\v2\x11.shotfs.v1.SaveIdR\x11acknowledgedSaves\x12+\n" +
+	"\awriters\x18\x1c \x03(\v2\x11.shotfs.v1.WriterR\awriters\x12:\n" +
 	"\x19replaces_concurrent_saves\x18# \x01(\bR\x17replacesConcurrentSaves\x12*\n" +
 	"\x11keeps_modify_time\x18$ \x01(\bR\x0fkeepsModifyTime\x126\n" +
 	"\vchunk_merge\x182 \x01(\v2\x15.shotfs.v1.ChunkMergeR\n" +
@@ -3323,11 +3342,12 @@ const file_mutation_proto_rawDesc = "" +
 	"\n" +
 	"ChunkMerge\x12&\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12!\n" +
-	"\freplaced_ids\x18\x02 \x03(\fR\vreplacedIds\"\x85\x01\n" +
+	"\freplaced_ids\x18\x02 \x03(\fR\vreplacedIds\"\xaa\x01\n" +
 	"\x06Writer\x128\n" +
 	"\vcredentials\x18\x01 \x01(\v2\x16.shotfs.v1.CredentialsR\vcredentials\x12\x16\n" +
 	"\x06access\x18\x02 \x01(\rR\x06access\x12)\n" +
-	"\x10directory_access\x18\x03 \x01(\rR\x0fdirectoryAccess\"2\n" +
+	"\x10directory_access\x18\x03 \x01(\rR\x0fdirectoryAccess\x12#\n" +
+	"\rchecked_inode\x18\x04 \x01(\x04R\fcheckedInode\"2\n" +
 	"\x06SaveId\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\xd3\x01\n" +
@@ -3559,12 +3579,12 @@ var file_mutation_proto_goTypes = []any{
 	(*DeferredCopy)(nil),         // 43: shotfs.v1.DeferredCopy
 	nil,                          // 44: shotfs.v1.AcknowledgeDeletions.CursorsEntry
 	nil,                          // 45: shotfs.v1.SetLocalValue.ValuesEntry
-	(*Inode)(nil),                // 46: shotfs.v1.Inode
-	(*Lock)(nil),                 // 47: shotfs.v1.Lock
-	(*Link)(nil),                 // 48: shotfs.v1.Link
-	(*Version)(nil),              // 49: shotfs.v1.Version
-	(*Chunk)(nil),                // 50: shotfs.v1.Chunk
-	(*Credentials)(nil),          // 51: shotfs.v1.Credentials
+	(*Credentials)(nil),          // 46: shotfs.v1.Credentials
+	(*Inode)(nil),                // 47: shotfs.v1.Inode
+	(*Lock)(nil),                 // 48: shotfs.v1.Lock
+	(*Link)(nil),                 // 49: shotfs.v1.Link
+	(*Version)(nil),              // 50: shotfs.v1.Version
+	(*Chunk)(nil),                // 51: shotfs.v1.Chunk
 	(*Xattr)(nil),                // 52: shotfs.v1.Xattr
 	(FileType)(0),                // 53: shotfs.v1.FileType
 	(NodeState)(0),               // 54: shotfs.v1.NodeState
@@ -3573,83 +3593,84 @@ var file_mutation_proto_goTypes = []any{
 }
 var file_mutation_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Mutation.request_id:type_name -> shotfs.v1.RequestId
-	5,  // 1: shotfs.v1.Mutation.commit_file:type_name -> shotfs.v1.CommitFile
-	12, // 2: shotfs.v1.Mutation.create_inode:type_name -> shotfs.v1.CreateInode
-	13, // 3: shotfs.v1.Mutation.reserve_name:type_name -> shotfs.v1.ReserveName
-	14, // 4: shotfs.v1.Mutation.remove_entry:type_name -> shotfs.v1.RemoveEntry
-	15, // 5: shotfs.v1.Mutation.rename_entry:type_name -> shotfs.v1.RenameEntry
-	16, // 6: shotfs.v1.Mutation.link_entry:type_name -> shotfs.v1.LinkEntry
-	17, // 7: shotfs.v1.Mutation.set_attributes:type_name -> shotfs.v1.SetAttributes
-	18, // 8: shotfs.v1.Mutation.set_lock:type_name -> shotfs.v1.SetLock
-	19, // 9: shotfs.v1.Mutation.restore_version:type_name -> shotfs.v1.RestoreVersion
-	20, // 10: shotfs.v1.Mutation.restore_entry:type_name -> shotfs.v1.RestoreEntry
-	22, // 11: shotfs.v1.Mutation.flush:type_name -> shotfs.v1.Flush
-	21, // 12: shotfs.v1.Mutation.revert_entry:type_name -> shotfs.v1.RevertEntry
-	23, // 13: shotfs.v1.Mutation.grant_lease:type_name -> shotfs.v1.GrantLease
-	26, // 14: shotfs.v1.Mutation.end_lease:type_name -> shotfs.v1.EndLease
-	25, // 15: shotfs.v1.Mutation.revoke_leases:type_name -> shotfs.v1.RevokeLeases
-	27, // 16: shotfs.v1.Mutation.apply_policy:type_name -> shotfs.v1.ApplyPolicy
-	28, // 17: shotfs.v1.Mutation.set_owner:type_name -> shotfs.v1.SetOwner
-	29, // 18: shotfs.v1.Mutation.set_node_state:type_name -> shotfs.v1.SetNodeState
-	30, // 19: shotfs.v1.Mutation.add_site:type_name -> shotfs.v1.AddSite
-	31, // 20: shotfs.v1.Mutation.retire_site:type_name -> shotfs.v1.RetireSite
-	32, // 21: shotfs.v1.Mutation.raise_cluster_version:type_name -> shotfs.v1.RaiseClusterVersion
-	34, // 22: shotfs.v1.Mutation.add_locations:type_name -> shotfs.v1.AddLocations
-	35, // 23: shotfs.v1.Mutation.drop_locations:type_name -> shotfs.v1.DropLocations
-	36, // 24: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
-	37, // 25: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
-	38, // 26: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
-	39, // 27: shotfs.v1.Mutation.set_prefetch_pins:type_name -> shotfs.v1.SetPrefetchPins
-	10, // 28: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
-	40, // 29: shotfs.v1.Mutation.begin_offline_mode:type_name -> shotfs.v1.BeginOfflineMode
-	42, // 30: shotfs.v1.Mutation.add_deferred_copies:type_name -> shotfs.v1.AddDeferredCopies
-	41, // 31: shotfs.v1.Mutation.end_offline_mode:type_name -> shotfs.v1.EndOfflineMode
-	46, // 32: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
-	24, // 33: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
-	47, // 34: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
-	48, // 35: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
-	0,  // 36: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
-	49, // 37: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
-	11, // 38: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
-	11, // 39: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
-	8,  // 40: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
-	2,  // 41: shotfs.v1.CommitFile.resolved_request:type_name -> shotfs.v1.RequestId
-	9,  // 42: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
-	8,  // 43: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	7,  // 44: shotfs.v1.CommitFile.writer:type_name -> shotfs.v1.Writer
-	6,  // 45: shotfs.v1.CommitFile.chunk_merge:type_name -> shotfs.v1.ChunkMerge
-	50, // 46: shotfs.v1.ChunkMerge.chunk:type_name -> shotfs.v1.Chunk
-	51, // 47: shotfs.v1.Writer.credentials:type_name -> shotfs.v1.Credentials
-	48, // 48: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
-	52, // 49: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
-	1,  // 50: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
-	48, // 51: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
-	53, // 52: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
-	11, // 53: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
-	48, // 54: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
-	48, // 55: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
-	48, // 56: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
-	48, // 57: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
-	48, // 58: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
-	11, // 59: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
-	47, // 60: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
-	48, // 61: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
-	48, // 62: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
-	48, // 63: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
-	11, // 64: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
-	54, // 65: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
-	55, // 66: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
-	33, // 67: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
-	33, // 68: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
-	56, // 69: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
-	44, // 70: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	45, // 71: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
-	43, // 72: shotfs.v1.AddDeferredCopies.copies:type_name -> shotfs.v1.DeferredCopy
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	46, // 1: shotfs.v1.Mutation.caller:type_name -> shotfs.v1.Credentials
+	5,  // 2: shotfs.v1.Mutation.commit_file:type_name -> shotfs.v1.CommitFile
+	12, // 3: shotfs.v1.Mutation.create_inode:type_name -> shotfs.v1.CreateInode
+	13, // 4: shotfs.v1.Mutation.reserve_name:type_name -> shotfs.v1.ReserveName
+	14, // 5: shotfs.v1.Mutation.remove_entry:type_name -> shotfs.v1.RemoveEntry
+	15, // 6: shotfs.v1.Mutation.rename_entry:type_name -> shotfs.v1.RenameEntry
+	16, // 7: shotfs.v1.Mutation.link_entry:type_name -> shotfs.v1.LinkEntry
+	17, // 8: shotfs.v1.Mutation.set_attributes:type_name -> shotfs.v1.SetAttributes
+	18, // 9: shotfs.v1.Mutation.set_lock:type_name -> shotfs.v1.SetLock
+	19, // 10: shotfs.v1.Mutation.restore_version:type_name -> shotfs.v1.RestoreVersion
+	20, // 11: shotfs.v1.Mutation.restore_entry:type_name -> shotfs.v1.RestoreEntry
+	22, // 12: shotfs.v1.Mutation.flush:type_name -> shotfs.v1.Flush
+	21, // 13: shotfs.v1.Mutation.revert_entry:type_name -> shotfs.v1.RevertEntry
+	23, // 14: shotfs.v1.Mutation.grant_lease:type_name -> shotfs.v1.GrantLease
+	26, // 15: shotfs.v1.Mutation.end_lease:type_name -> shotfs.v1.EndLease
+	25, // 16: shotfs.v1.Mutation.revoke_leases:type_name -> shotfs.v1.RevokeLeases
+	27, // 17: shotfs.v1.Mutation.apply_policy:type_name -> shotfs.v1.ApplyPolicy
+	28, // 18: shotfs.v1.Mutation.set_owner:type_name -> shotfs.v1.SetOwner
+	29, // 19: shotfs.v1.Mutation.set_node_state:type_name -> shotfs.v1.SetNodeState
+	30, // 20: shotfs.v1.Mutation.add_site:type_name -> shotfs.v1.AddSite
+	31, // 21: shotfs.v1.Mutation.retire_site:type_name -> shotfs.v1.RetireSite
+	32, // 22: shotfs.v1.Mutation.raise_cluster_version:type_name -> shotfs.v1.RaiseClusterVersion
+	34, // 23: shotfs.v1.Mutation.add_locations:type_name -> shotfs.v1.AddLocations
+	35, // 24: shotfs.v1.Mutation.drop_locations:type_name -> shotfs.v1.DropLocations
+	36, // 25: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
+	37, // 26: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
+	38, // 27: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
+	39, // 28: shotfs.v1.Mutation.set_prefetch_pins:type_name -> shotfs.v1.SetPrefetchPins
+	10, // 29: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
+	40, // 30: shotfs.v1.Mutation.begin_offline_mode:type_name -> shotfs.v1.BeginOfflineMode
+	42, // 31: shotfs.v1.Mutation.add_deferred_copies:type_name -> shotfs.v1.AddDeferredCopies
+	41, // 32: shotfs.v1.Mutation.end_offline_mode:type_name -> shotfs.v1.EndOfflineMode
+	47, // 33: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
+	24, // 34: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
+	48, // 35: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
+	49, // 36: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
+	0,  // 37: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
+	50, // 38: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
+	11, // 39: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
+	11, // 40: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
+	8,  // 41: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
+	2,  // 42: shotfs.v1.CommitFile.resolved_request:type_name -> shotfs.v1.RequestId
+	9,  // 43: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
+	8,  // 44: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	7,  // 45: shotfs.v1.CommitFile.writers:type_name -> shotfs.v1.Writer
+	6,  // 46: shotfs.v1.CommitFile.chunk_merge:type_name -> shotfs.v1.ChunkMerge
+	51, // 47: shotfs.v1.ChunkMerge.chunk:type_name -> shotfs.v1.Chunk
+	46, // 48: shotfs.v1.Writer.credentials:type_name -> shotfs.v1.Credentials
+	49, // 49: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
+	52, // 50: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
+	1,  // 51: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
+	49, // 52: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
+	53, // 53: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
+	11, // 54: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
+	49, // 55: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
+	49, // 56: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
+	49, // 57: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
+	49, // 58: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
+	49, // 59: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
+	11, // 60: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
+	48, // 61: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
+	49, // 62: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
+	49, // 63: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
+	49, // 64: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
+	11, // 65: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
+	54, // 66: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
+	55, // 67: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
+	33, // 68: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
+	33, // 69: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
+	56, // 70: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
+	44, // 71: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	45, // 72: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
+	43, // 73: shotfs.v1.AddDeferredCopies.copies:type_name -> shotfs.v1.DeferredCopy
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_mutation_proto_init() }

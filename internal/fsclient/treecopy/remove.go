@@ -45,7 +45,7 @@ func (t *removeTask) enterDirectory(context.Context) error {
 }
 
 func (t *removeTask) checkRemovable() error {
-	if t.parent.GetMode()&unix.S_ISVTX != 0 && !t.Caller.IsOwner(t.parent) && !t.Caller.IsOwner(t.inode) {
+	if t.Caller.IsDeniedByStickyBit(t.parent, t.inode) {
 		return t.newPermissionError("remove another user's entry from a sticky directory")
 	}
 	return t.checkAccess(t.parent, unix.W_OK|unix.X_OK, "change its directory")
@@ -68,7 +68,7 @@ func (t *removeTask) visitFile(ctx context.Context) (isChanged bool, err error) 
 	if err := t.checkRemovable(); err != nil {
 		return false, err
 	}
-	if err := t.Client.Remove(ctx, t.link, t.isDirectory()); !core.IsNotFound(err) {
+	if err := t.Client.Remove(fsclient.WithCredentials(ctx, t.Caller.Encode()), t.link, t.isDirectory()); !core.IsNotFound(err) {
 		return true, err
 	}
 	return false, nil

@@ -10,6 +10,9 @@ func (p *planner) planSetAttributes(request *pb.SetAttributes) error {
 	if err != nil {
 		return err
 	}
+	if err := p.authorizeAttributes(node, request.GetAttributes()); err != nil {
+		return err
+	}
 	return p.planAttributes(node, request.GetAttributes())
 }
 

@@ -226,7 +226,7 @@ func (p *planner) planRemoveEntry(request *pb.RemoveEntry) error {
 	if target.child == nil {
 		return newEntryNotFoundError(target.link)
 	}
-	if err := p.checkExpectedInode(target, request.ExpectedInode); err != nil {
+	if err := cmp.Or(p.checkExpectedInode(target, request.ExpectedInode), p.authorizeNameChange(target)); err != nil {
 		return err
 	}
 	if expectedID := request.ExpectedVersionId; expectedID != 0 && expectedID != target.child.VersionId {

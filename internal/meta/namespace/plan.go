@@ -19,6 +19,8 @@ type planner struct {
 	origin core.SiteID
 	// lease is the request's lease, or nil.
 	lease *pb.StoredLease
+	// caller is Mutation.caller. See getCaller.
+	caller *pb.Credentials
 
 	required []Object
 	// blockingPrefix selects the reservations that have refused the mutation.
@@ -134,6 +136,7 @@ func (p *planner) planMutation(mutation *pb.Mutation) error {
 
 // planOperation plans the first execution of a request.
 func (p *planner) planOperation(mutation *pb.Mutation) error {
+	p.caller = mutation.GetCaller()
 	switch operation := mutation.GetOperation().(type) {
 	case *pb.Mutation_CommitFile:
 		return p.planSave(operation.CommitFile)

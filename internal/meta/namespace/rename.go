@@ -132,6 +132,9 @@ func (p *planner) checkRenameEntries(request *pb.RenameEntry, source, destinatio
 }
 
 func (p *planner) checkRenameMove(m move) error {
+	if err := p.authorizeMove(m); err != nil {
+		return err
+	}
 	node := m.from.child
 	if node.isDirectory() && m.changesParent() {
 		if slices.ContainsFunc(p.listAncestry(m.to.parent), func(ancestor *inode) bool { return ancestor.id == node.id }) {

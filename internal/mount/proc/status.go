@@ -93,13 +93,16 @@ func parseStatus(thread uint32, content string) Status {
 }
 
 // ReadGroups returns the supplementary groups of thread.
-func ReadGroups(thread uint32) (groups []uint32) {
-	_, rest, _ := strings.Cut(readFile(thread, "status"), "\nGroups:")
+func ReadGroups(thread uint32) []uint32 { return parseNumberList(readFile(thread, "status"), "Groups") }
+
+// parseNumberList returns the numbers in the line "name: numbers" of content, which is not its first line.
+func parseNumberList(content, name string) (numbers []uint32) {
+	_, rest, _ := strings.Cut(content, "\n"+name+":")
 	line, _, _ := strings.Cut(rest, "\n")
-	for group := range strings.FieldsSeq(line) {
-		groups = append(groups, parseNumber(group))
+	for word := range strings.FieldsSeq(line) {
+		numbers = append(numbers, parseNumber(word))
 	}
-	return groups
+	return numbers
 }
 
 // IsKilled reports whether the thread is exiting because of a signal.

@@ -129,7 +129,10 @@ func (l *Lease) CompleteRequest(id *pb.RequestId) {
 // mutation without a request ID gets one for the duration of the call.
 func (l *Lease) Mutate(ctx context.Context, mutation *pb.Mutation) (*pb.MutationResult, error) {
 	if mutation.GetRequestId() == nil {
-		mutation = &pb.Mutation{RequestId: l.BeginRequest(), Durable: mutation.GetDurable(), LockLease: mutation.GetLockLease(), Operation: mutation.GetOperation()}
+		mutation = &pb.Mutation{
+			RequestId: l.BeginRequest(), Durable: mutation.GetDurable(), LockLease: mutation.GetLockLease(),
+			Caller: mutation.GetCaller(), Operation: mutation.GetOperation(),
+		}
 		defer l.CompleteRequest(mutation.GetRequestId())
 	}
 	defer l.client.mutationCount.Add(1)
