@@ -11,5 +11,4 @@
 - **Tests.** The script, `TestHardLinkedFileGetsTheOwnerOfItsRemainingName`, `TestMoveOfOwnTreeNeedsNoAncestorOfTheDestination` and the simulation's check for cycles.
   `TestHardLinkedFileKeepsItsOwnOwner` asserted the old owner after the last name had left, and now asserts it only while that site has a name.
 - **Cost.** Such a move reads up to 20,000 inodes, in place of a round trip to the ancestor's owner.
-- **Open.** An exchange, a larger tree and a tree with a part of another site still need the ancestors: `move_of_shared_tree_needs_lost_site.py`, expected to fail.
-  Two such moves can close a cycle unless they share a right. A file that an earlier version left with the wrong owner needs `shotfs owner` once.
+- **Limits.** See [trees with a part of another site](move_of_shared_tree_needs_lost_site.md). A file that an earlier version left with the wrong owner needs `shotfs owner` once.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """G16: lon cannot move a tree between its own directories if van is down and owns an ancestor of the destination,
 and mum owns a part of the tree. In the control lon owns the whole tree.
 """

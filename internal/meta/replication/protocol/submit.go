@@ -163,7 +163,7 @@ func (t *task) commitAsOwner(mutation *pb.Mutation) (outcome, error) {
 		if executor := t.chooseExecutor(objects); executor != t.Site && (len(holds) == 0 || t.hasRemoteDirectory(objects)) {
 			return outcome{executor: executor}, nil
 		}
-		if err := t.collectObjects(objects, &holds); err != nil {
+		if err := t.collectObjectsOrTree(mutation, objects, &holds); err != nil {
 			return outcome{}, err
 		}
 	}
