@@ -15,3 +15,4 @@
   need the bucket, and so does a `sync` below a directory of the unreachable site.
 - **Limits.** If both sites are destroyed, the tail restores nothing: only a single site has a checkpoint. Saves still fail if all of the survivor's meta nodes restart during the outage,
   or if a new rule excludes inline bytes from the bucket that the tail does not have yet.
+- **Later fix.** The tester `ttail`, a model, read that a new leader failed saves unless its first append took under 1.5 s. It now has 3 s: `TestElectionDuringThePeersOutageFailsNoSave`.

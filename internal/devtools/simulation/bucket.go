@@ -19,6 +19,7 @@ type bucket struct {
 	objects      [core.MaxSiteID + 1]map[string][]byte
 	recordHashes map[string]bool // Of every record that was uploaded.
 	founderCount int
+	latency      time.Duration
 	cutSites     core.LocationSet
 }
 
@@ -39,7 +40,7 @@ func (l *leader) callBucket(execute func() error, done func(error)) {
 		if l.drawChance(l.faultRate) {
 			return l.drawDuration(core.OutageTimeout / 2)
 		}
-		return l.drawDuration(100 * time.Millisecond)
+		return l.bucket.latency + l.drawDuration(100*time.Millisecond)
 	}
 	wasRestored := l.restored
 	l.scheduleEvent(drawDelay(), func() {

@@ -129,3 +129,12 @@ func TestSyncAppliesTheRenamesInTheTailOfAnAncestorsOwner(t *testing.T) {
 	require.NoError(t, err)
 	require.NotNil(t, s.van.findInode(newLink(s.lon.directory, "renamed")))
 }
+
+func TestElectionDuringThePeersOutageFailsNoSave(t *testing.T) {
+	s := newTwoSiteScenario(t)
+	s.bucket.latency = 300 * time.Millisecond
+	s.isolateSite(s.van.site)
+	s.runFor(outageDuration)
+	s.lon.replaceLeader()()
+	s.lon.saveFile("frame")
+}

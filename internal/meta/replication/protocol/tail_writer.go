@@ -56,6 +56,7 @@ func (e *Engine) canProtectRecords() bool {
 func (t *task) writeTail() error {
 	err := t.waitUntil(func() bool { return t.findTailPeer() != 0 })
 	t.tail.isHeadKnown = false
+	t.tail.usableUntil = max(t.tail.usableUntil, tailDelay) // A new leader inherits the outage, but must try the bucket itself.
 	for hasFailed := false; err == nil && t.findTailPeer() != 0; {
 		failure := t.appendTailSegment(t.findTailPeer())
 		if failure == nil {
