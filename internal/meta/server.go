@@ -141,6 +141,7 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 		CheckRecovery: func(ctx context.Context, conditions namespace.RecoveryConditions) error {
 			return s.stamps.CheckRecovery(ctx, conditions)
 		},
+		IsVolumeAhead:    func() bool { return s.stamps.IsVolumeAhead() },
 		IsStateConfirmed: func() bool { return s.stamps.GetStatus().GetDeletionRefusal() == "" && s.stamps.CheckServing() == nil },
 	})
 	s.stamps = s.newStampKeeper()

@@ -55,11 +55,11 @@ func getReplacementCondition(downloadErr error) (condition s3.Condition, isUnsta
 	return s3.IfAbsent, core.GetKind(downloadErr) == core.KindChunkMissing
 }
 
-// readStampOfSite returns an empty stamp if site has none.
+// readStampOfSite returns an empty stamp if site has none, or an undecodable one, which it replaces if it runs.
 func (o stampObject) readStampOfSite(ctx context.Context, site core.SiteID) (*pb.StoreStamp, error) {
 	o.site = site
 	stamp, err := o.downloadStamp(ctx, o.getKey())
-	if core.GetKind(err) == core.KindChunkMissing {
+	if _, isUnstamped := getReplacementCondition(err); isUnstamped {
 		return &pb.StoreStamp{}, nil
 	}
 	return stamp, err

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/volume/s3"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -57,4 +58,14 @@ func TestBackupReplacesOnlyAnEarlierStampOfItsNamespace(t *testing.T) {
 	} {
 		require.Equal(t, isReplaced, backup.readIfNewer(diskStamp, clusterID, 1) != nil, "disk stamp {%v}", diskStamp)
 	}
+}
+
+func TestUndecodableStampOfAnotherSiteCountsAsMissing(t *testing.T) {
+	t.Parallel()
+	s := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 1, withBucket: true}).servers["lon-volume-1"]
+	_, err := s.network.bucket.PutObject(t.Context(), stampKeyPrefix+"2", []byte("{corrupt"), s3.Unconditional)
+	require.NoError(t, err)
+	stamp, err := s.ReadStamp(t.Context(), &pb.ReadStampRequest{Location: uint32(core.LocationBucket), Site: 2})
+	require.NoError(t, err)
+	require.Zero(t, stamp.GetRetiredSites())
 }

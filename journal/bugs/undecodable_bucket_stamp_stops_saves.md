@@ -5,4 +5,4 @@
 - **Cause:** An undecodable object counted as a failed read, and so was never replaced.
 - **Fix:** It counts as missing, as a volume's does: the namespace must match another site's stamp, or know a sample of the chunks.
 - **Test:** `test/cases/scripts/undecodable_bucket_stamp_stops_saves.py`.
-- **Not covered:** A retired site's corrupt stamp still stops deletion from the bucket. The error names it.
+- **Related:** A retired site's corrupt stamp stopped deletion from the bucket, and now counts as missing too: `TestUndecodableStampOfAnotherSiteCountsAsMissing`.

@@ -53,8 +53,9 @@ const foreignCause = "the bucket has another namespace than the meta nodes: chec
 // DivergenceError means that the archive has state that the namespace lacks.
 type DivergenceError struct {
 	// IsRollback means that the namespace itself wrote that state, and has lost it, or has begun to rebuild it.
-	// It is false once a site that was rebuilt on other disks has continued the log.
 	IsRollback bool
+	// HasSuccessor means that a later rebuild has continued the log, possibly on other machines that still run.
+	HasSuccessor bool
 
 	cause, siteName string
 }
@@ -108,16 +109,16 @@ func (a *Archive) compareHead(view *namespace.View, head logHead) error {
 	}
 	divergence := &DivergenceError{siteName: a.getSiteName()}
 	hash, err := view.GetRecordHash(a.site, head.segment.GetPosition())
-	hasSuccessor := head.segment.GetEpoch() > state.Epoch
+	divergence.HasSuccessor = head.segment.GetEpoch() > state.Epoch && head.lastSequence == head.segmentSequence
 	switch {
 	case state.IsRebuilding:
-		divergence.IsRollback = !hasSuccessor
+		divergence.IsRollback = true
 		divergence.cause = "a rebuild from the bucket was interrupted"
 	// A namespace of version 2 has no stream ID. Only the bucket's stamp can identify it.
 	case head.isForeign(state.StreamID) && (state.ClusterVersion >= core.ClusterVersion3 || state.Position == 0):
 		divergence.cause = foreignCause
 	case head.getEpoch() > state.Epoch:
-		divergence.IsRollback = !hasSuccessor
+		divergence.IsRollback = true
 		divergence.cause = "the site has been rebuilt from the bucket on other disks, or a rebuild on these is incomplete"
 	case core.IsNotFound(err) || err == nil && !bytes.Equal(hash, head.segment.GetHash()):
 		divergence.IsRollback = true

@@ -82,8 +82,10 @@ func (r *Replicator) runTermWithArchive(ctx context.Context) error {
 
 // handleDivergence is called repeatedly, so it ignores errors. HasLossConsent is the operator's
 // statement that these disks replace the site's previous ones, and so requests the rebuild of a rollback.
+// A successor is fenced only if it has run on these machines.
 func (r *Replicator) handleDivergence(ctx context.Context, divergence *archive.DivergenceError) {
-	if r.RequestRecovery(ctx, divergence.Error()) == nil && divergence.IsRollback && r.HasLossConsent() && r.rebuildBackoff.hasElapsed() {
+	isRollback := divergence.IsRollback && (!divergence.HasSuccessor || r.options.IsVolumeAhead())
+	if r.RequestRecovery(ctx, divergence.Error()) == nil && isRollback && r.HasLossConsent() && r.rebuildBackoff.hasElapsed() {
 		_, _ = r.rebuildSite(ctx, true)
 	}
 }

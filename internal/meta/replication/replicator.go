@@ -48,6 +48,8 @@ type Options struct {
 	CheckStamps func() error
 	// IsStateConfirmed is that of protocol.TailStore. Nil means never.
 	IsStateConfirmed func() bool
+	// IsVolumeAhead reports whether a volume has served a later state of this namespace.
+	IsVolumeAhead func() bool
 	// CheckRecovery fails if a stamp forbids the end of a recovery.
 	CheckRecovery func(context.Context, namespace.RecoveryConditions) error
 }

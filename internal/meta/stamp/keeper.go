@@ -71,6 +71,7 @@ type Keeper struct {
 	hasSiteDurableSave atomic.Bool
 	// isOfflineStamped means that the stamps of most volumes show offline mode.
 	isOfflineStamped atomic.Bool
+	isVolumeAhead    atomic.Bool
 }
 
 // NewKeeper returns a Keeper that refuses everything until Run or RunAsLeader has a status.
@@ -90,6 +91,9 @@ func (k *Keeper) CheckServing() error {
 	}
 	return nil
 }
+
+// IsVolumeAhead reports, on the leader, whether the namespace is behind the stamp of a volume.
+func (k *Keeper) IsVolumeAhead() bool { return k.isVolumeAhead.Load() }
 
 // CheckConfirmed fails unless the namespace is confirmed, and at least half of the stores accept it.
 func (k *Keeper) CheckConfirmed() error {

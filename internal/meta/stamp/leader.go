@@ -43,6 +43,7 @@ type term struct {
 func (k *Keeper) RunAsLeader(ctx context.Context) {
 	k.isLeading.Store(true)
 	defer k.isLeading.Store(false)
+	defer k.isVolumeAhead.Store(false)
 	t := &term{Keeper: k, volumes: volumeclient.New(k.options.Endpoint, k.site), stores: map[string]*store{}}
 	defer t.volumes.Close()
 	defer t.tasks.Wait()
@@ -57,6 +58,7 @@ func (k *Keeper) RunAsLeader(ctx context.Context) {
 			startTime, permissionTime = time.Now(), time.Now()
 		}
 		current := evidence{stores: t.reconcileStores(ctx), confirmationErr: *t.confirmation.Load(), isFinal: time.Since(startTime) >= evidenceTimeout}
+		k.isVolumeAhead.Store(slices.ContainsFunc(current.stores, isVolumeAhead))
 		k.isOfflineStamped.Store(hasOfflineStampMajority(current.stores))
 		if current.isFinal && k.CheckServing() != nil {
 			current.hasRecords, current.hasPeers = k.hasRecords(ctx), k.options.Replicator.HasPeers()
@@ -71,6 +73,11 @@ func (k *Keeper) RunAsLeader(ctx context.Context) {
 		status.Overdue = time.Since(permissionTime) >= overdueDelay
 		k.publishStatus(status)
 	})
+}
+
+func isVolumeAhead(s *store) bool {
+	result := s.result.Load()
+	return s.name != config.BucketName && result != nil && result.relation == namespace.StampAhead
 }
 
 func hasOfflineStampMajority(stores []*store) bool {
