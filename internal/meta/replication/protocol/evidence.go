@@ -117,6 +117,15 @@ func (e *Engine) compareStreamIDs(site core.SiteID, heartbeat *pb.SiteHeartbeat)
 	p.isForeign = isForeign
 }
 
+// limitAnnouncedPosition returns the position of head, of heartbeat, that can belong to this namespace. A state without
+// stream IDs lacks the record that identified a stream here, so any later positions are another cluster's, or a fork.
+func (e *Engine) limitAnnouncedPosition(heartbeat *pb.SiteHeartbeat, head *pb.StreamHead) uint64 {
+	if len(heartbeat.GetStreamIds()) > 0 || e.state.clusterVersion < core.ClusterVersion4 || e.state.streamIDs[head.GetSite()] == nil {
+		return head.GetPosition()
+	}
+	return min(head.GetPosition(), e.state.applied.Get(core.SiteID(head.GetSite())))
+}
+
 // isForeignWithoutStreamIDs recognizes another cluster's state of version 2. From cluster version 4 every site announces its
 // IDs, so an own state without any predates the records that identified the stream of site, and is a prefix of this state.
 func (e *Engine) isForeignWithoutStreamIDs(site core.SiteID, heartbeat *pb.SiteHeartbeat) bool {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -24,4 +25,13 @@ func TestPeerWithAnotherNamespaceIsIgnored(t *testing.T) {
 		e.Receive(2, &pb.Envelope{Source: 2, Destination: 1, Incarnation: 1, Body: heartbeat})
 		require.Equal(t, test.isAccepted, e.knownSites.contains(2), name)
 	}
+}
+
+func TestPeerWithoutStreamIDsOffersNoRecordsOfAnIdentifiedStream(t *testing.T) {
+	const peerSite = 2
+	e := &Engine{Options: Options{Site: 1}}
+	e.state = siteState{clusterVersion: core.ClusterVersion4, applied: core.Vector{0, 0, 5}, streamIDs: map[uint32][]byte{peerSite: {1}}}
+	heartbeat := &pb.SiteHeartbeat{Heads: []*pb.StreamHead{{Site: peerSite, Position: 100}}}
+	e.receiveHeartbeat(peerSite, &pb.Envelope{Source: peerSite, Destination: 1, Incarnation: 1, Body: &pb.Envelope_Heartbeat{Heartbeat: heartbeat}})
+	require.Equal(t, e.state.applied, e.peers[peerSite].applied)
 }

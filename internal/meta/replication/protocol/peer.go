@@ -207,7 +207,7 @@ func (e *Engine) receiveHeartbeat(sender core.SiteID, envelope *pb.Envelope) {
 	for _, head := range heartbeat.GetHeads() {
 		stream := core.SiteID(head.GetSite())
 		if stream.Location().IsSite() {
-			p.applied = p.applied.With(stream, head.GetPosition())
+			p.applied = p.applied.With(stream, e.limitAnnouncedPosition(heartbeat, head))
 		}
 		if stream == e.Site {
 			e.compareOwnStream(source, head)
