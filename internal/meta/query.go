@@ -73,13 +73,13 @@ func (e queryExecutor) applyResidency(inode *pb.Inode) (core.LocationSet, error)
 	if err != nil || !slices.ContainsFunc(activePolicy.Rules(), (*policy.Rule).HasResidency) {
 		return core.AllLocations, err
 	}
-	objective, err := e.view.GetObjective(core.InodeID(inode.GetId()), 0)
-	if !objective.Allowed.Contains(e.site.Location()) {
+	allowed, err := e.view.GetAllowedLocations(core.InodeID(inode.GetId()))
+	if !allowed.Contains(e.site.Location()) {
 		for _, chunk := range inode.GetVersion().GetChunks() {
 			chunk.InlineData = nil
 		}
 	}
-	return objective.Allowed, err
+	return allowed, err
 }
 
 type listFunc func(core.InodeID, []byte, int, namespace.Detail) ([]*pb.DirectoryEntry, bool, error)

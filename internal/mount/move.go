@@ -76,8 +76,9 @@ func (fs *fileSystem) moveNode(open *openFile, kernelSize int64) error {
 	if fs.waitForHandles(ctx, func() bool { return !open.keepsVersion() }) != nil {
 		return errVersionInUse
 	}
-	if open.file != open.lockFile {
-		if err := fs.checkReaders(open.file, open.lockFile.GetEntry().Inode); err != nil {
+	var contentFile *fsclient.File
+	if fs.runLocked(func() { contentFile = open.file }); contentFile != open.lockFile {
+		if err := fs.checkReaders(contentFile, open.lockFile.GetEntry().Inode); err != nil {
 			return err
 		}
 	}

@@ -5,4 +5,6 @@
 - **Cause.** A walk evaluated the rules for all names at each name.
 - **Fix.** It evaluates a file once per page of 256 entries. A longer cache would outlive the page's snapshot.
 - **Test.** `test/cases/scripts/hard_links_make_scans_quadratic.py`.
-- **Not covered.** Under a residency rule, each lookup of such a file still evaluates all its names.
+- **Lookups.** Under a residency rule each lookup also evaluated all names. It now reads one name per directory
+  (`TestAllowedLocations*`).
+- **Not covered.** A lookup still visits each directory that has a name of the file.

@@ -118,26 +118,50 @@ func (v *View) getRulePath(node *inode) string {
 	return v.getPresentPath(node)
 }
 
-// scanScopes yields each name of node with the scope of its directory. It matches each ancestor once, and builds no path.
+// newScopeReader returns a function that gives the scope of a directory. It matches each ancestor once, and builds no path.
+func (v *View) newScopeReader(rules *policy.Policy) func(id uint64) policy.Scope {
+	scopeByID := map[uint64]policy.Scope{rootInode: rules.GetScope("/")}
+	return func(id uint64) policy.Scope {
+		var unmatched []*inode
+		scope, isMatched := scopeByID[id]
+		for ; !isMatched && v.err == nil && len(unmatched) < maxAncestorCount; scope, isMatched = scopeByID[id] {
+			directory := v.loadDirectory(id)
+			unmatched, id = append(unmatched, directory), directory.Parent
+		}
+		for _, directory := range slices.Backward(unmatched) {
+			scope = scope.EnterDirectory(string(directory.Name))
+			scopeByID[directory.id] = scope
+		}
+		return scope
+	}
+}
+
+// scanScopes yields each name of node with the scope of its directory.
 func (v *View) scanScopes(rules *policy.Policy, node *inode) iter.Seq2[policy.Scope, string] {
 	return func(yield func(policy.Scope, string) bool) {
-		scopeByID := map[uint64]policy.Scope{rootInode: rules.GetScope("/")}
+		getScope := v.newScopeReader(rules)
 		for _, link := range v.listLinks(node, core.MaxLinkCount) {
-			var unmatched []*inode
-			scope, isMatched := scopeByID[link.Parent]
-			for id := link.Parent; !isMatched && v.err == nil && len(unmatched) < maxAncestorCount; scope, isMatched = scopeByID[id] {
-				directory := v.loadDirectory(id)
-				unmatched, id = append(unmatched, directory), directory.Parent
-			}
-			for _, directory := range slices.Backward(unmatched) {
-				scope = scope.EnterDirectory(string(directory.Name))
-				scopeByID[directory.id] = scope
-			}
-			if !yield(scope, string(link.Name)) {
+			if !yield(getScope(link.Parent), string(link.Name)) {
 				return
 			}
 		}
 	}
+}
+
+// GetAllowedLocations returns the Allowed of GetObjective. It reads one hard link per directory, because residency rules match whole trees.
+func (v *View) GetAllowedLocations(id core.InodeID) (core.LocationSet, error) {
+	return readFromInode(v, id, func(node *inode) core.LocationSet {
+		if !node.isLinked() || !node.HardLinked || v.loadPolicy() == nil {
+			return v.getObjective(node, 0).Allowed
+		}
+		allowed, getScope, prefix := core.AllLocations, v.newScopeReader(v.loadPolicy()), tableHardLink.makeKey(node.id)
+		for key := v.findFirstKey(prefix, prefix); key != nil; {
+			parent := getKeyNumber(key, 1)
+			allowed &= getScope(parent).EvaluateEntry(string(getKeySuffix(key, 2)), node.getPolicyAttributes(), 0).Allowed
+			key = v.findFirstKey(prefix, getPrefixEnd(tableHardLink.makeKey(node.id, parent)))
+		}
+		return allowed
+	})
 }
 
 // ScanHardLinkedInodes yields each inode that has, or once had, several names. The next read of v reports a storage error.

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -95,4 +96,31 @@ func TestSiteDurableFileIsUpgradedBeforeItIsProtected(t *testing.T) {
 	s.requireSuccess(s.newHardLink("/scratch/done/frame", "/frame"))
 	s.requireRefusal(core.KindUnprotected, s.newCommit("/scratch/done/frame", s.newChunk("x", lonLocations)))
 	s.requireSuccess(s.newRename("/scratch/done", "/job"))
+}
+
+func TestAllowedLocationsCoverEveryHardLink(t *testing.T) {
+	lon := newTestCluster(t).lon
+	lon.makeDirectories("/a", "/b", "/c")
+	lon.saveFrame("/a/1")
+	for _, path := range []string{"/a/2", "/b/1", "/b/2", "/c/1", "/c/3"} {
+		lon.requireSuccess(lon.newHardLink("/a/1", path))
+	}
+	for _, pattern := range []string{"/a/1/**", "/a/2/**", "/b/**", "/**/c/**", "/other/**"} {
+		lon.applyPolicy("{match: " + pattern + ", exclude_from: mum}")
+		id := lon.getInodeID("/a/1")
+		require.Equal(t, mustGet(lon.newView().GetObjective(id, 0)).Allowed, mustGet(lon.newView().GetAllowedLocations(id)), pattern)
+	}
+}
+
+func TestAllowedLocationsCostDoesNotGrowWithTheLinksOfOneDirectory(t *testing.T) {
+	const linkCount = 500
+	lon := newTestCluster(t).lon
+	lon.makeDirectories("/holds")
+	lon.saveFrame("/holds/frame")
+	for index := range linkCount {
+		lon.requireSuccess(lon.newHardLink("/holds/frame", "/holds/"+strconv.Itoa(index)))
+	}
+	lon.applyPolicy("{match: /holds/**, exclude_from: mum}")
+	view, id := lon.newView(), lon.getInodeID("/holds/frame")
+	require.Less(t, testing.AllocsPerRun(100, func() { mustGet(view.GetAllowedLocations(id)) }), float64(linkCount))
 }
