@@ -91,7 +91,7 @@ func (c *EntryCache) lookUpCommitted(ctx context.Context, link Link) (*Entry, er
 		}
 		next = c.acquireGrants(link, previous.entry)
 	}
-	entry, err := c.client.queryEntry(ctx, link, link.newLookupQuery())
+	entry, err := c.client.queryEntry(ctx, link, abridgeChunks(link.newLookupQuery()))
 	c.storeAnswer(link, next, entry, err)
 	c.RecordMiss(entry)
 	return entry, err
@@ -131,7 +131,7 @@ func (c *EntryCache) preloadEntries(ctx context.Context, entries []*Entry) {
 	}
 	pending, queries := make([]cachedEntry, len(entries)), make([]*pb.Query, len(entries))
 	for position, entry := range entries {
-		pending[position], queries[position] = c.acquireGrants(entry.Link, entry), entry.Link.newLookupQuery()
+		pending[position], queries[position] = c.acquireGrants(entry.Link, entry), abridgeChunks(entry.Link.newLookupQuery())
 	}
 	answers, index, err := c.client.meta.Query(ctx, queries...)
 	logFetchError(err)

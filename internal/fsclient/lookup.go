@@ -24,6 +24,12 @@ func decodeLink(link *pb.Link) Link {
 
 func (l Link) newLookupQuery() *pb.Query { return metaclient.NewLookupQuery(l.Parent, l.Name) }
 
+// abridgeChunks is for a query whose result passes pinEntry before its content is used.
+func abridgeChunks(query *pb.Query) *pb.Query {
+	query.AbridgesChunks = true
+	return query
+}
+
 // Entry is the immutable result of a lookup.
 type Entry struct {
 	Link  Link // Zero if the inode was not found by name.
@@ -68,7 +74,7 @@ func (c *Client) Barrier(ctx context.Context) error {
 
 // Lookup returns the entry with the given name, as of a new barrier.
 func (c *Client) Lookup(ctx context.Context, link Link) (*Entry, error) {
-	return c.lookUpWithDrafts(link, func() (*Entry, error) { return c.queryEntry(ctx, link, link.newLookupQuery()) })
+	return c.lookUpWithDrafts(link, func() (*Entry, error) { return c.queryEntry(ctx, link, abridgeChunks(link.newLookupQuery())) })
 }
 
 func (c *Client) lookUpWithDrafts(link Link, lookUpCommitted func() (*Entry, error)) (*Entry, error) {
@@ -92,7 +98,7 @@ func (c *Client) lookUpWithDrafts(link Link, lookUpCommitted func() (*Entry, err
 // GetEntry returns an inode by its ID, as of a new barrier.
 func (c *Client) GetEntry(ctx context.Context, id core.InodeID) (*Entry, error) {
 	drafts := c.drafts.findByInode(id)
-	committed, err := c.queryEntry(ctx, Link{}, metaclient.NewInodeQuery(id))
+	committed, err := c.queryEntry(ctx, Link{}, abridgeChunks(metaclient.NewInodeQuery(id)))
 	if entry := overlayDrafts(drafts, committed); err == nil || core.IsNotFound(err) && entry != nil {
 		return entry, nil
 	}

@@ -83,7 +83,7 @@ func (c *Client) openUnnamed(ctx context.Context, entry *Entry, options OpenOpti
 
 // pinEntry pins the version of entry or, if that is no longer possible, the current version.
 func (c *Client) pinEntry(ctx context.Context, entry *Entry) (*Entry, error) {
-	for entry.index == 0 || !c.pins.TryAdd(getPin(entry.Inode), entry.index) {
+	for entry.index == 0 || entry.Inode.GetVersion().GetOmittedSectorCount() != 0 || !c.pins.TryAdd(getPin(entry.Inode), entry.index) {
 		reportedIndex := c.pins.GetReportedIndex()
 		current, err := c.queryEntry(ctx, entry.Link, metaclient.NewInodeQuery(entry.ID()))
 		if err != nil {

@@ -32,7 +32,7 @@ func (c *Client) ResolvePaths(ctx context.Context, directory core.InodeID, paths
 		if err != nil {
 			return nil, err
 		}
-		queries = append(queries, query)
+		queries = append(queries, abridgeChunks(query))
 	}
 	resolution := &Resolution{mutationCount: c.meta.GetMutationCount(), nameChangeNumber: c.nameChanges.getLastNumber()}
 	answers, index, err := c.meta.Query(ctx, queries...)
@@ -78,7 +78,7 @@ func (c *Client) LookUpStep(ctx context.Context, resolution *Resolution, step St
 		switch {
 		case c.nameChanges.hasChangedSince(step.Link, resolution.nameChangeNumber),
 			step.Committed != nil && len(c.drafts.findByInode(step.Committed.ID())) > 0 && c.HasMutatedSince(resolution):
-			return c.queryEntry(ctx, step.Link, step.Link.newLookupQuery())
+			return c.queryEntry(ctx, step.Link, abridgeChunks(step.Link.newLookupQuery()))
 		case step.Committed == nil:
 			return nil, core.Errorf(core.KindNotFound, "%q does not exist", step.Link.Name)
 		}

@@ -22,6 +22,8 @@ func (e queryExecutor) executeQuery(query *pb.Query) (*pb.Answer, error) {
 		return nil, err
 	}
 	withChunks := !query.GetOmitChunks()
+	e.view.AbridgesChunks = query.GetAbridgesChunks()
+	defer func() { e.view.AbridgesChunks = false }()
 	switch request := query.GetQuery().(type) {
 	case *pb.Query_Lookup:
 		return e.answerWithInode(e.lookUp(request.Lookup.GetParent(), request.Lookup.GetName(), withChunks))

@@ -72,9 +72,7 @@ func (fs *fileSystem) fillAttributesLocked(n *node, out *fuse.Attr) time.Duratio
 	if !n.awaitsTruncation {
 		version := n.entry.Inode.GetVersion()
 		out.Size = version.GetSize()
-		for _, chunk := range version.GetChunks() {
-			out.Blocks += countSectors(uint64(chunk.GetLength()))
-		}
+		out.Blocks += core.CountSectors(version)
 	}
 	return n.getFileAttributeTimeout()
 }

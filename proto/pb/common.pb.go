@@ -384,10 +384,11 @@ type Version struct {
 	Origin     uint32                 `protobuf:"varint,5,opt,name=origin,proto3" json:"origin,omitempty"`                           // The writer's site.
 	CommitTime int64                  `protobuf:"varint,6,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"` // Unix nanoseconds, like every time in this package.
 	// A periodic save of a live file, which is not retained once it is superseded. Queries do not report it.
-	Intermediate  bool `protobuf:"varint,7,opt,name=intermediate,proto3" json:"intermediate,omitempty"`
-	Rewrite       bool `protobuf:"varint,8,opt,name=rewrite,proto3" json:"rewrite,omitempty"` // It has the bytes of its predecessor, and only added copies. Set by the owner, from cluster version 4.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Intermediate       bool   `protobuf:"varint,7,opt,name=intermediate,proto3" json:"intermediate,omitempty"`
+	Rewrite            bool   `protobuf:"varint,8,opt,name=rewrite,proto3" json:"rewrite,omitempty"`                                                    // It has the bytes of its predecessor, and only added copies. Set by the owner, from cluster version 4.
+	OmittedSectorCount uint64 `protobuf:"varint,50,opt,name=omitted_sector_count,json=omittedSectorCount,proto3" json:"omitted_sector_count,omitempty"` // Nonzero if Query.abridges_chunks has omitted the chunks: their core.CountSectors.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -474,6 +475,13 @@ func (x *Version) GetRewrite() bool {
 		return x.Rewrite
 	}
 	return false
+}
+
+func (x *Version) GetOmittedSectorCount() uint64 {
+	if x != nil {
+		return x.OmittedSectorCount
+	}
+	return 0
 }
 
 type Xattr struct {
@@ -1426,7 +1434,7 @@ const file_common_proto_rawDesc = "" +
 	"\vinline_data\x18\b \x01(\fR\n" +
 	"inlineData\x12\x10\n" +
 	"\x03new\x18\t \x01(\bR\x03new\x12/\n" +
-	"\x13abandoned_locations\x182 \x01(\x04R\x12abandonedLocations\"\xe6\x01\n" +
+	"\x13abandoned_locations\x182 \x01(\x04R\x12abandonedLocations\"\x98\x02\n" +
 	"\aVersion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -1436,7 +1444,8 @@ const file_common_proto_rawDesc = "" +
 	"\vcommit_time\x18\x06 \x01(\x03R\n" +
 	"commitTime\x12\"\n" +
 	"\fintermediate\x18\a \x01(\bR\fintermediate\x12\x18\n" +
-	"\arewrite\x18\b \x01(\bR\arewrite\"1\n" +
+	"\arewrite\x18\b \x01(\bR\arewrite\x120\n" +
+	"\x14omitted_sector_count\x182 \x01(\x04R\x12omittedSectorCount\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\xb0\x03\n" +

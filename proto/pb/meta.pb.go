@@ -509,10 +509,11 @@ type Query struct {
 	//	*Query_NameHistory
 	//	*Query_PastInode
 	//	*Query_PastAccess
-	Query         isQuery_Query `protobuf_oneof:"query"`
-	OmitChunks    bool          `protobuf:"varint,10,opt,name=omit_chunks,json=omitChunks,proto3" json:"omit_chunks,omitempty"` // Versions come without their chunk lists.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Query          isQuery_Query `protobuf_oneof:"query"`
+	OmitChunks     bool          `protobuf:"varint,10,opt,name=omit_chunks,json=omitChunks,proto3" json:"omit_chunks,omitempty"`             // Versions come without their chunk lists.
+	AbridgesChunks bool          `protobuf:"varint,50,opt,name=abridges_chunks,json=abridgesChunks,proto3" json:"abridges_chunks,omitempty"` // An inode with thousands of chunks may come without them.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -645,6 +646,13 @@ func (x *Query) GetPastAccess() *PastAccessQuery {
 func (x *Query) GetOmitChunks() bool {
 	if x != nil {
 		return x.OmitChunks
+	}
+	return false
+}
+
+func (x *Query) GetAbridgesChunks() bool {
+	if x != nil {
+		return x.AbridgesChunks
 	}
 	return false
 }
@@ -2309,7 +2317,7 @@ const file_meta_proto_rawDesc = "" +
 	"\aoffline\x18\x10 \x01(\bR\aoffline\x1aS\n" +
 	"\x0fNodeStatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\x9a\x04\n" +
+	"\x05value\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05value:\x028\x01\"\xc3\x04\n" +
 	"\x05Query\x12)\n" +
 	"\x06lookup\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkH\x00R\x06lookup\x12\x1d\n" +
 	"\tget_inode\x18\x02 \x01(\x04H\x00R\bgetInode\x12*\n" +
@@ -2325,7 +2333,8 @@ const file_meta_proto_rawDesc = "" +
 	"pastAccess\x12\x1f\n" +
 	"\vomit_chunks\x18\n" +
 	" \x01(\bR\n" +
-	"omitChunksB\a\n" +
+	"omitChunks\x12'\n" +
+	"\x0fabridges_chunks\x182 \x01(\bR\x0eabridgesChunksB\a\n" +
 	"\x05query\"\x87\x01\n" +
 	"\tListQuery\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x1d\n" +

@@ -201,7 +201,9 @@ func (v *View) exportInode(node *inode, withChunks bool) *pb.Inode {
 	}
 	if node.isRegular() {
 		exported.Version = node.getVersion()
-		if withChunks {
+		if withChunks && v.AbridgesChunks && node.OtherExtentCount >= minAbridgedChunkCount {
+			exported.Version.OmittedSectorCount = v.countSectors(node)
+		} else if withChunks {
 			exported.Version.Chunks = v.exportChunks(node, v.listCurrentExtents(node))
 		}
 	}

@@ -22,6 +22,8 @@ import (
 type View struct {
 	reader storageReader
 	err    error
+	// AbridgesChunks is pb.Query.AbridgesChunks for the following reads.
+	AbridgesChunks bool
 
 	// Loaded on first use.
 	settings *pb.StoredSettings
