@@ -55,3 +55,16 @@ func TestAppendersOfOneLogMergeItsChunks(t *testing.T) {
 	}
 	f.neighbor.requireContent("farm.log", expected)
 }
+
+func TestRewriteEndsThePinOfLaterVersions(t *testing.T) {
+	f := newFixture(t)
+	f.writer.writeFile("farm.log", nil)
+	file := f.writer.startAppend("farm.log", "second\n")
+	require.NoError(t, f.neighbor.startAppend("farm.log", "first\n").Close(t.Context()))
+	require.NoError(t, file.Sync(t.Context()))
+	require.Len(t, f.writer.pins.ListInodes(), 2)
+	require.NoError(t, file.Truncate(t.Context(), 0))
+	require.NoError(t, file.Sync(t.Context()))
+	require.Len(t, f.writer.pins.ListInodes(), 1)
+	require.NoError(t, file.Close(t.Context()))
+}

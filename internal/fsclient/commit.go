@@ -224,6 +224,9 @@ func (f *File) adoptCommit(request *pb.CommitFile, result *pb.MutationResult) {
 		f.retainPin()
 	}
 	f.adoptName(result)
+	if f.contentVersionID != 0 && isReplacement { // The new pin covers all of the content.
+		f.releaseRetainedPins()
+	}
 	f.pendingAttributes = nil
 }
 
