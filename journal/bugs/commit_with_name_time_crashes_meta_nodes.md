@@ -9,4 +9,5 @@
 - **Test:** `test/cases/scripts/commit_with_name_time_crashes_meta_nodes.py`, `TestCommittedMutationThatPanicsIsRefused`, `FuzzMutations` (123 inputs
   of 500 requests found no other failure).
 - **Cost:** Two walks over each mutation; not measured.
-- **Not covered:** A panic while effects are applied is still fatal.
+- **Not covered:** A panic while effects are applied is still fatal. No input is known to cause one, so there is no test. A replica cannot refuse another
+  site's record without diverging.

@@ -6,4 +6,5 @@
 - **Fix:** Unknown fields are dropped before a mutation is proposed. A mutation, and from cluster version 4 a record, above 48 MiB is refused.
 - **Test:** `test/cases/scripts/oversized_record_stops_replication.py`, `TestRecordsAreBounded`.
 - **Cost:** A rule of cluster version 4.
-- **Not covered:** A stream that already has such a record stays blocked.
+- **Not covered:** A stream that already has such a record stays blocked, as `oversized_record_survives_upgrade.py` shows; it is expected to fail.
+  No fix was tried: the hash covers the whole record, so both the message and the Raft command that imports it would have to be split.

@@ -1,0 +1,25 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""G5: a record of over 64 MiB that an earlier release has committed still stops its site's stream after the upgrade.
+
+With --control the record has 40 MiB."""
+from access_helpers import *
+from operator_helpers import *
+
+CLIENT_SOURCE = read_file(os.path.dirname(os.path.abspath(__file__)) + "/oversized_record_stops_replication.py").decode().split('"""')[3]
+
+
+def check_upgrade():
+    with Cluster(mount_count=1, meta_nodes=1, volume_nodes=2, binary=RELEASE_BINARY, **TWO_SITES) as cluster:
+        client = build_go_program(CLIENT_SOURCE, cluster.work_directory)
+        cluster.run_cli("cert", "issue", "vendor", "--site", "lon", "--subtree", "/vendor")
+        os.mkdir(cluster.get_mount("lon") + "/vendor")
+        subprocess.run([client, cluster.env["SHOTFS_CONFIG"], str((20 if IS_CONTROL else 34) << 20)], check=True, timeout=60)
+        os.mkdir(cluster.get_mount("lon") + "/later")
+        cluster.binary, names = BINARY, list_node_names(cluster, "lon") + list_node_names(cluster, "van")
+        stop_nodes(cluster, names)
+        start_nodes(cluster, names)
+        check_promise(wait_until(lambda: os.path.exists(cluster.get_mount("van") + "/later"), 15), "van lacks lon's later change 15 s after the upgrade")
+
+
+run_case(check_upgrade)
