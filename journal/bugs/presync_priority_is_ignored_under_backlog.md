@@ -6,3 +6,4 @@
 - **Fix:** That memory is granted by the link's own fair queue. The memory of `prefetch` and pins is still granted in arrival order.
 - **Test:** `test/cases/scripts/presync_priority_is_ignored_under_backlog.py`.
 - **Cost:** None measured.
+- **Unexplained:** One full test run gave high 264, normal 142 and low 35 MiB, just under the script's 60%. Five runs with a time series, under heavy load, gave 76% throughout. The script is unchanged.
