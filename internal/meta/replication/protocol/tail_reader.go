@@ -174,10 +174,9 @@ func (t *task) compareOwnTail() error {
 }
 
 // syncTails returns the bucket, as if it were a site, if it may have records of unsynced that this site has not applied.
-// In offline mode, an operator has chosen to work without them.
 func (t *task) syncTails(unsynced siteSet) []core.SiteID {
 	for site := range unsynced.all() {
-		if t.mayHaveTail(site) && t.hasServed(site) && t.importTail(site) != nil && !t.state.offline {
+		if t.mayHaveTail(site) && t.hasServed(site) && t.importTail(site) != nil {
 			return []core.SiteID{core.SiteID(core.LocationBucket)}
 		}
 	}

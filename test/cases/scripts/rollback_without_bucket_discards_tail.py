@@ -1,0 +1,39 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""B10, G2, O14: lon saves while van is down, and then its machines return to a snapshot. It starts without --restored, with van up
+and the bucket unreachable. It serves and forks its stream, and later gives up the saves in the bucket for good.
+
+With --control the bucket stays reachable."""
+from operator_helpers import *
+from meta_helpers import *
+
+
+def check_rollback():
+    with Cluster(mount_count=1, meta_nodes=1, volume_nodes=2, **TWO_SITES) as cluster:
+        shot, names = cluster.get_mount("lon") + "/shot", list_node_names(cluster, "lon")
+        write_frames(shot, 1)
+        wait_until_healthy(cluster)
+        cluster.run_dev("kill", "van")
+        cluster.run_dev("pause", "lon")
+        copy_data_directories(cluster, names)
+        for name in names:
+            copy_directory(f"{cluster.directory}/state/{name}", f"{cluster.work_directory}/state-{name}")
+        cluster.run_dev("resume", "lon")
+        frames = write_frames(shot, 3)
+        cluster.run_dev("kill", "lon")
+        restore_data_directories(cluster, names)
+        for name in names:
+            copy_directory(f"{cluster.work_directory}/state-{name}", f"{cluster.directory}/state/{name}")
+        cluster.run_dev("start", "van")
+        if not IS_CONTROL:
+            cluster.run_dev("partition", "lon", "bucket")
+        cluster.run_dev("start", "lon", check=False)
+        wait_until(lambda: os.path.ismount(cluster.get_mount("lon")) and not call_timed(write_file, shot + "/note", b"note")[0], 15, 0.5)
+        cluster.run_dev("heal")
+        wait_until_healthy(cluster)
+        sync_sites(cluster, "van")
+        failures = list_unreadable_files(cluster.get_mount("van") + "/shot", frames)
+        check_promise(not failures, f"status has no problem, and saved frames are lost: {failures}")
+
+
+run_case(check_rollback)
