@@ -84,40 +84,70 @@ func (fs *fileSystem) lookUpCurrentPath(thread uint32, n *node) bool {
 	return err == nil
 }
 
+// entryMove is a LOOKUP after which the kernel may have failed to move the entry of a directory.
+type entryMove struct {
+	directory *node
+	former    kernelEntry
+	isDropped bool // The former entry was removed.
+}
+
 // dropFormerEntry precedes the reply to a LOOKUP. If that moves a directory while the rename mutex may be held, it
 // removes the former entry, so that the kernel has none to move unless it is in use. That detaches any mount below it.
+// Another thread holds the mutex before its RENAME arrives, which only a repetition of the LOOKUP reveals.
 func (fs *fileSystem) dropFormerEntry(request entryRequest) {
-	var former *kernelEntry
-	fs.runLocked(func() {
-		if n := fs.nodes[request.out.NodeId]; n != nil && n.directory != nil {
-			former, n.directory.formerEntry = n.directory.formerEntry, nil
-		}
-	})
-	if former == nil || fs.crossDirectoryRenameCount.Load() == 0 && proc.ReadCall(request.thread).Operation != proc.NameRename {
+	move, isRepeated := fs.findEntryMove(request)
+	if move == nil {
 		return
 	}
-	moved := fs.getNode(request.out.NodeId)
-	fs.movedDirectoriesByThread.Store(request.thread, moved)
-	time.AfterFunc(retryTimeout, func() { fs.movedDirectoriesByThread.CompareAndDelete(request.thread, moved) })
+	move.isDropped = isRepeated || fs.crossDirectoryRenameCount.Load() > 0 || proc.ReadCall(request.thread).Operation == proc.NameRename
+	fs.movedDirectoriesByThread.Store(request.thread, move)
+	time.AfterFunc(retryTimeout, func() { fs.movedDirectoriesByThread.CompareAndDelete(request.thread, move) })
+	if !move.isDropped {
+		return
+	}
 	request.out.SetEntryTimeout(0) // The reply may be late.
 	request.out.SetAttrTimeout(0)
 	done := make(chan error)
 	go func() {
 		defer close(done)
-		fs.server.EntryNotify(former.parentID, former.name)
+		fs.server.EntryNotify(move.former.parentID, move.former.name)
 	}()
 	_ = waitForAccess(done) // If the caller has locked the former parent, the entry goes before the kernel's retry.
+}
+
+// findEntryMove returns a new entryMove if the reply to request moves a directory, or repeats a reply that did and dropped no entry.
+func (fs *fileSystem) findEntryMove(request entryRequest) (move *entryMove, isRepeated bool) {
+	previous := fs.getEntryMove(request.thread)
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	switch n := fs.nodes[request.out.NodeId]; {
+	case n == nil || n.directory == nil:
+	case n.directory.formerEntry != nil:
+		move, n.directory.formerEntry = &entryMove{directory: n, former: *n.directory.formerEntry}, nil
+	case previous != nil && previous.directory == n && !previous.isDropped:
+		if parent := fs.nodes[previous.former.parentID]; parent != nil && parent.directory.children[previous.former.name] == nil {
+			return &entryMove{directory: n, former: previous.former}, true
+		}
+	}
+	return move, false
+}
+
+// getEntryMove returns the latest entryMove of thread, or nil.
+func (fs *fileSystem) getEntryMove(thread uint32) *entryMove {
+	stored, _ := fs.movedDirectoriesByThread.Load(thread)
+	move, _ := stored.(*entryMove)
+	return move
 }
 
 // moveEntryInUse precedes a LOOKUP. If the entry that dropFormerEntry removed for its thread is in use, the kernel
 // repeats the call. It walks the parents without the rename mutex, so a lookup can move the entry now.
 func (fs *fileSystem) moveEntryInUse(request entryRequest) {
-	moved, isPending := fs.movedDirectoriesByThread.Load(request.thread)
-	if !isPending {
+	move := fs.getEntryMove(request.thread)
+	if move == nil || !move.isDropped {
 		return
 	}
-	if directory := fs.findSubdirectory(request); directory != nil && directory != moved {
+	if directory := fs.findSubdirectory(request); directory != nil && directory != move.directory {
 		fs.movedDirectoriesByThread.Delete(request.thread)
-		fs.lookUpCurrentPath(request.thread, moved.(*node))
+		fs.lookUpCurrentPath(request.thread, move.directory)
 	}
 }

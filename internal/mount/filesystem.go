@@ -48,7 +48,7 @@ type fileSystem struct {
 	runCommand               func(context.Context, *Command) int
 	disabledFeatures         kernelFeatures
 	selfOpeningThreads       sync.Map // See openAndClose.
-	movedDirectoriesByThread sync.Map // Of *node. See moveEntryInUse.
+	movedDirectoriesByThread sync.Map // Of *entryMove.
 	scanner                  proc.Scanner
 
 	// directoryEpoch counts the barriers that reported changed directories.

@@ -6,6 +6,7 @@
 - **Fix.** If the caller is renaming, or a rename between directories is in progress, the LOOKUP first removes the former entry.
   It does so only then, because that detaches mounts below the directory. Answering with a new node was considered and dropped: a
   working directory would keep the old one.
-- **Later.** [An entry that is in use](moved_directory_in_use_gives_estale.md) needed another fix.
+- **Later.** The script failed once under load: a rename holds the mutex before its request arrives. A thread's repeated LOOKUP now removes the former entry too, and the script has that case.
+  [An entry that is in use](moved_directory_in_use_gives_estale.md) needed another fix.
 - **Test.** The script.
 - **Cost.** That LOOKUP waits 0.5 s if the former parent is locked.

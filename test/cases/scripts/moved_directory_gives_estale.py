@@ -11,10 +11,10 @@ from meta_helpers import *
 def check_moved_directory():
     with Cluster(mount_count=1) as cluster:
         lon, van = cluster.get_mount("lon"), cluster.get_mount("van")
-        for path in ("queued/job1", "queued/job2", "running/other", "done"):
+        for path in ("queued/job1", "queued/job2", "queued/job3", "running/other", "running/empty", "done"):
             os.makedirs(f"{lon}/{path}")
         sync_sites(cluster, "van")
-        for name, destination in (("job1", "running/job1"), ("job2", "job2")):
+        for name, destination in (("job1", "running/job1"), ("job2", "job2"), ("job3", "job3")):
             if not IS_CONTROL:
                 os.stat(f"{van}/queued/{name}")
             os.rename(f"{lon}/queued/{name}", f"{lon}/{destination}")
@@ -27,6 +27,14 @@ def check_moved_directory():
         time.sleep(0.08)  # Half of the round trip for which that rename holds the kernel's rename mutex.
         errors["stat during another rename"] = call_timed(os.stat, van + "/job2")[0]
         mover.join()
+        # The rmdir keeps the rename, which has the mutex, from sending its request.
+        threads = [threading.Thread(target=os.rmdir, args=(van + "/running/empty",)), threading.Thread(target=os.rename, args=(van + "/done/other", van + "/running/other"))]
+        for thread in threads:
+            thread.start()
+            time.sleep(0.05)
+        errors["stat before another rename's request"] = call_timed(os.stat, van + "/job3")[0]
+        for thread in threads:
+            thread.join()
         failures = [f"{call}: {describe_error(error)}" for call, error in errors.items() if error]
         check_promise(not failures, "; ".join(failures))
 
