@@ -29,6 +29,7 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 	if handle.isWriter {
 		status = fs.closeDraft(handle, input.Pid)
 	}
+	fs.closeGuardedDrafts(handle, lockHolder{owner: input.LockOwner}, input.Pid)
 	// Closing any descriptor of a file releases the process's fcntl locks on it.
 	err := fs.releaseLocks(handle.open, lockHolder{owner: input.LockOwner})
 	if status.Ok() {

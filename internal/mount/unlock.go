@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
@@ -90,5 +91,35 @@ func (fs *fileSystem) decideUnlock(author, locker *fileHandle) closeAction {
 		return actionDiscard
 	default: // The holder was killed and its child is still writing, or a later close decides the kill in a job.
 		return actionDefer
+	}
+}
+
+// closeGuardedDrafts precedes the release of the locks of holder by a FLUSH of closed. If thread is exiting
+// normally, it runs the closes that will follow, because a lock file guards other files.
+func (fs *fileSystem) closeGuardedDrafts(closed *fileHandle, holder lockHolder, thread uint32) {
+	var hasExclusiveLock bool
+	fs.runLocked(func() {
+		hasExclusiveLock = closed.open.lockFile != nil && closed.open.countHandles(func(handle *fileHandle) bool { return handle.lockHolders[holder].grantID != 0 }) > 0
+	})
+	if !hasExclusiveLock {
+		return
+	}
+	closer := proc.ReadStatus(thread)
+	if !closer.IsExiting || closed.isEndedAbnormallyBy(closer) {
+		return
+	}
+	var guarded []*fileHandle
+	fs.runLocked(func() {
+		for _, handle := range fs.fileHandles {
+			if handle.open != closed.open && handle.isActiveWriter() && handle.isUnsaved(handle.author.countsByProcess[closer.Process]) {
+				guarded = append(guarded, handle)
+			}
+		}
+	})
+	slices.SortFunc(guarded, func(a, b *fileHandle) int { return cmp.Compare(a.id, b.id) })
+	for _, handle := range guarded {
+		if !fs.closeDraft(handle, thread).Ok() { // Each FLUSH would wait for an outage again.
+			return
+		}
 	}
 }
