@@ -43,12 +43,12 @@ func isNewerVersion(version *metaclient.Pin, entry *Entry) bool {
 // SaveHiddenAppends precedes an open of committed or, unless that is nil, of shared, whose base committed is. It saves this client's
 // appends that the open would miss, as intermediate versions. After a failure they remain with their drafts.
 // isOutdated means that the open lacks a save of this client, which may have followed its lookup, and needs a new lookup.
-func (c *Client) SaveHiddenAppends(ctx context.Context, committed *Entry, shared *File) (isOutdated bool) {
+func (c *Client) SaveHiddenAppends(ctx context.Context, committed *Entry, shared *File, isWriteOpen bool) (isOutdated bool) {
 	var hidden, shown []*File
 	for _, file := range slices.Concat(c.drafts.findByInode(committed.ID()), c.drafts.findUnnamed(committed.Link)) {
 		switch state := file.state.Load(); {
 		case !state.replacesContent || state.isRewritten:
-		case file.isBehind(state, committed):
+		case file.isBehind(state, committed), file != shared && (shared != nil || isWriteOpen): // Two drafts can have one version.
 			hidden = append(hidden, file)
 		default:
 			shown = append(shown, file)

@@ -40,7 +40,7 @@ func (fs *fileSystem) refreshNodeForOpen(thread uint32, n *node, access accessMo
 	}
 	ctx, cancel := fs.withCaller(thread)
 	defer cancel()
-	isOutdated := access != accessTruncate && fs.client.SaveHiddenAppends(ctx, entry, nil) // A repeated open may find another appender's draft.
+	isOutdated := access != accessTruncate && fs.client.SaveHiddenAppends(ctx, entry, nil, access == accessWrite) // A repeated open may find another appender's draft.
 	if willBeRepeated := access != accessRead && !isRepeated && !isSelected; willBeRepeated || isCurrent && !isOutdated {
 		return nil
 	}
@@ -71,7 +71,7 @@ func (fs *fileSystem) checkOtherAppenders(thread uint32, draft *openFile) error 
 	}
 	ctx, cancel := fs.withCaller(thread)
 	defer cancel()
-	if fs.client.SaveHiddenAppends(ctx, committed, file) {
+	if fs.client.SaveHiddenAppends(ctx, committed, file, false) {
 		return errUnsuitableNode
 	}
 	return nil
