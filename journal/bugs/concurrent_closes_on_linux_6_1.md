@@ -10,3 +10,6 @@
 Those three passed once on Linux 6.1.197, among 35 subtests. An earlier run, which shared its cores with other tests, failed two: one close
 timed out without an answer from the meta node, and `LockedRewritesKeepEveryByte` got EIO from an unlock and was not repeated there.
 `TestWrites` has no result on that kernel: I stopped one run, and in another the cluster did not start, because its requests to the bucket timed out.
+
+`UnlockSavesRecordInWriteback` is meant to lose the update reliably on 1c2dda9 with Linux 6.1. That is unconfirmed: its one run under QEMU failed before the
+first subtest. On Linux 7.3, 1c2dda9 passes it.
