@@ -1,6 +1,6 @@
 # `exec` missed EROFS, a denied mkdir and some refusals of `rm` and `cp`
 
-Found by models: the fixer of [denied opens](exec_misses_permission_failures.md), and the tester of the clients. A task that ignored these errors passed.
+Found by models: the developer who fixed [denied opens](exec_misses_permission_failures.md), and the tester of the clients. A task that ignored these errors passed.
 
 - **Cause.** The kernel refuses the first two without a request. `shotfs rm` checked its permission before it asked the mount, and the EEXIST of
   `shotfs cp` counted as an answer.

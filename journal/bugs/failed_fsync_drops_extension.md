@@ -1,4 +1,4 @@
-# A failed `fsync` drops an earlier extension
+# A failed `fsync` dropped an earlier extension
 
 - **Found by:** a tester of the mount, a model.
 - **Symptom:** At a cut-off site, `fallocate` and an append precede an `fsync` that fails. Later saves succeed without the added zeros, so later appends have other offsets.
