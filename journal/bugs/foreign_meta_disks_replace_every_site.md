@@ -7,7 +7,8 @@
   From cluster version 4 a meta directory names its certificate authority, and a node on a foreign one does not join Raft. A foreign directory of
   0.1.0 has neither identity. From cluster version 4 its peers ignore it if its head of their stream is not theirs (variant `--release`). That needs an
   earlier record of that site, and fails if the position is trimmed, where it passes for an old backup. Its peers then fetch
-  none of its records (`TestPeerWithoutStreamIDsOffersNoRecordsOfAnIdentifiedStream`). The variant `--trimmed` was not run.
+  none of its records (`TestPeerWithoutStreamIDsOffersNoRecordsOfAnIdentifiedStream`): in an 11-minute experiment the healthy site stopped serving without that rule, and served with it.
+  The variant `--trimmed` was not run.
 - **Test:** `test/cases/scripts/foreign_meta_disks_replace_every_site.py`, `TestPeerWithAnotherNamespaceIsIgnored`,
   `TestWrongDisksNeitherServeNorDelete`.
   That test has every combination of current, old, empty and foreign meta and volume disks, with and without `--restored`, except

@@ -8,3 +8,6 @@
 - **Test:** `test/cases/scripts/restored_old_backup_deletes_saved_files.py`, `TestWrongDisksNeitherServeNorDelete`, `TestBackupFromBefore*`. The
   script now accepts a cluster version above 3.
 - **Cost:** A recovery needs half of the volumes, and waits up to 3 s for a silent store.
+- **Setup:** The script's upgrade waits for each node, as the manual does, and then once for a status without problems. Requiring that after each restart depended
+  on speed: after 15 s with volumes of 0.1.0, `status` correctly reports that the site deletes nothing.
+- **Lead:** In one overloaded run of that upgrade, the five meta nodes had no leader when a wait of 60 s ended. Its logs were not kept, and 15 further runs did not show it.

@@ -20,7 +20,8 @@ def change_cluster(cluster):
     for name in list_node_names(cluster, "lon", "meta", "volume", "mount"):
         stop_nodes(cluster, [name])
         start_nodes(cluster, [name])
-        wait_until_healthy(cluster)
+        assert wait_until(lambda: get_node_states(cluster).get(name, "ready") == "ready", 60, 0.3), f"{name} is not ready"
+    wait_until_healthy(cluster)
     wait_until(lambda: get_status(cluster)["cluster_version"] >= 3, 30, 0.5)
 
 
