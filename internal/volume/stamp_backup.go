@@ -62,7 +62,8 @@ func isEarlierStamp(stamp, other *pb.StoreStamp) bool {
 	isShared := func(id []byte) bool {
 		return slices.ContainsFunc(other.StreamIds, func(otherID []byte) bool { return bytes.Equal(id, otherID) })
 	}
-	if stamp.Site != other.Site || !slices.ContainsFunc(stamp.StreamIds, isShared) {
+	precedesStreams := len(stamp.StreamIds) == 0 && bytes.Equal(stamp.ClusterId, other.ClusterId)
+	if stamp.Site != other.Site || !precedesStreams && !slices.ContainsFunc(stamp.StreamIds, isShared) {
 		return false
 	}
 	return stamp.Epoch < other.Epoch && !stamp.UnreplicatedSaves || stamp.Epoch == other.Epoch && !core.Vector(stamp.AppliedVector).Covers(other.AppliedVector)

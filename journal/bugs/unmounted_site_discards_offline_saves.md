@@ -10,5 +10,7 @@
   Giving an empty disk the copy in any state was rejected too, because emptying the data directories would no longer start a new cluster.
 - **Test:** `test/cases/scripts/unmounted_site_discards_offline_saves.py`, which now also requires that the empty site does not serve.
   `forked_site_discards_offline_saves.py` and `known17_offline_backup_diverges.py` now erase the state directories, to reach their faults as before.
+- **Regression:** A later check against stale state directories required a shared stream ID, which a stamp from before the first record lacks.
+  The variant `--leftovers` then failed in about half of its runs. Such a stamp is now matched by its cluster ID.
 - **Cost:** A second directory for each node, and one more synced write a second in those states. A site that loses every data disk then needs `--restored`.
 - **Not covered:** A site that first runs on new machines, which is its destruction, and gets its old disks later.

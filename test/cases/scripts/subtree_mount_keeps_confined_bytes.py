@@ -3,6 +3,7 @@
 
 With --link the file stays in the subtree and has a hard link in the confined tree. With --open a descriptor fetches the bytes after `wait`.
 With --control the mount's certificate has no subtree."""
+# Variant: --link
 # Variant: --link --open
 from limits_helpers import *
 
