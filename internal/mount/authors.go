@@ -16,7 +16,6 @@ type authorship struct {
 	hasAppended    bool // Possibly by O_APPEND that was set after the open.
 	// countsByProcess has the count of each process's last change, since the handle last had no unsaved change.
 	countsByProcess   map[uint32]uint64
-	mapper            mapperState
 	waitingCloseCount int // The FLUSH requests in progress.
 }
 
@@ -163,4 +162,12 @@ func (fs *fileSystem) getFailure(handle *fileHandle) error {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	return cmp.Or(handle.failure, handle.open.failure)
+}
+
+// isKilledStoringFork reports whether a signal ends a fork that has dirtied a page, other than a pool's worker.
+func isKilledStoringFork(status proc.Status) bool {
+	return status.IsKilled() && status.IsExitingFork() && proc.RunProbe(func() bool {
+		isPoolWorker := status.IsTerminated() && proc.ReadWriteCallCount(status.Process) > 0 // It has returned a result.
+		return !isPoolWorker && proc.HasDirtiedPages(status.Process)
+	})
 }

@@ -200,7 +200,6 @@ func (fs *fileSystem) releaseHandle(handle *fileHandle) {
 			fs.countWriteHandleLocked(handle, -1)
 		}
 	})
-	fs.discardStoresOfKilledMapper(handle)
 	err := fs.releaseHandleLocks(handle)
 	fs.runLocked(func() { // A new writer may have joined the draft during the unlock.
 		needsSave = handle.isWriter && open.failure == nil && open.hasUnsavedState() && (!open.hasOtherWriter(handle) || handle.isUnsaved(handle.author.storeCount))

@@ -36,7 +36,6 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 func (fs *fileSystem) writeMappedPages(open *openFile, data []byte, offset int64) error {
 	open.isWritten.Store(true)
 	open.writebackCount.Add(1)
-	fs.inspectMappers(open)
 	defer fs.prepareBackgroundSave(open)
 	open.sizeMutex.RLock()
 	defer open.sizeMutex.RUnlock()

@@ -54,11 +54,3 @@ func (w *ExitWatch) Close() {
 		_ = unix.Close(w.descriptor)
 	}
 }
-
-// ReadUnmappingStatus is ReadStatus for a process that may be removing its mappings in its exit, and so still has its descriptors.
-// IsExiting is only presumed, until IsKilled confirms it.
-func ReadUnmappingStatus(process uint32) Status {
-	status := ReadStatus(process)
-	status.IsExiting = !status.IsInExecve // execve can block the reads of IsKilled.
-	return status
-}

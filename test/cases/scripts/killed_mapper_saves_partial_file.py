@@ -3,6 +3,7 @@
 
 With --control it keeps the descriptor open.
 """
+# Expected to fail.
 import signal
 from mapping_helpers import *
 
