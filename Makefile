@@ -15,7 +15,8 @@ CLUSTER_JOB_COUNT ?= $(shell expr 1 + $(CORE_COUNT) / 16)
 CLUSTER_TEST_COUNT ?= $(shell expr 2 + $(CORE_COUNT) / 5)
 SCRIPT_COUNT ?= $(shell expr 1 + $(CORE_COUNT) / 2)
 
-.PHONY: build test test-unit test-cluster test-cases test-other-packages lint generate dist clean
+.PHONY: build build-tests test test-unit test-sequential test-race test-cluster test-other-packages
+.PHONY: test-cases test-open-bugs test-fixed-bugs lint generate dist clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/shotfs ./cmd/shotfs
@@ -25,11 +26,17 @@ test: test-unit test-cluster test-cases
 
 # These packages start no goroutine, and the race detector makes their tests ten times slower.
 SEQUENTIAL_PACKAGES := /internal/(meta/namespace|devtools/simulation)$$
-RACE_TEST := go test -count=1 -race -parallel $(CLUSTER_TEST_COUNT)
+# By default the race detector maps new shadow memory for each allocation over 32 KiB, and each of its
+# pages then costs two faults and an interrupt of all cores. With this threshold it clears the memory instead.
+RACE_TEST := GORACE="clear_shadow_mmap_threshold=33554432 $$GORACE" go test -count=1 -race -parallel $(CLUSTER_TEST_COUNT)
+
+test-unit: test-sequential test-race
+
+test-sequential:
+	go test -count=1 $$(go list ./... | grep -E '$(SEQUENTIAL_PACKAGES)')
 
 # internal/volume runs alone: it checks time bounds, and needs many cores under the race detector.
-test-unit:
-	go test -count=1 $$(go list ./... | grep -E '$(SEQUENTIAL_PACKAGES)')
+test-race:
 	$(RACE_TEST) $$(go list ./... | grep -Ev '/shotfs/test/|/internal/volume$$|$(SEQUENTIAL_PACKAGES)')
 	$(RACE_TEST) ./internal/volume
 
@@ -47,8 +54,21 @@ $(FILESYSTEM_PARTS): test-filesystem-%:
 	$(CLUSTER_TEST) -run '^Test[$*]' ./test/filesystem
 
 # Without a package argument, go test prints the counts of expected failures.
-test-cases:
-	go test -C test/cases -count=1 -timeout=0 -parallel $(SCRIPT_COUNT)
+SCRIPT_TEST := go test -C test/cases -count=1 -timeout=0 -parallel $(SCRIPT_COUNT)
+
+test-cases: test-open-bugs test-fixed-bugs
+
+test-open-bugs:
+	$(SCRIPT_TEST) -skip TestScriptsOfFixedBugs
+
+test-fixed-bugs:
+	$(SCRIPT_TEST) -run TestScriptsOfFixedBugs
+
+# Fills the build cache, so that no compiler runs beside a test that checks time bounds.
+build-tests:
+	nice go test -exec true ./test/... >/dev/null
+	nice go test -exec true -race ./client/... ./internal/... >/dev/null
+	nice $(MAKE) dist DIST_DIRECTORY=bin/dist
 
 lint:
 	go vet ./...

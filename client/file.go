@@ -22,6 +22,7 @@ type File struct {
 	name     string
 	file     *fsclient.File
 	isAppend bool
+	isSync   bool
 
 	offsetMutex sync.Mutex
 	offset      int64
@@ -37,14 +38,14 @@ func (c *Client) Create(ctx context.Context, name string) (*File, error) {
 	return c.OpenFile(ctx, name, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o644)
 }
 
-// OpenFile is like os.OpenFile, without a umask.
+// OpenFile is like os.OpenFile, without a umask. With os.O_SYNC each write commits a version.
 func (c *Client) OpenFile(ctx context.Context, name string, flag int, mode fs.FileMode) (_ *File, err error) {
 	defer wrapPathError(&err, "open", name)
 	file, err := c.openInode(ctx, name, flag, mode)
 	if err != nil {
 		return nil, err
 	}
-	return &File{ctx: ctx, name: name, file: file, isAppend: flag&os.O_APPEND != 0}, nil
+	return &File{ctx: ctx, name: name, file: file, isAppend: flag&os.O_APPEND != 0, isSync: flag&os.O_SYNC != 0}, nil
 }
 
 func (c *Client) openInode(ctx context.Context, name string, flag int, mode fs.FileMode) (*fsclient.File, error) {
@@ -140,6 +141,9 @@ func (f *File) WriteAt(data []byte, offset int64) (_ int, err error) {
 	} else {
 		err = f.file.WriteAt(f.ctx, data, offset)
 	}
+	if err == nil && f.isSync {
+		return len(data), f.commitWrites()
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -152,6 +156,9 @@ func (f *File) Write(data []byte) (int, error) {
 	defer f.offsetMutex.Unlock()
 	count, err := f.WriteAt(data, f.offset)
 	f.offset += int64(count)
+	if f.isAppend && count > 0 {
+		f.offset = f.getSize()
+	}
 	return count, err
 }
 
@@ -195,7 +202,10 @@ func (f *File) commitWrites() error {
 // Close commits like Sync and frees the file. Always check its error.
 func (f *File) Close() (err error) {
 	defer wrapPathError(&err, "close", f.name)
-	commitError := f.commitWrites()
+	var commitError error
+	if f.file.GetChangeCount() > 0 { // Otherwise Sync would wait for copies of a version that f has not written.
+		commitError = f.commitWrites()
+	}
 	return cmp.Or(f.file.Close(f.ctx), commitError)
 }
 

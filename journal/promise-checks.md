@@ -525,3 +525,16 @@ Findings 29, 30, 32 and 33 are fixed. Both cases of 31 still reproduce; the guar
 Not covered: the loss of a site in offline mode, read replicas, upgrades, retirement, power failure, clock drift and peak load.
 
 Finding 35 is fixed: a recorder leaves failed saves outside its run alone, which `TestSeparateRecordersDetectALostFile` checks.
+
+## The last checks
+
+Models that wrote none of the code recorded these histories with checkers of their own. The first two ran on cores that were saturated at times, so they establish no time bound.
+
+| Commit | Workload | Operations | Faults | Violations of content |
+| --- | --- | --- | --- | --- |
+| 846fced | Frames and manifests | 503,645 | 225 | None |
+| 846fced | Locks, SQLite, appends and moves | 24,847 | 299 | Four torn files, consistent with [a bug that is now fixed](bugs/unrelated_lock_saves_killed_writer.md) |
+| 28bf23a | Frames and manifests | 168,583 | 76 | None |
+| e3608a8 | Locks, SQLite, appends and killed writers | 7,010 | 83 | One short read at a cut-off site, consistent with the open `partly_cached_read_is_short` |
+
+Of 10,000 simulation seeds at 2741576, [one failed](bugs/joining_site_keeps_void_records.md).

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"syscall"
 
@@ -78,17 +80,21 @@ func runFarmTask(command *cobra.Command, mountPath string, arguments []string) (
 	if err != nil {
 		return nil, err
 	}
-	exitCode, err := runChildProcess(command, arguments)
+	exitCode, isKilled, err := runChildProcess(command, arguments)
 	if err != nil {
 		return nil, err
 	}
 	var syncErr error
 	if exitCode == exitSuccess {
-		for _, descriptor := range outputs {
+		for descriptor := range outputs {
 			syncErr = errors.Join(syncErr, os.NewSyscallError("fsync", unix.Fsync(descriptor)))
 		}
 	}
-	response, err := directory.Call(context.WithoutCancel(ctx), &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_FINISH_TASK})
+	request := &pb.MountRequest{Operation: pb.MountOperation_MOUNT_OPERATION_FINISH_TASK}
+	if isKilled {
+		request.InterruptedOutputs = slices.Collect(maps.Values(outputs))
+	}
+	response, err := directory.Call(context.WithoutCancel(ctx), request)
 	if err == nil && len(response.GetFailures()) == 0 { // The mount normally lists a failed fsync.
 		err = syncErr
 	}
@@ -100,36 +106,37 @@ func runFarmTask(command *cobra.Command, mountPath string, arguments []string) (
 
 // listInheritedOutputs returns the writable descriptors that this process has in the mount of mountDirectory, such as
 // a redirected standard output. The task's close of one is not the last, and so saves nothing.
-func listInheritedOutputs(mountDirectory string) (descriptors []int, err error) {
+func listInheritedOutputs(mountDirectory string) (inodesByDescriptor map[int]uint64, err error) {
 	var mountStatus, status unix.Stat_t
 	if err := unix.Stat(mountDirectory, &mountStatus); err != nil {
 		return nil, os.NewSyscallError("stat", err)
 	}
+	inodesByDescriptor = map[int]uint64{}
 	entries, err := os.ReadDir("/proc/self/fd")
 	for _, entry := range entries {
 		descriptor, _ := strconv.Atoi(entry.Name())
 		flags, _ := unix.FcntlInt(uintptr(descriptor), unix.F_GETFL, 0) // If it is closed, Fstat fails too.
 		if flags&unix.O_ACCMODE != unix.O_RDONLY && unix.Fstat(descriptor, &status) == nil && status.Dev == mountStatus.Dev && status.Mode&unix.S_IFMT == unix.S_IFREG {
-			descriptors = append(descriptors, descriptor)
+			inodesByDescriptor[descriptor] = status.Ino
 		}
 	}
-	return descriptors, err
+	return inodesByDescriptor, err
 }
 
-func runChildProcess(command *cobra.Command, arguments []string) (exitCode int, err error) {
+func runChildProcess(command *cobra.Command, arguments []string) (exitCode int, isKilled bool, err error) {
 	child := exec.CommandContext(command.Context(), arguments[0], arguments[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
 	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := child.Start(); err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	status, err := reapChildrenUntil(child.Process.Pid)
 	_ = child.Wait() // It only releases resources, because the child is already reaped.
 	if status.Signaled() {
-		return signalExitCodeBase + int(status.Signal()), err
+		return signalExitCodeBase + int(status.Signal()), true, err
 	}
-	return status.ExitStatus(), err
+	return status.ExitStatus(), false, err
 }
 
 // reapChildrenUntil returns the status of processID. Without it, each adopted orphan would stay a zombie until the task ends.

@@ -43,13 +43,25 @@ func findXattr(xattrs []*pb.Xattr, name []byte) (index int, exists bool) {
 	})
 }
 
+// CheckXattrCount limits the xattrs that change names. From cluster version 4 it may set as many as fit in an inode.
+func CheckXattrCount(change *pb.AttributeChange, clusterVersion uint32) error {
+	count := len(change.GetRemoveXattrs())
+	if clusterVersion < ClusterVersion4 || checkXattrLimits(change.GetSetXattrs()) != nil {
+		count += len(change.GetSetXattrs())
+	}
+	if count > MaxListCount {
+		return Errorf(KindTooLarge, "change names %d xattrs, the limit is %d", count, MaxListCount)
+	}
+	return nil
+}
+
 func checkXattrCondition(xattrs []*pb.Xattr, change *pb.AttributeChange) error {
 	names := slices.Clone(change.RemoveXattrs)
 	for _, xattr := range change.SetXattrs {
 		names = append(names, xattr.GetName())
 	}
-	if len(names) > MaxListCount {
-		return Errorf(KindTooLarge, "change names %d xattrs, the limit is %d", len(names), MaxListCount)
+	if err := CheckXattrCount(change, ClusterVersion4); err != nil {
+		return err
 	}
 	for _, name := range names {
 		_, exists := findXattr(xattrs, name)
@@ -90,7 +102,8 @@ func MergeXattrs(xattrs []*pb.Xattr, change *pb.AttributeChange) []*pb.Xattr {
 			merged = slices.Delete(merged, index, index+1)
 		}
 	}
-	for _, xattr := range change.SetXattrs {
+	compareNames := func(a, b *pb.Xattr) int { return bytes.Compare(a.GetName(), b.GetName()) }
+	for _, xattr := range slices.SortedStableFunc(slices.Values(change.SetXattrs), compareNames) { // No insertion then moves an earlier one.
 		if index, exists := findXattr(merged, xattr.GetName()); exists {
 			merged[index] = xattr
 		} else {

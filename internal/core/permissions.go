@@ -114,7 +114,7 @@ func (c Credentials) HasAccess(inode *pb.Inode, access uint32) bool {
 	}
 	groupBits := inode.GetMode() >> 3 // With an ACL, these are its mask.
 	acl, _ := GetXattrValue(inode, AccessACLName)
-	if len(acl)%ACLEntrySize != ACLHeaderSize {
+	if len(acl)%ACLEntrySize != ACLHeaderSize || inode.GetMode()&unix.S_IRWXG == 0 { // Linux ignores an ACL with an empty mask.
 		if slices.Contains(c.GIDs, inode.GetGid()) {
 			return isGranted(groupBits)
 		}

@@ -44,9 +44,24 @@ func (f *File) setSuccessorAttributes(ctx context.Context, change *pb.AttributeC
 	return nil
 }
 
+func countXattrs(change *pb.AttributeChange) int {
+	return len(change.GetSetXattrs()) + len(change.GetRemoveXattrs())
+}
+
+// exceedsXattrCount reports whether the next commit would name too many xattrs if it included change.
+func (f *File) exceedsXattrCount(change *pb.AttributeChange) bool {
+	pending := f.state.Load().pendingAttributes
+	if countXattrs(pending)+countXattrs(change) <= core.MaxListCount {
+		return false
+	}
+	if _, err := core.ChangeXattrs(f.GetEntry().Inode.GetXattrs(), change); core.GetKind(err) == core.KindNoSpace {
+		return false // The change is refused.
+	}
+	return core.CheckXattrCount(mergeAttributeChanges(pending, change), f.client.meta.GetClusterVersion()) != nil
+}
+
 // testsPendingXattr reports whether the condition of change is about an xattr that only the next commit will change.
 func (f *File) testsPendingXattr(change *pb.AttributeChange) bool {
-	countXattrs := func(c *pb.AttributeChange) int { return len(c.GetSetXattrs()) + len(c.GetRemoveXattrs()) }
 	return change.GetXattrCondition() != pb.XattrCondition_XATTR_CONDITION_NONE &&
 		countXattrs(mergeAttributeChanges(f.pendingAttributes, change)) < countXattrs(f.pendingAttributes)+countXattrs(change)
 }
@@ -76,7 +91,7 @@ func hasOnlyTimes(change *pb.AttributeChange) bool {
 
 // foldAttributes adds change to the next commit, if it must share the fate of the uncommitted content.
 func (f *File) foldAttributes(ctx context.Context, change *pb.AttributeChange) (isFolded bool, err error) {
-	if pending := f.state.Load().pendingAttributes; len(pending.GetSetXattrs())+len(pending.GetRemoveXattrs()) >= core.MaxListCount { // One commit has no room for more.
+	if f.exceedsXattrCount(change) {
 		if err := f.SyncUnlessCutOff(ctx); err != nil {
 			return false, err
 		}

@@ -8,9 +8,18 @@ func (f *File) GetSavedCount() uint64 {
 	return max(f.savedCount.Load(), f.truncation.truncatedCount.Load())
 }
 
+// IsIntermediateCurrent reports whether an intermediate version has every change.
+func (f *File) IsIntermediateCurrent() bool {
+	savedCount := f.live.savedCount.Load()
+	return savedCount > 0 && savedCount == f.GetChangeCount()
+}
+
 // updateSavedCount needs File.mutex, and no commit in progress.
 func (f *File) updateSavedCount() {
 	if !f.isDirty() && !f.isAbandoned && !f.isClosed {
 		f.savedCount.Store(f.appliedCount)
+	}
+	if f.live.isSaved {
+		f.live.savedCount.Store(f.appliedCount)
 	}
 }

@@ -297,7 +297,7 @@ func (c *Client) submitMutation(ctx context.Context, mutation *pb.Mutation) (*pb
 		if err != nil {
 			return nil, err
 		}
-		if getChangedLink(mutation) != nil || mutation.GetRenameEntry() != nil {
+		if getChangedLink(mutation) != nil || mutation.GetRenameEntry() != nil || mutation.GetSetAttributes() != nil {
 			if mutation.LockLease, err = c.checkCallerLocks(ctx, lease); err != nil {
 				return nil, err
 			}

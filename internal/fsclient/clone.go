@@ -60,7 +60,10 @@ func (s *chunkStore) rememberChunks(chunks ...*pb.Chunk) {
 // cloneRecentChunk returns a clone, stored for target, of a recent chunk whose bytes equal data, or nil.
 func (s *chunkStore) cloneRecentChunk(ctx context.Context, target content.Target, checksum uint64, data []byte) *pb.Chunk {
 	recent, exists := s.client.clones.recentByChecksum.Peek(checksum)
-	if !exists || recent.policy != s.client.policy.Load() || !s.client.canClone(target, recent.chunk) || !s.client.hasContent(ctx, recent, data) {
+	if !exists || core.GetLocations(recent.chunk)&s.getStalledLocations() != 0 { // A clone would wait for that holder again.
+		return nil
+	}
+	if recent.policy != s.client.policy.Load() || !s.client.canClone(target, recent.chunk) || !s.client.hasContent(ctx, recent, data) {
 		return nil
 	}
 	return s.CloneChunk(ctx, target, recent.chunk)

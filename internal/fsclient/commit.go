@@ -146,7 +146,7 @@ var errUnlinked = errors.New("this client has deleted the file")
 
 func (f *File) readCommitTarget(ctx context.Context) (*observation, error) {
 	observed, err := f.store.refreshObservation(ctx)
-	if hasNothingNew := f.live.isSaved && !f.content.IsChanged(); core.IsNotFound(err) && (f.isUnlinked || hasNothingNew) {
+	if hasNothingNew := f.live.isSaved && !f.content.IsChanged(); core.IsNotFound(err) && (f.isUnlinked || f.concurrentRemoval.mayHaveSucceeded() || hasNothingNew) {
 		return nil, errUnlinked
 	}
 	if core.IsNotFound(err) {
@@ -163,7 +163,7 @@ func (f *File) readCommitTarget(ctx context.Context) (*observation, error) {
 // that was opened; a partial change fails, because its base version is gone.
 func (f *File) readTargetAsNewFile(ctx context.Context) (*observation, error) {
 	deletedError := core.Errorf(core.KindConflict, "the file or its directory was deleted by another client while it was open")
-	if f.base == nil || f.link.Parent == 0 || (f.content.IsRewritten() && !f.options.Truncate) {
+	if f.base == nil || f.link.Parent == 0 || (f.content.IsRewritten() && !f.isOverwrite()) {
 		return nil, deletedError
 	}
 	if err := f.checkLocks(f.client.lease.Load()); err != nil {

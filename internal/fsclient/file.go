@@ -75,8 +75,9 @@ type File struct {
 	initialAttributes *pb.AttributeChange
 	pendingAttributes *pb.AttributeChange // Nil if there are none.
 	hasReservation    bool
-	isRecreated       bool // Another client has deleted or replaced the file, so it is saved by name.
-	isCreationInDoubt bool // A commit with an unknown outcome may have used the inode ID.
+	isRecreated       bool         // Another client has deleted or replaced the file, so it is saved by name.
+	isCreationInDoubt bool         // A commit with an unknown outcome may have used the inode ID.
+	concurrentRemoval *nameRemoval // That of the opened name at the time of the open, or nil.
 
 	isUnlinked, isAbandoned, isClosed bool
 	// isFinished means that the file is only read from now on. See FinishWriting.

@@ -29,9 +29,10 @@ const (
 // liveState is guarded like File.content.
 type liveState struct {
 	expectsGrowth atomic.Bool
-	isSaved       bool // The content has not changed since an intermediate save.
-	endsWithWrite bool // The latest change was neither an append nor a truncation.
-	appendCount   int  // Since the last compaction.
+	savedCount    atomic.Uint64 // The GetChangeCount of the latest intermediate save.
+	isSaved       bool          // The content has not changed since an intermediate save.
+	endsWithWrite bool          // The latest change was neither an append nor a truncation.
+	appendCount   int           // Since the last compaction.
 }
 
 func computeLiveSaveInterval(siteFileCount uint64) time.Duration {

@@ -215,25 +215,36 @@ func (f *File) trackMappedWrite(ctx context.Context, pages content.Change) error
 	if err != nil {
 		return err
 	}
-	for index := 0; index < len(previous); index++ {
-		startIndex := index
-		for index < len(previous) && pages.Data[index] != previous[index] {
-			index++
-		}
-		changes.written = changes.written.Add(content.Range{Start: pages.Offset + int64(startIndex), End: pages.Offset + int64(index)})
-	}
+	changes.written = addDifferences(changes.written, pages, previous)
 	if byteRange.End > f.content.Size() {
 		changes.minSize = byteRange.End
 	}
 	return nil
 }
 
+// addDifferences adds to ranges the bytes of pages that differ from previous.
+func addDifferences(ranges content.RangeSet, pages content.Change, previous []byte) content.RangeSet {
+	for index := 0; index < len(previous); index++ {
+		startIndex := index
+		for index < len(previous) && pages.Data[index] != previous[index] {
+			index++
+		}
+		ranges = ranges.Add(content.Range{Start: pages.Offset + int64(startIndex), End: pages.Offset + int64(index)})
+	}
+	return ranges
+}
+
 func getWrittenRange(change content.Change) content.Range {
 	return content.Range{Start: change.Offset, End: change.Offset + int64(len(change.Data)) + change.Length}
 }
 
+// contentReader is a File or its content.
+type contentReader interface {
+	ReadAt(ctx context.Context, buffer []byte, offset int64) (int, error)
+}
+
 // readWithPadding returns the bytes of byteRange, with zeros for those beyond the end of buffer.
-func readWithPadding(ctx context.Context, buffer *content.Buffer, byteRange content.Range) ([]byte, error) {
+func readWithPadding(ctx context.Context, buffer contentReader, byteRange content.Range) ([]byte, error) {
 	data := make([]byte, byteRange.End-byteRange.Start)
 	_, err := buffer.ReadAt(ctx, data, byteRange.Start)
 	return data, err

@@ -23,9 +23,15 @@ func sendLock(ctx context.Context, sender *orderedSender, inode core.InodeID, lo
 	})
 }
 
+// hasLockOwner follows commitName. No other client can reach a file that was unlinked before its first commit, but several
+// processes can. From cluster version 4 the site that allocated its inode ID keeps its locks, as for an expired inode.
+func (f *File) hasLockOwner() bool {
+	return f.state.Load().isNamed || f.client.meta.GetClusterVersion() >= core.ClusterVersion4
+}
+
 // TestLock returns a lock that conflicts with lock, or nil.
 func (f *File) TestLock(ctx context.Context, lock *pb.Lock) (*pb.Lock, error) {
-	if err := f.commitName(ctx); err != nil || !f.state.Load().isNamed {
+	if err := f.commitName(ctx); err != nil || !f.hasLockOwner() {
 		return nil, err
 	}
 	lease, err := f.client.getLease(ctx)
@@ -60,8 +66,8 @@ func (f *File) SetLockWithDrafts(ctx context.Context, lock *pb.Lock, selectDraft
 	if lock.GetType() == pb.LockType_LOCK_TYPE_UNLOCK {
 		return false, f.releaseLock(context.WithoutCancel(ctx), lock, selectDrafts)
 	}
-	if err := f.commitName(context.WithoutCancel(ctx)); err != nil || !f.state.Load().isNamed {
-		return false, err // No other client can reach a file that was unlinked before its first commit.
+	if err := f.commitName(context.WithoutCancel(ctx)); err != nil || !f.hasLockOwner() {
+		return false, err
 	}
 	if lock.GetType() == pb.LockType_LOCK_TYPE_SHARED { // It may downgrade an exclusive lock.
 		if err := f.commitLockedWrites(context.WithoutCancel(ctx), lock, selectDrafts); err != nil {
@@ -69,11 +75,14 @@ func (f *File) SetLockWithDrafts(ctx context.Context, lock *pb.Lock, selectDraft
 		}
 	}
 	inode := f.GetEntry().ID()
-	if err := f.client.tryLock(ctx, inode, lock); err != nil {
+	if err := f.client.tryLock(ctx, inode, lock, f); err != nil {
 		return false, err
 	}
 	f.ranges.recordLockedInode(inode)
 	f.downgradeFormerLocks(ctx, inode, lock)
+	if !f.state.Load().isNamed {
+		return false, nil
+	}
 	hasMoved, err = f.moveToCurrentVersion(context.WithoutCancel(ctx), lock, beforeDrop)
 	if err != nil {
 		f.RevertLock(ctx, lock)
@@ -95,7 +104,7 @@ func (f *File) listLockInodes() []core.InodeID {
 func (f *File) downgradeFormerLocks(ctx context.Context, inode core.InodeID, lock *pb.Lock) {
 	for _, former := range f.ranges.listLockedInodes() {
 		if former != inode && lock.GetType() == pb.LockType_LOCK_TYPE_SHARED { // reduceLocks repeats itself on failure.
-			_ = f.client.reduceLocks(ctx, former, getHolderKey(lock), func(holder *lockHolder) { holder.downgradeRange(getLockRange(lock)) })
+			_ = f.client.reduceLocks(ctx, former, getHolderKey(lock), func(holder *lockHolder) { holder.downgradeRange(GetLockRange(lock)) })
 		}
 	}
 }
@@ -122,7 +131,8 @@ func (f *File) ReleaseLocks(ctx context.Context, holder uint64, isFlock bool) er
 	return err
 }
 
-func (c *Client) tryLock(ctx context.Context, inode core.InodeID, lock *pb.Lock) error {
+func (c *Client) tryLock(ctx context.Context, inode core.InodeID, lock *pb.Lock, file *File) error {
+	isInput := !file.options.Write && file.GetEntry().Inode.GetVersion().GetSize() > 0
 	defer c.locks.lockRequests(inode)()
 	key := getHolderKey(lock)
 	holder := c.locks.getHolder(inode, key)
@@ -148,11 +158,14 @@ func (c *Client) tryLock(ctx context.Context, inode core.InodeID, lock *pb.Lock)
 			return core.Errorf(core.KindWouldBlock, "process %d of lease %x holds a conflicting lock", conflict.GetPid(), conflict.GetLease())
 		case err == nil:
 			holder.recordGrant(lock)
-			holder.isRevocable = holder.isRevocable || result.GetRevocableLock()
+			if !slices.Contains(holder.files, file) {
+				holder.files = append(slices.Clip(holder.files), file)
+			}
+			holder.isRevocable, holder.isInput = holder.isRevocable || result.GetRevocableLock(), isInput
 		case isInDoubt(err) && lock.GetType() == pb.LockType_LOCK_TYPE_SHARED: // Like an unlock, a downgrade cannot be taken back.
-			holder.downgradeRange(getLockRange(lock))
+			holder.downgradeRange(GetLockRange(lock))
 		case isInDoubt(err):
-			holder.markUnsettled(getLockRange(lock))
+			holder.markUnsettled(GetLockRange(lock))
 		}
 		return err
 	}
@@ -209,7 +222,7 @@ func (h *lockHolder) settleRanges(ctx context.Context, inode core.InodeID, key h
 func (f *File) commitLockedWrites(ctx context.Context, lock *pb.Lock, selectDrafts DraftSelector) error {
 	var released content.RangeSet
 	for _, inode := range f.listLockInodes() {
-		for _, byteRange := range f.client.locks.getHolder(inode, getHolderKey(lock)).exclusive.Intersect(getLockRange(lock)) {
+		for _, byteRange := range f.client.locks.getHolder(inode, getHolderKey(lock)).exclusive.Intersect(GetLockRange(lock)) {
 			released = released.Add(byteRange)
 		}
 	}
@@ -246,18 +259,19 @@ func (f *File) releaseLock(ctx context.Context, lock *pb.Lock, selectDrafts Draf
 
 // unlockInode is the part of releaseLock that follows the commit, for one result of listLockInodes.
 func (f *File) unlockInode(ctx context.Context, inode core.InodeID, lock *pb.Lock) error {
-	key, byteRange := getHolderKey(lock), getLockRange(lock)
+	key, byteRange := getHolderKey(lock), GetLockRange(lock)
 	holder := f.client.locks.getHolder(inode, key)
 	if len(holder.granted.Intersect(byteRange)) == 0 {
 		return nil
 	}
 	err := f.client.reduceLocks(ctx, inode, key, func(holder *lockHolder) { holder.releaseRange(byteRange) })
-	switch lease := holder.sender.lease; {
-	case len(holder.exclusive.Intersect(byteRange)) == 0:
-	case lease.HasEnded():
-		err = newLostLockError(inode)
-		f.client.markGuardedDrafts(LostLock{Inode: inode, Holder: key.holder, IsFlock: key.isFlock, Process: holder.process}, lease)
-	case f.client.locks.getExclusiveLocks(inode).lease == nil:
+	switch lease, isExclusive := holder.sender.lease, len(holder.exclusive.Intersect(byteRange)) > 0; {
+	case lease.HasEnded() && (isExclusive || holder.mayShareLockFile()):
+		if isExclusive {
+			err = newLostLockError(inode)
+		}
+		f.client.markGuardedDrafts(LostLock{Inode: inode, Holder: key.holder, IsFlock: key.isFlock, Process: holder.process, HasEnded: true}, lease)
+	case isExclusive && f.client.locks.getExclusiveLocks(inode).lease == nil:
 		for _, file := range f.client.drafts.findByInode(f.GetEntry().ID()) {
 			file.ranges.recordLastUnlock(lease)
 		}

@@ -91,6 +91,52 @@ func TestHolderThatLostItsLeaseCannotCommit(t *testing.T) {
 	f.remote.requireContent("counter", binary.BigEndian.AppendUint64(nil, 2))
 }
 
+func TestHolderThatLostItsLeaseCannotChangeAttributes(t *testing.T) {
+	f := newFixture(t)
+	f.writer.writeFile("asset", []byte("x"))
+	paused := f.writer.openFile("asset", OpenOptions{})
+	_, err := paused.SetLock(t.Context(), newWholeFileLock(pb.LockType_LOCK_TYPE_EXCLUSIVE))
+	require.NoError(t, err)
+	holder, change := WithCaller(t.Context(), func(LostLock) bool { return true }), &pb.AttributeChange{SetXattrs: []*pb.Xattr{{Name: []byte("user.version")}}}
+	require.NoError(t, paused.SetAttributes(holder, change))
+	f.writer.expireLease()
+	coretest.RequireKind(t, core.KindLeaseEnded, paused.SetAttributes(holder, change))
+	require.NoError(t, paused.SetAttributes(t.Context(), change))
+}
+
+func TestLostSharedLockFailsSavesOnlyForALockFile(t *testing.T) {
+	f := newFixture(t)
+	contexts := map[string]context.Context{}
+	for name, data := range map[string]string{"input": "x", "lock": ""} {
+		f.writer.writeFile(name, []byte(data))
+		file := f.writer.openFile(name, OpenOptions{})
+		_, err := file.SetLock(t.Context(), newWholeFileLock(pb.LockType_LOCK_TYPE_SHARED))
+		require.NoError(t, err)
+		contexts[name] = WithCaller(t.Context(), func(lock LostLock) bool { return lock.Inode == file.GetEntry().ID() })
+	}
+	f.writer.expireLease()
+	require.NoError(t, f.writer.openFile("frame", OpenOptions{Write: true}).Sync(contexts["input"]))
+	coretest.RequireKind(t, core.KindLeaseEnded, f.writer.openFile("guarded", OpenOptions{Write: true}).Sync(contexts["lock"]))
+}
+
+func TestLostSharedLockKeepsItsVersionUntilItsUnlock(t *testing.T) {
+	f := newFixture(t)
+	f.writer.writeFile("database", []byte("old"))
+	file := f.writer.openFile("database", OpenOptions{Write: true})
+	require.NoError(t, setRangeLock(t, file, pb.LockType_LOCK_TYPE_SHARED, 0, 2))
+	f.writer.expireLease()
+	require.NoError(t, setRangeLock(t, file, pb.LockType_LOCK_TYPE_SHARED, 2, 3))
+	coretest.RequireKind(t, core.KindWouldBlock, setRangeLock(t, file, pb.LockType_LOCK_TYPE_EXCLUSIVE, 1, 2))
+
+	f.neighbor.writeFile("database", []byte("newer"))
+	require.ErrorIs(t, setRangeLock(t, file, pb.LockType_LOCK_TYPE_SHARED, 1, 2), ErrVersionLocked)
+	require.EqualValues(t, len("old"), file.GetEntry().Inode.GetVersion().GetSize())
+
+	require.NoError(t, setRangeLock(t, file, pb.LockType_LOCK_TYPE_UNLOCK, 0, 2))
+	require.NoError(t, setRangeLock(t, file, pb.LockType_LOCK_TYPE_EXCLUSIVE, 1, 2))
+	require.EqualValues(t, len("newer"), file.GetEntry().Inode.GetVersion().GetSize())
+}
+
 // waitForExclusiveLock polls for the lock, as a mount does.
 func waitForExclusiveLock(ctx context.Context, file *File) error {
 	for {

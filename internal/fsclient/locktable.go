@@ -13,7 +13,8 @@ import (
 
 var wholeFile = content.Range{End: math.MaxInt64}
 
-func getLockRange(lock *pb.Lock) content.Range {
+// GetLockRange returns the bytes that lock covers.
+func GetLockRange(lock *pb.Lock) content.Range {
 	if lock.GetFlock() {
 		return wholeFile
 	}
@@ -39,8 +40,10 @@ func (k holderKey) newLock(lockType pb.LockType, byteRange content.Range) *pb.Lo
 // Its range sets are replaced, never modified.
 type lockHolder struct {
 	sender      orderedSender
-	process     uint32 // Of the latest granted request.
-	isRevocable bool   // See pb.Lock.
+	process     uint32  // Of the latest granted request.
+	isRevocable bool    // See pb.Lock.
+	isInput     bool    // The file is not empty, and was locked through a read-only File.
+	files       []*File // Those through which it has locked. The slice is immutable.
 
 	granted, exclusive content.RangeSet // exclusive is a subset of granted.
 	// added and addedExclusive are what the latest granted request added to them.
@@ -51,7 +54,7 @@ type lockHolder struct {
 }
 
 func (h *lockHolder) recordGrant(lock *pb.Lock) {
-	byteRange := getLockRange(lock)
+	byteRange := GetLockRange(lock)
 	h.process, h.added, h.addedExclusive = lock.GetPid(), h.granted.ListGaps(byteRange), nil
 	h.granted = slices.Clone(h.granted).Add(byteRange)
 	if lock.GetType() == pb.LockType_LOCK_TYPE_EXCLUSIVE {
@@ -59,6 +62,12 @@ func (h *lockHolder) recordGrant(lock *pb.Lock) {
 	} else {
 		h.removeExclusive(byteRange)
 	}
+}
+
+// mayShareLockFile reports whether a shared lock of h may guard other files. That of an input
+// or of a range guards only reads, and the holder keeps its version even if the lock is lost.
+func (h *lockHolder) mayShareLockFile() bool {
+	return !h.isInput && slices.Contains(h.granted, wholeFile)
 }
 
 func (h *lockHolder) removeExclusive(byteRange content.Range) {
@@ -148,6 +157,11 @@ func (t *lockTable) getExclusiveLocks(inode core.InodeID) (locks exclusiveLocks)
 func (f *File) HasRangeLock(holder uint64) bool {
 	exclusive := f.client.locks.getHolder(f.GetEntry().ID(), holderKey{holder: holder}).exclusive
 	return len(exclusive) > 0 && exclusive[0] != wholeFile
+}
+
+// HasExclusiveLock reports whether holder has an exclusive lock on any byte of byteRange.
+func (f *File) HasExclusiveLock(holder uint64, isFlock bool, byteRange content.Range) bool {
+	return len(f.client.locks.getHolder(f.GetEntry().ID(), holderKey{holder, isFlock}).exclusive.Intersect(byteRange)) > 0
 }
 
 // findLease returns the lease of a holder that has a lock in byteRange, or nil. It prefers one that has not ended.

@@ -2,9 +2,11 @@ package fsclient
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient/content"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 )
@@ -12,12 +14,14 @@ import (
 // A lock ends with its lease, and no call tells the holder. Another client may then have
 // taken it, so what the holder goes on to save or rename would undo that client's work.
 
-// LostLock is an exclusive lock of an ended lease that its holder has not yet released.
+// LostLock is a lock of an ended lease that its holder has not yet released.
 type LostLock struct {
 	Inode   core.InodeID
 	Holder  uint64
 	IsFlock bool
 	Process uint32 // That requested it.
+	// HasEnded is false if the lock is only tested, in case it is lost before a change.
+	HasEnded bool
 
 	isRevocable bool
 }
@@ -92,18 +96,41 @@ func newLostLockError(inode core.InodeID) error {
 	return core.Errorf(core.KindLeaseEnded, "the lock on inode %d was lost with the client's lease", inode)
 }
 
-// listLostLocks returns the exclusive locks that do not belong to lease.
+// listLostLocks returns the exclusive locks that do not belong to lease, and the shared locks on lock files whose lease has ended.
 func (t *lockTable) listLostLocks(lease *metaclient.Lease) (lost []LostLock) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for inode, holders := range t.holders {
 		for key, holder := range holders {
-			if len(holder.exclusive) > 0 && holder.sender.lease != lease {
-				lost = append(lost, LostLock{Inode: inode, Holder: key.holder, IsFlock: key.isFlock, Process: holder.process, isRevocable: holder.isRevocable})
+			if holder.sender.lease != lease && (len(holder.exclusive) > 0 || holder.mayShareLockFile() && holder.sender.lease.HasEnded()) {
+				lost = append(lost, LostLock{
+					Inode: inode, Holder: key.holder, IsFlock: key.isFlock, Process: holder.process, HasEnded: holder.sender.lease.HasEnded(), isRevocable: holder.isRevocable,
+				})
 			}
 		}
 	}
 	return lost
+}
+
+// ErrVersionLocked refuses a lock that would change the content under the holder of a lost shared lock. It ends with that holder's unlock.
+var ErrVersionLocked = errors.New("the file has changed, and the holder of a lost shared lock shares the opened version; open the file again")
+
+// hasLostReadLock reports whether a shared lock on a part of byteRange was taken through f and lost, and listLostLocks omits it.
+// Its holder gets no error, so the content must stay. The index of a write-ahead log is shared memory, which changes in any case.
+func (f *File) hasLostReadLock(byteRange content.Range) bool {
+	if _, isIndex := f.getWALLink(); isIndex {
+		return false
+	}
+	table := &f.client.locks
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	for _, holder := range table.holders[f.GetEntry().ID()] {
+		isReadLock := len(holder.exclusive) == 0 && !holder.mayShareLockFile() && len(holder.granted.Intersect(byteRange)) > 0
+		if isReadLock && holder.sender.lease.HasEnded() && slices.Contains(holder.files, f) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkCallerLocks forbids a mutation under lease if the caller of ctx relies on a lock of an earlier lease.

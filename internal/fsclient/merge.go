@@ -99,11 +99,16 @@ func (f *File) copyChangedRanges(ctx context.Context, merged *content.Buffer) er
 	if err := cmp.Or(merged.Truncate(ctx, keptSize), merged.Truncate(ctx, max(keptSize, changes.minSize))); err != nil {
 		return err
 	}
-	for _, byteRange := range changes.written.Intersect(content.Range{End: f.content.Size()}) {
+	return copyRanges(ctx, f.content, changes.written.Intersect(content.Range{End: f.content.Size()}), merged.WriteAt)
+}
+
+// copyRanges calls writeAt with the bytes that source has in ranges.
+func copyRanges(ctx context.Context, source contentReader, ranges content.RangeSet, writeAt func(context.Context, []byte, int64) error) error {
+	for _, byteRange := range ranges {
 		for offset := byteRange.Start; offset < byteRange.End; offset += core.MaxChunkSize {
-			data, err := readWithPadding(ctx, f.content, content.Range{Start: offset, End: min(offset+core.MaxChunkSize, byteRange.End)})
+			data, err := readWithPadding(ctx, source, content.Range{Start: offset, End: min(offset+core.MaxChunkSize, byteRange.End)})
 			if err == nil {
-				err = merged.WriteAt(ctx, data, offset)
+				err = writeAt(ctx, data, offset)
 			}
 			if err != nil {
 				return err

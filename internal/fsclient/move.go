@@ -16,12 +16,16 @@ import (
 type staleContent struct {
 	content *content.Buffer
 	pin     metaclient.Pin
-	held    content.RangeSet // The ranges that were locked, and so did not change.
+	// rewritten has the bytes that were changed since the move. If one has its value of content again, a store has put that back.
+	rewritten content.RangeSet
 }
 
 // moveToCurrentVersion follows the grant of lock.
 func (f *File) moveToCurrentVersion(ctx context.Context, lock *pb.Lock, beforeDrop func()) (hasMoved bool, err error) {
 	if lock.GetType() == pb.LockType_LOCK_TYPE_EXCLUSIVE {
+		if f.hasLostReadLock(GetLockRange(lock)) {
+			return false, core.Errorf(core.KindWouldBlock, "the holder of a lost shared lock still reads inode %d", f.GetEntry().ID())
+		}
 		f.grantSequence.Store(f.client.drafts.lastGrantSequence.Add(1))
 	}
 	saveContext, cancel := f.withOutageProbe(ctx)
@@ -49,12 +53,15 @@ func (f *File) applyMoveRule(ctx, saveContext context.Context, lock *pb.Lock, be
 		}
 		f.observeAttributes(current.Inode)
 		version, changes := current.Inode.GetVersion(), &f.ranges.changes
-		if rule == moveWithChanges && getLockRange(lock) != wholeFile && int64(version.GetSize()) <= changes.keptSize {
+		if rule == moveWithChanges && GetLockRange(lock) != wholeFile && int64(version.GetSize()) <= changes.keptSize {
 			changes.keptSize = math.MaxInt64 // The truncation removes nothing now, and must not remove ranges that are saved later.
 		}
 		isCurrent := version.GetId() == f.contentVersionID
 		if (rule == moveAfterCommit && isCurrent) || (rule == moveWithChanges && (isCurrent || changes.keptSize == 0)) {
 			return false, nil
+		}
+		if !isCurrent && f.hasLostReadLock(wholeFile) {
+			return false, ErrVersionLocked
 		}
 		if rule != moveAfterCommit || !f.isDirty() || f.isDeleted() {
 			err := f.moveContent(saveContext, current, rule, lock, beforeDrop)
@@ -180,7 +187,7 @@ func (f *File) keepStaleContent(held content.RangeSet) {
 	f.moveCount.Add(1)
 	f.dropStaleContent()
 	if len(held) > 0 {
-		f.stale, f.content, f.pin = &staleContent{content: f.content, pin: f.pin, held: held}, nil, metaclient.Pin{}
+		f.stale, f.content, f.pin = &staleContent{content: f.content, pin: f.pin}, nil, metaclient.Pin{}
 	}
 }
 
@@ -212,26 +219,28 @@ func (f *File) FinishMove(previousSize int64, dropCache func(previousSize int64)
 }
 
 // refreshStaleBytes returns change with the current value of each byte that only repeats the stale content.
+// That includes the ranges that this client has locked, which another of its drafts may have saved.
 func (f *File) refreshStaleBytes(ctx context.Context, change content.Change) (content.Change, error) {
-	if f.stale == nil || !change.IsMapped {
+	if f.stale == nil || change.Kind != content.KindWrite {
 		return change, nil
 	}
+	if !change.IsMapped {
+		f.stale.rewritten = f.stale.rewritten.Add(getWrittenRange(change))
+		return change, nil
+	}
+	stale, err := readWithPadding(ctx, f.stale.content, getWrittenRange(change))
+	if err != nil {
+		return change, err
+	}
+	current, err := readWithPadding(ctx, f.content, getWrittenRange(change))
+	if err != nil {
+		return change, err
+	}
 	change.Data = slices.Clone(change.Data)
-	for _, unlocked := range f.stale.held.ListGaps(getWrittenRange(change)) {
-		stale, err := readWithPadding(ctx, f.stale.content, unlocked)
-		if err != nil {
-			return change, err
-		}
-		current, err := readWithPadding(ctx, f.content, unlocked)
-		if err != nil {
-			return change, err
-		}
-		written := change.Data[unlocked.Start-change.Offset:]
-		for index := range stale {
-			if written[index] == stale[index] {
-				written[index] = current[index]
-			}
-		}
+	f.stale.rewritten = addDifferences(f.stale.rewritten, change, stale)
+	for _, unchanged := range f.stale.rewritten.ListGaps(getWrittenRange(change)) {
+		start, end := unchanged.Start-change.Offset, unchanged.End-change.Offset
+		copy(change.Data[start:end], current[start:end])
 	}
 	return change, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"hash/maphash"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -17,7 +18,36 @@ type nameChangeTable struct {
 	lastNumber      uint64
 	numberByHash    [1024]uint64
 	recentCreations sync.Map // The time.Time at which each Link was created, for recentCreationAge.
+	removals        sync.Map // The *nameRemoval of each Link that has one in progress.
 }
+
+// nameRemoval is an unlink of a name, or a rename onto it. Drafts that are opened during it miss markUnlinked.
+type nameRemoval struct {
+	successor *Entry // The file that a rename moves to the name, or nil.
+	hasFailed atomic.Bool
+}
+
+// startRemoval needs the lock of link.
+func (t *nameChangeTable) startRemoval(link Link, successor *Entry) (finish func(err error)) {
+	removal := &nameRemoval{successor: successor}
+	t.removals.Store(link, removal)
+	return func(err error) {
+		removal.hasFailed.Store(err != nil)
+		t.removals.Delete(link)
+	}
+}
+
+// findRemoval returns the removal of entry that is in progress, or nil.
+func (t *nameChangeTable) findRemoval(entry *Entry) *nameRemoval {
+	value, _ := t.removals.Load(entry.Link)
+	removal, _ := value.(*nameRemoval)
+	if removal != nil && removal.successor != nil && removal.successor.ID() == entry.ID() {
+		return nil
+	}
+	return removal
+}
+
+func (r *nameRemoval) mayHaveSucceeded() bool { return r != nil && !r.hasFailed.Load() }
 
 // recentCreationAge exceeds the time between the lookup of an open and its create.
 const recentCreationAge = 2 * time.Second

@@ -211,7 +211,9 @@ func (c *Client) RemoveExpectedInode(ctx context.Context, link Link, isDirectory
 	isLocalName := state.committed == nil && len(state.drafts) > 0 && !slices.ContainsFunc(state.drafts, func(file *File) bool { return file.base != nil })
 	if !isLocalName {
 		operation := &pb.Mutation_RemoveEntry{RemoveEntry: &pb.RemoveEntry{Link: link.encode(), Directory: isDirectory, ExpectedInode: uint64(expectedInode)}}
-		if _, err := c.submitMutation(ctx, &pb.Mutation{Caller: getCredentials(ctx), Operation: operation}); err != nil {
+		finishRemoval := c.nameChanges.startRemoval(link, nil)
+		_, err := c.submitMutation(ctx, &pb.Mutation{Caller: getCredentials(ctx), Operation: operation})
+		if finishRemoval(err); err != nil {
 			return err
 		}
 	}
@@ -298,7 +300,11 @@ func (c *Client) commitRename(ctx context.Context, from, to nameState, options R
 	defer unlock()
 	rename := &pb.RenameEntry{Source: from.link.encode(), Destination: to.link.encode(), NoReplace: options.NoReplace, Exchange: options.Exchange}
 	rename.ExpectedDestinationInode = uint64(options.ExpectedDestination)
-	if err := c.submitRename(ctx, rename, isDurable); err != nil {
+	if !options.Exchange {
+		finishRemoval := c.nameChanges.startRemoval(to.link, overlayDrafts(from.drafts, from.committed))
+		defer func() { finishRemoval(err) }()
+	}
+	if err = c.submitRename(ctx, rename, isDurable); err != nil {
 		return err
 	}
 	if from.link == to.link || (from.committed != nil && to.committed != nil && from.committed.ID() == to.committed.ID()) {

@@ -29,6 +29,11 @@ type OpenOptions struct {
 	// Path, if set, is the file's only path as of a barrier or delegation just before the call.
 	// It spares a barrier to a commit that follows at once.
 	Path string
+	// NeedsContent means that the caller of Create may read the file or overwrite a part, so an empty draft cannot stand for an existing file.
+	NeedsContent bool
+	// NeedsExistingFile, unless nil, reports whether the caller of Open would not have created a missing file.
+	// Only such a draft is lost with a file that this client is removing.
+	NeedsExistingFile func() bool
 }
 
 // Open opens a regular file at the version in entry, or in entry.Committed if
@@ -51,6 +56,9 @@ func (c *Client) Open(ctx context.Context, entry *Entry, options OpenOptions) (*
 	file := c.newFile(entry.Link, options)
 	file.adoptVersion(entry)
 	file.isUnlinked = entry.Inode.GetLinkCount() == 0 // Its name may be another file's by now.
+	if removal := c.nameChanges.findRemoval(entry); removal != nil && options.Write && options.NeedsExistingFile != nil && options.NeedsExistingFile() {
+		file.concurrentRemoval = removal
+	}
 	if err := c.checkPinnedResidency(ctx, entry); err != nil {
 		file.releaseResources()
 		return nil, err
@@ -139,7 +147,7 @@ func (c *Client) Create(ctx context.Context, link Link, attributes *pb.Attribute
 			return nil, err
 		}
 		c.reservations.files.Store(file, lease)
-	} else if err := c.checkConcurrentCreation(ctx, link); err != nil {
+	} else if err := c.checkConcurrentCreation(ctx, link, options.NeedsContent); err != nil {
 		return nil, err
 	}
 	file.initialAttributes, file.hasReservation = attributes, options.Exclusive
@@ -147,8 +155,11 @@ func (c *Client) Create(ctx context.Context, link Link, attributes *pb.Attribute
 	return file, file.finishOpen(ctx)
 }
 
-// checkConcurrentCreation fails if this client has made link anything but a regular file since the caller's lookup.
-func (c *Client) checkConcurrentCreation(ctx context.Context, link Link) error {
+// ErrConcurrentCreation means that the caller of Create must look the name up again.
+var ErrConcurrentCreation = core.Errorf(core.KindInvalid, "a concurrent call has just created the name")
+
+// checkConcurrentCreation fails if this client has created link since the caller's lookup. A regular file counts only if needsContent is set.
+func (c *Client) checkConcurrentCreation(ctx context.Context, link Link, needsContent bool) error {
 	if !c.nameChanges.wasJustCreated(link) {
 		return nil
 	}
@@ -158,7 +169,10 @@ func (c *Client) checkConcurrentCreation(ctx context.Context, link Link) error {
 	} else if err != nil {
 		return err
 	}
-	return checkRegularFile(entry)
+	if err = checkRegularFile(entry); core.GetKind(err) == core.KindInvalid || err == nil && needsContent {
+		return ErrConcurrentCreation
+	}
+	return err
 }
 
 func newExistsError(link Link) error { return core.Errorf(core.KindExists, "%q exists", link.Name) }

@@ -74,9 +74,13 @@ func (f *File) HasVersion(versionID uint64) bool {
 }
 
 // MoveIfUnchanged moves f to the current version as a lock does, unless it has uncommitted content or was
-// opened to replace the file: two overwrites must not mix. If it reports true, the caller must call FinishMove.
+// opened to replace the file: two overwrites must not mix. Under an exclusive lock, content that another draft has truncated
+// does not count. If it reports true, the caller must call FinishMove.
 func (f *File) MoveIfUnchanged(ctx context.Context) (hasMoved bool, err error) {
-	if f.options.Truncate || f.state.Load().replacesContent {
+	isCanceled := func() bool {
+		return f.truncation.isTruncated() && f.client.locks.getExclusiveLocks(f.state.Load().entry.ID()).lease != nil
+	}
+	if f.options.Truncate || f.state.Load().replacesContent && !isCanceled() {
 		return false, nil
 	}
 	ctx, cancel := f.withOutageProbe(ctx)
@@ -85,7 +89,7 @@ func (f *File) MoveIfUnchanged(ctx context.Context) (hasMoved bool, err error) {
 		return false, err
 	}
 	defer f.publishAndUnlock()
-	if f.isClosed || f.isAbandoned || f.isUnlinked && f.base == nil || f.content.IsChanged() || f.commitError != nil {
+	if f.isClosed || f.isAbandoned || f.isUnlinked && f.base == nil || f.content.IsChanged() && !isCanceled() || f.commitError != nil {
 		return false, nil
 	}
 	if err := f.commitDraft(ctx); err != nil { // An uncommitted name joins the file that has it.

@@ -56,6 +56,11 @@ func (c *Client) mayDeferOffSiteCopy(objective policy.Objective) bool {
 	return active != nil && active.isOffline && !objective.SiteDurability
 }
 
+// readOfflineMode reports whether the site is known to be in offline mode, as of a new barrier.
+func (c *Client) readOfflineMode(ctx context.Context) bool {
+	return c.Barrier(ctx) == nil && c.mayDeferOffSiteCopy(policy.Objective{})
+}
+
 // IsLivePath reports whether the policy, as of the last barrier, makes the file at path live. It does no I/O.
 func (c *Client) IsLivePath(path string) bool {
 	objective, _ := c.evaluatePolicy([]string{path}, 0) // A save reports a policy that cannot be parsed.

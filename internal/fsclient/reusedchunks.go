@@ -22,10 +22,9 @@ const (
 	verificationLifetime  = time.Hour
 	maxVerifiedChunkCount = 65536
 
-	// maxDownloadedChunkCount bounds the small objects that one save verifies. Any request for one costs about as much as moving it.
-	maxDownloadedChunkCount = 8
-
 	maxVerificationCallCount = 32
+	// maxCallChunkCount bounds the round trips to the bucket within one call.
+	maxCallChunkCount = 512
 	// A prompt call takes less than 1/promptCallDivisor of save_timeout.
 	promptCallDivisor = 8
 )
@@ -52,6 +51,28 @@ func (s *chunkStore) isKnownIntact(chunk *pb.Chunk) bool {
 	return exists && time.Since(verificationTime) < verificationLifetime
 }
 
+func (s *chunkStore) getStalledLocations() core.LocationSet {
+	return core.LocationSet(s.stalledLocations.Load())
+}
+
+// confirmChunks returns, for each chunk, enough of its confirmed locations to decide isProtected.
+// It waits only once for a stalled holder. With verify, a location counts only with an intact copy.
+func (s *save) confirmChunks(ctx context.Context, chunks []*pb.Chunk, verify bool) ([]core.LocationSet, error) {
+	candidates := s.store.observed.objective.Allowed &^ s.store.getStalledLocations()
+	descriptions := make([]*pb.Chunk, len(chunks))
+	for index, chunk := range chunks {
+		holders := core.GetLocations(chunk) & candidates
+		if !s.isProtected(holders) {
+			holders = 0 // No answer could protect the chunk.
+		}
+		descriptions[index] = volumeclient.DescribeChunk(chunk, holders)
+	}
+	return s.store.client.volumes.ConfirmForSave(ctx, descriptions, volumeclient.SaveConfirmation{
+		RequiredLocationCount: s.getRequiredLocationCount(), Verify: verify,
+		OnStall: func(stalled core.LocationSet) { s.store.stalledLocations.Or(uint64(stalled)) },
+	})
+}
+
 // findUnusableChunks is findUnprotectedChunks in which a location counts only with an intact copy.
 func (s *save) findUnusableChunks(ctx context.Context, chunks []*pb.Chunk) (map[string]bool, error) {
 	objective := s.store.observed.objective
@@ -59,37 +80,27 @@ func (s *save) findUnusableChunks(ctx context.Context, chunks []*pb.Chunk) (map[
 	if err != nil || s.keepsContent || objective.SiteDurability || objective.MayDeferOffSiteCopy {
 		return unprotected, err
 	}
+	return unprotected, s.addCorruptChunks(ctx, chunks, unprotected)
+}
+
+// addCorruptChunks adds to unprotected the IDs of those of chunks that have too few intact copies.
+func (s *save) addCorruptChunks(ctx context.Context, chunks []*pb.Chunk, unprotected map[string]bool) error {
 	chunks = slices.DeleteFunc(slices.Clone(chunks), func(chunk *pb.Chunk) bool {
-		return unprotected[string(chunk.GetId())] || s.store.isKnownIntact(chunk)
+		return isInline(chunk) || unprotected[string(chunk.GetId())] || s.store.isKnownIntact(chunk)
 	})
-	requested, intact := describeVerifiedCopies(chunks), make([]core.LocationSet, len(chunks))
-	if err := s.verifyAllChunks(ctx, requested, intact); err != nil {
-		return nil, err
+	intact := make([]core.LocationSet, len(chunks))
+	if err := s.verifyAllChunks(ctx, chunks, intact); err != nil {
+		return err
 	}
 	for index, chunk := range chunks {
 		if s.isProtected(intact[index]) {
 			s.store.markIntact(chunk)
 			s.store.client.verifications.Add(core.ChunkID(chunk.GetId()), time.Now())
-		} else if unread := core.GetLocations(chunk) &^ core.GetLocations(requested[index]); !s.isProtected(intact[index] | unread) {
+		} else {
 			unprotected[string(chunk.GetId())] = true
 		}
 	}
-	return unprotected, nil
-}
-
-// describeVerifiedCopies returns chunks without the bucket's copies that would exceed maxDownloadedChunkCount.
-func describeVerifiedCopies(chunks []*pb.Chunk) []*pb.Chunk {
-	described, smallCount := make([]*pb.Chunk, len(chunks)), 0
-	for index, chunk := range chunks {
-		locations := core.GetLocations(chunk)
-		if locations.Contains(core.LocationBucket) && chunk.GetLength() < volumeclient.MinBucketChecksumSize {
-			if smallCount++; smallCount > maxDownloadedChunkCount {
-				locations = locations.Without(core.LocationBucket)
-			}
-		}
-		described[index] = volumeclient.DescribeChunk(chunk, locations)
-	}
-	return described
+	return nil
 }
 
 // verifyAllChunks fills intact, in concurrent calls. They share disks, so their number grows only while each ends promptly.
@@ -110,9 +121,11 @@ func (s *save) verifyAllChunks(ctx context.Context, chunks []*pb.Chunk, intact [
 		calls.Go(func() error {
 			defer releaseSlot()
 			startTime := time.Now()
-			results, err := s.store.client.volumes.VerifyAtHolders(callContext, chunks[first:end])
+			results, err := s.confirmChunks(callContext, chunks[first:end], true)
 			copy(intact[first:end], results)
-			s.store.RecordProgress()
+			if s.store.getStalledLocations() == 0 || slices.ContainsFunc(results, s.isProtected) { // A holder's timeout is no progress.
+				s.store.RecordProgress()
+			}
 			if time.Since(startTime) < s.store.client.getSaveTimeout(chunkTimeoutMargin)/promptCallDivisor {
 				releaseSlot()
 			}
@@ -125,7 +138,7 @@ func (s *save) verifyAllChunks(ctx context.Context, chunks []*pb.Chunk, intact [
 
 // countChunksPerCall limits a call to core.MaxChunkSize bytes, because only its end counts as progress of the save.
 func countChunksPerCall(chunks []*pb.Chunk) (count int) {
-	for byteCount := 0; count < min(len(chunks), core.MaxListCount); count++ {
+	for byteCount := 0; count < min(len(chunks), maxCallChunkCount); count++ {
 		if byteCount += int(chunks[count].GetLength()); count > 0 && byteCount > core.MaxChunkSize {
 			break
 		}

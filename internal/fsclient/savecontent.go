@@ -18,6 +18,7 @@ func (s *save) storeContent(ctx context.Context, lease core.LeaseID, refusal err
 		s.content.RetainUploads() // Below cluster version 3 the doubt outlasts its lease, and the owner may have committed them.
 	}
 	s.lease, s.listedEntry, s.chunkMerge = lease, nil, nil
+	defer s.store.stalledLocations.Store(0)
 	isAppend := s.state.GetCommit().GetMode() == pb.CommitMode_COMMIT_MODE_APPEND
 	if s.content == nil {
 		s.content, err = s.store.client.loadContent(ctx, s.stored, s.store)
@@ -110,14 +111,20 @@ func (s *save) uploadContent(ctx context.Context, lease core.LeaseID) (*pb.Versi
 
 // isProtected reports whether copies at locations meet the file's durability.
 func (s *save) isProtected(locations core.LocationSet) bool {
-	objective := s.store.observed.objective
-	locations &= objective.Allowed
-	return locations.SurvivesSiteLoss() || ((objective.SiteDurability || objective.MayDeferOffSiteCopy) && locations != 0)
+	locations &= s.store.observed.objective.Allowed
+	return locations.SurvivesSiteLoss() || locations.Len() >= s.getRequiredLocationCount()
+}
+
+func (s *save) getRequiredLocationCount() int {
+	if objective := s.store.observed.objective; objective.SiteDurability || objective.MayDeferOffSiteCopy {
+		return 1
+	}
+	return core.FailureDomainCount
 }
 
 // findUnprotectedChunks returns the IDs of the chunks that too few locations confirm.
 func (s *save) findUnprotectedChunks(ctx context.Context, chunks []*pb.Chunk) (map[string]bool, error) {
-	confirmed, err := s.store.client.volumes.Confirm(ctx, chunks)
+	confirmed, err := s.confirmChunks(ctx, chunks, false)
 	unprotected := map[string]bool{}
 	for index, locations := range confirmed {
 		if !s.isProtected(locations) {

@@ -25,6 +25,8 @@ type chunkStore struct {
 	targetReader func(context.Context) (*observation, error)
 	isUncached   bool
 	openPolicy   *activePolicy
+	// requiresOffSiteCopy applies even in offline mode.
+	requiresOffSiteCopy bool
 	// observed decides where early uploads go. The commit repeats those that it made wrongly.
 	observed       *observation
 	observedPolicy *activePolicy // At most as new as that of observed.
@@ -35,6 +37,8 @@ type chunkStore struct {
 	relocatedChunks sync.Map
 	intactChunks    sync.Map // The set of each core.ChunkID that this store has saved or verified.
 	progress        *core.Progress
+	// stalledLocations is the core.LocationSet of the holders that have timed out in the current storeContent.
+	stalledLocations atomic.Uint64
 	// inode is a core.InodeID and allowed a core.LocationSet. A commit sets them while reads use them.
 	inode, allowed atomic.Uint64
 }
@@ -102,9 +106,14 @@ func (s *chunkStore) uploadChunk(ctx context.Context, target content.Target, chu
 	if target.Preferred == 0 && chunk.GetOffset() >= core.MaxChunkSize && len(data) < volumeclient.MinBucketChecksumSize {
 		target.Preferred = target.Allowed.Without(core.LocationBucket)
 	}
+	if stalled := s.getStalledLocations(); stalled != 0 {
+		usable := target.Allowed.Without(s.client.options.Site.Location()) &^ stalled
+		target.Preferred = cmp.Or(target.Preferred&usable, usable)
+	}
 	locations, err := s.client.volumes.Save(ctx, volumeclient.SaveRequest{
 		Chunk: chunk, Data: data, Lease: target.Lease, Allowed: target.Allowed, Preferred: target.Preferred, SiteOnly: target.SiteOnly,
 		MayDeferOffSiteCopy: target.MayDeferOffSiteCopy,
+		MayDeferAfterOutage: func() bool { return !target.SiteOnly && !s.requiresOffSiteCopy && s.client.readOfflineMode(ctx) },
 		OnProgress: func() {
 			progress.Record()
 			onProgress()

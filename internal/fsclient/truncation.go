@@ -34,6 +34,16 @@ func (t *truncationState) cancelChanges(changeCount uint64, successor *pb.Inode)
 	t.truncatedCount.Store(changeCount)
 }
 
+// isOverwrite reports whether a rewritten draft is independent of its base version. A truncation alone
+// never creates a file, and one under a lock may belong to a read-modify-write.
+func (f *File) isOverwrite() bool {
+	var isLocked bool
+	f.ranges.runLocked(func() { isLocked = f.ranges.lease != nil })
+	changes := &f.ranges.changes
+	isUntracked := slices.Contains(changes.written, wholeFile) // See maxUnlockedRangeCount.
+	return f.options.Truncate || changes.keptSize == 0 && len(changes.written) > 0 && !isUntracked && !isLocked
+}
+
 func (f *File) recordOlderDrafts() {
 	for _, older := range slices.Concat(f.client.drafts.findByInode(core.InodeID(f.inode.GetId())), f.client.drafts.findUnnamed(f.link)) {
 		if f.truncation.olderDrafts == nil {

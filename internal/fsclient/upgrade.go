@@ -121,7 +121,7 @@ func (c *Client) upgradeFile(ctx context.Context, inode *pb.Inode, destinationPa
 			return err
 		}
 	}
-	return c.protectFile(ctx, inode, objective.PlaceOn, &core.Progress{}, hasSingleLocation)
+	return c.protectFile(ctx, inode, objective.PlaceOn, nil, hasSingleLocation)
 }
 
 // maxRewriteConflictCount bounds protectFile, whose uploads keep restarting the save timeout.
@@ -129,7 +129,8 @@ const maxRewriteConflictCount = 8
 
 // protectFile rewrites the current version of a file, starting with that of inode, until it has no chunk for which
 // isSuspect is true, or a rewrite succeeds. A rewrite confirms every chunk, and uploads the unprotected ones again.
-func (c *Client) protectFile(ctx context.Context, inode *pb.Inode, preferred core.LocationSet, progress *core.Progress, isSuspect func(*pb.Chunk) bool) error {
+// parent is the store of the save that waits for the rewrite, or nil. With one, a corrupt copy does not count.
+func (c *Client) protectFile(ctx context.Context, inode *pb.Inode, preferred core.LocationSet, parent *chunkStore, isSuspect func(*pb.Chunk) bool) error {
 	id, size := core.InodeID(inode.GetId()), int64(inode.GetVersion().GetSize())
 	store := newChunkStore(c, func(ctx context.Context) (*observation, error) {
 		observed, err := c.readTargetByInode(ctx, id, Link{}, size, true)
@@ -139,7 +140,10 @@ func (c *Client) protectFile(ctx context.Context, inode *pb.Inode, preferred cor
 		}
 		return observed, err
 	})
-	store.progress = progress
+	store.requiresOffSiteCopy = true
+	if parent != nil {
+		store.progress = parent.progress
+	}
 	ctx, cancel := store.withSaveTimeout(ctx)
 	defer cancel()
 	for conflictCount := 0; slices.ContainsFunc(inode.GetVersion().GetChunks(), isSuspect); conflictCount++ {
@@ -147,6 +151,10 @@ func (c *Client) protectFile(ctx context.Context, inode *pb.Inode, preferred cor
 			return core.Errorf(core.KindInternal, "other saves changed the file during each of %d attempts to give it a second location", conflictCount)
 		}
 		attempt := c.sealRewrite(store, inode)
+		if parent != nil {
+			attempt.keepsContent = false
+			store.stalledLocations.Store(parent.stalledLocations.Load())
+		}
 		err := attempt.runMachine(ctx, pendingsave.FixedBase).Err
 		attempt.content.Close()
 		if core.GetKind(err) != core.KindConflict {
@@ -181,10 +189,13 @@ func (s *save) protectCurrentVersion(ctx context.Context) error {
 		return isInline(chunk) || (core.GetLocations(chunk) & getReachable()).SurvivesSiteLoss()
 	})
 	unprotected, err := s.findUnprotectedChunks(ctx, suspects)
-	if err != nil || len(unprotected) == 0 {
+	if err != nil {
 		return err
 	}
-	return c.protectFile(ctx, entry.Inode, objective.PlaceOn, s.store.progress, func(chunk *pb.Chunk) bool { return unprotected[string(chunk.GetId())] })
+	if err := s.addCorruptChunks(ctx, entry.Inode.GetVersion().GetChunks(), unprotected); err != nil || len(unprotected) == 0 {
+		return err
+	}
+	return c.protectFile(ctx, entry.Inode, objective.PlaceOn, s.store, func(chunk *pb.Chunk) bool { return unprotected[string(chunk.GetId())] })
 }
 
 // protectUnchangedFile is protectCurrentVersion for a sync that commits nothing.

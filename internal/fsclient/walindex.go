@@ -31,7 +31,7 @@ func (t *draftTable) listByLink(link Link) []*File {
 // checkWALUser follows the test of a lock that no other holder of this client has. SQLite stops only if that test fails.
 func (f *File) checkWALUser(ctx context.Context, tested *pb.Lock, hasConflict bool) error {
 	link, isIndex := f.getWALLink()
-	if !isIndex || getLockRange(tested) != walIndexLock {
+	if !isIndex || GetLockRange(tested) != walIndexLock {
 		return nil
 	}
 	if !hasConflict { // A connection that was refused earlier still has the log open as it was then.
@@ -49,7 +49,7 @@ func (f *File) checkWALUser(ctx context.Context, tested *pb.Lock, hasConflict bo
 
 // commitWAL precedes unlock. SQLite closes its log only after the unlock that admits the next client.
 func (f *File) commitWAL(ctx context.Context, unlock *pb.Lock) error {
-	released := f.client.locks.getHolder(f.GetEntry().ID(), getHolderKey(unlock)).granted.Intersect(getLockRange(unlock))
+	released := f.client.locks.getHolder(f.GetEntry().ID(), getHolderKey(unlock)).granted.Intersect(GetLockRange(unlock))
 	if link, isIndex := f.getWALLink(); isIndex && slices.Contains(released, walIndexLock) {
 		return syncFiles(ctx, f.client.drafts.listByLink(link))
 	}

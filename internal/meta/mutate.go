@@ -75,7 +75,7 @@ func (s *server) executeMutation(ctx context.Context, identity transport.Identit
 	admissionTime := time.Now()
 	result, err := s.replicator.Submit(ctx, mutation)
 	if !mutation.GetDurable() && (wasDurable || isSave(mutation)) {
-		s.stamps.RecordSiteDurableSave()
+		s.stamps.RecordSiteDurableSave(ctx)
 	}
 	tracing.RecordMutation(mutation, result, tracing.StageAdmission, startTime, admissionTime)
 	tracing.RecordMutation(mutation, result, tracing.StageReplication, admissionTime, time.Now())

@@ -142,6 +142,7 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 			return s.stamps.CheckRecovery(ctx, conditions)
 		},
 		IsVolumeAhead:    func() bool { return s.stamps.IsVolumeAhead() },
+		AreVolumesEmpty:  func() bool { return s.stamps.AreVolumesEmpty() },
 		IsStateConfirmed: func() bool { return s.stamps.GetStatus().GetDeletionRefusal() == "" && s.stamps.CheckServing() == nil },
 	})
 	s.stamps = s.newStampKeeper()

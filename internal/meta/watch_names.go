@@ -88,11 +88,10 @@ func (p *pendingNames) addRecords(records []*pb.Record) {
 		}
 		p.vector = p.vector.With(site, record.GetPosition())
 		for _, change := range listLinkChanges(record) {
-			isDirectory := change.fileType == pb.FileType_FILE_TYPE_DIRECTORY
-			if isDirectory || p.overwriteCounts[change.inode] > 0 {
+			if change.fileType == pb.FileType_FILE_TYPE_DIRECTORY || p.overwriteCounts[change.inode] > 0 {
 				p.changesByInode[change.inode] = append(p.changesByInode[change.inode], change)
 			}
-			if parent := change.link.GetParent(); isDirectory || p.isSelected(change.link.GetName()) {
+			if parent := change.link.GetParent(); p.isListed(change) {
 				p.changesByDirectory[parent] = append(p.changesByDirectory[parent], change)
 			}
 		}
@@ -102,19 +101,31 @@ func (p *pendingNames) addRecords(records []*pb.Record) {
 	}
 }
 
+// isListed reports whether change belongs in changesByDirectory.
+func (p *pendingNames) isListed(change *linkChange) bool {
+	return change.fileType == pb.FileType_FILE_TYPE_DIRECTORY || p.isSelected(change.link.GetName())
+}
+
 // removeRecord moves the watcher's position past record.
 func (p *pendingNames) removeRecord(record *pb.Record) {
-	removeChanges := func(changesByID map[uint64][]*linkChange, id uint64) {
-		changesByID[id] = slices.DeleteFunc(changesByID[id], func(change *linkChange) bool {
+	removeChange := func(changesByID map[uint64][]*linkChange, id uint64) {
+		changes := changesByID[id]
+		index := slices.IndexFunc(changes, func(change *linkChange) bool {
 			return change.site == record.GetSite() && change.position == record.GetPosition()
 		})
+		if index >= 0 { // The index is small, so the earlier changes move instead of the later ones.
+			copy(changes[1:], changes[:index])
+			changes[0], changesByID[id] = nil, changes[1:]
+		}
 		if len(changesByID[id]) == 0 {
 			delete(changesByID, id)
 		}
 	}
 	for _, change := range listLinkChanges(record) {
-		removeChanges(p.changesByInode, change.inode)
-		removeChanges(p.changesByDirectory, change.link.GetParent())
+		removeChange(p.changesByInode, change.inode)
+		if p.isListed(change) {
+			removeChange(p.changesByDirectory, change.link.GetParent())
+		}
 	}
 	for _, inode := range listOverwrittenInodes(record) {
 		if p.overwriteCounts[inode]--; p.overwriteCounts[inode] == 0 {

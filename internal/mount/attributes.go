@@ -208,7 +208,10 @@ func (fs *fileSystem) applyAttributeChange(ctx context.Context, caller fuse.Call
 	}
 	ctx = fsclient.WithCredentials(ctx, fs.getMutationCaller(caller))
 	if draft != nil {
-		return draft.file.SetAttributes(ctx, change)
+		if err := draft.file.SetAttributes(ctx, change); err != nil {
+			return err
+		}
+		return fs.mirrorModifyTime(ctx, draft, change)
 	}
 	entry, err := fs.client.SetAttributes(ctx, core.InodeID(inode.GetId()), change)
 	if core.IsNotFound(err) && isOpen { // The inode has expired.

@@ -9,11 +9,12 @@ import (
 // authorship records the changes that were made through one handle. Its counts are
 // values of File.GetChangeCount: a change is unsaved while its count exceeds File.GetSavedCount.
 type authorship struct {
-	changeCount    uint64
-	overwriteCount uint64 // Of the last change other than an append.
-	storeCount     uint64 // Of the last store to a mapping, which may be that of another handle.
-	isCreator      bool
-	hasAppended    bool // Possibly by O_APPEND that was set after the open.
+	changeCount      uint64
+	overwriteCount   uint64 // Of the last change other than an append.
+	storeCount       uint64 // Of the last store to a mapping, which may be that of another handle.
+	isCreator        bool
+	hasForeignStores bool // The opener was killed, and the stores are those of another process.
+	hasAppended      bool // Possibly by O_APPEND that was set after the open.
 	// countsByProcess has the count of each process's last change, since the handle last had no unsaved change.
 	countsByProcess   map[uint32]uint64
 	waitingCloseCount int // The FLUSH requests in progress.
@@ -67,6 +68,7 @@ func (fs *fileSystem) listAuthors(open *openFile) (processes []uint32) {
 }
 
 func (h *fileHandle) recordChange(process uint32, kind changeKind, count uint64) {
+	h.killedTask.CompareAndSwap(process, 0) // Its report must be saved.
 	h.open.file.RecordWriter(h.writer, count)
 	if author := &h.author; !h.isUnsaved(author.changeCount) || author.countsByProcess == nil {
 		author.countsByProcess = map[uint32]uint64{}
@@ -77,7 +79,7 @@ func (h *fileHandle) recordChange(process uint32, kind changeKind, count uint64)
 	}
 }
 
-// recordOpenerChange records a change that is taken for one by the opener of h: its O_TRUNC, or a store.
+// recordOpenerChange records the O_TRUNC of the opener of h.
 func (h *fileHandle) recordOpenerChange(count uint64) {
 	if h.isAppender {
 		h.recordChange(h.opener, changeAppend, count)
@@ -90,10 +92,16 @@ func (h *fileHandle) recordOpenerChange(count uint64) {
 // recordStore counts a store for every handle that can be mapped, because its WRITE names an arbitrary one.
 func (o *openFile) recordStore(count uint64) {
 	for handle := range o.handles {
-		if handle.mayBeMapped() {
-			handle.recordOpenerChange(count)
-			handle.author.storeCount = count
+		if !handle.mayBeMapped() {
+			continue
 		}
+		handle.author.storeCount = count
+		if handle.isAppender {
+			handle.recordChange(handle.opener, changeAppend, count)
+			continue
+		}
+		handle.recordChange(handle.opener, changeOverwrite, count)
+		o.writers.updateParticipant(handle.opener, func(state *participant) { state.storeCount = count })
 	}
 }
 
@@ -111,7 +119,7 @@ func (fs *fileSystem) recordStoresOfKilledFork(handle *fileHandle, closer proc.S
 		return
 	}
 	fs.runLocked(func() {
-		handle.open.writers.updateParticipant(closer.Process, func(state *participant) { state.overwriteCount = handle.author.storeCount })
+		handle.open.writers.updateParticipant(closer.Process, func(state *participant) { state.storeCount = handle.author.storeCount })
 	})
 }
 
@@ -145,7 +153,7 @@ func (fs *fileSystem) changeDraft(handle *fileHandle, thread uint32, kind change
 	if kind == changeOverwrite {
 		fs.prepareBackgroundSave(open)
 	}
-	writeCallCount, poolOwner := fs.inspectWorker(handle, process)
+	writeCallCount, poolOwner := fs.inspectWorker(handle, process, thread)
 	return fs.countChange(open, func(count uint64) {
 		handle.isClosed = false // A child may write to a descriptor that no FLUSH has found.
 		handle.recordChange(process, kind, count)
@@ -162,12 +170,4 @@ func (fs *fileSystem) getFailure(handle *fileHandle) error {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	return cmp.Or(handle.failure, handle.open.failure)
-}
-
-// isKilledStoringFork reports whether a signal ends a fork that has dirtied a page, other than a pool's worker.
-func isKilledStoringFork(status proc.Status) bool {
-	return status.IsKilled() && status.IsExitingFork() && proc.RunProbe(func() bool {
-		isPoolWorker := status.IsTerminated() && proc.ReadWriteCallCount(status.Process) > 0 // It has returned a result.
-		return !isPoolWorker && proc.HasDirtiedPages(status.Process)
-	})
 }

@@ -69,8 +69,12 @@ func (fs *fileSystem) recordFlush(handle *fileHandle, thread uint32) {
 	var mayUnlock bool
 	fs.runLocked(func() { handle.flushID, mayUnlock = fs.lastID, len(handle.lockHolders) > 0 })
 	if mayUnlock {
-		isKilled := handle.isEndedAbnormallyBy(proc.ReadStatus(thread))
-		fs.runLocked(func() { handle.isCloserKilled = isKilled })
+		closer := proc.ReadStatus(thread)
+		isKilled := handle.isEndedAbnormallyBy(closer)
+		fs.runLocked(func() {
+			handle.isCloserKilled = isKilled
+			handle.recordLockInheritor(closer)
+		})
 	}
 }
 
@@ -105,6 +109,7 @@ func (fs *fileSystem) abandonDraft(handle *fileHandle, cause error) {
 	fs.runLocked(func() { fs.markAbandonedLocked(open, cause) })
 	open.file.Abandon()
 	fs.recordFailure(handle.tasks, "save", open.node, "", cause)
+	fs.abandonMirrors(open, cause)
 }
 
 // commitDraft commits the changes that the kernel has sent, by calling sync.
@@ -118,6 +123,9 @@ func (fs *fileSystem) commitDraft(thread uint32, handle *fileHandle, sync func(*
 		err = fs.runUnlessKilled(thread, func(ctx context.Context) error {
 			wasDirty := file.IsDirty()
 			err := sync(file, ctx)
+			if err == nil {
+				err = fs.saveMirrors(ctx, open)
+			}
 			if err == nil && wasDirty && handle.isTruncating {
 				fs.moveOlderDrafts(handle)
 			}
@@ -203,6 +211,7 @@ func (fs *fileSystem) releaseHandle(handle *fileHandle) {
 	err := fs.releaseHandleLocks(handle)
 	fs.runLocked(func() { // A new writer may have joined the draft during the unlock.
 		needsSave = handle.isWriter && open.failure == nil && open.hasUnsavedState() && (!open.hasOtherWriter(handle) || handle.isUnsaved(handle.author.storeCount))
+		needsSave = needsSave && !handle.leavesStoresToOthers()
 		hasOtherAuthor = open.countHandles((*fileHandle).awaitsSaveByClose) > 0
 	})
 	if needsSave {

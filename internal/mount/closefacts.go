@@ -47,6 +47,7 @@ type closeInspection struct {
 	savedCount   uint64
 	openers      []uint32 // One for each handle of that kind.
 	participants map[uint32]participant
+	mappers      map[uint32]bool // The processes that have opened a handle which can be mapped.
 	// awaitsFirstWrite means that a save would publish only the open's own creation or truncation.
 	awaitsFirstWrite bool
 	isNewName        bool
@@ -75,7 +76,7 @@ func (fs *fileSystem) startInspection(handle *fileHandle, closer proc.Status) *c
 	inspection := &closeInspection{
 		scanner: &fs.scanner, handle: handle, closer: closer, target: fs.getTarget(open.node), writers: writers,
 		participants: maps.Clone(open.writers.participants), awaitsFirstWrite: !open.isWritten.Load() && open.file.IsDirty(),
-		isNewName: open.file.GetEntry().Committed == nil, savedCount: open.file.GetSavedCount(),
+		isNewName: open.file.GetEntry().Committed == nil, savedCount: open.file.GetSavedCount(), mappers: map[uint32]bool{},
 	}
 	entry := open.file.GetEntry()
 	inspection.erasesContent = inspection.awaitsFirstWrite && handle.isTruncating && !inspection.isNewName && entry.Committed.Inode.GetVersion().GetSize() > 0
@@ -87,6 +88,9 @@ func (fs *fileSystem) startInspection(handle *fileHandle, closer proc.Status) *c
 			continue
 		}
 		handleCount++
+		if other.mayBeMapped() {
+			inspection.mappers[other.opener] = true
+		}
 		if other.isReadable == handle.isReadable {
 			inspection.openers = append(inspection.openers, other.opener)
 		}
@@ -207,10 +211,11 @@ type killList struct {
 	isCloserKilled bool
 	processes      []uint32
 	helperParents  map[uint32]uint32 // Of those that have overwritten the file, and satisfy isTerminatedHelper.
+	idleMappers    []uint32          // They satisfy isIdleMapper, and are not in processes.
 }
 
 func (i *closeInspection) hasOverwritten(state participant) bool {
-	return state.hasOverwritten || state.overwriteCount > i.savedCount
+	return state.hasOverwritten || max(state.overwriteCount, state.storeCount) > i.savedCount
 }
 
 // findKills reads /proc. A killed participant that is not finished is still there, because it waits for its own FLUSH.
@@ -224,11 +229,15 @@ func (i *closeInspection) findKills() killList {
 			}
 			isKilled = proc.ReadProcessStatus(process).IsKilled()
 		}
-		if isKilled {
-			kills.processes = append(kills.processes, process)
-		}
 		if (isKilled || i.closer.IsExiting) && state.hasOverwritten && i.isTerminatedHelper(process) {
 			kills.helperParents[process] = proc.ReadStatus(process).Parent
+		}
+		switch {
+		case !isKilled:
+		case i.isIdleMapper(process):
+			kills.idleMappers = append(kills.idleMappers, process)
+		default:
+			kills.processes = append(kills.processes, process)
 		}
 	}
 	return kills
@@ -239,6 +248,7 @@ func (i *closeInspection) recordKillsLocked(kills killList, exit jobExit) closeF
 	handle, writers := i.handle, &i.handle.open.writers
 	facts := closeFacts{isCloserKilled: kills.isCloserKilled}
 	writers.recordTerminatedHelpers(kills.helperParents)
+	handle.author.hasForeignStores = handle.author.hasForeignStores || slices.Contains(kills.idleMappers, handle.opener)
 	if i.closer.IsExiting {
 		facts.isWriterKilled = writers.recordParentExit(i.closer.Process, exit.isSuccess)
 	}
@@ -261,7 +271,8 @@ func (i *closeInspection) recordKillsLocked(kills killList, exit jobExit) closeF
 
 // isEndedAbnormallyBy reports whether closer is killed, or is an smbd that closes h because its client or session has gone.
 func (h *fileHandle) isEndedAbnormallyBy(closer proc.Status) bool {
-	return closer.IsKilled() || len(h.sambaSockets) > 0 && closer.Process == h.opener && proc.RunProbe(func() bool {
+	isKilledTask := closer.IsExiting && closer.Process != 0 && closer.Process == h.killedTask.Load()
+	return isKilledTask || closer.IsKilled() || len(h.sambaSockets) > 0 && closer.Process == h.opener && proc.RunProbe(func() bool {
 		return proc.IsDisconnected(h.opener, h.sambaSockets) || proc.IsEndingSambaSession(closer.Thread)
 	})
 }

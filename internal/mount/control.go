@@ -79,7 +79,7 @@ func (fs *fileSystem) executeControl(ctx context.Context, caller fuse.Caller, ha
 	case pb.MountOperation_MOUNT_OPERATION_START_TASK:
 		return fs.startTask(handle, proc.GetProcessID(caller.Pid))
 	case pb.MountOperation_MOUNT_OPERATION_FINISH_TASK:
-		return fs.finishTask(ctx, handle.task, response)
+		return fs.finishTask(ctx, handle.task, request.GetInterruptedOutputs(), response)
 	case pb.MountOperation_MOUNT_OPERATION_START_COMMAND:
 		return fs.startCommand(ctx, caller, handle, request)
 	case pb.MountOperation_MOUNT_OPERATION_POLL_COMMAND:
@@ -153,10 +153,29 @@ func (fs *fileSystem) syncEntry(ctx context.Context, directory *node, name strin
 
 func (fs *fileSystem) checkSaved(ctx context.Context, directory *node, name string) error {
 	entry, err := fs.client.Lookup(ctx, directory.getChildLink(name))
-	if err == nil && entry.DraftID != 0 && (entry.Committed == nil || entry.Inode != entry.Committed.Inode) { // A clean draft shows the committed inode.
+	if err == nil && entry.DraftID != 0 && !fs.isDraftSaved(entry) {
 		return core.Errorf(core.KindConflict, "%q has changes on this mount that are not saved", name)
 	}
 	return err
+}
+
+// isDraftSaved reports whether the committed version of the draft entry has its content.
+func (fs *fileSystem) isDraftSaved(entry *fsclient.Entry) bool {
+	if entry.Committed == nil {
+		return false
+	}
+	// A clean draft shows the committed inode. A lock file is truncated while it is empty.
+	if entry.Inode == entry.Committed.Inode || entry.Inode.GetVersion().GetSize() == 0 && entry.Committed.Inode.GetVersion().GetSize() == 0 {
+		return true
+	}
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	for _, n := range fs.nodesByInode[entry.ID()] {
+		if draft := n.getDraft(); draft != nil && draft.file.GetEntry().DraftID == entry.DraftID {
+			return draft.file.IsIntermediateCurrent()
+		}
+	}
+	return false
 }
 
 func (fs *fileSystem) verifyFile(ctx context.Context, directory *node, name string) error {

@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/fsclient/content"
 )
 
 // maxCopyLength fits the reply to a COPY_FILE_RANGE, and ends at a chunk boundary.
@@ -15,7 +16,8 @@ const maxCopyLength = math.MaxInt32 / core.MaxChunkSize * core.MaxChunkSize
 func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	sourceHandle, source := fs.getFileHandle(input.FhIn)
 	handle, file := fs.getFileHandle(input.FhOut)
-	if source.IsDirty() {
+	mirrors, _ := fs.selectMirrors(handle, input.Pid, content.Change{Offset: int64(input.OffOut), Length: int64(min(input.Len, maxCopyLength))})
+	if source.IsDirty() || len(mirrors) > 0 {
 		return 0, fuse.ENOTSUP
 	}
 	if int64(input.OffIn) >= getFileSize(source) {

@@ -1,12 +1,15 @@
 package mount
 
 import (
+	"errors"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 func (fs *fileSystem) Create(_ <-chan struct{}, request *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
@@ -21,7 +24,17 @@ func (fs *fileSystem) Create(_ <-chan struct{}, request *fuse.CreateIn, name str
 			}
 			return fs.reportEntryError(entry, "create", fs.checkWriter(input.Pid, input.Flags))
 		},
-		commit: func() (nameResult, fuse.Status) { return fs.createFile(entry, &input) },
+		commit: func() (nameResult, fuse.Status) {
+			for {
+				result, status := fs.createFile(entry, &input)
+				if status != statusStale {
+					return result, status
+				}
+				if result, status = fs.repeatOpen(entry, &input); status != fuse.ENOENT {
+					return result, status
+				}
+			}
+		},
 	}, &out.EntryOut, &out.OpenOut)
 	if result.Ok() {
 		fs.clearDenials(input.Pid, input.Flags, entry.parent, name)
@@ -47,8 +60,14 @@ func (fs *fileSystem) createFile(request entryRequest, input *fuse.CreateIn) (na
 		UID:       input.Uid,
 		Writer:    writer,
 		CheckMove: fs.checkReaders,
+
+		NeedsContent: input.Flags&syscall.O_TRUNC == 0 && input.Flags&(syscall.O_ACCMODE|syscall.O_APPEND) != syscall.O_WRONLY|syscall.O_APPEND,
 	})
-	if err != nil {
+	if errors.Is(err, fsclient.ErrConcurrentCreation) {
+		fs.mutex.Lock()
+		defer fs.mutex.Unlock()
+		return nameResult{}, fs.startRetryLocked(input.Pid, getAccessMode(input.Flags))
+	} else if err != nil {
 		return nameResult{}, fs.reportEntryError(request, "create", err)
 	}
 	handle := fs.newWriteHandle(input.Caller, input.Flags)
@@ -64,8 +83,7 @@ func (fs *fileSystem) createFile(request entryRequest, input *fuse.CreateIn) (na
 	n.lookupCount++ // That of the reply. Other threads can find the node before it.
 	return nameResult{
 		fillReply: func(entry *fuse.EntryOut, open *fuse.OpenOut) {
-			entry.NodeId = n.id
-			fs.runLocked(func() { entry.SetAttrTimeout(fs.fillAttributesLocked(n, &entry.Attr)) })
+			fs.fillCreatedEntry(entry, n)
 			fillOpenReply(open, handle)
 		},
 		discard: func() {
@@ -74,6 +92,44 @@ func (fs *fileSystem) createFile(request entryRequest, input *fuse.CreateIn) (na
 			fs.Forget(n.id, 1)
 		},
 	}, fuse.OK
+}
+
+// repeatOpen follows ESTALE from createFile. It opens a regular file that has taken the name, because the kernel may have no repetition left.
+func (fs *fileSystem) repeatOpen(request entryRequest, input *fuse.CreateIn) (_ nameResult, status fuse.Status) {
+	defer fs.runLocked(func() {
+		if status != statusStale {
+			fs.endRetryLocked(input.Pid)
+		}
+	})
+	request.out = &fuse.EntryOut{}
+	if status, _ = fs.lookUpEntry(request, true); !status.Ok() {
+		return nameResult{}, status
+	}
+	n := fs.getNode(request.out.NodeId)
+	var inode *pb.Inode
+	fs.runLocked(func() { inode = n.getAttributes() })
+	var opened fuse.OpenOut
+	switch opener := fs.describeWriter(input.Caller, input.Flags); {
+	case inode.GetType() != pb.FileType_FILE_TYPE_REGULAR:
+		status = statusStale
+	case !core.DecodeCredentials(opener.GetCredentials()).HasAccess(inode, opener.GetAccess()):
+		status = fuse.EACCES
+	default:
+		status = fs.Open(nil, &fuse.OpenIn{InHeader: fuse.InHeader{NodeId: n.id, Caller: input.Caller}, Flags: input.Flags}, &opened)
+	}
+	if !status.Ok() {
+		fs.Forget(n.id, 1)
+		return nameResult{}, status
+	}
+	return nameResult{fillReply: func(entry *fuse.EntryOut, open *fuse.OpenOut) {
+		fs.fillCreatedEntry(entry, n)
+		*open = opened
+	}}, fuse.OK
+}
+
+func (fs *fileSystem) fillCreatedEntry(entry *fuse.EntryOut, n *node) {
+	entry.NodeId = n.id
+	fs.runLocked(func() { entry.SetAttrTimeout(fs.fillAttributesLocked(n, &entry.Attr)) })
 }
 
 // discardCreation drops the new file of an open that never returned, unless another open is writing it.

@@ -127,13 +127,17 @@ func (t *task) addRemainingDenials() {
 	clear(t.failuresByDenial)
 }
 
+// recordDeniedSearch records an open of n, or of a path below it, if caller may not search n.
+// A directory that can be searched but not listed does not count: `mkdir -p` opens each ancestor, and expects that refusal.
 func (fs *fileSystem) recordDeniedSearch(caller fuse.Caller, n *node) {
 	if n.directory == nil {
 		return
 	}
 	if inode := fs.findRestrictedInode(caller, n.id, unix.X_OK); inode != nil {
-		if flags, isOpening := readFileOpenFlags(caller.Pid); isOpening {
-			fs.recordDenial(caller, flags, inode, unix.X_OK, n, "")
+		if flags, isOpening := proc.ReadOpenFlags(caller.Pid); isOpening && flags&unix.O_PATH == 0 {
+			if flags&unix.O_DIRECTORY == 0 || !fs.getCredentials(caller).HasAccess(inode, unix.R_OK) {
+				fs.recordDenial(caller, flags, inode, unix.X_OK, n, "")
+			}
 		}
 	}
 }
@@ -146,7 +150,7 @@ func (fs *fileSystem) recordDeniedOpen(caller fuse.Caller, request entryRequest,
 	if status == fuse.ENOENT || status.Ok() && request.out.Mode&unix.S_IFMT == unix.S_IFREG {
 		fs.recordReadOnlyRefusal(caller, request, status.Ok())
 	}
-	if status == fuse.ENOENT || status.Ok() && request.out.Mode&unix.S_IFMT != unix.S_IFDIR {
+	if status == fuse.ENOENT || status.Ok() {
 		fs.recordDeniedRename(caller, request, status.Ok())
 	}
 	if !status.Ok() || request.out.Mode&unix.S_IFMT != unix.S_IFREG {
@@ -228,7 +232,7 @@ func (fs *fileSystem) recordReadOnlyRefusal(caller fuse.Caller, request entryReq
 	}
 }
 
-// recordDeniedRename follows the lookup of a name that is free or is not a directory. A renderer may save a frame by renaming it.
+// recordDeniedRename follows a lookup. A renderer may save a frame by renaming it.
 func (fs *fileSystem) recordDeniedRename(caller fuse.Caller, request entryRequest, exists bool) {
 	isDenied := func(credentials core.Credentials, parent *pb.Inode) bool {
 		isProtected := exists && parent.GetMode()&unix.S_ISVTX != 0 && caller.Uid != parent.GetUid() && caller.Uid != request.out.Uid
@@ -239,9 +243,18 @@ func (fs *fileSystem) recordDeniedRename(caller fuse.Caller, request entryReques
 		return
 	}
 	call := proc.WaitForCall(caller.Pid)
-	sourceDirectory, sourceName := path.Split(call.Paths[0])
+	sourceDirectory, sourceName := path.Split(strings.TrimRight(call.Paths[0], "/"))
 	destinationDirectory, destinationName := path.Split(call.Paths[1])
 	isRenamed := request.name == destinationName || exists && request.name == sourceName
+	if exists && request.out.Mode&unix.S_IFMT == unix.S_IFDIR { // It counts only as the source: mv first tries its target directory as the destination.
+		var parentName string
+		fs.runLocked(func() { parentName = request.parent.name })
+		mayEndAtRequest := func(callPath string) bool {
+			directoryName := path.Base(path.Dir(path.Clean(callPath)))
+			return path.Base(callPath) == request.name && (directoryName == parentName || directoryName == "." || directoryName == "..")
+		}
+		isRenamed = mayEndAtRequest(call.Paths[0]) && !mayEndAtRequest(call.Paths[1])
+	}
 	if call.Operation != proc.NameRename || !isRenamed || slices.Contains(strings.Split(sourceDirectory+destinationDirectory, "/"), request.name) {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -37,6 +38,9 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.O
 	n := fs.getNode(input.NodeId)
 	if status := fs.validateDirectory(input.Pid, n); !status.Ok() {
 		return status
+	}
+	if fs.findRestrictedInode(input.Caller, n.id, unix.X_OK) == nil {
+		fs.clearDenials(input.Pid, input.Flags, n, "")
 	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()

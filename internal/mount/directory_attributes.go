@@ -26,6 +26,8 @@ type directoryLookup struct {
 	nodeID uint64
 	kind   proc.CallKind
 	time   time.Time
+	// mayPrecedeOpen is set instead if it found a regular file for a call that may open it.
+	mayPrecedeOpen bool
 }
 
 // directoryLookupTable is indexed by thread. A collision costs a barrier.

@@ -20,8 +20,6 @@ import (
 const (
 	// maxTailReadAge is how long after its GETATTR a read may reach the last page.
 	maxTailReadAge = time.Minute
-	// tailReadTimeout ends the wait for a thread that gets no processor.
-	tailReadTimeout = 2 * time.Second
 	// minPrunedThreadCount is the size from which recordRead removes expired threads.
 	minPrunedThreadCount = 1024
 )
@@ -60,21 +58,20 @@ func (r *tailReaders) waitForReads(otherThreads []uint32) {
 	r.removeExpiredLocked()
 	maps.Copy(startTimes, r.startTimes)
 	r.mutex.Unlock()
-	deadline := time.Now().Add(tailReadTimeout)
 	var group sync.WaitGroup
 	for thread, startTime := range startTimes {
-		group.Go(func() { r.waitForRead(thread, startTime, deadline) })
+		group.Go(func() { r.waitForRead(thread, startTime) })
 	}
 	group.Wait()
 }
 
-func (r *tailReaders) waitForRead(thread uint32, startTime, deadline time.Time) {
+func (r *tailReaders) waitForRead(thread uint32, startTime time.Time) {
 	isSameRead := func() bool {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		return r.startTimes[thread].Equal(startTime)
 	}
-	if proc.WaitForProgress(thread, func() bool { return !isSameRead() || time.Now().After(deadline) }) {
+	if proc.WaitForProgress(thread, func() bool { return !isSameRead() }) {
 		return
 	}
 	r.mutex.Lock()

@@ -132,10 +132,12 @@ func (fs *fileSystem) startTask(handle *directoryHandle, process uint32) error {
 }
 
 // listUnsavedNodes returns the files that descendants of t still have open, with unsaved changes.
-func (fs *fileSystem) listUnsavedNodes(t *task) (nodes []*node) {
+// With includesIdleLogs, a change that only an intermediate version has is unsaved too.
+func (fs *fileSystem) listUnsavedNodes(t *task, includesIdleLogs bool) (nodes []*node) {
 	fs.runLocked(func() {
 		for _, handle := range fs.fileHandles {
-			if handle.isWriter && !handle.isReleased && slices.Contains(handle.tasks, t) && handle.open.failure == nil && handle.open.hasUnsavedState() {
+			if handle.isWriter && !handle.isReleased && slices.Contains(handle.tasks, t) && handle.open.failure == nil &&
+				handle.open.hasUnsavedState() && (includesIdleLogs || !handle.open.file.IsIntermediateCurrent()) {
 				nodes = append(nodes, handle.open.node)
 			}
 		}
@@ -143,18 +145,25 @@ func (fs *fileSystem) listUnsavedNodes(t *task) (nodes []*node) {
 	return nodes
 }
 
-func (fs *fileSystem) finishTask(ctx context.Context, finished *task, response *pb.MountResponse) error {
+func (fs *fileSystem) finishTask(ctx context.Context, finished *task, interruptedOutputs []uint64, response *pb.MountResponse) error {
 	if finished == nil {
 		return core.Errorf(core.KindInvalid, "this descriptor has no task")
 	}
+	fs.runLocked(func() {
+		for _, handle := range fs.fileHandles {
+			if handle.isWriter && slices.Contains(interruptedOutputs, uint64(handle.open.node.inode)) {
+				handle.killedTask.Store(finished.process)
+			}
+		}
+	})
 	deadline := time.Now().Add(time.Duration(fs.endpoint.Config().SaveTimeout))
-	for len(fs.listUnsavedNodes(finished)) > 0 && time.Now().Before(deadline) {
+	for len(fs.listUnsavedNodes(finished, true)) > 0 && time.Now().Before(deadline) {
 		if err := core.Sleep(ctx, unsavedPollInterval); err != nil {
 			return err
 		}
 	}
 	fs.waitForReleases(ctx, func(handle *fileHandle) bool { return slices.Contains(handle.tasks, finished) })
-	for _, unsaved := range fs.listUnsavedNodes(finished) {
+	for _, unsaved := range fs.listUnsavedNodes(finished, false) {
 		fs.recordFailure([]*task{finished}, "save", unsaved, "", errStillOpen)
 	}
 	fs.runLocked(func() {

@@ -43,7 +43,7 @@ type fileSystem struct {
 	readOnly    bool
 	capacity    capacityCache
 
-	deviceDescriptor         int // Of /dev/fuse.
+	deviceDescriptors        []proc.Descriptor // Of /dev/fuse.
 	allowsUninspectedWriters bool
 	runCommand               func(context.Context, *Command) int
 	disabledFeatures         kernelFeatures

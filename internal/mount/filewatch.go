@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -15,7 +16,7 @@ import (
 // another node. So the mount raises the event on each remaining one, by a system call that it answers without effect.
 
 // notifyFileWatches raises events on the other nodes of the file of source, which may be nil. It does not wait.
-// events is a combination of IN_MODIFY, IN_ATTRIB and IN_CLOSE_WRITE.
+// events is IN_MODIFY, IN_ATTRIB or IN_CLOSE_WRITE.
 func (fs *fileSystem) notifyFileWatches(source *node, events uint32) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
@@ -24,6 +25,10 @@ func (fs *fileSystem) notifyFileWatches(source *node, events uint32) {
 	}
 	for _, n := range fs.nodesByInode[core.InodeID(source.getAttributes().GetId())] {
 		if n == source || n.getDraft() != nil || n.lookupCount == 0 {
+			continue
+		}
+		// Raising IN_CLOSE_WRITE opens n for writing, which would give ETXTBSY to an execve of the current version.
+		if events == unix.IN_CLOSE_WRITE && source.getAttributes().GetMode()&0o111 != 0 && slices.Contains(n.keys, newNodeKey(source.getAttributes())) {
 			continue
 		}
 		if n.pendingEvents |= events; !n.isRaisingEvents {

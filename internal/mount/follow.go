@@ -73,15 +73,7 @@ func (fs *fileSystem) moveDraftsAfterCommand(directory *node, inode core.InodeID
 
 // moveWithTimeout is moveOpenFiles that records a failure for n.
 func (fs *fileSystem) moveWithTimeout(n *node, move moveFunction, isSelected func(*fileHandle) bool) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		fs.recordFailure(nil, "refresh", n, "", fs.moveOpenFiles(move, isSelected))
-	}()
-	select {
-	case <-done:
-	case <-time.After(olderDraftTimeout):
-	}
+	runWithTimeout(olderDraftTimeout, func() { fs.recordFailure(nil, "refresh", n, "", fs.moveOpenFiles(move, isSelected)) })
 }
 
 func (h *fileHandle) replacesContentOf(older *fileHandle) bool {

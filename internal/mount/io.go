@@ -42,7 +42,7 @@ func (fs *fileSystem) truncateNode(n *node, input *fuse.SetAttrIn, changeAttribu
 		}
 	}()
 	truncate := func(handle *fileHandle) fuse.Status {
-		if err := fs.changeDraft(handle, input.Pid, changeOverwrite, func() error {
+		if err := fs.changeDrafts(handle, input.Pid, content.Change{Kind: content.KindTruncate, Offset: int64(input.Size)}, func() error {
 			if int64(input.Size) < getFileSize(handle.open.file) {
 				current = n.startTruncation(input.Pid, input.Size)
 			}
@@ -94,10 +94,11 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse
 	defer handle.open.sizeMutex.Unlock()
 	var err error
 	if end := int64(input.Offset + input.Length); input.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 && end > getFileSize(file) {
-		err = fs.changeDraft(handle, input.Pid, changeOverwrite, func() error { return file.Truncate(fs.ctx, end) })
+		err = fs.changeDrafts(handle, input.Pid, content.Change{Kind: content.KindTruncate, Offset: end, IsExtension: true}, func() error { return file.Truncate(fs.ctx, end) })
 	}
 	if err == nil && input.Mode&zeroingModes != 0 {
-		err = fs.changeDraft(handle, input.Pid, changeOverwrite, func() error { return file.PunchHole(fs.ctx, int64(input.Offset), int64(input.Length)) })
+		hole := content.Change{Kind: content.KindPunchHole, Offset: int64(input.Offset), Length: int64(input.Length)}
+		err = fs.changeDrafts(handle, input.Pid, hole, func() error { return file.PunchHole(fs.ctx, hole.Offset, hole.Length) })
 	}
 	return fs.reportError(input.Pid, "fallocate", handle.open.node, err)
 }

@@ -44,9 +44,11 @@ func (fs *fileSystem) recordFailedUnlock(open *openFile, holder lockHolder, caus
 		return
 	}
 	for handle := range open.handles {
-		if _, isLocker := handle.lockHolders[holder]; isLocker && handle.hasUnsavedOverwrite() {
+		switch _, isLocker := handle.lockHolders[holder]; {
+		case !handle.hasUnsavedOverwrite():
+		case isLocker && len(handle.sambaSockets) == 0: // smbd ignores the result of an unlock.
 			handle.failure = cause
-		} else if len(handle.lockHolders) == 0 && handle.hasUnsavedOverwrite() {
+		case isLocker || len(handle.lockHolders) == 0:
 			handle.failure = cmp.Or(handle.failure, errUnreportedDrop)
 		}
 	}
@@ -82,19 +84,61 @@ func (fs *fileSystem) checkAuthorLocks(open *openFile) {
 	open.file.SetAuthorCheck(func(lost fsclient.LostLock) bool { return fs.reliesOnLock(fs.listAuthors(open), lost) })
 }
 
-// reliesOnLock reports whether one of processes, or an ancestor, has requested or opened lock.
-// Once those have exited, as the parent of a daemon does, a descriptor of the locked file counts instead.
+// reliesOnLock reports whether one of processes, or an ancestor, has requested, opened or inherited lock.
 func (fs *fileSystem) reliesOnLock(processes []uint32, lock fsclient.LostLock) bool {
 	var lockers []*fileHandle
+	var isInheritor bool
 	fs.runLocked(func() {
 		lockers = fs.listLockersLocked(lock.Inode, lockHolder{owner: lock.Holder, isFlock: lock.IsFlock})
+		for _, locker := range lockers {
+			isInheritor = isInheritor || lock.HasEnded && slices.ContainsFunc(processes, func(process uint32) bool { return slices.Contains(locker.lockInheritors, process) })
+		}
 	})
 	holders := []uint32{lock.Process}
 	for _, locker := range lockers {
-		holders = append(holders, cmp.Or(locker.opener, proc.GetProcessID(locker.openerThread)))
+		holders = append(holders, locker.getOpener())
 	}
-	return slices.ContainsFunc(processes, func(process uint32) bool {
-		return slices.Contains(holders, process) || proc.HasAncestor(process, holders...) ||
-			len(lockers) > 0 && !slices.ContainsFunc(holders, proc.IsAlive) && proc.HasFileInAncestry(process, fs.getTarget(lockers[0].open.node).FileID)
+	return isInheritor || slices.ContainsFunc(processes, func(process uint32) bool {
+		return slices.Contains(holders, process) || proc.HasAncestor(process, holders...) || len(lockers) > 0 && fs.hasInheritedLock(process, lock, lockers, holders)
 	})
+}
+
+// getOpener returns zero for a reader whose opening thread has ended.
+func (h *fileHandle) getOpener() uint32 { return cmp.Or(h.opener, proc.GetProcessID(h.openerThread)) }
+
+// hasInheritedLock is for a process that descends from none of holders. /proc does not show the handle of a descriptor, so
+// any of the locked file counts once holders have exited. Until then it counts for a lost flock, if no other open explains it.
+func (fs *fileSystem) hasInheritedLock(process uint32, lock fsclient.LostLock, lockers []*fileHandle, holders []uint32) bool {
+	if slices.ContainsFunc(holders, proc.IsAlive) && (!lock.HasEnded || !lock.IsFlock || fs.hasOwnOpen(process, lock, lockers)) {
+		return false
+	}
+	return proc.HasFileInAncestry(process, fs.getTarget(lockers[0].open.node).FileID)
+}
+
+// hasOwnOpen reports whether process or an ancestor may have opened a handle of the file of lock, other than lockers.
+func (fs *fileSystem) hasOwnOpen(process uint32, lock fsclient.LostLock, lockers []*fileHandle) bool {
+	var others []*fileHandle
+	fs.runLocked(func() {
+		for _, handle := range fs.fileHandles {
+			if !handle.isReleased && handle.open.file.GetEntry().ID() == lock.Inode && !slices.Contains(lockers, handle) {
+				others = append(others, handle)
+			}
+		}
+	})
+	return slices.ContainsFunc(others, func(other *fileHandle) bool {
+		opener := other.getOpener()
+		return opener == process || proc.HasAncestor(process, opener) || !proc.IsAlive(opener)
+	})
+}
+
+// maxLockInheritorCount bounds fileHandle.lockInheritors, which matter only until their exits end.
+const maxLockInheritorCount = 64
+
+// recordLockInheritor follows a FLUSH that closer sends for h. /proc no longer shows the descriptors of an exiting process.
+func (h *fileHandle) recordLockInheritor(closer proc.Status) {
+	for holder := range h.lockHolders {
+		if closer.IsExiting && holder.isFlock {
+			h.lockInheritors = append(h.lockInheritors[max(0, len(h.lockInheritors)+1-maxLockInheritorCount):], closer.Process)
+		}
+	}
 }

@@ -85,10 +85,11 @@ func (fs *fileSystem) requestLock(input *fuse.LkIn, isBlocking bool) fuse.Status
 		fs.handleChanged.Broadcast()
 		err = fs.setLock(fs.withLockCheck(input.Pid), handle, lock)
 	}
-	if !isBlocking && core.GetKind(err) == core.KindHolderUnreachable {
+	isVersionLocked := errors.Is(err, fsclient.ErrVersionLocked) // Its holder may be waiting for the caller.
+	if !isBlocking && (isVersionLocked || core.GetKind(err) == core.KindHolderUnreachable) {
 		return fuse.EAGAIN
 	}
-	if errors.Is(err, errVersionInUse) {
+	if isVersionLocked || errors.Is(err, errVersionInUse) {
 		fs.reportError(input.Pid, "lock", n, err)
 		return statusStale
 	}
@@ -118,6 +119,7 @@ func (h *fileHandle) recordLockRequest(lock *pb.Lock) {
 	}
 	request := h.lockHolders[getLockHolder(lock)]
 	request.process = cmp.Or(lock.GetPid(), request.process)
+	request.hasRequestedRange = request.hasRequestedRange || !lock.GetFlock() && (lock.GetStart() > 0 || lock.GetEnd() < math.MaxInt64)
 	h.lockHolders[getLockHolder(lock)] = request
 }
 
@@ -174,6 +176,9 @@ func (fs *fileSystem) setLock(ctx context.Context, handle *fileHandle, lock *pb.
 	if err == nil {
 		err = fs.clearFailure(handle)
 	}
+	if err == nil && lock.GetType() == pb.LockType_LOCK_TYPE_EXCLUSIVE {
+		err = fs.mirrorEarlierChanges(handle, lock.GetPid(), fsclient.GetLockRange(lock))
+	}
 	if err != nil {
 		lockFile.RevertLock(fs.ctx, lock)
 	}
@@ -185,8 +190,9 @@ func (fs *fileSystem) recordGrant(handle *fileHandle, holder lockHolder, lock *p
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	request := handle.lockHolders[holder]
+	request.exclusive = slices.Clone(request.exclusive).Remove(fsclient.GetLockRange(lock))
 	if lock.GetType() == pb.LockType_LOCK_TYPE_EXCLUSIVE {
-		request.grantID = cmp.Or(request.grantID, fs.lastID)
+		request.grantID, request.exclusive = cmp.Or(request.grantID, fs.lastID), request.exclusive.Add(fsclient.GetLockRange(lock))
 	} else if lock.GetStart() == 0 && lock.GetEnd() >= math.MaxInt64 {
 		request.grantID = 0
 	}
@@ -207,6 +213,7 @@ func (fs *fileSystem) newDraftSelector(open *openFile, holder lockHolder) fsclie
 	})
 	return func() (drafts []*fsclient.File, err error) {
 		for handle, request := range requests {
+			err = errors.Join(err, fs.saveUnmappedDrafts(handle, request))
 			files, selectionError := fs.selectUnlockDrafts(handle, request)
 			drafts, err = append(drafts, files...), errors.Join(err, selectionError)
 		}

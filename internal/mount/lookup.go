@@ -105,6 +105,8 @@ func (fs *fileSystem) lookUpEntry(request entryRequest, isLastAttempt bool) (sta
 	if err == nil && core.IsDirectory(entry.Inode) && callKind == proc.CallUnknown {
 		callKind = proc.ReadCallKind(request.thread)
 	}
+	mayPrecedeOpen := err == nil && entry.Inode.GetType() == pb.FileType_FILE_TYPE_REGULAR &&
+		(callKind == proc.CallWalk || callKind == proc.CallUnknown && proc.MayBeOpening(request.thread))
 	isPrivate := err == nil && fs.needsPrivateNode(request.thread, entry)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
@@ -127,14 +129,15 @@ func (fs *fileSystem) lookUpEntry(request entryRequest, isLastAttempt bool) (sta
 	if n == request.expected {
 		n.setAttributeGrants(request.attributeGrants)
 	}
-	fs.directoryLookups.addLookup(directoryLookup{thread: request.thread, nodeID: n.id, kind: callKind, time: time.Now()})
+	fs.directoryLookups.addLookup(directoryLookup{thread: request.thread, nodeID: n.id, kind: callKind, mayPrecedeOpen: mayPrecedeOpen, time: time.Now()})
 	fs.fillEntryLocked(request, n)
 	return fuse.OK, false
 }
 
 // selectFileNodeLocked returns the node through which a thread may use entry in
-// the given way, or nil if the file does not exist.
-func (fs *fileSystem) selectFileNodeLocked(entry *fsclient.Entry, access accessMode) *node {
+// the given way, or nil if the file does not exist. If isRepeated, the thread has no retry left, so
+// it does not share the readers' node, which another reader's lock can make unsuitable before the OPEN.
+func (fs *fileSystem) selectFileNodeLocked(entry *fsclient.Entry, access accessMode, isRepeated bool) *node {
 	if entry.DraftID != 0 {
 		draft := fs.nodesByKey[nodeKey{draftID: entry.DraftID}]
 		// As for an existing file, a truncation starts its own draft. But only the first draft can use a reservation.
@@ -147,10 +150,10 @@ func (fs *fileSystem) selectFileNodeLocked(entry *fsclient.Entry, access accessM
 		entry = entry.Committed
 	}
 	key := newNodeKey(entry.Inode)
-	switch access {
-	case accessRead:
+	switch {
+	case access == accessRead && !isRepeated:
 		return fs.getOrAddNodeLocked(key, entry)
-	case accessWrite:
+	case access == accessWrite:
 		key.forWriting = true
 		if n := fs.nodesByKey[key]; n != nil && n.open != nil && !n.open.allowsAccess(access) {
 			delete(fs.nodesByKey, key)
@@ -165,7 +168,6 @@ func (fs *fileSystem) selectFileNodeLocked(entry *fsclient.Entry, access accessM
 func (fs *fileSystem) fillEntryLocked(request entryRequest, n *node) {
 	fs.setChildLocked(request.parent, request.name, n)
 	n.lookupCount++
-	n.lookupTime = time.Now()
 	request.out.NodeId = n.id
 	request.out.SetAttrTimeout(fs.fillAttributesLocked(n, &request.out.Attr))
 	if n.directory != nil {

@@ -136,7 +136,10 @@ func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
 		return errors.Join(fmt.Errorf("statx %s: %w", fs.mountPoint, err), mountpoint.Detach(fs.mountPoint))
 	}
 	fs.device, fs.entries = root.Device, fs.client.StartEntryCache(fs.delegations)
-	fs.deviceDescriptor = findDeviceDescriptor()
+	fs.deviceDescriptors = findDeviceDescriptors()
+	if err := fs.startWatchdog(); err != nil {
+		slog.Warn("cannot start the watchdog; if this process is killed, it may need umount --force to exit", "error", err)
+	}
 	raiseDirtyPageLimit(root.Device)
 	raiseKernelReadAhead(root.Device)
 	holderContext, stopHolder := context.WithCancel(ctx)

@@ -26,12 +26,12 @@ type node struct {
 
 	invalidation invalidationState
 	tailReaders  tailReaders
+	mirrorState  mirrorState
 
 	pendingEvents   uint32 // See notifyFileWatches.
 	isRaisingEvents bool
 
 	lookupCount uint64
-	lookupTime  time.Time // Of the latest reply that named the node.
 	keys        []nodeKey
 	// parent and name are the link by which the kernel last reached the node.
 	// parent is nil for the root, and for a directory that has lost that link.

@@ -72,6 +72,8 @@ type fileHandle struct {
 
 	// failedAppendCount is that of the file at the open, or at the last commit through this handle.
 	failedAppendCount atomic.Uint64
+	// killedTask is the latest `shotfs exec` with this file whose command a signal has ended. Its exit counts as a kill.
+	killedTask atomic.Uint32
 	// isClosed means that a FLUSH found no other descriptor. RELEASE normally follows.
 	isClosed bool
 	// outlivesClose means that RELEASE did not follow: a mapping or an idle child can still write.
@@ -85,6 +87,8 @@ type fileHandle struct {
 	// failure is why unsaved changes of this handle were dropped from a draft that remains in use. See getFailure.
 	failure     error
 	lockHolders map[lockHolder]lockRequest // Nil until the handle requests a lock.
+	// lockInheritors are the latest processes that have exited with a descriptor of the handle since it requested a flock.
+	lockInheritors []uint32
 }
 
 // countHandles returns the number of handles that satisfy predicate.
@@ -347,6 +351,7 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 		fs.flushOtherDrafts(n)
 	}
 	options := fsclient.OpenOptions{Write: handle.isWriter, Truncate: access == accessTruncate, UID: handle.uid, Writer: handle.writer, CheckMove: fs.checkReaders}
+	options.NeedsExistingFile = func() bool { return !proc.MayBeCreatingFile(thread) }
 	fs.runLocked(func() {
 		if n.awaitsTruncation && entry.Inode.GetLinkCount() == 1 { // This open has just looked it up.
 			options.Path = fs.getVerifiedPathLocked(n.parent, n.name)

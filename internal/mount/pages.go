@@ -135,18 +135,12 @@ func (fs *fileSystem) dropOutdatedPages(n *node, written content.Range) {
 
 // invalidateDuringWrite calls prepare and drops the pages of n. Both finish after the reply if the WRITE has locked a page.
 func (fs *fileSystem) invalidateDuringWrite(n *node, prepare func()) {
-	done := make(chan struct{})
 	n.invalidation.startInvalidation()
-	go func() {
-		defer close(done)
+	runWithTimeout(lockedPageTimeout, func() {
 		defer n.invalidation.finishInvalidation()
 		prepare()
 		fs.dropPages(n)
-	}()
-	select {
-	case <-done:
-	case <-time.After(lockedPageTimeout):
-	}
+	})
 }
 
 // findMappableDraft returns the draft of n if a handle of it can be mapped for writing, or else nil.

@@ -68,7 +68,11 @@ func (fs *fileSystem) prepareHolderDraft(thread uint32, n *node, access accessMo
 		return nil
 	}
 	var found *openFile
-	var isOutdated bool
+	var hasHolder, isOutdated bool
+	fs.runLocked(func() { hasHolder = n.getDraft() != nil && len(n.open.listRangeHolders()) > 0 })
+	if hasHolder { // A draft whose only changes are dirty pages would be left for the current version.
+		fs.writeDirtyPages(n)
+	}
 	fs.runLocked(func() {
 		found = n.getDraft()
 		isOutdated = found != nil && found.file.LacksSavedRanges()

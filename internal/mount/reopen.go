@@ -18,6 +18,16 @@ import (
 // maxLookupAge is how long after the LOOKUP of a node its OPEN is taken for part of the same call.
 const maxLookupAge = 50 * time.Millisecond
 
+// takeOpenLookup reports, once, whether thread has just looked n up in a call that may open it.
+func (t *directoryLookupTable) takeOpenLookup(thread uint32, n *node) bool {
+	lookup := &t[int(thread)%len(t)]
+	if lookup.thread != thread || lookup.nodeID != n.id {
+		return false
+	}
+	lookup.nodeID = 0
+	return lookup.mayPrecedeOpen && time.Since(lookup.time) < maxLookupAge
+}
+
 // adoptEntry makes entry the content that n shows while it has no draft.
 func (n *node) adoptEntry(entry *fsclient.Entry) {
 	n.entry, n.awaitsTruncation, n.kernelModifyTime = entry, false, entry.Inode.GetModifyTime()
@@ -30,7 +40,8 @@ func (fs *fileSystem) refreshNodeForOpen(thread uint32, n *node, access accessMo
 	fs.mutex.Lock()
 	r, entry, draft := fs.retriesByThread[thread], n.entry, n.getDraft()
 	isSelected, isRepeated := r != nil && r.node == n, r != nil && r.access == access
-	isCurrent := isSelected && (n.open != nil || !n.diverged) || !isRepeated && time.Since(n.lookupTime) < maxLookupAge
+	followsLookup := fs.directoryLookups.takeOpenLookup(thread, n)
+	isCurrent := isSelected && (n.open != nil || !n.diverged) || !isRepeated && followsLookup
 	fs.mutex.Unlock()
 	if draft != nil && !isRepeated && !isSelected && access != accessTruncate {
 		return fs.checkOtherAppenders(thread, draft)

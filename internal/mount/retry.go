@@ -198,7 +198,7 @@ func (fs *fileSystem) reserveFileNodeLocked(request entryRequest, entry *fsclien
 	r := fs.retriesByThread[request.thread]
 	if r == nil || r.name != "" && r.name != request.name || r.hasReachedLookupLimit() {
 		fs.endRetryLocked(request.thread)
-		return fs.selectFileNodeLocked(entry, accessRead)
+		return fs.selectFileNodeLocked(entry, accessRead, false)
 	}
 	r.name = request.name
 	r.fileLookupCount++
@@ -206,7 +206,7 @@ func (fs *fileSystem) reserveFileNodeLocked(request entryRequest, entry *fsclien
 	if draft := r.holderDraft; draft != nil && draft.isDraft && fs.nodes[draft.node.id] != nil && draft.file.GetEntry().ID() == entry.ID() && draft.allowsAccess(r.access) {
 		n = draft.node
 	} else {
-		n = fs.selectFileNodeLocked(entry, r.access)
+		n = fs.selectFileNodeLocked(entry, r.access, true)
 	}
 	r.node = n
 	if n != nil && n.open == nil && r.access == accessTruncate {

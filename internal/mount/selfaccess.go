@@ -22,14 +22,11 @@ const (
 	selfAccessHandleID = 0
 )
 
-// findDeviceDescriptor returns this process's descriptor of /dev/fuse, which go-fuse does not expose, or -1.
-func findDeviceDescriptor() int {
+// findDeviceDescriptors returns this process's descriptors of /dev/fuse. go-fuse does not
+// expose which one is the mount's, and the process may have inherited others.
+func findDeviceDescriptors() []proc.Descriptor {
 	device, _ := proc.GetFileID(unix.AT_FDCWD, "/dev/fuse")
-	descriptors := new(proc.Scanner).FindWriteDescriptors(proc.ReadStatus(proc.Self), proc.Target{FileID: device}, time.Now())
-	if len(descriptors) == 0 {
-		return -1
-	}
-	return descriptors[0].Number
+	return new(proc.Scanner).FindWriteDescriptors(proc.ReadStatus(proc.Self), proc.Target{FileID: device}, time.Now())
 }
 
 // startSelfAccess calls access on a thread whose descriptor table lacks /dev/fuse. If the process
@@ -45,7 +42,9 @@ func (fs *fileSystem) startSelfAccess(access func() error) <-chan error {
 			return
 		}
 		if unix.Unshare(unix.CLONE_FILES) == nil {
-			_ = unix.Close(fs.deviceDescriptor)
+			for _, descriptor := range fs.deviceDescriptors {
+				_ = unix.Close(descriptor.Number)
+			}
 		}
 		result <- access()
 	}()

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/fsclient/content"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
 
@@ -16,7 +17,10 @@ import (
 type lockRequest struct {
 	process uint32 // The one that requested the lock.
 	// grantID is fileSystem.lastID when the holder took an exclusive lock, and zero if it has none.
-	grantID uint64
+	grantID           uint64
+	hasRequestedRange bool // The holder has asked for a lock on only a part of the file.
+	// exclusive has what was locked through this handle, and is immutable. Another handle may have unlocked it.
+	exclusive content.RangeSet
 }
 
 // selectUnlockDrafts returns the drafts that must be saved before the exclusive lock of request, which was taken through
@@ -44,13 +48,18 @@ func (fs *fileSystem) selectUnlockDrafts(locker *fileHandle, request lockRequest
 	return files, err
 }
 
+// listHolderProcesses returns the process of request and the opener of locker.
+func listHolderProcesses(locker *fileHandle, request lockRequest) []uint32 {
+	if locker.isWriter {
+		return []uint32{request.process, locker.opener}
+	}
+	return []uint32{request.process, cmp.Or(proc.GetProcessID(locker.openerThread), request.process)}
+}
+
 // findHolderAuthor returns a handle of draft that has an unsaved change by the holder of request, or nil. That is locker, one that
 // the requester or the opener of locker has opened or written, or one that their descendant opened after the grant, as in `flock f sh -c`.
 func (fs *fileSystem) findHolderAuthor(draft *openFile, locker *fileHandle, request lockRequest) *fileHandle {
-	processes := []uint32{request.process, locker.opener}
-	if !locker.isWriter {
-		processes[1] = cmp.Or(proc.GetProcessID(locker.openerThread), request.process)
-	}
+	processes := listHolderProcesses(locker, request)
 	var author *fileHandle
 	var younger []*fileHandle
 	fs.runLocked(func() {

@@ -25,18 +25,23 @@ func (i *closeInspection) isTerminatedHelper(process uint32) bool {
 }
 
 // isBetweenTasks decides by the system call that the signal has interrupted. If that shows nothing, then since its
-// last change to the file the worker must have waited for a task, or written elsewhere, as it does to return a result. It may block.
+// last change to the file the worker must have waited for a task, or written elsewhere, as it does to return a result.
+// That is not required after mere diagnostics, such as the warning of an import in a worker that is still starting. It may block.
 func isBetweenTasks(worker uint32, state participant) bool {
-	hasWrittenElsewhere := proc.ReadWriteCallCount(worker) > state.writeCallCount
-	if activity := proc.ReadWorkerActivity(worker); activity != proc.WorkerUnknown {
+	writeCallCount, activity := proc.ReadWriteCallCount(worker), proc.ReadWorkerActivity(worker)
+	if activity == proc.WorkerIdle || activity == proc.WorkerBusy {
 		return activity == proc.WorkerIdle
 	}
-	return hasWrittenElsewhere || state.hasAwaitedTask
+	if activity == proc.WorkerPrinting { // The kernel also counts a call that the signal ended before its request.
+		state.writeCallCount++
+	}
+	hasWrittenElsewhere := writeCallCount > state.writeCallCount
+	return hasWrittenElsewhere || state.hasAwaitedTask || !state.hasWrittenResults
 }
 
-// inspectWorker returns participant.writeCallCount for a change that process is making
-// through handle. At the first change of a worker it also returns the result of findPoolOwner.
-func (fs *fileSystem) inspectWorker(handle *fileHandle, process uint32) (writeCallCount uint64, poolOwner uint32) {
+// inspectWorker returns participant.writeCallCount for a change that thread of process is making through
+// handle, and sets hasWrittenResults. At the first change of a worker it also returns the result of findPoolOwner.
+func (fs *fileSystem) inspectWorker(handle *fileHandle, process, thread uint32) (writeCallCount uint64, poolOwner uint32) {
 	if process == handle.opener {
 		return 0, 0
 	}
@@ -49,6 +54,11 @@ func (fs *fileSystem) inspectWorker(handle *fileHandle, process uint32) (writeCa
 	}
 	if !isWorker {
 		return 0, 0
+	}
+	if !state.hasWrittenResults && !proc.IsWritingStandardError(thread) {
+		fs.runLocked(func() {
+			handle.open.writers.updateParticipant(process, func(state *participant) { state.hasWrittenResults = true })
+		})
 	}
 	return proc.RunProbe(func() uint64 { return proc.ReadWriteCallCount(process) + 1 }), poolOwner
 }

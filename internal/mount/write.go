@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"os"
 	"syscall"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
@@ -21,26 +23,34 @@ const maxAppendGap = 3 * time.Second
 
 var pageSize = int64(os.Getpagesize())
 
+// munmapWaitsForWrites is false for kernels that write back copies of pages. Their WRITE can follow another mount's later save.
+var munmapWaitsForWrites = !proc.IsKernelOlderThan(6, 16)
+
 func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	handle, _ := fs.getFileHandle(input.Fh)
 	var err error
 	if input.WriteFlags&fuse.WRITE_CACHE != 0 {
-		err = fs.writeMappedPages(handle.open, data, int64(input.Offset))
+		err = fs.writeMappedPages(handle, data, int64(input.Offset))
 	} else {
 		err = fs.writeForCaller(handle, input, data)
 	}
 	return uint32(len(data)), fs.reportError(input.Pid, "save", handle.open.node, err)
 }
 
-// writeMappedPages applies stores to a shared mapping. After an error, every later save of open fails.
-func (fs *fileSystem) writeMappedPages(open *openFile, data []byte, offset int64) error {
+// writeMappedPages applies stores to a shared mapping. After an error, every later save of the draft fails.
+func (fs *fileSystem) writeMappedPages(handle *fileHandle, data []byte, offset int64) error {
+	open := handle.open
 	open.isWritten.Store(true)
 	open.writebackCount.Add(1)
-	defer fs.prepareBackgroundSave(open)
+	if munmapWaitsForWrites {
+		defer fs.prepareBackgroundSave(open)
+	}
 	open.sizeMutex.RLock()
 	defer open.sizeMutex.RUnlock()
 	open.node.invalidation.addMissingBytes(offset, data)
-	return fs.countChange(open, open.recordStore, func() error { return open.file.WriteMappedPages(fs.ctx, data, offset) })
+	return fs.changeWithMirrors(handle, 0, content.Change{Offset: offset, Data: data, IsMapped: true}, func() error {
+		return fs.countChange(open, open.recordStore, func() error { return open.file.WriteMappedPages(fs.ctx, data, offset) })
+	})
 }
 
 // writeForCaller handles a WRITE for which the application waits, with the kernel's lock of the node.
@@ -54,27 +64,41 @@ func (fs *fileSystem) writeForCaller(handle *fileHandle, input *fuse.WriteIn, da
 	ctx, cancel := fs.withCaller(input.Pid)
 	defer cancel()
 	defer fs.dropOutdatedPages(open.node, content.Range{Start: offset, End: offset + int64(len(data))})
-	isAppend, mayBeAppend := fs.classifyWrite(open, input)
-	if isAppend {
-		return fs.changeDraft(handle, input.Pid, changeAppend, func() error { return fs.appendData(ctx, open, input, data) })
+	if input.Flags&syscall.O_APPEND == 0 && fs.isInReplacement(open) { // Most writes need not read /proc.
+		if err := fs.overwriteData(ctx, handle, input, data, open.file.WriteInReplacement); !errors.Is(err, fsclient.ErrNotInReplacement) {
+			return err
+		}
 	}
+	switch isAppend, mayBeAppend := fs.classifyWrite(open, input); {
+	case isAppend:
+		return fs.changeDrafts(handle, input.Pid, content.Change{Kind: content.KindAppend, Offset: offset, Data: data}, func() error { return fs.appendData(ctx, open, input, data) })
+	case mayBeAppend:
+		return fs.overwriteData(ctx, handle, input, data, open.file.WritePossibleAppend)
+	default:
+		return fs.overwriteData(ctx, handle, input, data, open.file.WriteAt)
+	}
+}
+
+func (fs *fileSystem) isInReplacement(open *openFile) bool {
+	fs.prepareLiveWrite(open)
+	return open.file.IsInReplacement()
+}
+
+// overwriteData calls writeAt for a WRITE that is no append.
+func (fs *fileSystem) overwriteData(ctx context.Context, handle *fileHandle, input *fuse.WriteIn, data []byte, writeAt func(context.Context, []byte, int64) error) error {
+	open, offset := handle.open, int64(input.Offset)
 	fs.prepareLiveWrite(open)
 	open.sizeMutex.Lock() // A writeback that has not seen data must precede it.
 	open.node.invalidation.startWrite(offset, data)
 	open.sizeMutex.Unlock()
-	writeData := open.file.WriteAt
-	if mayBeAppend {
-		writeData = open.file.WritePossibleAppend
-	}
-	return fs.changeDraft(handle, input.Pid, changeOverwrite, func() error { return writeData(ctx, data, offset) })
+	return fs.changeDrafts(handle, input.Pid, content.Change{Offset: offset, Data: data}, func() error { return writeAt(ctx, data, offset) })
 }
 
-// classifyWrite reports whether the call behind input appends, or else may do so. The request has the descriptor's flags but not
-// those of the call, which are read only where they can matter: RWF_APPEND does not once the save replaces the file anyway.
+// classifyWrite reports whether the call behind input appends, or else may do so. The request has the descriptor's flags but not those of the call.
 func (fs *fileSystem) classifyWrite(open *openFile, input *fuse.WriteIn) (isAppend, mayBeAppend bool) {
 	hasAppendFlag, isAtEnd := input.Flags&syscall.O_APPEND != 0, int64(input.Offset) == getFileSize(open.file)
-	if hasAppendFlag && isAtEnd || !hasAppendFlag && open.file.IsRewritten() {
-		return hasAppendFlag, false
+	if hasAppendFlag && isAtEnd {
+		return true, false
 	}
 	write := proc.Write{File: fs.getTarget(open.node).FileID, Offset: int64(input.Offset), Length: int64(input.Size), IsAtEnd: isAtEnd}
 	flags, isKnown := proc.ReadAppendFlags(input.Pid, write)

@@ -24,8 +24,10 @@ type participant struct {
 	writeCallCount uint64
 	// hasAwaitedTask means that watchWorker has seen it idle since its last change. isWatched means that watchWorker is running.
 	hasAwaitedTask, isWatched bool
-	// overwriteCount is that of its last O_TRUNC, or of the last store that may be its own. See authorship.
-	overwriteCount uint64
+	// hasWrittenResults means that it is a worker, and has changed the file other than through its standard error.
+	hasWrittenResults bool
+	// overwriteCount is that of its last O_TRUNC, and storeCount that of the last store that may be its own. See authorship.
+	overwriteCount, storeCount uint64
 }
 
 // writerSet records the processes that write to a draft, in order to tell a killed

@@ -1,5 +1,5 @@
 // The chunk index writes when it opens, and a volume must start in order to delete. So a ballast
-// file holds space for the next start, in case another program fills the file system.
+// file holds space for the next start or deletion, in case another program fills the file system.
 
 package volume
 
@@ -21,6 +21,14 @@ const (
 	// minStartBytes is the free space below which a volume does not try to open its index.
 	minStartBytes = 256 << 10
 )
+
+// ballastFileSystem is a pebbleio.SpaceReleaser: a deletion frees nothing until the index has recorded it.
+type ballastFileSystem struct {
+	vfs.FS
+	directory string
+}
+
+func (f ballastFileSystem) ReleaseSpace() error { return releaseBallast(f.directory) }
 
 // releaseBallast fails with KindNoSpace if directory has too little space even without its ballast.
 func releaseBallast(directory string) error {

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -27,7 +28,14 @@ func (s *server) runBucketSweeps(ctx context.Context) {
 		if start.Before(retryTime) || start.Before(nextTime) && !hasNewRule {
 			return
 		}
-		err := s.network.callUnlessDown(ctx, route{location: core.LocationBucket}, s.sweepBucket)
+		err := s.network.callUnlessDown(ctx, route{location: core.LocationBucket}, func(ctx context.Context) error {
+			if hasNewRule {
+				if err := s.deleteTemporaryCopies(ctx); err != nil {
+					return err
+				}
+			}
+			return s.sweepBucket(ctx)
+		})
 		reportPass(ctx, "bucket_sweep", err)
 		nextTime = time.Now().Add(min(max(sweepPauseFactor*time.Since(start), minBucketSweepPause), maxBucketSweepPause))
 		if err == nil {
@@ -36,6 +44,29 @@ func (s *server) runBucketSweeps(ctx context.Context) {
 			retryTime = time.Now().Add(max(time.Since(start), sweepRetryPause))
 		}
 	})
+}
+
+// deleteTemporaryCopies deletes those of the objects that the namespace no longer needs in the bucket.
+// It fails while such a source exists, because a delayed request could still copy it.
+func (s *server) deleteTemporaryCopies(ctx context.Context) error {
+	for _, temporary := range s.network.bucket.ListTemporaryCopies() {
+		stamp := encodeObjectStamp(temporary.Source, 0)
+		stamp.Cached = true // A listed copy then counts as forbidden too.
+		statuses, err := s.checkChunks(ctx, core.LocationBucket, []*pb.ChunkStamp{stamp})
+		if err != nil {
+			return err
+		}
+		if statuses[0] == pb.ChunkStatus_CHUNK_STATUS_NEEDED {
+			continue
+		}
+		if _, err := s.network.bucket.GetChunkInfo(ctx, temporary.Source); core.GetKind(err) != core.KindChunkMissing {
+			return cmp.Or(err, core.Errorf(core.KindWouldBlock, "a delayed request may copy object %v until it is deleted", temporary.Source))
+		}
+		if err := s.network.bucket.DeleteChunks(ctx, []s3.ObjectKey{temporary.Destination}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // getBucketShards returns this volume's share of the shards. They are adjacent, so one listing covers them.

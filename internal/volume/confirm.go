@@ -2,8 +2,10 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +18,18 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
+// surplusAnswerTimeout is how long a save that has its required confirmations waits for the other holders.
+// A responsive one ends within it, so it repairs a corrupt copy, and the bucket deletes its temporary one.
+const surplusAnswerTimeout = time.Second
+
+// A save omits a remote holder after 1/holderTimeoutDivisor of save_timeout without progress, which leaves time to upload the chunks elsewhere.
+const holderTimeoutDivisor = 3
+
+// holderTimeoutMargin is how long before save_timeout a save omits even a holder that makes progress.
+const holderTimeoutMargin = 5 * time.Second
+
+var errHolderStalled = errors.New("the confirmation at a holder timed out")
+
 // confirmation collects, from concurrent calls, the locations that hold each of chunks.
 type confirmation struct {
 	chunks []*pb.Chunk
@@ -23,9 +37,11 @@ type confirmation struct {
 	// bucketReader is the site that verifies the bucket's objects. Zero is this one.
 	bucketReader     core.SiteID
 	checksumInBucket bool
+	bucketProgress   core.Progress // Advances with each confirmed object, and with each step of its verification.
 
 	mutex            sync.Mutex
 	locations        []uint64
+	stalledLocations core.LocationSet
 	remainingVolumes map[int][]*peers.Peer     // By chunk index: the volumes of this site still to ask.
 	fragments        map[int][]stripe.Fragment // By chunk index: what those have reported.
 	roundSizes       map[int]int               // By chunk index: the number of volumes to ask at once.
@@ -91,6 +107,22 @@ func (c *confirmation) requeueVolume(peer *peers.Peer, indexes []int) {
 	}
 }
 
+func (c *confirmation) markStalled(location core.Location) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.stalledLocations = c.stalledLocations.With(location)
+}
+
+// hasLocationCount reports whether each chunk is inline or has at least count confirmations.
+func (c *confirmation) hasLocationCount(count int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !slices.ContainsFunc(c.locations, func(encoded uint64) bool {
+		locations := core.LocationSet(encoded)
+		return locations.Len() < count && !locations.Contains(core.LocationInline)
+	})
+}
+
 // ConfirmChunks implements pb.VolumeServer.
 func (s *server) ConfirmChunks(ctx context.Context, request *pb.ConfirmChunksRequest) (*pb.ConfirmChunksResponse, error) {
 	if err := validateRequest(ctx, request.GetScope(), request.GetChunks()...); err != nil {
@@ -113,36 +145,54 @@ func (s *server) ConfirmChunks(ctx context.Context, request *pb.ConfirmChunksReq
 			indexesByLocation[location] = append(indexesByLocation[location], index)
 		}
 	}
+	callContext, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var calls sync.WaitGroup
 	for location, indexes := range indexesByLocation {
-		switch {
-		case location == s.location:
-			calls.Go(func() { s.confirmInSite(ctx, c, indexes) })
-		case location == core.LocationBucket && c.bucketReader != 0:
-			calls.Go(func() { s.verifyThroughReader(ctx, c, indexes) })
-		default:
-			calls.Go(func() { s.confirmRemotely(ctx, c, indexes, location, request.GetScope()) })
-		}
+		calls.Go(func() {
+			switch {
+			case location == s.location:
+				s.confirmInSite(callContext, c, indexes)
+			case location == core.LocationBucket && c.bucketReader != 0:
+				s.verifyThroughReader(callContext, c, indexes)
+			default:
+				s.confirmRemotely(callContext, c, indexes, location, request)
+			}
+			if count := int(request.GetRequiredLocationCount()); count > 0 && c.hasLocationCount(count) {
+				time.AfterFunc(surplusAnswerTimeout, cancel)
+			}
+		})
 	}
 	calls.Wait()
-	return &pb.ConfirmChunksResponse{Locations: c.locations}, ctx.Err()
+	return &pb.ConfirmChunksResponse{Locations: c.locations, StalledLocations: uint64(c.stalledLocations)}, ctx.Err()
 }
 
-func (s *server) confirmRemotely(ctx context.Context, c *confirmation, indexes []int, location core.Location, scope pb.VolumeScope) {
+func (s *server) confirmRemotely(ctx context.Context, c *confirmation, indexes []int, location core.Location, request *pb.ConfirmChunksRequest) {
+	if request.GetRequiredLocationCount() > 0 { // A holder can answer its probes and still not answer this request.
+		var cancel context.CancelFunc
+		saveTimeout := time.Duration(s.network.endpoint.Config().SaveTimeout)
+		ctx, cancel = context.WithTimeoutCause(ctx, max(core.RemoteTimeout, saveTimeout-holderTimeoutMargin), errHolderStalled)
+		defer cancel()
+		ctx, cancel = c.bucketProgress.WithIdleTimeout(ctx, max(core.RemoteTimeout, saveTimeout/holderTimeoutDivisor), errHolderStalled)
+		defer cancel()
+	}
 	relaySites := core.AllLocations // No chunk byte passes through them.
-	if scope == scopeRelay {
+	if request.GetScope() == scopeRelay {
 		relaySites = 0
 	}
 	if c.verify && !c.checksumInBucket && location == core.LocationBucket {
 		relaySites = 0 // Verifying an object downloads it.
 	}
 	routes := s.network.listRoutes([]core.Location{location}, c.chunks[indexes[0]].GetId(), relaySites)
-	response, _ := hedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r route) (*pb.ConfirmChunksResponse, error) {
+	response, err := hedgeRoutes(ctx, s.network, routes, func(ctx context.Context, r route) (*pb.ConfirmChunksResponse, error) {
 		if r.peer == nil {
-			return s.confirmInBucket(ctx, c.newRequest(indexes, location, r.scope))
+			return s.confirmInBucket(ctx, c.newRequest(indexes, location, r.scope), &c.bucketProgress)
 		}
 		return volumeclient.ConfirmChunks(ctx, r.peer.Control, c.newRequest(indexes, location, r.scope))
 	})
+	if err != nil && errors.Is(context.Cause(ctx), errHolderStalled) {
+		c.markStalled(location)
+	}
 	c.addResponse(indexes, location, response)
 }
 
@@ -158,14 +208,15 @@ func (s *server) verifyThroughReader(ctx context.Context, c *confirmation, index
 	c.addResponse(indexes, core.LocationBucket, response)
 }
 
-func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksRequest) (*pb.ConfirmChunksResponse, error) {
+func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksRequest, progress *core.Progress) (*pb.ConfirmChunksResponse, error) {
 	response := &pb.ConfirmChunksResponse{Locations: make([]uint64, len(request.GetChunks()))}
 	var requests errgroup.Group
 	requests.SetLimit(s3.MaxConcurrentRequests)
 	for index, chunk := range request.GetChunks() {
 		requests.Go(func() error {
-			if s.checkObject(ctx, chunk, request) == nil {
+			if s.checkObject(ctx, chunk, request, progress) == nil {
 				response.Locations[index] = chunk.GetLocations()
+				progress.Record()
 			}
 			return ctx.Err()
 		})
@@ -173,9 +224,9 @@ func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksR
 	return response, requests.Wait()
 }
 
-func (s *server) checkObject(ctx context.Context, chunk *pb.Chunk, request *pb.ConfirmChunksRequest) error {
+func (s *server) checkObject(ctx context.Context, chunk *pb.Chunk, request *pb.ConfirmChunksRequest, progress *core.Progress) error {
 	if request.GetChecksumInBucket() && chunk.GetLength() >= volumeclient.MinBucketChecksumSize {
-		if isVerified, err := s.network.bucket.VerifyChunk(ctx, chunk, s.node.Site); isVerified || err != nil {
+		if isVerified, err := s.network.bucket.VerifyChunk(ctx, chunk, s.node.Site, progress); isVerified || err != nil {
 			return err
 		}
 	}

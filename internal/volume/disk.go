@@ -40,7 +40,7 @@ type disk struct {
 }
 
 func openStore(node config.Node) (*store.Store, error) {
-	return store.Open(vfs.Default, filepath.Join(node.DataDirectory, "chunks"))
+	return store.Open(ballastFileSystem{vfs.Default, node.DataDirectory}, filepath.Join(node.DataDirectory, "chunks"))
 }
 
 // LoadStoppedVolume stores committed chunks on a volume that is not running, for a bulk loader.

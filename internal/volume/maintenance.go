@@ -26,24 +26,45 @@ const (
 )
 
 // repeatPass calls runPass at the start, whenever getSiteFingerprint changes, and periodically.
-func (s *server) repeatPass(ctx context.Context, task string, runPass func(context.Context) error) {
-	var previousFingerprint uint64
-	var nextPassTime time.Time
+// With movesCopies, runPass exchanges copies with the same pass of the site's other volumes.
+func (s *server) repeatPass(ctx context.Context, task string, movesCopies bool, runPass func(context.Context) error) {
+	schedule := passSchedule{movesCopies: movesCopies}
 	core.RunPeriodically(ctx, heartbeatInterval/2, func() {
-		start, fingerprint := time.Now(), s.getSiteFingerprint()
-		if s.network.siteState.Load() == nil || fingerprint == previousFingerprint && start.Before(nextPassTime) {
+		start, fingerprint, moveCount := time.Now(), s.getSiteFingerprint(), s.moveCount.Load()
+		if s.network.siteState.Load() == nil || !schedule.isDue(fingerprint) {
 			return
 		}
 		err := runPass(ctx)
-		pause := min(max(sweepPauseFactor*time.Since(start), minSweepPause), maxSweepPause)
-		if errors.Is(err, errDeletionRefused) { // A refusal can last for days.
-			pause = min(max(sweepPauseFactor*time.Since(start), sweepRetryPause), maxRefusedSweepPause)
-		} else if err != nil {
-			pause = max(time.Since(start), sweepRetryPause)
-		}
 		reportPass(ctx, task, err)
-		previousFingerprint, nextPassTime = fingerprint, time.Now().Add(pause)
+		schedule.recordPass(fingerprint, time.Since(start), s.moveCount.Load() != moveCount, err)
 	})
+}
+
+// passSchedule decides when the next pass of a task starts.
+type passSchedule struct {
+	movesCopies bool
+	fingerprint uint64 // At the start of the latest pass.
+	hasFailed   bool
+	nextTime    time.Time
+}
+
+func (p *passSchedule) isDue(fingerprint uint64) bool {
+	return fingerprint != p.fingerprint || !time.Now().Before(p.nextTime)
+}
+
+// recordPass schedules the successor of a pass that has just ended with err.
+func (p *passSchedule) recordPass(fingerprint uint64, duration time.Duration, hasMoved bool, err error) {
+	pause := min(max(sweepPauseFactor*duration, minSweepPause), maxSweepPause)
+	switch {
+	case errors.Is(err, errDeletionRefused): // A refusal can last for days.
+		pause = min(max(sweepPauseFactor*duration, sweepRetryPause), maxRefusedSweepPause)
+	case err != nil:
+		pause = max(duration, sweepRetryPause)
+	case p.movesCopies && (hasMoved || p.hasFailed || fingerprint != p.fingerprint):
+		// The site is changing, so surplus copies may have arrived after the pass listed their batch.
+		pause = min(max(duration, minSweepPause), maxSweepPause)
+	}
+	p.fingerprint, p.hasFailed, p.nextTime = fingerprint, err != nil, time.Now().Add(pause)
 }
 
 // reportPass records the outcome of one pass of a periodic task.

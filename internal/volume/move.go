@@ -192,6 +192,7 @@ func (s *server) deleteIfSurplus(ctx context.Context, p plan) error {
 		return err
 	}
 	maintainedChunks.WithLabelValues("moved").Inc()
+	s.moveCount.Add(1)
 	deletion := newExactDeletion(p.ID, p.Stamp)
 	deletion.Fragment = &p.Fragment
 	return s.disk.store.Delete([]store.Deletion{deletion})

@@ -65,8 +65,17 @@ func newNetwork(endpoint *transport.Endpoint, node config.Node) (*network, error
 		return nil, err
 	}
 	roundTrip := endpoint.Config().GetLink(node.Site.Location(), core.LocationBucket).RoundTrip
-	n.bucketMonitor = peers.NewMonitor("the bucket", time.Duration(roundTrip), n.urgentBucket.Probe)
+	n.bucketMonitor = peers.NewMonitor("the bucket", time.Duration(roundTrip), n.probeBucket)
 	return n, nil
+}
+
+// probeBucket has requests try the other locations too while the bucket's downloads are slow.
+func (n *network) probeBucket(ctx context.Context) error {
+	err := n.urgentBucket.Probe(ctx)
+	if err == nil && n.bucket.HasSlowDownloads() {
+		return peers.ErrDegraded
+	}
+	return err
 }
 
 func (n *network) closeConnections() {
@@ -139,8 +148,7 @@ func (n *network) countVolumes(site core.SiteID) int { return max(len(n.List(sit
 func (n *network) warmPools(ctx context.Context, site core.SiteID) {
 	volumes := n.List(site)
 	pairCount := len(volumes) * n.countVolumes(n.node.Site)
-	// The current round trip rises with the load, to which the handshakes of a larger pool would add.
-	bandwidthDelayProduct := n.getBandwidth(site.Location()) * n.findShortestRoundTrip(site.Location(), (*peers.Monitor).GetMinRoundTrip).Seconds()
+	bandwidthDelayProduct := n.getBandwidth(site.Location()) * n.getWANRoundTrip(site).Seconds()
 	for _, peer := range volumes {
 		pairWindow := 2 * int(bandwidthDelayProduct) / pairCount
 		poolSize := min(max(pairWindow/peers.ConnectionWindow, minPoolSize), maxPoolSize)
@@ -185,6 +193,15 @@ func (n *network) getReachableLocations() (reachable core.LocationSet) {
 // getRoundTrip returns the shortest known round trip to location, or zero.
 func (n *network) getRoundTrip(location core.Location) time.Duration {
 	return n.findShortestRoundTrip(location, (*peers.Monitor).GetRoundTrip)
+}
+
+// getWANRoundTrip returns the lowest recent round trip to site, or zero for this site. The current
+// one rises with the load, to which the handshakes and the priming of a larger pool would add.
+func (n *network) getWANRoundTrip(site core.SiteID) time.Duration {
+	if site == n.node.Site {
+		return 0
+	}
+	return n.findShortestRoundTrip(site.Location(), (*peers.Monitor).GetMinRoundTrip)
 }
 
 func (n *network) findShortestRoundTrip(location core.Location, getRoundTrip func(*peers.Monitor) time.Duration) (shortest time.Duration) {

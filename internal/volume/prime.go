@@ -25,7 +25,7 @@ var padding [peers.ConnectionWindow]byte
 // is gained through one.
 func (n *network) primePool(ctx context.Context, peer *peers.Peer, byteCount int) {
 	location := peer.Node.Site.Location()
-	if n.endpoint.Config().Proxy != nil || n.getRoundTrip(location) < minPrimingRoundTrip || !peer.HasRoundTripSamples() {
+	if n.endpoint.Config().Proxy != nil || n.getWANRoundTrip(peer.Node.Site) < minPrimingRoundTrip || !peer.HasRoundTripSamples() {
 		return
 	}
 	request := &pb.Padding{Data: padding[:min(max(byteCount, minPrimingSize), len(padding))]}

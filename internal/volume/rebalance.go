@@ -95,8 +95,12 @@ func (s *server) planConversions(placer peers.Placer, infos []store.Info) (plans
 	return plans
 }
 
-func (s *server) runRebalances(ctx context.Context)  { s.repeatPass(ctx, "rebalance", s.rebalanceDisk) }
-func (s *server) runConversions(ctx context.Context) { s.repeatPass(ctx, "convert", s.convertDisk) }
+func (s *server) runRebalances(ctx context.Context) {
+	s.repeatPass(ctx, "rebalance", true, s.rebalanceDisk)
+}
+func (s *server) runConversions(ctx context.Context) {
+	s.repeatPass(ctx, "convert", true, s.convertDisk)
+}
 
 // visitAllBatches is scanInventory that continues after an error of visit, and returns the first.
 func (s *server) visitAllBatches(ctx context.Context, visit func([]store.Info) (isBalanced bool, err error)) error {
@@ -148,7 +152,7 @@ func (s *server) rebalanceDisk(ctx context.Context) error {
 
 // isLastingFailure reports whether err is a problem of its own in `status`, which another pass cannot end.
 func isLastingFailure(err error) bool {
-	return errors.Is(err, errDeletionRefused) || slices.Contains([]core.ErrorKind{core.KindNoSpace, core.KindCorrupt, core.KindChunkMissing}, core.GetKind(err))
+	return errors.Is(err, errDeletionRefused) || slices.Contains([]core.ErrorKind{core.KindCorrupt, core.KindChunkMissing}, core.GetKind(err))
 }
 
 // planRebalancing keeps each copy's layout, unless its conversion lacks only the deletion. Repairing it would undo that.

@@ -108,7 +108,7 @@ func TestVolumeWithAnEmptyDiskIsRefilled(t *testing.T) {
 	chunk, survivor := c.saveChunk(frameSize), c.servers["lon-volume-1"]
 	var hasRebalanced atomic.Bool
 	c.Start(func(ctx context.Context) error {
-		survivor.repeatPass(ctx, "rebalance", func(ctx context.Context) error {
+		survivor.repeatPass(ctx, "rebalance", false, func(ctx context.Context) error {
 			defer hasRebalanced.Store(true)
 			return survivor.rebalanceDisk(ctx)
 		})

@@ -26,7 +26,7 @@ func isGarbage(chunkStatus pb.ChunkStatus) bool {
 	return chunkStatus == pb.ChunkStatus_CHUNK_STATUS_GARBAGE || chunkStatus == pb.ChunkStatus_CHUNK_STATUS_FORBIDDEN
 }
 
-func (s *server) runSweeps(ctx context.Context) { s.repeatPass(ctx, "sweep", s.sweepDisk) }
+func (s *server) runSweeps(ctx context.Context) { s.repeatPass(ctx, "sweep", false, s.sweepDisk) }
 
 // sweepDisk deletes the copies that the namespace declares garbage. A deletion needs
 // an explicit chunk status on that copy, so a failed or partial check deletes nothing.

@@ -53,7 +53,7 @@ func TestVerificationAtHoldersDownloadsOnlySmallObjects(t *testing.T) {
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: 2, withBucket: true})
 	const smallSize = volumeclient.MinBucketChecksumSize - 1
 	large, small := c.saveChunk(frameSize, core.LocationBucket), c.saveChunk(smallSize, core.LocationBucket)
-	intact, err := c.clients[lon].VerifyAtHolders(t.Context(), []*pb.Chunk{large.Chunk, small.Chunk})
+	intact, err := c.clients[lon].ConfirmForSave(t.Context(), []*pb.Chunk{large.Chunk, small.Chunk}, volumeclient.SaveConfirmation{Verify: true})
 	require.NoError(t, err)
 	require.Equal(t, []core.LocationSet{core.GetLocations(large.Chunk), core.GetLocations(small.Chunk)}, intact)
 	require.Equal(t, smallSize, c.getReceivedBytes(lon, core.LocationBucket))

@@ -55,6 +55,8 @@ type server struct {
 
 	replicateMemory *pacer.Budget
 
+	moveCount atomic.Uint64 // Of the surplus copies deleted since the start.
+
 	senders        senderGate
 	rebuildMutexes [256]sync.Mutex // By core.ChunkID.GetShard.
 

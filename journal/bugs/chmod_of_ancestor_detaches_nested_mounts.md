@@ -10,3 +10,4 @@
   Answering it would let the thread enter a directory after the `chmod` that forbids it has returned. This was not reproduced.
 - **Test.** The script. `TestConcurrentNameChangesAreLinearizable` still checks that new permissions apply at once.
 - **Cost.** Up to three reads of `/proc` for each request in those 2 s, in place of a repeated path walk.
+- **Reproduced since:** [A move or a `chmod` detaches a nested mount](directory_change_detaches_nested_mount.md).

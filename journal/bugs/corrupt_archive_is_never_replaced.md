@@ -7,4 +7,5 @@
   object. A leader that cannot decode the last segment that it has itself confirmed starts a new log.
 - **Test.** `test/cases/scripts/corrupt_archive_is_never_replaced.py`.
 - **Cost.** On the only site, that `fsck` uploads the namespace.
-- **Not covered.** A new leader cannot rule out that an undecodable last segment has records which it lacks. Saves then fail until an operator deletes that object.
+- **Not covered.** After a restart of all voters, the leader cannot rule out that an undecodable last segment has records which it lacks. Saves then fail until an operator deletes that object.
+- **Reproduced since:** [A corrupt archive stops saves after an election](corrupt_archive_stops_saves_after_election.md).

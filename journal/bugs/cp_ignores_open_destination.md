@@ -6,3 +6,4 @@ Found by the `tclients` tester, a model. A lock holder replaced its open file wi
 - **Fix.** Each command reports its overwrites to the mount, which moves the unchanged writable descriptors. `cp` opens the destination through its draft.
 - **Test.** [cp_ignores_open_destination.py](../../test/cases/scripts/cp_ignores_open_destination.py).
 - **Cost.** A scan of the mount's descriptors for each overwritten file and, with a key, an ioctl; not measured.
+- **Review of the changed test.** A model that did not write it: stricter. It keeps the tester's case and adds others.

@@ -7,4 +7,6 @@
 - **Test.** `test/cases/scripts/exec_misses_refused_rename.py`.
 - **Cost.** While a task runs, the lookup of a file in a directory that the caller may not change reads /proc once more. A task that later repeats the
   rename with success still fails.
-- **Not covered.** The rename of a directory out of an unwritable one, and [other refusals](exec_misses_other_refusals.md).
+- **Not covered.** The rename of a directory out of an unwritable one.
+- **Reproduced since:** [`exec` misses the refused rename of a directory](exec_misses_refused_directory_rename.md).
+- **Review of the changed test.** A model that did not write it: as strict. The tester's `--commands` cases are in `exec_misses_other_refusals.py`.

@@ -6,5 +6,5 @@
 - **Cause.** go-fuse calls `Writev` first, and both injectors overrode only `Write`.
 - **Fix.** That of the scripts has a `Writev` which returns ENOSYS, so the server calls `Write`.
 - **Test.** `test/cases/scripts/unwritable_volume_is_never_reported.py` fails without the fix of the scripts' injector.
-- **Open.** `internal/devcluster/faultydisk` still only reports no free space. With the same method, `TestDiskFull/volume` and
-  `TestLeaderOutlivesADiskThatFillsAtOnce` passed in one run. The fault runs, which also use it, were not tried with it.
+- **The other injector.** `internal/devcluster/faultydisk` overrides `Writev`, which `TestWritesFailOnlyWhileTheDiskIsFull` checks. That uncovered [a crash](volume_panics_on_suddenly_full_disk.md).
+- **Review of the changed test.** A model that did not write it: `storage_helpers.py` is stricter, because its faults now reach writes too.

@@ -8,3 +8,4 @@
 - **Not covered.** IN_MODIFY follows the save, not each write. [Other events](file_watch_misses_later_rename.md) are not raised. A user's mount raises none for a file that the user may not change.
 - **Cost.** An index of nodes by inode. Each such change makes up to three system calls in the background for every other version that is open or watched.
 - **Test.** The script.
+- **Review of the changed test.** A model that did not write it: stricter. It requires each kind of event, where any one sufficed.

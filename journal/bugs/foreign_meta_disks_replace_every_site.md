@@ -14,3 +14,4 @@
   That test has every combination of current, old, empty and foreign meta and volume disks, with and without `--restored`, except
   [old with old](known15_rolled_back_site_serves_old_frame.md) without it. Ten run with one, two and three sites, and the others with one of those.
 - **Cost:** About 22 bytes per site in each heartbeat. Replacing the authority needs the deletion of `group/cluster-id`.
+- **Review of the changed test.** A model that did not write it: stricter. It keeps the tester's case and adds others.

@@ -8,3 +8,5 @@
 - **Cost.** Up to 2 s per `policy apply` with a new residency rule.
 - **Not covered.** Files that the check does not reach in that time, and a link that is made concurrently. Such a file keeps its copies, `wait`
   fails, and removing one name makes it readable again.
+- **Reproduced since:** [A concurrent link leaves a file no location](concurrent_link_leaves_file_no_location.md).
+- **Review of the changed test.** A model that did not write it: stricter. A refusal must name the file.

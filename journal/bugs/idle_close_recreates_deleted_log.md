@@ -5,3 +5,4 @@
 - **Cause:** A periodic save leaves the draft dirty, and the save of an appender creates a deleted file again.
 - **Fix:** It does so only if there are unsaved appends.
 - **Test:** `test/cases/scripts/idle_close_recreates_deleted_log.py`.
+- **Review of the changed test.** A model that did not write it: the log now exists before its open, where the tester's open created it. The tester's script holds too.

@@ -9,3 +9,4 @@
 - **Not covered:** A child without a descriptor of the file sends no request when it dies. One that stored only to pages which were already dirty has a
   count of zero. A file with `fcntl` locks is left to its database's recovery.
 - **Test:** `test/cases/scripts/killed_child_mapping_is_saved.py`.
+- **Reproduced since:** [A killed fork fails the close of a file that it never wrote](killed_fork_fails_unrelated_close.md).

@@ -8,3 +8,4 @@
   A save that never had a caller [keeps its first base](background_save_replaces_later_save.md). Appends and merged ranges replace no version, and go on.
 - **Cost:** Such a failed save needs a person, and holds back the mount's later retries. Other writers that share the draft get EIO.
 - **Test:** `test/cases/scripts/killed_close_replaces_later_save.py`.
+- **Review of the changed test.** A model that did not write it: stricter. It keeps the tester's case and adds others.

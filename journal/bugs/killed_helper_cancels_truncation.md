@@ -7,3 +7,4 @@
   ignored, which tells it from dash's `job 3>f`. An exiting process shows no descriptors, but `job >&3 &` sends one FLUSH more than its shell has descriptors.
 - **Cost:** A background job that is killed before its first write to an inherited descriptor 3 empties the file, as on 1c2dda9.
 - **Test:** `test/cases/scripts/killed_helper_cancels_truncation.py`, `TestAuthors/ExitStatusDecidesKill`.
+- **Reproduced since:** [A killed job empties a file that was not its output](killed_job_with_extra_descriptor_empties_file.md).

@@ -8,3 +8,4 @@
   the frame, as G6 requires. After a re-render it started on the same copy again, cut off and with an empty mount cache, and served the same frame, which G4 forbids.
   Only the clock differed, and a power loss can last for any time. A mount that survives knows more, but a new one would still read the old frame.
 - **Test:** `test/cases/scripts/known15_rolled_back_site_serves_old_frame.py`, expected to fail. It now also rolls back the state directories.
+- **Review of the changed test.** A model that did not write it: as strict. The original fault is that of `rolled_back_data_disks_serve_old_frame.py`.

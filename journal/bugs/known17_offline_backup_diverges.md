@@ -10,3 +10,4 @@
   Its setup waited 60 s for `status`, which reports a failed request to the bucket for just as long. It now waits for that line separately.
 - **Cost:** The repaired site does not serve during its state transfer, and its leases end. The instances differ until then. Records below cluster
   version 4 are not covered.
+- **Review of the changed test.** A model that did not write it: as strict. Only the setup waits longer, for one line of `status`; the fault and the check are unchanged.

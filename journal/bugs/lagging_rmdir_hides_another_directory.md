@@ -9,3 +9,4 @@
   exchange within that round trip, paths are right, but a descriptor of the directory is dead.
 - **Test.** The script. It now also lists the open descriptor, and has the variant `--rename`.
 - **Cost.** One more round trip after such a race. Two fields in cluster version 4.
+- **Review of the changed test.** A model that did not write it: stricter. It keeps the tester's case and adds others.

@@ -8,3 +8,4 @@
   [A later fix](reopened_descriptor_inherits_locks.md) makes the younger descriptor wait. Only mappings now fill the kernel's queue, so the script has a variant that uses one.
 - **Test:** `test/cases/scripts/late_release_drops_new_flock.py`, also with `--mapped`.
 - **Cost:** The release of a locked descriptor scans the mount's handles.
+- **Review of the changed test.** A model that did not write it: stricter. It keeps the tester's case and adds others.

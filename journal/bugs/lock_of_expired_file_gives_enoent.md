@@ -8,3 +8,4 @@
 - **Not covered:** Such a lock leaves the descriptor at its version, because no later one is retained.
 - **Cost:** The lock and its unlock need the site that created the file.
 - **Test:** `test/cases/scripts/lock_of_expired_file_gives_enoent.py`, and `expired_lock_test.go` in `internal/meta/namespace`.
+- **Review of the changed test.** A model that did not write it: stricter. It keeps the tester's case and adds others.

@@ -1,18 +1,18 @@
-# With two sites and a bucket, the loss of one site failed every save
+# Open: with two sites and a bucket, the loss of one site fails every save
 
 - **Found by** the tester `meta`, a model.
-- **Symptom.** With one of two sites down, each close, fsync and rename at the other gave EIO, even in its own directories (G16).
-- **Cause.** A record was durable only once a second site had it. The [archive](../bucket-archive.md) stands in for one only in a cluster of one site.
-- **Fix.** From 3 s into its peer's outage, a site writes the tail of its stream to the bucket, and acknowledges what is there. The peer's state and the
-  tail together have every acknowledged save. Everything that asked only the peers now reads the tail too:
-  - A retirement writes a fence and then imports the tail. The writer lists the fences after each upload, so nothing is acknowledged and left out.
-  - A recovery imports the own tail before it emits a record. A restart compares it with the namespace, and an unconfirmed namespace writes none.
-  - `sync` imports the tail of the unreachable site, which may have renamed an ancestor.
-- **Rejected.** The archive itself: saves would wait for a checkpoint of the whole namespace in each outage, and a peer with records of its own cannot install one.
-- **Tests.** The script of this name, `saves_without_peer_survive_their_site.py`, and the simulation's `tail_test.go`.
-  `TestTailSeeds` fails without the retirement's import, its fence, or the recovery's import.
-- **Cost.** New objects in the bucket at cluster version 4. In the outage a save takes two more requests to the bucket. With two sites, a retirement and a recovery
-  need the bucket, and so does a `sync` below a directory of the unreachable site.
-- **Limits.** If both sites are destroyed, the tail restores nothing: only a single site has a checkpoint. Saves still fail if all of the survivor's meta nodes restart during the outage,
-  or if a new rule excludes inline bytes from the bucket that the tail does not have yet.
-- **Later fix.** The tester `ttail`, a model, read that a new leader failed saves unless its first append took under 1.5 s. It now has 3 s: `TestElectionDuringThePeersOutageFailsNoSave`.
+- **Symptom.** With one of two sites down, each close, fsync and rename at the other gives EIO, even in its own directories (G16).
+- **Cause.** A record is durable once a second site has it. The [archive](../bucket-archive.md) stands in for one only in a cluster of one site.
+- **Tried, and undone.** From 2aef8ca the survivor wrote the tail of its stream to the bucket, and a retirement, a recovery, a restart and a `sync` read that tail.
+  The script passed, but testers found two new bugs. 56b9d18 fixed both, and each fix broke another promise:
+
+  | New bug | Its fix | What that broke |
+  | --- | --- | --- |
+  | [A rollback lost acknowledged saves](rollback_without_bucket_discards_tail.md) | The peer accepts nothing from a restarted site until either has read its tail | Saves failed after a restart while the bucket was down, and so did `TestUnreachableStampOrPeerBlocksDeletionButNotServing` |
+  | [A cut-off site could not sync](cut_off_second_site_cannot_sync_own_tree.md) | The tail ends before the rename of an ancestor of the peer's objects | That rename failed, and one in flight stopped all saves |
+
+  Neither can be avoided. Without the bucket, no site can tell a restart from a rollback after a cut, and a cut-off site cannot learn of a rename.
+  The old bug loses nothing, and `site offline` or `site retire` ends it, so the tail is removed. Its [fence](fenced_site_passes_sync.md) remains.
+- **Test.** The script, expected to fail.
+- **Review of the changed tests.** A model that did not write b9fb4d6, by reading: the deleted tests needed the tail. The simulation's check of durability
+  is stricter, and `TestLiveFiles` is again that from before 2aef8ca. With `TestTailSeeds` gone, only fixed scenarios and scripts cover the fence in the bucket.

@@ -6,3 +6,4 @@
 - **Fix:** At that limit the file is saved, and further xattrs are changes of their own.
 - **Test:** `test/cases/scripts/many_xattrs_fail_close.py`.
 - **Cost:** Such a file is visible before its close.
+- **Reproduced since:** [Over 4,096 xattrs publish a partial file](many_xattrs_publish_partial_file.md).

@@ -6,3 +6,4 @@
 - **Fix:** A store counts for every handle that can be mapped, until a save covers it.
 - **Test:** `test/cases/scripts/mapped_stores_not_saved_by_close_or_unlock.py`.
 - **Cost:** The close of an idle `O_RDWR` descriptor can publish another's stores.
+- **Reproduced since:** [An idle close publishes another process's stores](idle_close_publishes_mapped_stores.md).

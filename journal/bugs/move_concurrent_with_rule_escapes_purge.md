@@ -9,3 +9,5 @@
 - **Test.** `test/cases/scripts/move_concurrent_with_rule_escapes_purge.py`.
 - **Cost.** A new residency rule takes a few seconds longer, and no site enforces it while another is unreachable. Mounts check their caches
   twice, and once more after the next election.
+- **One script error** occurred while nine clusters started together on five cores: the rename gave EIO. That is the promised result once the cut lasts 7 s.
+  In eight timed runs, which all passed, the cut lasted 4.2 to 4.6 s. The failed run was not timed, so a longer cut is the likely cause, not a proven one.

@@ -10,3 +10,4 @@
   [An entry that is in use](moved_directory_in_use_gives_estale.md) needed another fix.
 - **Test.** The script.
 - **Cost.** That LOOKUP waits 0.5 s if the former parent is locked.
+- **Review of the changed test.** A model that did not write it: stricter. It adds a case.

@@ -7,3 +7,4 @@
 - **Not covered, by reading.** A `renameat` whose paths have no directory, and a lookup during another thread's rename between directories.
 - **Test.** The script.
 - **Cost.** One lookup. It waits for 0.5 s if the rename replaces a directory.
+- **Reproduced since:** [`renameat` of a moved directory gives ESTALE](renameat_of_moved_directory_gives_estale.md).

@@ -7,4 +7,3 @@
 - **Test:** `test/cases/scripts/oversized_record_stops_replication.py`, `TestRecordsAreBounded`.
 - **Cost:** A rule of cluster version 4.
 - **Not covered:** A stream that already has such a record stays blocked, as `oversized_record_survives_upgrade.py` shows; it is expected to fail.
-  No fix was tried: the hash covers the whole record, so both the message and the Raft command that imports it would have to be split.

@@ -8,3 +8,4 @@
 - **Not covered:** An open that precedes the lock and has another version, or that of a process with locks in two drafts. The locked descriptor shows its writes only after its close or `fsync`.
 - **Cost:** Such an open, close or `fsync` passes a barrier and drops the holder's cached pages.
 - **Test:** `test/cases/scripts/range_holder_misses_own_second_open.py`. Its three cases fail without the fix.
+- **Reproduced since:** [A locked descriptor misses the write of an earlier open](lock_misses_write_of_earlier_open.md).

@@ -8,3 +8,4 @@
   because the new site had crashed; it now requires success.
 - **Test:** `test/cases/scripts/readded_site_escapes_exclusion.py`, `TestRulesApplyToASiteThatIsAddedAgain`.
 - **Cost:** A new policy revision.
+- **Review of the changed test.** A model that did not write it: stricter.

@@ -8,3 +8,4 @@
 - **Test:** `test/cases/scripts/reader_mapping_loses_write.py`, `TestWritebackOfRereadPageHasTheWriteInProgress`. The variant `--locks` has not failed without the fix.
   `ReaderOfDraftBypassesPageCache` now opens its reader before the `O_RDWR` handle.
 - **Cost:** Such readers rely on [the wait for reads at the end](writable_reader_gets_zero_during_lock.md) against zeros.
+- **Review of the changed test.** A model that did not write it: stricter. It keeps the tester's case and adds others.

@@ -8,5 +8,5 @@
   and races with other moves.
 - **Test:** `test/cases/scripts/renames_exceed_depth_limit.py`, `TestMoveKeepsTheWholeTreeWithinTheDepthLimit`.
 - **Cost:** A table of cluster version 4, with one key per directory that has had a subdirectory.
-- **Not covered:** Levels created before the upgrade count as zero, and concurrent moves at different sites do not see each other. Either can exceed
-  1,024, but not repeatedly.
+- **Not covered:** Levels created before the upgrade count as zero, so one move of such a tree can exceed
+  1,024. [Concurrent moves](concurrent_moves_exceed_depth_limit.md) needed another fix.

@@ -9,3 +9,4 @@
   ranges. Above 16,384 separate ranges, a draft without range locks counts as a whole overwrite.
 - **Test:** `test/cases/scripts/resize_before_lock_erases_other_ranges.py`, `TestRangeSavesKeepOtherClientsRanges`.
 - **Cost:** Each such switch costs a save, and the write fails if that does. A lock copies the unsaved ranges if another mount has changed the file.
+- **Reproduced since:** [A shared lock keeps the old content under unsaved writes](shared_lock_keeps_old_content.md).

@@ -6,3 +6,4 @@ Found by the `recovery and storage` tester, a model. After a retirement it exite
 - **Fix.** The owner refuses it. `restore DIRECTORY` restores the rest, names the file and exits with 1. `--version` undeletes and commits in one step, so that a lost last version does not block an earlier one.
 - **Test.** [restore_brings_back_unreadable_file.py](../../test/cases/scripts/restore_brings_back_unreadable_file.py).
 - **Cost.** The refusal needs cluster version 4. `--dry-run` does not predict it.
+- **Reproduced since:** [`restore --dry-run` passes a lost file](restore_dry_run_passes_lost_file.md).

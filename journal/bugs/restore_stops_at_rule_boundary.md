@@ -7,3 +7,5 @@ Found by the `tclients` tester, a model. If a file had moved into `durability: s
 - **Test.** [restore_stops_at_rule_boundary.py](../../test/cases/scripts/restore_stops_at_rule_boundary.py).
 - **Cost.** The copy is a new file, without the earlier one's versions and other hard links. A repeated `restore --at` copies it again.
 - **Not covered.** Hard links that a later residency rule separates still stop `restore --at` (from reading the code).
+- **Reproduced since:** [`restore --at` stops at hard links that a rule separates](restore_stops_at_separated_hard_links.md).
+- **Review of the changed test.** A model that did not write it: stricter. It keeps the tester's case and adds others.

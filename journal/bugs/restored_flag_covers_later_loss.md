@@ -6,5 +6,4 @@
 - **Fix:** There is one consent. Each meta node ends it once the site serves after a read barrier.
 - **Test:** `TestRestoredFlagDoesNotCoverALaterLoss`.
 - **Cost:** Evidence that arrives after the site has begun to serve needs `--restored` again.
-- **Related lead, not reproduced:** A tester once saw an election interrupt the rebuild that `--restored` starts at an only site. The site stayed down
-  until `site rebuild`, and lost nothing. Resuming by itself could fence a site that has since been rebuilt on other machines.
+- **Related:** [An election stopped the automatic rebuild](election_interrupts_rebuild.md).

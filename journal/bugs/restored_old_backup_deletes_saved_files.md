@@ -11,3 +11,4 @@
 - **Setup:** The script's upgrade waits for each node, as the manual does, and then once for a status without problems. Requiring that after each restart depended
   on speed: after 15 s with volumes of 0.1.0, `status` correctly reports that the site deletes nothing.
 - **Lead:** In one overloaded run of that upgrade, the five meta nodes had no leader when a wait of 60 s ended. Its logs were not kept, and 15 further runs did not show it.
+- **Review of the changed test.** A model that did not write it: as strict. The fault and the checks are unchanged, the upgrade is that of the manual, and it must still end without a problem.

@@ -1,8 +1,12 @@
-# Open: a rolled-back site that cannot reach the bucket loses its tail
+# A rolled-back site that could not reach the bucket lost its tail
 
-- **Found by** the tester `ttail`, a model, in the fix for [two sites and a bucket](loss_of_one_of_two_sites_fails_all_saves.md).
-- **Symptom.** lon saves while van is down, and all its machines then return to a snapshot. It starts without `--restored`, with van up and the bucket unreachable.
-  Those saves are lost, and only lon's log says so (B10, G2). Earlier releases did not acknowledge them.
-- **Cause.** An unread tail blocks deletion, but not serving. van accepts lon's new records at the tail's positions.
-- **Fix.** None has been tried. van could import lon's tail before it accepts lon's records, or lon could wait for the bucket after each restart.
-- **Test.** The script, expected to fail.
+- **Found by** the tester `ttail`, a model, in the fix for [two sites and a bucket](loss_of_one_of_two_sites_fails_all_saves.md). No release has it.
+- **Symptom.** lon saved while van was down, and all its machines then returned to a snapshot. It started without `--restored`, with van up and the bucket unreachable.
+  Those saves were lost, and only lon's log said so (B10, G2).
+- **Cause.** An unread tail blocked deletion, but not replication. van accepted lon's new records at the tail's positions.
+- **Tried.** In 56b9d18 van imported the tail first. That kept the saves, but a plain restart then failed saves while the bucket was down.
+- **Fix.** The tail is undone, so such saves are not acknowledged.
+- **Test.** The script. It now holds if lon refuses the saves, and still fails on a build that acknowledges and loses them.
+- **Review of the changed test.** A model that did not write it: a refusal is right to pass here, because [another script](loss_of_one_of_two_sites_fails_all_saves.md) shows that bug.
+  But it also passed, unchecked, if one save was acknowledged and the next refused. The reviewer made it check every acknowledged save.
+  On this build it ends before the rollback, so it guards only against a return of the tail.

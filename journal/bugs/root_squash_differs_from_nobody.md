@@ -7,4 +7,4 @@
   copy accepts EPERM from `lchown` unless root owns the new file.
 - **Test:** `test/cases/scripts/root_squash_differs_from_nobody.py`, `TestRootIsSquashed`.
 - **Cost:** None.
-- **Not covered:** `access(2)`, which the kernel answers.
+- **Not covered:** [`access(2)`](root_squash_access_reports_root.md), which the kernel answers.

@@ -7,3 +7,4 @@
 - **Test:** `test/cases/scripts/root_squash_skips_checks.py`.
 - **Cost:** None.
 - **Not covered:** Some refusals give EPERM where the kernel gives EACCES, or the reverse.
+- **Review of the changed test.** A model that did not write it: as strict, together with the script of its third check.

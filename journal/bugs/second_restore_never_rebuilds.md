@@ -5,4 +5,4 @@
 - **Cause:** The first restore had rebuilt the site, so the archive seemed to belong to other machines.
 - **Fix:** The rebuild starts if a volume's stamp is ahead of the backup, or if the log ends with a fence and so has no writer. Fenced machines on their own disks still leave a running successor alone.
 - **Test:** `test/cases/scripts/second_restore_never_rebuilds.py`.
-- **Not covered:** With empty volumes too, nothing shows that the successor has stopped, so the operator must run `site rebuild`.
+- **Reproduced since:** [A second restore on empty volumes waits for an operator](second_restore_on_empty_volumes_waits.md).

@@ -8,3 +8,4 @@
   A first site that may lack a part of its archive does not answer, and a site that has never served is no heir without `--restored` and `--force`.
 - **Test:** `test/cases/scripts/site_add_stops_saves.py`, `first_site_is_lost_during_site_add.py`.
 - **Cost:** A first site that is lost during the copy needs `site rebuild`. After that, or any recovery, its saves wait for the new site, because the lost state may have admitted it.
+- **Review of the changed test.** A model that did not write it: stricter. It waits for the addition instead of for 3 s, so it cannot miss its trigger.

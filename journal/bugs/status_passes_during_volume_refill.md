@@ -8,4 +8,6 @@
 - **Test.** `test/cases/scripts/status_passes_during_volume_refill.py`, and with `--only-wait`.
 - **Cost.** One field of `VolumeStatus`. After a volume is restarted, added or removed, `status --check` fails and `wait` waits until every volume has scanned its disk and
   moved its copies.
-- **Not covered.** A batch that fails for lack of space or an unreadable copy does not keep the pass pending.
+- **Not covered.** A batch that fails for an unreadable copy does not keep the pass pending.
+- **Review of the changed test.** A model that did not write it: stricter. It keeps the tester's case and adds others.
+- **Fixed since:** [`status --check` passes after a refill without space](status_passes_refill_without_space.md).

@@ -7,3 +7,4 @@
 - **Fix.** Once any residency rule has been applied, a subtree mount checks its cache and its open files with the meta nodes.
 - **Test.** `test/cases/scripts/subtree_mount_keeps_confined_bytes.py`.
 - **Cost.** Such a mount drops its memory cache at each `policy apply`. A descriptor of a file that has left the subtree delays `enforced` for any new rule until it is closed.
+- **Review of the changed test.** A model that did not write it: stricter. It adds a variant.

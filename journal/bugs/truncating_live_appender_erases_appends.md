@@ -6,3 +6,4 @@
 - **Fix:** It does so only if the last change was a plain write, and an append that follows a periodic save clears the mark.
   So does a periodic save in doubt that turns out to be committed, if only appends have followed it.
 - **Test:** `test/cases/scripts/truncating_live_appender_erases_appends.py`, `TestIntermediateTruncationInDoubtIsCommittedOnce`.
+- **Review of the changed test.** A model that did not write it: stricter. It keeps the tester's case and adds others.

@@ -10,3 +10,4 @@
 - **Test:** the case `unlocked_byte` in `test/cases/scripts`, `TestLockedRanges/UnlockedChangeBesideALockedRangeMerges`,
   `TestLockedDrafts/MappedRecordsLoseNoUpdate`.
 - **Cost:** A mapped page of such a file is compared with its earlier bytes.
+- **Review of the changed test.** A model that did not write it: `merge_test.go` is stricter. The same writes must now leave both ranges, and its other cases are unchanged.

@@ -6,3 +6,4 @@
 - **Fix:** A draft with only appends yields to a version that it lacks. An open first saves those appends as an intermediate version.
 - **Test:** `test/cases/scripts/unsaved_append_hides_newer_versions.py`.
 - **Cost:** That open waits for a save. If the save fails, it gets the version without the unsaved lines.
+- **Reproduced since:** [An open misses its mount's append in an outage](open_misses_own_append_in_outage.md).

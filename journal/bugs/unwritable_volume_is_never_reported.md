@@ -7,3 +7,4 @@
   gives the cause, and its copies are replaced after `repair_delay`.
 - **Test.** `test/cases/scripts/unwritable_volume_is_never_reported.py`.
 - **Cost.** Its readable copies are not used meanwhile.
+- **Review of the changed test.** A model that did not write it: the setup differs. The tester's script passed once `status --check` failed. This one requires the cause in `status`, and its end, but has no stripes and loses no machine. The tester's script held in one run.

@@ -7,3 +7,4 @@
   manual has its remedy.
 - **Test:** `test/cases/scripts/upgrade_trial_leaves_volumes_unadopted.py`, which now accepts a cluster version above 3.
 - **Cost:** None.
+- **Review of the changed test.** A model that did not write it: as strict. Only a wait of the setup changed.

@@ -6,3 +6,4 @@ Found by the `clients` tester, a model. With `keep_versions: 0`, the removal of 
 - **Fix.** The later record of its removal has its name; see [the moved directory](watch_resume_skips_moved_directory.md).
 - **Test.** [watch_resume_skips_expired_directory.py](../../test/cases/scripts/watch_resume_skips_expired_directory.py).
 - **Cost.** A watch without a key cannot check the permissions of such a directory, and ends with an expired cursor.
+- **Reproduced since:** [A watch without a key refuses a recent cursor](watch_without_key_expires_early.md).

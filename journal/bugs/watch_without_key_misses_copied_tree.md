@@ -7,3 +7,4 @@ Found by the `tclients` tester, a model. It never reported another user's world-
 - **Test.** [watch_without_key_misses_copied_tree.py](../../test/cases/scripts/watch_without_key_misses_copied_tree.py).
 - **Cost.** One query per such change for each watch without a key. A manifest can be reported twice. An older meta node ignores the request.
 - **Not covered.** A directory that becomes searchable but not listable reveals nothing below it.
+- **Review of the changed test.** A model that did not write it: stricter. It keeps the tester's case and adds others.

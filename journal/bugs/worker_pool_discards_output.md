@@ -11,3 +11,4 @@
 - **Cost:** Each write of a worker reads `/proc`. If a worker is terminated inside a task, after it has printed and then written elsewhere, and its parent
   still exits with 0, what it printed is saved. A worker that is terminated while it prints, or a job that exits with 1, keeps the previous version.
 - **Test:** `test/cases/scripts/worker_pool_discards_output.py`, `TestAuthors/ExitStatusDecidesKill`.
+- **Reproduced since:** [A terminated worker's partial output is saved](terminated_worker_saves_partial_output.md).

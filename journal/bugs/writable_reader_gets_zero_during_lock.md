@@ -7,10 +7,11 @@
 - **Fix:** The kernel does not cache the attributes of a draft or locked file that has a reader, so each read across the end sends a GETATTR.
   After it drops pages, and before the file grows, the mount waits until each such thread has slept or run. `splice` sends no GETATTR on newer kernels,
   so a move also waits for every thread of the openers, and of their descendants that have the file open.
-- **Not covered:** A thread that gets no processor for 2 s, and a `splice` from a descriptor that came over a socket or whose opener has exited.
+- **Not covered:** A `splice` from a descriptor that came over a socket or whose opener has exited.
 - **Cost:** A request for each `fstat` of such a file and each read at its end. A lock that moves it lists those threads, and waits for the runnable ones.
-- **Test:** `test/cases/scripts/writable_reader_gets_zero_during_lock.py` and `TestWaitForProgress`. With `preempt=none` the script passed without the fix too.
-  These runs were under QEMU with `preempt=full`, for up to 60 s each:
+- **Test:** `test/cases/scripts/writable_reader_gets_zero_during_lock.py` and `TestWaitForProgress`. Without arguments it runs the original workload.
+  Its check `--preempted` fails without the fix under `preempt=none` too: a lock grew the file under 16 of 24 preempted readers.
+  `--read` and `--splice` need `preempt=full`. These runs of them were under QEMU with `preempt=full`, for up to 60 s each:
 
 | Kernel and call | No wait | Wait after GETATTR only | Both waits |
 | --- | --- | --- | --- |
@@ -18,3 +19,5 @@
 | 6.1, `splice` | Not run | None in 49 | None in 36, with 12 readers |
 | 6.12, `read` | Zeros after 2 | Not run | Not run to its end |
 | 6.12, `splice` | Not run | Zeros after 6 | None in 18 |
+
+A model that did not write b9d9f2f reviewed its change to the script, by reading: it is stricter. Both earlier workloads still run unchanged, as variants.

@@ -133,18 +133,19 @@ func (MountOperation) EnumDescriptor() ([]byte, []int) {
 }
 
 type MountRequest struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Operation         MountOperation         `protobuf:"varint,1,opt,name=operation,proto3,enum=shotfs.v1.MountOperation" json:"operation,omitempty"`
-	Name              []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // An entry of the directory; empty for the directory itself.
-	SaveId            string                 `protobuf:"bytes,3,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"`
-	Arguments         [][]byte               `protobuf:"bytes,4,rep,name=arguments,proto3" json:"arguments,omitempty"` // The name of a command, and its flags.
-	Source            *CopySource            `protobuf:"bytes,20,opt,name=source,proto3" json:"source,omitempty"`
-	Umask             uint32                 `protobuf:"varint,21,opt,name=umask,proto3" json:"umask,omitempty"`
-	Inode             uint64                 `protobuf:"varint,22,opt,name=inode,proto3" json:"inode,omitempty"`
-	Symlinks          []*FollowedSymlink     `protobuf:"bytes,26,rep,name=symlinks,proto3" json:"symlinks,omitempty"`                                               // Those that led to the path of a command.
-	RejectsFailedSave bool                   `protobuf:"varint,27,opt,name=rejects_failed_save,json=rejectsFailedSave,proto3" json:"rejects_failed_save,omitempty"` // For CHECK_SAVED.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Operation          MountOperation         `protobuf:"varint,1,opt,name=operation,proto3,enum=shotfs.v1.MountOperation" json:"operation,omitempty"`
+	Name               []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // An entry of the directory; empty for the directory itself.
+	SaveId             string                 `protobuf:"bytes,3,opt,name=save_id,json=saveId,proto3" json:"save_id,omitempty"`
+	Arguments          [][]byte               `protobuf:"bytes,4,rep,name=arguments,proto3" json:"arguments,omitempty"` // The name of a command, and its flags.
+	Source             *CopySource            `protobuf:"bytes,20,opt,name=source,proto3" json:"source,omitempty"`
+	Umask              uint32                 `protobuf:"varint,21,opt,name=umask,proto3" json:"umask,omitempty"`
+	Inode              uint64                 `protobuf:"varint,22,opt,name=inode,proto3" json:"inode,omitempty"`
+	Symlinks           []*FollowedSymlink     `protobuf:"bytes,26,rep,name=symlinks,proto3" json:"symlinks,omitempty"`                                                       // Those that led to the path of a command.
+	RejectsFailedSave  bool                   `protobuf:"varint,27,opt,name=rejects_failed_save,json=rejectsFailedSave,proto3" json:"rejects_failed_save,omitempty"`         // For CHECK_SAVED.
+	InterruptedOutputs []uint64               `protobuf:"varint,33,rep,packed,name=interrupted_outputs,json=interruptedOutputs,proto3" json:"interrupted_outputs,omitempty"` // For FINISH_TASK: the inodes of the caller's write descriptors, if a signal has ended the task.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MountRequest) Reset() {
@@ -238,6 +239,13 @@ func (x *MountRequest) GetRejectsFailedSave() bool {
 		return x.RejectsFailedSave
 	}
 	return false
+}
+
+func (x *MountRequest) GetInterruptedOutputs() []uint64 {
+	if x != nil {
+		return x.InterruptedOutputs
+	}
+	return nil
 }
 
 type MountResponse struct {
@@ -717,7 +725,7 @@ var File_mount_proto protoreflect.FileDescriptor
 
 const file_mount_proto_rawDesc = "" +
 	"\n" +
-	"\vmount.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\xd5\x02\n" +
+	"\vmount.proto\x12\tshotfs.v1\x1a\fcommon.proto\"\x86\x03\n" +
 	"\fMountRequest\x127\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x19.shotfs.v1.MountOperationR\toperation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x17\n" +
@@ -727,7 +735,8 @@ const file_mount_proto_rawDesc = "" +
 	"\x05umask\x18\x15 \x01(\rR\x05umask\x12\x14\n" +
 	"\x05inode\x18\x16 \x01(\x04R\x05inode\x126\n" +
 	"\bsymlinks\x18\x1a \x03(\v2\x1a.shotfs.v1.FollowedSymlinkR\bsymlinks\x12.\n" +
-	"\x13rejects_failed_save\x18\x1b \x01(\bR\x11rejectsFailedSave\"\xed\x03\n" +
+	"\x13rejects_failed_save\x18\x1b \x01(\bR\x11rejectsFailedSave\x12/\n" +
+	"\x13interrupted_outputs\x18! \x03(\x04R\x12interruptedOutputs\"\xed\x03\n" +
 	"\rMountResponse\x12&\n" +
 	"\x05error\x18\x01 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\x12=\n" +
 	"\vdescription\x18\x02 \x01(\v2\x1b.shotfs.v1.MountDescriptionR\vdescription\x123\n" +

@@ -759,8 +759,10 @@ type ConfirmChunksRequest struct {
 	BucketReaderSite uint32                 `protobuf:"varint,10,opt,name=bucket_reader_site,json=bucketReaderSite,proto3" json:"bucket_reader_site,omitempty"` // With verify: the site that downloads the bucket's objects. Zero is the receiver's.
 	// The bucket computes the checksums of its objects, where that costs less than a download. A relay downloads none.
 	ChecksumInBucket bool `protobuf:"varint,50,opt,name=checksum_in_bucket,json=checksumInBucket,proto3" json:"checksum_in_bucket,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set by a save. The response follows soon after each chunk has this many confirmations, and omits stalled locations.
+	RequiredLocationCount uint32 `protobuf:"varint,51,opt,name=required_location_count,json=requiredLocationCount,proto3" json:"required_location_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ConfirmChunksRequest) Reset() {
@@ -835,13 +837,21 @@ func (x *ConfirmChunksRequest) GetChecksumInBucket() bool {
 	return false
 }
 
+func (x *ConfirmChunksRequest) GetRequiredLocationCount() uint32 {
+	if x != nil {
+		return x.RequiredLocationCount
+	}
+	return 0
+}
+
 type ConfirmChunksResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Locations     []uint64               `protobuf:"varint,1,rep,packed,name=locations,proto3" json:"locations,omitempty"` // One core.LocationSet for each chunk.
-	Stamps        []*ChunkStamp          `protobuf:"bytes,2,rep,name=stamps,proto3" json:"stamps,omitempty"`               // With VOLUME_SCOPE_NODE: one for each chunk.
-	Fragments     []*HeldFragment        `protobuf:"bytes,20,rep,name=fragments,proto3" json:"fragments,omitempty"`        // With VOLUME_SCOPE_NODE, where the other fields describe whole copies.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Locations        []uint64               `protobuf:"varint,1,rep,packed,name=locations,proto3" json:"locations,omitempty"`                                 // One core.LocationSet for each chunk.
+	Stamps           []*ChunkStamp          `protobuf:"bytes,2,rep,name=stamps,proto3" json:"stamps,omitempty"`                                               // With VOLUME_SCOPE_NODE: one for each chunk.
+	Fragments        []*HeldFragment        `protobuf:"bytes,20,rep,name=fragments,proto3" json:"fragments,omitempty"`                                        // With VOLUME_SCOPE_NODE, where the other fields describe whole copies.
+	StalledLocations uint64                 `protobuf:"varint,21,opt,name=stalled_locations,json=stalledLocations,proto3" json:"stalled_locations,omitempty"` // With required_location_count: the core.LocationSet of those that timed out.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConfirmChunksResponse) Reset() {
@@ -893,6 +903,13 @@ func (x *ConfirmChunksResponse) GetFragments() []*HeldFragment {
 		return x.Fragments
 	}
 	return nil
+}
+
+func (x *ConfirmChunksResponse) GetStalledLocations() uint64 {
+	if x != nil {
+		return x.StalledLocations
+	}
+	return 0
 }
 
 // HeldFragment is a coded fragment on the responding volume.
@@ -2008,7 +2025,7 @@ const file_volume_proto_rawDesc = "" +
 	"\vserver_name\x18\x02 \x01(\tR\n" +
 	"serverName\x12\x18\n" +
 	"\adigests\x18\x03 \x01(\fR\adigests\x12%\n" +
-	"\x0echecksum_table\x18\x04 \x01(\fR\rchecksumTable\"\x8b\x02\n" +
+	"\x0echecksum_table\x18\x04 \x01(\fR\rchecksumTable\"\xc3\x02\n" +
 	"\x14ConfirmChunksRequest\x12(\n" +
 	"\x06chunks\x18\x01 \x03(\v2\x10.shotfs.v1.ChunkR\x06chunks\x12\x16\n" +
 	"\x06verify\x18\x02 \x01(\bR\x06verify\x12,\n" +
@@ -2016,11 +2033,13 @@ const file_volume_proto_rawDesc = "" +
 	"\x0finclude_garbage\x18\t \x01(\bR\x0eincludeGarbage\x12,\n" +
 	"\x12bucket_reader_site\x18\n" +
 	" \x01(\rR\x10bucketReaderSite\x12,\n" +
-	"\x12checksum_in_bucket\x182 \x01(\bR\x10checksumInBucket\"\x9b\x01\n" +
+	"\x12checksum_in_bucket\x182 \x01(\bR\x10checksumInBucket\x126\n" +
+	"\x17required_location_count\x183 \x01(\rR\x15requiredLocationCount\"\xc8\x01\n" +
 	"\x15ConfirmChunksResponse\x12\x1c\n" +
 	"\tlocations\x18\x01 \x03(\x04R\tlocations\x12-\n" +
 	"\x06stamps\x18\x02 \x03(\v2\x15.shotfs.v1.ChunkStampR\x06stamps\x125\n" +
-	"\tfragments\x18\x14 \x03(\v2\x17.shotfs.v1.HeldFragmentR\tfragments\"x\n" +
+	"\tfragments\x18\x14 \x03(\v2\x17.shotfs.v1.HeldFragmentR\tfragments\x12+\n" +
+	"\x11stalled_locations\x18\x15 \x01(\x04R\x10stalledLocations\"x\n" +
 	"\fHeldFragment\x12\x1f\n" +
 	"\vchunk_index\x18\x01 \x01(\rR\n" +
 	"chunkIndex\x12\x1a\n" +

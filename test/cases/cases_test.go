@@ -2,8 +2,11 @@
 package cases_test
 
 import (
+	"cmp"
 	"context"
+	"flag"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"os"
 	"os/exec"
@@ -17,6 +20,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/test/harness"
 )
@@ -146,22 +150,46 @@ func (s *summary) printCounts() {
 	}
 }
 
-func TestScripts(t *testing.T) {
+// sortScripts puts those of long_scripts.txt first, so that none of them runs alone at the end.
+// The others follow in a fixed order that separates similar names, whose loads are similar too.
+func sortScripts(t *testing.T, scripts []script) {
+	content, err := os.ReadFile("long_scripts.txt")
+	require.NoError(t, err)
+	longNames := strings.Fields(string(content))
+	slices.Reverse(longNames)
+	slices.SortFunc(scripts, func(a, b script) int {
+		return cmp.Or(slices.Index(longNames, b.name)-slices.Index(longNames, a.name),
+			cmp.Compare(crc32.ChecksumIEEE([]byte(a.String())), crc32.ChecksumIEEE([]byte(b.String()))))
+	})
+}
+
+func TestScriptsOfOpenBugs(t *testing.T) { runScripts(t, true) }
+
+func TestScriptsOfFixedBugs(t *testing.T) { runScripts(t, false) }
+
+func runScripts(t *testing.T, isExpectedToFail bool) {
 	harness.RequireFUSE(t)
 	harness.RequireRoot(t)
 	harness.RequirePrograms(t, "python3", "smbd", "smbclient")
 	binary, results := copyBinary(t, harness.BuildBinary(t)), &summary{namesByResult: map[string][]string{}}
 	t.Cleanup(results.printCounts)
-	for _, s := range listScripts(t) {
-		t.Run(s.String(), func(t *testing.T) {
-			t.Parallel()
-			exitCode, output := runScript(t, s, binary)
-			result := classifyResult(s, exitCode, output)
-			results.addResult(result, s.String())
-			t.Logf("%s, with exit code %d:\n%s", result, exitCode, output)
-			require.NotEqual(t, resultFailure, result)
+	scripts := slices.DeleteFunc(listScripts(t), func(s script) bool { return s.isExpectedToFail != isExpectedToFail })
+	sortScripts(t, scripts)
+	var group errgroup.Group // t.Parallel would not keep the order.
+	group.SetLimit(flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int))
+	for _, s := range scripts {
+		group.Go(func() error {
+			t.Run(s.String(), func(t *testing.T) {
+				exitCode, output := runScript(t, s, binary)
+				result := classifyResult(s, exitCode, output)
+				results.addResult(result, s.String())
+				t.Logf("%s, with exit code %d:\n%s", result, exitCode, output)
+				require.NotEqual(t, resultFailure, result)
+			})
+			return nil
 		})
 	}
+	require.NoError(t, group.Wait())
 }
 
 func TestKnownIssuesListExactlyTheExpectedFailures(t *testing.T) {

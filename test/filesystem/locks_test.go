@@ -22,7 +22,7 @@ func TestSharedFiles(t *testing.T) {
 	runInParallel(t, testLockHolderThatLostItsLeaseCannotSave,
 		testExclusiveCreateAcrossSites, testAppendsKeepEveryLine, testFlockSerializesUpdates, testByteRangeLocks,
 		testLockMovesDescriptorToCurrentVersion, testLockLeavesOtherReadersTheirVersion, testUnlockCommits,
-		testCloseReleasesLocks, testBlockedLockIsInterrupted, testWritersOnOneMountShareFile)
+		testCloseReleasesLocks, testBlockedLockIsInterrupted, testWritersOnOneMountShareFile, testLocksOfUnlinkedNewFile)
 }
 
 func testExclusiveCreateAcrossSites(t *testing.T, w workspace) {
@@ -60,6 +60,19 @@ func testFlockSerializesUpdates(t *testing.T, w workspace) {
 
 func setRangeLock(file *os.File, lockType int16, start, length int64) error {
 	return unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: lockType, Start: start, Len: length})
+}
+
+func testLocksOfUnlinkedNewFile(t *testing.T, w workspace) {
+	holder, waiter := w.remote.openFile(t, "f", os.O_RDWR|os.O_CREATE|os.O_EXCL), w.remote.openFile(t, "f", os.O_RDWR)
+	require.NoError(t, os.Remove(w.remote.getPath("f")))
+	require.NoError(t, unix.Flock(int(holder.Fd()), unix.LOCK_EX))
+	require.ErrorIs(t, unix.Flock(int(waiter.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EAGAIN)
+	writeString(t, holder, "scratch")
+	require.NoError(t, holder.Close())
+	require.NoError(t, unix.Flock(int(waiter.Fd()), unix.LOCK_EX))
+	requireDescriptorContent(t, waiter, "scratch")
+	require.NoError(t, errors.Join(unix.Flock(int(waiter.Fd()), unix.LOCK_UN), waiter.Close()))
+	w.a.requireMissing(t, "f")
 }
 
 func testByteRangeLocks(t *testing.T, w workspace) {

@@ -3,7 +3,6 @@ package harness
 import (
 	"errors"
 	"fmt"
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,6 +14,12 @@ import (
 
 // WaitForOverhead waits until the running volumes of site store expected bytes per byte of files, within 1%.
 func (c *Cluster) WaitForOverhead(t testing.TB, site string, files Contents, expected float64) {
+	t.Helper()
+	c.WaitForOverheadRange(t, site, files, expected, 1.01*expected)
+}
+
+// WaitForOverheadRange waits until the running volumes of site store from minimum to maximum bytes for each byte of files.
+func (c *Cluster) WaitForOverheadRange(t testing.TB, site string, files Contents, minimum, maximum float64) {
 	t.Helper()
 	endpoint, err := c.OpenAdminEndpoint()
 	require.NoError(t, err)
@@ -35,8 +40,8 @@ func (c *Cluster) WaitForOverhead(t testing.TB, site string, files Contents, exp
 				overhead += float64(probe.Volume.GetStoredBytes()) / logicalBytes
 			}
 		}
-		if math.Abs(overhead/expected-1) > 0.01 || overhead < expected {
-			return fmt.Errorf("%s stores %.3f bytes per byte, expected %.3f", site, overhead, expected)
+		if overhead < minimum || overhead > maximum {
+			return fmt.Errorf("%s stores %.3f bytes per byte, expected %.3f to %.3f", site, overhead, minimum, maximum)
 		}
 		return nil
 	})

@@ -6,6 +6,7 @@ import (
 	"context"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,6 +19,10 @@ import (
 	"github.com/tallowmere/shotfs/test/harness"
 )
 
+// loopbackRoundTrip is the configured round trip of each link. Without one, a volume takes the scheduling
+// delay of a busy test process for a WAN's round trip, and adds connections and padding to the load.
+const loopbackRoundTrip = config.Duration(time.Millisecond)
+
 // Cluster is a running cluster that belongs to one test. Only that test's goroutine may start and stop nodes.
 type Cluster struct {
 	*transporttest.Cluster
@@ -28,6 +33,13 @@ type Cluster struct {
 func StartCluster(t testing.TB, metaCount int, sites ...string) *Cluster {
 	options := transporttest.Options{Sites: sites, MetaCount: metaCount, VolumeCount: 2}
 	cluster := &Cluster{Cluster: transporttest.NewCluster(t, options), stopByNode: map[string]func(){}}
+	cluster.Update(func(edited *config.Cluster) {
+		for index, first := range sites {
+			for _, second := range sites[:index] {
+				edited.Links = append(edited.Links, config.Link{Between: []string{first, second}, RoundTrip: loopbackRoundTrip})
+			}
+		}
+	})
 	for _, site := range cluster.Config().Sites {
 		for _, node := range site.Nodes {
 			cluster.StartNodes(node.Name)

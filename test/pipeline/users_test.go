@@ -103,12 +103,15 @@ func TestUserWithoutAKeyRunsTheDailyCommands(t *testing.T) {
 }
 
 func checkTaskPermissions(t *testing.T, artist userShell) {
-	for script, path := range map[string]string{"cat private/open/secret": "/private", "echo 1 > shared/f": "/shared/f", "echo 1 > shared/new": "/shared/new"} {
+	for script, path := range map[string]string{
+		"cat private/open/secret": "/private", "ls private": "/private", "echo 1 > shared/f": "/shared/f", "echo 1 > shared/new": "/shared/new",
+	} {
 		result := harness.RunCommand(t, artist.newCommand("shotfs exec --mount . -- sh -c '"+script+"; true'"))
 		require.Equal(t, 1, result.ExitCode, script)
 		require.Contains(t, result.Stderr, "open of "+path+" failed")
 	}
-	artist.runScript(t, "shotfs exec --mount . -- sh -c 'cat shared/f shared/missing; ls -l . private; test -w shared/f; true' > own/output")
+	artist.runScript(t, "shotfs exec --mount . -- sh -c 'cat shared/f shared/missing; ls -l .; test -w shared/f; true' > own/output")
+	artist.runScript(t, "mkdir -m 311 own/unlisted; shotfs exec --mount . -- mkdir -p own/unlisted/shot/frames")
 }
 
 func checkUnsavedFrame(t *testing.T, artist userShell) {

@@ -13,7 +13,7 @@ func TestStoresOfTheReleaseAreCodedWhileItsMountWorks(t *testing.T) {
 	t.Parallel()
 	c := startReleaseCluster(t, harness.Version2Release, 1, 6, "lon")
 	files := c.WriteFiles(t, "lon", "before", 13_000_000, 8<<20)
-	c.WaitForOverhead(t, "lon", files, 2)
+	c.WaitForOverheadRange(t, "lon", files, 2, 3.03) // The release can keep a third copy for minutes. The upgrade must remove it.
 	for _, name := range listNodeNames(c.Cluster) {
 		restartProcess(t, c.Cluster, name)
 	}

@@ -71,7 +71,7 @@ func (d *Disk) SetNearlyFull(isNearlyFull bool) { d.fileSystem.isNearlyFull.Stor
 // SetSyncDelay sets the time that each fsync takes in addition.
 func (d *Disk) SetSyncDelay(delay time.Duration) { d.fileSystem.syncDelay.Store(int64(delay)) }
 
-// disablePassthrough keeps writes from bypassing Write, which they do by default under root.
+// disablePassthrough keeps writes from bypassing Writev, which they do by default under root.
 func disablePassthrough(out *fuse.OpenOut) {
 	out.OpenFlags, out.BackingID = out.OpenFlags&^fuse.FOPEN_PASSTHROUGH, 0
 }
@@ -86,11 +86,11 @@ func (f *fileSystem) Create(cancel <-chan struct{}, input *fuse.CreateIn, name s
 	return f.RawFileSystem.Create(cancel, input, name, out)
 }
 
-func (f *fileSystem) Write(cancel <-chan struct{}, input *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+func (f *fileSystem) Writev(cancel <-chan struct{}, input *fuse.WriteIn, data [][]byte) (uint32, fuse.Status) {
 	if f.isFull.Load() {
 		return 0, fuse.Status(syscall.ENOSPC)
 	}
-	return f.RawFileSystem.Write(cancel, input, data)
+	return f.RawFileSystem.Writev(cancel, input, data)
 }
 
 func (f *fileSystem) StatFs(cancel <-chan struct{}, input *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {

@@ -52,7 +52,7 @@ func (s *site) electLeader() {
 	var err error
 	elected.engine, err = protocol.NewEngine(protocol.Options{
 		Environment:      elected,
-		TailStore:        elected,
+		FenceStore:       elected,
 		Site:             s.id,
 		Node:             fmt.Sprintf("%s-meta-%d", s.getName(), s.term%3),
 		Term:             s.term,

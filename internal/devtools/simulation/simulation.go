@@ -73,7 +73,7 @@ type simulation struct {
 	violation error
 
 	sites           []*site
-	bucket          *bucket // Nil unless the run models tails.
+	bucket          *bucket // Nil unless the run has one.
 	copies          map[copyKey]*pb.ChunkStamp
 	fixtures        []core.InodeID // Directories that are never moved or removed, each with a log.
 	recordRetention time.Duration  // Of the leaders that are elected from now on.

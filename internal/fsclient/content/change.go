@@ -21,6 +21,8 @@ type Change struct {
 	Length int64  // For KindPunchHole.
 	// IsMapped means that Data has whole pages of a mapping, including bytes that nobody wrote.
 	IsMapped bool
+	// IsExtension marks a KindTruncate that must not shrink another draft to which it is copied.
+	IsExtension bool
 	// JoinsSuffix means that an append and an extension, of which this is the second, may be committed as one append.
 	JoinsSuffix bool
 }

@@ -90,6 +90,7 @@ type exporter struct {
 	tree       exportSource
 	statistics *Statistics
 	links      onceTable[localID, string]
+	sources    sourceTable
 	// leftovers has, by destination directory, the temporary names that preceded this export.
 	leftovers onceTable[string, []string]
 }
@@ -138,7 +139,7 @@ func (t *exportTask) visitFile(ctx context.Context) (isCopied bool, err error) {
 		return false, err
 	}
 	updateInode := func() (string, error) {
-		isCopied = !isUpToDate(t.source, existing, os.Geteuid() == 0)
+		isCopied = !isUpToDate(t.source, existing, os.Geteuid() == 0) || !t.sources.claimDestination(existing, existingID, t.sourceID)
 		if !isCopied {
 			return t.destinationPath, nil
 		}

@@ -47,6 +47,7 @@ type importer struct {
 	hooks      ImportHooks
 	statistics *Statistics
 	links      onceTable[localID, core.InodeID]
+	sources    sourceTable
 	leftovers  onceTable[core.InodeID, []string] // By directory.
 }
 
@@ -136,7 +137,7 @@ func (t *importTask) visitFile(ctx context.Context) (isCopied bool, err error) {
 		return false, err
 	}
 	updateInode := func() (core.InodeID, error) {
-		isCopied = !isUpToDate(t.source, existing, true)
+		isCopied = !isUpToDate(t.source, existing, true) || !t.sources.claimDestination(existing, localID{inode: existing.GetId()}, t.sourceID)
 		if !isCopied {
 			return core.InodeID(existing.GetId()), nil
 		}

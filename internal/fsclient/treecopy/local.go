@@ -176,3 +176,15 @@ func isUpToDate(source, destination *pb.Inode, compareOwners bool) bool {
 		bytes.Equal(source.GetSymlinkTarget(), destination.GetSymlinkTarget()) &&
 		slices.EqualFunc(source.GetXattrs(), destination.GetXattrs(), func(a, b *pb.Xattr) bool { return proto.Equal(a, b) })
 }
+
+// sourceTable assigns each hard-linked inode of the destination to one source, so that names which the source has separated are separated too.
+type sourceTable struct{ sourceByDestination onceTable[localID, localID] }
+
+// claimDestination returns false if destination is already the copy of a source other than sourceID.
+func (t *sourceTable) claimDestination(destination *pb.Inode, destinationID, sourceID localID) bool {
+	if destination.GetLinkCount() <= 1 {
+		return true
+	}
+	firstID, _ := t.sourceByDestination.computeOnce(destinationID, func() (localID, error) { return sourceID, nil })
+	return firstID == sourceID
+}

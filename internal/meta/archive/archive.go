@@ -41,6 +41,8 @@ type Options struct {
 	Commit func(context.Context, *pb.Command) error
 	// CheckStamps fails unless the stamps permit the namespace to serve. Only then may it start a new archive.
 	CheckStamps func() error
+	// IsStateConfirmed reports whether Confirm has succeeded since all voters last restarted. Nil means never.
+	IsStateConfirmed func() bool
 }
 
 // Archive is one meta node's access to its site's archive. It is safe for concurrent use.

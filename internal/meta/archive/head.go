@@ -102,6 +102,22 @@ func (a *Archive) readConfirmedHead(ctx context.Context) (logHead, error) {
 	return head, a.options.View(func(view *namespace.View) error { return a.compareHead(view, head) })
 }
 
+// isOnlyWriter reports whether the namespace has the whole log, without reading a segment: it has
+// lost nothing since it was confirmed, and any other writer would have left the fence of its rebuild.
+func (a *Archive) isOnlyWriter(ctx context.Context) bool {
+	status, err := namespace.ReadView(a.options.View, a.readStatus)
+	if err != nil || status.IsRebuilding || a.options.IsStateConfirmed == nil || !a.options.IsStateConfirmed() {
+		return false
+	}
+	for object, err := range a.store.listObjects(ctx, segmentPrefix, listPageSize) {
+		if err != nil || object.isFence() && object.sequence > status.Epoch {
+			return false
+		}
+	}
+	_, err = a.options.WaitForBarrier(ctx) // A later leader may have written the head.
+	return err == nil
+}
+
 func (a *Archive) compareHead(view *namespace.View, head logHead) error {
 	state, err := view.GetArchiveState(a.site)
 	if err != nil {

@@ -138,6 +138,9 @@ func (w *logWriter) takeHead(ctx context.Context) (logHead, error) {
 		known.segment.FirstSequence = known.lastSequence + 1
 		return *known, nil
 	}
+	if core.GetKind(err) == core.KindCorrupt && w.isOnlyWriter(ctx) { // An earlier leader wrote that segment.
+		head.segment, err = nil, nil
+	}
 	if err == nil || isDivergence(err) {
 		w.headTime = time.Now()
 		w.updateProgress(func(p *progress) { p.isConfirmed = err == nil })

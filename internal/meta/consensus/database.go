@@ -29,6 +29,7 @@ func newLogOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
 		FS:                    fileSystem,
 		Logger:                pebbleio.NewLogger(logger),
+		EventListener:         pebbleio.NewEventListener(logger),
 		FormatMajorVersion:    pebbleio.Format,
 		CacheSize:             32 << 20,
 		MemTableSize:          chooseFlushThreshold(12 << 20),
@@ -46,6 +47,7 @@ func NewStateOptions(fileSystem vfs.FS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
 		FS:                    fileSystem,
 		Logger:                pebbleio.NewLogger(logger),
+		EventListener:         pebbleio.NewEventListener(logger),
 		FormatMajorVersion:    pebbleio.Format,
 		DisableWAL:            true, // The Raft log is the write-ahead log.
 		CacheSize:             2 << 30,

@@ -70,7 +70,7 @@ type Group struct {
 func Open(options Options) (*Group, error) {
 	g := &Group{options: options, logger: cmp.Or(options.Logger, slog.Default()), membershipWakeup: make(wakeupChannel, 1)}
 	g.lifetime, g.endLifetime = context.WithCancelCause(context.Background())
-	options.FileSystem = retryingFileSystem{&readCheckingFileSystem{cmp.Or(options.FileSystem, vfs.Default), g.stopOnReadError}}
+	options.FileSystem = pebbleio.NewRetryingFileSystem(&readCheckingFileSystem{cmp.Or(options.FileSystem, vfs.Default), g.stopOnReadError})
 	g.options.FileSystem = options.FileSystem
 	g.proposals.wakeup = make(wakeupChannel, 1)
 	g.retained.bySlot = map[uint32]*retainedSnapshot{}

@@ -23,7 +23,10 @@ func (p *planner) planAttributes(node *inode, changes ...*pb.AttributeChange) er
 		if change == nil {
 			continue
 		}
-		var err error
+		err := core.CheckXattrCount(change, core.ClusterVersion3)
+		if err != nil && !p.hasClusterVersion(core.ClusterVersion4) {
+			return err
+		}
 		xattrs, err = core.ChangeXattrs(xattrs, change)
 		if err != nil {
 			return err

@@ -30,9 +30,7 @@ type Status struct {
 	StreamIDs            map[uint32][]byte
 	Vector, StableVector core.Vector
 	// Offline is nil unless the site is in offline mode.
-	Offline *pb.OfflineState
-	// Epoch rises with each recovery.
-	Epoch          uint64
+	Offline        *pb.OfflineState
 	ClusterVersion core.ClusterVersion
 	// AwaitsSecondSite means that the other members are new, and none serves yet. RebuildPending means that the archive is partly installed.
 	AwaitsSecondSite, RebuildPending bool
@@ -51,7 +49,7 @@ func (v *View) GetStatus() (Status, error) {
 		Bootstrapped: v.isBootstrapped(), Recovering: local.Recovering,
 		Sites: v.listSites(), FencedSites: core.LocationSet(local.FencedSites),
 		Vector: v.readVector(), StableVector: local.StableVector, Offline: local.Offline,
-		Epoch: local.MinimumLeaseNumber, ClusterVersion: v.loadSettings().Format,
+		ClusterVersion:   v.loadSettings().Format,
 		AwaitsSecondSite: v.awaitsSecondSite(), RebuildPending: local.RebuildPending,
 	}, nil)
 }

@@ -3,6 +3,7 @@ package namespace
 import (
 	"bytes"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -16,6 +17,9 @@ const (
 	// maxSearchedDeletionCount bounds the entries of the deletion queue that KnowsChunks reads.
 	maxSearchedDeletionCount = 1 << 16
 )
+
+// UnboundedPosition is the acknowledged position of a stamp that saves with `durability: site` may have followed.
+const UnboundedPosition uint64 = math.MaxUint64
 
 // StampRelation is the result of comparing a namespace with the stamp of a store.
 type StampRelation int
@@ -112,7 +116,10 @@ func (v *View) CompleteStamp(stamp, previous *pb.StoreStamp, clusterID []byte, r
 	if (v.hasDurabilityRule() || previous.GetUnreplicatedSaves()) && siteDurablePosition > replicatedPosition {
 		acknowledgedPosition, stamp.UnreplicatedSaves = siteDurablePosition, true
 	}
-	stamp.AcknowledgedPosition = new(min(acknowledgedPosition, getAcknowledgedPosition(stamp)))
+	if acknowledgedPosition != UnboundedPosition {
+		acknowledgedPosition = min(acknowledgedPosition, getAcknowledgedPosition(stamp))
+	}
+	stamp.AcknowledgedPosition = &acknowledgedPosition
 	return v.err
 }
 
@@ -169,6 +176,9 @@ func (v *View) CheckRecoveredState(site core.SiteID, storeName string, stamp *pb
 	case unknownSites != 0:
 		return core.Errorf(core.KindNotPermitted, "the stamp of %s names the site IDs %v, which were added after this state: "+
 			"configure those sites and make them reachable, or retire them if they are lost", storeName, slices.Collect(unknownSites.All()))
+	case getAcknowledgedPosition(stamp) == UnboundedPosition && !conditions.MayLoseRecords:
+		return core.Errorf(core.KindNotPermitted, "the recovered namespace is behind the stamp of %s, which shows saves in progress under `durability: site`: "+
+			"start the meta nodes on the current directories, or with --restored to give up the saves that no other location has", storeName)
 	case position < getAcknowledgedPosition(stamp) && !conditions.MayLoseRecords:
 		return core.Errorf(core.KindNotPermitted, "the recovered namespace is behind the stamp of %s (own stream at position %d, stamped %d): "+
 			"start the meta nodes on the current directories, or with --restored to give up the saves that no other location has", storeName, position, getAcknowledgedPosition(stamp))

@@ -105,9 +105,10 @@ func (r *residencyRemoval) removeForbiddenBytes(ctx context.Context, state *site
 		return err
 	}
 	// A transfer that was in flight during the first scan may have filled a cache since.
-	if err := r.scanConfinedFiles(ctx); err != nil || !r.scan.mayHaveBeenInline {
+	if err := r.scanConfinedFiles(ctx); err != nil || !r.scan.mayHaveBeenInline && !r.rules.Excludes(r.site.Location()) {
 		return err
 	}
+	// No scan finds the files that have expired, whose inline bytes are still in the logs.
 	return r.eraseReplicas(ctx, state)
 }
 

@@ -44,7 +44,7 @@ func (b *rebuildBackoff) hasElapsed() bool {
 func (r *Replicator) newArchive() *archive.Archive {
 	return archive.New(archive.Options{
 		Endpoint: r.options.Endpoint, View: r.viewNamespace, WaitForBarrier: r.options.Group.WaitForBarrier,
-		Commit: r.commitCommand, CheckStamps: r.options.CheckStamps,
+		Commit: r.commitCommand, CheckStamps: r.options.CheckStamps, IsStateConfirmed: r.options.IsStateConfirmed,
 	})
 }
 
@@ -82,9 +82,9 @@ func (r *Replicator) runTermWithArchive(ctx context.Context) error {
 
 // handleDivergence is called repeatedly, so it ignores errors. HasLossConsent is the operator's
 // statement that these disks replace the site's previous ones, and so requests the rebuild of a rollback.
-// A successor is fenced only if it has run on these machines.
+// A successor is fenced only if it has run on these machines, or if their volumes are empty, unlike those of the machines that it fenced.
 func (r *Replicator) handleDivergence(ctx context.Context, divergence *archive.DivergenceError) {
-	isRollback := divergence.IsRollback && (!divergence.HasSuccessor || r.options.IsVolumeAhead())
+	isRollback := divergence.IsRollback && (!divergence.HasSuccessor || r.options.IsVolumeAhead() || r.options.AreVolumesEmpty())
 	if r.RequestRecovery(ctx, divergence.Error()) == nil && isRollback && r.HasLossConsent() && r.rebuildBackoff.hasElapsed() {
 		_, _ = r.rebuildSite(ctx, true)
 	}

@@ -46,10 +46,12 @@ type Options struct {
 	AuditRebuild func(ctx context.Context, request *pb.RebuildSiteRequest, rebuild func() error) error
 	// CheckStamps is archive.Options.CheckStamps.
 	CheckStamps func() error
-	// IsStateConfirmed is that of protocol.TailStore. Nil means never.
+	// IsStateConfirmed is archive.Options.IsStateConfirmed.
 	IsStateConfirmed func() bool
 	// IsVolumeAhead reports whether a volume has served a later state of this namespace.
 	IsVolumeAhead func() bool
+	// AreVolumesEmpty reports whether no volume has served any state.
+	AreVolumesEmpty func() bool
 	// CheckRecovery fails if a stamp forbids the end of a recovery.
 	CheckRecovery func(context.Context, namespace.RecoveryConditions) error
 }

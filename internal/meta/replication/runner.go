@@ -113,7 +113,7 @@ func (r *Replicator) runTerm(ctx context.Context) error {
 		Verifier:         current,
 		Archive:          r.archive,
 		Preparer:         current.preparer,
-		TailStore:        tailStore{current},
+		FenceStore:       current,
 		Site:             r.site,
 		Node:             r.options.Endpoint.Identity().Name,
 		Term:             r.options.Group.GetStatus().Term,

@@ -38,6 +38,16 @@ func (r *runner) VerifyDiscard(isOffline bool, done func(error)) {
 	})
 }
 
+// VerifyIdentity implements protocol.Verifier.
+func (r *runner) VerifyIdentity(done func(error)) {
+	r.startVerification(done, func(ctx context.Context) error {
+		if r.replicator.HasLossConsent() {
+			return nil
+		}
+		return r.replicator.checkUnfinishedRecovery(ctx, namespace.RecoveryConditions{})
+	})
+}
+
 // VerifyStreamEnd implements protocol.Verifier.
 func (r *runner) VerifyStreamEnd(end *pb.StreamHead, isForced bool, done func(error)) {
 	r.startVerification(done, func(ctx context.Context) error {

@@ -69,9 +69,11 @@ type Keeper struct {
 	isLeading atomic.Bool
 	// hasSiteDurableSave is set by RecordSiteDurableSave, and cleared before the read barrier of the next stamp.
 	hasSiteDurableSave atomic.Bool
+	burst              saveBurst
 	// isOfflineStamped means that the stamps of most volumes show offline mode.
 	isOfflineStamped atomic.Bool
 	isVolumeAhead    atomic.Bool
+	areVolumesEmpty  atomic.Bool
 }
 
 // NewKeeper returns a Keeper that refuses everything until Run or RunAsLeader has a status.
@@ -95,6 +97,9 @@ func (k *Keeper) CheckServing() error {
 // IsVolumeAhead reports, on the leader, whether the namespace is behind the stamp of a volume.
 func (k *Keeper) IsVolumeAhead() bool { return k.isVolumeAhead.Load() }
 
+// AreVolumesEmpty reports, on the leader, whether every volume has answered, with neither a stamp nor a chunk.
+func (k *Keeper) AreVolumesEmpty() bool { return k.areVolumesEmpty.Load() }
+
 // CheckConfirmed fails unless the namespace is confirmed, and at least half of the stores accept it.
 func (k *Keeper) CheckConfirmed() error {
 	status := k.GetStatus()
@@ -115,9 +120,6 @@ func (k *Keeper) GetDeletionRefusal(view *namespace.View, stamp *pb.StoreStamp) 
 	isForeign = result.relation == namespace.StampForeign || result.relation == namespace.StampUnrecognized && len(stamp.GetStreamIds()) > 0
 	return cmp.Or(result.refusal, k.GetStatus().GetDeletionRefusal()), isForeign, err
 }
-
-// RecordSiteDurableSave must be called on the leader after the commit of a save that waits for no second site.
-func (k *Keeper) RecordSiteDurableSave() { k.hasSiteDurableSave.Store(true) }
 
 // WaitForOfflineStamps waits, for at most evidenceTimeout, until a recovery would learn of offline mode from the stamps.
 func (k *Keeper) WaitForOfflineStamps(ctx context.Context) {

@@ -41,9 +41,11 @@ type term struct {
 
 // RunAsLeader reads and writes the stamps, and decides the status, until ctx ends with the term.
 func (k *Keeper) RunAsLeader(ctx context.Context) {
+	k.burst.beginTerm()
 	k.isLeading.Store(true)
 	defer k.isLeading.Store(false)
 	defer k.isVolumeAhead.Store(false)
+	defer k.areVolumesEmpty.Store(false)
 	t := &term{Keeper: k, volumes: volumeclient.New(k.options.Endpoint, k.site), stores: map[string]*store{}}
 	defer t.volumes.Close()
 	defer t.tasks.Wait()
@@ -59,6 +61,7 @@ func (k *Keeper) RunAsLeader(ctx context.Context) {
 		}
 		current := evidence{stores: t.reconcileStores(ctx), confirmationErr: *t.confirmation.Load(), isFinal: time.Since(startTime) >= evidenceTimeout}
 		k.isVolumeAhead.Store(slices.ContainsFunc(current.stores, isVolumeAhead))
+		k.areVolumesEmpty.Store(!slices.ContainsFunc(current.stores, mayBeUsedVolume))
 		k.isOfflineStamped.Store(hasOfflineStampMajority(current.stores))
 		if current.isFinal && k.CheckServing() != nil {
 			current.hasRecords, current.hasPeers = k.hasRecords(ctx), k.options.Replicator.HasPeers()
@@ -78,6 +81,11 @@ func (k *Keeper) RunAsLeader(ctx context.Context) {
 func isVolumeAhead(s *store) bool {
 	result := s.result.Load()
 	return s.name != config.BucketName && result != nil && result.relation == namespace.StampAhead
+}
+
+func mayBeUsedVolume(s *store) bool {
+	result := s.result.Load()
+	return s.name != config.BucketName && (result == nil || result.isUsed)
 }
 
 func hasOfflineStampMajority(stores []*store) bool {

@@ -60,6 +60,9 @@ func (k *Keeper) CheckRecovery(ctx context.Context, conditions namespace.Recover
 		var foreignRefusals []string
 		for index, name := range names {
 			hasAnswered[name] = readErrors[index] == nil || core.GetKind(readErrors[index]) == core.KindUnsupported
+			if stamps[index].GetAcknowledgedPosition() == namespace.UnboundedPosition && k.GetStatus().GetDeletionRefusal() == "" {
+				stamps[index].AcknowledgedPosition = nil // A voter has kept running, so this state has the saves of that burst.
+			}
 			result, err := k.compareStamp(view, describeStore(name), stamps[index])
 			if result.relation == namespace.StampForeign {
 				foreignRefusals = append(foreignRefusals, result.refusal)

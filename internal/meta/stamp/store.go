@@ -54,17 +54,34 @@ func (s *store) isReadDue() bool {
 
 func (t *term) watchStore(ctx context.Context, s *store) {
 	successTime, logLimit := time.Now(), rate.Sometimes{Interval: time.Minute}
-	for pause := time.Duration(0); core.SleepUntilTick(ctx, pause) == nil; {
-		if err := t.updateStore(ctx, s); err == nil {
+	isVolume := s.name != config.BucketName
+	if isVolume {
+		t.burst.recordUpdate(s, time.Time{})
+		defer t.burst.removeVolume(s)
+	}
+	for ctx.Err() == nil {
+		updateTime := time.Now()
+		err := t.updateStore(ctx, s)
+		if err == nil {
 			successTime = time.Now()
 		} else if time.Since(successTime) >= overdueDelay {
 			logLimit.Do(func() { slog.Warn("cannot update a stamp", "store", s.describe(), "error", err) })
 		}
 		s.hasOfflineStamp.Store(s.stamp.GetOffline())
-		pause = volumeStampInterval
+		pause := volumeStampInterval
 		if t.CheckServing() != nil {
 			pause = retryInterval
 		}
+		switch {
+		case !isVolume:
+			_ = core.SleepUntilTick(ctx, pause) // The loop checks ctx.
+			continue
+		case err == nil:
+			t.burst.recordUpdate(s, updateTime)
+		default:
+			t.burst.removeVolume(s)
+		}
+		t.burst.waitForNextUpdate(ctx, pause, updateTime)
 	}
 }
 
@@ -116,6 +133,7 @@ func (t *term) evaluateStore(ctx context.Context, s *store) (next *pb.StoreStamp
 	// Otherwise each store could ask for a recovery of its own, on the evidence of the same state.
 	t.evaluationMutex.Lock()
 	defer t.evaluationMutex.Unlock()
+	announcesSaves := s.name != config.BucketName && t.burst.isActive()
 	if t.hasSiteDurableSave.Swap(false) {
 		t.siteDurablePosition = nil
 	}
@@ -145,7 +163,11 @@ func (t *term) evaluateStore(ctx context.Context, s *store) (next *pb.StoreStamp
 		if t.siteDurablePosition == nil {
 			t.siteDurablePosition = new(status.Vector.Get(t.site))
 		}
-		return view.CompleteStamp(next, s.stamp, t.options.Endpoint.GetClusterID(), t.options.Replicator.GetReplicatedPosition(), *t.siteDurablePosition)
+		siteDurablePosition := *t.siteDurablePosition
+		if announcesSaves {
+			siteDurablePosition = namespace.UnboundedPosition
+		}
+		return view.CompleteStamp(next, s.stamp, t.options.Endpoint.GetClusterID(), t.options.Replicator.GetReplicatedPosition(), siteDurablePosition)
 	})
 	if err != nil {
 		return nil, err

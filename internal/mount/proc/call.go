@@ -91,6 +91,15 @@ func ReadCallKind(thread uint32) CallKind {
 	return probePathWalk(callTimeout, func() CallKind { return signaturesByNumber[getSyscallNumber(pollSyscall(thread))].kind })
 }
 
+// MayBeOpening reports false if thread is known to wait in the path walk of a call that opens no file.
+func MayBeOpening(thread uint32) bool {
+	return !probePathWalk(callTimeout, func() bool {
+		signature, isKnown := signaturesByNumber[getSyscallNumber(pollSyscall(thread))]
+		isCreat := signature.kind == CallWalk && signature.operation == NameOther
+		return isKnown && signature.operation != NameOpen && !isCreat
+	})
+}
+
 // ReadCall returns the system call in which thread waits for a request of a path walk.
 func ReadCall(thread uint32) Call {
 	return probePathWalk(callTimeout, func() Call { return decodeCall(thread, pollSyscall(thread)) })

@@ -26,7 +26,7 @@ func (c *Client) Replicate(ctx context.Context, chunk *pb.Chunk, allowed core.Lo
 // Confirm asks the locations that each chunk lists, and returns for each chunk those
 // that hold it now. An unreachable location is left out; an inline one is kept.
 func (c *Client) Confirm(ctx context.Context, chunks []*pb.Chunk) ([]core.LocationSet, error) {
-	return c.confirmChunks(ctx, chunks, &pb.ConfirmChunksRequest{})
+	return c.confirmChunks(ctx, chunks, &pb.ConfirmChunksRequest{}, nil)
 }
 
 // Verify is Confirm, except that a location counts only after reading an intact copy.
@@ -36,15 +36,26 @@ func (c *Client) Verify(ctx context.Context, chunks []*pb.Chunk) ([]core.Locatio
 
 // VerifyThrough is Verify in which the site bucketReader, unless it is zero, downloads the bucket's objects.
 func (c *Client) VerifyThrough(ctx context.Context, chunks []*pb.Chunk, bucketReader core.Location) ([]core.LocationSet, error) {
-	return c.confirmChunks(ctx, chunks, &pb.ConfirmChunksRequest{Verify: true, BucketReaderSite: uint32(bucketReader)})
+	return c.confirmChunks(ctx, chunks, &pb.ConfirmChunksRequest{Verify: true, BucketReaderSite: uint32(bucketReader)}, nil)
 }
 
 // MinBucketChecksumSize is the size from which a chunk has more bytes than the requests that make the bucket checksum it.
 const MinBucketChecksumSize = 8 << 10
 
-// VerifyAtHolders is Verify in which the bucket checksums its own objects of at least MinBucketChecksumSize bytes, if it can.
-func (c *Client) VerifyAtHolders(ctx context.Context, chunks []*pb.Chunk) ([]core.LocationSet, error) {
-	return c.confirmChunks(ctx, chunks, &pb.ConfirmChunksRequest{Verify: true, ChecksumInBucket: true})
+// SaveConfirmation holds the options of ConfirmForSave.
+type SaveConfirmation struct {
+	// RequiredLocationCount is the number of confirmations of each chunk after which slow holders are omitted.
+	RequiredLocationCount int
+	// Verify has each holder checksum its copy. The bucket does so for objects of at least MinBucketChecksumSize bytes, if it can.
+	Verify bool
+	// OnStall, if set, receives the holders that timed out while they were needed. Its calls may be concurrent.
+	OnStall func(core.LocationSet)
+}
+
+// ConfirmForSave is Confirm with a bounded wait for remote holders.
+func (c *Client) ConfirmForSave(ctx context.Context, chunks []*pb.Chunk, options SaveConfirmation) ([]core.LocationSet, error) {
+	template := &pb.ConfirmChunksRequest{Verify: options.Verify, ChecksumInBucket: options.Verify, RequiredLocationCount: uint32(options.RequiredLocationCount)}
+	return c.confirmChunks(ctx, chunks, template, options.OnStall)
 }
 
 // DescribeUnlistedCopies is DescribeChunk for copies that Replicate has made and the namespace does not list.
@@ -68,7 +79,7 @@ func (c *Client) GetReachableLocations(ctx context.Context) core.LocationSet {
 // maxConcurrentBatches bounds the calls in flight for one very large file.
 const maxConcurrentBatches = 8
 
-func (c *Client) confirmChunks(ctx context.Context, chunks []*pb.Chunk, template *pb.ConfirmChunksRequest) ([]core.LocationSet, error) {
+func (c *Client) confirmChunks(ctx context.Context, chunks []*pb.Chunk, template *pb.ConfirmChunksRequest, onStall func(core.LocationSet)) ([]core.LocationSet, error) {
 	confirmed := make([]core.LocationSet, len(chunks))
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxConcurrentBatches)
@@ -81,6 +92,9 @@ func (c *Client) confirmChunks(ctx context.Context, chunks []*pb.Chunk, template
 			})
 			for index, locations := range response.GetLocations() {
 				confirmed[start+index] = core.LocationSet(locations)
+			}
+			if stalled := core.LocationSet(response.GetStalledLocations()); stalled != 0 && onStall != nil {
+				onStall(stalled)
 			}
 			return err
 		})

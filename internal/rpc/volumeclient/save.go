@@ -37,6 +37,8 @@ type SaveRequest struct {
 	SiteOnly bool
 	// MayDeferOffSiteCopy omits it while no other location is reachable, for offline mode.
 	MayDeferOffSiteCopy bool
+	// MayDeferAfterOutage, if set, is called before each retry, and has the effect of MayDeferOffSiteCopy on it.
+	MayDeferAfterOutage func() bool
 	// OnProgress, if set, is called repeatedly while the chunk waits in a queue that moves.
 	OnProgress func()
 	// OnAbandonedCopies, if set, is called before a successful return, with pb.Chunk.AbandonedLocations.
@@ -59,12 +61,17 @@ func (r SaveRequest) encodeHeader() *pb.SaveChunkRequest {
 // location, and returns those locations. A copy in the bucket has generation 0.
 // Save retries outages until ctx ends or core.IsLastingOutage, and then returns the outage's error.
 func (c *Client) Save(ctx context.Context, request SaveRequest) (core.LocationSet, error) {
-	header := request.encodeHeader()
 	isOutage := func(err error) bool {
 		return peers.IsTransient(err) || core.GetKind(err) == core.KindUnreachable && !core.IsLastingOutage(err, c.getSaveTimeout())
 	}
 	var sendCount atomic.Int64
+	var isRetry bool
 	response, err := peers.Retry(ctx, isOutage, func() (*pb.SaveChunkResponse, error) {
+		header := request.encodeHeader()
+		if isRetry && !request.MayDeferOffSiteCopy && request.MayDeferAfterOutage != nil {
+			header.MayDeferOffSiteCopy = request.MayDeferAfterOutage()
+		}
+		isRetry = true
 		return callConnectedVolume(ctx, c, c.newPrimaryOrder(header.GetChunk().GetId()), func(ctx context.Context, volume pb.VolumeClient) (*pb.SaveChunkResponse, error) {
 			return c.uploadChunk(ctx, volume, header, request, &sendCount)
 		})

@@ -31,6 +31,8 @@ type pathNode struct {
 	// liveLink is the name of live, which the restore may move. It is nil once live has no name to remove.
 	liveLink         *pb.Link
 	hasTemporaryName bool
+	// stagingLink is the name of the restored file until live is removed, if a rule keeps that directory from moving. It is nil otherwise.
+	stagingLink *pb.Link
 	// restoredID is the inode that has the path once it is restored.
 	restoredID uint64
 }

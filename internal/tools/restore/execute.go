@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"path"
@@ -51,7 +52,9 @@ func (p *timePlan) restoreDirectories(ctx context.Context, node *pathNode) error
 		if node.isReplacedInPlace() {
 			mutation.Operation = &pb.Mutation_LinkEntry{LinkEntry: &pb.LinkEntry{Inode: node.live.GetId(), Link: node.liveLink}}
 		}
-		if err := p.submitMutation(ctx, node.path, mutation); err != nil {
+		if err := p.submitMutation(ctx, node.path, mutation); isRefusedByRule(err) && core.IsDirectory(node.live) {
+			node.liveLink, node.hasTemporaryName, node.stagingLink = source, false, node.liveLink
+		} else if err != nil {
 			return err
 		}
 	}
@@ -90,11 +93,12 @@ func (p *timePlan) restoreDirectory(ctx context.Context, node *pathNode) error {
 }
 
 // restoreFile moves the surplus names of a file to its restored paths, and links the remaining paths.
-// The first mutation also restores the content and the permissions.
+// The first mutation also restores the content and the permissions. Paths that a rule separates from the first get a copy.
 func (p *timePlan) restoreFile(ctx context.Context, group *fileGroup) (err error) {
 	var id uint64
+	var refusedNodes []*pathNode
 	for index, node := range group.restoredNodes {
-		request := &pb.RevertEntry{Link: node.getRestoredLink(), Inode: id}
+		request := &pb.RevertEntry{Link: cmp.Or(node.stagingLink, node.getRestoredLink()), Inode: id}
 		switch {
 		case index > 0:
 		case group.isCopied:
@@ -119,28 +123,37 @@ func (p *timePlan) restoreFile(ctx context.Context, group *fileGroup) (err error
 			request.Source, source.liveLink, group.surplusNodes = source.liveLink, nil, group.surplusNodes[1:]
 		}
 		err := p.submitChange(ctx, node.path, &pb.Mutation{Operation: &pb.Mutation_RevertEntry{RevertEntry: request}})
-		if isRefusedByRule(err) && index == 0 && !group.isCopied && !node.keepsInode() {
-			if source != nil {
-				source.liveLink = request.Source
-			}
+		if err != nil && source != nil {
+			source.liveLink = request.Source
+		}
+		switch {
+		case isRefusedByRule(err) && index > 0:
+			refusedNodes = append(refusedNodes, node)
+		case isRefusedByRule(err) && !group.isCopied && !node.keepsInode():
 			group.surplusNodes, group.isCopied = nil, true // removeSurplus removes the present names.
 			return p.restoreFile(ctx, group)
-		} else if err != nil {
+		case err != nil:
 			return err
 		}
 	}
-	return nil
+	if len(refusedNodes) == 0 {
+		return nil
+	}
+	return p.restoreFile(ctx, &fileGroup{restoredNodes: refusedNodes, isCopied: true})
 }
 
 // removeSurplus removes what did not exist at and below node, and what still has a temporary name.
 func (p *timePlan) removeSurplus(ctx context.Context, node *pathNode) error {
 	err := visitConcurrently(ctx, p.workers, node.children, p.removeSurplus)
-	if err == nil && node.liveLink != nil && (node.action == ActionRemove || node.hasTemporaryName) {
+	if err == nil && node.liveLink != nil && (node.action == ActionRemove || node.hasTemporaryName || node.stagingLink != nil) {
 		request := &pb.RemoveEntry{Link: node.liveLink, Directory: core.IsDirectory(node.live), ExpectedVersionId: node.live.GetVersion().GetId()}
 		if group := p.fileByID[node.live.GetId()]; group != nil && len(group.restoredNodes) > 0 && !group.isCopied {
 			request.ExpectedVersionId = 0 // Restoring its other names has added a version.
 		}
 		err = p.submitMutation(ctx, node.path, &pb.Mutation{Operation: &pb.Mutation_RemoveEntry{RemoveEntry: request}})
+	}
+	if err == nil && node.stagingLink != nil {
+		err = p.submitMutation(ctx, node.path, newRename(node.stagingLink, node.getRestoredLink()))
 	}
 	if err == nil && node.action == ActionRemove {
 		p.countCompletedChange()

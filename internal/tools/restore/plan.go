@@ -207,6 +207,9 @@ func (p *timePlan) planFile(ctx context.Context, group *fileGroup) error {
 	} else if err := p.checkInodeChange(first, present); err != nil {
 		return err
 	}
+	if group.isCopied || present.GetLinkCount() == 0 || first.status.GetContentChanged() {
+		p.checkContentExists(ctx, first.path, first.past, p.pastTime)
+	}
 	for _, node := range group.restoredNodes {
 		if err := p.planChange(node); err != nil {
 			return err

@@ -45,6 +45,9 @@ type Request struct {
 	OnProgress func(completedCount, totalCount int64)
 	// OnOverwrite, unless nil, follows each new version of a file, from any goroutine.
 	OnOverwrite func(core.InodeID)
+
+	// ignoresLostContent is set for a dry run that prepares another restore, which a lost file must not prevent.
+	ignoresLostContent bool
 }
 
 // Action is what a restore does to one path.
@@ -111,7 +114,7 @@ func Run(ctx context.Context, client *fsclient.Client, request Request) (Report,
 	slices.SortFunc(r.report.Changes, func(a, b Change) int { return cmp.Compare(a.Path, b.Path) })
 	slices.Sort(r.report.ApproximatePaths)
 	if request.DryRun {
-		return r.report, nil
+		return r.report, errors.Join(r.failures...)
 	}
 	// Even without changes: an interrupted restore may have left some that only this site has.
 	if err := r.executePlan(ctx, selected); err != nil {
@@ -140,6 +143,28 @@ func (r *restorer) executePlan(ctx context.Context, selected plan) (err error) {
 		err = r.client.FlushGlobalSubtrees(ctx, r.request.Path)
 	}
 	return err
+}
+
+// checkContentExists records a failure of a dry run if only retired sites held a chunk that file had at pastTime.
+// Any other run finds that out at the change, after it has restored what it can.
+func (r *restorer) checkContentExists(ctx context.Context, path string, file *pb.Inode, pastTime int64) {
+	if !r.request.DryRun || r.request.ignoresLostContent || file.GetVersion() == nil || !r.hasHistory() {
+		return
+	}
+	answer, err := r.Meta.QueryOne(ctx, metaclient.NewPastInodeQuery(core.InodeID(file.GetId()), pastTime))
+	chunks := answer.GetInode().GetVersion().GetChunks()
+	if index := slices.IndexFunc(chunks, func(chunk *pb.Chunk) bool { return chunk.GetLocations() == 0 }); index >= 0 {
+		err = core.Errorf(core.KindUnprotected, "no active location holds the chunk at offset %d", chunks[index].GetOffset())
+	}
+	if err != nil && !core.IsNotFound(err) && core.GetKind(err) != core.KindPermission { // The plan has its own checks for those.
+		r.addFailure(fmt.Errorf("restore %s: %w", path, err))
+	}
+}
+
+func (r *restorer) addFailure(err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.failures = append(r.failures, err)
 }
 
 func (r *restorer) addChange(path string, action Action) {

@@ -106,6 +106,9 @@ func (p *undoPlan) addChild(ctx context.Context, parent *undoNode, entry *Entry)
 			return err
 		}
 		p.addChange(entry.Path, ActionCreate)
+		if node.pastTime == 0 && p.request.VersionNumber == 0 {
+			p.checkContentExists(ctx, entry.Path, cmp.Or(node.relinked, node.Deleted), presentTime-1)
+		}
 	}
 	parent.children = append(parent.children, node)
 	return nil
@@ -138,7 +141,10 @@ func (p *undoPlan) prepareUndeletion(ctx context.Context, node *undoNode) (err e
 
 // runTimePlan returns the path of node to node.pastTime.
 func (p *undoPlan) runTimePlan(ctx context.Context, node *undoNode, isDryRun bool) error {
-	_, err := Run(ctx, p.client, Request{Path: node.Path, Caller: p.Caller, Time: time.Unix(0, node.pastTime), DryRun: isDryRun, OnOverwrite: p.request.OnOverwrite})
+	_, err := Run(ctx, p.client, Request{
+		Path: node.Path, Caller: p.Caller, Time: time.Unix(0, node.pastTime), OnOverwrite: p.request.OnOverwrite,
+		DryRun: isDryRun, ignoresLostContent: !p.request.DryRun,
+	})
 	if err == nil && !isDryRun {
 		p.countCompletedChange()
 	}
@@ -234,6 +240,7 @@ func (p *undoPlan) prepareContent(ctx context.Context) error {
 	}
 	if isReplaced {
 		p.replacedFile = target.Deleted
+		p.checkContentExists(ctx, target.Path, target.Deleted, presentTime-1)
 		p.addChange(target.Path, ActionReplace)
 		return cmp.Or(p.checkRestorable(target.Path, target.Deleted, target.Deleted), p.checkNameWritable(target.Path, target.parent, target.Live))
 	}
@@ -251,6 +258,7 @@ func (p *undoPlan) prepareContent(ctx context.Context) error {
 		return core.Errorf(core.KindNotFound, "%s had another name at its version %d: restore that with --version", target.Path, p.versionNumber)
 	}
 	p.addChange(target.Path, ActionReplace)
+	p.checkContentExists(ctx, target.Path, file, p.versionEndTime-1)
 	return cmp.Or(p.checkContentWritable(target.Path, file), p.checkVersionRestorable(ctx, target.Path, file, versions[index].EndTime))
 }
 
@@ -326,9 +334,7 @@ func (p *undoPlan) undeleteTree(ctx context.Context, node *undoNode) error {
 	case kind == core.KindExists || (kind == core.KindConflict && node.relinked != nil):
 		return nil // The name is no longer free.
 	case kind == core.KindUnprotected:
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.failures = append(p.failures, err)
+		p.addFailure(err)
 		return nil
 	}
 	return err

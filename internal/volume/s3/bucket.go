@@ -5,11 +5,13 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"sync"
 	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 )
 
@@ -24,6 +26,8 @@ type Bucket struct {
 	breakers      [operationCount]breaker
 	// refusesDeletion is set once the service has refused to delete a temporary copy, as under Object Lock.
 	refusesDeletion atomic.Bool
+	temporaryCopies sync.Map // A set of TemporaryCopy.
+	slowDownloads   core.Progress
 }
 
 // OpenBucket returns a client of the bucket in endpoint's configuration. It does no network I/O.

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 
@@ -141,7 +142,7 @@ func (b *Bucket) readRange(ctx context.Context, key ObjectKey, offset, length in
 		}
 		defer body.Close()
 		metadata = header
-		_, err = io.ReadFull(body, data)
+		_, err = io.ReadFull(&rateSampler{body: body, slowDownloads: &b.slowDownloads, startTime: time.Now()}, data)
 		return err
 	})
 	if err != nil {

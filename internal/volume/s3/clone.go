@@ -31,7 +31,7 @@ func (b *Bucket) CloneChunk(ctx context.Context, source, clone *pb.Chunk, info O
 		return false, err
 	}
 	if core.GetKind(err) == core.KindChunkMissing {
-		err = b.copyObject(ctx, GetObjectKey(source), key, info)
+		_, err = b.copyObject(ctx, GetObjectKey(source), key, info)
 	}
 	if err != nil {
 		return false, err
@@ -39,22 +39,26 @@ func (b *Bucket) CloneChunk(ctx context.Context, source, clone *pb.Chunk, info O
 	return b.checkClone(ctx, clone, info.crc32c)
 }
 
-// copyObject has the service compute the CRC32C of the copy, if info has one.
-func (b *Bucket) copyObject(ctx context.Context, source, destination ObjectKey, info ObjectInfo) error {
+// copyObject has the service compute the CRC32C of the copy, if info has one. mayBeDelayed reports
+// an attempt that failed without a refusal, so that the service may still execute it.
+func (b *Bucket) copyObject(ctx context.Context, source, destination ObjectKey, info ObjectInfo) (mayBeDelayed bool, err error) {
 	headers := info.encodeMetadata()
 	headers["X-Amz-Metadata-Directive"] = "REPLACE"
 	if info.crc32c != "" {
 		headers["X-Amz-Checksum-Algorithm"] = minio.ChecksumCRC32C.String()
 	}
-	return b.sendRequest(ctx, operationCopy, destination.String(), func() error {
+	err = b.sendRequest(ctx, operationCopy, destination.String(), func() error {
 		_, err := b.client.CopyObject(ctx, b.name, source.String(), b.name, destination.String(), headers, minio.CopySrcOptions{}, minio.PutObjectOptions{})
+		mayBeDelayed = mayBeDelayed || err != nil && (ctx.Err() != nil || core.GetKind(b.convertError(operationCopy, err)) == core.KindUnavailable)
 		return err
 	})
+	return mayBeDelayed, err
 }
 
 // VerifyChunk fails if a temporary copy of the object of chunk lacks the CRC32C of its upload: S3 computes a checksum
 // only for a new object. Without isVerified, only a download can tell. The sweeps of site collect a copy that remains.
-func (b *Bucket) VerifyChunk(ctx context.Context, chunk *pb.Chunk, site core.SiteID) (isVerified bool, err error) {
+// progress advances with each request that contributes to the verification.
+func (b *Bucket) VerifyChunk(ctx context.Context, chunk *pb.Chunk, site core.SiteID, progress *core.Progress) (isVerified bool, err error) {
 	if b.refusesDeletion.Load() {
 		return false, nil
 	}
@@ -62,21 +66,23 @@ func (b *Bucket) VerifyChunk(ctx context.Context, chunk *pb.Chunk, site core.Sit
 	if err != nil || info.crc32c == "" || info.Table.Verify(int(chunk.GetLength()), chunk.GetChecksum()) != nil {
 		return false, nil
 	}
+	progress.Record()
 	temporaryKey := ObjectKey{ID: core.NewChunkID()}
-	defer func() {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), core.RemoteTimeout)
-		defer cancel()
-		if core.GetKind(b.deleteObject(ctx, temporaryKey.String())) == core.KindUnreachable {
-			b.refusesDeletion.Store(true)
-		}
-	}()
+	temporary := TemporaryCopy{GetObjectKey(chunk), temporaryKey}
+	b.temporaryCopies.Store(temporary, nil)
 	info.Lease, info.Site = 0, site
-	if b.copyObject(ctx, GetObjectKey(chunk), temporaryKey, info) != nil {
+	mayBeDelayed, err := b.copyObject(ctx, temporary.Source, temporaryKey, info)
+	defer b.deleteTemporaryCopy(ctx, temporary, mayBeDelayed)
+	if err != nil {
 		return false, nil
 	}
+	progress.Record()
 	copied, err := b.GetChunkInfo(ctx, temporaryKey)
 	if isVerified = err == nil && copied.crc32c != ""; isVerified && copied.crc32c != info.crc32c {
 		return false, core.Errorf(core.KindCorrupt, "object %v has CRC32C %s, expected %s", GetObjectKey(chunk), copied.crc32c, info.crc32c)
+	}
+	if isVerified {
+		progress.Record() // The deletion follows.
 	}
 	return isVerified, nil
 }

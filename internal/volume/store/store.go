@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
-	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/storage/pebbleio"
@@ -82,8 +81,9 @@ func Open(fileSystem vfs.FS, directory string) (*Store, error) {
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	options := &pebble.Options{FS: fileSystem, CacheSize: indexCacheSize, Logger: pebbleio.NewLogger(slog.With("database", "chunk index"))}
-	options.EventListener = &pebble.EventListener{BackgroundError: newBackgroundErrorHandler()}
+	logger := slog.With("database", "chunk index")
+	options := &pebble.Options{FS: pebbleio.NewRetryingFileSystem(fileSystem), CacheSize: indexCacheSize, Logger: pebbleio.NewLogger(logger)}
+	options.EventListener = pebbleio.NewEventListener(logger)
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	index, err := pebble.Open(fileSystem.PathJoin(directory, "index"), options)
 	if err != nil {
@@ -103,16 +103,6 @@ func Open(fileSystem vfs.FS, directory string) (*Store, error) {
 	}
 	go s.runCommitter()
 	return s, nil
-}
-
-// newBackgroundErrorHandler delays Pebble, which repeats a failed flush or compaction at once and without limit.
-func newBackgroundErrorHandler() func(error) {
-	const retryDelay = 100 * time.Millisecond
-	logLimit := rate.Sometimes{Interval: time.Minute}
-	return func(err error) {
-		logLimit.Do(func() { slog.Error("a background write of the chunk index failed and will be retried", "error", err) })
-		time.Sleep(retryDelay)
-	}
 }
 
 // checkFormat verifies the format version, or records it in a new store.

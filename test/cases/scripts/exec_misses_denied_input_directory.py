@@ -2,7 +2,6 @@
 """`exec` exits with 0 after permissions denied the open of an input directory.
 
 With --control the task's denied call is the open of a file."""
-# Expected to fail.
 from cluster import *
 from clients_helpers import *
 

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-"""C1, O8: van retires lon during a cut of their link, and saves a frame again. lon reaches the bucket and has read its fence there,
+"""C1, O8: van retires lon during a cut of their link, and saves a frame again. lon reaches the bucket, which has its fence,
 but its `sync` exits with 0 and it serves the old frame.
 
 With --control the link is healed before the sync."""
-# Expected to fail.
 from operator_helpers import *
 from meta_helpers import *
 

@@ -3,13 +3,12 @@
 
 A warning of an imported module suffices. --control calls close and join first."""
 from cluster import *
+from starting_worker import run_starting_worker
 
 RUN_COUNT = 3
 JOB = f"""
-import multiprocessing, pathlib, sys, time, warnings
+import multiprocessing, time, warnings
 with multiprocessing.get_context("spawn").Pool(8, initializer=warnings.warn, initargs=["no GPU was found"]) as pool:
-    while pathlib.Path(sys.argv[1]).read_text().count("no GPU was found") < 8:  # On a busy machine a worker may still be starting.
-        time.sleep(0.1)
     pool.map(time.sleep, [1])
     print("all frames are good", flush=True)
     if {IS_CONTROL}:
@@ -22,9 +21,13 @@ def check_pool_output(path, other_path):
     lost_count = 0
     for _ in range(RUN_COUNT):
         write_file(other_path, b"old report\n")
-        subprocess.run(["bash", "-c", '"$1" -c "$2" "$0" >"$0" 2>&1', path, sys.executable, JOB], check=True)
+        subprocess.run(["bash", "-c", '"$1" -c "$2" >"$0" 2>&1', path, sys.executable, JOB], check=True)
         lost_count += not wait_until(lambda: b"are good" in read_file(other_path), 0.5)
     check_promise(lost_count == 0, f"{lost_count} of {RUN_COUNT} jobs exited with 0 and their output was not saved")
+
+
+def check_warning_of_starting_worker(path, other_path):
+    run_starting_worker(path, other_path, "stderr")
 
 
 def run_tasks(path, other_path, task):

@@ -3,6 +3,7 @@
 
 --control lets every job finish."""
 from cluster import *
+from opener_workers import run_job
 
 JOB = """
 import multiprocessing, os, signal, sys, time
@@ -61,6 +62,14 @@ os._exit({int(not IS_CONTROL)})
     write_file(path, b"old")
     subprocess.run(["sh", "-c", 'exec 3>"$0"; "$@" 2>&1 >&3 | cat', path, sys.executable, "-c", job], stderr=subprocess.PIPE, timeout=120)
     check_promise(read_file(other_path) == (b"half" if IS_CONTROL else b"old"), f"the file has {read_file(other_path)}")
+
+
+def check_busy_workers_of_opener(path, other_path):
+    run_job(path, other_path, "busy", b"old")
+
+
+def check_killed_opener(path, other_path):
+    run_job(path, other_path, "kill", b"old")
 
 
 run_file_cases(globals())

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """B10, G2: a partial overwrite verifies at most 8 of the bucket's objects under 8 KiB. If more are corrupt,
 its close succeeds with chunks that are intact at only one location.
 

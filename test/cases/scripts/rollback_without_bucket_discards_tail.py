@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """B10, G2, O14: lon saves while van is down, and then its machines return to a snapshot. It starts without --restored, with van up
 and the bucket unreachable. It serves and forks its stream, and later gives up the saves in the bucket for good.
 
@@ -19,7 +18,15 @@ def check_rollback():
         for name in names:
             copy_directory(f"{cluster.directory}/state/{name}", f"{cluster.work_directory}/state-{name}")
         cluster.run_dev("resume", "lon")
-        frames = write_frames(shot, 3)
+        frames = {}
+        try:
+            for index in range(3):
+                name, content = f"frame.{index:04}.exr", os.urandom(300_000)
+                write_file(f"{shot}/{name}", content)
+                frames[name] = content
+        except OSError:
+            if not frames:
+                return "lon acknowledged no save without van"
         cluster.run_dev("kill", "lon")
         restore_data_directories(cluster, names)
         for name in names:

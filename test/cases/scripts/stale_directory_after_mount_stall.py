@@ -5,21 +5,7 @@ strace, which must be installed, stalls the mount just before that reply. --cont
 """
 import signal, threading
 from cluster import *
-from names_helpers import exchange_names
-
-
-def poll_path(path, duration):
-    deadline = time.monotonic() + duration
-    while time.monotonic() < deadline:
-        os.stat(path)
-
-
-def enter_directory(path, calls):
-    os.close(os.open(path, os.O_PATH))
-    start_time = time.monotonic()
-    os.chdir(path)
-    calls.append((start_time, os.stat(".").st_ino))
-    os.chdir("/")
+from names_helpers import enter_directory, exchange_names, poll_path
 
 
 def check_stall():

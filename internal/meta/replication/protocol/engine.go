@@ -56,10 +56,10 @@ type Preparer interface {
 // Options configures an Engine.
 type Options struct {
 	Environment Environment
-	Verifier    Verifier  // Optional.
-	Archive     Archive   // Nil without one.
-	Preparer    Preparer  // Optional.
-	TailStore   TailStore // Optional.
+	Verifier    Verifier   // Optional.
+	Archive     Archive    // Nil without one.
+	Preparer    Preparer   // Optional.
+	FenceStore  FenceStore // Optional.
 	Site        core.SiteID
 	Node        string // The leader's name.
 	Term        uint64 // Its Raft term.
@@ -112,7 +112,7 @@ type Engine struct {
 
 	recovery recoveryState
 	offline  offlineProgress
-	tail     tailProgress
+	bucket   bucketContact
 }
 
 // NewEngine starts a term. Every earlier Raft entry must have been applied.
@@ -137,9 +137,8 @@ func NewEngine(options Options) (*Engine, error) {
 	e.startLoop("recover site", (*task).recoverSite)
 	e.offline.unprotectedPosition = e.state.applied.Get(e.Site)
 	e.startLoop("end offline mode", (*task).endOfflineMode)
-	e.tail.isRemovalDue = true
-	e.startLoop("write the tail", (*task).writeTail)
-	e.startLoop("remove tails", (*task).removeTails)
+	e.startLoop("poll the fence", (*task).pollFence)
+	e.startLoop("write missing fences", new(fenceWriter).writeMissingFences)
 	return e, nil
 }
 

@@ -23,12 +23,24 @@ type Verifier interface {
 	VerifyArchive(done func(error))
 	// VerifyDiscard fails if own records that no peer has may hold acknowledged saves, unless an operator has given them up.
 	VerifyDiscard(isOffline bool, done func(error))
+	// VerifyIdentity fails if the stamps belong to another namespace, unless an operator has declared this state a backup.
+	VerifyIdentity(done func(error))
 	// VerifyStreamEnd fails if a stamp shows a record after end, unless an operator has given it up.
 	VerifyStreamEnd(end *pb.StreamHead, isForced bool, done func(error))
 }
 
 func (t *task) verifyRecovery(fenced siteSet, isFinal bool) error {
 	return t.callVerifier(func(done func(error)) { t.Verifier.VerifyRecovery(core.LocationSet(fenced), isFinal, done) })
+}
+
+// verifyIdentity precedes the replacement of this state by that of source. compareStreamIDs cannot
+// tell whether a state without stream IDs is a backup or another cluster's, so the stamps must.
+func (t *task) verifyIdentity(source core.SiteID) error {
+	hasRecords := !t.state.incomplete && countBacklog(nil, t.state.applied) > 0
+	if !hasRecords || len(t.state.streamIDs) > 0 || len(t.peers[source].heartbeat.GetStreamIds()) == 0 {
+		return nil
+	}
+	return t.callVerifier(func(done func(error)) { t.Verifier.VerifyIdentity(done) })
 }
 
 // verifyDiscard precedes the replacement of the own stream by that of source. It passes if that continues this one.
@@ -68,7 +80,12 @@ func (t *task) callVerifier(start func(done func(error))) error {
 	if t.Verifier == nil {
 		return nil
 	}
-	return t.awaitResult(start)
+	var result *error
+	start(func(err error) { result = &err })
+	if err := t.waitUntil(func() bool { return result != nil }); err != nil {
+		return err
+	}
+	return *result
 }
 
 // getUnknownSites returns the other configured sites that are neither members nor fenced.
@@ -144,5 +161,5 @@ func (e *Engine) isForeignWithoutStreamIDs(site core.SiteID, heartbeat *pb.SiteH
 	return false
 }
 
-// GetReplicatedPosition returns the last record of the own stream that a peer or the bucket has confirmed in this term.
-func (e *Engine) GetReplicatedPosition() uint64 { return max(e.replicatedPrefix, e.tail.position) }
+// GetReplicatedPosition returns the last record of the own stream that a peer has confirmed in this term.
+func (e *Engine) GetReplicatedPosition() uint64 { return e.replicatedPrefix }

@@ -70,19 +70,14 @@ func (e *Engine) acknowledgesLocally() bool {
 		(e.findConnectedPeer() == 0 || e.isIsolated() || e.replicatedPrefix+maxClosingLag < e.offline.unprotectedPosition))
 }
 
-// waitForSecondSite waits until a peer or the tail in the bucket has the own stream up to position, unless offline mode waives that.
+// waitForSecondSite waits until a peer has applied the own stream up to position, unless offline mode waives that.
 func (t *task) waitForSecondSite(position uint64) error {
-	t.tail.requestedPosition = max(t.tail.requestedPosition, position)
-	isReplicated := func() bool { return t.GetReplicatedPosition() >= position || t.lacksSecondSite() }
-	err := t.waitUntil(func() bool { return isReplicated() || t.acknowledgesLocally() || !t.canProtectRecords() })
-	switch {
-	case err != nil || isReplicated():
-		return err
-	case !t.acknowledgesLocally():
-		return t.newIsolationError()
+	isReplicated := func() bool { return t.replicatedPrefix >= position || t.lacksSecondSite() }
+	err := t.requireSecondSite(func() bool { return isReplicated() || t.acknowledgesLocally() })
+	if err == nil && !isReplicated() {
+		t.offline.unprotectedPosition = max(t.offline.unprotectedPosition, position)
 	}
-	t.offline.unprotectedPosition = max(t.offline.unprotectedPosition, position)
-	return nil
+	return err
 }
 
 // endOfflineMode waits until the loss of this site would lose no acknowledged change, and ends the mode.

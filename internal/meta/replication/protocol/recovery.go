@@ -86,10 +86,6 @@ func (t *task) confirmState() error {
 		_ = t.sleep(stabilityInterval) // It spaces the caller's attempts, and err is the better cause.
 		return err
 	}
-	if err := t.compareOwnTail(); err != nil {
-		_ = t.sleep(stabilityInterval) // Likewise.
-		return err
-	}
 	return t.checkServing()
 }
 
@@ -168,7 +164,7 @@ func (t *task) recoverSite() error {
 }
 
 func (t *task) attemptRecovery() error {
-	t.queriedSites, t.tail.position, t.tail.requestedPosition = t.getUnknownSites(), 0, 0
+	t.queriedSites = t.getUnknownSites()
 	if t.recovery.requested {
 		if err := t.setRecovering(true); err != nil {
 			return err
@@ -195,9 +191,6 @@ func (t *task) attemptRecovery() error {
 		return err
 	}
 	if err := t.recoverStreams(); err != nil {
-		return err
-	}
-	if err := t.recoverTail(); err != nil {
 		return err
 	}
 	return t.finishRecovery()

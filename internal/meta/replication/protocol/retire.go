@@ -174,11 +174,10 @@ func (t *task) retireSite(retirement *pb.RetireSite) (outcome, error) {
 	if err := t.commitFences(); err != nil {
 		return outcome{}, err
 	}
-	if err := t.adoptTail(site); err != nil {
+	if err := t.putFence(site); err != nil {
 		return outcome{}, err
 	}
 	_, err := t.commitCommand(&pb.Command{Step: &pb.Command_Retire{Retire: retirement}})
-	t.tail.isRemovalDue = true
 	return outcome{result: &pb.MutationResult{}}, err
 }
 

@@ -59,11 +59,15 @@ func (e *Engine) checkRevocable(blockers []namespace.Blocker, lost siteSet) erro
 	for other := range e.state.members.without(e.Site).without(site).all() {
 		isRevocable = isRevocable && !lost.contains(other) && e.isServing(other)
 	}
-	if isRevocable && (!e.mayHaveTail(e.Site) || e.uptime < e.tail.usableUntil || e.uptime < core.OutageTimeout) {
+	if isRevocable && (!e.isBucketOnlyWitness() || e.uptime < e.bucket.usableUntil || e.uptime < core.OutageTimeout) {
 		return nil
 	}
 	return core.Errorf(core.KindHolderUnreachable, "a client of site %s holds a conflicting lock or reserved name that cannot be revoked: "+
 		"that site has been unreachable from site %s for %v", e.getSiteName(site), e.getSiteName(e.Site), e.getTimeSinceContact(site).Round(time.Second))
+}
+
+func (e *Engine) isBucketOnlyWitness() bool {
+	return e.supportsBucketFences() && core.LocationSet(e.getActivePeers()).Len() < 2
 }
 
 // wasRecentlyCutOff reports whether a cut of this site, whose links return one by one, may explain much of the silence of lost.
@@ -74,7 +78,7 @@ func (e *Engine) wasRecentlyCutOff(lost siteSet) bool {
 			return true
 		}
 	}
-	return e.mayHaveTail(e.Site) && (e.uptime >= e.tail.usableUntil || e.uptime-e.tail.usableSince < minConnectedDuration)
+	return e.isBucketOnlyWitness() && (e.uptime >= e.bucket.usableUntil || e.uptime-e.bucket.usableSince < minConnectedDuration)
 }
 
 // revokeLeases requires blockers of one site.

@@ -64,6 +64,9 @@ func (t *task) installState() error {
 	source, required := t.chooseStateSource(), t.state.applied
 	t.recovery.importsPaused = true
 	t.resetInboxes()
+	if err := t.verifyIdentity(source); err != nil {
+		return err
+	}
 	if t.hasDivergentRecords() {
 		if err := t.verifyDiscard(source); err != nil {
 			return err

@@ -40,7 +40,7 @@ func isDurableSave(mutation *pb.Mutation) bool {
 }
 
 func (t *task) submitMutation(mutation *pb.Mutation, required []namespace.Object) (*pb.MutationResult, error) {
-	if mutation.GetDurable() && (mutation.GetFlush() == nil || mutation.GetFlush().GetProbe()) && !t.canProtectRecords() && !t.acknowledgesLocally() {
+	if mutation.GetDurable() && (mutation.GetFlush() == nil || mutation.GetFlush().GetProbe()) && t.isIsolated() && !t.acknowledgesLocally() {
 		return nil, t.newIsolationError()
 	}
 	if mutation.GetLockLease() != 0 && t.isIsolated() {

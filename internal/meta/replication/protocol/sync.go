@@ -12,8 +12,7 @@ import (
 )
 
 // Sync applies everything that the reachable sites had applied before the call, and
-// passes the other sites to done, with the result of syncTails.
-// The caller decides whether they own anything of interest.
+// passes the other sites to done. The caller decides whether they own anything of interest.
 func (e *Engine) Sync(timeout time.Duration, done func(unreachable []core.SiteID, err error)) {
 	e.startTask(e.uptime+timeout, func(t *task) {
 		if err := t.checkServing(); err != nil {
@@ -21,15 +20,14 @@ func (e *Engine) Sync(timeout time.Duration, done func(unreachable []core.SiteID
 			return
 		}
 		unanswered, err := t.surveySites(&pb.PositionQuery{})
-		unanswered |= t.state.members & t.state.fenced
-		done(append(slices.Collect(unanswered.all()), t.syncTails(unanswered)...), err)
+		done(slices.Collect((unanswered | t.state.members&t.state.fenced).all()), cmp.Or(err, t.checkNotRetired(unanswered)))
 	})
 }
 
 // CheckSynced fails if one of the sites for which Engine.Sync failed owns inode, an ancestor or a descendant.
 //
 // The exception is a site that owns only ancestors and is the only unreachable one. It can redirect the path by
-// a rename, but a second site or its tail had each that it acknowledged, and so has this one. CheckSynced returns its name.
+// a rename, but a second site had applied each that it acknowledged, and so has this one. CheckSynced returns its name.
 // A symbolic link counts as an ancestor of the paths that lead through it.
 func CheckSynced(ctx context.Context, view *namespace.View, inode core.InodeID, unsynced []core.SiteID, peers []*pb.PeerStatus) (unreachableSite string, err error) {
 	if len(unsynced) == 0 {
@@ -55,7 +53,7 @@ func CheckSynced(ctx context.Context, view *namespace.View, inode core.InodeID, 
 		case subtreeOwners.Contains(site.Location()):
 			return "", core.Errorf(core.KindUnreachable, "site %s is unreachable and owns the path or something below it", name)
 		case len(unsynced) > 1:
-			return "", core.Errorf(core.KindUnreachable, "site %s owns an ancestor of the path, and is one of %d unreachable sites or buckets", name, len(unsynced))
+			return "", core.Errorf(core.KindUnreachable, "site %s owns an ancestor of the path, and is one of %d unreachable sites", name, len(unsynced))
 		default:
 			return name, nil
 		}

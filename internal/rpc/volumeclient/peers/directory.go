@@ -149,7 +149,7 @@ func (d *Directory) newPeer(node config.Node) (*Peer, error) {
 		}
 		peer.status.Store(status)
 		if status.GetDiskStalled() {
-			return errDegraded
+			return ErrDegraded
 		}
 		return nil
 	})

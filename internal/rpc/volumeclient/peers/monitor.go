@@ -44,8 +44,8 @@ const (
 	healthSilent
 )
 
-// errDegraded is the result of a probe whose peer answers but should be avoided.
-var errDegraded = errors.New("the peer is degraded")
+// ErrDegraded is the result of a probe whose peer answers but should be avoided.
+var ErrDegraded = errors.New("the peer is degraded")
 
 // Monitor is the failure detector of one peer. It probes only when StartProbe is
 // called, so an idle client sends nothing. A probe may queue behind chunk bytes or
@@ -144,7 +144,7 @@ func (m *Monitor) getMargin() time.Duration {
 func (m *Monitor) finishProbe(err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.isProbing, m.isDegraded = false, errors.Is(err, errDegraded)
+	m.isProbing, m.isDegraded = false, errors.Is(err, ErrDegraded)
 	if err != nil && !m.isDegraded {
 		m.failureCount++
 		if m.silence >= core.OutageTimeout {

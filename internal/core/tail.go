@@ -1,4 +1,0 @@
-package core
-
-// TailPrefix begins the keys, in a site's archive, of the records that its only peer may lack.
-const TailPrefix = "tail/"

@@ -1,0 +1,9 @@
+# Open: calls failed when no fault permitted it
+
+- **Found by** the six-site run of `bench faults --faults 500 --seed 3` at f62e86c, on 20 cores of a machine whose other cores were overloaded.
+- **Symptom.** Six saves and retries failed outside the faults that excuse them (G16). Three of the five that the report prints name a catch-up of about
+  3,000 records, and the other two are closes at that site in the same second. One read in an outage succeeded after 10.28 s, against the bound of 10 s.
+  The run found no lost data and no wrong answer.
+- **Cause.** Not traced. The catch-up may have outlasted the checker's allowance because of the load.
+- **Fix.** None has been tried.
+- **Test.** None is small enough for CI. The run was not repeated.

@@ -1,0 +1,25 @@
+#!/usr/bin/env python3
+# Expected to fail.
+"""U1: the cluster version never rises if most chunks of the volumes are a killed writer's at the time of the upgrade from 0.1.0.
+
+With --control no writer is killed."""
+from operator_helpers import *
+
+
+def check_upgrade():
+    with Cluster(mount_count=1, meta_nodes=1, volume_nodes=2, binary=RELEASE_BINARY, **ONE_SITE) as cluster:
+        write_frames(cluster.get_mount("lon"), 2)
+        if not IS_CONTROL:
+            writer = subprocess.Popen(["sh", "-c", 'exec cat > "$0"', cluster.get_mount("lon") + "/cache"], stdin=subprocess.PIPE)
+            writer.stdin.write(os.urandom(100 << 20))
+            time.sleep(3)  # The mount uploads the full chunks.
+            cluster.run_dev("kill", "lon-mount-1")
+            writer.kill()
+        names = list_node_names(cluster, "lon")
+        stop_nodes(cluster, names)
+        cluster.binary = BINARY
+        start_nodes(cluster, names)
+        check_promise(wait_until(lambda: (get_status(cluster)["cluster_version"] or 0) >= 4, 20, 0.5), f"{get_status(cluster)['problems']}")
+
+
+run_case(check_upgrade)
