@@ -12,10 +12,11 @@ const (
 	ClusterVersion2 ClusterVersion = 2
 	ClusterVersion3 ClusterVersion = 3
 	ClusterVersion4 ClusterVersion = 4
+	ClusterVersion5 ClusterVersion = 5
 
 	// MinClusterVersion and MaxClusterVersion bound the versions at which this build can run.
 	MinClusterVersion = ClusterVersion2
-	MaxClusterVersion = ClusterVersion4
+	MaxClusterVersion = ClusterVersion5
 )
 
 // CheckFormatVersion is CheckFormatRange for a format that has one supported version.
