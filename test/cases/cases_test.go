@@ -91,6 +91,7 @@ func runScript(t *testing.T, s script, binary string) (exitCode int, output stri
 	command.Dir, command.Env = harness.CreateClusterDirectory(t), append(os.Environ(), "SHOTFS="+binary, "SHOTFS_SOURCE="+sourceDirectory)
 	if s.needsRelease {
 		command.Env = append(command.Env, "SHOTFS_RELEASE="+copyBinary(t, harness.Version2Release.BuildBinary(t)),
+			"SHOTFS_VERSION4_RELEASE="+copyBinary(t, harness.Version4Release.BuildBinary(t)),
 			"SHOTFS_VERSION3_RELEASE="+copyBinary(t, harness.Version3Release.BuildBinary(t)))
 	}
 	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(os.Interrupt) }, cleanupTimeout

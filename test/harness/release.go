@@ -23,6 +23,7 @@ type Release struct {
 var (
 	Version2Release = Release{core.ClusterVersion2, "8c0a23f2fe12171730851fef13d02fec3797f68c", "SHOTFS_TEST_RELEASE_BINARY"}
 	Version3Release = Release{core.ClusterVersion3, "1c2dda9e1fdd213ef19bd705a15652cb2a1523f9", "SHOTFS_TEST_VERSION3_BINARY"}
+	Version4Release = Release{core.ClusterVersion4, "846fcedd82df4cb67061ebc952280ccf58f0ee5f", "SHOTFS_TEST_VERSION4_BINARY"}
 )
 
 // BuildBinary returns the value of the environment variable r.binaryVariable, or else builds r.commit.

@@ -131,7 +131,7 @@ func testRollingUpgradeUnderLoad(t *testing.T, release harness.Release) {
 
 	restartProcess(t, c.Cluster, lastName)
 	waitForRaise(t, c.Cluster)
-	require.Contains(t, c.Run(t, "status"), "Cluster version 4")
+	require.Contains(t, c.Run(t, "status"), fmt.Sprint("Cluster version ", core.MaxClusterVersion))
 	c.Run(t, "policy", "apply", policyPath)
 	require.Contains(t, c.Run(t, "policy", "show"), liveRule)
 
@@ -164,7 +164,7 @@ func (c mixedCluster) requireReleaseRefusesStore(t *testing.T, release harness.R
 	ctx, cancel := context.WithTimeout(t.Context(), harness.WaitTimeout)
 	defer cancel()
 	result := harness.RunCommand(t, exec.CommandContext(ctx, c.release.Binary(), string(role), "--config", c.ConfigPath(), "--name", name))
-	require.Regexp(t, fmt.Sprintf("has format version 4, but this build supports only (version|versions 2 to) %d: upgrade shotfs", release.Version), result.Stderr)
+	require.Regexp(t, fmt.Sprintf("has format version %d, but this build supports only (version|versions 2 to) %d: upgrade shotfs", core.MaxClusterVersion, release.Version), result.Stderr)
 	restartProcess(t, c.Cluster, name)
 }
 
