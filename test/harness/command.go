@@ -37,7 +37,7 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	}
 	defer unlock()
 	binary := filepath.Join(outputDirectory, "shotfs")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "github.com/tallowmere/shotfs/cmd/shotfs").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-tags", "failpoints", "-buildvcs=false", "-o", binary, "github.com/tallowmere/shotfs/cmd/shotfs").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	return binary, nil
