@@ -25,7 +25,8 @@ func newDevCommand() *cobra.Command {
 		newDevTargetCommand("kill", "Send SIGKILL to a node, a mount, the bucket or a whole site", (*devcluster.Cluster).Kill),
 		newDevStartCommand(),
 		newDevTargetCommand("pause", "Suspend a node, a mount, the bucket or a whole site", (*devcluster.Cluster).Pause),
-		newDevTargetCommand("resume", "Continue what was paused", (*devcluster.Cluster).Resume),
+		newDevSlowCommand(),
+		newDevTargetCommand("resume", "Continue what was paused or slowed", (*devcluster.Cluster).Resume),
 		newDevPartitionCommand(),
 		newDevClusterCommand("heal", "End every partition", (*devcluster.Cluster).Heal),
 		newDevServeCommand(),
@@ -74,6 +75,16 @@ func newDevStartCommand() *cobra.Command {
 	})
 }
 
+func newDevSlowCommand() *cobra.Command {
+	var fraction float64
+	command := newDevTargetCommand("slow", "Let a node, a mount, the bucket or a whole site run for a share of the time",
+		func(cluster *devcluster.Cluster, ctx context.Context, target string) error {
+			return cluster.Slow(ctx, target, fraction)
+		})
+	command.Flags().Float64Var(&fraction, "fraction", 0.05, "`SHARE` of the time, in intervals of 20 ms")
+	return command
+}
+
 func newDevPartitionCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "partition SITE [OTHER_SITE]",
@@ -91,7 +102,7 @@ func newDevPartitionCommand() *cobra.Command {
 }
 
 func newDevServeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "serve emulator|bucket", Hidden: true, Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "serve emulator|bucket|slow:NAME", Hidden: true, Args: cobra.ExactArgs(1)}
 	return bindDevCluster(command, func(cluster *devcluster.Cluster, arguments []string) error {
 		configureDaemonLogging()
 		return cluster.RunService(command.Context(), arguments[0])
@@ -113,7 +124,11 @@ func newDevStatusCommand() *cobra.Command {
 func printDevStatus(output io.Writer, status devcluster.Status) {
 	fmt.Fprintln(output, "NAME\tSITE\tROLE\tSTATE\tPID\tADDRESS")
 	for _, node := range status.Nodes {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%d\t%s\n", node.Name, node.Site, node.Role, node.State, node.PID, node.Address+escapeText(node.MountPoint))
+		state := string(node.State)
+		if node.SlowFraction > 0 {
+			state = fmt.Sprintf("slow (%v)", node.SlowFraction)
+		}
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%d\t%s\n", node.Name, node.Site, node.Role, state, node.PID, node.Address+escapeText(node.MountPoint))
 	}
 	if len(status.Links) > 0 {
 		fmt.Fprintln(output, "\nFROM\tTO\tBYTES")

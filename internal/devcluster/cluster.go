@@ -8,6 +8,7 @@
 //	data/NAME      each process's data directory
 //	logs/NAME.log  its output
 //	run/NAME.pid   its process ID and start time
+//	run/NAME.slow  its share of the time, while it is slow
 //	mnt/SITE       a site's first mount; the others are SITE-2, SITE-3 and so on
 package devcluster
 
@@ -193,8 +194,16 @@ func (c *Cluster) ConfigPath() string { return c.getPath(configFileName) }
 // Config returns the configuration, which the caller must not modify.
 func (c *Cluster) Config() *config.Cluster { return c.source.Get() }
 
-// MountCount returns the number of mounts per site.
+// MountCount returns the number of mounts of each site that has none of its own in the topology.
 func (c *Cluster) MountCount() int { return c.manifest.MountCount }
+
+// CountSiteMounts returns the number of mounts of site.
+func (c *Cluster) CountSiteMounts(site string) int {
+	if count, exists := c.manifest.Topology.MountCountsBySite[site]; exists {
+		return count
+	}
+	return c.manifest.MountCount
+}
 
 // GetMountPoint returns the path of a mount of site. Numbers start at 1.
 func (c *Cluster) GetMountPoint(site string, number int) string {

@@ -101,7 +101,7 @@ func (c *Cluster) appendSite(draft *config.Cluster, site config.Site) {
 	for range topology.ReadReplicaCount {
 		c.appendNode(draft, index, config.Node{Role: config.RoleMeta, ReadReplica: true})
 	}
-	for range cmp.Or(topology.VolumeCount, defaultNodeCount) {
+	for range cmp.Or(topology.VolumeCountsBySite[site.Name], topology.VolumeCount, defaultNodeCount) {
 		c.appendNode(draft, index, config.Node{Role: config.RoleVolume})
 	}
 }
@@ -151,7 +151,7 @@ func (c *Cluster) issueCertificates(configuration *config.Cluster) error {
 	var mounts []pki.Identity
 	for _, site := range configuration.Sites {
 		mounts = append(mounts, pki.Identity{Name: formatClientName(site.Name), Role: config.RoleMount, Site: site.ID})
-		for number := 1; number <= c.manifest.MountCount; number++ {
+		for number := 1; number <= c.CountSiteMounts(site.Name); number++ {
 			mounts = append(mounts, pki.Identity{Name: FormatName(site.Name, config.RoleMount, number), Role: config.RoleMount, Site: site.ID})
 		}
 	}

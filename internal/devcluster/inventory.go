@@ -39,7 +39,8 @@ type Process struct {
 	Role           config.Role `json:"role"`
 	PID            int         `json:"pid"` // Zero when stopped.
 	State          State       `json:"state"`
-	DataDirectory  string      `json:"data_directory"` // For a mount, its cache directory.
+	SlowFraction   float64     `json:"slow_fraction,omitempty"` // See Cluster.Slow. A slow process counts as running.
+	DataDirectory  string      `json:"data_directory"`          // For a mount, its cache directory.
 	Address        string      `json:"address,omitempty"`
 	MetricsAddress string      `json:"metrics_address,omitempty"`
 	MountPoint     string      `json:"mount_point,omitempty"`
@@ -69,7 +70,7 @@ func (c *Cluster) ListProcesses() []Process {
 				arguments: []string{string(node.Role), "--config", c.ConfigPath(), "--name", node.Name},
 			})
 		}
-		for number := 1; number <= c.manifest.MountCount; number++ {
+		for number := 1; number <= c.CountSiteMounts(site.Name); number++ {
 			processes = append(processes, c.describeMount(site, number))
 		}
 	}
@@ -79,6 +80,9 @@ func (c *Cluster) ListProcesses() []Process {
 		process.LogPath = c.getPath("logs", process.Name+".log")
 		process.pidPath = c.getPath("run", process.Name+".pid")
 		process.PID, process.State = process.readState()
+		if process.SlowFraction = process.readSlowFraction(); process.SlowFraction > 0 {
+			process.State = StateRunning
+		}
 	}
 	return processes
 }

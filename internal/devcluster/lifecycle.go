@@ -61,13 +61,15 @@ func (c *Cluster) Pause(ctx context.Context, target string) error {
 	return c.signalTarget(ctx, target, syscall.SIGSTOP, StatePaused)
 }
 
-// Resume continues the paused processes of target.
+// Resume lets the paused and the slow processes of target run.
 func (c *Cluster) Resume(ctx context.Context, target string) error {
 	return c.signalTarget(ctx, target, syscall.SIGCONT, StateRunning)
 }
 
 func (c *Cluster) signalTarget(ctx context.Context, target string, signal syscall.Signal, expected State) error {
-	return c.applyToTarget(target, func(process Process) error { return process.changeState(ctx, signal, expected, signalTimeout) })
+	return c.applyToTarget(target, func(process Process) error {
+		return errors.Join(process.stopThrottler(), process.changeState(ctx, signal, expected, signalTimeout))
+	})
 }
 
 func (c *Cluster) applyToTarget(target string, operation func(Process) error) error {

@@ -147,7 +147,7 @@ func (p Process) waitForPendingKill(ctx context.Context) error {
 
 // terminate stops the process, gracefully if it can, and leaves no mount behind.
 func (p Process) terminate(ctx context.Context) error {
-	err := errors.Join(p.sendSignal(syscall.SIGCONT), p.changeState(ctx, syscall.SIGTERM, StateStopped, terminateTimeout))
+	err := errors.Join(p.stopThrottler(), p.sendSignal(syscall.SIGCONT), p.changeState(ctx, syscall.SIGTERM, StateStopped, terminateTimeout))
 	if err != nil {
 		err = p.changeState(ctx, syscall.SIGKILL, StateStopped, signalTimeout)
 	}

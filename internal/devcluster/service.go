@@ -3,6 +3,7 @@ package devcluster
 import (
 	"context"
 	"net"
+	"strings"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
@@ -11,12 +12,14 @@ import (
 	"github.com/tallowmere/shotfs/internal/tools/monitor"
 )
 
-// RunService runs "emulator" or "bucket" in the calling process until ctx ends.
-// It implements `shotfs dev serve`, which Start executes.
+// RunService runs "emulator", "bucket" or a throttler in the calling process until ctx ends.
+// It implements `shotfs dev serve`, which Start and Slow execute.
 func (c *Cluster) RunService(ctx context.Context, name string) error {
 	switch {
 	case name == emulatorName:
 		return c.runEmulator(ctx)
+	case strings.HasPrefix(name, throttlerPrefix):
+		return c.applyToTarget(strings.TrimPrefix(name, throttlerPrefix), func(process Process) error { return process.runThrottler(ctx) })
 	case name == config.BucketName && c.Config().Bucket != nil:
 		return bucket.Run(ctx, c.Config(), c.getPath("data", name))
 	}

@@ -37,6 +37,9 @@ type Topology struct {
 	MetaCount        int `yaml:"meta_nodes,omitempty"` // Voters; the default is 3.
 	ReadReplicaCount int `yaml:"read_replicas,omitempty"`
 	VolumeCount      int `yaml:"volume_nodes,omitempty"` // The default is 3.
+	// VolumeCountsBySite and MountCountsBySite replace VolumeCount and Options.MountCount at the sites that they name.
+	VolumeCountsBySite map[string]int `yaml:"volume_nodes_at,omitempty"`
+	MountCountsBySite  map[string]int `yaml:"mounts_at,omitempty"`
 	// IntraSite sends traffic inside a site through the emulator too, so that single
 	// nodes can be partitioned. It is off by default because it adds a proxy hop to
 	// every local call: turn it on for fault tests (journal/dev-cluster.md).
@@ -98,7 +101,32 @@ func parseTopology(source []byte) (Topology, error) {
 	if err := topology.normalizeRoundTrips(document); err != nil {
 		return Topology{}, err
 	}
+	if topology.VolumeCountsBySite, err = topology.normalizeSiteCounts(document, "volume_nodes_at", topology.VolumeCountsBySite, 1); err != nil {
+		return Topology{}, err
+	}
+	if topology.MountCountsBySite, err = topology.normalizeSiteCounts(document, "mounts_at", topology.MountCountsBySite, 0); err != nil {
+		return Topology{}, err
+	}
 	return topology, nil
+}
+
+// normalizeSiteCounts returns the counts of key under lower-case names, or nil if there are none.
+func (t *Topology) normalizeSiteCounts(document *config.Document, key string, counts map[string]int, minCount int) (map[string]int, error) {
+	var normalized map[string]int
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		site, count := strings.ToLower(name), counts[name]
+		if _, isRepeated := normalized[site]; isRepeated || !slices.Contains(t.Sites, site) {
+			return nil, document.Errorf(config.Path{key, name}, "%s names %q, expected each of %s at most once", key, name, strings.Join(t.Sites, ", "))
+		}
+		if count < minCount || count > maxProcessCountPerRole {
+			return nil, document.Errorf(config.Path{key, name}, "%s is %d for %s, expected %d to %d", key, count, site, minCount, maxProcessCountPerRole)
+		}
+		if normalized == nil {
+			normalized = map[string]int{}
+		}
+		normalized[site] = count
+	}
+	return normalized, nil
 }
 
 func (t *Topology) normalizeSites(document *config.Document) error {

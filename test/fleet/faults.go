@@ -18,8 +18,7 @@ import (
 const (
 	targetLeader   = "leader"
 	faultsFileName = "faults.json"
-	// A slowed process runs for slowRunDuration after each slowPauseDuration.
-	slowPauseDuration, slowRunDuration = 80 * time.Millisecond, 20 * time.Millisecond
+	slowFraction   = 0.2 // The share of the time for which a slowed process runs.
 )
 
 // fault happens at every site.
@@ -42,11 +41,10 @@ func (d *daemon) pauseFor(ctx context.Context, duration time.Duration) error {
 	return errors.Join(d.command.Process.Signal(syscall.SIGSTOP), core.Sleep(ctx, duration), d.command.Process.Signal(syscall.SIGCONT))
 }
 
-func (d *daemon) slowFor(ctx context.Context, duration time.Duration) (err error) {
-	for endTime := time.Now().Add(duration); err == nil && time.Now().Before(endTime); {
-		err = errors.Join(d.pauseFor(ctx, slowPauseDuration), core.Sleep(ctx, slowRunDuration))
-	}
-	return err
+func (d *daemon) slowFor(ctx context.Context, duration time.Duration) error {
+	faultContext, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	return errors.Join(devcluster.ThrottleProcess(faultContext, d.command.Process, slowFraction), ctx.Err())
 }
 
 func (d *daemon) killFor(ctx context.Context, duration time.Duration) error {

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -109,5 +110,45 @@ func TestFailedStartQuotesLogAndStopsEverything(t *testing.T) {
 	result := harness.RunCommand(t, exec.Command(harness.BuildBinary(t), "dev", "up", "--dir", string(directory)))
 	require.Equal(t, 1, result.ExitCode)
 	require.Contains(t, result.Stderr, "van-volume-1.pem holds a secret but has mode 0644")
+	requireNothingRunsIn(t, string(directory))
+}
+
+func TestSlowProcessAlternatesUntilAnotherFaultEndsIt(t *testing.T) {
+	directory := startDevCluster(t, "--mounts", "0")
+	cluster, err := devcluster.Open(devcluster.Options{Directory: string(directory)})
+	require.NoError(t, err)
+	getVolume := func() devcluster.Process {
+		volumes, err := cluster.FindProcesses("lon-volume-1")
+		require.NoError(t, err)
+		return volumes[0]
+	}
+	pid := getVolume().PID
+	readStatus := func() string {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+		return string(status)
+	}
+	requireAlternation := func() {
+		for range 2 {
+			waitForText(t, readStatus, "T (stopped)")
+			waitForText(t, readStatus, "S (sleeping)")
+		}
+	}
+	directory.runCommand(t, "slow", "lon-volume-1", "--fraction", "0.5")
+	requireAlternation()
+	require.Regexp(t, `lon-volume-1 .* slow \(0.5\)`, directory.runCommand(t, "status"))
+	directory.runCommand(t, "pause", "lon-volume-1")
+	require.Equal(t, []string{"lon-volume-1"}, directory.listNames(t, devcluster.StatePaused))
+
+	require.ErrorContains(t, cluster.Slow(t.Context(), "lon-volume-1", 1), "the fraction is 1")
+	require.NoError(t, cluster.Slow(t.Context(), "lon-volume-1", 0.5))
+	requireAlternation()
+	directory.runCommand(t, "resume", "lon-volume-1")
+	require.Zero(t, getVolume().SlowFraction)
+	require.NotContains(t, readStatus(), "T (stopped)")
+
+	directory.runCommand(t, "slow", "lon")
+	directory.runCommand(t, "kill", "lon-volume-1")
+	require.Equal(t, []string{"lon-volume-1"}, directory.listNames(t, devcluster.StateStopped))
+	directory.runCommand(t, "down")
 	requireNothingRunsIn(t, string(directory))
 }
