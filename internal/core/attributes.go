@@ -43,10 +43,10 @@ func findXattr(xattrs []*pb.Xattr, name []byte) (index int, exists bool) {
 	})
 }
 
-// CheckXattrCount limits the xattrs that change names. From cluster version 4 it may set as many as fit in an inode.
+// CheckXattrCount limits the xattrs that change names. From cluster version 5 it may set as many as fit in an inode.
 func CheckXattrCount(change *pb.AttributeChange, clusterVersion uint32) error {
 	count := len(change.GetRemoveXattrs())
-	if clusterVersion < ClusterVersion4 || checkXattrLimits(change.GetSetXattrs()) != nil {
+	if clusterVersion < ClusterVersion5 || checkXattrLimits(change.GetSetXattrs()) != nil {
 		count += len(change.GetSetXattrs())
 	}
 	if count > MaxListCount {
@@ -60,7 +60,7 @@ func checkXattrCondition(xattrs []*pb.Xattr, change *pb.AttributeChange) error {
 	for _, xattr := range change.SetXattrs {
 		names = append(names, xattr.GetName())
 	}
-	if err := CheckXattrCount(change, ClusterVersion4); err != nil {
+	if err := CheckXattrCount(change, ClusterVersion5); err != nil {
 		return err
 	}
 	for _, name := range names {

@@ -63,6 +63,8 @@ type Credentials struct {
 	GIDs []uint32
 	// PrivilegedUIDs are the owners whose files this user may treat as root does, by a capability.
 	PrivilegedUIDs []*pb.UidRange
+	// AppliesEmptyACLMask selects the check of an owner site below cluster version 5. Linux ignores an ACL with an empty mask.
+	AppliesEmptyACLMask bool
 }
 
 // Encode returns the wire form of c.
@@ -114,7 +116,7 @@ func (c Credentials) HasAccess(inode *pb.Inode, access uint32) bool {
 	}
 	groupBits := inode.GetMode() >> 3 // With an ACL, these are its mask.
 	acl, _ := GetXattrValue(inode, AccessACLName)
-	if len(acl)%ACLEntrySize != ACLHeaderSize || inode.GetMode()&unix.S_IRWXG == 0 { // Linux ignores an ACL with an empty mask.
+	if len(acl)%ACLEntrySize != ACLHeaderSize || inode.GetMode()&unix.S_IRWXG == 0 && !c.AppliesEmptyACLMask {
 		if slices.Contains(c.GIDs, inode.GetGid()) {
 			return isGranted(groupBits)
 		}

@@ -23,8 +23,8 @@ func (p *planner) planAttributes(node *inode, changes ...*pb.AttributeChange) er
 		if change == nil {
 			continue
 		}
-		err := core.CheckXattrCount(change, core.ClusterVersion3)
-		if err != nil && !p.hasClusterVersion(core.ClusterVersion4) {
+		err := core.CheckXattrCount(change, p.loadSettings().Format)
+		if err != nil {
 			return err
 		}
 		xattrs, err = core.ChangeXattrs(xattrs, change)

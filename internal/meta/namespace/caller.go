@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"cmp"
+
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
@@ -16,7 +18,13 @@ func (p *planner) getCaller() core.Credentials {
 	if !p.hasClusterVersion(core.ClusterVersion4) {
 		return core.Credentials{}
 	}
-	return core.DecodeCredentials(p.caller)
+	return p.decodeCredentials(p.caller)
+}
+
+func (p *planner) decodeCredentials(encoded *pb.Credentials) core.Credentials {
+	credentials := core.DecodeCredentials(encoded)
+	credentials.AppliesEmptyACLMask = !p.hasClusterVersion(core.ClusterVersion5)
+	return credentials
 }
 
 // authorizeNameChange checks that the caller may add, remove or replace the name of target.
@@ -50,7 +58,7 @@ func (p *planner) authorizeAttributes(node *inode, change *pb.AttributeChange) e
 	if change == nil || caller.IsOwner(permissions) {
 		return nil
 	}
-	if err := core.ApplyAttributes(changed, change); err != nil {
+	if err := cmp.Or(core.CheckXattrCount(change, p.loadSettings().Format), core.ApplyAttributes(changed, change)); err != nil {
 		return err
 	}
 	permissions.Mode &= changed.Mode | ^uint32(unix.S_ISUID|unix.S_ISGID)

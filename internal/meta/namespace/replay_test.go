@@ -18,7 +18,7 @@ import (
 
 // At a release, record its behavior with
 //
-//	go test ./internal/meta/namespace -skip "Version[23]|InvalidInstallation" -parallel 1 -seed-count 2 -record-logs testdata/version-N-logs.json
+//	go test ./internal/meta/namespace -skip "Version[23]|Version4Commands|InvalidInstallation" -parallel 1 -seed-count 2 -record-logs testdata/version-N-logs.json
 //
 // and compress the file with bzip2.
 var recordedLogPath = flag.String("record-logs", "", "append the commands that each test site applies to this file")
@@ -72,6 +72,10 @@ func TestVersion2CommandsStoreTheSameBytesAsTheRelease(t *testing.T) {
 
 func TestVersion3CommandsStoreTheSameBytesAsTheRelease(t *testing.T) {
 	replayRecordedLogs(t, core.ClusterVersion3)
+}
+
+func TestVersion4CommandsStoreTheSameBytesAsTheRelease(t *testing.T) {
+	replayRecordedLogs(t, core.ClusterVersion4)
 }
 
 // During an upgrade, replicas of both builds apply one Raft log. Any difference in what they

@@ -18,7 +18,7 @@ const (
 	maxSearchedDeletionCount = 1 << 16
 )
 
-// UnboundedPosition is the acknowledged position of a stamp that saves with `durability: site` may have followed.
+// UnboundedPosition is the acknowledged position of a stamp that saves with `durability: site` may have followed, from cluster version 5.
 const UnboundedPosition uint64 = math.MaxUint64
 
 // StampRelation is the result of comparing a namespace with the stamp of a store.

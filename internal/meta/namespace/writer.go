@@ -19,14 +19,14 @@ func (p *planner) authorizeCommit(request *pb.CommitFile, target entry) (*pb.Att
 		return request.Attributes, nil
 	}
 	if target.child == nil {
-		return request.Attributes, authorizeCreation(request.Writers, target)
+		return request.Attributes, p.authorizeCreation(request.Writers, target)
 	}
 	node, change := target.child, cmp.Or(proto.CloneOf(request.Attributes), &pb.AttributeChange{})
 	permissions := node.getPermissions()
 	changesContent := request.Mode == pb.CommitMode_COMMIT_MODE_REPLACE || request.Version.Size > 0
 	mode := node.Mode
 	for _, writer := range request.Writers {
-		user, hasOpened := core.DecodeCredentials(writer.GetCredentials()), writer.GetAccess() != 0
+		user, hasOpened := p.decodeCredentials(writer.GetCredentials()), writer.GetAccess() != 0
 		switch {
 		case user.IsOwner(permissions), hasOpened && node.id == cmp.Or(writer.GetCheckedInode(), request.Inode):
 		case !user.HasAccess(permissions, writer.GetAccess()):
@@ -53,9 +53,9 @@ func (p *planner) authorizeCommit(request *pb.CommitFile, target entry) (*pb.Att
 }
 
 // authorizeCreation needs one writer who may create the name. The file gets the permissions of the one that they all opened.
-func authorizeCreation(writers []*pb.Writer, target entry) error {
+func (p *planner) authorizeCreation(writers []*pb.Writer, target entry) error {
 	for _, writer := range writers {
-		if writer.GetAccess() != 0 && core.DecodeCredentials(writer.GetCredentials()).HasAccess(target.parent.getPermissions(), writer.GetDirectoryAccess()) {
+		if writer.GetAccess() != 0 && p.decodeCredentials(writer.GetCredentials()).HasAccess(target.parent.getPermissions(), writer.GetDirectoryAccess()) {
 			return nil
 		}
 	}

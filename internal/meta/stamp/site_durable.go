@@ -103,7 +103,7 @@ func (b *saveBurst) waitForNextUpdate(ctx context.Context, interval time.Duratio
 // RecordSiteDurableSave must be called on the leader between the commit and the acknowledgement of a save that waits for no second site.
 func (k *Keeper) RecordSiteDurableSave(ctx context.Context) {
 	k.hasSiteDurableSave.Store(true)
-	if k.options.GetSiteState().GetClusterVersion() < core.ClusterVersion4 || !k.options.Replicator.HasPeers() {
+	if k.options.GetSiteState().GetClusterVersion() < core.ClusterVersion5 || !k.options.Replicator.HasPeers() {
 		return
 	}
 	startTime := k.burst.addSave()

@@ -161,7 +161,9 @@ func TestServerRefusesInvalidHandshake(t *testing.T) {
 	}
 	foreign := newTLSConfig(transporttest.NewCluster(t, transporttest.Options{}))
 	for expected, edit := range map[string]func(*tls.Config){
-		"no application protocol":       func(client *tls.Config) { client.NextProtos = []string{"shotfs/1", fmt.Sprint("shotfs/", core.MaxClusterVersion+1)} },
+		"no application protocol": func(client *tls.Config) {
+			client.NextProtos = []string{"shotfs/1", fmt.Sprint("shotfs/", core.MaxClusterVersion+1)}
+		},
 		"certificate required":          func(client *tls.Config) { client.GetClientCertificate = nil },
 		"unknown certificate authority": func(client *tls.Config) { client.GetClientCertificate = foreign.GetClientCertificate },
 	} {
