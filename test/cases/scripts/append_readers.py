@@ -37,7 +37,7 @@ def check_reads(reader_flags, reader_count):
         processes = [context.Process(target=role[0], args=(*role[1:], results)) for role in roles]
         for process in processes:
             process.start()
-        result = results.get() if wait_until(lambda: not results.empty(), DURATION) else None
+        result = results.get() if poll_until(lambda: not results.empty(), DURATION) else None
         exit_codes = [process.exitcode for process in processes]
         for process in processes:
             process.kill()

@@ -18,11 +18,11 @@ def check_append():
         start_bucket_proxy(cluster, stall_request)
         cluster.apply_policy([dict(match="/**", place_on=locations)])
         write_file(path, os.urandom(size))
-        assert wait_until(lambda: set(locations) <= set(list_locations(cluster, path)), 40, 0.5)
+        wait_until(lambda: set(locations) <= set(list_locations(cluster, path)), 40, 0.5)
         if not IS_CONTROL:
             is_stalled.set()
         threading.Thread(target=lambda: results.append(time_call(write_file, path, b"line\n", os.O_APPEND)), daemon=True).start()
-        has_result = wait_until(lambda: results, 100)
+        has_result = poll_until(lambda: results, 100)
         is_stalled.clear()
         check_promise(has_result, "the append had no result within 100 s")
         check_promise(results[0][0] is None and results[0][1] < 30, f"the append's error and duration are {results[0]}")

@@ -20,7 +20,7 @@ def check_later_save():
             time.sleep(0.5)
         write_file(lon_path, b"later")
         cluster.run_dev("heal")
-        check_promise(not wait_until(lambda: read_file(lon_path) != b"later", 10), "earlier stores replaced a confirmed save")
+        check_promise(not poll_until(lambda: read_file(lon_path) != b"later", 10), "earlier stores replaced a confirmed save")
 
 
 run_case(check_later_save)

@@ -29,7 +29,7 @@ def check_background_save():
             cluster.run_cli("sync", cluster.get_mount("van"))
             subprocess.run([sys.executable, "-c", TASK, path], check=True)
             write_file(other_path, b"new", sync=True)
-            lost_count += wait_until(lambda: read_file(other_path) != b"new", 3)
+            lost_count += poll_until(lambda: read_file(other_path) != b"new", 3)
         check_promise(lost_count == 0, f"in {lost_count} of {RUN_COUNT} runs the stores of the ended task replaced the later, confirmed save")
 
 

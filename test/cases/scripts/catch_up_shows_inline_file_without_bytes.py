@@ -19,10 +19,10 @@ def check_catch_up():
         with ThreadPoolExecutor(16) as pool:  # These records separate the save from the deletion.
             list(pool.map(lambda index: [os.mkdir(f"{lon}/notes{index}")] + [os.setxattr(f"{lon}/notes{index}", "user.note", os.urandom(60_000)) for _ in range(20)], range(16)))
         shutil.rmtree(lon + "/tmp/job")
-        assert wait_until(lambda: cluster.run_cli("sync", cluster.get_mount("van"), check=False).returncode == 0, 60)
+        wait_until(lambda: cluster.run_cli("sync", cluster.get_mount("van"), check=False).returncode == 0, 60)
         time.sleep(5)
         start_nodes(cluster, meta_nodes)
-        assert wait_until(lambda: os.path.exists(path), 30), "the catch-up never showed the file"
+        assert poll_until(lambda: os.path.exists(path), 30), "the catch-up never showed the file"
         try:
             content = read_file(path)
         except FileNotFoundError:

@@ -24,7 +24,7 @@ def check_record():
             write_file(record_path, record)
         cluster.run_dev("heal")
         cluster.run_dev("start", "lon-mount-1")
-        wait_until(lambda: cluster.run_cli("errors", cluster.get_mount("lon"), check=False).returncode == 0, 20, 0.5)
+        poll_until(lambda: cluster.run_cli("errors", cluster.get_mount("lon"), check=False).returncode == 0, 20, 0.5)
         names = os.listdir(cluster.get_mount("lon", 2))
         check_promise(set(names) <= {"beauty.1001.exr"}, f"the automatic retry of beauty.1001.exr created {names}")
         return f"the directory has {names}"

@@ -14,7 +14,7 @@ def check_cut_between_leaders():
         cluster.run_dev("partition", get_leader(cluster, "lon"), remote_node)
         os.mkdir(cluster.get_mount("lon") + "/shot/take")
         error, duration = call_timed(write_file, cluster.get_mount("lon") + "/shot/manifest.json", b"{}")
-        is_visible = wait_until(lambda: os.path.exists(cluster.get_mount("van") + "/shot/take"), 5)
+        is_visible = poll_until(lambda: os.path.exists(cluster.get_mount("van") + "/shot/take"), 5)
         check_promise(is_visible and not error, f"a save in lon's own directory gave {describe_error(error)} after {duration:.0f} s; "
                                                 f"van sees the new directory: {is_visible}; problems: {get_status(cluster)['problems']}")
 

@@ -28,4 +28,4 @@ for _ in workers * {IS_CONTROL}:
 def run_daemon_workers(path, other_path, ending):
     write_file(path, b"o" * SIZE)
     subprocess.run([sys.executable, "-c", JOB, path, ending], check=True)
-    check_promise(wait_until(lambda: read_file(other_path) == b"n" * SIZE, 3), "the job exited with 0, and its stores are lost")
+    check_promise(poll_until(lambda: read_file(other_path) == b"n" * SIZE, 3), "the job exited with 0, and its stores are lost")

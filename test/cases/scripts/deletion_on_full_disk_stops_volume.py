@@ -51,7 +51,7 @@ def check_deletion():
             fill_disk(directory)
 
         cluster.apply_policy([dict(match="/**", keep_versions=0)])  # As docs/operations.md advises.
-        is_freed = wait_until(lambda: all(shutil.disk_usage(directory).free > 50 * MEBIBYTE for directory in disks), 20)
+        is_freed = poll_until(lambda: all(shutil.disk_usage(directory).free > 50 * MEBIBYTE for directory in disks), 20)
         check_promise(is_freed, f"20 s after 70 MB expired, the disks have {[shutil.disk_usage(directory).free for directory in disks]} free bytes; "
                       f"status: {get_status(cluster)['problems']}")
 

@@ -35,10 +35,10 @@ def check_interrupted_rebuild():
             time.sleep(1)  # The checkpoint is installed, unless its download is the blocked one.
             leader = get_leader(cluster, "lon")
             cluster.run_dev("pause", leader)
-            assert wait_until(lambda: get_leader(cluster, "lon") not in (leader, "", None), 60), "no other leader was elected"
+            assert poll_until(lambda: get_leader(cluster, "lon") not in (leader, "", None), 60), "no other leader was elected"
             cluster.run_dev("resume", leader)
         is_released.set()
-        is_ready = wait_until(lambda: get_site_status(cluster, "lon")["state"] == "ready", 60, 0.5)
+        is_ready = poll_until(lambda: get_site_status(cluster, "lon")["state"] == "ready", 60, 0.5)
         check_promise(is_ready, f"lon does not serve 60 s after the election: {get_status(cluster)['problems']}")
         restart_mount(cluster, "lon")
         failures = list_unreadable_files(shot, frames)

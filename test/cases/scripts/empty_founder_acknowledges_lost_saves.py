@@ -27,7 +27,7 @@ def check_replaced_founder():
         if "--cut" in sys.argv:
             cluster.run_dev("partition", "lon")
             start_nodes(cluster, list_node_names(cluster, "lon"))
-            if not wait_until(lambda: get_node_states(cluster)["lon-meta-1"] == "ready", 10, 0.5):
+            if not poll_until(lambda: get_node_states(cluster)["lon-meta-1"] == "ready", 10, 0.5):
                 cluster.run_dev("heal")
         cluster.run_dev("start", "lon")  # Returns once the site is ready and mounted.
         violations = [failure for failure in list_unreadable_files(root + "/shot", frames) if "No such file" in failure][:1]
@@ -38,7 +38,7 @@ def check_replaced_founder():
             is_saved = False
         cluster.run_dev("heal")
         cluster.run_dev("start", "van")
-        if is_saved and not wait_until(lambda: os.path.exists(cluster.get_mount("van") + "/manifest.json"), 20, 1):
+        if is_saved and not poll_until(lambda: os.path.exists(cluster.get_mount("van") + "/manifest.json"), 20, 1):
             violations.append(f"fsync and close of /manifest.json succeeded, but 20 s later van lists {os.listdir(cluster.get_mount('van'))} "
                               f"and lon reads {list_unreadable_files(root, {'manifest.json': b'{}'})}; problems: {get_status(cluster)['problems']}")
         check_promise(not violations, "; ".join(violations))

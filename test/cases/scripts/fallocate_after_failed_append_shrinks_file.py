@@ -24,7 +24,7 @@ def check_fallocate():
             heal_and_sync(cluster, "lon")
         if IS_CONTROL:
             writer.run_call(os.fsync, descriptor)
-        if not wait_until(lambda: read_file(other_path) == HEADER + RECORD, 30):
+        if not poll_until(lambda: read_file(other_path) == HEADER + RECORD, 30):
             raise RuntimeError("the append was not saved within 30 s")
         writer.run_call(os.posix_fallocate, descriptor, 0, 500)
         writer.run_call(os.close, descriptor)

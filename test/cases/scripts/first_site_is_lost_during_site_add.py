@@ -33,13 +33,13 @@ def check_loss_during_site_add():
             cluster.run_dev("partition", "van")
             addition = ThreadPoolExecutor().submit(cluster.run_cli, "site", "add", "van")
             is_member = lambda: any((link["from"], link["to"]) == ("lon", "van") and link["lag_records"] is not None for link in get_status(cluster)["links"])
-            assert wait_until(is_member, 60, 0.2), "lon has not committed the addition"
+            assert poll_until(is_member, 60, 0.2), "lon has not committed the addition"
             save_frames(2, 100_000)
             cluster.run_dev("kill", "lon")
             erase_disks(cluster, lon_names)
             cluster.run_dev("heal")
             start_nodes(cluster, lon_names)
-            assert wait_until(lambda: cluster.run_cli("site", "rebuild", "lon", check=False).returncode == 0, 60, 1), "lon cannot be rebuilt"
+            assert poll_until(lambda: cluster.run_cli("site", "rebuild", "lon", check=False).returncode == 0, 60, 1), "lon cannot be rebuilt"
             addition.result()
         restart_mount(cluster, "van")
         failures = list_unreadable_files(cluster.get_mount("van") + "/shot", frames)

@@ -21,7 +21,7 @@ def misconfigure_other_cluster(cluster):
             remove_location_from_config(other, location)
         other.binary = BINARY
         start_nodes(other, names)
-        assert wait_until(lambda: (get_status(other)["cluster_version"] or 0) >= 4, 60, 0.5), "the cluster version has not risen"
+        assert poll_until(lambda: (get_status(other)["cluster_version"] or 0) >= 4, 60, 0.5), "the cluster version has not risen"
         if not IS_CONTROL:
             shutil.copy(cluster.directory + "/bucket-credentials.yaml", other.directory)
             bucket_section = re.sub(r"endpoint: .*", "endpoint: " + start_bucket_proxy(cluster), bucket_section)
@@ -41,7 +41,7 @@ def check_site():
         time.sleep(6)
         cluster.run_dev("heal")
         time.sleep(3)
-        check_promise(wait_until(lambda: not get_status(cluster)["problems"], 15, 0.5), f"after a cut of 6 s: {get_status(cluster)['problems']}")
+        check_promise(poll_until(lambda: not get_status(cluster)["problems"], 15, 0.5), f"after a cut of 6 s: {get_status(cluster)['problems']}")
         check_promise(not list_unreadable_files(cluster.get_mount("van") + "/shot", frames), "van cannot read its frames")
 
 

@@ -23,7 +23,7 @@ def check_foreign_directories():
             if not IS_CONTROL:
                 edit_config(cluster, lambda text: text.replace("data/lon-meta-", other.get_data_directory("lon-meta-")))
             start_nodes(cluster, names)
-            has_copied = wait_until(lambda: any(b"copied the state of a peer" in read_file(f"{cluster.directory}/logs/{name}.log") for name in names), 10)
+            has_copied = poll_until(lambda: any(b"copied the state of a peer" in read_file(f"{cluster.directory}/logs/{name}.log") for name in names), 10)
         check_promise(not has_copied, "lon copied van's state into the other cluster's directories")
         start_nodes(other, names)
         restart_mount(other, "lon")

@@ -20,14 +20,14 @@ def check_unmounted_site():
                 os.rename(cluster.get_data_directory(name), f"{cluster.work_directory}/disk-{name}")
             erase_state_directories(cluster, names)
             start_nodes(cluster, names)
-            wait_until(lambda: not get_status(cluster)["problems"], 15, 0.5)
+            poll_until(lambda: not get_status(cluster)["problems"], 15, 0.5)
             stop_nodes(cluster, names)
             erase_disks(cluster, names)
             for name in names:
                 os.rename(f"{cluster.work_directory}/disk-{name}", cluster.get_data_directory(name))
         start_nodes(cluster, names)
         if not IS_CONTROL:
-            check_promise(wait_until(lambda: "has since run on other meta directories" in str(get_status(cluster)["problems"]), 40, 0.5),
+            check_promise(poll_until(lambda: "has since run on other meta directories" in str(get_status(cluster)["problems"]), 40, 0.5),
                           f"van does not refuse the other branch: {get_status(cluster)['problems']}")
             cluster.run_dev("kill", "van")
             if "--give-up" in sys.argv:
@@ -37,10 +37,10 @@ def check_unmounted_site():
             start_nodes(cluster, list_node_names(cluster, "van", "volume"))
             start_nodes(cluster, list_node_names(cluster, "van", "meta"), "--restored")
             if "--give-up" not in sys.argv:
-                assert wait_until(lambda: "no heartbeat from lon" in str(get_status(cluster)["problems"]), 40, 0.5)
+                wait_until(lambda: "no heartbeat from lon" in str(get_status(cluster)["problems"]), 40, 0.5)
                 cluster.run_cli("site", "retire", "lon", "--heir", "van", "--force")
         is_ready = lambda: get_site_status(cluster, "van")["state"] == "ready"
-        check_promise(wait_until(is_ready, 40, 0.5), f"van does not serve on its current disks: {get_status(cluster)['problems']}")
+        check_promise(poll_until(is_ready, 40, 0.5), f"van does not serve on its current disks: {get_status(cluster)['problems']}")
         restart_mount(cluster, "van")
         failures = list_unreadable_files(shot, frames)
         check_promise(not failures, f"{len(failures)} of {len(frames)} saved frames are gone: {failures[:2]}")

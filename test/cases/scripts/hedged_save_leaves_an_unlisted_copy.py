@@ -23,7 +23,7 @@ def check_surplus_copy():
         is_slow.clear()
         cluster.apply_policy([dict(match="/**", place_on="mum")])
         cluster.run_cli("wait", lon, "--timeout", "60s")
-        is_deleted = wait_until(lambda: not list_files_containing(cluster.get_data_directory("bucket"), content[:32]), 40, 1)
+        is_deleted = poll_until(lambda: not list_files_containing(cluster.get_data_directory("bucket"), content[:32]), 40, 1)
         check_promise(is_deleted, f"40 s after wait, the bucket still stores a file that is listed at {list_locations(cluster, lon + '/frame.exr')}")
 
 

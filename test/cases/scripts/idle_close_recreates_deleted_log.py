@@ -11,7 +11,7 @@ def check_deleted_log(path, other_path):
     write_file(path, b"")
     with open(path, "ab", buffering=0) as log:
         log.write(b"line\n")
-        check_promise(wait_until(lambda: read_file(other_path) == b"line\n", 60), "no periodic save had the line")
+        check_promise(poll_until(lambda: read_file(other_path) == b"line\n", 60), "no periodic save had the line")
         if IS_CONTROL:
             log.close()
         os.unlink(other_path)

@@ -22,7 +22,7 @@ def check_pool_output(path, other_path):
     for _ in range(RUN_COUNT):
         write_file(other_path, b"old report\n")
         subprocess.run(["bash", "-c", '"$1" -c "$2" >"$0" 2>&1', path, sys.executable, JOB], check=True)
-        lost_count += not wait_until(lambda: b"are good" in read_file(other_path), 0.5)
+        lost_count += not poll_until(lambda: b"are good" in read_file(other_path), 0.5)
     check_promise(lost_count == 0, f"{lost_count} of {RUN_COUNT} jobs exited with 0 and their output was not saved")
 
 

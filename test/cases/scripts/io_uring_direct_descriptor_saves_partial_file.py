@@ -17,7 +17,7 @@ def check_killed_writer(path, other_path):
             os._exit(2)
     if not os.WIFSIGNALED(os.waitpid(pid, 0)[1]):
         raise RuntimeError("the writer failed before it was killed")
-    is_replaced = wait_until(lambda: read_file(other_path) != OLD_FRAME, 3)
+    is_replaced = poll_until(lambda: read_file(other_path) != OLD_FRAME, 3)
     check_promise(not is_replaced, f"after SIGKILL another mount reads {len(read_file(other_path))} of {len(NEW_FRAME)} bytes")
 
 

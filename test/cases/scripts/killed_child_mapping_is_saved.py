@@ -21,7 +21,7 @@ def check_killed_mapping(path, other_path):
         os.close(descriptor)
     except OSError:
         pass
-    check_promise(not wait_until(lambda: len(set(read_file(other_path))) > 1, 2), "a killed writer's half version is current")
+    check_promise(not poll_until(lambda: len(set(read_file(other_path))) > 1, 2), "a killed writer's half version is current")
 
 
 def check_killed_idle_fork(path, other_path):

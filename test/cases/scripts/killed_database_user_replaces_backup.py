@@ -23,7 +23,7 @@ def check_database(path, other_path):
     os.write(os.open({dump_path!r}, os.O_WRONLY | os.O_TRUNC), b"half")
     wait_for_parent()
 """, path), kill=True)
-        is_replaced = wait_until(lambda: read_file(other_dump_path) != b"complete dump", 2)
+        is_replaced = poll_until(lambda: read_file(other_dump_path) != b"complete dump", 2)
     finally:
         finish_child(peer)
     check_promise(not is_replaced, f"after the writer was killed, another mount reads {read_file(other_dump_path)}")

@@ -19,7 +19,7 @@ def check_killed_fork(path, other_path):
             mapping[:SIZE // 2] = b"n" * (SIZE // 2)
             os.kill(os.getpid(), signal.SIGKILL)
         os.waitpid(child_pid, 0)
-    check_promise(not wait_until(lambda: b"n" in read_file(other_path), 2), "a killed writer's half version is current")
+    check_promise(not poll_until(lambda: b"n" in read_file(other_path), 2), "a killed writer's half version is current")
 
 
 run_file_cases(globals())

@@ -11,7 +11,7 @@ HELPER = "sleep 0.6 & sleep 0.3; wait" if IS_CONTROL else "sleep 30 & sleep 0.3;
 def check_empty_report(path, other_path):
     write_file(other_path, b"frame 1001 is bad\n")
     subprocess.run(["bash", "-c", f'exec 3>"$0"; {HELPER}; exec 3>&-', path], check=True)
-    check_promise(wait_until(lambda: read_file(other_path) == b"", 2), f"the shell exited with 0, and the file has {read_file(other_path)}")
+    check_promise(poll_until(lambda: read_file(other_path) == b"", 2), f"the shell exited with 0, and the file has {read_file(other_path)}")
 
 
 run_file_cases(globals())

@@ -9,7 +9,7 @@ from cluster import *
 def check_killed_job(path, other_path):
     write_file(path, b"old frame")
     subprocess.run(["bash", "-c", f'exec 3>"$0"; sleep 30 {">&3" if IS_CONTROL else ""} & sleep 0.3; exec 3>&-; kill -9 $!; wait', path])
-    check_promise(not wait_until(lambda: read_file(other_path) != b"old frame", 2), "the previous version is gone")
+    check_promise(not poll_until(lambda: read_file(other_path) != b"old frame", 2), "the previous version is gone")
 
 
 run_file_cases(globals())

@@ -18,7 +18,7 @@ def check_kill(path, other_path):
         ctypes.memset(address, ord("n"), SIZE // 2)
         os.kill(os.getpid(), signal.SIGKILL)
     os.waitpid(process, 0)
-    check_promise(not wait_until(lambda: read_file(other_path) != b"o" * SIZE, 3), "another mount reads the partial file of a killed writer")
+    check_promise(not poll_until(lambda: read_file(other_path) != b"o" * SIZE, 3), "another mount reads the partial file of a killed writer")
 
 
 def check_kill_after_writeback(path, other_path):
@@ -30,7 +30,7 @@ def check_kill_after_writeback(path, other_path):
         time.sleep(1.5)
         os.kill(os.getpid(), signal.SIGKILL)
     os.waitid(os.P_PID, process, os.WEXITED | os.WNOWAIT)  # Before Linux 6.15 a reaped process shows no status.
-    check_promise(not wait_until(lambda: read_file(other_path) != b"o" * SIZE, 3), "another mount reads the partial file of a killed writer")
+    check_promise(not poll_until(lambda: read_file(other_path) != b"o" * SIZE, 3), "another mount reads the partial file of a killed writer")
 
 
 def run_killed_fork(path, stored_size):
@@ -48,12 +48,12 @@ def run_killed_fork(path, stored_size):
 
 def check_killed_fork(path, other_path):
     run_killed_fork(path, SIZE // 2)
-    check_promise(not wait_until(lambda: read_file(other_path) != b"o" * SIZE, 3), "another mount reads the partial file of a killed fork")
+    check_promise(not poll_until(lambda: read_file(other_path) != b"o" * SIZE, 3), "another mount reads the partial file of a killed fork")
 
 
 def check_killed_idle_fork(path, other_path):
     run_killed_fork(path, 0)
-    check_promise(wait_until(lambda: read_file(other_path) == b"n" * SIZE, 20), "the parent's stores were not saved")
+    check_promise(poll_until(lambda: read_file(other_path) == b"n" * SIZE, 20), "the parent's stores were not saved")
 
 
 run_file_cases(globals())

@@ -53,11 +53,11 @@ def check_killed_mount_exits(kernel_function, inherited_descriptors=(), has_read
                 os.kill(node["pid"], signal.SIGSTOP)
             time.sleep(1.5)  # The kernel's attributes of the root expire.
             caller.stdin.close()
-            if not wait_until(lambda: any(kernel_function in stack for stack in read_thread_stacks(pid)), 10):
+            if not poll_until(lambda: any(kernel_function in stack for stack in read_thread_stacks(pid)), 10):
                 raise RuntimeError(f"no thread of the mount waits in {kernel_function}")
             time.sleep(0.2)  # The mount reads the request.
             os.kill(pid, signal.SIGKILL)
-            has_exited = wait_until(lambda: not read_thread_stacks(pid) and caller.poll() is not None, EXIT_TIMEOUT)
+            has_exited = poll_until(lambda: not read_thread_stacks(pid) and caller.poll() is not None, EXIT_TIMEOUT)
             check_promise(has_exited, f"{EXIT_TIMEOUT} s after SIGKILL, the mount or its caller remains: {read_thread_stacks(pid)}")
             with contextlib.suppress(OSError):
                 os.statvfs(cluster.get_mount("lon"))

@@ -99,7 +99,7 @@ def measure_publishes(fault):
             start_time, path = time.monotonic(), f"{directory}/{name}.json"
             write_file(mount + path, b"{}")
             reader_path = cluster.get_mount("lon", 1 + len(latencies) % 2) + path
-            wait_until(lambda: call_timed(read_file, reader_path)[0] is None, 40)
+            poll_until(lambda: call_timed(read_file, reader_path)[0] is None, 40)
             latencies.append(time.monotonic() - start_time)
 
         def repeat_call(function, mount):

@@ -20,7 +20,7 @@ def check_rolled_back_site():
             copy_directory(f"{cluster.work_directory}/backup-{name}", cluster.get_data_directory(name))
             copy_directory(f"{cluster.work_directory}/state-{name}", f"{cluster.directory}/state/{name}")
         start_nodes(cluster, names, *(["--restored"] if IS_CONTROL else []))
-        if not wait_until(lambda: get_node_states(cluster)["van-meta-1"] == "ready", 15, 1):
+        if not poll_until(lambda: get_node_states(cluster)["van-meta-1"] == "ready", 15, 1):
             return "van does not serve"
         restart_mount(cluster, "van")
         check_promise(list_unreadable_files(shot, old_frames), "van served the frame from before its own acknowledged re-render")

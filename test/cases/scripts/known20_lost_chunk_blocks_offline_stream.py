@@ -17,7 +17,7 @@ def check_drain_with_lost_chunk():
         start_nodes(cluster, volumes)
         frames = write_frames(shot, 3, prefix="intact")
         cluster.run_dev("heal")
-        is_delivered = wait_until(lambda: not list_unreadable_files(cluster.get_mount("lon") + "/shot", frames), 40, 1)
+        is_delivered = poll_until(lambda: not list_unreadable_files(cluster.get_mount("lon") + "/shot", frames), 40, 1)
         check_promise(is_delivered, f"40 s after the link returned, lon lacks van's intact frames: {get_status(cluster)['problems']}")
 
 

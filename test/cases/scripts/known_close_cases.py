@@ -11,7 +11,7 @@ def run_shell(script, path):
 def check_killed_idle_child(path, other_path):
     write_file(path, b"old\n")
     run_shell("exec 3>$f; sleep 2 & sleep 0.3; exec 3>&-; %s wait" % ("" if IS_CONTROL else "kill -9 $!;"), path).wait()
-    check_promise(wait_until(lambda: read_file(other_path) == b"", 3), "the truncation is lost")
+    check_promise(poll_until(lambda: read_file(other_path) == b"", 3), "the truncation is lost")
 
 
 def check_earlier_open(path, other_path):

@@ -18,7 +18,7 @@ def check_later_save(path, other_path):
     write_file(other_path, b"later")
     for address in unused_addresses:
         libc.munmap(address, SIZE)
-    check_promise(not wait_until(lambda: read_file(other_path) != b"later", 2), "earlier stores replaced a confirmed save")
+    check_promise(not poll_until(lambda: read_file(other_path) != b"later", 2), "earlier stores replaced a confirmed save")
 
 
 def check_earlier_save(path, other_path):
@@ -26,7 +26,7 @@ def check_earlier_save(path, other_path):
     [address] = map_and_close(path, 1)
     write_file(other_path, b"earlier")
     store_and_unmap(address)
-    check_promise(wait_until(lambda: read_file(other_path) == b"m" * SIZE, 20), "stores that followed another mount's save were not saved")
+    check_promise(poll_until(lambda: read_file(other_path) == b"m" * SIZE, 20), "stores that followed another mount's save were not saved")
 
 
 run_file_cases(globals())

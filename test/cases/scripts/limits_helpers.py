@@ -16,7 +16,7 @@ def mount_certificate(cluster, name, site, *restrictions):
         mount = subprocess.Popen([BINARY, "mount", mount_point, "--config", mount_point + "-bundle/shotfs.yaml", "--name", name, "--no-fanout",
                                   "--cache-dir", mount_point + "-cache"], stderr=log)
     try:
-        assert wait_until(lambda: os.path.ismount(mount_point), 30)
+        wait_until(lambda: os.path.ismount(mount_point), 30)
         yield mount_point
     finally:
         mount.terminate()

@@ -65,7 +65,7 @@ def check_holders():
                 (fcntl.lockf if "fcntl" in name else fcntl.flock)(lock, fcntl.LOCK_EX)
                 write_file(f"{lon}/{name}", b"newer")
         cluster.run_dev(*(("resume", "van-mount-1") if "--pause" in sys.argv else ("heal",)))
-        assert wait_until(lambda: not call_timed(write_file, van + "/probe", b"probe")[0], 60)
+        wait_until(lambda: not call_timed(write_file, van + "/probe", b"probe")[0], 60)
         if not IS_CONTROL:
             subprocess.run(["sync", van + "/other_fsync"])
         for holder in holders:

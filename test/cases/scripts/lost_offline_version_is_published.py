@@ -20,7 +20,7 @@ def check_lost_version(note_count=20):
 
         cluster.run_cli("sync", cluster.get_mount("lon"))
         cluster.run_dev("partition", "van")
-        assert wait_until(lambda: cluster.run_cli("site", "offline", "van", check=False).returncode == 0, 60, 0.5)
+        wait_until(lambda: cluster.run_cli("site", "offline", "van", check=False).returncode == 0, 60, 0.5)
         write_frames(shot, 1)
         for _ in range(note_count):
             os.setxattr(shot, "user.note", os.urandom(60_000))
@@ -31,10 +31,10 @@ def check_lost_version(note_count=20):
         restart_mount(cluster, "van")
         cluster.run_dev("heal")
         is_blocked = lambda: any("has lost its local copies" in problem for problem in get_status(cluster)["problems"])
-        assert IS_CONTROL or wait_until(is_blocked, 60, 0.3), "status does not name the lost file"
-        wait_until(is_final, 2)
+        assert IS_CONTROL or poll_until(is_blocked, 60, 0.3), "status does not name the lost file"
+        poll_until(is_final, 2)
         write_file(f"{shot}/{name}", b"final")
-        check_promise(wait_until(is_final, 60, 0.01), f"lon lacks the third save after 60 s: {get_status(cluster)['problems']}")
+        check_promise(poll_until(is_final, 60, 0.01), f"lon lacks the third save after 60 s: {get_status(cluster)['problems']}")
 
 
 if __name__ == "__main__":

@@ -48,7 +48,7 @@ def check_source_directory():
         paths = [f"{queue}/{name}" for queue in queues for name in ("job", "other-job", "notes")]
         with concurrent.futures.ThreadPoolExecutor(QUEUE_COUNT) as pool:
             list(pool.map(lambda path: write_file(van + path, b"data\n"), paths))
-        if not wait_until(lambda: all(os.path.exists(mum + path) for path in paths), 20):
+        if not poll_until(lambda: all(os.path.exists(mum + path) for path in paths), 20):
             raise RuntimeError("the files did not appear at mum within 20 s")
         mum_pids = [node["pid"] for name, node in cluster.list_nodes().items() if name.startswith("mum-")]
 

@@ -38,7 +38,7 @@ def check_read_transaction():
                     writer.execute("update budgets set amount = amount + 50 where id = ?", (ROW_COUNT - 1,))
             finally:
                 os.kill(mount_pid, signal.SIGCONT)
-            assert wait_until(lambda: not time_call(write_file, van + "/probe", b"probe")[0], 60)
+            wait_until(lambda: not time_call(write_file, van + "/probe", b"probe")[0], 60)
             other.communicate(b"" if IS_CONTROL else b"\n")
             try:
                 total = sum(amount for amount, in amounts + rows.fetchall())

@@ -13,7 +13,7 @@ def check_recovery():
         cluster.run_dev("kill", "lon")
         erase_disks(cluster, list_node_names(cluster, "lon", "meta"))
         start_nodes(cluster, list_node_names(cluster, "van") + list_node_names(cluster, "lon"))
-        check_promise(wait_until(lambda: get_site_status(cluster, "lon")["state"] == "ready", 20, 0.5), f"{get_status(cluster)['problems']}")
+        check_promise(poll_until(lambda: get_site_status(cluster, "lon")["state"] == "ready", 20, 0.5), f"{get_status(cluster)['problems']}")
 
 
 run_case(check_recovery)

@@ -32,7 +32,7 @@ def lock_after_site_loss():
             results.append(subprocess.run(["flock", "-w", "2", lon + name, "true"], capture_output=True, text=True))
             return results[-1].returncode == 0
 
-        check_promise(wait_until(take_lock, 60, 1), f"60 s after van was lost, lon cannot lock its own file: {results[-1].stderr.strip()}")
+        check_promise(poll_until(take_lock, 60, 1), f"60 s after van was lost, lon cannot lock its own file: {results[-1].stderr.strip()}")
         return f"locked after {time.monotonic() - start:.0f} s"
 
 

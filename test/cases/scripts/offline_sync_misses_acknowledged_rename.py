@@ -14,7 +14,7 @@ def check_sync():
         cluster.run_cli("owner", lon + "/show/shot", "van")
         wait_until_healthy(cluster)
         cluster.run_dev("partition", "van")
-        assert IS_CONTROL or wait_until(lambda: cluster.run_cli("site", "offline", "van", check=False).returncode == 0, 60, 0.5)
+        assert IS_CONTROL or poll_until(lambda: cluster.run_cli("site", "offline", "van", check=False).returncode == 0, 60, 0.5)
         if call_timed(os.rename, lon + "/show", lon + "/show.old")[0]:
             return "lon's rename failed"
         os.makedirs(lon + "/show/shot")

@@ -27,7 +27,7 @@ def check_published_name():
         for name in volumes:
             os.rename(cluster.get_data_directory(name), f"{cluster.work_directory}/disk-{name}")
         start_nodes(cluster, list_node_names(cluster, "van"))
-        wait_until(lambda: os.stat(lon + "/pub/frame").st_size != 3, 25, 0.5)
+        poll_until(lambda: os.stat(lon + "/pub/frame").st_size != 3, 25, 0.5)
         error, _ = call_timed(read_file, lon + "/pub/frame")
         check_promise(not error, f"lon shows a version of {os.stat(lon + '/pub/frame').st_size} bytes, whose read gives: {describe_error(error)}")
 

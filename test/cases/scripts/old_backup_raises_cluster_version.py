@@ -16,11 +16,11 @@ def check_raise_of_old_backup():
         if not IS_CONTROL:
             cluster.run_dev("partition", "lon", "bucket")
             start_nodes(cluster, names)
-            wait_until(lambda: get_status(cluster)["cluster_version"] >= 4, 9, 0.5)
+            poll_until(lambda: get_status(cluster)["cluster_version"] >= 4, 9, 0.5)
             cluster.run_dev("kill", "lon")
             cluster.run_dev("heal")
         start_nodes(cluster, names, "--restored")
-        is_ready = wait_until(lambda: get_site_status(cluster, "lon")["state"] == "ready", 60, 0.5)
+        is_ready = poll_until(lambda: get_site_status(cluster, "lon")["state"] == "ready", 60, 0.5)
         check_promise(is_ready, f"lon does not serve 60 s after --restored: {get_status(cluster)['problems']}")
         restart_mount(cluster, "lon")
         failures = list_unreadable_files(shot, frames)

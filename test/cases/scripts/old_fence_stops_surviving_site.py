@@ -31,7 +31,7 @@ def check_survivor():
         time.sleep(6)
         cluster.run_dev("resume", "mum")
         time.sleep(3)
-        check_promise(wait_until(lambda: not get_status(cluster)["problems"], 20, 0.5), f"after a pause of mum for 6 s: {get_status(cluster)['problems']}")
+        check_promise(poll_until(lambda: not get_status(cluster)["problems"], 20, 0.5), f"after a pause of mum for 6 s: {get_status(cluster)['problems']}")
         write_frames(cluster.get_mount("lon") + "/shot", 2)
 
 

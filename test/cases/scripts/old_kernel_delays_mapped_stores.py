@@ -39,7 +39,7 @@ def run_munmap(root, other_root):
     with open(root + "/queue2", "w+b") as other, queue_pages(other):
         libc.munmap(address, SIZE)
         write_file(other_root + "/unmapped", b"later")
-    return wait_until(lambda: read_file(other_root + "/unmapped") != b"later", 3) and "a background save replaced a version from after munmap"
+    return poll_until(lambda: read_file(other_root + "/unmapped") != b"later", 3) and "a background save replaced a version from after munmap"
 
 
 def check_stores():

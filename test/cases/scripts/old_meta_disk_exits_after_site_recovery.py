@@ -13,9 +13,9 @@ def check_rejoin():
         erase_disks(cluster, ["lon-meta-2", "lon-meta-3"] if IS_CONTROL else ["lon-meta-2"])
         start_nodes(cluster, ["lon-meta-1"], "--force-recovery-may-lose-data", "--restored")
         start_nodes(cluster, ["lon-meta-2"])
-        assert wait_until(lambda: get_node_states(cluster)["lon-meta-2"] == "ready", 40, 0.5)
+        wait_until(lambda: get_node_states(cluster)["lon-meta-2"] == "ready", 40, 0.5)
         cluster.run_dev("start", "lon-meta-3", check=False)
-        is_ready = wait_until(lambda: get_node_states(cluster)["lon-meta-3"] == "ready", 10, 0.5)
+        is_ready = poll_until(lambda: get_node_states(cluster)["lon-meta-3"] == "ready", 10, 0.5)
         log_line = read_file(cluster.directory + "/logs/lon-meta-3.log").decode().splitlines()[-1]
         check_promise(is_ready, f"lon-meta-3 is {cluster.list_nodes()['lon-meta-3']['state']}: {log_line}")
 

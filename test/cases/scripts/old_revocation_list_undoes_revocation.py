@@ -17,7 +17,7 @@ def check_revocation():
 
         assert is_accepted()
         cluster.run_cli("cert", "revoke", "alice")
-        assert wait_until(lambda: not is_accepted(), 15, 0.5)
+        wait_until(lambda: not is_accepted(), 15, 0.5)
         if not IS_CONTROL:
             write_file(list_path, previous_list)
         time.sleep(2)
@@ -29,10 +29,10 @@ def check_revocation():
             start_nodes(cluster, [name])
         if "--empty-disk" in sys.argv:
             env = dict(cluster.env, SHOTFS_CONFIG=bundle + "/shotfs.yaml", SHOTFS_CERTIFICATE="alice")
-            assert wait_until(lambda: get_node_states(cluster)["lon-meta-1"] == "ready", 60, 0.5)
+            wait_until(lambda: get_node_states(cluster)["lon-meta-1"] == "ready", 60, 0.5)
             nodes = json.loads(cluster.run_cli("status", "--json", env=env, check=False).stdout or "{}").get("nodes", [])
             check_promise(all(node["state"] != "ready" for node in nodes), "the node on the empty disk serves the revoked administrator certificate")
-        check_promise(not wait_until(is_accepted, 5, 0.5), "after a rolling restart the nodes serve the revoked administrator certificate")
+        check_promise(not poll_until(is_accepted, 5, 0.5), "after a rolling restart the nodes serve the revoked administrator certificate")
 
 
 run_case(check_revocation)

@@ -19,7 +19,7 @@ def check_upgrade():
         stop_nodes(cluster, names)
         cluster.binary = BINARY
         start_nodes(cluster, names)
-        check_promise(wait_until(lambda: (get_status(cluster)["cluster_version"] or 0) >= 4, 20, 0.5), f"{get_status(cluster)['problems']}")
+        check_promise(poll_until(lambda: (get_status(cluster)["cluster_version"] or 0) >= 4, 20, 0.5), f"{get_status(cluster)['problems']}")
 
 
 run_case(check_upgrade)

@@ -23,7 +23,7 @@ def check_outdated_heir():
         retirement = cluster.run_cli("site", "retire", "van", "--heir", "lon", check=False)
         print("problems:", problems, "\nsite retire:", retirement.returncode, retirement.stdout, retirement.stderr)
         cluster.run_dev("heal")
-        if not wait_until(lambda: get_site_status(cluster, "lon")["state"] == "ready", 40, 0.5):
+        if not poll_until(lambda: get_site_status(cluster, "lon")["state"] == "ready", 40, 0.5):
             raise RuntimeError(f"lon does not serve: {get_status(cluster)['problems']}")
         restart_mount(cluster, "lon")
         failures = list_unreadable_files(cluster.get_mount("lon") + "/shot", frames)

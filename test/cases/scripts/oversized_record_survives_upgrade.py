@@ -19,7 +19,7 @@ def check_upgrade():
         cluster.binary, names = BINARY, list_node_names(cluster, "lon") + list_node_names(cluster, "van")
         stop_nodes(cluster, names)
         start_nodes(cluster, names)
-        check_promise(wait_until(lambda: os.path.exists(cluster.get_mount("van") + "/later"), 15), "van lacks lon's later change 15 s after the upgrade")
+        check_promise(poll_until(lambda: os.path.exists(cluster.get_mount("van") + "/later"), 15), "van lacks lon's later change 15 s after the upgrade")
 
 
 run_case(check_upgrade)

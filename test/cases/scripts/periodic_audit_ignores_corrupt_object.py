@@ -16,7 +16,7 @@ def check_audit():
         if not IS_CONTROL:
             write_file(object_path, bytes([intact[0] ^ 1]), flags=0)
         edit_config(cluster, lambda text: re.sub(r"(?m)^audit_interval:.*\n", "", text) + "audit_interval: 10s\n")
-        check_promise(wait_until(lambda: read_file(object_path)[:1000] == intact[:1000], 90, 0.5), "nine audit intervals did not replace a corrupt object")
+        check_promise(poll_until(lambda: read_file(object_path)[:1000] == intact[:1000], 90, 0.5), "nine audit intervals did not replace a corrupt object")
         cluster.run_cli("sync", lon)
         cluster.run_dev("kill", "van")
         result = read_in_subprocess(lon + "/frame.exr", 60)

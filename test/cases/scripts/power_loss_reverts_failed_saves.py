@@ -33,7 +33,7 @@ def list_failed_saves(cluster):
 
 
 def read_after_retries(cluster, name):
-    wait_until(lambda: not list_failed_saves(cluster), 15, 0.5)
+    poll_until(lambda: not list_failed_saves(cluster), 15, 0.5)
     return read_file(f"{cluster.get_mount('lon', 2)}/{name}")
 
 
@@ -56,7 +56,7 @@ def check_discard(cluster, path):
 def check_keep(cluster, path):
     cut_off_site(cluster)
     assert time_call(write_file, path, b"new\n")[0] == "EIO"
-    assert wait_until(lambda: [save["retry"] for save in list_failed_saves(cluster)] == ["automatic"], 5)
+    wait_until(lambda: [save["retry"] for save in list_failed_saves(cluster)] == ["automatic"], 5)
     time.sleep(1)
     lose_power(cluster)
     cluster.run_dev("heal")
@@ -78,7 +78,7 @@ def run_cases():
                     globals()["check_" + name](cluster, f"{cluster.get_mount('lon')}/{name}")
                 except Violation as violation:
                     violations.append(f"{name}: {violation}")
-                assert wait_until(lambda: cluster.run_cli("status", "--check", check=False).stdout.count("cut off") == 0, 30, 1)
+                wait_until(lambda: cluster.run_cli("status", "--check", check=False).stdout.count("cut off") == 0, 30, 1)
                 time.sleep(2)
         finally:
             cluster.run_dev("kill", NODE, check=False)

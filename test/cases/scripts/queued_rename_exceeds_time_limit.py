@@ -23,7 +23,7 @@ def check_queued_renames():
             if not IS_CONTROL:
                 for index in (1, 2, 3):
                     cluster.run_dev("kill", f"van-meta-{index}")
-            wait_until(lambda: all(call.done() for call in calls), 40)
+            poll_until(lambda: all(call.done() for call in calls), 40)
             pending_count = sum(not call.done() for call in calls)
             cluster.run_dev("kill", "van-mount-1")
         duration = max(call.result()[1] for call in calls)

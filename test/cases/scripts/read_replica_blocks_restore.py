@@ -24,11 +24,11 @@ def check_recovery_with_read_replica():
             stop_nodes(cluster, names[:3])
             erase_disks(cluster, names[:3])
             start_nodes(cluster, names[:3])
-            if not wait_until(is_healthy, 20, 1):  # "Force a recovery", with the replica as the survivor.
+            if not poll_until(is_healthy, 20, 1):  # "Force a recovery", with the replica as the survivor.
                 stop_nodes(cluster, names)
                 start_nodes(cluster, names[-1:], "--force-recovery-may-lose-data", "--restored")
                 start_nodes(cluster, names)
-        if not wait_until(is_healthy, 25, 1):
+        if not poll_until(is_healthy, 25, 1):
             last_lines = [read_file(f"{cluster.directory}/logs/{name}.log").decode().splitlines()[-1] for name in (names[0], names[-1])]
             raise Violation(f"problems: {get_status(cluster)['problems']}; the logs of {names[0]} and {names[-1]} end with {last_lines}")
 

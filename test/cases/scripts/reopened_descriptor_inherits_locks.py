@@ -48,7 +48,7 @@ def check_ranges():
         finish_child(writer)
         for (_, other_path), descriptor in zip(lock_paths, descriptors):
             with open_descriptor(other_path, os.O_RDWR) as other_descriptor:
-                is_free, is_held = wait_until(lambda: try_lock(other_descriptor, 0), 10), not try_lock(other_descriptor, 1)
+                is_free, is_held = poll_until(lambda: try_lock(other_descriptor, 0), 10), not try_lock(other_descriptor, 1)
             os.close(descriptor)
             check_promise(is_free, "byte 0 is still locked 10 s after the close of its holder")
             check_promise(is_held, "another mount was granted byte 1, which the new descriptor holds")

@@ -24,9 +24,9 @@ def check_replaced_site():
             if any("No such file" in failure for failure in failures):
                 violations.append(f"van served an empty namespace ({failures[0]})")
         cluster.run_dev("heal")
-        is_healthy = wait_until(lambda: not get_status(cluster)["problems"], 40, 1)
+        is_healthy = poll_until(lambda: not get_status(cluster)["problems"], 40, 1)
         check_promise(is_healthy, "; ".join(violations + [f"40 s after the link returned: {get_status(cluster)['problems']}"]))
-        wait_until(lambda: get_site_status(cluster, "van")["stored_bytes"] >= 2 * sum(map(len, frames.values())), 40, 1)
+        poll_until(lambda: get_site_status(cluster, "van")["stored_bytes"] >= 2 * sum(map(len, frames.values())), 40, 1)
         stored_bytes = get_site_status(cluster, "van")["stored_bytes"]
         cluster.run_dev("kill", "lon")
         cluster.run_cli("site", "retire", "lon", "--heir", "van", "--force")

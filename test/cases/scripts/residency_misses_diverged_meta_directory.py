@@ -16,9 +16,9 @@ def check_residency():
         erase_disks(cluster, ["van-meta-2", "van-meta-3"] if IS_CONTROL else ["van-meta-2"])
         start_nodes(cluster, ["van-meta-1"], "--force-recovery-may-lose-data", "--restored")
         start_nodes(cluster, ["van-meta-2"])
-        assert wait_until(lambda: get_node_states(cluster)["van-meta-2"] == "ready", 40, 0.5)
+        wait_until(lambda: get_node_states(cluster)["van-meta-2"] == "ready", 40, 0.5)
         start_nodes(cluster, ["van-meta-3"])
-        assert wait_until(lambda: get_node_states(cluster)["van-meta-3"] == "ready", 20, 0.5)
+        wait_until(lambda: get_node_states(cluster)["van-meta-3"] == "ready", 20, 0.5)
         cluster.apply_policy([dict(match="/finale/**", exclude_from=["van"])])
         if cluster.run_cli("wait", finale, "--timeout", "60s", check=False).returncode != 0:
             return "`wait` does not report the rule as enforced"

@@ -14,7 +14,7 @@ def check_residency():
         cluster.apply_policy([retention])
         write_file(finale + "/script.txt", marker + os.urandom(1000))
         cluster.run_cli("sync", cluster.get_mount("van"))
-        assert wait_until(lambda: list_files_containing(cluster.get_data_directory("van-*"), marker), 30)
+        wait_until(lambda: list_files_containing(cluster.get_data_directory("van-*"), marker), 30)
         os.remove(finale + "/script.txt")
         time.sleep(8)  # The file expires.
         cluster.apply_policy([retention, dict(match="/finale/**", exclude_from=["van"])])

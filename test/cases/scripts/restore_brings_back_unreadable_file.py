@@ -16,7 +16,7 @@ def check_restore():
         cluster.run_cli("site", "retire", "van", "--heir", "lon", "--force")
         if IS_CONTROL:
             os.remove(scratch + "/frame.0000.exr")
-        assert wait_until(lambda: not os.listdir(scratch), 20)
+        wait_until(lambda: not os.listdir(scratch), 20)
         restore = cluster.run_cli("restore", scratch, check=False)
         if os.listdir(scratch):
             failures = list_unreadable_files(scratch, frames)

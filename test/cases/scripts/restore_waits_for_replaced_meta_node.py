@@ -23,7 +23,7 @@ def check_restore_after_replacement():
         erase_disks(cluster, added_names)
         restore_data_directories(cluster, names)
         start_nodes(cluster, names + added_names, "--restored")
-        check_promise(wait_until(lambda: not get_status(cluster)["problems"], 60, 0.5), f"60 s after the restore: {get_status(cluster)['problems']}")
+        check_promise(poll_until(lambda: not get_status(cluster)["problems"], 60, 0.5), f"60 s after the restore: {get_status(cluster)['problems']}")
         restart_mount(cluster, "lon")
         failures = list_unreadable_files(shot, frames)
         check_promise(not failures, f"saved frames are unreadable: {failures}")

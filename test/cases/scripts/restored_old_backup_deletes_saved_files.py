@@ -20,9 +20,9 @@ def change_cluster(cluster):
     for name in list_node_names(cluster, "lon", "meta", "volume", "mount"):
         stop_nodes(cluster, [name])
         start_nodes(cluster, [name])
-        assert wait_until(lambda: get_node_states(cluster).get(name, "ready") == "ready", 60, 0.3), f"{name} is not ready"
+        assert poll_until(lambda: get_node_states(cluster).get(name, "ready") == "ready", 60, 0.3), f"{name} is not ready"
     wait_until_healthy(cluster)
-    wait_until(lambda: get_status(cluster)["cluster_version"] >= 3, 30, 0.5)
+    poll_until(lambda: get_status(cluster)["cluster_version"] >= 3, 30, 0.5)
 
 
 def check_restore():
@@ -45,11 +45,11 @@ def check_restore():
             cluster.run_dev("partition", "lon", "van")
         start_nodes(cluster, [name for name in list_node_names(cluster, "lon") if ADDS_SITE or name != "lon-meta-1"], "--restored")
         violations = []
-        if wait_until(lambda: get_node_states(cluster)["lon-meta-2"] == "ready", 15, 1):
+        if poll_until(lambda: get_node_states(cluster)["lon-meta-2"] == "ready", 15, 1):
             restart_mount(cluster, "lon")
             if read_file(shot + "/frame.0000.exr") == old_frames["frame.0000.exr"]:
                 violations.append("lon served the frame from before the re-render")
-        wait_until(lambda: count_objects() <= len(old_frames), 70, 1)  # Each volume first sweeps the bucket a minute after its start.
+        poll_until(lambda: count_objects() <= len(old_frames), 70, 1)  # Each volume first sweeps the bucket a minute after its start.
         final_count = count_objects()
 
         # The operator repairs everything, and recovers the present namespace.
@@ -59,7 +59,7 @@ def check_restore():
         start_nodes(cluster, list_node_names(cluster, "lon"), "--restored")
         if not ADDS_SITE:
             cluster.run_cli("site", "rebuild", "lon")
-        wait_until(lambda: get_node_states(cluster)["lon-meta-2"] == "ready", 30, 1)
+        poll_until(lambda: get_node_states(cluster)["lon-meta-2"] == "ready", 30, 1)
         restart_mount(cluster, "lon")
         if failures := list_unreadable_files(shot, frames):
             violations.append(f"the bucket went from {initial_count} to {final_count} chunks, and {len(failures)} of {len(frames)} saved frames are lost: {failures[:2]}")

@@ -21,7 +21,7 @@ def check_sync():
         cluster.run_dev("start", "bucket")
         write_file(van + "/frame", b"new")
         cluster.run_cli("site", "retire", "lon", "--heir", "van", check=False)
-        check_promise(wait_until(lambda: cluster.run_cli("sync", lon, check=False).returncode or read_file(lon + "/frame") == b"new", 12, 1),
+        check_promise(poll_until(lambda: cluster.run_cli("sync", lon, check=False).returncode or read_file(lon + "/frame") == b"new", 12, 1),
                       "12 s after the bucket returned, sync exited with 0 at the retired site, which then read the old frame")
 
 

@@ -45,10 +45,10 @@ def check_holder():
                 cluster.run_dev("heal")
                 for command in (f"mkdir {van}/van/after", f"cp /etc/passwd {van}/van/file", f"cp /etc/passwd {van}/file"):
                     if IS_CONTROL:
-                        check_promise(wait_until(lambda: run_as_holder(command), 30), f"after the cut, the holder failed: {command}")
+                        check_promise(poll_until(lambda: run_as_holder(command), 30), f"after the cut, the holder failed: {command}")
                     else:
                         check_promise(not run_as_holder(command), f"after the cut, and while lon had the lock, van's holder ran: {command}")
-        check_promise(wait_until(lambda: not call_timed(write_file, van + "/probe", b"probe")[0], 60), "van's mount cannot save after the cut")
+        check_promise(poll_until(lambda: not call_timed(write_file, van + "/probe", b"probe")[0], 60), "van's mount cannot save after the cut")
         connection.send("close")
         renderer.join()
         check_promise(renderer.exitcode == 0, "a frame that another program had open during the cut was not saved")

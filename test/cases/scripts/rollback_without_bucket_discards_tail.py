@@ -35,7 +35,7 @@ def check_rollback():
         if not IS_CONTROL:
             cluster.run_dev("partition", "lon", "bucket")
         cluster.run_dev("start", "lon", check=False)
-        wait_until(lambda: os.path.ismount(cluster.get_mount("lon")) and not call_timed(write_file, shot + "/note", b"note")[0], 15, 0.5)
+        poll_until(lambda: os.path.ismount(cluster.get_mount("lon")) and not call_timed(write_file, shot + "/note", b"note")[0], 15, 0.5)
         cluster.run_dev("heal")
         wait_until_healthy(cluster)
         sync_sites(cluster, "van")

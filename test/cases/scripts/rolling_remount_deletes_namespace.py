@@ -22,7 +22,7 @@ def check_rolling_remount():
         for name in names:
             os.rename(cluster.get_data_directory(name), get_disk(name))
         start_nodes(cluster, names)
-        wait_until(lambda: not get_status(cluster)["problems"], 15, 0.5)
+        poll_until(lambda: not get_status(cluster)["problems"], 15, 0.5)
 
         if IS_CONTROL:  # All nodes stop before the first disk returns.
             stop_nodes(cluster, names)
@@ -32,12 +32,12 @@ def check_rolling_remount():
             os.rename(get_disk(name), cluster.get_data_directory(name))
             cluster.run_dev("start", name, check=False)
             if name in meta_names and not IS_CONTROL:
-                wait_until(lambda: not get_status(cluster)["problems"], 8, 0.5)
+                poll_until(lambda: not get_status(cluster)["problems"], 8, 0.5)
                 time.sleep(2)
 
         cluster.run_dev("kill", "lon")
         start_nodes(cluster, names)
-        is_healthy = wait_until(lambda: not get_status(cluster)["problems"], 15, 0.5)
+        is_healthy = poll_until(lambda: not get_status(cluster)["problems"], 15, 0.5)
         contents = {name: os.listdir(cluster.get_data_directory(name)) for name in meta_names}
         check_promise(is_healthy, f"with every original disk mounted and all nodes restarted, the site does not serve: {get_status(cluster)['problems'][:2]}; "
                                   f"the meta directories contain {contents}")

@@ -20,7 +20,7 @@ def check_disconnect():
             client.write_range(handle, NEW_FRAME[20_000:], 20_000)
             client.close_file(handle)
         client.connection.shutdown(socket.SHUT_RDWR)
-        is_partial = wait_until(lambda: read_file(other_path) not in (OLD_FRAME, NEW_FRAME), 4)
+        is_partial = poll_until(lambda: read_file(other_path) not in (OLD_FRAME, NEW_FRAME), 4)
         check_promise(not is_partial, f"another mount reads {len(read_file(other_path))} of {len(NEW_FRAME)} bytes")
 
 

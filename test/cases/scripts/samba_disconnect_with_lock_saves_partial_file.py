@@ -26,7 +26,7 @@ def check_endings():
             client.write_range(handle, NEW_FRAME[:20_000])
             assert read_file(other_path) == OLD_FRAME
             end_session(client)
-            if wait_until(lambda: read_file(other_path) != OLD_FRAME, 2):
+            if poll_until(lambda: read_file(other_path) != OLD_FRAME, 2):
                 partial_sizes[name] = len(read_file(other_path))
         check_promise(not partial_sizes, f"another mount reads these sizes of {len(NEW_FRAME)} bytes: {partial_sizes}")
 

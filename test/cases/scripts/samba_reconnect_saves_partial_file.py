@@ -48,7 +48,7 @@ def check_reconnect():
             client.connection.shutdown(socket.SHUT_RDWR)
             time.sleep(1)
         AuthenticatedClient(server, client.session_id)
-        is_partial = wait_until(lambda: read_file(other_path) != OLD_FRAME, 4)
+        is_partial = poll_until(lambda: read_file(other_path) != OLD_FRAME, 4)
         check_promise(not is_partial, f"another mount reads {len(read_file(other_path))} of {len(NEW_FRAME)} bytes")
         check_session_ends(server, other_path)
 
@@ -72,7 +72,7 @@ def check_session_ends(server, other_path):
             client.send_request(command, struct.pack("<H2x", 4))
         else:
             AuthenticatedClient(server, client.session_id)
-        is_partial = wait_until(lambda: read_file(other_path) != OLD_FRAME, 1)
+        is_partial = poll_until(lambda: read_file(other_path) != OLD_FRAME, 1)
         check_promise(not is_partial, f"command {command} published {len(read_file(other_path))} of {len(NEW_FRAME)} bytes")
 
 

@@ -7,7 +7,7 @@ from limits_helpers import *
 
 def end_outage(cluster):
     cluster.run_dev("heal")
-    assert wait_until(lambda: not time_call(os.makedirs, cluster.get_mount("van") + "/probe", 0o755, True)[0], 60)
+    wait_until(lambda: not time_call(os.makedirs, cluster.get_mount("van") + "/probe", 0o755, True)[0], 60)
 
 
 def check_records():

@@ -18,7 +18,7 @@ def check_second_restore():
             stop_nodes(cluster, names)
             restore_meta_disks(cluster, "lon")
             start_nodes(cluster, names, "--restored")
-            if not wait_until(lambda: not get_status(cluster)["problems"], 30, 0.5):
+            if not poll_until(lambda: not get_status(cluster)["problems"], 30, 0.5):
                 rebuild = cluster.run_cli("site", "rebuild", "lon", check=False)
                 raise Violation(f"lon does not serve 30 s after restore {restore_number}; `site rebuild` then exited with {rebuild.returncode} {rebuild.stderr}")
             restart_mount(cluster, "lon")

@@ -18,7 +18,7 @@ def check_second_restore():
             if restore_number == 2 and not IS_CONTROL:
                 erase_disks(cluster, list_node_names(cluster, "lon", "volume"))
             start_nodes(cluster, names, "--restored")
-            is_ready = wait_until(lambda: get_site_status(cluster, "lon")["state"] == "ready", 20, 0.5)
+            is_ready = poll_until(lambda: get_site_status(cluster, "lon")["state"] == "ready", 20, 0.5)
             check_promise(is_ready, f"lon does not serve 20 s after restore {restore_number}")
 
 

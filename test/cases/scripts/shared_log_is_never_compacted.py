@@ -20,7 +20,7 @@ def check_compaction():
         def count_chunks():
             return sum(len(names) for parent, _, names in os.walk(cluster.get_data_directory("bucket") + "/objects") if "/chunks-v2/" in parent)
 
-        check_promise(wait_until(lambda: count_chunks() < APPEND_COUNT / 2, 15, 1), f"the log has {count_chunks()} chunks after {APPEND_COUNT} appends of 100 bytes")
+        check_promise(poll_until(lambda: count_chunks() < APPEND_COUNT / 2, 15, 1), f"the log has {count_chunks()} chunks after {APPEND_COUNT} appends of 100 bytes")
 
 
 run_case(check_compaction)

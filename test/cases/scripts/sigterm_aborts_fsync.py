@@ -30,7 +30,7 @@ def check_sigterm():
         wait_until(lambda: cluster.list_nodes()["lon-mount-1"]["state"] != "running", 40)
         cluster.run_dev("start", "lon-mount-1")
         saves = json.loads(cluster.run_cli("errors", cluster.get_mount("lon"), "--json", check=False).stdout)["failed_saves"]
-        is_saved = wait_until(lambda: os.path.exists(other_path) and os.path.getsize(other_path) == FRAME_SIZE, 5)
+        is_saved = poll_until(lambda: os.path.exists(other_path) and os.path.getsize(other_path) == FRAME_SIZE, 5)
         check_promise(result == "success" and is_saved, f"the call gave {result!r}; saved: {is_saved}; failed saves after a restart: {saves}")
 
 

@@ -17,7 +17,7 @@ def check_saves_during_site_add():
         addition = None if IS_CONTROL else subprocess.Popen([cluster.binary, "site", "add", "van"], env=cluster.env, stdout=subprocess.DEVNULL)
         try:
             is_member = lambda: any((link["from"], link["to"]) == ("lon", "van") and link["lag_records"] is not None for link in get_status(cluster)["links"])
-            assert IS_CONTROL or wait_until(is_member, 60, 0.2), "lon has not committed the addition"
+            assert IS_CONTROL or poll_until(is_member, 60, 0.2), "lon has not committed the addition"
             start_time = time.monotonic()
             write_file(root + "/manifest.json", b"{}")
         except OSError as error:

@@ -21,7 +21,7 @@ def check_archive():
         process = subprocess.Popen([cluster.binary, "meta", "--name", node, "--config", cluster.directory + "/previous.yaml"], stderr=subprocess.DEVNULL)
         try:
             for _ in range(12):
-                wait_until(lambda: not get_status(cluster)["problems"], 10, 0.5)
+                poll_until(lambda: not get_status(cluster)["problems"], 10, 0.5)
                 time.sleep(1)
                 leader = get_site_status(cluster, "lon")["leader"]
                 if leader == node or process.poll() is not None:

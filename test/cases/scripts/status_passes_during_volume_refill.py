@@ -26,10 +26,10 @@ def check_disk_replacements():
         wait_until_healthy(cluster)
         expected_bytes = get_stored_bytes(cluster)
         replace_disk(cluster, "lon-volume-1")
-        if "--only-wait" not in sys.argv and not wait_until(lambda: cluster.run_cli("status", "--check", check=False).returncode == 0, 120, 0.2):
+        if "--only-wait" not in sys.argv and not poll_until(lambda: cluster.run_cli("status", "--check", check=False).returncode == 0, 120, 0.2):
             raise RuntimeError("status --check does not pass within 120 s")
         cluster.run_cli("wait", root)
-        if IS_CONTROL and not wait_until(lambda: get_stored_bytes(cluster) >= expected_bytes, 120, 1):
+        if IS_CONTROL and not poll_until(lambda: get_stored_bytes(cluster) >= expected_bytes, 120, 1):
             raise RuntimeError("the volume is not refilled within 120 s")
         stored_bytes = get_stored_bytes(cluster)
         replace_disk(cluster, "lon-volume-2")

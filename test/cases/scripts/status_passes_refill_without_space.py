@@ -14,7 +14,7 @@ def check_refill():
         if not IS_CONTROL:
             edit_config(cluster, lambda text: text.replace("- name: lon-volume-1\n", "- name: lon-volume-1\n        capacity: 30MB\n"))
         start_nodes(cluster, ["lon-volume-1"])
-        if not wait_until(lambda: not get_status(cluster)["problems"], 25, 0.5):
+        if not poll_until(lambda: not get_status(cluster)["problems"], 25, 0.5):
             return f"status reports {get_status(cluster)['problems']}"
         stop_nodes(cluster, ["lon-volume-2"])
         erase_disks(cluster, ["lon-volume-2"])

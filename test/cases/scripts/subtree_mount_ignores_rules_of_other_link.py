@@ -23,7 +23,7 @@ def check_save():
                                   "--cache-dir", cluster.work_directory + "/cache"], stderr=subprocess.DEVNULL)
         violations = []
         try:
-            assert wait_until(lambda: os.path.ismount(mount_point), 30)
+            wait_until(lambda: os.path.ismount(mount_point), 30)
             try:
                 write_file(mount_point + ("/shots" if IS_CONTROL else "") + "/frame.exr", MARKER * 20_000)
             except OSError as error:

@@ -20,7 +20,7 @@ def check_purge():
                 if "--open" not in sys.argv:
                     file.read()
                     file.close()
-                    assert wait_until(lambda: list_holders(cluster, farm + "-cache", marker), 10)
+                    wait_until(lambda: list_holders(cluster, farm + "-cache", marker), 10)
                 (os.link if "--link" in sys.argv else os.rename)(lon + "/vendor/edit.mov", lon + "/finale/edit.mov")
                 cluster.apply_policy([dict(match="/finale/**", confine_to=["lon", "mum"])])
                 if cluster.run_cli("wait", lon + "/finale", "--timeout", "60s" if file.closed else "25s", check=file.closed).returncode:

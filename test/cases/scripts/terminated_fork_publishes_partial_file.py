@@ -19,7 +19,7 @@ def is_partial_file_saved(path, other_path, reports_progress=False):
                             progress.write(b"progress")
             finally:
                 os._exit(1)
-        assert wait_until(lambda: os.fstat(file.fileno()).st_size > 80, 30, 0.01)
+        wait_until(lambda: os.fstat(file.fileno()).st_size > 80, 30, 0.01)
         os.kill(writer, signal.SIGKILL if IS_CONTROL else signal.SIGTERM)
         assert os.WIFSIGNALED(os.waitpid(writer, 0)[1])
     return read_file(other_path) != b"previous frame"

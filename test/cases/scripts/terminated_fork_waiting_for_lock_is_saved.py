@@ -17,7 +17,7 @@ def terminate_writer(path, other_path, wait):
     with contextlib.suppress(OSError), open(path, "wb", buffering=0) as file:
         writer = CONTEXT.Process(target=write_frame, daemon=True)
         writer.start()
-        assert wait_until(lambda: os.fstat(file.fileno()).st_size > 0, 30)
+        wait_until(lambda: os.fstat(file.fileno()).st_size > 0, 30)
         writer.join(0.5)
         writer.terminate()
         writer.join()

@@ -25,7 +25,7 @@ with multiprocessing.get_context("fork").Pool(1) as pool:
 def check_terminated_task(path, other_path):
     write_file(path, b"old frame")
     subprocess.run(["bash", "-c", '"$@" >"$0"', path, sys.executable, "-c", JOB], check=True)
-    check_promise(not wait_until(lambda: read_file(other_path) != b"old frame", 2), f"another mount reads {read_file(other_path)}")
+    check_promise(not poll_until(lambda: read_file(other_path) != b"old frame", 2), f"another mount reads {read_file(other_path)}")
 
 
 run_file_cases(globals())

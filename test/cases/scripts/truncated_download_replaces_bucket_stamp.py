@@ -19,12 +19,12 @@ def check_truncated_stamp():
         start_bucket_proxy(cluster, intercept)
         stamp_path, names = cluster.get_data_directory("bucket") + "/objects/shotfs/stamps-v1/1", list_node_names(cluster, "lon")
         write_frames(cluster.get_mount("lon") + "/shot", 2)
-        assert wait_until(lambda: os.path.exists(stamp_path) and b"streamIds" in read_file(stamp_path), 60)
+        wait_until(lambda: os.path.exists(stamp_path) and b"streamIds" in read_file(stamp_path), 60)
         cluster.run_dev("kill", "lon")
         erase_disks(cluster, names)
         is_truncating.set()
         start_nodes(cluster, names)
-        assert wait_until(lambda: len(downloads) >= 6, 60), "the stamp was not read"
+        assert poll_until(lambda: len(downloads) >= 6, 60), "the stamp was not read"
         check_promise(b"streamIds" in read_file(stamp_path), f"{len(uploads)} uploads have replaced the stamp, which no longer identifies the namespace")
 
 

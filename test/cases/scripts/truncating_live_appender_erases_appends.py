@@ -15,7 +15,7 @@ def run_appenders(path, other_path, flags):
     os.write(descriptor, b"a1\n")
     if IS_CONTROL:
         os.fsync(descriptor)
-    assert wait_until(lambda: os.path.exists(other_path + ".log") and read_file(other_path + ".log") == b"a1\n", 60)
+    wait_until(lambda: os.path.exists(other_path + ".log") and read_file(other_path + ".log") == b"a1\n", 60)
     write_file(other_path + ".log", b"b1\n", os.O_APPEND, sync=True)
     os.write(descriptor, b"a2\n")
     os.close(descriptor)
@@ -35,7 +35,7 @@ def check_idle_close(path, other_path):
     descriptor = os.open(path + ".log", os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_TRUNC)
     if IS_CONTROL:
         os.fsync(descriptor)
-    assert wait_until(lambda: os.path.exists(other_path + ".log"), 60)
+    wait_until(lambda: os.path.exists(other_path + ".log"), 60)
     write_file(other_path + ".log", b"b1\n", os.O_APPEND)
     os.close(descriptor)
     check_promise(read_file(other_path + ".log") == b"b1\n", "a close without a write erased the saved append b1")
@@ -47,7 +47,7 @@ def check_flag_set_later(path, other_path):
     os.write(descriptor, b"a1\n")
     if IS_CONTROL:
         os.fsync(descriptor)
-    assert wait_until(lambda: os.path.exists(other_path + ".log") and read_file(other_path + ".log") == b"a1\n", 60)
+    wait_until(lambda: os.path.exists(other_path + ".log") and read_file(other_path + ".log") == b"a1\n", 60)
     write_file(other_path + ".log", b"b1\n", os.O_APPEND)
     fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
     os.write(descriptor, b"a2\n")

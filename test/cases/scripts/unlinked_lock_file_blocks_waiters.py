@@ -19,7 +19,7 @@ def check_release(path, other_path):
         os.unlink(other_path)
     fcntl.flock(holder, fcntl.LOCK_EX)
     os.close(holder)
-    is_granted = wait_until(lambda: try_lock(waiter), 10)
+    is_granted = poll_until(lambda: try_lock(waiter), 10)
     os.close(waiter)
     check_promise(is_granted, "the lock is still held 10 s after its holder's last close")
 

@@ -57,7 +57,7 @@ def check_daemon(path, other_path):
 def check_own_mappings(path, other_path):
     addresses = list(map(map_file, create_files(path, 900)))
     duration = min(measure_unlock(path) for _ in range(10))
-    is_within_limit = duration < MAX_UNLOCK_SECONDS and wait_until(lambda: measure_unlock(path) < MAX_FASTEST_MAPPINGS_SECONDS, 30)
+    is_within_limit = duration < MAX_UNLOCK_SECONDS and poll_until(lambda: measure_unlock(path) < MAX_FASTEST_MAPPINGS_SECONDS, 30)
     for address in addresses:
         libc.munmap(address, SIZE)
     check_promise(is_within_limit, f"each unlock took at least {duration:.1f} s with 900 other files mapped")

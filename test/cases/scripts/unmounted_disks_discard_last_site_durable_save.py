@@ -19,7 +19,7 @@ def check_unmounted_disks():
         for name in names:
             os.rename(cluster.get_data_directory(name), f"{cluster.work_directory}/backup-{name}")
         start_nodes(cluster, list_node_names(cluster, "van"))
-        wait_until(lambda: get_site_status(cluster, "van")["state"] == "ready", 15, 0.5)
+        poll_until(lambda: get_site_status(cluster, "van")["state"] == "ready", 15, 0.5)
         stop_nodes(cluster, names)
         restore_meta_disks(cluster, "van")
         start_nodes(cluster, names)

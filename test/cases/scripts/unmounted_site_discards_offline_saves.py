@@ -28,14 +28,14 @@ def check_unmounted_site():
                 if "--leftovers" in sys.argv:
                     os.rename(f"{cluster.work_directory}/old-{name}", cluster.get_data_directory(name))
             start_nodes(cluster, names)
-            check_promise(not wait_until(lambda: get_site_status(cluster, "van")["state"] == "ready", 15, 0.5), "van serves without its offline saves")
+            check_promise(not poll_until(lambda: get_site_status(cluster, "van")["state"] == "ready", 15, 0.5), "van serves without its offline saves")
             stop_nodes(cluster, names)
             erase_disks(cluster, names)
             for name in names:
                 os.rename(f"{cluster.work_directory}/disk-{name}", cluster.get_data_directory(name))
         start_nodes(cluster, names)
         is_ready = lambda: get_site_status(cluster, "van")["state"] == "ready" and not get_status(cluster)["problems"]
-        check_promise(wait_until(is_ready, 25, 0.5), f"van does not serve on its current disks: {get_status(cluster)['problems']}")
+        check_promise(poll_until(is_ready, 25, 0.5), f"van does not serve on its current disks: {get_status(cluster)['problems']}")
         restart_mount(cluster, "van")
         failures = list_unreadable_files(shot, frames)
         check_promise(not failures, f"{len(failures)} of {len(frames)} saved frames are gone: {failures[:2]}")

@@ -14,10 +14,10 @@ def check_state_directories():
         write_file(f"{cluster.directory}/state/{blocked_name}", b"")
         cluster.run_dev("resume", "van")
         cluster.run_dev("partition", "van")
-        assert wait_until(lambda: cluster.run_cli("site", "offline", "van", check=False).returncode == 0, 60, 0.5)
-        check_promise(wait_until(lambda: os.path.exists(f"{cluster.directory}/state/{deleted_name}/stamp-v1"), 20), f"{deleted_name} keeps no copy of its stamp")
+        wait_until(lambda: cluster.run_cli("site", "offline", "van", check=False).returncode == 0, 60, 0.5)
+        check_promise(poll_until(lambda: os.path.exists(f"{cluster.directory}/state/{deleted_name}/stamp-v1"), 20), f"{deleted_name} keeps no copy of its stamp")
         is_reported = lambda: any(blocked_name in problem and "state directory" in problem for problem in get_status(cluster)["problems"])
-        check_promise(wait_until(is_reported, 20, 0.5), f"status omits the state directory of {blocked_name}: {get_status(cluster)['problems']}")
+        check_promise(poll_until(is_reported, 20, 0.5), f"status omits the state directory of {blocked_name}: {get_status(cluster)['problems']}")
 
 
 run_case(check_state_directories)

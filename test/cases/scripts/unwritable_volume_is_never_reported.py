@@ -14,9 +14,9 @@ def check_status():
         with attach_faulty_disk(cluster, "lon-volume-1") as set_fault:
             if not IS_CONTROL:
                 set_fault("eio")
-                check_promise(wait_until(is_reported, 60, 0.2), "`status` does not report the failed writes: " + cluster.run_cli("status", check=False).stdout[-400:])
+                check_promise(poll_until(is_reported, 60, 0.2), "`status` does not report the failed writes: " + cluster.run_cli("status", check=False).stdout[-400:])
                 os.remove(cluster.get_data_directory("lon-volume-1") + ".eio")
-            check_promise(wait_until(lambda: not is_reported(), 60, 0.2), "`status` reports a disk that works")
+            check_promise(poll_until(lambda: not is_reported(), 60, 0.2), "`status` reports a disk that works")
 
 
 run_case(check_status)

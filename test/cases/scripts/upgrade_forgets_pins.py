@@ -24,7 +24,7 @@ def check_pin_after_upgrade():
         wait_until_healthy(cluster)
         restart_mount(cluster, "van")
         frames = write_frames(lon_assets, 1, size=2_000_000, prefix="later")
-        is_fetched = wait_until(lambda: (get_site_status(cluster, "van")["cached_bytes"] or 0) >= 2_000_000, 30, 0.5)
+        is_fetched = poll_until(lambda: (get_site_status(cluster, "van")["cached_bytes"] or 0) >= 2_000_000, 30, 0.5)
         check_promise(is_fetched, "van has not fetched a new file of its pinned tree after 30 s")
         assert not list_unreadable_files(van_assets, frames)
 

@@ -7,7 +7,7 @@ def upgrade_nodes(cluster, site, *roles):
     for name in list_node_names(cluster, site, *roles):
         stop_nodes(cluster, [name])
         start_nodes(cluster, [name])
-        if not wait_until(lambda: get_node_states(cluster)[name] == "ready", 60, 0.3):
+        if not poll_until(lambda: get_node_states(cluster)[name] == "ready", 60, 0.3):
             raise RuntimeError(f"{name} is not ready 60 s after its restart")
 
 
@@ -24,9 +24,9 @@ def check_bucket_adoption():
         time.sleep(25)  # lon processes and trims its deletion queue. van deletes nothing during its upgrade.
         upgrade_nodes(cluster, "lon")
         upgrade_nodes(cluster, "van", "meta")
-        wait_until(lambda: get_status(cluster)["cluster_version"] >= 3, 30, 1)
+        poll_until(lambda: get_status(cluster)["cluster_version"] >= 3, 30, 1)
         time.sleep(20)  # A refusal becomes a problem after 15 s.
-        check_promise(wait_until(lambda: not get_status(cluster)["problems"], 45, 1), f"65 s after the upgrade: {get_status(cluster)['problems']}")
+        check_promise(poll_until(lambda: not get_status(cluster)["problems"], 45, 1), f"65 s after the upgrade: {get_status(cluster)['problems']}")
 
 
 run_case(check_bucket_adoption)

@@ -9,7 +9,7 @@ def restart_nodes(cluster, names, binary):
         cluster.binary = binary
         cluster.run_dev("start", name)
         cluster.binary = BINARY
-        if not wait_until(lambda: get_node_states(cluster)[name] == "ready", 30, 0.3):
+        if not poll_until(lambda: get_node_states(cluster)[name] == "ready", 30, 0.3):
             raise RuntimeError(f"{name} is not ready 30 s after its restart")
 
 
@@ -23,14 +23,14 @@ def check_upgrade_after_trial():
             restart_nodes(cluster, ["lon-volume-1", "lon-volume-2"], BINARY)
             restart_nodes(cluster, ["lon-volume-1", "lon-volume-2"], RELEASE_BINARY)
         shutil.rmtree(root + "/old_show")
-        if not wait_until(lambda: get_stored_bytes() == 0, 60, 1):
+        if not poll_until(lambda: get_stored_bytes() == 0, 60, 1):
             raise RuntimeError("0.1.0 did not free the deleted files within 60 s")
         time.sleep(3)  # The deletion queue is trimmed.
         write_frames(root + "/new_show", 20)
         restart_nodes(cluster, list_node_names(cluster, "lon"), BINARY)
-        wait_until(lambda: get_status(cluster)["cluster_version"] >= 3, 30, 1)
+        poll_until(lambda: get_status(cluster)["cluster_version"] >= 3, 30, 1)
         shutil.rmtree(root + "/new_show")
-        check_promise(wait_until(lambda: get_stored_bytes() == 0, 40, 1),
+        check_promise(poll_until(lambda: get_stored_bytes() == 0, 40, 1),
                       f"40 s after every file was deleted the volumes store {get_stored_bytes()} bytes; problems: {get_status(cluster)['problems']}")
 
 

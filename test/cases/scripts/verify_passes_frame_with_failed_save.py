@@ -24,7 +24,7 @@ def check_frame():
                 except OSError:
                     pass
                 cluster.run_dev("heal")
-                assert wait_until(lambda: cluster.run_cli("sync", root, check=False).returncode == 0, 30)
+                wait_until(lambda: cluster.run_cli("sync", root, check=False).returncode == 0, 30)
                 assert "beauty.1002.exr" in cluster.run_cli("errors", shot, check=False).stdout
                 assert read_file(shot + "/beauty.1002.exr") == b"old"
             result = cluster.run_cli("verify", shot, "--frames", "1001-1002", check=False)

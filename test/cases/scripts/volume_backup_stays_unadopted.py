@@ -11,13 +11,13 @@ def check_volume_backup():
         frames = write_frames(root + "/kept", 2)
         back_up_and_upgrade(cluster)
         shutil.rmtree(root + "/deleted")
-        assert wait_until(lambda: get_site_status(cluster, "lon")["stored_bytes"] < 1_500_000, 60, 0.5), "the deleted files were not freed"
+        assert poll_until(lambda: get_site_status(cluster, "lon")["stored_bytes"] < 1_500_000, 60, 0.5), "the deleted files were not freed"
         time.sleep(3)  # The deletion queue is trimmed.
         stop_nodes(cluster, volumes)
         restore_data_directories(cluster, volumes)
         start_nodes(cluster, volumes)
         is_adopted = lambda path: os.path.exists(path) and b"streamIds" in read_file(path)
-        are_adopted = wait_until(lambda: all(is_adopted(cluster.get_data_directory(name) + "/chunks/stamp-v1") for name in volumes), 40, 0.5)
+        are_adopted = poll_until(lambda: all(is_adopted(cluster.get_data_directory(name) + "/chunks/stamp-v1") for name in volumes), 40, 0.5)
         check_promise(are_adopted, f"the volumes are not adopted after 40 s: {get_status(cluster)['problems']}")
         wait_until_healthy(cluster)
         restart_mount(cluster, "lon")

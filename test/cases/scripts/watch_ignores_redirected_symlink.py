@@ -18,7 +18,7 @@ def check_watch():
                 os.rename(root + "/next", root + "/latest")
             write_file(root + "/latest/manifest.json", b"{}")
             is_reported = lambda: any(path.endswith("/manifest.json") for _, path in watcher.list_changes())
-            check_promise(wait_until(lambda: is_reported() or watcher.process.poll() is not None, 15), "the watch of latest missed latest/manifest.json, and is still running")
+            check_promise(poll_until(lambda: is_reported() or watcher.process.poll() is not None, 15), "the watch of latest missed latest/manifest.json, and is still running")
         if not IS_CONTROL:
             for options in ({}, WITHOUT_KEY):
                 check_expiry(cluster, root, options)
@@ -27,7 +27,7 @@ def check_watch():
 def check_expiry(cluster, root, options):
     """A watch ends after the earlier events when its link is removed or created, also if it resumes from before that."""
     def check_expired(watcher):
-        check_promise(wait_until(lambda: watcher.process.poll() == 1, 15) and b"rescan" in watcher.process.stderr.read(), f"the watch with {options} did not expire")
+        check_promise(poll_until(lambda: watcher.process.poll() == 1, 15) and b"rescan" in watcher.process.stderr.read(), f"the watch with {options} did not expire")
 
     with Watcher(cluster, root + "/latest", **options) as watcher:
         write_file(root + "/latest/frame", b"frame")

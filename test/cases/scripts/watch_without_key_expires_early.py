@@ -17,10 +17,10 @@ def check_resumed_watch():
         def is_removal_missed():
             with Watcher(cluster, shows, "--cursor", cursor, **options) as resumed:
                 has_removal = lambda: ("removed", "/shows/sh010/manifest.json") in resumed.list_changes()
-                wait_until(lambda: has_removal() or resumed.process.poll() is not None, 15)
+                poll_until(lambda: has_removal() or resumed.process.poll() is not None, 15)
             return not has_removal()
 
-        check_promise(not wait_until(is_removal_missed, 45, 1), "a cursor of under a minute no longer gives the removal")
+        check_promise(not poll_until(is_removal_missed, 45, 1), "a cursor of under a minute no longer gives the removal")
 
 
 run_case(check_resumed_watch)
