@@ -88,7 +88,8 @@ func runScript(t *testing.T, s script, binary string) (exitCode int, output stri
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "python3", append([]string{"-B", path}, s.arguments...)...)
-	command.Dir, command.Env = harness.CreateClusterDirectory(t), append(os.Environ(), "SHOTFS="+binary, "SHOTFS_SOURCE="+sourceDirectory)
+	command.Dir = harness.CreateClusterDirectory(t)
+	command.Env = append(os.Environ(), "SHOTFS="+binary, "SHOTFS_SOURCE="+sourceDirectory, "SHOTFS_HARNESS_DIRECTORY="+command.Dir)
 	if s.needsRelease {
 		command.Env = append(command.Env, "SHOTFS_RELEASE="+copyBinary(t, harness.Version2Release.BuildBinary(t)),
 			"SHOTFS_VERSION4_RELEASE="+copyBinary(t, harness.Version4Release.BuildBinary(t)),

@@ -2,14 +2,12 @@
 package harness
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/devcluster"
@@ -22,8 +20,7 @@ const (
 	// WaitTimeout is the timeout of WaitUntil. It is far above any expected wait, for loaded machines.
 	WaitTimeout = 90 * time.Second
 
-	pollInterval     = 20 * time.Millisecond
-	logTailLineCount = 15
+	pollInterval = 20 * time.Millisecond
 )
 
 // Cluster is a running dev cluster that belongs to one test.
@@ -33,10 +30,10 @@ type Cluster struct {
 
 // StartCluster starts a cluster and removes it when the test ends. The default
 // topology has the sites lon, van and mum, DefaultRoundTrip apart. The test fails
-// if a process panics, and a failed test prints the end of every log. A test that
+// if a process panics, and a failed test keeps every log and prints its end. A test that
 // needs mounts is skipped, as by RequirePrograms, where FUSE is unavailable.
 //
-// With SHOTFS_TEST_KEEP set, a failed test's directory is kept.
+// With SHOTFS_TEST_KEEP set, a failed test's data is kept too.
 func StartCluster(t testing.TB, options devcluster.Options) *Cluster {
 	t.Helper()
 	if options.MountCount != devcluster.NoMounts {
@@ -51,37 +48,6 @@ func StartCluster(t testing.TB, options devcluster.Options) *Cluster {
 	cluster, err := devcluster.Up(t.Context(), options)
 	require.NoError(t, err)
 	return &Cluster{cluster}
-}
-
-// CreateClusterDirectory returns an empty directory. When the test ends, a dev
-// cluster in it is checked and removed as StartCluster describes.
-func CreateClusterDirectory(t testing.TB) string {
-	t.Helper()
-	// Unlike t.TempDir, this path is short, and other users can reach the mounts in it.
-	directory, err := os.MkdirTemp("", "shotfs-test-")
-	require.NoError(t, err)
-	require.NoError(t, os.Chmod(directory, 0o755))
-	t.Cleanup(func() {
-		if cluster, err := devcluster.Open(devcluster.Options{Directory: directory}); err == nil {
-			inspectLogs(t, cluster)
-			require.NoError(t, cluster.Down(context.Background()))
-		}
-		if t.Failed() && os.Getenv("SHOTFS_TEST_KEEP") != "" {
-			t.Logf("kept %s", directory)
-			return
-		}
-		assert.NoError(t, os.RemoveAll(directory))
-	})
-	return directory
-}
-
-func inspectLogs(t testing.TB, cluster *devcluster.Cluster) {
-	assert.NoError(t, cluster.FindCrashes())
-	for _, process := range cluster.ListProcesses() {
-		if tail := process.ReadLogTail(logTailLineCount); t.Failed() && tail != "" {
-			t.Logf("log of %s (%s):\n%s", process.Name, process.State, tail)
-		}
-	}
 }
 
 // GetPath returns a path inside the first mount of site.
