@@ -1,4 +1,9 @@
 package core
 
-// FencePrefix begins the keys, in a site's archive, that tell it of its retirement.
-const FencePrefix = "retired/"
+// The prefixes, in a site's archive, of the keys that other sites use too.
+const (
+	// FencePrefix begins the keys that tell the site of its retirement.
+	FencePrefix = "retired/"
+	// TailPrefix begins the keys, of cluster version 4, of the records that its only peer may lack.
+	TailPrefix = "tail/"
+)

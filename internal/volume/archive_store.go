@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"fmt"
+	"path"
 	"strings"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -17,15 +18,13 @@ type archiveStore struct {
 	network *network
 }
 
-// selectPrefix returns the prefix of site, whose fence any other site may write, and otherwise that of the own archive.
+// selectPrefix returns the prefix of site, whose tail and fences any other site may need, and otherwise that of the own archive.
 func (a archiveStore) selectPrefix(site uint32, key string) string {
-	if site == 0 || !strings.HasPrefix(key, core.FencePrefix) || strings.Contains(key[len(core.FencePrefix):], "/") {
+	if directory, _ := path.Split(key); site == 0 || directory != core.TailPrefix && directory != core.FencePrefix {
 		site = uint32(a.network.node.Site)
 	}
 	return fmt.Sprintf("archive-v1/%d/", site)
 }
-
-func (a archiveStore) getPrefix() string { return a.selectPrefix(0, "") }
 
 func (a archiveStore) callBucket(ctx context.Context, call func(context.Context) error) error {
 	if a.network.bucket == nil {
@@ -55,13 +54,13 @@ func (a archiveStore) PutArchiveObject(ctx context.Context, object *pb.ArchiveOb
 func (a archiveStore) GetArchiveObject(ctx context.Context, request *pb.ArchiveObject) (*pb.ArchiveObject, error) {
 	object := &pb.ArchiveObject{}
 	return object, a.callBucket(ctx, func(ctx context.Context) (err error) {
-		object.Data, _, err = a.network.urgentBucket.GetObject(ctx, a.getPrefix()+request.GetKey())
+		object.Data, _, err = a.network.urgentBucket.GetObject(ctx, a.selectPrefix(request.GetSite(), request.GetKey())+request.GetKey())
 		return err
 	})
 }
 
 func (a archiveStore) ListArchiveObjects(ctx context.Context, request *pb.ListArchiveObjectsRequest) (*pb.ArchiveObjectList, error) {
-	list, prefix, limit := &pb.ArchiveObjectList{}, a.getPrefix(), min(int(request.GetLimit()), core.MaxListCount)
+	list, prefix, limit := &pb.ArchiveObjectList{}, a.selectPrefix(request.GetSite(), request.GetPrefix()), min(int(request.GetLimit()), core.MaxListCount)
 	return list, a.callBucket(ctx, func(ctx context.Context) error {
 		for object, err := range a.network.urgentBucket.ListObjectsAfter(ctx, prefix+request.GetPrefix(), prefix+request.GetAfterKey(), limit) {
 			if err != nil {
@@ -79,7 +78,7 @@ func (a archiveStore) ListArchiveObjects(ctx context.Context, request *pb.ListAr
 func (a archiveStore) DeleteArchiveObjects(ctx context.Context, list *pb.ArchiveObjectList) (*pb.VolumeAcknowledgement, error) {
 	var keys []string
 	for _, object := range list.GetObjects() {
-		keys = append(keys, a.getPrefix()+object.GetKey())
+		keys = append(keys, a.selectPrefix(object.GetSite(), object.GetKey())+object.GetKey())
 	}
 	return &pb.VolumeAcknowledgement{}, a.callBucket(ctx, func(ctx context.Context) error { return a.network.bucket.DeleteObjects(ctx, keys) })
 }

@@ -29,7 +29,7 @@ type ArchiveObject struct {
 	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	Size          uint64                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`   // In a listing.
 	Paced         bool                   `protobuf:"varint,4,opt,name=paced,proto3" json:"paced,omitempty"` // The upload is bulk traffic.
-	Site          uint32                 `protobuf:"varint,12,opt,name=site,proto3" json:"site,omitempty"`  // From cluster version 4, for the upload of a key under retired/: the site whose prefix applies. Zero is the caller's.
+	Site          uint32                 `protobuf:"varint,12,opt,name=site,proto3" json:"site,omitempty"`  // From cluster version 4, for a key under tail/, and from 5 under retired/: the site whose prefix applies. Zero is the caller's.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +104,7 @@ type ListArchiveObjectsRequest struct {
 	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	AfterKey      string                 `protobuf:"bytes,2,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
 	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Site          uint32                 `protobuf:"varint,12,opt,name=site,proto3" json:"site,omitempty"` // As in ArchiveObject.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +156,13 @@ func (x *ListArchiveObjectsRequest) GetAfterKey() string {
 func (x *ListArchiveObjectsRequest) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListArchiveObjectsRequest) GetSite() uint32 {
+	if x != nil {
+		return x.Site
 	}
 	return 0
 }
@@ -461,6 +469,77 @@ func (x *ArchiveCheckpoint) GetTime() int64 {
 	return 0
 }
 
+// TailSegment has records that the release of cluster version 4 stored during the outage of its only peer.
+// See protocol/tail.go in internal/meta/replication.
+type TailSegment struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"` // Packed.
+	// The last record of the peer on which they depend.
+	PeerSite      uint32 `protobuf:"varint,2,opt,name=peer_site,json=peerSite,proto3" json:"peer_site,omitempty"`
+	PeerPosition  uint64 `protobuf:"varint,3,opt,name=peer_position,json=peerPosition,proto3" json:"peer_position,omitempty"`
+	PeerHash      []byte `protobuf:"bytes,4,opt,name=peer_hash,json=peerHash,proto3" json:"peer_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TailSegment) Reset() {
+	*x = TailSegment{}
+	mi := &file_archive_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TailSegment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TailSegment) ProtoMessage() {}
+
+func (x *TailSegment) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TailSegment.ProtoReflect.Descriptor instead.
+func (*TailSegment) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TailSegment) GetRecords() []*Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *TailSegment) GetPeerSite() uint32 {
+	if x != nil {
+		return x.PeerSite
+	}
+	return 0
+}
+
+func (x *TailSegment) GetPeerPosition() uint64 {
+	if x != nil {
+		return x.PeerPosition
+	}
+	return 0
+}
+
+func (x *TailSegment) GetPeerHash() []byte {
+	if x != nil {
+		return x.PeerHash
+	}
+	return nil
+}
+
 var File_archive_proto protoreflect.FileDescriptor
 
 const file_archive_proto_rawDesc = "" +
@@ -471,11 +550,12 @@ const file_archive_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x14\n" +
 	"\x05paced\x18\x04 \x01(\bR\x05paced\x12\x12\n" +
-	"\x04site\x18\f \x01(\rR\x04site\"f\n" +
+	"\x04site\x18\f \x01(\rR\x04site\"z\n" +
 	"\x19ListArchiveObjectsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1b\n" +
 	"\tafter_key\x18\x02 \x01(\tR\bafterKey\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"G\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04site\x18\f \x01(\rR\x04site\"G\n" +
 	"\x11ArchiveObjectList\x122\n" +
 	"\aobjects\x18\x01 \x03(\v2\x18.shotfs.v1.ArchiveObjectR\aobjects\"\x14\n" +
 	"\x12RebuildSiteRequest\"c\n" +
@@ -497,7 +577,12 @@ const file_archive_proto_rawDesc = "" +
 	"\n" +
 	"byte_count\x18\x04 \x01(\x04R\tbyteCount\x12>\n" +
 	"\x1bwithholding_policy_revision\x18\x05 \x01(\x04R\x19withholdingPolicyRevision\x12\x12\n" +
-	"\x04time\x18\x06 \x01(\x03R\x04time2\xd8\x02\n" +
+	"\x04time\x18\x06 \x01(\x03R\x04time\"\x99\x01\n" +
+	"\vTailSegment\x12+\n" +
+	"\arecords\x18\x01 \x03(\v2\x11.shotfs.v1.RecordR\arecords\x12\x1b\n" +
+	"\tpeer_site\x18\x02 \x01(\rR\bpeerSite\x12#\n" +
+	"\rpeer_position\x18\x03 \x01(\x04R\fpeerPosition\x12\x1b\n" +
+	"\tpeer_hash\x18\x04 \x01(\fR\bpeerHash2\xd8\x02\n" +
 	"\fArchiveStore\x12N\n" +
 	"\x10PutArchiveObject\x12\x18.shotfs.v1.ArchiveObject\x1a .shotfs.v1.VolumeAcknowledgement\x12F\n" +
 	"\x10GetArchiveObject\x12\x18.shotfs.v1.ArchiveObject\x1a\x18.shotfs.v1.ArchiveObject\x12X\n" +
@@ -518,7 +603,7 @@ func file_archive_proto_rawDescGZIP() []byte {
 	return file_archive_proto_rawDescData
 }
 
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_archive_proto_goTypes = []any{
 	(*ArchiveObject)(nil),             // 0: shotfs.v1.ArchiveObject
 	(*ListArchiveObjectsRequest)(nil), // 1: shotfs.v1.ListArchiveObjectsRequest
@@ -527,27 +612,29 @@ var file_archive_proto_goTypes = []any{
 	(*RebuildSiteResponse)(nil),       // 4: shotfs.v1.RebuildSiteResponse
 	(*ArchiveSegment)(nil),            // 5: shotfs.v1.ArchiveSegment
 	(*ArchiveCheckpoint)(nil),         // 6: shotfs.v1.ArchiveCheckpoint
-	(*Record)(nil),                    // 7: shotfs.v1.Record
-	(*VolumeAcknowledgement)(nil),     // 8: shotfs.v1.VolumeAcknowledgement
+	(*TailSegment)(nil),               // 7: shotfs.v1.TailSegment
+	(*Record)(nil),                    // 8: shotfs.v1.Record
+	(*VolumeAcknowledgement)(nil),     // 9: shotfs.v1.VolumeAcknowledgement
 }
 var file_archive_proto_depIdxs = []int32{
 	0, // 0: shotfs.v1.ArchiveObjectList.objects:type_name -> shotfs.v1.ArchiveObject
-	7, // 1: shotfs.v1.ArchiveSegment.records:type_name -> shotfs.v1.Record
-	0, // 2: shotfs.v1.ArchiveStore.PutArchiveObject:input_type -> shotfs.v1.ArchiveObject
-	0, // 3: shotfs.v1.ArchiveStore.GetArchiveObject:input_type -> shotfs.v1.ArchiveObject
-	1, // 4: shotfs.v1.ArchiveStore.ListArchiveObjects:input_type -> shotfs.v1.ListArchiveObjectsRequest
-	2, // 5: shotfs.v1.ArchiveStore.DeleteArchiveObjects:input_type -> shotfs.v1.ArchiveObjectList
-	3, // 6: shotfs.v1.SiteArchive.RebuildSite:input_type -> shotfs.v1.RebuildSiteRequest
-	8, // 7: shotfs.v1.ArchiveStore.PutArchiveObject:output_type -> shotfs.v1.VolumeAcknowledgement
-	0, // 8: shotfs.v1.ArchiveStore.GetArchiveObject:output_type -> shotfs.v1.ArchiveObject
-	2, // 9: shotfs.v1.ArchiveStore.ListArchiveObjects:output_type -> shotfs.v1.ArchiveObjectList
-	8, // 10: shotfs.v1.ArchiveStore.DeleteArchiveObjects:output_type -> shotfs.v1.VolumeAcknowledgement
-	4, // 11: shotfs.v1.SiteArchive.RebuildSite:output_type -> shotfs.v1.RebuildSiteResponse
-	7, // [7:12] is the sub-list for method output_type
-	2, // [2:7] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	8, // 1: shotfs.v1.ArchiveSegment.records:type_name -> shotfs.v1.Record
+	8, // 2: shotfs.v1.TailSegment.records:type_name -> shotfs.v1.Record
+	0, // 3: shotfs.v1.ArchiveStore.PutArchiveObject:input_type -> shotfs.v1.ArchiveObject
+	0, // 4: shotfs.v1.ArchiveStore.GetArchiveObject:input_type -> shotfs.v1.ArchiveObject
+	1, // 5: shotfs.v1.ArchiveStore.ListArchiveObjects:input_type -> shotfs.v1.ListArchiveObjectsRequest
+	2, // 6: shotfs.v1.ArchiveStore.DeleteArchiveObjects:input_type -> shotfs.v1.ArchiveObjectList
+	3, // 7: shotfs.v1.SiteArchive.RebuildSite:input_type -> shotfs.v1.RebuildSiteRequest
+	9, // 8: shotfs.v1.ArchiveStore.PutArchiveObject:output_type -> shotfs.v1.VolumeAcknowledgement
+	0, // 9: shotfs.v1.ArchiveStore.GetArchiveObject:output_type -> shotfs.v1.ArchiveObject
+	2, // 10: shotfs.v1.ArchiveStore.ListArchiveObjects:output_type -> shotfs.v1.ArchiveObjectList
+	9, // 11: shotfs.v1.ArchiveStore.DeleteArchiveObjects:output_type -> shotfs.v1.VolumeAcknowledgement
+	4, // 12: shotfs.v1.SiteArchive.RebuildSite:output_type -> shotfs.v1.RebuildSiteResponse
+	8, // [8:13] is the sub-list for method output_type
+	3, // [3:8] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -563,7 +650,7 @@ func file_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -30,7 +30,9 @@ type Status struct {
 	StreamIDs            map[uint32][]byte
 	Vector, StableVector core.Vector
 	// Offline is nil unless the site is in offline mode.
-	Offline        *pb.OfflineState
+	Offline *pb.OfflineState
+	// Epoch rises with each recovery.
+	Epoch          uint64
 	ClusterVersion core.ClusterVersion
 	// AwaitsSecondSite means that the other members are new, and none serves yet. RebuildPending means that the archive is partly installed.
 	AwaitsSecondSite, RebuildPending bool
@@ -49,7 +51,7 @@ func (v *View) GetStatus() (Status, error) {
 		Bootstrapped: v.isBootstrapped(), Recovering: local.Recovering,
 		Sites: v.listSites(), FencedSites: core.LocationSet(local.FencedSites),
 		Vector: v.readVector(), StableVector: local.StableVector, Offline: local.Offline,
-		ClusterVersion:   v.loadSettings().Format,
+		Epoch: local.MinimumLeaseNumber, ClusterVersion: v.loadSettings().Format,
 		AwaitsSecondSite: v.awaitsSecondSite(), RebuildPending: local.RebuildPending,
 	}, nil)
 }

@@ -114,6 +114,7 @@ func (r *Replicator) runTerm(ctx context.Context) error {
 		Archive:          r.archive,
 		Preparer:         current.preparer,
 		FenceStore:       current,
+		TailStore:        tailStore{current},
 		Site:             r.site,
 		Node:             r.options.Endpoint.Identity().Name,
 		Term:             r.options.Group.GetStatus().Term,

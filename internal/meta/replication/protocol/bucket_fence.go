@@ -31,13 +31,19 @@ type bucketContact struct {
 	isUnreachable            bool // The latest attempt of this outage has failed.
 }
 
+// supportsBucketFences includes version 4, at which a site stays if it was retired before the raise.
 func (e *Engine) supportsBucketFences() bool {
 	return e.FenceStore != nil && e.state.clusterVersion >= core.ClusterVersion4 && e.FenceStore.HasBucket()
 }
 
+// writesBucketFences is false while a volume may run the release of version 4, which would store a fence under the writer's own prefix.
+func (e *Engine) writesBucketFences() bool {
+	return e.supportsBucketFences() && e.state.clusterVersion >= core.ClusterVersion5
+}
+
 // putFence precedes the retirement of site.
 func (t *task) putFence(site core.SiteID) error {
-	if !t.supportsBucketFences() {
+	if !t.writesBucketFences() {
 		return nil
 	}
 	hasEnded := false
@@ -50,12 +56,12 @@ func (t *task) putFence(site core.SiteID) error {
 	return t.waitAtMost(fenceTimeout, func() bool { return hasEnded })
 }
 
-// fenceWriter writes the fence of each retired site once per term, because the bucket may have been down at its retirement.
+// fenceWriter writes the fence of each retired site once per term, because its retirement may have had no bucket, or preceded version 5.
 type fenceWriter struct{ writtenSites siteSet }
 
 func (w *fenceWriter) writeMissingFences(t *task) error {
 	if err := t.waitUntil(func() bool {
-		return t.state.retired&^w.writtenSites != 0 && t.checkServing() == nil && t.supportsBucketFences()
+		return t.state.retired&^w.writtenSites != 0 && t.checkServing() == nil && t.writesBucketFences()
 	}); err != nil {
 		return err
 	}

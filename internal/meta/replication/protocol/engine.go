@@ -60,6 +60,7 @@ type Options struct {
 	Archive     Archive    // Nil without one.
 	Preparer    Preparer   // Optional.
 	FenceStore  FenceStore // Optional.
+	TailStore   TailStore  // Optional.
 	Site        core.SiteID
 	Node        string // The leader's name.
 	Term        uint64 // Its Raft term.
@@ -113,6 +114,7 @@ type Engine struct {
 	recovery recoveryState
 	offline  offlineProgress
 	bucket   bucketContact
+	tail     tailProgress
 }
 
 // NewEngine starts a term. Every earlier Raft entry must have been applied.
@@ -139,6 +141,9 @@ func NewEngine(options Options) (*Engine, error) {
 	e.startLoop("end offline mode", (*task).endOfflineMode)
 	e.startLoop("poll the fence", (*task).pollFence)
 	e.startLoop("write missing fences", new(fenceWriter).writeMissingFences)
+	if e.TailStore != nil && e.TailStore.PredatesVersion5() {
+		e.startLoop("remove tails", new(tailRemover).removeTails)
+	}
 	return e, nil
 }
 

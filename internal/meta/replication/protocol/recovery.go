@@ -86,6 +86,10 @@ func (t *task) confirmState() error {
 		_ = t.sleep(stabilityInterval) // It spaces the caller's attempts, and err is the better cause.
 		return err
 	}
+	if err := t.compareOwnTail(); err != nil {
+		_ = t.sleep(stabilityInterval) // Likewise.
+		return err
+	}
 	return t.checkServing()
 }
 
@@ -191,6 +195,9 @@ func (t *task) attemptRecovery() error {
 		return err
 	}
 	if err := t.recoverStreams(); err != nil {
+		return err
+	}
+	if err := t.recoverTail(); err != nil {
 		return err
 	}
 	return t.finishRecovery()

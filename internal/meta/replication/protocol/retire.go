@@ -174,6 +174,9 @@ func (t *task) retireSite(retirement *pb.RetireSite) (outcome, error) {
 	if err := t.commitFences(); err != nil {
 		return outcome{}, err
 	}
+	if err := t.adoptTail(site); err != nil {
+		return outcome{}, err
+	}
 	if err := t.putFence(site); err != nil {
 		return outcome{}, err
 	}

@@ -21,6 +21,7 @@ type siteState struct {
 	incomplete               bool // The site has no state, or part of a peer's. Implies recovering.
 	offline                  bool
 	withheldPosition         uint64 // See pb.OfflineState.
+	epoch                    uint64
 	clusterVersion           core.ClusterVersion
 
 	awaitsSecondSite, rebuildPending bool
@@ -36,6 +37,7 @@ func newSiteState(status namespace.Status) siteState {
 
 		offline:          status.Offline != nil,
 		withheldPosition: status.Offline.GetWithheldPosition(),
+		epoch:            status.Epoch,
 		clusterVersion:   status.ClusterVersion,
 		awaitsSecondSite: status.AwaitsSecondSite,
 		rebuildPending:   status.RebuildPending,

@@ -12,7 +12,8 @@ import (
 )
 
 // Sync applies everything that the reachable sites had applied before the call, and
-// passes the other sites to done. The caller decides whether they own anything of interest.
+// passes the other sites to done, with the result of syncTails.
+// The caller decides whether they own anything of interest.
 func (e *Engine) Sync(timeout time.Duration, done func(unreachable []core.SiteID, err error)) {
 	e.startTask(e.uptime+timeout, func(t *task) {
 		if err := t.checkServing(); err != nil {
@@ -20,7 +21,8 @@ func (e *Engine) Sync(timeout time.Duration, done func(unreachable []core.SiteID
 			return
 		}
 		unanswered, err := t.surveySites(&pb.PositionQuery{})
-		done(slices.Collect((unanswered | t.state.members&t.state.fenced).all()), cmp.Or(err, t.checkNotRetired(unanswered)))
+		unsynced := unanswered | t.state.members&t.state.fenced
+		done(append(slices.Collect(unsynced.all()), t.syncTails(unsynced)...), cmp.Or(err, t.checkNotRetired(unanswered)))
 	})
 }
 
@@ -53,7 +55,7 @@ func CheckSynced(ctx context.Context, view *namespace.View, inode core.InodeID, 
 		case subtreeOwners.Contains(site.Location()):
 			return "", core.Errorf(core.KindUnreachable, "site %s is unreachable and owns the path or something below it", name)
 		case len(unsynced) > 1:
-			return "", core.Errorf(core.KindUnreachable, "site %s owns an ancestor of the path, and is one of %d unreachable sites", name, len(unsynced))
+			return "", core.Errorf(core.KindUnreachable, "site %s owns an ancestor of the path, and is one of %d unreachable sites or buckets", name, len(unsynced))
 		default:
 			return name, nil
 		}
