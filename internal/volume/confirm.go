@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -42,6 +43,7 @@ type confirmation struct {
 	mutex            sync.Mutex
 	locations        []uint64
 	stalledLocations core.LocationSet
+	bucketErr        error                     // Why the bucket gave no answer. Only the call for the bucket sets it.
 	remainingVolumes map[int][]*peers.Peer     // By chunk index: the volumes of this site still to ask.
 	fragments        map[int][]stripe.Fragment // By chunk index: what those have reported.
 	roundSizes       map[int]int               // By chunk index: the number of volumes to ask at once.
@@ -154,9 +156,11 @@ func (s *server) ConfirmChunks(ctx context.Context, request *pb.ConfirmChunksReq
 			case location == s.location:
 				s.confirmInSite(callContext, c, indexes)
 			case location == core.LocationBucket && c.bucketReader != 0:
-				s.verifyThroughReader(callContext, c, indexes)
+				c.bucketErr = s.verifyThroughReader(callContext, c, indexes)
+			case location == core.LocationBucket:
+				c.bucketErr = s.confirmRemotely(callContext, c, indexes, location, request)
 			default:
-				s.confirmRemotely(callContext, c, indexes, location, request)
+				_ = s.confirmRemotely(callContext, c, indexes, location, request) // The site is left out.
 			}
 			if count := int(request.GetRequiredLocationCount()); count > 0 && c.hasLocationCount(count) {
 				time.AfterFunc(surplusAnswerTimeout, cancel)
@@ -164,10 +168,22 @@ func (s *server) ConfirmChunks(ctx context.Context, request *pb.ConfirmChunksReq
 		})
 	}
 	calls.Wait()
+	if c.bucketErr != nil && ctx.Err() == nil && isObjectVerification(request) {
+		// Not KindUnavailable: the client would repeat the request on every volume.
+		return nil, core.Errorf(core.KindUnreachable, "the state of the bucket's copy is unknown: %w", c.bucketErr)
+	}
 	return &pb.ConfirmChunksResponse{Locations: c.locations, StalledLocations: uint64(c.stalledLocations)}, ctx.Err()
 }
 
-func (s *server) confirmRemotely(ctx context.Context, c *confirmation, indexes []int, location core.Location, request *pb.ConfirmChunksRequest) {
+// isObjectVerification reports whether request verifies one object of the bucket and nothing else, and not for a save.
+// Such a request fails if the bucket gives no answer, so a response without the bucket means that the object is lost.
+// Every other response also omits a location whose state is unknown.
+func isObjectVerification(request *pb.ConfirmChunksRequest) bool {
+	chunks := request.GetChunks()
+	return request.GetVerify() && !request.GetChecksumInBucket() && len(chunks) == 1 && core.GetLocations(chunks[0]) == core.NewLocationSet(core.LocationBucket)
+}
+
+func (s *server) confirmRemotely(ctx context.Context, c *confirmation, indexes []int, location core.Location, request *pb.ConfirmChunksRequest) error {
 	if request.GetRequiredLocationCount() > 0 { // A holder can answer its probes and still not answer this request.
 		var cancel context.CancelFunc
 		saveTimeout := time.Duration(s.network.endpoint.Config().SaveTimeout)
@@ -194,18 +210,28 @@ func (s *server) confirmRemotely(ctx context.Context, c *confirmation, indexes [
 		c.markStalled(location)
 	}
 	c.addResponse(indexes, location, response)
+	return err
 }
 
 // verifyThroughReader has c.bucketReader verify the objects, whose bytes may not enter this site.
-func (s *server) verifyThroughReader(ctx context.Context, c *confirmation, indexes []int) {
+func (s *server) verifyThroughReader(ctx context.Context, c *confirmation, indexes []int) error {
 	if !s.network.getRemoteLocations().Without(core.LocationBucket).Contains(c.bucketReader.Location()) {
-		return
+		return core.Errorf(core.KindInvalid, "bucket_reader_site %d is not another site", c.bucketReader)
+	}
+	type answer struct {
+		response *pb.ConfirmChunksResponse
+		err      error
 	}
 	volumes := s.network.RankByHealth(c.bucketReader, c.chunks[indexes[0]].GetId())
-	response, _ := peers.Hedge(ctx, peers.NewAttempts(volumes, func(ctx context.Context, peer *peers.Peer) (*pb.ConfirmChunksResponse, error) {
-		return volumeclient.ConfirmChunks(ctx, peer.Control, c.newRequest(indexes, core.LocationBucket, scopeRelay))
+	result, err := peers.Hedge(ctx, peers.NewAttempts(volumes, func(ctx context.Context, peer *peers.Peer) (answer, error) {
+		response, err := volumeclient.ConfirmChunks(ctx, peer.Control, c.newRequest(indexes, core.LocationBucket, scopeRelay))
+		if core.GetKind(err) == core.KindUnreachable { // The bucket failed, so another volume would only add to its load.
+			return answer{err: err}, nil
+		}
+		return answer{response: response}, err
 	}))
-	c.addResponse(indexes, core.LocationBucket, response)
+	c.addResponse(indexes, core.LocationBucket, result.response)
+	return cmp.Or(err, result.err)
 }
 
 func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksRequest, progress *core.Progress) (*pb.ConfirmChunksResponse, error) {
@@ -214,9 +240,11 @@ func (s *server) confirmInBucket(ctx context.Context, request *pb.ConfirmChunksR
 	requests.SetLimit(s3.MaxConcurrentRequests)
 	for index, chunk := range request.GetChunks() {
 		requests.Go(func() error {
-			if s.checkObject(ctx, chunk, request, progress) == nil {
+			if err := s.checkObject(ctx, chunk, request, progress); err == nil {
 				response.Locations[index] = chunk.GetLocations()
 				progress.Record()
+			} else if isObjectVerification(request) && !s3.IsObjectLost(err) {
+				return err
 			}
 			return ctx.Err()
 		})

@@ -20,14 +20,22 @@ type listedCopies struct {
 	locations core.LocationSet
 }
 
-// findLostCopies asks the volumes about copies, and returns those that were not confirmed.
+// chooseBucketReader returns the site that downloads the objects of f: zero for this one, or the bucket if none may.
+func (t topology) chooseBucketReader(f *file) core.Location {
+	allowed := f.objective.Allowed
+	if allowed.Contains(t.self) {
+		return 0
+	}
+	return chooseLocation(cmp.Or(allowed&t.reachable&^bucketSet, allowed&^bucketSet, bucketSet), 0)
+}
+
+// findLostCopies asks the volumes about copies, and returns those that were not confirmed. Their state may be unknown.
 func (r *reconciler) findLostCopies(ctx context.Context, copies []listedCopies, verify bool) ([]listedCopies, error) {
 	topology, indexesByReader := r.getTopology(), map[core.Location][]int{}
 	for index, listed := range copies {
 		var bucketReader core.Location
-		if allowed := listed.file.objective.Allowed; verify && listed.locations.Contains(core.LocationBucket) && !allowed.Contains(topology.self) {
-			// No byte may pass through this site.
-			bucketReader = chooseLocation(cmp.Or(allowed&topology.reachable&^bucketSet, allowed&^bucketSet, bucketSet), 0)
+		if verify && listed.locations.Contains(core.LocationBucket) {
+			bucketReader = topology.chooseBucketReader(listed.file)
 		}
 		indexesByReader[bucketReader] = append(indexesByReader[bucketReader], index)
 	}
@@ -88,9 +96,22 @@ func (r *reconciler) auditFiles(ctx context.Context, task *pb.PlacementTask, fil
 		r.recordAuditOutcome(task, f, sourceSiteAudit, errorByKey[problemKey{id, sourceSiteAudit}])
 		if includesBucket {
 			r.recordAuditOutcome(task, f, sourceBucketAudit, errorByKey[problemKey{id, sourceBucketAudit}])
+		} else if task.GetCheckBucket() && r.getTopology().keepsObjects(f) {
+			// The bucket is unreachable. That is no sign of a loss, so no audit counts as pending.
+			r.scheduleAuditRetry(tablePeriodicAudit, task, f)
 		}
 	}
 	return ctx.Err()
+}
+
+// keepsObjects reports whether a chunk of f has a copy in the bucket that its plan keeps.
+func (t topology) keepsObjects(f *file) bool {
+	for plan := range t.planChunks(f) {
+		if plan.getKept().Contains(core.LocationBucket) {
+			return true
+		}
+	}
+	return false
 }
 
 // extractEssentialObjects moves out of copies the bucket's objects without which a chunk would not survive
@@ -129,7 +150,7 @@ func (r *reconciler) replaceLostCopies(ctx context.Context, copies []listedCopie
 	for _, lost := range lostCopies {
 		for target := range lost.locations.All() {
 			transfers.Go(func() error {
-				recordError(lost.file, target, replaceCopy(ctx, r.volumes, lost, target))
+				recordError(lost.file, target, replaceCopy(ctx, r.volumes, lost, target, r.getTopology().chooseBucketReader(lost.file)))
 				return nil
 			})
 		}
@@ -139,7 +160,15 @@ func (r *reconciler) replaceLostCopies(ctx context.Context, copies []listedCopie
 }
 
 // replaceCopy restores a copy that the namespace already lists, so there is nothing to report.
-func replaceCopy(ctx context.Context, volumes volumeClient, lost listedCopies, target core.Location) error {
+// An object is replaced only once the bucket has answered that it is lost, through the site bucketReader.
+func replaceCopy(ctx context.Context, volumes volumeClient, lost listedCopies, target, bucketReader core.Location) error {
+	if target == core.LocationBucket && bucketReader != core.LocationBucket {
+		// The verification of a single object fails if its state is unknown, as under throttling.
+		intact, err := volumes.VerifyThrough(ctx, []*pb.Chunk{volumeclient.DescribeChunk(lost.plan.chunk, bucketSet)}, bucketReader)
+		if err != nil || intact[0] != 0 {
+			return err
+		}
+	}
 	chunk := volumeclient.DescribeChunk(lost.plan.chunk, lost.plan.held)
 	chunk.InlineData = lost.plan.chunk.GetInlineData()
 	if target == core.LocationBucket {
@@ -152,9 +181,14 @@ func replaceCopy(ctx context.Context, volumes volumeClient, lost listedCopies, t
 func (r *reconciler) recordAuditOutcome(task *pb.PlacementTask, f *file, source problemSource, err error) {
 	r.problems.setProblem(f, source, err)
 	if err != nil {
-		retry := newDirectoryTask(f.getTaskDirectory())
-		retry.FailureCount, retry.Verify, retry.CheckBucket = task.GetFailureCount()+1, task.GetVerify(), task.GetCheckBucket()
-		retry.VerifyBucket = task.GetVerifyBucket()
-		r.store.scheduleTask(tableAudit, getRetrySecond(task.GetFailureCount()), retry)
+		r.scheduleAuditRetry(tableAudit, task, f)
 	}
+}
+
+// scheduleAuditRetry repeats task for the directory of f, after a delay that grows with each failure.
+func (r *reconciler) scheduleAuditRetry(target table, task *pb.PlacementTask, f *file) {
+	retry := newDirectoryTask(f.getTaskDirectory())
+	retry.FailureCount, retry.Verify, retry.CheckBucket = task.GetFailureCount()+1, task.GetVerify(), task.GetCheckBucket()
+	retry.VerifyBucket = task.GetVerifyBucket()
+	r.store.scheduleTask(target, getRetrySecond(task.GetFailureCount()), retry)
 }

@@ -42,7 +42,7 @@ func (e *executor) verifyDrops(ctx context.Context, w work) (verified []chunkAct
 	for index, action := range w.drops {
 		intact := requests[index].intact
 		if (action.getKept() &^ intact).Contains(core.LocationBucket) && replacementErr == nil {
-			replacementErr = replaceCopy(ctx, e.volumes, listedCopies{w.file, action.chunkPlan, bucketSet}, core.LocationBucket)
+			replacementErr = replaceCopy(ctx, e.volumes, listedCopies{w.file, action.chunkPlan, bucketSet}, core.LocationBucket, w.bucketReader)
 		}
 		if action.desired &= intact; intact.SurvivesSiteLoss() {
 			verified = append(verified, action)

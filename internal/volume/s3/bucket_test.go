@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -72,6 +73,7 @@ func TestErrorsAreClassifiedAndOnlyTransientOnesRetried(t *testing.T) {
 			_, _, err := bucket.GetObject(t.Context(), "key")
 			require.ErrorContains(t, err, test.code)
 			require.Equal(t, test.kind, core.GetKind(err))
+			require.Equal(t, slices.Contains([]string{"AccessDenied", "InvalidObjectState", "NoSuchKey"}, test.code), IsObjectLost(err), "lost")
 			require.Equal(t, test.kind == core.KindUnavailable, requestCount.Load() > 1, "retried")
 		})
 	}
@@ -103,6 +105,25 @@ func TestBreakerBlamesTheBucketOnlyAfterSeveralKeysFail(t *testing.T) {
 		cause = nil
 		time.Sleep(maxBackoffDelay)
 		require.NoError(t, errors.Join(sendRequest("0"), sendRequest("1"), bucket.GetProblem()))
+	})
+}
+
+func TestFailureOfAnotherKeyShowsNoLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var bucket Bucket
+		sendRequest := func(key, code string) error {
+			return bucket.sendRequest(t.Context(), operationGet, key, func() error {
+				return minio.ErrorResponse{StatusCode: http.StatusForbidden, Code: code}
+			})
+		}
+		for index := range breakerKeyCount {
+			require.True(t, IsObjectLost(sendRequest(fmt.Sprint(index), minio.AccessDenied)))
+		}
+		require.False(t, IsObjectLost(sendRequest("intact", "")))
+		time.Sleep(minBreakerDelay)
+		require.True(t, IsObjectLost(sendRequest("archived", "InvalidObjectState")))
+		require.True(t, IsObjectLost(sendRequest("archived", "")), "the breaker repeats the key's own failure")
+		require.False(t, IsObjectLost(sendRequest("intact", "")))
 	})
 }
 

@@ -1,8 +1,10 @@
 package s3
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/minio/minio-go/v7"
 
@@ -73,4 +75,21 @@ func (b *Bucket) convertError(failed operation, err error) error {
 		err = fmt.Errorf("HTTP %d %s: %w", response.StatusCode, response.Code, err)
 	}
 	return core.Errorf(classifyResponse(response), "%s in bucket %q: %w", operationNames[failed], b.name, err)
+}
+
+// suppressedError is the outcome of a request that the breaker did not send. It wraps the failure of another key.
+type suppressedError struct{ error }
+
+func (e suppressedError) Unwrap() error { return e.error }
+
+// IsObjectLost reports whether err, the outcome of reading an object, shows that the object is missing, corrupt, or
+// unreadable because of its own permissions or encryption key. Any other error says nothing about the object.
+func IsObjectLost(err error) bool {
+	if errors.As(err, &suppressedError{}) {
+		return false
+	}
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	kind := core.GetKind(err)
+	isDenied := kind == core.KindUnreachable && (response.Code == minio.AccessDenied || strings.HasPrefix(response.Code, "KMS."))
+	return kind == core.KindChunkMissing || kind == core.KindCorrupt || isDenied
 }

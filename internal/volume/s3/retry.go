@@ -93,6 +93,7 @@ func (b *Bucket) sendRequest(ctx context.Context, kind operation, key string, at
 type breaker struct {
 	mutex       sync.Mutex
 	failure     error // The latest, until a request succeeds.
+	failureKey  string
 	failureTime time.Time
 	logTime     time.Time
 	refusedKeys []string // Since the latest success. At most breakerKeyCount.
@@ -118,7 +119,10 @@ func (b *breaker) admitRequest(key string) (attemptCount int, err error) {
 		return maxAttemptCount, nil
 	}
 	if time.Now().Before(b.trialTime) {
-		return 0, b.failure
+		if key == b.failureKey {
+			return 0, b.failure
+		}
+		return 0, suppressedError{b.failure}
 	}
 	b.trialCount++
 	b.trialTime = time.Now().Add(getBackoffDelay(minBreakerDelay, b.trialCount))
@@ -134,7 +138,7 @@ func (b *breaker) recordOutcome(key string, err error, wasReached bool) {
 		b.failure, b.refusedKeys, b.trialCount = nil, nil, 0
 		return
 	}
-	b.failure, b.failureTime = err, now
+	b.failure, b.failureKey, b.failureTime = err, key, now
 	if now.Sub(b.logTime) > problemLifetime {
 		b.logTime = now
 		slog.Warn("a request to the bucket failed", "key", key, "error", err)
