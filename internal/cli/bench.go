@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -33,6 +34,7 @@ type benchTargetFlags struct {
 	topologyPath, clusterDirectory string
 	mountCount                     uint16
 	siteDirectories                []string
+	cluster                        devcluster.Options // Of the temporary cluster, before the other flags apply.
 }
 
 func addBenchTargetFlags(command *cobra.Command) *benchTargetFlags {
@@ -41,10 +43,16 @@ func addBenchTargetFlags(command *cobra.Command) *benchTargetFlags {
 	command.Flags().Uint16Var(&f.mountCount, "mounts", 1, "`NUMBER` of mounts per site of the temporary cluster")
 	command.Flags().StringVar(&f.clusterDirectory, "dir", "", "run on the running dev cluster in `DIR`")
 	command.Flags().StringArrayVar(&f.siteDirectories, "site", nil, "run on this `NAME=DIRECTORY`; repeat it for each site and client")
+	command.Flags().StringVar(&f.cluster.ProductBinary, "binary", "", "run the temporary cluster's nodes and mounts with this other build's `FILE`")
+	command.MarkFlagsMutuallyExclusive("binary", "dir", "site")
 	command.MarkFlagsMutuallyExclusive("topology", "dir", "site")
 	command.MarkFlagsMutuallyExclusive("mounts", "dir", "site")
 	addJSONFlag(command)
 	return f
+}
+
+func (f *benchTargetFlags) setDefaultMountCount(command *cobra.Command, count uint16) {
+	f.mountCount, command.Flags().Lookup("mounts").DefValue = count, strconv.Itoa(int(count))
 }
 
 // runOnTarget calls workload with the selected target. A temporary cluster is removed afterwards.
@@ -78,7 +86,8 @@ func (f *benchTargetFlags) runOnDevCluster(command *cobra.Command, workload func
 		}
 		return workload(cluster)
 	}
-	options := devcluster.Options{MountCount: int(f.mountCount)}
+	options := f.cluster
+	options.MountCount = int(f.mountCount)
 	if f.topologyPath != "" {
 		options.Topology, err = devcluster.LoadTopology(f.topologyPath)
 		if err != nil {

@@ -3,8 +3,6 @@
 package cli
 
 import (
-	"strconv"
-
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/config"
@@ -30,7 +28,7 @@ after a stale, torn or dangling read, or an operation that failed or timed out.`
 	workerFlags := addBenchWorkerFlags(command)
 	addConfigFlag(command)
 	flags := command.Flags()
-	targetFlags.mountCount, flags.Lookup("mounts").DefValue = deliverMountCount, strconv.Itoa(deliverMountCount)
+	targetFlags.setDefaultMountCount(command, deliverMountCount)
 	flags.Var((*config.Duration)(&options.Duration), "duration", "length of the load")
 	flags.Float64Var(&options.FramesPerMinute, "rate", options.FramesPerMinute, "`FRAMES` per minute")
 	flags.StringVar(&options.Mix, "mix", bench.MixStudio, "`MIX` of operations: studio, or plain for frames of one size that are overwritten in place")

@@ -51,6 +51,9 @@ type Options struct {
 	Configure func(*config.Cluster)
 	// CacheSize bounds the cache of each volume and mount of a new cluster. The default is 2 GiB.
 	CacheSize config.Size
+	// ProductBinary, if set, is another build that creates a new cluster at its own cluster version, and runs
+	// its nodes and mounts. Binary still runs the emulator and the bucket.
+	ProductBinary string
 	// Monitor also runs the status page.
 	Monitor bool
 }
@@ -67,11 +70,12 @@ type manifest struct {
 
 // Cluster controls the dev cluster in one directory. It is safe for concurrent use.
 type Cluster struct {
-	directory string
-	binary    string
-	detached  bool
-	manifest  manifest
-	source    *config.Source
+	directory     string
+	binary        string
+	productBinary string // For nodes and mounts.
+	detached      bool
+	manifest      manifest
+	source        *config.Source
 
 	updateMutex sync.Mutex // Serializes UpdateConfig.
 }
@@ -89,7 +93,9 @@ func newCluster(options Options) (*Cluster, error) {
 	} else {
 		options.Binary, err = filepath.Abs(options.Binary)
 	}
-	return &Cluster{directory: directory, binary: options.Binary, detached: options.Detached, source: &config.Source{}}, err
+	productBinary, pathErr := filepath.Abs(cmp.Or(options.ProductBinary, options.Binary))
+	err = errors.Join(err, pathErr)
+	return &Cluster{directory: directory, binary: options.Binary, productBinary: productBinary, detached: options.Detached, source: &config.Source{}}, err
 }
 
 // Open returns the existing cluster in options.Directory, running or not. It starts nothing.

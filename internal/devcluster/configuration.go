@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -68,7 +70,25 @@ func createCluster(options Options) (*Cluster, error) {
 	if options.Configure != nil {
 		options.Configure(draft)
 	}
+	if options.ProductBinary != "" {
+		if err := cluster.createProductAuthority(draft); err != nil {
+			return nil, err
+		}
+	}
 	return cluster, cluster.writeConfig(draft)
+}
+
+// createProductAuthority lets the product's build create the certificate authority, which records the cluster version.
+func (c *Cluster) createProductAuthority(draft *config.Cluster) error {
+	path := c.getPath("draft.yaml")
+	if err := config.WriteYAML(path, draft, 0o644); err != nil {
+		return err
+	}
+	defer os.Remove(path)
+	if output, err := exec.Command(c.productBinary, "init", "--config", path).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s init: %w: %s", c.productBinary, err, output)
+	}
+	return nil
 }
 
 func (c *Cluster) newConfig() *config.Cluster {
@@ -89,6 +109,12 @@ func (c *Cluster) newConfig() *config.Cluster {
 		c.appendSite(draft, config.Site{Name: name})
 	}
 	return draft
+}
+
+// RemoveBucket is an Options.Configure for a cluster without a bucket.
+func RemoveBucket(draft *config.Cluster) {
+	draft.Bucket = nil
+	draft.Links = slices.DeleteFunc(draft.Links, func(link config.Link) bool { return slices.Contains(link.Between, config.BucketName) })
 }
 
 func (c *Cluster) appendSite(draft *config.Cluster, site config.Site) {

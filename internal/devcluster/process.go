@@ -80,7 +80,11 @@ func (c *Cluster) spawnProcess(process Process) error {
 			return err
 		}
 	}
-	command := exec.Command(c.binary, process.arguments...)
+	binary := c.binary
+	if process.isNode() || process.isMount() {
+		binary = c.productBinary
+	}
+	command := exec.Command(binary, process.arguments...)
 	command.Dir, command.Stdout, command.Stderr = "/", logFile, logFile
 	// Either way the terminal's Ctrl-C reaches only the caller, which stops the processes in order.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}

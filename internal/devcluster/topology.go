@@ -76,6 +76,15 @@ func LoadTopology(path string) (Topology, error) {
 	return topology, nil
 }
 
+// Normalize checks a topology that a program has built, as LoadTopology checks a file.
+func (t *Topology) Normalize() (Topology, error) {
+	source, err := config.EncodeYAML(t)
+	if err != nil {
+		return Topology{}, err
+	}
+	return parseTopology(source)
+}
+
 func mustParseTopology(source []byte) Topology {
 	topology, err := parseTopology(source)
 	if err != nil {

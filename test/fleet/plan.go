@@ -134,8 +134,8 @@ func (p *plan) listRecorders() []host {
 
 // writeConfig writes the cluster's configuration and issues its certificates.
 func (p *plan) writeConfig() error {
-	draft := &config.Cluster{Version: config.FormatVersion, Bandwidth: p.Topology.Bandwidth}
-	draft.Links = slices.DeleteFunc(p.Topology.ListLinks(), func(link config.Link) bool { return slices.Contains(link.Between, config.BucketName) })
+	draft := &config.Cluster{Version: config.FormatVersion, Bandwidth: p.Topology.Bandwidth, Links: p.Topology.ListLinks()}
+	devcluster.RemoveBucket(draft)
 	var mounts []pki.Identity
 	for index, name := range p.Topology.Sites {
 		id := core.SiteID(index + 1)

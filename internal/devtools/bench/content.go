@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
@@ -50,18 +51,8 @@ func (s keyStream) Read(buffer []byte) (int, error) {
 
 // writeContent overwrites path in place, as renderers do, and returns how long close took.
 func writeContent(path string, header contentHeader) (closeLatency time.Duration, err error) {
-	file, err := createUnpolledFile(path)
-	if err != nil {
-		return 0, err
-	}
-	content, block := header.newReader(), make([]byte, min(header.Size, maxBlockSize))
-	for offset := int64(0); offset < header.Size && err == nil; offset += maxBlockSize {
-		length, _ := io.ReadFull(content, block) // The last block is short.
-		_, err = file.Write(block[:length])
-	}
-	closeTime := time.Now()
-	err = errors.Join(err, file.Close())
-	return time.Since(closeTime), err
+	times, err := writePattern{callSize: maxBlockSize}.writeFile(path, header)
+	return times.close, err
 }
 
 // verifyContent reads path, which must hold one whole generation of the expected
@@ -73,7 +64,9 @@ func verifyContent(path string, expected contentHeader) (generation uint64, err 
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	blockSize := min(expected.Size+1, maxBlockSize) // The extra byte detects a longer file.
-	actualBlock, expectedBlock := make([]byte, blockSize), make([]byte, blockSize)
+	buffer := callBuffers.Get().(*callBuffer)
+	defer callBuffers.Put(buffer)
+	actualBlock, expectedBlock := buffer[:blockSize], buffer[blockSize:2*blockSize]
 	var content io.Reader
 	for offset := int64(0); offset <= expected.Size; offset += blockSize {
 		length, err := io.ReadFull(file, actualBlock)
@@ -152,4 +145,15 @@ func (r *wrongReadRecorder) recordResult(err error) error {
 		r.counts.First = err.Error()
 	}
 	return err
+}
+
+// verifyOnArrival is verifyContent for a file that was saved at another site, and that no manifest
+// names. So it may be absent or stale until ctx ends.
+func (r *wrongReadRecorder) verifyOnArrival(ctx context.Context, path string, expected contentHeader) error {
+	var readErr error
+	_ = retryWhile(ctx, isDelayed, func() error { // Its error would hide the kind of readErr.
+		_, readErr = verifyContent(path, expected)
+		return readErr
+	})
+	return r.recordResult(readErr)
 }
