@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/consensus"
 	"github.com/tallowmere/shotfs/internal/meta/namespace"
+	"github.com/tallowmere/shotfs/internal/storage/pebbleio"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -27,16 +28,30 @@ type stateMachine struct {
 	onClusterVersion func(core.ClusterVersion)
 }
 
-func (m *stateMachine) Apply(batch *pebble.Batch, index uint64, encodedCommand []byte) (any, error) {
+func (*stateMachine) Decode(data []byte) (consensus.Command, error) {
 	command := &pb.Command{}
-	if err := proto.Unmarshal(encodedCommand, command); err != nil {
-		return nil, fmt.Errorf("decode the command at index %d: %w", index, err)
+	if err := proto.Unmarshal(data, command); err != nil {
+		return consensus.Command{}, fmt.Errorf("decode the command: %w", err)
 	}
-	result, err := m.machine.Apply(batch, index, command)
+	prepared := namespace.PrepareCommand(command)
+	return consensus.Command{Value: prepared, ReadKeys: prepared.ListReadKeys()}, nil
+}
+
+func (*stateMachine) GetReferencedKey(key, value []byte) []byte {
+	return namespace.GetReferencedKey(key, value)
+}
+
+func (m *stateMachine) Apply(buffer *pebbleio.WriteBuffer, index uint64, untypedCommand any) (any, error) {
+	command, _ := untypedCommand.(*namespace.Command)
+	result, err := m.machine.ApplyPrepared(buffer, index, command)
 	if err == nil && (result.ControlChanged || result.StateReplaced) {
-		err = m.loadSiteState(batch)
+		err = m.loadSiteState(buffer)
 	}
 	return result, err
+}
+
+func (m *stateMachine) FinishBatch(buffer *pebbleio.WriteBuffer) error {
+	return m.machine.FinishBatch(buffer)
 }
 
 func getStorageAction(untypedResult any) consensus.StorageAction {
@@ -74,7 +89,7 @@ func (m *stateMachine) Reset(reader pebble.Reader, index uint64) error {
 	return m.loadSiteState(reader)
 }
 
-func (m *stateMachine) loadSiteState(reader pebble.Reader) error {
+func (m *stateMachine) loadSiteState(reader pebbleio.Reader) error {
 	view := namespace.NewView(reader)
 	summary, err := view.GetSummary()
 	if err != nil {

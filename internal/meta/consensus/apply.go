@@ -6,14 +6,17 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tallowmere/shotfs/internal/storage/pebbleio"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// maxBatchEntryCount bounds how long the first entry of a batch waits for the last.
-const maxBatchEntryCount = 256
+// These limits bound how long the first entry of a batch waits for the last.
+const (
+	maxBatchEntryCount = 256
+	maxBatchSize       = 256 << 10
+)
 
 // appendMessages is the group commit: one fsync covers all of messages.
 func (g *Group) appendMessages(messages []*raftpb.Message) error {
@@ -30,18 +33,49 @@ func (g *Group) appendMessages(messages []*raftpb.Message) error {
 	return err
 }
 
-// applyMessages applies committed entries. Raft passes only entries that are
-// durable in the local log, so the state itself needs no fsync.
+// applyPipeline is the state of the apply worker. Under a backlog, three stages overlap: many goroutines
+// decode entries and read their keys, the worker applies them to memory, and another goroutine commits the batch before.
+type applyPipeline struct {
+	writes pebbleio.WriteBuffer
+	// committing is the batch that another goroutine commits, until the worker has received from its done.
+	committing *stateUpdate
+}
+
+// applyMessages applies committed entries. Raft passes only entries that are durable in the local log, so the
+// state itself needs no fsync. It leaves a commit in progress only if the queue has more messages, and so is not idle.
 func (g *Group) applyMessages(messages []*raftpb.Message) error {
-	for entries := collectEntries(messages); len(entries) > 0; {
-		appliedCount, err := g.applyEntries(entries[:min(len(entries), maxBatchEntryCount)])
-		if err != nil {
+	for entries := g.startDecoding(messages); len(entries) > 0; {
+		update, err := g.applyEntries(entries[:countBatchEntries(entries)])
+		if err := errors.Join(err, g.waitForCommit()); err != nil {
 			return err
 		}
-		entries = entries[appliedCount:]
+		if entries = entries[update.entryCount:]; len(entries) == 0 {
+			update.finishedMessages = messages
+		}
+		if update.action == (StorageAction{}) && (len(entries) > 0 || g.applyQueue.hasMessages()) {
+			g.pipeline.committing, update.done = update, make(chan error, 1)
+			g.workers.Go(func() { update.done <- update.commitBatch() })
+		} else if err := update.commitBatch(); err != nil {
+			return err
+		}
 	}
-	g.deliverResponses(messages)
 	return nil
+}
+
+func (g *Group) waitForCommit() error {
+	update := g.pipeline.committing
+	if update == nil {
+		return nil
+	}
+	g.pipeline.committing = nil
+	return <-update.done
+}
+
+func countBatchEntries(entries []committedEntry) (count int) {
+	for size := 0; count < min(len(entries), maxBatchEntryCount) && size < maxBatchSize; count++ {
+		size += len(entries[count].GetData())
+	}
+	return count
 }
 
 func (g *Group) deliverResponses(messages []*raftpb.Message) {
@@ -54,84 +88,113 @@ func (g *Group) deliverResponses(messages []*raftpb.Message) {
 	})
 }
 
-// applyEntries commits one batch, which ends early at a StorageAction. Its effects become
-// visible in this order: to StateMachine.Publish, to readers, to proposers, and to the Raft node.
-func (g *Group) applyEntries(entries []*raftpb.Entry) (appliedCount int, err error) {
-	previous := g.snapshot.Load()
-	update := stateUpdate{
-		group:      g,
-		batch:      previous.store.database.NewIndexedBatch(),
-		position:   previous.position,
-		membership: previous.membership,
-	}
-	if err := errors.Join(update.commitEntries(entries), update.batch.Close()); err != nil {
-		return 0, err
-	}
-	g.unflushedBytes.Add(update.entryBytes)
-	appliedCount = int(update.position.GetIndex()-entries[0].GetIndex()) + 1
-	appliedEntriesCounter.Add(float64(appliedCount))
-	g.options.StateMachine.Publish(update.position.GetIndex(), update.results)
-	g.replaceSnapshot(newStateSnapshot(previous.store, update.position, update.membership))
-	if err := g.finishStorageAction(update.action); err != nil {
-		return 0, err
-	}
-	for resultIndex, entry := range update.commands {
-		g.proposals.completeProposal(entry, update.results[resultIndex])
-	}
-	g.updateReplica(func(r *replica) { r.handleAppliedBatch(update.position, update.membership) })
-	return appliedCount, nil
-}
-
 // stateUpdate accumulates the effects of consecutive entries.
 type stateUpdate struct {
 	group      *Group
-	batch      *pebble.Batch
+	store      *stateStore
+	writes     *pebbleio.WriteLog
 	position   *pb.RaftPosition
 	membership *pb.RaftMembership
 	commands   []*raftpb.Entry
 	results    []any // One for each of commands.
+	entryCount int
 	entryBytes uint64
 	action     StorageAction // Of the last entry.
+	// finishedMessages are the storage messages whose last entry is in this batch or an earlier one.
+	finishedMessages []*raftpb.Message
+	done             chan error
 }
 
-func (u *stateUpdate) commitEntries(entries []*raftpb.Entry) error {
-	for _, entry := range entries {
-		if err := u.applyEntry(entry); err != nil {
-			return fmt.Errorf("apply Raft entry %d: %w", entry.GetIndex(), err)
-		}
-		if u.action != (StorageAction{}) {
-			break
-		}
+// applyEntries computes one batch, which ends early at a StorageAction.
+func (g *Group) applyEntries(entries []committedEntry) (*stateUpdate, error) {
+	snapshot, previous, buffer := g.snapshot.Load(), g.pipeline.committing, &g.pipeline.writes
+	update := &stateUpdate{group: g, store: snapshot.store, position: snapshot.position, membership: snapshot.membership}
+	if previous != nil {
+		update.position, update.membership = previous.position, previous.membership
 	}
-	if replacement, g := u.action.Replacement, u.group; replacement != nil {
-		if err := replacement.Apply(g.snapshot.Load().store.database, g.options.FileSystem, g.joinPath(replacementFileName)); err != nil {
-			return fmt.Errorf("ingest the table of Raft entry %d: %w", u.position.GetIndex(), err)
-		}
+	base := update.store.database.NewIndexedBatch()
+	buffer.StartBatch(base, previous != nil)
+	update.writes = buffer.GetWrites()
+	parts := startReadAhead(g.options.StateMachine, update.store.database, entries)
+	err := update.applySlices(buffer, parts)
+	for _, part := range parts {
+		part.ready.Wait()
 	}
-	if err := writeMessage(u.batch, []byte(appliedStateKey), &pb.RaftAppliedState{FormatVersion: formatVersion, Position: u.position}); err != nil {
-		return err
+	if err == nil {
+		err = errors.Join(g.options.StateMachine.FinishBatch(buffer),
+			bufferMessage(buffer, []byte(appliedStateKey), &pb.RaftAppliedState{FormatVersion: formatVersion, Position: update.position}))
 	}
-	return u.batch.Commit(pebble.NoSync)
+	return update, errors.Join(err, base.Close())
 }
 
-func (u *stateUpdate) applyEntry(entry *raftpb.Entry) (err error) {
+func (u *stateUpdate) applySlices(buffer *pebbleio.WriteBuffer, parts []*entrySlice) error {
+	for _, part := range parts {
+		part.ready.Wait()
+		buffer.UseReadSet(part.readSet)
+		for index := range part.entries {
+			entry := &part.entries[index]
+			if err := u.applyEntry(buffer, entry); err != nil {
+				return fmt.Errorf("apply Raft entry %d: %w", entry.GetIndex(), err)
+			}
+			if u.action != (StorageAction{}) {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+func (u *stateUpdate) applyEntry(buffer *pebbleio.WriteBuffer, entry *committedEntry) (err error) {
 	startsTerm := entry.GetTerm() != u.position.GetTerm()
-	u.position = getEntryPosition(entry)
-	u.entryBytes += getEntrySize(entry)
+	u.position = getEntryPosition(entry.Entry)
+	u.entryCount++
+	u.entryBytes += getEntrySize(entry.Entry)
 	switch {
 	case startsTerm: // A term starts with its leader's empty entry.
-		return writeMessage(u.batch, encodeIndexKey(termKeyPrefix, entry.GetIndex()), u.position)
+		return bufferMessage(buffer, encodeIndexKey(termKeyPrefix, entry.GetIndex()), u.position)
 	case entry.GetType() == raftpb.EntryConfChangeV2:
-		u.membership, err = decodeMembershipEntry(entry)
+		u.membership, err = decodeMembershipEntry(entry.Entry)
 		if err != nil {
 			return err
 		}
-		return writeMessage(u.batch, []byte(membershipKey), u.membership)
+		return bufferMessage(buffer, []byte(membershipKey), u.membership)
+	case entry.decodeError != nil:
+		return entry.decodeError
 	}
-	result, err := u.group.options.StateMachine.Apply(u.batch, entry.GetIndex(), entry.GetData())
+	result, err := u.group.options.StateMachine.Apply(buffer, entry.GetIndex(), entry.command.Value)
 	if getAction := u.group.options.GetStorageAction; getAction != nil && err == nil {
 		u.action = getAction(result)
 	}
-	u.commands, u.results = append(u.commands, entry), append(u.results, result)
+	u.commands, u.results = append(u.commands, entry.Entry), append(u.results, result)
+	entry.command = Command{}
 	return err
+}
+
+// commitBatch runs after that of the previous batch has returned. The effects become visible
+// in this order: to StateMachine.Publish, to readers, to proposers, and to the Raft node.
+func (u *stateUpdate) commitBatch() error {
+	g := u.group
+	if replacement := u.action.Replacement; replacement != nil {
+		if err := replacement.Apply(u.store.database, g.options.FileSystem, g.joinPath(replacementFileName)); err != nil {
+			return fmt.Errorf("ingest the table of Raft entry %d: %w", u.position.GetIndex(), err)
+		}
+	}
+	if err := u.writes.CommitTo(u.store.database); err != nil {
+		return fmt.Errorf("commit the batch that ends at Raft entry %d: %w", u.position.GetIndex(), err)
+	}
+	g.unflushedBytes.Add(u.entryBytes)
+	appliedEntriesCounter.Add(float64(u.entryCount))
+	g.options.StateMachine.Publish(u.position.GetIndex(), u.results)
+	g.replaceSnapshot(newStateSnapshot(u.store, u.position, u.membership))
+	if err := g.finishStorageAction(u.action); err != nil {
+		return err
+	}
+	for resultIndex, entry := range u.commands {
+		g.proposals.completeProposal(entry, u.results[resultIndex])
+	}
+	g.updateReplica(func(r *replica) { r.handleAppliedBatch(u.position, u.membership) })
+	if len(u.finishedMessages) > 0 {
+		g.deliverResponses(u.finishedMessages)
+	}
+	return nil
 }

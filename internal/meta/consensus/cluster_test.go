@@ -25,6 +25,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/storage/pebbleio"
 )
 
 const (
@@ -43,7 +44,7 @@ type chainState struct {
 // chainMachine keeps a chainState and the last command. Each result is the new chainState.
 type chainMachine struct{}
 
-func readChain(reader pebble.Reader) (state chainState, err error) {
+func readChain(reader pebbleio.Reader) (state chainState, err error) {
 	value, closer, err := reader.Get([]byte(chainKey))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return state, nil
@@ -55,12 +56,24 @@ func readChain(reader pebble.Reader) (state chainState, err error) {
 	return state, errors.Join(err, closer.Close())
 }
 
-func (chainMachine) Apply(batch *pebble.Batch, _ uint64, command []byte) (any, error) {
-	state, readError := readChain(batch)
+// Decode predicts the one key that every entry changes, so a stale read ahead would break the chain.
+func (chainMachine) Decode(data []byte) (Command, error) {
+	return Command{Value: data, ReadKeys: [][]byte{[]byte(chainKey)}}, nil
+}
+
+func (chainMachine) GetReferencedKey(_, _ []byte) []byte { return nil }
+
+func (chainMachine) Apply(buffer *pebbleio.WriteBuffer, _ uint64, value any) (any, error) {
+	command, _ := value.([]byte)
+	state, readError := readChain(buffer)
 	state = chainState{Count: state.Count + 1, Hash: sha256.Sum256(append(state.Hash[:], command...))}
 	encoded, err := binary.Append(nil, binary.BigEndian, state)
-	return state, errors.Join(readError, err, batch.Set([]byte(chainKey), encoded, nil), batch.Set([]byte("last"), command, nil))
+	buffer.Set([]byte(chainKey), encoded)
+	buffer.Set([]byte("last"), command)
+	return state, errors.Join(readError, err)
 }
+
+func (chainMachine) FinishBatch(*pebbleio.WriteBuffer) error { return nil }
 
 func (chainMachine) Publish(uint64, []any) {}
 

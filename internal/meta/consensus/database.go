@@ -93,12 +93,28 @@ func readMessage(reader pebble.Reader, key string, message proto.Message) error 
 	return errors.Join(proto.Unmarshal(value, message), closer.Close())
 }
 
-func writeMessage(batch *pebble.Batch, key []byte, message proto.Message) error {
+func encodeMessage(key []byte, message proto.Message) ([]byte, error) {
 	value, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
 	if err != nil {
-		return fmt.Errorf("encode key %q: %w", key, err)
+		return nil, fmt.Errorf("encode key %q: %w", key, err)
+	}
+	return value, nil
+}
+
+func writeMessage(batch *pebble.Batch, key []byte, message proto.Message) error {
+	value, err := encodeMessage(key, message)
+	if err != nil {
+		return err
 	}
 	return batch.Set(key, value, nil)
+}
+
+func bufferMessage(buffer *pebbleio.WriteBuffer, key []byte, message proto.Message) error {
+	value, err := encodeMessage(key, message)
+	if err == nil {
+		buffer.Set(key, value)
+	}
+	return err
 }
 
 // removeEntries removes the entries of directory whose names satisfy isObsolete.

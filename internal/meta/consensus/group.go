@@ -47,6 +47,7 @@ type Group struct {
 	snapshot                atomic.Pointer[stateSnapshot]
 	snapshotReplaced        core.Signal
 	appendQueue, applyQueue storageQueue
+	pipeline                applyPipeline
 	unflushedBytes          atomic.Uint64
 	flushThreshold          uint64
 	disk                    diskStatus

@@ -12,14 +12,31 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
+
+	"github.com/tallowmere/shotfs/internal/storage/pebbleio"
 )
 
-// StateMachine is the replicated state. The group never calls its methods concurrently.
-// Keys that start with the byte 0x00 belong to this package.
+// Command is the decoded data of an entry.
+type Command struct {
+	Value any
+	// ReadKeys predicts the keys that Apply reads. The group reads them in parallel, ahead of it.
+	ReadKeys [][]byte
+}
+
+// StateMachine is the replicated state. Keys that start with the byte 0x00 belong to this package.
+//
+// Decode and GetReferencedKey may run at any time, on many goroutines. The Publish of one batch may run
+// during the Apply and FinishBatch of the next. The group makes no other concurrent calls.
 type StateMachine interface {
-	// Apply writes the effects of command to batch, an indexed batch that consecutive
+	// Decode must not depend on the state. An error stops the group once the entry is applied.
+	Decode(data []byte) (Command, error)
+	// GetReferencedKey continues the prediction of Command.ReadKeys from a pair that was read. It may return nil.
+	GetReferencedKey(key, value []byte) []byte
+	// Apply writes the effects of a Command.Value to buffer, whose batch consecutive
 	// entries share. It must be deterministic. An error stops the group.
-	Apply(batch *pebble.Batch, index uint64, command []byte) (result any, err error)
+	Apply(buffer *pebbleio.WriteBuffer, index uint64, command any) (result any, err error)
+	// FinishBatch adds the writes that Apply has deferred. Replicas divide the entries into different batches.
+	FinishBatch(buffer *pebbleio.WriteBuffer) error
 	// Publish runs on every replica after the batch that ends at index is committed,
 	// and before View, WaitForBarrier or a proposer can observe it. results has one
 	// element per Apply call and may be empty. Publish must not wait for the group.

@@ -32,6 +32,13 @@ func (q *storageQueue) isIdle() bool {
 	return q.unfinishedCount == 0
 }
 
+// hasMessages reports whether the worker will call process again at once.
+func (q *storageQueue) hasMessages() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.messages) > 0
+}
+
 func (q *storageQueue) waitUntilIdle(ctx context.Context) error {
 	return q.changed.WaitUntil(ctx, q.isIdle)
 }

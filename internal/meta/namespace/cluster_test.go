@@ -44,6 +44,8 @@ type testSite struct {
 	machine    *Machine
 	log        *commandLog
 
+	appliedCommands []*pb.Command
+
 	lease                    *pb.Lease
 	sequence, usedInodeCount uint64
 }
@@ -159,6 +161,7 @@ func (s *testSite) commitCommand(command *pb.Command) *Result {
 	s.t.Helper()
 	batch := s.db.NewIndexedBatch()
 	defer batch.Close()
+	s.appliedCommands = append(s.appliedCommands, command)
 	result, err := s.machine.Apply(batch, 1, command)
 	require.NoError(s.t, err)
 	if result.Replacement != nil {

@@ -101,6 +101,7 @@ func (t *transaction) installState(command *pb.InstallCommand) error {
 		local.InstallProgress = nil
 	}
 	t.writeLocalState()
+	t.flushLeases()
 	t.result.ControlChanged, t.result.StateReplaced = true, true
 	if t.err == nil {
 		t.recordError(t.machine.loadState(t.reader))

@@ -37,6 +37,21 @@ func (t *transaction) writeLease(stored *pb.StoredLease) {
 	t.writeMessage(tableLease.makeKey(stored.Lease.GetId()), stored)
 }
 
+// writeLeaseCounters is writeLease for a stored lease whose Lease field has not changed. Only
+// findLease reads the other fields, so the write can wait for the end of the batch.
+func (t *transaction) writeLeaseCounters(stored *pb.StoredLease) {
+	t.writtenLeases[stored.Lease.GetId()], t.dirtyLeases[stored.Lease.GetId()] = stored, struct{}{}
+}
+
+func (t *transaction) flushLeases() {
+	for id := range t.dirtyLeases { // The batch sorts its keys.
+		if stored := t.writtenLeases[id]; stored != nil {
+			t.writeLease(stored)
+		}
+	}
+	clear(t.dirtyLeases)
+}
+
 func isInLeaseRange(lease *pb.Lease, id uint64) bool {
 	return id-lease.GetFirstInode() < lease.GetInodeCount()
 }

@@ -64,7 +64,8 @@ type Machine struct {
 	headHashes map[core.SiteID][]byte
 
 	encodeBuffer []byte
-	writes       writeBuffer
+	writes       *pebbleio.WriteBuffer // Of the batch in progress.
+	ownBuffer    pebbleio.WriteBuffer  // For Apply.
 }
 
 // NewMachine returns the Machine of site for an empty store. For any other, call Reset first.
@@ -78,26 +79,35 @@ func NewMachine(site core.SiteID) *Machine {
 // other than by the batches given to Apply. It refuses any other storage format.
 func (m *Machine) Reset(reader pebble.Reader) error { return m.loadState(reader) }
 
-func (m *Machine) loadState(reader storageReader) error {
+func (m *Machine) loadState(reader pebbleio.Reader) error {
 	m.clearCaches(reader)
 	m.view.loadSettings()
 	m.vector = m.view.readVector()
 	return m.view.err
 }
 
-func (m *Machine) clearCaches(reader storageReader) {
-	m.view = View{reader: reader, cache: newInodeCache(), writtenLeases: map[uint64]*pb.StoredLease{}}
+func (m *Machine) clearCaches(reader pebbleio.Reader) {
+	m.view = View{reader: reader, cache: newInodeCache(), writtenLeases: map[uint64]*pb.StoredLease{}, dirtyLeases: map[uint64]struct{}{}}
 	m.headHashes = map[core.SiteID][]byte{}
 }
 
 // Apply applies command, the Raft entry at index, to batch, which must be indexed.
 // It does not modify command. An error is fatal: the batch must not be committed.
 func (m *Machine) Apply(batch *pebble.Batch, index uint64, command *pb.Command) (*Result, error) {
+	m.ownBuffer.StartBatch(batch, false)
+	result, err := m.ApplyPrepared(&m.ownBuffer, index, PrepareCommand(command))
+	if err == nil {
+		err = errors.Join(m.FinishBatch(&m.ownBuffer), m.ownBuffer.GetWrites().WriteTo(batch))
+	}
+	return finishRead(&m.view, result, err)
+}
+
+// ApplyPrepared is Apply for one of the commands of a batch, which FinishBatch ends.
+func (m *Machine) ApplyPrepared(buffer *pebbleio.WriteBuffer, index uint64, command *Command) (*Result, error) {
 	if err := core.CheckClusterVersion("a command in the Raft log", command.GetFormat()); err != nil {
 		return nil, err
 	}
-	m.writes.batch, m.view.reader = batch, &m.writes
-	t := &transaction{View: &m.view, machine: m, now: command.GetTime(), result: &Result{}}
+	t := m.startTransaction(buffer, command.GetTime())
 	t.result.Refusal = t.applyCommand(command)
 	if t.result.Outcome != nil {
 		t.result.Outcome.Index = index
@@ -106,9 +116,21 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, command *pb.Command) 
 	if len(t.result.Records) > 0 {
 		t.writeVector()
 	}
-	t.recordError(m.writes.flushWrites())
 	t.result.Vector = m.vector
 	return finishRead(t.View, t.result, nil)
+}
+
+// FinishBatch writes the state that changes with most commands and that a batch therefore stores only once.
+// Replicas divide the log into different batches, so the stored state must not depend on where a batch ends.
+func (m *Machine) FinishBatch(buffer *pebbleio.WriteBuffer) error {
+	t := m.startTransaction(buffer, 0)
+	t.flushLeases()
+	return t.err
+}
+
+func (m *Machine) startTransaction(buffer *pebbleio.WriteBuffer, now int64) *transaction {
+	m.writes, m.view.reader = buffer, buffer
+	return &transaction{View: &m.view, machine: m, now: now, result: &Result{}}
 }
 
 // transaction is the application of one command.
@@ -124,14 +146,14 @@ type transaction struct {
 }
 
 // applyCommand returns the command's refusal, if any.
-func (t *transaction) applyCommand(command *pb.Command) error {
+func (t *transaction) applyCommand(command *Command) error {
 	switch step := command.GetStep().(type) {
 	case *pb.Command_Bootstrap:
 		return t.bootstrapSite(step.Bootstrap)
 	case *pb.Command_Mutation:
 		return t.executePlan(func(p *planner) error { return p.planMutation(step.Mutation) })
 	case *pb.Command_Import:
-		return t.importRecords(step.Import.GetRecords())
+		return t.importRecords(command.imports)
 	case *pb.Command_Transfer:
 		return t.executePlan(func(p *planner) error { return p.planTransfer(step.Transfer) })
 	case *pb.Command_Fence:
@@ -166,13 +188,13 @@ func (t *transaction) encodeMessage(message proto.Message) []byte {
 	return encoded
 }
 
-func (t *transaction) writeBytes(key, value []byte) { t.machine.writes.addWrite(key, value, false) }
+func (t *transaction) writeBytes(key, value []byte) { t.machine.writes.Set(key, value) }
 
 func (t *transaction) writeMessage(key []byte, message proto.Message) {
 	t.writeBytes(key, t.encodeMessage(message))
 }
 
-func (t *transaction) deleteKey(key []byte) { t.machine.writes.addWrite(key, nil, true) }
+func (t *transaction) deleteKey(key []byte) { t.machine.writes.Delete(key) }
 
 // setIndexKey adds or removes a key without a value.
 func (t *transaction) setIndexKey(key []byte, present bool) {

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -43,26 +45,30 @@ func (v *View) assembleInlineData(chunk inlineChunk, recordData []byte) []byte {
 	return nil
 }
 
-// encodeRecord returns the stored form of record, and its hash. Inline bytes are stored
-// once, in tableInline, so deleting them there also removes them from the retained stream.
-func (t *transaction) encodeRecord(record *pb.Record) (value, hash []byte) {
-	body := record.Body
-	if len(body) == 0 {
-		body = t.encodeMessage(&pb.Record{
-			Format: record.Format, Site: record.Site, Position: record.Position, Dependencies: record.Dependencies, Time: record.Time,
-			PreviousHash: record.PreviousHash, Effects: record.Effects, Events: record.Events, Origin: record.Origin,
-			DeferredCopyCount: record.DeferredCopyCount,
-		})
+// encodeRecord returns the stored form of record. Inline bytes are stored once,
+// in tableInline, so deleting them there also removes them from the retained stream.
+func encodeRecord(record *pb.Record, applyTime int64) (value []byte, err error) {
+	value = make([]byte, recordHeaderSize, recordHeaderSize+len(record.GetBody()))
+	if len(record.GetBody()) > 0 {
+		value = append(value, record.Body...)
+	} else if value, err = (proto.MarshalOptions{Deterministic: true}).MarshalAppend(value, &pb.Record{
+		Format: record.Format, Site: record.Site, Position: record.Position, Dependencies: record.Dependencies, Time: record.Time,
+		PreviousHash: record.PreviousHash, Effects: record.Effects, Events: record.Events, Origin: record.Origin,
+		DeferredCopyCount: record.DeferredCopyCount,
+	}); err != nil {
+		return nil, err
 	}
-	digest := sha256.Sum256(body)
-	return slices.Concat(binary.BigEndian.AppendUint64(nil, uint64(t.now)), digest[:], body), digest[:]
+	digest := sha256.Sum256(value[recordHeaderSize:])
+	binary.BigEndian.PutUint64(value, uint64(applyTime))
+	copy(value[numberSize:], digest[:])
+	return value, nil
 }
 
-// attachStoredFields sets the fields of record that are outside its hash and follow from value, its stored form.
+// attachStoredFields sets the fields of record that are outside its hash and follow from value, its stored form, which they then share.
 func attachStoredFields(record *pb.Record, value []byte) {
-	record.Hash = getStoredRecordHash(value)
+	record.Hash = value[numberSize:recordHeaderSize:recordHeaderSize]
 	if record.Format >= core.ClusterVersion3 {
-		record.Body = bytes.Clone(value[recordHeaderSize:])
+		record.Body = slices.Clip(value[recordHeaderSize:])
 	}
 }
 
@@ -71,9 +77,11 @@ func (t *transaction) emitRecord(record *pb.Record) {
 	site, vector := t.machine.site, t.machine.vector
 	record.Format, record.Site, record.Position = max(record.Format, t.loadSettings().Format), uint32(site), vector.Get(site)+1
 	record.Dependencies, record.Time, record.PreviousHash = vector, t.now, t.getHeadHash(site)
-	value, _ := t.encodeRecord(record)
-	attachStoredFields(record, value)
-	t.applyRecord(record, value)
+	value, err := encodeRecord(record, t.now)
+	if t.recordError(err); err == nil {
+		attachStoredFields(record, value)
+		t.applyRecord(record, value)
+	}
 }
 
 func (t *transaction) getHeadHash(site core.SiteID) []byte {
@@ -86,20 +94,19 @@ func (t *transaction) getHeadHash(site core.SiteID) []byte {
 }
 
 // importRecords stops at a record that fails verification. Those before it stay applied.
-func (t *transaction) importRecords(records []*pb.Record) error {
-	for _, packed := range records {
-		record, err := core.UnpackRecord(packed)
-		if err != nil {
-			return err
+func (t *transaction) importRecords(imports []importedRecord) error {
+	for _, imported := range imports {
+		if imported.err != nil {
+			return imported.err
 		}
+		record, value := imported.Record, imported.value
 		if !t.isImportable(record) {
 			continue
 		}
 		if err := t.checkRecordFormat(record); err != nil {
 			return err
 		}
-		value, hash := t.encodeRecord(record)
-		if !bytes.Equal(hash, record.Hash) || !t.hasValidInlineData(record) || !hasDeferredCopies(record) {
+		if !bytes.Equal(value[numberSize:recordHeaderSize], record.Hash) || !t.hasValidInlineData(record) || !hasDeferredCopies(record) {
 			return core.Errorf(core.KindCorrupt, "record %d of site %s does not match its hash", record.Position, t.formatSite(core.SiteID(record.Site)))
 		}
 		t.applyRecord(record, value)

@@ -12,7 +12,8 @@ import (
 var correctableKinds = []core.ErrorKind{core.KindChunkReleased, core.KindInlineRefused, core.KindUnprotected}
 
 // maxBlindDeletionCount is the number of keys up to which deleting without reading is cheaper than an iterator.
-const maxBlindDeletionCount = 4
+// A client numbers its requests consecutively, so most of them exist.
+const maxBlindDeletionCount = 1024
 
 // planRequest executes a mutation at most once for each request ID.
 //
@@ -83,7 +84,7 @@ func (t *transaction) completeRequest(effect *pb.RequestEffect) {
 	if created := effect.GetOutcome().GetInode(); isInLeaseRange(stored.Lease, created) {
 		stored.HighestInode = max(stored.HighestInode, created)
 	}
-	t.writeLease(stored)
+	t.writeLeaseCounters(stored)
 	if id.Sequence >= stored.CompletedBelow {
 		t.writeMessage(tableRequest.makeKey(id.Lease, id.Sequence), effect.GetOutcome())
 	}

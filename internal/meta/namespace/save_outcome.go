@@ -21,9 +21,12 @@ func makeSaveOutcomeKey(id *pb.SaveId) []byte {
 	return tableSaveOutcome.makeKey(uint64(max(id.GetTime(), 0)), id.GetNonce())
 }
 
-func (v *View) readSaveHorizon() (horizon int64) {
-	v.readValue(tableSaveHorizon.makeKey(), func(value []byte) { horizon = int64(getTrailingNumber(value)) })
-	return horizon
+func (v *View) readSaveHorizon() int64 {
+	if v.saveHorizon == nil {
+		v.saveHorizon = new(int64)
+		v.readValue(tableSaveHorizon.makeKey(), func(value []byte) { *v.saveHorizon = int64(getTrailingNumber(value)) })
+	}
+	return *v.saveHorizon
 }
 
 func (p *planner) recordsOutcome(request *pb.CommitFile) bool {
@@ -113,5 +116,6 @@ func (t *transaction) raiseSaveHorizon(horizon int64) {
 	if previous := t.readSaveHorizon(); horizon > previous {
 		t.deleteKeys(makeSaveOutcomeKey(&pb.SaveId{Time: previous}), makeSaveOutcomeKey(&pb.SaveId{Time: horizon}))
 		t.writeBytes(tableSaveHorizon.makeKey(), binary.BigEndian.AppendUint64(nil, uint64(horizon)))
+		t.saveHorizon = &horizon
 	}
 }

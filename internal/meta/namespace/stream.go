@@ -56,7 +56,7 @@ func (v *View) GetRecordHash(site core.SiteID, position uint64) (hash []byte, er
 
 func (v *View) decodeRecord(value []byte) *pb.Record {
 	record := decodeMessage[pb.Record](v, value[recordHeaderSize:])
-	attachStoredFields(record, value)
+	attachStoredFields(record, bytes.Clone(value))
 	return record
 }
 

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/policy"
+	"github.com/tallowmere/shotfs/internal/storage/pebbleio"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -20,25 +21,27 @@ import (
 // The first storage error is sticky: unexported methods then report absent keys,
 // and every exported method returns that error, so it is never taken for KindNotFound.
 type View struct {
-	reader storageReader
+	reader pebbleio.Reader
 	err    error
 	// AbridgesChunks is pb.Query.AbridgesChunks for the following reads.
 	AbridgesChunks bool
 
 	// Loaded on first use.
-	settings *pb.StoredSettings
-	local    *pb.StoredLocalState
-	policy   *policy.Policy
+	settings    *pb.StoredSettings
+	local       *pb.StoredLocalState
+	policy      *policy.Policy
+	saveHorizon *int64
 
-	// cache and writtenLeases are nil except in the Machine's own View.
+	// cache and the leases are nil except in the Machine's own View.
 	cache         *inodeCache
 	writtenLeases map[uint64]*pb.StoredLease
+	dirtyLeases   map[uint64]struct{} // Those of writtenLeases whose stored counters are out of date.
 	// recentDirectories is the direct-mapped cache of the other Views.
 	recentDirectories [31]*inode
 }
 
 // NewView returns a View of reader, which must not change while the View is in use.
-func NewView(reader pebble.Reader) *View { return &View{reader: reader} }
+func NewView(reader pebbleio.Reader) *View { return &View{reader: reader} }
 
 func (v *View) recordError(err error) {
 	if err != nil && v.err == nil {
