@@ -132,6 +132,23 @@ linters:
           deny:
             - {pkg: github.com/tallowmere/shotfs/internal/mount, desc: a mount is reached through mountcontrol}
           allow: [github.com/tallowmere/shotfs/internal/mount/mountcontrol]
+        # The jobs of a mount reach the node table only through their own interfaces, and each other not at all.
+        mount-jobs:
+          list-mode: lax
+          files: ["${base-path}/internal/mount/*/*.go", "!$test"]
+          deny: [{pkg: github.com/tallowmere/shotfs/internal/mount, desc: only package mount connects the jobs of a mount}]
+          allow:
+            - github.com/tallowmere/shotfs/internal/mount/mountcontrol
+            - github.com/tallowmere/shotfs/internal/mount/mountpoint
+            - github.com/tallowmere/shotfs/internal/mount/permission
+            - github.com/tallowmere/shotfs/internal/mount/proc
+        proc:
+          list-mode: lax
+          files: ["${base-path}/internal/mount/proc/*.go", "!$test"]
+          deny:
+            - {pkg: github.com/tallowmere/shotfs/internal/mount, desc: &reader proc reads /proc and decides nothing}
+            - {pkg: github.com/tallowmere/shotfs/internal/fsclient, desc: *reader}
+            - {pkg: github.com/hanwen/go-fuse, desc: *reader}
         mountcontrol:
           list-mode: lax
           files: [$all, "!$test", *top, *tools, *mount]

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/permission"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/internal/rpc/delegation"
 )
@@ -313,7 +314,7 @@ func (fs *fileSystem) listPermittedAncestors(thread uint32, directory *node, nam
 	if !isKnown {
 		return nil
 	}
-	credentials := readCredentials(fuse.Caller{Owner: fuse.Owner{Uid: uid, Gid: gid}, Pid: thread})
+	credentials := permission.ReadCredentials(fuse.Caller{Owner: fuse.Owner{Uid: uid, Gid: gid}, Pid: thread})
 	if uid == 0 && fs.endpoint.Identity().RootSquash {
 		credentials = nobody
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/permission"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -18,14 +19,6 @@ const (
 	// maxRequestSize is the largest READ or WRITE, and the st_blksize of files.
 	maxRequestSize = 1 << 20
 )
-
-var modeByFileType = map[pb.FileType]uint32{
-	pb.FileType_FILE_TYPE_REGULAR:   syscall.S_IFREG,
-	pb.FileType_FILE_TYPE_DIRECTORY: syscall.S_IFDIR,
-	pb.FileType_FILE_TYPE_SYMLINK:   syscall.S_IFLNK,
-	pb.FileType_FILE_TYPE_FIFO:      syscall.S_IFIFO,
-	pb.FileType_FILE_TYPE_SOCKET:    syscall.S_IFSOCK,
-}
 
 // getAttributes returns the latest attributes that the mount knows.
 func (n *node) getAttributes() *pb.Inode {
@@ -41,7 +34,7 @@ func (fs *fileSystem) fillAttributesLocked(n *node, out *fuse.Attr) time.Duratio
 	*out = fuse.Attr{
 		Ino:   uint64(n.inode),
 		Size:  uint64(len(inode.GetSymlinkTarget())),
-		Mode:  modeByFileType[inode.GetType()] | inode.GetMode(),
+		Mode:  permission.ModeByFileType[inode.GetType()] | inode.GetMode(),
 		Nlink: inode.GetLinkCount(),
 		Owner: fuse.Owner{Uid: inode.GetUid(), Gid: inode.GetGid()},
 	}
@@ -242,7 +235,7 @@ func (fs *fileSystem) newAttributeChange(inode *pb.Inode, input *fuse.SetAttrIn)
 		change.ModifyTime = new(convertToNanoseconds(input.Mtime, input.Mtimensec))
 	}
 	if mode, ok := input.GetMode(); ok {
-		return change, addModeChange(change, inode, mode)
+		return change, permission.AddModeChange(change, inode, mode)
 	}
 	return change, nil
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
+	"github.com/tallowmere/shotfs/internal/mount/permission"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -62,12 +63,8 @@ type deniedOpen struct {
 // recordDenial records an open with flags if caller lacks access to inode.
 func (fs *fileSystem) recordDenial(caller fuse.Caller, flags uint64, inode *pb.Inode, access uint32, n *node, name string) {
 	if !fs.getCredentials(caller).HasAccess(inode, access) {
-		fs.addDenial(caller, "open", flags, n, name, newDenialError(caller))
+		fs.addDenial(caller, "open", flags, n, name, permission.NewDenialError(caller))
 	}
-}
-
-func newDenialError(caller fuse.Caller) error {
-	return core.Errorf(core.KindPermission, "permission denied for uid %d", caller.Uid)
 }
 
 // addDenial records a refused operation, which a later open with flags can make up for.
@@ -175,7 +172,7 @@ func (fs *fileSystem) recordDeniedCreation(caller fuse.Caller, request entryRequ
 	}
 	parent, err := fs.client.Meta().GetInode(fs.ctx, request.parent.inode) // The kernel too refreshes it before it refuses.
 	if err == nil && !fs.getCredentials(caller).HasAccess(parent, unix.W_OK) {
-		fs.addDenial(caller, operation, unix.O_WRONLY, request.parent, request.name, newDenialError(caller))
+		fs.addDenial(caller, operation, unix.O_WRONLY, request.parent, request.name, permission.NewDenialError(caller))
 	}
 }
 
@@ -259,6 +256,6 @@ func (fs *fileSystem) recordDeniedRename(caller fuse.Caller, request entryReques
 		return
 	}
 	if parent, err := fs.client.Meta().GetInode(fs.ctx, request.parent.inode); err == nil && isDenied(fs.getCredentials(caller), parent) {
-		fs.addDenial(caller, "rename", unix.O_WRONLY, request.parent, request.name, newDenialError(caller))
+		fs.addDenial(caller, "rename", unix.O_WRONLY, request.parent, request.name, permission.NewDenialError(caller))
 	}
 }

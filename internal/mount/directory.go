@@ -8,24 +8,20 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/shotfs/internal/mount/control"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // directoryHandle is an open directory. The offset of an entry is its index in listing, which
 // keeps every entry since the last rewind: listing again would shift the offsets that seekdir returns to.
 type directoryHandle struct {
-	node *node
+	node    *node
+	session *control.Session
 
 	mutex   sync.Mutex
 	listing listing
 	loader  pageLoader
 	hasMore bool
-
-	controlResponse []byte // The part that the caller has yet to read.
-	enteredNode     *node  // Unless nil, control requests refer to it instead of node.
-	task            *task
-	job             *treeJob
-	command         *runningCommand
 }
 
 func (fs *fileSystem) getDirectoryHandle(id uint64) *directoryHandle {
@@ -47,7 +43,7 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.O
 	fs.endRetryLocked(input.Pid)
 	n.directory.handleCount++
 	out.Fh = fs.allocateIDLocked()
-	fs.directoryHandles[out.Fh] = &directoryHandle{node: n}
+	fs.directoryHandles[out.Fh] = &directoryHandle{node: n, session: fs.control.NewSession(controlDirectory{fs, n})}
 	return fuse.OK
 }
 
@@ -100,12 +96,8 @@ func (fs *fileSystem) ReleaseDir(input *fuse.ReleaseIn) {
 	handle.mutex.Lock()
 	defer handle.mutex.Unlock()
 	handle.loader.stopLoading()
-	handle.job.stop()
-	handle.command.stop()
+	handle.session.Close()
 	fs.runLocked(func() {
-		if handle.task != nil && fs.tasksByProcess[handle.task.process] == handle.task {
-			delete(fs.tasksByProcess, handle.task.process)
-		}
 		handle.node.directory.handleCount--
 		delete(fs.directoryHandles, input.Fh)
 	})

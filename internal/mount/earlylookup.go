@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/permission"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -62,7 +63,7 @@ func (fs *fileSystem) lookUpEarly(caller fuse.Caller, parent *node) (isCurrent b
 	var names []string
 	var credentials core.Credentials
 	if isKnownParent && call.IsTruncating {
-		credentials = readCredentials(caller)
+		credentials = permission.ReadCredentials(caller)
 	}
 	fs.runLocked(func() {
 		if previous != nil && (previous.call != call || call.Operation == proc.NameOther) {
@@ -74,7 +75,7 @@ func (fs *fileSystem) lookUpEarly(caller fuse.Caller, parent *node) (isCurrent b
 		names = listLastNames(call, parent)
 	})
 	// Without search permission no LOOKUP follows, and the answers would remain for the next call.
-	if len(names) == 0 || fsclient.IsIdle(inode) || fs.readsDelegatedFile(thread, call, parent) || !readCredentials(caller).HasAccess(inode, unix.X_OK) {
+	if len(names) == 0 || fsclient.IsIdle(inode) || fs.readsDelegatedFile(thread, call, parent) || !permission.ReadCredentials(caller).HasAccess(inode, unix.X_OK) {
 		return isCurrent, nil
 	}
 	answers := &earlyParent{startTime: time.Now(), permissions: inode, awaitsLockedCheck: call.Operation == proc.NameOpen && endsOnlyIn(call.Paths[0], parentName)}

@@ -6,13 +6,13 @@ import (
 	"log/slog"
 	"path"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/time/rate"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -83,18 +83,13 @@ func (fs *fileSystem) waitForReleases(ctx context.Context, predicate func(*fileH
 	})
 }
 
-// isFailure distinguishes a failure from an answer such as ENOENT or EEXIST.
-func isFailure(err error) bool {
-	return slices.Contains([]syscall.Errno{syscall.EIO, syscall.ENOSPC, syscall.EFBIG, syscall.EACCES, syscall.EROFS}, core.ConvertToErrno(err))
-}
-
 // reportError returns the status for the result of a request of thread on n.
 func (fs *fileSystem) reportError(thread uint32, operation string, n *node, err error) fuse.Status {
 	return fs.reportEntryError(entryRequest{thread: thread, parent: n}, operation, err)
 }
 
 func (fs *fileSystem) reportEntryError(request entryRequest, operation string, err error) fuse.Status {
-	if err != nil && (isFailure(err) || operation == "save" || operation == "read") {
+	if err != nil && (mountcontrol.IsFailure(err) || operation == "save" || operation == "read") {
 		fs.recordFailure(fs.findTasks(request.thread), operation, request.parent, request.name, err)
 	}
 	return fuse.Status(core.ConvertToErrno(err))
@@ -103,12 +98,14 @@ func (fs *fileSystem) reportEntryError(request entryRequest, operation string, e
 // recordFailure logs that operation failed on n, or on its entry name, and adds
 // that to tasks. It does nothing if err is nil.
 func (fs *fileSystem) recordFailure(tasks []*task, operation string, n *node, name string, err error) {
-	if err == nil {
-		return
+	if err != nil {
+		fs.recordPathFailure(tasks, operation, path.Join(fs.getPath(n), name), err)
 	}
-	failure := &pb.MountFailure{Operation: operation, Message: []byte(err.Error()), Time: time.Now().UnixNano()}
+}
+
+func (fs *fileSystem) recordPathFailure(tasks []*task, operation, path string, err error) {
+	failure := &pb.MountFailure{Operation: operation, Path: []byte(path), Message: []byte(err.Error()), Time: time.Now().UnixNano()}
 	fs.runLocked(func() {
-		failure.Path = []byte(path.Join(n.getPath(), name))
 		for _, t := range tasks {
 			t.addFailure(failure)
 		}
@@ -117,18 +114,6 @@ func (fs *fileSystem) recordFailure(tasks []*task, operation string, n *node, na
 	if failureLogLimiter.Allow() {
 		slog.Warn("operation failed", "operation", operation, "path", string(failure.GetPath()), "error", err)
 	}
-}
-
-func (fs *fileSystem) startTask(handle *directoryHandle, process uint32) error {
-	if process == 0 {
-		return core.Errorf(core.KindUnsupported, "the mount cannot follow processes outside its PID namespace")
-	}
-	if handle.task != nil {
-		return core.Errorf(core.KindInvalid, "this descriptor already has a task")
-	}
-	handle.task = &task{process: process, failuresByDenial: map[deniedOpen]*pb.MountFailure{}}
-	fs.runLocked(func() { fs.tasksByProcess[process] = handle.task })
-	return nil
 }
 
 // listUnsavedNodes returns the files that descendants of t still have open, with unsaved changes.
@@ -146,9 +131,6 @@ func (fs *fileSystem) listUnsavedNodes(t *task, includesIdleLogs bool) (nodes []
 }
 
 func (fs *fileSystem) finishTask(ctx context.Context, finished *task, interruptedOutputs []uint64, response *pb.MountResponse) error {
-	if finished == nil {
-		return core.Errorf(core.KindInvalid, "this descriptor has no task")
-	}
 	fs.runLocked(func() {
 		for _, handle := range fs.fileHandles {
 			if handle.isWriter && slices.Contains(interruptedOutputs, uint64(handle.open.node.inode)) {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/control"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/internal/rpc/delegation"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
@@ -38,6 +39,7 @@ type fileSystem struct {
 	delegations *delegation.Holder
 	entries     *fsclient.EntryCache
 	server      *fuse.Server
+	control     *control.Server
 	mountPoint  string
 	device      uint64 // The st_dev of the mount.
 	readOnly    bool
@@ -45,7 +47,7 @@ type fileSystem struct {
 
 	deviceDescriptors        []proc.Descriptor // Of /dev/fuse.
 	allowsUninspectedWriters bool
-	runCommand               func(context.Context, *Command) int
+	runCommand               func(context.Context, *control.Command) int
 	disabledFeatures         kernelFeatures
 	selfOpeningThreads       sync.Map // See openAndClose.
 	movedDirectoriesByThread sync.Map // Of *entryMove.

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/intent"
+	"github.com/tallowmere/shotfs/internal/mount/permission"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
 
@@ -164,7 +165,7 @@ func (fs *fileSystem) startIntent(change nameChange) bool {
 	if !pending.planWalk(path.Base(fs.mountPoint)) {
 		return false
 	}
-	pending.credentials = readCredentials(change.caller)
+	pending.credentials = permission.ReadCredentials(change.caller)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	for index, changed := range pending.names {

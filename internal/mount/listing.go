@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/mount/permission"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -33,7 +34,7 @@ type listingEntry struct {
 func (l *listing) addEntries(entries []*pb.DirectoryEntry) {
 	for _, entry := range entries {
 		l.names = append(l.names, entry.GetName()...)
-		l.entries = append(l.entries, listingEntry{entry.GetInode().GetId(), modeByFileType[entry.GetInode().GetType()], uint32(len(l.names))})
+		l.entries = append(l.entries, listingEntry{entry.GetInode().GetId(), permission.ModeByFileType[entry.GetInode().GetType()], uint32(len(l.names))})
 	}
 }
 

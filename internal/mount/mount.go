@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/control"
 	"github.com/tallowmere/shotfs/internal/mount/mountpoint"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
@@ -27,6 +28,9 @@ const maxBackgroundRequests = 64
 
 // maxDirtyPagePercentage leaves the rest to local disks, which the mount's own spill files need.
 const maxDirtyPagePercentage = 20
+
+// Command is the argument of Options.RunCommand.
+type Command = control.Command
 
 // Options configure a mount. The endpoint's certificate selects the site, the
 // subtree and whether the mount is read-only.
@@ -136,6 +140,7 @@ func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
 		return errors.Join(fmt.Errorf("statx %s: %w", fs.mountPoint, err), mountpoint.Detach(fs.mountPoint))
 	}
 	fs.device, fs.entries = root.Device, fs.client.StartEntryCache(fs.delegations)
+	fs.control = fs.newControlServer()
 	fs.deviceDescriptors = findDeviceDescriptors()
 	if err := fs.startWatchdog(); err != nil {
 		slog.Warn("cannot start the watchdog; if this process is killed, it may need umount --force to exit", "error", err)

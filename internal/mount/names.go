@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/permission"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -25,7 +26,7 @@ func (fs *fileSystem) getInitialAttributes(parent *node, creator fuse.Owner, mod
 	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	return newInitialAttributes(parent.attributes, creator, mode, umask)
+	return permission.NewInitialAttributes(parent.attributes, creator, mode, umask)
 }
 
 func (r entryRequest) listNames() []changedName {
@@ -42,7 +43,7 @@ func (fs *fileSystem) createInode(header *fuse.InHeader, name string, mode, umas
 		}
 		ctx, cancel := fs.withCaller(request.thread)
 		defer cancel()
-		for fileType, typeMode := range modeByFileType {
+		for fileType, typeMode := range permission.ModeByFileType {
 			if typeMode == mode&syscall.S_IFMT {
 				entry, err := fs.client.CreateInode(ctx, request.getLink(), fileType, attributes, symlinkTarget)
 				return fs.newEntryResult(request, "create", entry, err)
@@ -92,7 +93,7 @@ func (fs *fileSystem) Mkdir(_ <-chan struct{}, input *fuse.MkdirIn, name string,
 }
 
 func (fs *fileSystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	return fs.createInode(header, name, syscall.S_IFLNK|permissionBits, 0, target, out)
+	return fs.createInode(header, name, syscall.S_IFLNK|permission.Bits, 0, target, out)
 }
 
 func (fs *fileSystem) Mknod(_ <-chan struct{}, input *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
@@ -178,7 +179,7 @@ func (fs *fileSystem) checkUnsavedName(caller fuse.Caller, request entryRequest)
 	if !fs.client.HasFailedSave(request.getLink()) {
 		return fuse.ENOENT
 	}
-	call, credentials := proc.WaitForCall(request.thread), readCredentials(caller)
+	call, credentials := proc.WaitForCall(request.thread), permission.ReadCredentials(caller)
 	fs.mutex.Lock()
 	mayRemove := credentials.HasAccess(request.parent.attributes, unix.W_OK|unix.X_OK) // The kernel has not checked it.
 	isRestricted := request.parent.attributes.GetMode()&unix.S_ISVTX != 0 && !credentials.IsOwner(request.parent.attributes)

@@ -197,6 +197,12 @@ func (n *node) getPath() string {
 	return result
 }
 
+func (fs *fileSystem) getPath(n *node) string {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return n.getPath()
+}
+
 // getVerifiedPathLocked returns the path of name in directory as of the last barrier, or "" if a link may be outdated.
 func (fs *fileSystem) getVerifiedPathLocked(directory *node, name string) string {
 	for ancestor := range directory.walkToRoot() {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
@@ -422,4 +423,15 @@ func (fs *fileSystem) joinOpenFile(handle *fileHandle, thread uint32, n *node, a
 		return n.entry, nil // The only reader reopens its descriptor for writing.
 	}
 	return nil, errUnsuitableNode
+}
+
+// getOpenAccess returns the access, a mask as in access(2), that an open with flags requires.
+func getOpenAccess(flags uint32) (access uint32) {
+	if flags&syscall.O_ACCMODE != syscall.O_WRONLY {
+		access = unix.R_OK
+	}
+	if getAccessMode(flags) != accessRead {
+		access |= unix.W_OK
+	}
+	return access
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/mount/permission"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -28,14 +29,6 @@ type directoryPin struct {
 	permissions  *pb.Inode // From when the first of intents started.
 	removalCount int       // Calls in progress that remove or replace the directory.
 	outdatedTime time.Time // When the kernel last got permissions that had changed.
-}
-
-func readCredentials(caller fuse.Caller) core.Credentials {
-	credentials := core.Credentials{UID: caller.Uid, GIDs: []uint32{caller.Gid}}
-	if caller.Uid != 0 {
-		credentials.GIDs = append(credentials.GIDs, proc.ReadGroups(caller.Pid)...)
-	}
-	return credentials
 }
 
 func (n *node) isPinned() bool {
@@ -143,7 +136,7 @@ func (fs *fileSystem) answerPinnedCheck(caller fuse.Caller, n *node, out *fuse.A
 	if n.hasOutdatedPin() {
 		pinned, current := n.directory.pin.permissions, n.attributes
 		fs.mutex.Unlock()
-		credentials := readCredentials(caller)
+		credentials := permission.ReadCredentials(caller)
 		switch kind := proc.ReadCallKind(caller.Pid); {
 		case kind == proc.CallStat:
 			status = fs.waitUntilUnpinned(caller.Pid, n, unlockedStallTimeout)
@@ -165,7 +158,7 @@ func (fs *fileSystem) allowsChange(change nameChange) bool {
 		fs.mutex.Lock()
 		current, mayBeOutdated := changed.parent.attributes, time.Since(changed.parent.directory.pin.outdatedTime) < displacementDuration
 		fs.mutex.Unlock()
-		if mayBeOutdated && !readCredentials(change.caller).HasAccess(current, unix.W_OK|unix.X_OK) {
+		if mayBeOutdated && !permission.ReadCredentials(change.caller).HasAccess(current, unix.W_OK|unix.X_OK) {
 			return false
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/mount/permission"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -56,7 +57,7 @@ func copyXattrReply(destination, value []byte) (uint32, fuse.Status) {
 func (fs *fileSystem) SetXAttr(_ <-chan struct{}, input *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	return fs.changeAttributes(input.Caller, fs.getNode(input.NodeId), func(inode *pb.Inode) (*pb.AttributeChange, error) {
 		if name == core.AccessACLName {
-			return newAccessACLChange(inode, value, input.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0)
+			return permission.NewAccessACLChange(inode, value, input.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0)
 		}
 		change := &pb.AttributeChange{SetXattrs: []*pb.Xattr{{Name: []byte(name), Value: bytes.Clone(value)}}}
 		switch {

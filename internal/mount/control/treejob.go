@@ -1,16 +1,16 @@
 // A tree job copies or removes a tree for a user who has no certificate. The kernel has checked
 // the paths to the directories that the user opened, and the job checks everything below them.
 
-package mount
+package control
 
 import (
 	"cmp"
 	"context"
 	"crypto/hmac"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"path"
 	"slices"
 	"syscall"
 	"time"
@@ -20,25 +20,24 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/fsclient/treecopy"
+	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
+	"github.com/tallowmere/shotfs/internal/mount/permission"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // jobPollTimeout is how long a poll waits for its job to finish.
 const jobPollTimeout = 200 * time.Millisecond
 
-// directoryTokenKey keeps a caller from naming a directory that it could not open.
-var directoryTokenKey = []byte(rand.Text())
-
-func newDirectoryToken(directory core.InodeID) []byte {
+func (s *Server) newDirectoryToken(directory core.InodeID) []byte {
 	token := binary.AppendUvarint(nil, uint64(directory))
-	signature := hmac.New(sha256.New, directoryTokenKey)
+	signature := hmac.New(sha256.New, s.tokenKey)
 	signature.Write(token)
 	return signature.Sum(token)
 }
 
-func decodeCopySource(source *pb.CopySource) (fsclient.Link, error) {
+func (s *Server) decodeCopySource(source *pb.CopySource) (fsclient.Link, error) {
 	directory, _ := binary.Uvarint(source.GetDirectoryToken())
-	if !hmac.Equal(source.GetDirectoryToken(), newDirectoryToken(core.InodeID(directory))) {
+	if !hmac.Equal(source.GetDirectoryToken(), s.newDirectoryToken(core.InodeID(directory))) {
 		return fsclient.Link{}, core.Errorf(core.KindInvalid, "the source and the destination must be in the same mount")
 	}
 	return fsclient.Link{Parent: core.InodeID(directory), Name: string(source.GetName())}, nil
@@ -52,7 +51,7 @@ var jobNameByOperation = map[pb.MountOperation]string{
 func containsFailure(err error) bool {
 	var joined interface{ Unwrap() []error }
 	isNameTaken := slices.Contains([]syscall.Errno{syscall.EEXIST, syscall.EISDIR, syscall.ENOTDIR}, core.ConvertToErrno(err))
-	return err != nil && (isFailure(err) || isNameTaken || errors.As(err, &joined) && slices.ContainsFunc(joined.Unwrap(), containsFailure))
+	return err != nil && (mountcontrol.IsFailure(err) || isNameTaken || errors.As(err, &joined) && slices.ContainsFunc(joined.Unwrap(), containsFailure))
 }
 
 type treeJob struct {
@@ -68,50 +67,50 @@ func (j *treeJob) stop() {
 	}
 }
 
-func (fs *fileSystem) startTreeJob(caller fuse.Caller, handle *directoryHandle, request *pb.MountRequest) error {
-	if err := cmp.Or(fs.endpoint.Identity().CheckWritable(), fs.checkCallerMount(caller, handle)); err != nil {
+func (s *Session) startTreeJob(caller fuse.Caller, request *pb.MountRequest) error {
+	if err := cmp.Or(s.options.Endpoint.Identity().CheckWritable(), s.checkCallerMount(caller)); err != nil {
 		return err
 	}
-	if handle.job != nil {
-		return core.Errorf(core.KindInvalid, "this descriptor of directory %d already has a job", handle.getControlNode().inode)
+	if s.job != nil {
+		return core.Errorf(core.KindInvalid, "this descriptor of directory %d already has a job", s.directory.GetInode())
 	}
-	if err := acquireCommandSlot(); err != nil {
+	if err := s.acquireCommandSlot(); err != nil {
 		return err
 	}
-	directory := handle.getControlNode()
-	ctx, cancel := context.WithCancel(fs.withLockCheck(caller.Pid))
+	directory := s.directory
+	ctx, cancel := context.WithCancel(s.options.Mount.WithLockCheck(caller.Pid))
 	job := &treeJob{cancel: cancel, done: make(chan struct{}), session: treecopy.Session{
-		Client:      fs.client,
-		Caller:      fs.getCredentials(caller),
-		OnOverwrite: func(saved *fsclient.Entry) { fs.moveDraftsAfterCommand(directory, saved.ID(), &saved.Link) },
+		Client:      s.options.Client,
+		Caller:      s.options.Mount.GetCredentials(caller),
+		OnOverwrite: func(saved *fsclient.Entry) { directory.MoveDrafts(saved.ID(), &saved.Link) },
 		NewAttributes: func(parent, source *pb.Inode) (*pb.AttributeChange, error) {
-			mode := modeByFileType[source.GetType()] | source.GetMode()&(permissionBits|syscall.S_ISVTX)
-			return newInitialAttributes(parent, caller.Owner, mode, request.GetUmask()&permissionBits)
+			mode := permission.ModeByFileType[source.GetType()] | source.GetMode()&(permission.Bits|syscall.S_ISVTX)
+			return permission.NewInitialAttributes(parent, caller.Owner, mode, request.GetUmask()&permission.Bits)
 		},
 	}}
-	handle.job = job
-	tasks := fs.findTasks(caller.Pid)
+	s.job = job
+	reportFailure := s.options.Tasks.FindReporter(caller.Pid)
 	go func() {
 		defer close(job.done)
-		defer releaseCommandSlot()
-		job.err = errors.Join(job.executeRequest(ctx, directory, request), fs.client.Barrier(ctx))
-		fs.runLocked(directory.expireAttributes)
+		defer s.releaseCommandSlot()
+		job.err = errors.Join(s.runTreeJob(ctx, job, directory, request), s.options.Client.Barrier(ctx))
+		directory.ExpireAttributes()
 		if containsFailure(job.err) {
-			fs.recordFailure(tasks, jobNameByOperation[request.GetOperation()], directory, string(request.GetName()), job.err)
+			reportFailure(jobNameByOperation[request.GetOperation()], path.Join(directory.GetPath(), string(request.GetName())), job.err)
 		}
 	}()
 	return nil
 }
 
-func (j *treeJob) executeRequest(ctx context.Context, directory *node, request *pb.MountRequest) error {
+func (s *Server) runTreeJob(ctx context.Context, job *treeJob, directory Directory, request *pb.MountRequest) error {
 	if request.GetOperation() == pb.MountOperation_MOUNT_OPERATION_START_REMOVAL {
-		return j.session.RemoveChildren(ctx, directory.inode, ".")
+		return job.session.RemoveChildren(ctx, directory.GetInode(), ".")
 	}
-	source, err := decodeCopySource(request.GetSource())
+	source, err := s.decodeCopySource(request.GetSource())
 	if err != nil {
 		return err
 	}
-	return j.session.Copy(ctx, source, directory.getChildLink(string(request.GetName())))
+	return job.session.Copy(ctx, source, getChildLink(directory, string(request.GetName())))
 }
 
 // pollProgress returns the error of a finished job.

@@ -1,4 +1,4 @@
-package mount
+package permission
 
 import (
 	"encoding/hex"
@@ -20,7 +20,7 @@ func FuzzChmodUpdatesACL(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte, mode uint32) {
 		original, change := string(encoded), &pb.AttributeChange{}
-		err := addModeChange(change, &pb.Inode{Xattrs: []*pb.Xattr{{Name: []byte(core.AccessACLName), Value: encoded}}}, mode)
+		err := AddModeChange(change, &pb.Inode{Xattrs: []*pb.Xattr{{Name: []byte(core.AccessACLName), Value: encoded}}}, mode)
 		require.Equal(t, original, string(encoded), "the inode is shared and must not change")
 		if err != nil {
 			require.Equal(t, core.KindInvalid, core.GetKind(err))
@@ -31,7 +31,7 @@ func FuzzChmodUpdatesACL(f *testing.F) {
 		for _, xattr := range change.GetSetXattrs() {
 			changed, err := parseACL(xattr.GetValue())
 			require.NoError(t, err)
-			require.Equal(t, mode&permissionBits, changed.getPermissions())
+			require.Equal(t, mode&Bits, changed.getPermissions())
 		}
 	})
 }

@@ -1,4 +1,4 @@
-package mount
+package control
 
 import (
 	"bytes"
@@ -14,10 +14,7 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-const (
-	maxCommandCount    = 256
-	commandPollTimeout = time.Second
-)
+const commandPollTimeout = time.Second
 
 // Command is a request to run a shotfs command for a user who has no certificate.
 // Whoever runs it must check the permissions of Caller: Path, Symlinks and Arguments are untrusted.
@@ -33,20 +30,6 @@ type Command struct {
 	// OnOverwrite must follow each new version that the command gives an existing file.
 	OnOverwrite func(core.InodeID)
 }
-
-// commandSlots has an element for each running command and tree job.
-var commandSlots = make(chan struct{}, maxCommandCount)
-
-func acquireCommandSlot() error {
-	select {
-	case commandSlots <- struct{}{}:
-		return nil
-	default:
-		return core.Errorf(core.KindUnavailable, "the mount is running %d commands, which is the limit", maxCommandCount)
-	}
-}
-
-func releaseCommandSlot() { <-commandSlots }
 
 // runningCommand blocks in a write until its caller polls, so that a stalled caller costs no memory.
 type runningCommand struct {
@@ -74,33 +57,33 @@ type writerFunc func(data []byte) error
 
 func (write writerFunc) Write(data []byte) (int, error) { return len(data), write(bytes.Clone(data)) }
 
-func (fs *fileSystem) startCommand(ctx context.Context, caller fuse.Caller, handle *directoryHandle, request *pb.MountRequest) error {
+func (s *Session) startCommand(ctx context.Context, caller fuse.Caller, request *pb.MountRequest) error {
 	var described pb.MountResponse
-	if err := fs.describeDirectory(ctx, handle.getControlNode(), &described); err != nil {
+	if err := s.describeDirectory(ctx, s.directory, &described); err != nil {
 		return err
 	}
-	if err := acquireCommandSlot(); err != nil {
+	if err := s.acquireCommandSlot(); err != nil {
 		return err
 	}
-	handle.command.stop()
+	s.command.stop()
 	running := &runningCommand{outputs: make(chan *pb.CommandOutput)}
-	running.ctx, running.cancel = context.WithCancel(fs.withLockCheck(caller.Pid))
-	handle.command = running
+	running.ctx, running.cancel = context.WithCancel(s.options.Mount.WithLockCheck(caller.Pid))
+	s.command = running
 	command := &Command{
-		Client: fs.client, Caller: fs.getCredentials(caller), Subtree: path.Join("/", fs.endpoint.Identity().Subtree),
+		Client: s.options.Client, Caller: s.options.Mount.GetCredentials(caller), Subtree: path.Join("/", s.options.Endpoint.Identity().Subtree),
 		Path:   path.Join(string(described.GetDescription().GetDirectoryPath()), path.Join("/", string(request.GetName()))),
 		Stdout: writerFunc(func(data []byte) error { return running.sendOutput(&pb.CommandOutput{Stdout: data}) }),
 		Stderr: writerFunc(func(data []byte) error { return running.sendOutput(&pb.CommandOutput{Stderr: data}) }),
 	}
-	directory := handle.getControlNode()
-	command.OnOverwrite = func(inode core.InodeID) { fs.moveDraftsAfterCommand(directory, inode, nil) }
-	command.WriteRefusal, command.Symlinks = fs.checkCallerMount(caller, handle), request.GetSymlinks()
+	directory := s.directory
+	command.OnOverwrite = func(inode core.InodeID) { directory.MoveDrafts(inode, nil) }
+	command.WriteRefusal, command.Symlinks = s.checkCallerMount(caller), request.GetSymlinks()
 	for _, argument := range request.GetArguments() {
 		command.Arguments = append(command.Arguments, string(argument))
 	}
 	go func() {
-		defer func() { <-commandSlots }()
-		_ = running.sendOutput(&pb.CommandOutput{ExitCode: new(int32(fs.runCommand(running.ctx, command)))}) // It fails if the caller has gone.
+		defer s.releaseCommandSlot()
+		_ = running.sendOutput(&pb.CommandOutput{ExitCode: new(int32(s.options.RunCommand(running.ctx, command)))}) // It fails if the caller has gone.
 	}()
 	return nil
 }

@@ -1,4 +1,8 @@
-package mount
+// Package permission has the POSIX rules that the kernel leaves to a FUSE file system. It keeps no state.
+//
+// The kernel checks permissions, against every group of the caller. The file
+// system inherits groups and ACLs, and keeps the mode and the access ACL in step.
+package permission
 
 import (
 	"bytes"
@@ -7,16 +11,13 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// The kernel checks permissions, against every group of the caller. The file
-// system inherits groups and ACLs, and keeps the mode and the access ACL in step.
-
-const permissionBits = 0o777
+// Bits masks the permissions of the owner, the group and others in a mode.
+const Bits = 0o777
 
 // acl is a POSIX ACL.
 type acl struct {
@@ -68,8 +69,8 @@ func (a *acl) addToChange(change *pb.AttributeChange, mode uint32) {
 	}
 }
 
-// addModeChange makes change implement chmod on inode.
-func addModeChange(change *pb.AttributeChange, inode *pb.Inode, mode uint32) error {
+// AddModeChange makes change implement chmod on inode.
+func AddModeChange(change *pb.AttributeChange, inode *pb.Inode, mode uint32) error {
 	change.Mode = &mode
 	encoded, exists := core.GetXattrValue(inode, core.AccessACLName)
 	if !exists {
@@ -82,13 +83,13 @@ func addModeChange(change *pb.AttributeChange, inode *pb.Inode, mode uint32) err
 	return err
 }
 
-// newAccessACLChange returns the change that sets the access ACL of inode.
-func newAccessACLChange(inode *pb.Inode, encoded []byte, clearSetgid bool) (*pb.AttributeChange, error) {
+// NewAccessACLChange returns the change that sets the access ACL of inode.
+func NewAccessACLChange(inode *pb.Inode, encoded []byte, clearSetgid bool) (*pb.AttributeChange, error) {
 	accessACL, err := parseACL(encoded)
 	if err != nil {
 		return nil, err
 	}
-	mode := inode.GetMode()&^permissionBits | accessACL.getPermissions()
+	mode := inode.GetMode()&^Bits | accessACL.getPermissions()
 	if clearSetgid {
 		mode &^= syscall.S_ISGID
 	}
@@ -100,9 +101,9 @@ func newAccessACLChange(inode *pb.Inode, encoded []byte, clearSetgid bool) (*pb.
 	return change, nil
 }
 
-// newInitialAttributes returns the attributes of an inode that creator makes in
+// NewInitialAttributes returns the attributes of an inode that creator makes in
 // parent. mode includes the file type.
-func newInitialAttributes(parent *pb.Inode, creator fuse.Owner, mode, umask uint32) (*pb.AttributeChange, error) {
+func NewInitialAttributes(parent *pb.Inode, creator fuse.Owner, mode, umask uint32) (*pb.AttributeChange, error) {
 	fileType := mode & syscall.S_IFMT
 	mode &= core.ModeMask
 	if parent.GetMode()&syscall.S_ISGID != 0 {
@@ -121,47 +122,18 @@ func newInitialAttributes(parent *pb.Inode, creator fuse.Owner, mode, umask uint
 		return nil, err
 	}
 	// A default ACL replaces the umask.
-	inherited.addToChange(change, mode&^permissionBits|mode&inherited.getPermissions())
+	inherited.addToChange(change, mode&^Bits|mode&inherited.getPermissions())
 	if fileType == syscall.S_IFDIR {
 		change.SetXattrs = append(change.SetXattrs, &pb.Xattr{Name: []byte(core.DefaultACLName), Value: encoded})
 	}
 	return change, nil
 }
 
-// newPrivilegeRemoval returns the change that clears setuid and setgid after a
-// write or a change of owner.
-func (fs *fileSystem) newPrivilegeRemoval(caller fuse.Caller, inode *pb.Inode) *pb.AttributeChange {
-	if inode.GetMode()&(syscall.S_ISUID|syscall.S_ISGID) != 0 {
-		if mode := fs.getCredentials(caller).RemovePrivileges(inode); mode != inode.GetMode() {
-			return &pb.AttributeChange{Mode: &mode}
-		}
-	}
-	return &pb.AttributeChange{}
-}
-
-func (fs *fileSystem) removePrivileges(caller fuse.Caller, n *node) error {
-	err := fs.applyAttributeChange(fs.ctx, caller, n, func(inode *pb.Inode) (*pb.AttributeChange, error) { return fs.newPrivilegeRemoval(caller, inode), nil })
-	if core.GetKind(err) == core.KindNotPermitted { // Another client has changed the mode. The commit clears the present bits.
-		return nil
-	}
-	return err
-}
-
-// removePrivilegesUnlessRoot precedes the changes whose requests have no flag that says whether to remove them.
-func (fs *fileSystem) removePrivilegesUnlessRoot(caller fuse.Caller, n *node) error {
-	if caller.Uid == 0 && !fs.endpoint.Identity().RootSquash {
-		return nil
-	}
-	return fs.removePrivileges(caller, n)
-}
-
-// getOpenAccess returns the access, a mask as in access(2), that an open with flags requires.
-func getOpenAccess(flags uint32) (access uint32) {
-	if flags&syscall.O_ACCMODE != syscall.O_WRONLY {
-		access = unix.R_OK
-	}
-	if getAccessMode(flags) != accessRead {
-		access |= unix.W_OK
-	}
-	return access
+// ModeByFileType has the S_IFMT bits of each type.
+var ModeByFileType = map[pb.FileType]uint32{
+	pb.FileType_FILE_TYPE_REGULAR:   syscall.S_IFREG,
+	pb.FileType_FILE_TYPE_DIRECTORY: syscall.S_IFDIR,
+	pb.FileType_FILE_TYPE_SYMLINK:   syscall.S_IFLNK,
+	pb.FileType_FILE_TYPE_FIFO:      syscall.S_IFIFO,
+	pb.FileType_FILE_TYPE_SOCKET:    syscall.S_IFSOCK,
 }
