@@ -125,7 +125,9 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 	})
 	fs.dropMovedPages(n.id)
 	n.recordTailRead(input)
-	fs.recordDeniedSearch(input.Caller, n)
+	if n.directory != nil {
+		fs.denials.CheckSearch(input.Caller, n.id)
+	}
 	return fuse.OK
 }
 

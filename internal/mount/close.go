@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -245,4 +246,20 @@ func (fs *fileSystem) discardUnflushedOverwrite(handle *fileHandle) {
 	if mayBePartial && (hasUndecidedKill || handle.openerExit.WasKilled()) {
 		fs.abandonDraft(handle, errWriterKilled)
 	}
+}
+
+// waitForReleases waits until every closed handle that satisfies predicate is
+// released, which may commit. A mapping or a descriptor that FLUSH did not find
+// can keep a handle for any length of time, so it gives up after the save timeout.
+func (fs *fileSystem) waitForReleases(ctx context.Context, predicate func(*fileHandle) bool) {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(fs.endpoint.Config().SaveTimeout)+time.Second)
+	defer cancel()
+	_ = fs.waitForHandles(ctx, func() bool {
+		for _, handle := range fs.fileHandles {
+			if handle.isWriter && handle.isClosed && predicate(handle) {
+				return false
+			}
+		}
+		return true
+	})
 }

@@ -9,14 +9,14 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/control"
-	"github.com/tallowmere/shotfs/proto/pb"
+	"github.com/tallowmere/shotfs/internal/mount/task"
 )
 
 // This file connects package control to the node table.
 
 func (fs *fileSystem) newControlServer() *control.Server {
 	return control.NewServer(fs.ctx, control.Options{
-		Endpoint: fs.endpoint, Client: fs.client, Device: fs.device, Mount: controlMount{fs}, Tasks: controlTasks{fs}, RunCommand: fs.runCommand,
+		Endpoint: fs.endpoint, Client: fs.client, Device: fs.device, Mount: controlMount{fs}, Tasks: controlTasks{fs.tasks}, RunCommand: fs.runCommand,
 	})
 }
 
@@ -76,33 +76,11 @@ func (m controlMount) IsIntermediateCurrent(entry *fsclient.Entry) bool {
 }
 
 // controlTasks implements control.Tasks.
-type controlTasks struct{ fs *fileSystem }
+type controlTasks struct{ table *task.Table }
 
-func (t controlTasks) StartTask(process uint32) control.Task {
-	started := &task{process: process, failuresByDenial: map[deniedOpen]*pb.MountFailure{}}
-	t.fs.runLocked(func() { t.fs.tasksByProcess[process] = started })
-	return controlTask{t.fs, started}
-}
+func (t controlTasks) StartTask(process uint32) control.Task { return t.table.StartTask(process) }
 
 func (t controlTasks) FindReporter(thread uint32) func(operation, path string, err error) {
-	tasks := t.fs.findTasks(thread)
-	return func(operation, path string, err error) { t.fs.recordPathFailure(tasks, operation, path, err) }
-}
-
-// controlTask implements control.Task.
-type controlTask struct {
-	fs   *fileSystem
-	task *task
-}
-
-func (t controlTask) Finish(ctx context.Context, interruptedOutputs []uint64, response *pb.MountResponse) error {
-	return t.fs.finishTask(ctx, t.task, interruptedOutputs, response)
-}
-
-func (t controlTask) Stop() {
-	t.fs.mutex.Lock()
-	defer t.fs.mutex.Unlock()
-	if t.fs.tasksByProcess[t.task.process] == t.task {
-		delete(t.fs.tasksByProcess, t.task.process)
-	}
+	tasks := t.table.FindTasks(thread)
+	return func(operation, path string, err error) { task.RecordFailure(tasks, operation, path, err) }
 }

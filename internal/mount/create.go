@@ -37,7 +37,7 @@ func (fs *fileSystem) Create(_ <-chan struct{}, request *fuse.CreateIn, name str
 		},
 	}, &out.EntryOut, &out.OpenOut)
 	if result.Ok() {
-		fs.clearDenials(input.Pid, input.Flags, entry.parent, name)
+		fs.denials.RecordOpen(input.Pid, input.Flags, entry.parent.id, name)
 	}
 	return result
 }

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/mount/control"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -35,9 +34,7 @@ func (fs *fileSystem) OpenDir(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.O
 	if status := fs.validateDirectory(input.Pid, n); !status.Ok() {
 		return status
 	}
-	if fs.findRestrictedInode(input.Caller, n.id, unix.X_OK) == nil {
-		fs.clearDenials(input.Pid, input.Flags, n, "")
-	}
+	fs.denials.RecordDirectoryOpen(input.Caller, input.Flags, n.id)
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	fs.endRetryLocked(input.Pid)

@@ -22,6 +22,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/control"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
+	"github.com/tallowmere/shotfs/internal/mount/task"
 	"github.com/tallowmere/shotfs/internal/rpc/delegation"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 )
@@ -39,11 +40,15 @@ type fileSystem struct {
 	delegations *delegation.Holder
 	entries     *fsclient.EntryCache
 	server      *fuse.Server
-	control     *control.Server
 	mountPoint  string
 	device      uint64 // The st_dev of the mount.
 	readOnly    bool
 	capacity    capacityCache
+
+	// The jobs that have packages of their own. serveRequests sets them before the first request.
+	control *control.Server
+	tasks   *task.Table
+	denials *task.DenialDetector
 
 	deviceDescriptors        []proc.Descriptor // Of /dev/fuse.
 	allowsUninspectedWriters bool
@@ -79,7 +84,6 @@ type fileSystem struct {
 	earlyLookups          map[uint32]*earlyLookup
 	lockQueues            map[lockQueueKey]*lockQueue
 	intents               *intentTable
-	tasksByProcess        map[uint32]*task
 	unlockCounts          map[core.InodeID]int // RELEASE requests that are giving up locks.
 	allDirectoriesEpoch   uint64               // The last epoch at which any directory may have changed.
 	stallCheckTime        time.Time
@@ -105,7 +109,6 @@ func newFileSystem(ctx context.Context, endpoint *transport.Endpoint) *fileSyste
 		earlyLookups:          map[uint32]*earlyLookup{},
 		lockQueues:            map[lockQueueKey]*lockQueue{},
 		intents:               newIntentTable(),
-		tasksByProcess:        map[uint32]*task{},
 		unlockCounts:          map[core.InodeID]int{},
 	}
 }

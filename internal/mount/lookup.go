@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
+	"github.com/tallowmere/shotfs/internal/mount/task"
 	"github.com/tallowmere/shotfs/internal/rpc/delegation"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -49,7 +50,7 @@ func (fs *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name stri
 		fs.dropFormerEntry(request)
 	}
 	fs.finishLookup(header.Pid, status)
-	fs.recordDeniedOpen(header.Caller, request, status)
+	fs.denials.CheckLookup(header.Caller, task.Lookup{ParentID: header.NodeId, Name: name, Reply: out}, status)
 	return status
 }
 

@@ -30,8 +30,4 @@ var (
 		Name: "shotfs_mount_name_changes_total",
 		Help: "Changes of names that waited for the WAN with the directory unlocked or locked, and the unlocked ones whose caller was gone before the reply.",
 	}, []string{"mode"})
-	failedOperations = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "shotfs_mount_failed_operations_total",
-		Help: "Operations that failed for a reason other than their arguments.",
-	}, []string{"operation"})
 )

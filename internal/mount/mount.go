@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/mount/control"
 	"github.com/tallowmere/shotfs/internal/mount/mountpoint"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
+	"github.com/tallowmere/shotfs/internal/mount/task"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 )
 
@@ -140,7 +141,8 @@ func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
 		return errors.Join(fmt.Errorf("statx %s: %w", fs.mountPoint, err), mountpoint.Detach(fs.mountPoint))
 	}
 	fs.device, fs.entries = root.Device, fs.client.StartEntryCache(fs.delegations)
-	fs.control = fs.newControlServer()
+	fs.tasks = task.NewTable(taskFiles{fs})
+	fs.denials, fs.control = fs.newDenialDetector(), fs.newControlServer()
 	fs.deviceDescriptors = findDeviceDescriptors()
 	if err := fs.startWatchdog(); err != nil {
 		slog.Warn("cannot start the watchdog; if this process is killed, it may need umount --force to exit", "error", err)

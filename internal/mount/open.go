@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
+	"github.com/tallowmere/shotfs/internal/mount/task"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -66,7 +67,7 @@ type fileHandle struct {
 	uid          uint32
 	openTime     time.Time
 	forkMark     proc.ForkMark
-	tasks        []*task // Those of opener.
+	tasks        []*task.Task // Those of opener.
 	sambaSockets []string
 	openerExit   *proc.ExitWatch // Nil if the handle is certain to get a FLUSH.
 	openerThread uint32          // Set only for readers.
@@ -163,7 +164,7 @@ func (fs *fileSystem) newWriteHandle(caller fuse.Caller, flags uint32) *fileHand
 	isReadable := flags&syscall.O_ACCMODE == syscall.O_RDWR
 	handle := &fileHandle{
 		isWriter: true, isAppender: flags&syscall.O_APPEND != 0, isReadable: isReadable,
-		isTruncating: flags&syscall.O_TRUNC != 0, opener: proc.GetProcessID(caller.Pid), uid: caller.Uid, openTime: time.Now(), forkMark: proc.ReadForkMark(), tasks: fs.findTasks(caller.Pid),
+		isTruncating: flags&syscall.O_TRUNC != 0, opener: proc.GetProcessID(caller.Pid), uid: caller.Uid, openTime: time.Now(), forkMark: proc.ReadForkMark(), tasks: fs.tasks.FindTasks(caller.Pid),
 	}
 	handle.sambaSockets, handle.openerExit = proc.ListSambaSockets(handle.opener), proc.WatchIndirectOpener(handle.opener, caller.Pid)
 	return handle
@@ -278,7 +279,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	if input.Mode&fuse.OPEN_KILL_SUIDGID != 0 || !hasKillFlag && isUnprivilegedTruncation { // go-fuse calls the field open_flags Mode.
 		fs.abandonDraft(handle, fs.removePrivileges(input.Caller, n))
 	}
-	fs.clearDenials(input.Pid, input.Flags, n, "")
+	fs.denials.RecordOpen(input.Pid, input.Flags, n.id, "")
 	fillOpenReply(out, handle)
 	fs.selectDirectReads(out, handle)
 	fs.startTrackingReads(n)
