@@ -5,5 +5,7 @@
   3,000 records, and the other two are closes at that site in the same second. One read in an outage succeeded after 10.28 s, against the bound of 10 s.
   The run found no lost data and no wrong answer.
 - **Cause.** Not traced. The catch-up may have outlasted the checker's allowance because of the load.
+  The two closes may have been [the isolation at the start of a round](saves_fail_as_catch_up_ends.md), which is fixed. The three other calls and the read cannot:
+  that message comes from a change for another owner, which fails until the catch-up has ended.
 - **Fix.** None has been tried.
 - **Test.** None is small enough for CI. The run was not repeated.

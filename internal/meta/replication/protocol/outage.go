@@ -38,6 +38,8 @@ type peerOutage struct {
 	// target is what either site had applied when the round began.
 	target        core.Vector
 	isTargetFinal bool
+	// hasPeerCaughtUp means that the peer reached a target before this site. It lacks only records in transit of each later one.
+	hasPeerCaughtUp bool
 	// mayBeStall lasts until the peer has been down, or has returned from a silence that its stalls do not explain.
 	mayBeStall                    bool
 	longestSilence, stallDuration time.Duration
@@ -79,7 +81,7 @@ func (e *Engine) updateOutages() {
 			}
 			outage.mayBeStall = outage.mayBeStall && e.isServing(site) && e.findOfflineEnd(site) == 0
 			outage.longestSilence = max(outage.longestSilence, e.getTimeSinceContact(site))
-			outage.returnTime, outage.previousRoundDuration, outage.isTargetFinal = e.uptime, 0, false
+			outage.returnTime, outage.previousRoundDuration, outage.isTargetFinal, outage.hasPeerCaughtUp = e.uptime, 0, false, false
 		case outage.hasEnded:
 		case outage.mayBeStall && outage.longestSilence-outage.stallDuration < minOutageSilence:
 			outage.hasEnded = true
@@ -91,6 +93,8 @@ func (e *Engine) updateOutages() {
 			duration := e.uptime - outage.roundStartTime
 			outage.hasEnded = duration <= maxLastRoundDuration || outage.previousRoundDuration > 0 && duration >= outage.previousRoundDuration*9/10
 			outage.target, outage.roundStartTime, outage.previousRoundDuration = e.state.applied.Max(p.applied), e.uptime, duration
+		case e.countOutageBacklog(p, p.applied) == 0:
+			outage.hasPeerCaughtUp = true
 		}
 	}
 }
@@ -150,7 +154,7 @@ func (e *Engine) newUnreachableError(site core.SiteID) error {
 // isIsolated reports whether other sites exist and none can import a new record. This site's own backlog is no obstacle.
 func (e *Engine) isIsolated() bool {
 	for site := range e.getActivePeers().all() {
-		if p := &e.peers[site]; !e.hasKnownOutage(site) || e.isServing(site) && e.countOutageBacklog(p, p.applied) == 0 {
+		if p := &e.peers[site]; !e.hasKnownOutage(site) || e.isServing(site) && (p.outage.hasPeerCaughtUp || e.countOutageBacklog(p, p.applied) == 0) {
 			return false
 		}
 	}
