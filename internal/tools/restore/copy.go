@@ -43,7 +43,7 @@ func isRefusedByRule(err error) bool {
 // copyFile creates, for path, a copy of past as of pastTime with the name destination, and returns its inode.
 func (r *restorer) copyFile(ctx context.Context, path string, past *pb.Inode, pastTime int64, destination *pb.Link) (id uint64, err error) {
 	var created *fsclient.Entry
-	link := fsclient.Link{Parent: core.InodeID(destination.GetParent()), Name: string(destination.GetName())}
+	link := convertLink(destination)
 	if past.GetVersion() != nil {
 		created, err = r.copyRegularFile(ctx, past, pastTime, link)
 	} else {
@@ -55,21 +55,65 @@ func (r *restorer) copyFile(ctx context.Context, path string, past *pb.Inode, pa
 	return uint64(created.ID()), nil
 }
 
-func (r *restorer) copyRegularFile(ctx context.Context, past *pb.Inode, pastTime int64, link fsclient.Link) (_ *fsclient.Entry, err error) {
+func (r *restorer) copyRegularFile(ctx context.Context, past *pb.Inode, pastTime int64, link fsclient.Link) (*fsclient.Entry, error) {
+	return r.copyPastContent(ctx, core.InodeID(past.GetId()), pastTime, nil, func(*pb.Version) (*fsclient.File, error) {
+		return r.client.Create(ctx, link, newPastAttributes(past), fsclient.OpenOptions{Truncate: true, Hidden: true})
+	})
+}
+
+// rewriteVersion has the effect of request on live, whose owner has answered with refusal that the version has too few locations.
+// It saves the bytes of that version, which was current at pastTime, as new chunks. A version from under `durability: site` has
+// one location until placement has added another, which can take as long as an outage.
+func (r *restorer) rewriteVersion(ctx context.Context, request *pb.RevertEntry, live *pb.Inode, pastTime int64, refusal error) error {
+	if !r.hasHistory() {
+		return refusal
+	}
+	id := core.InodeID(live.GetId())
+	_, err := r.copyPastContent(ctx, id, pastTime, request.GetAttributes(), func(past *pb.Version) (*fsclient.File, error) {
+		if past.GetNumber() != request.GetVersionNumber() {
+			return nil, core.Errorf(core.KindNotFound, "version %d cannot be opened", request.GetVersionNumber())
+		}
+		if err := checkChunksHaveLocations(past); err != nil {
+			return nil, err
+		}
+		entry := &fsclient.Entry{Link: convertLink(request.GetLink()), Inode: live}
+		return r.client.Open(ctx, entry, fsclient.OpenOptions{Write: true, Truncate: true, Hidden: true, UID: r.Caller.UID})
+	})
+	if err != nil {
+		return fmt.Errorf("%w; %s", refusal, err.Error())
+	}
+	if r.request.OnOverwrite != nil {
+		r.request.OnOverwrite(id)
+	}
+	return nil
+}
+
+func convertLink(link *pb.Link) fsclient.Link {
+	return fsclient.Link{Parent: core.InodeID(link.GetParent()), Name: string(link.GetName())}
+}
+
+// copyPastContent saves the version that inode id had at pastTime to the empty draft that openOutput returns for that version.
+// The same commit applies attributes, unless they are nil.
+func (r *restorer) copyPastContent(
+	ctx context.Context, id core.InodeID, pastTime int64, attributes *pb.AttributeChange, openOutput func(*pb.Version) (*fsclient.File, error),
+) (_ *fsclient.Entry, err error) {
 	if err := r.copiers.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer r.copiers.Release(1)
-	input, err := r.client.OpenPastVersion(ctx, core.InodeID(past.GetId()), pastTime)
+	input, err := r.client.OpenPastVersion(ctx, id, pastTime)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, input.Close(ctx)) }()
-	output, err := r.client.Create(ctx, link, newPastAttributes(past), fsclient.OpenOptions{Truncate: true, Hidden: true})
+	output, err := openOutput(input.GetEntry().Inode.GetVersion())
 	if err != nil {
 		return nil, err
 	}
 	err = treecopy.CopyContent(ctx, input, output)
+	if err == nil && attributes != nil {
+		err = output.SetAttributes(ctx, attributes)
+	}
 	if err != nil {
 		output.Abandon()
 	}

@@ -122,7 +122,7 @@ func (p *timePlan) restoreFile(ctx context.Context, group *fileGroup) (err error
 			source = group.surplusNodes[0]
 			request.Source, source.liveLink, group.surplusNodes = source.liveLink, nil, group.surplusNodes[1:]
 		}
-		err := p.submitChange(ctx, node.path, &pb.Mutation{Operation: &pb.Mutation_RevertEntry{RevertEntry: request}})
+		err := p.revertEntry(ctx, node, request)
 		if err != nil && source != nil {
 			source.liveLink = request.Source
 		}
@@ -140,6 +140,18 @@ func (p *timePlan) restoreFile(ctx context.Context, group *fileGroup) (err error
 		return nil
 	}
 	return p.restoreFile(ctx, &fileGroup{restoredNodes: refusedNodes, isCopied: true})
+}
+
+// revertEntry submits request, which completes the change of node.
+func (p *timePlan) revertEntry(ctx context.Context, node *pathNode, request *pb.RevertEntry) error {
+	err := p.submitMutation(ctx, node.path, &pb.Mutation{Operation: &pb.Mutation_RevertEntry{RevertEntry: request}})
+	if core.GetKind(err) == core.KindUnprotected && request.GetVersionNumber() != 0 && node.keepsInode() {
+		err = p.rewriteVersion(ctx, request, node.live, p.pastTime, err)
+	}
+	if err == nil {
+		p.countCompletedChange()
+	}
+	return err
 }
 
 // removeSurplus removes what did not exist at and below node, and what still has a temporary name.

@@ -152,13 +152,19 @@ func (r *restorer) checkContentExists(ctx context.Context, path string, file *pb
 		return
 	}
 	answer, err := r.Meta.QueryOne(ctx, metaclient.NewPastInodeQuery(core.InodeID(file.GetId()), pastTime))
-	chunks := answer.GetInode().GetVersion().GetChunks()
-	if index := slices.IndexFunc(chunks, func(chunk *pb.Chunk) bool { return chunk.GetLocations() == 0 }); index >= 0 {
-		err = core.Errorf(core.KindUnprotected, "no active location holds the chunk at offset %d", chunks[index].GetOffset())
-	}
+	err = cmp.Or(err, checkChunksHaveLocations(answer.GetInode().GetVersion()))
 	if err != nil && !core.IsNotFound(err) && core.GetKind(err) != core.KindPermission { // The plan has its own checks for those.
 		r.addFailure(fmt.Errorf("restore %s: %w", path, err))
 	}
+}
+
+func checkChunksHaveLocations(version *pb.Version) error {
+	for _, chunk := range version.GetChunks() {
+		if chunk.GetLocations() == 0 {
+			return core.Errorf(core.KindUnprotected, "no active location holds the chunk at offset %d", chunk.GetOffset())
+		}
+	}
+	return nil
 }
 
 func (r *restorer) addFailure(err error) {

@@ -268,10 +268,22 @@ func (p *undoPlan) execute(ctx context.Context) (uint64, error) {
 	case err == nil && p.replacedFile != nil:
 		err = p.restoreReplacedFile(ctx)
 	case err == nil && p.versionNumber != 0 && !p.undeletesVersion(p.target):
-		request := &pb.RestoreVersion{Inode: id, VersionNumber: p.versionNumber, NewVersionId: core.NewVersionID()}
-		err = p.submitChange(ctx, p.target.Path, &pb.Mutation{Operation: &pb.Mutation_RestoreVersion{RestoreVersion: request}})
+		err = p.restoreVersion(ctx)
 	}
 	return id, err
+}
+
+func (p *undoPlan) restoreVersion(ctx context.Context) error {
+	file := p.target.GetLatest()
+	request := &pb.RestoreVersion{Inode: file.GetId(), VersionNumber: p.versionNumber, NewVersionId: core.NewVersionID()}
+	err := p.submitMutation(ctx, p.target.Path, &pb.Mutation{Operation: &pb.Mutation_RestoreVersion{RestoreVersion: request}})
+	if core.GetKind(err) == core.KindUnprotected {
+		err = p.rewriteVersion(ctx, &pb.RevertEntry{Link: p.target.getLink(), VersionNumber: p.versionNumber}, file, p.versionEndTime-1, err)
+	}
+	if err == nil {
+		p.countCompletedChange()
+	}
+	return err
 }
 
 func newUndeletion(link *pb.Link, inode *pb.Inode) *pb.Mutation {
