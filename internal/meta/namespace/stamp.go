@@ -150,6 +150,8 @@ type RecoveryConditions struct {
 	IsLastSite bool
 	// DiscardsOwnRecords means that a peer's state, with another branch of the own stream, is about to replace this one.
 	DiscardsOwnRecords bool
+	// NeedsIdentity means that a peer's state is about to replace this one, which may be another cluster's. Some stamp must show that it is not.
+	NeedsIdentity bool
 	// RetiredStreamEnd, if not nil, is the last record that the remaining sites have of a site that is about to be fenced.
 	RetiredStreamEnd *pb.StreamHead
 }
@@ -210,6 +212,8 @@ func (v *View) compareOwnStamp(site core.SiteID, stamp *pb.StoreStamp) StampRela
 	switch epoch := v.loadLocalState().MinimumLeaseNumber; {
 	case !isIdentified && (len(stamp.StreamIds) > 0 || len(stamp.WitnessChunkIds) > 0 && lacksRecords):
 		return StampForeign
+	case len(stamp.ClusterId) > 0 && len(stamp.StreamIds) == 0 && !v.hasClusterVersion(core.ClusterVersion4):
+		return StampForeign // The stamp precedes the first record, so its namespace was founded at cluster version 4 or later.
 	case stamp.Epoch > epoch, stamp.Epoch == epoch && lacksRecords:
 		return StampAhead
 	case !isIdentified && len(stamp.WitnessChunkIds) > 0:

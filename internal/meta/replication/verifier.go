@@ -44,7 +44,7 @@ func (r *runner) VerifyIdentity(done func(error)) {
 		if r.replicator.HasLossConsent() {
 			return nil
 		}
-		return r.replicator.checkUnfinishedRecovery(ctx, namespace.RecoveryConditions{})
+		return r.replicator.checkUnfinishedRecovery(ctx, namespace.RecoveryConditions{NeedsIdentity: true})
 	})
 }
 

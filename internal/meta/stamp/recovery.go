@@ -40,6 +40,13 @@ func checkAnswers(hasAnswered map[string]bool, needsBucket bool) error {
 	return nil
 }
 
+// showsIdentity reports whether stamp shows that the namespace which has relation to it has used the store.
+// An empty store, or one that was stamped before the first record, accepts every namespace.
+func showsIdentity(stamp *pb.StoreStamp, relation namespace.StampRelation) bool {
+	hasEvidence := len(stamp.GetStreamIds())+len(stamp.GetWitnessChunkIds())+len(stamp.GetSample()) > 0
+	return hasEvidence && (relation == namespace.StampCovered || relation == namespace.StampAhead)
+}
+
 // CheckRecovery reads the stamps, and fails if they show state that the recovering namespace lacks.
 func (k *Keeper) CheckRecovery(ctx context.Context, conditions namespace.RecoveryConditions) error {
 	nodeStates := k.options.GetSiteState().GetNodeStates()
@@ -58,12 +65,14 @@ func (k *Keeper) CheckRecovery(ctx context.Context, conditions namespace.Recover
 	return k.options.View(ctx, func(view *namespace.View) error {
 		hasAnswered := map[string]bool{}
 		var foreignRefusals []string
+		var isIdentified bool
 		for index, name := range names {
 			hasAnswered[name] = readErrors[index] == nil || core.GetKind(readErrors[index]) == core.KindUnsupported
 			if stamps[index].GetAcknowledgedPosition() == namespace.UnboundedPosition && k.GetStatus().GetDeletionRefusal() == "" {
 				stamps[index].AcknowledgedPosition = nil // A voter has kept running, so this state has the saves of that burst.
 			}
 			result, err := k.compareStamp(view, describeStore(name), stamps[index])
+			isIdentified = isIdentified || err == nil && showsIdentity(stamps[index], result.relation)
 			if result.relation == namespace.StampForeign {
 				foreignRefusals = append(foreignRefusals, result.refusal)
 			} else if err := cmp.Or(err, view.CheckRecoveredState(k.site, describeStore(name), stamps[index], conditions)); err != nil {
@@ -72,6 +81,10 @@ func (k *Keeper) CheckRecovery(ctx context.Context, conditions namespace.Recover
 		}
 		if len(foreignRefusals) > 0 && !conditions.DiscardsOwnRecords && !areWrongDisks(k.GetStatus(), len(foreignRefusals), len(names)) {
 			return core.Errorf(core.KindNotPermitted, "%s", foreignRefusals[0])
+		}
+		if conditions.NeedsIdentity && !isIdentified {
+			return core.Errorf(core.KindNotPermitted, "no stamp shows that the data directories of the meta nodes belong to this cluster: "+
+				"check that they are correctly configured; to replace their state with a peer's, start the meta nodes with --restored")
 		}
 		vector, err := view.GetVector()
 		return cmp.Or(err, checkAnswers(hasAnswered, conditions.IsLastSite || len(vector) == 0))

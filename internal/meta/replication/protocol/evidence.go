@@ -23,7 +23,7 @@ type Verifier interface {
 	VerifyArchive(done func(error))
 	// VerifyDiscard fails if own records that no peer has may hold acknowledged saves, unless an operator has given them up.
 	VerifyDiscard(isOffline bool, done func(error))
-	// VerifyIdentity fails if the stamps belong to another namespace, unless an operator has declared this state a backup.
+	// VerifyIdentity fails unless the stamps show that this state is the site's own, or an operator has declared it a backup.
 	VerifyIdentity(done func(error))
 	// VerifyStreamEnd fails if a stamp shows a record after end, unless an operator has given it up.
 	VerifyStreamEnd(end *pb.StreamHead, isForced bool, done func(error))
