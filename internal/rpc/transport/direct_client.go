@@ -1,8 +1,11 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
+	"io"
 	"log/slog"
 	"time"
 
@@ -29,6 +32,7 @@ const statusTimeout = time.Second
 type directClientStream struct {
 	grpc.ClientStream
 	switchingStream
+	ctx    context.Context // Unlike Context, it does not end with the final status.
 	cancel context.CancelFunc
 
 	// Only the sending goroutine uses these.
@@ -48,7 +52,7 @@ func (e *Endpoint) newDirectInterceptor(node config.Node) grpc.StreamClientInter
 			return openStream(ctx, description, connection, method, options...)
 		}
 		ctx, cancel := context.WithCancel(ctx)
-		s, token := &directClientStream{cancel: cancel}, rand.Text()
+		s, token := &directClientStream{ctx: ctx, cancel: cancel}, rand.Text()
 		ctx = context.WithValue(metadata.AppendToOutgoingContext(ctx, tokenKey, token), directStreamKey{}, s)
 		base, err := openStream(ctx, description, connection, method, options...)
 		if err != nil {
@@ -116,6 +120,10 @@ func (s *directClientStream) RecvMsg(message any) error {
 	_ = s.connection.Load().Close()
 	timer := time.AfterFunc(statusTimeout, s.cancel)
 	if status := s.base.RecvMsg(message); timer.Stop() && status != nil {
+		// The caller's cancellation closes the connection, so the handler may have seen io.EOF and succeeded.
+		if errors.Is(status, io.EOF) {
+			return cmp.Or(s.ctx.Err(), status)
+		}
 		return status
 	}
 	return core.Errorf(core.KindUnavailable, "a direct connection broke: %s", err.Error())

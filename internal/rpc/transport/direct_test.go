@@ -84,7 +84,7 @@ func TestDirectStreamEndsLikeAnyOther(t *testing.T) {
 	stream = openDirectStream(ctx, t, cluster)
 	cancel()
 	_, err = stream.Recv()
-	require.Equal(t, core.KindCanceled, core.GetKind(err))
+	require.Equal(t, core.KindCanceled, core.GetKind(err), "%v", err)
 
 	stream = openDirectStream(t.Context(), t, cluster)
 	_ = stream.SendMsg(newLargeRequest(core.MaxMessageSize)) // Recv returns the cause.
