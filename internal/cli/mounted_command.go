@@ -162,9 +162,6 @@ func wasHiddenFromCaller(ctx context.Context, namespacePath string, event *chang
 		accessTime-- // The event may be the move of the directory itself.
 	}
 	_, err = reader.Meta.QueryOne(ctx, reader.NewAccessQuery(directory, accessTime, listAccess))
-	if core.GetKind(err) == core.KindUnsupported {
-		return false, nil
-	}
 	if core.IsNotFound(err) {
 		return true, fmt.Errorf("%w: the permissions of a removed directory are no longer retained", changefeed.ErrCursorExpired)
 	}

@@ -116,7 +116,7 @@ func newSiteRetireCommand() *cobra.Command {
 	return command
 }
 
-// checkSiteIsUnreachable is the only guard at a leader of an earlier release, which ignores RequireUnreachable.
+// checkSiteIsUnreachable refuses at once what the leader would first wait core.OutageTimeout to decide.
 func checkSiteIsUnreachable(ctx context.Context, client siteClient, site config.Site) error {
 	status, err := client.meta.GetLeaderStatus(ctx)
 	for _, peer := range status.GetPeers() {

@@ -75,9 +75,7 @@ func (e *accessExpander) isAccessGranted(ctx context.Context, event *changefeed.
 	}
 	wasDenied, beforeErr := classifyAccessError(core.DecodeError(answers[0].GetError()))
 	isDenied, afterErr := classifyAccessError(core.DecodeError(answers[1].GetError()))
-	if err := cmp.Or(beforeErr, afterErr); core.GetKind(err) == core.KindUnsupported {
-		return true, nil // An older meta node answered.
-	} else if err != nil {
+	if err := cmp.Or(beforeErr, afterErr); err != nil {
 		return false, err
 	}
 	return (wasDenied || answers[2].GetPastStatus().GetPermissionsExpired()) && !isDenied, nil

@@ -17,6 +17,8 @@ const (
 	// MinClusterVersion and MaxClusterVersion bound the versions at which this build can run.
 	MinClusterVersion = ClusterVersion2
 	MaxClusterVersion = ClusterVersion5
+	// MinWireVersion is the version of the oldest release that can connect to this build. The stores of earlier ones still open.
+	MinWireVersion = ClusterVersion4
 )
 
 // CheckFormatVersion is CheckFormatRange for a format that has one supported version.

@@ -3,7 +3,6 @@ package meta
 import (
 	"context"
 
-	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/namespace"
 	"github.com/tallowmere/shotfs/internal/rpc/delegation"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
@@ -24,9 +23,6 @@ func (s *server) getDelegationAuthorizer(ctx context.Context) delegation.Authori
 	}
 	return func(names []*pb.Link) ([]bool, error) {
 		isAllowedByIndex := make([]bool, len(names))
-		if s.getClusterVersion() < core.ClusterVersion4 { // An older leader would not recall the keys of a confined session.
-			return isAllowedByIndex, nil
-		}
 		return isAllowedByIndex, s.readLocal(func(view *namespace.View, _ uint64) error {
 			for index, name := range names {
 				isAllowedByIndex[index] = authorizer{view: view, identity: identity}.checkTraversal(name.GetParent(), name.GetName()) == nil

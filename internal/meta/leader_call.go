@@ -2,7 +2,6 @@ package meta
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"google.golang.org/grpc"
@@ -40,14 +39,10 @@ func (s *server) connectToLeader(ctx context.Context) (leaderCall, error) {
 }
 
 // convertError makes a client retry at this replica after a failure of the leader, so that
-// an election opens no connection. It redirects the client to a leader that lacks the method.
+// an election opens no connection.
 func (c leaderCall) convertError(err error) error {
 	if err == nil {
 		return nil
 	}
-	converted := &core.Error{Kind: core.KindNotLeader, Message: fmt.Sprintf("call of the leader %s: %v", c.name, err)}
-	if core.GetKind(err) == core.KindUnsupported {
-		converted.Leader = c.name
-	}
-	return converted
+	return core.Errorf(core.KindNotLeader, "call of the leader %s: %v", c.name, err)
 }

@@ -111,18 +111,12 @@ func (s *server) selectAdmissionQueue(mutation *pb.Mutation) *admissionQueue {
 // policy against the configuration, which the namespace does not know.
 func (s *server) prepareMutation(view *namespace.View, mutation *pb.Mutation) error {
 	mutation.Origin = uint32(s.node.Site)
-	if lock := mutation.GetSetLock().GetLock(); lock != nil && s.getClusterVersion() < core.ClusterVersion4 {
-		lock.Revocable = false // A replica of an earlier build would store the field.
-	}
 	if request := mutation.GetApplyPolicy(); request != nil {
 		newPolicy, err := policy.Parse(request.GetSource(), s.state.siteState.Load().GetSites())
 		if err != nil {
 			return err
 		}
 		if err := newPolicy.CheckExpandedSize(); err != nil {
-			return err
-		}
-		if err := policy.CheckClusterVersion(request.GetSource(), s.getClusterVersion()); err != nil {
 			return err
 		}
 		available := s.endpoint.Config().GetLocations()

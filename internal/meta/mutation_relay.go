@@ -31,11 +31,10 @@ func (s *server) relayMutation(ctx context.Context, identity transport.Identity,
 	if err == nil {
 		return result, nil
 	}
-	lacksMethod := core.GetKind(err) == core.KindUnsupported
 	switch {
-	case !core.IsNodeFailure(err) && !lacksMethod:
+	case !core.IsNodeFailure(err):
 		return nil, err
-	case receiver.Addr == nil || lacksMethod || core.EncodeError(err).GetNotExecuted():
+	case receiver.Addr == nil || core.EncodeError(err).GetNotExecuted():
 		return nil, markNotExecuted(leader.convertError(err))
 	}
 	return nil, leader.convertError(err)

@@ -2,7 +2,6 @@ package meta
 
 import (
 	"context"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -36,13 +35,9 @@ func (s *server) CheckChunks(ctx context.Context, request *pb.CheckChunksRequest
 	response := &pb.CheckChunksResponse{}
 	err := s.readAfterBarrier(ctx, func(view *namespace.View, _ uint64) (err error) {
 		response.Statuses, err = view.CheckChunks(core.Location(request.GetLocation()), request.GetChunks())
-		switch {
-		case err != nil || transport.GetPeerIdentity(ctx).Role != config.RoleVolume:
-		case storeStamp != nil:
+		if err == nil && storeStamp != nil && transport.GetPeerIdentity(ctx).Role == config.RoleVolume {
 			response.DeletionRefusal, response.ForeignStore, err = s.stamps.GetDeletionRefusal(view, storeStamp)
 			response.MayDelete = response.DeletionRefusal == ""
-		case transport.GetPeerVersion(ctx) < core.ClusterVersion3:
-			err = withholdGarbageStatuses(view, request.GetChunks(), response.Statuses)
 		}
 		return err
 	})
@@ -51,19 +46,4 @@ func (s *server) CheckChunks(ctx context.Context, request *pb.CheckChunksRequest
 		err = s.replicator.GetArchive().Confirm(ctx)
 	}
 	return response, err
-}
-
-// withholdGarbageStatuses protects a volume whose build keeps no stamp, and deletes on
-// any chunk status of garbage. Its request takes the place of the sample of an unstamped store.
-func withholdGarbageStatuses(view *namespace.View, chunks []*pb.ChunkStamp, statuses []pb.ChunkStatus) error {
-	if !slices.Contains(statuses, pb.ChunkStatus_CHUNK_STATUS_GARBAGE) {
-		return nil
-	}
-	isKnown, err := view.KnowsChunks(chunks)
-	for index, chunkStatus := range statuses {
-		if !isKnown && chunkStatus == pb.ChunkStatus_CHUNK_STATUS_GARBAGE {
-			statuses[index] = pb.ChunkStatus_CHUNK_STATUS_PENDING
-		}
-	}
-	return err
 }

@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -12,85 +11,38 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
-// versionByKey has the cluster version that added each rule key, for those that not every supported build can parse.
-var versionByKey = map[string]core.ClusterVersion{"live": core.ClusterVersion3}
-
-// Recipient is a client that gets the text of a policy.
-type Recipient struct {
-	// Subtree is the absolute path to which its certificate is confined, or empty.
-	Subtree string
-	// Version is the highest cluster version that its build supports.
-	Version core.ClusterVersion
-}
-
-// BuildExcerpt returns source, which Parse must accept, without the keys that recipient cannot parse and the patterns
-// that cannot match in its subtree. A rule that is left without a pattern or an effect is omitted. Within the
-// subtree, the remaining keys evaluate as in source. Comments and anchors are dropped, since they can name other trees.
-func BuildExcerpt(source []byte, recipient Recipient) ([]byte, error) {
-	rules, err := decodeRuleNodes(source)
-	if _, version := findNewestKey(rules); err != nil || recipient.Subtree == "" && recipient.Version >= version {
-		return source, err
+// BuildExcerpt returns source, which Parse must accept, without the patterns that cannot match in the absolute path
+// subtree. A rule that is left without a pattern or an effect is omitted. Within subtree, the remaining rules
+// evaluate as in source. Comments and anchors are dropped, since they can name other trees.
+func BuildExcerpt(source []byte, subtree string) ([]byte, error) {
+	var root struct{ Rules yaml.Node }
+	if _, err := config.DecodeYAML(source, &root); err != nil {
+		return nil, err
 	}
 	selected := &yaml.Node{Kind: yaml.SequenceNode}
-	for index, rule := range rules {
-		if excerpt := recipient.excerptRule(rule, index); excerpt != nil {
+	for index, rule := range root.Rules.Content {
+		if excerpt := excerptRule(rule, index, subtree); excerpt != nil {
 			selected.Content = append(selected.Content, excerpt)
 		}
 	}
 	return yaml.Marshal(&yaml.Node{
 		Kind: yaml.MappingNode, Content: []*yaml.Node{newStringNode("rules"), selected},
-		HeadComment: "An excerpt for this client's certificate and release. Applying it would withdraw the rest of the policy.",
+		HeadComment: "An excerpt for this client's certificate. Applying it would withdraw the rest of the policy.",
 	})
 }
 
-// CheckClusterVersion fails unless every node of a cluster at clusterVersion can parse source,
-// which Parse must accept, and every supported client can parse its excerpt.
-func CheckClusterVersion(source []byte, clusterVersion core.ClusterVersion) error {
-	rules, err := decodeRuleNodes(source)
-	key, version := findNewestKey(rules)
-	if key == nil {
-		return err
-	}
-	if err := core.RequireClusterVersion(fmt.Sprintf("line %d: key %q", key.Line, key.Value), clusterVersion, version); err != nil {
-		return err
-	}
-	excerpt, err := BuildExcerpt(source, Recipient{Version: core.MinClusterVersion})
-	if len(excerpt) > core.MaxPolicySize {
-		return core.Errorf(core.KindInvalid, "policy has %d bytes after alias expansion, the limit is %d", len(excerpt), core.MaxPolicySize)
-	}
-	return err
-}
-
-func decodeRuleNodes(source []byte) ([]*yaml.Node, error) {
-	var root struct{ Rules yaml.Node }
-	_, err := config.DecodeYAML(source, &root)
-	return root.Rules.Content, err
-}
-
-// findNewestKey returns nil if no key of rules is in versionByKey.
-func findNewestKey(rules []*yaml.Node) (key *yaml.Node, version core.ClusterVersion) {
-	for _, rule := range rules {
-		for entry := range slices.Chunk(resolveAlias(rule).Content, 2) {
-			if versionByKey[entry[0].Value] > version {
-				key, version = entry[0], versionByKey[entry[0].Value]
-			}
-		}
-	}
-	return key, version
-}
-
 // excerptRule returns nil for a rule to omit. The result always has a name, because the default depends on index.
-func (r Recipient) excerptRule(rule *yaml.Node, index int) *yaml.Node {
+func excerptRule(rule *yaml.Node, index int, subtree string) *yaml.Node {
 	name, globs := newStringNode(formatDefaultName(index)), &yaml.Node{Kind: yaml.SequenceNode}
 	excerpt := &yaml.Node{Kind: yaml.MappingNode, Style: yaml.FlowStyle, Content: []*yaml.Node{newStringNode("name"), name, newStringNode("match"), globs}}
 	hasEffect := false
 	for entry := range slices.Chunk(copyValues(rule).Content, 2) {
-		switch key, value := entry[0].Value, entry[1]; {
-		case key == "name":
+		switch key, value := entry[0].Value, entry[1]; key {
+		case "name":
 			name.Value = value.Value
-		case key == "match":
-			globs.Content = r.selectGlobs(value)
-		case versionByKey[key] <= r.Version:
+		case "match":
+			globs.Content = selectGlobs(value, subtree)
+		default:
 			excerpt.Content, hasEffect = append(excerpt.Content, entry...), hasEffect || key != "when"
 		}
 	}
@@ -100,13 +52,13 @@ func (r Recipient) excerptRule(rule *yaml.Node, index int) *yaml.Node {
 	return excerpt
 }
 
-// selectGlobs returns those of a glob or a list of globs that can match in the subtree, without the brace alternatives that cannot.
-func (r Recipient) selectGlobs(node *yaml.Node) (selected []*yaml.Node) {
+// selectGlobs returns those of a glob or a list of globs that can match in subtree, without the brace alternatives that cannot.
+func selectGlobs(node *yaml.Node, subtree string) (selected []*yaml.Node) {
 	parts := node.Content
 	if node.Kind == yaml.ScalarNode {
 		glob := strings.TrimSpace(node.Value)
 		patterns, _ := parseGlob(glob, MaxPatternCount)
-		switch len(slices.DeleteFunc(patterns, func(pattern []string) bool { return !canMatchWithin(pattern, r.Subtree) })) {
+		switch len(slices.DeleteFunc(patterns, func(pattern []string) bool { return !canMatchWithin(pattern, subtree) })) {
 		case 0:
 			return nil
 		case len(patterns):
@@ -117,7 +69,7 @@ func (r Recipient) selectGlobs(node *yaml.Node) (selected []*yaml.Node) {
 		}
 	}
 	for _, part := range parts {
-		selected = append(selected, r.selectGlobs(part)...)
+		selected = append(selected, selectGlobs(part, subtree)...)
 	}
 	return selected
 }

@@ -31,8 +31,7 @@ const (
 //
 // Each call is one session, and ends with the leader's term. The first response is empty and accepts it.
 type DelegationClient interface {
-	// Hold is a mount's session with any meta node. Where that node or the leader supports
-	// only cluster version 2, all but the leader fail with KindNotLeader.
+	// Hold is a mount's session with any meta node.
 	Hold(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[DelegationRequest, DelegationResponse], error)
 	// HoldForMounts is a meta node's session with the leader, on behalf of all its mounts.
 	HoldForMounts(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[DelegationRequest, DelegationResponse], error)
@@ -78,8 +77,7 @@ type Delegation_HoldForMountsClient = grpc.BidiStreamingClient[DelegationRequest
 //
 // Each call is one session, and ends with the leader's term. The first response is empty and accepts it.
 type DelegationServer interface {
-	// Hold is a mount's session with any meta node. Where that node or the leader supports
-	// only cluster version 2, all but the leader fail with KindNotLeader.
+	// Hold is a mount's session with any meta node.
 	Hold(grpc.BidiStreamingServer[DelegationRequest, DelegationResponse]) error
 	// HoldForMounts is a meta node's session with the leader, on behalf of all its mounts.
 	HoldForMounts(grpc.BidiStreamingServer[DelegationRequest, DelegationResponse]) error

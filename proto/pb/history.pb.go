@@ -439,7 +439,7 @@ func (x *PastInodeStatus) GetKeptAName() bool {
 }
 
 // PastAccessQuery fails with KindPermission unless user could reach inode at time, by the path that it had then and
-// the permissions that its ancestors had then. A server without cluster version 4 fails with KindUnsupported.
+// the permissions that its ancestors had then.
 type PastAccessQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`

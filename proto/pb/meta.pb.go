@@ -417,8 +417,8 @@ type SiteState struct {
 	Policy         *PolicyDocument        `protobuf:"bytes,2,opt,name=policy,proto3" json:"policy,omitempty"`
 	Sites          []*SiteInfo            `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
 	NodeStates     map[string]NodeState   `protobuf:"bytes,4,rep,name=node_states,json=nodeStates,proto3" json:"node_states,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value,enum=shotfs.v1.NodeState"` // Nodes that are absent are active.
-	ClusterVersion uint32                 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`                                                                                        // Servers that support only version 2 send zero.
-	Offline        bool                   `protobuf:"varint,16,opt,name=offline,proto3" json:"offline,omitempty"`                                                                                                                           // This site is in offline mode.
+	ClusterVersion uint32                 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Offline        bool                   `protobuf:"varint,16,opt,name=offline,proto3" json:"offline,omitempty"` // This site is in offline mode.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }

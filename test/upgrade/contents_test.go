@@ -122,7 +122,7 @@ func checkClusterVersion(t *testing.T, c *harness.Cluster, expected core.Cluster
 	require.NoError(t, err)
 	defer endpoint.Close()
 	for _, probe := range monitor.ProbeNodes(t.Context(), endpoint) {
-		if actual := max(probe.Meta.GetSiteState().GetClusterVersion(), core.ClusterVersion2); probe.Meta != nil && actual != expected {
+		if actual := probe.Meta.GetSiteState().GetClusterVersion(); probe.Meta != nil && actual != expected {
 			return fmt.Errorf("%s is at cluster version %d, expected %d", probe.Node.Name, actual, expected)
 		}
 	}

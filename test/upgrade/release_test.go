@@ -3,6 +3,7 @@ package upgrade_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -15,8 +16,12 @@ import (
 
 // runWithEachRelease runs test in parallel for each earlier cluster version.
 func runWithEachRelease(t *testing.T, test func(*testing.T, harness.Release)) {
+	runWithReleases(t, test, harness.Version2Release, harness.Version3Release, harness.Version4Release)
+}
+
+func runWithReleases(t *testing.T, test func(*testing.T, harness.Release), releases ...harness.Release) {
 	t.Parallel()
-	for _, release := range []harness.Release{harness.Version2Release, harness.Version3Release} {
+	for _, release := range releases {
 		t.Run(fmt.Sprint("Version", release.Version), func(t *testing.T) {
 			t.Parallel()
 			test(t, release)
@@ -55,7 +60,19 @@ func restartProcess(t *testing.T, c *harness.Cluster, name string) {
 	require.NoError(t, c.WaitUntilReady(t.Context()), "after the restart of %s", name)
 }
 
-// issueCertificates creates the certificate authority and the certificates that c lacks.
+// upgradeTogether stops every process and starts it with this build, as a release below core.MinWireVersion requires.
+func (c mixedCluster) upgradeTogether(t *testing.T) {
+	t.Helper()
+	restartProcess(t, c.Cluster, devcluster.AllProcesses)
+	waitForRaise(t, c.Cluster)
+}
+
+// issueCertificates follows the manual's steps for a new certificate authority.
 func issueCertificates(t *testing.T, c *harness.Cluster) {
+	clusterIDPaths, err := filepath.Glob(filepath.Join(c.Directory(), "data/*/group/cluster-id"))
+	require.NoError(t, err)
+	for _, path := range clusterIDPaths {
+		require.NoError(t, os.Remove(path))
+	}
 	require.NoError(t, c.UpdateConfig(func(*config.Cluster) {}))
 }

@@ -103,10 +103,8 @@ func requireWorkingCopy(t *testing.T, c *harness.Cluster, directory string) {
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	runWithEachRelease(t, testRollingUpgradeUnderLoad)
-}
-
-func testRollingUpgradeUnderLoad(t *testing.T, release harness.Release) {
+	t.Parallel()
+	release := harness.Version4Release
 	c := startReleaseCluster(t, release, 3, 3, "lon", "van")
 	populateCluster(t, c.release, release)
 	restartProcess(t, c.Cluster, "lon-mount-1") // The mount of van remains that of the release.
@@ -124,18 +122,14 @@ func testRollingUpgradeUnderLoad(t *testing.T, release harness.Release) {
 	require.NoError(t, checkClusterVersion(t, c.Cluster, release.Version))
 	require.Regexp(t, fmt.Sprintf("Cluster version %d.* %s", release.Version, lastName), c.Run(t, "status"))
 	requireWorkingCopy(t, c.Cluster, "lon/uploaded")
-	policyPath := harness.WritePolicy(t, append(slices.Clone(releaseRules), liveRule)...)
-	if release.Version == core.ClusterVersion2 {
-		require.Contains(t, harness.RunCommand(t, c.NewCommand(t, "policy", "apply", policyPath)).Stderr, `key "live" needs cluster version 3`)
-	}
 
 	restartProcess(t, c.Cluster, lastName)
 	waitForRaise(t, c.Cluster)
 	require.Contains(t, c.Run(t, "status"), fmt.Sprint("Cluster version ", core.MaxClusterVersion))
-	c.Run(t, "policy", "apply", policyPath)
+	c.Run(t, "policy", "apply", harness.WritePolicy(t, append(slices.Clone(releaseRules), liveRule)...))
 	require.Contains(t, c.Run(t, "policy", "show"), liveRule)
 
-	waitForLog(t, c.Cluster, "lon-volume-2", "raised the format version of the store")
+	waitForLog(t, c.Cluster, "lon-volume-2", fmt.Sprint("raised the format version of the store.*version=", core.MaxClusterVersion))
 	requireWorkingCopy(t, c.Cluster, "lon/cloned")
 	for _, role := range []config.Role{config.RoleMeta, config.RoleVolume} {
 		c.requireReleaseRefusesStore(t, release, role)
@@ -164,7 +158,7 @@ func (c mixedCluster) requireReleaseRefusesStore(t *testing.T, release harness.R
 	ctx, cancel := context.WithTimeout(t.Context(), harness.WaitTimeout)
 	defer cancel()
 	result := harness.RunCommand(t, exec.CommandContext(ctx, c.release.Binary(), string(role), "--config", c.ConfigPath(), "--name", name))
-	require.Regexp(t, fmt.Sprintf("has format version %d, but this build supports only (version|versions 2 to) %d: upgrade shotfs", core.MaxClusterVersion, release.Version), result.Stderr)
+	require.Regexp(t, fmt.Sprintf("has format version %d, but this build supports only versions 2 to %d: upgrade shotfs", core.MaxClusterVersion, release.Version), result.Stderr)
 	restartProcess(t, c.Cluster, name)
 }
 
@@ -181,10 +175,8 @@ func (c mixedCluster) recoverUpgradedSite(t *testing.T, release harness.Release)
 }
 
 func TestEmptySiteTrustsItsPeersOverANewerAuthority(t *testing.T) {
-	runWithEachRelease(t, testEmptySiteTrustsItsPeersOverANewerAuthority)
-}
-
-func testEmptySiteTrustsItsPeersOverANewerAuthority(t *testing.T, release harness.Release) {
+	t.Parallel()
+	release := harness.Version4Release
 	c := startReleaseCluster(t, release, 1, 1, "lon", "van")
 	require.NoError(t, c.Down(t.Context()))
 	require.NoError(t, os.RemoveAll(c.Config().CertificateDirectory))
@@ -195,10 +187,8 @@ func testEmptySiteTrustsItsPeersOverANewerAuthority(t *testing.T, release harnes
 
 // Without its state, an upgraded site knows the cluster's version only from its peers.
 func TestEmptySitesJoinAtTheClusterVersion(t *testing.T) {
-	runWithEachRelease(t, testEmptySitesJoinAtTheClusterVersion)
-}
-
-func testEmptySitesJoinAtTheClusterVersion(t *testing.T, release harness.Release) {
+	t.Parallel()
+	release := harness.Version4Release
 	ctx, c := t.Context(), startReleaseCluster(t, release, 1, 1, "lon", "van")
 	files := c.recoverUpgradedSite(t, release)
 	addSite := func(name string) {

@@ -1,7 +1,6 @@
 package upgrade_test
 
 import (
-	"errors"
 	"maps"
 	"testing"
 
@@ -18,10 +17,7 @@ func TestUpgradedSingleSiteIsRebuiltFromTheBucket(t *testing.T) {
 func testUpgradedSingleSiteIsRebuiltFromTheBucket(t *testing.T, release harness.Release) {
 	ctx, c := t.Context(), startReleaseCluster(t, release, 1, 1, "lon")
 	files := c.WriteFiles(t, "lon", "before", 100, 1<<20)
-	for _, name := range listNodeNames(c.Cluster) {
-		restartProcess(t, c.Cluster, name)
-	}
-	waitForRaise(t, c.Cluster)
+	c.upgradeTogether(t)
 	maps.Copy(files, c.WriteFiles(t, "lon", "after", 100, 1<<20))
 
 	require.NoError(t, c.Kill(ctx, "lon"))
@@ -29,12 +25,7 @@ func testUpgradedSingleSiteIsRebuiltFromTheBucket(t *testing.T, release harness.
 	for _, name := range listNodeNames(c.Cluster) {
 		require.NoError(t, c.Start(ctx, name))
 	}
-	harness.WaitUntil(t, func() error {
-		if result := harness.RunCommand(t, c.NewCommand(t, "site", "rebuild", "lon")); result.ExitCode != 0 {
-			return errors.New(result.Stderr)
-		}
-		return nil
-	})
+	waitForCommand(t, c.Cluster, "site", "rebuild", "lon")
 	require.NoError(t, c.Start(ctx, "lon"))
 	requireContents(t, c.Cluster, files)
 }

@@ -83,9 +83,6 @@ func (a *Archive) CompareLog(ctx context.Context) (err error) {
 	if a.options.Endpoint.Config().Bucket != nil {
 		_, err = a.readConfirmedHead(ctx)
 	}
-	if core.GetKind(err) == core.KindUnsupported { // A volume of 0.1.0 runs, so no archive exists yet.
-		return nil
-	}
 	return err
 }
 

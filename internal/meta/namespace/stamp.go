@@ -14,7 +14,7 @@ import (
 const (
 	streamIDSize      = 16
 	witnessChunkCount = 32
-	// maxSearchedDeletionCount bounds the entries of the deletion queue that KnowsChunks reads.
+	// maxSearchedDeletionCount bounds the entries of the deletion queue that knowsChunks reads.
 	maxSearchedDeletionCount = 1 << 16
 )
 
@@ -258,11 +258,7 @@ func (v *View) isChunkKnown(id []byte) bool {
 	return v.findChunk(id) != nil || v.isGarbagePending(makeChunkSubject(id, everyLocation))
 }
 
-// KnowsChunks reports whether more than half of chunks are retained, or released and not yet deleted.
-func (v *View) KnowsChunks(chunks []*pb.ChunkStamp) (bool, error) {
-	return finishRead(v, v.knowsChunks(chunks), nil)
-}
-
+// knowsChunks reports whether more than half of chunks are retained, or released and not yet deleted.
 func (v *View) knowsChunks(chunks []*pb.ChunkStamp) bool {
 	unknownIDs := map[string]bool{}
 	for _, chunk := range chunks {

@@ -142,8 +142,7 @@ func (r *residencyRemoval) checkSweeps(ctx context.Context, state *siteState) er
 		if volume.Status.GetSweptPolicyRevision() < state.document.GetResidencyRevision() {
 			return fmt.Errorf("volume %s has not yet checked its inventory against the rules", volume.Node)
 		}
-		// A build that supports only cluster version 2 reports no revision.
-		if swept := volume.Status.BucketSweptPolicyRevision; excludesBucket && swept != nil && *swept < state.document.GetResidencyRevision() {
+		if excludesBucket && volume.Status.GetBucketSweptPolicyRevision() < state.document.GetResidencyRevision() {
 			return fmt.Errorf("volume %s has not yet checked its share of the bucket against the rules%s", volume.Node, formatBucketError(volume))
 		}
 	}

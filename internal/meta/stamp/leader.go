@@ -194,8 +194,8 @@ func (e evidence) checkPartialEvidence() error {
 	hasAnswered, hasHistory := map[string]bool{}, false
 	for _, s := range e.stores {
 		result := s.result.Load()
-		hasAnswered[s.name] = result != nil || s.isUnsupported.Load()
-		hasHistory = hasHistory || s.name != config.BucketName && (result != nil && result.isUsed || s.isUnsupported.Load())
+		hasAnswered[s.name] = result != nil
+		hasHistory = hasHistory || s.name != config.BucketName && result != nil && result.isUsed
 	}
 	if hasHistory && e.hasRecords || e.confirmationErr == nil && e.hasRecords && e.hasPeers {
 		return nil

@@ -67,7 +67,7 @@ func (k *Keeper) CheckRecovery(ctx context.Context, conditions namespace.Recover
 		var foreignRefusals []string
 		var isIdentified bool
 		for index, name := range names {
-			hasAnswered[name] = readErrors[index] == nil || core.GetKind(readErrors[index]) == core.KindUnsupported
+			hasAnswered[name] = readErrors[index] == nil
 			if stamps[index].GetAcknowledgedPosition() == namespace.UnboundedPosition && k.GetStatus().GetDeletionRefusal() == "" {
 				stamps[index].AcknowledgedPosition = nil // A voter has kept running, so this state has the saves of that burst.
 			}

@@ -25,14 +25,12 @@ const (
 	retryInterval       = 200 * time.Millisecond
 )
 
-// store is a volume or the bucket. Only its goroutine, watchStore, uses the fields after isUnsupported.
+// store is a volume or the bucket. Only its goroutine, watchStore, uses the fields after hasOfflineStamp.
 type store struct {
 	name            string // Of the volume, or config.BucketName.
 	stop            context.CancelFunc
 	result          atomic.Pointer[comparison] // Nil until a stamp has been read and compared.
 	hasOfflineStamp atomic.Bool
-	// isUnsupported means that a volume of 0.1.0 has answered, which keeps no stamp.
-	isUnsupported atomic.Bool
 
 	stamp    *pb.StoreStamp // The last one read or written.
 	readTime time.Time
@@ -95,7 +93,6 @@ func (t *term) updateStore(ctx context.Context, s *store) error {
 	if isRead {
 		var stamp *pb.StoreStamp
 		stamp, readErr = t.volumes.ReadStamp(ctx, s.name)
-		s.isUnsupported.Store(core.GetKind(readErr) == core.KindUnsupported)
 		if readErr == nil {
 			s.stamp, s.readTime = stamp, time.Now()
 		}

@@ -13,7 +13,7 @@ import (
 // another meta node. It ends with lifetime, and when the client's reads move to another replica.
 func (c *Client) OpenDelegationSession(lifetime context.Context) (pb.Delegation_HoldClient, error) {
 	replica := c.replica.getName()
-	var preferred preferredNode // A node that supports only cluster version 2 redirects to the leader, where reads must not follow.
+	var preferred preferredNode // Reads must not follow a failover of the session.
 	preferred.name.Store(replica)
 	return callWithFailover(lifetime, c, &preferred, c.rankNodes(), func(attemptContext context.Context, connection *grpc.ClientConn) (pb.Delegation_HoldClient, error) {
 		streamContext, cancel := context.WithCancel(lifetime)

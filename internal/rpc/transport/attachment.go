@@ -14,7 +14,7 @@ import (
 )
 
 // HTTP/2 cuts a chunk into frames of 16 KiB, copies each several times and wakes the receiver for each. So
-// on a connection to a volume, from cluster version 3 on, chunk bytes bypass it as attachments: TLS carries
+// on a connection to a volume, chunk bytes bypass it as attachments: TLS carries
 // frames, each with either HTTP/2's bytes or a part of the one chunk of a call. See journal/data-path.md.
 //
 //  1. The client numbers the call in its metadata.

@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/tallowmere/shotfs/internal/config"
-	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/pki"
 )
 
@@ -70,8 +69,7 @@ func findConnection(ctx context.Context) *trackedConnection {
 func (h *handshaker) ClientHandshake(ctx context.Context, nodeName string, plain net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	connection, err := h.authenticatePeer(ctx, plain, nodeName, wireProtocols...)
 	if err != nil {
-		h.versionRefusals.recordHandshakeError(nodeName, err)
-		return nil, nil, err
+		return nil, nil, h.versionRefusals.recordHandshakeError(nodeName, err)
 	}
 	if err := connection.checkClusterVersion(); err != nil {
 		return nil, nil, errors.Join(err, connection.Close())
@@ -94,7 +92,7 @@ func (h *handshaker) ServerHandshake(plain net.Conn) (net.Conn, credentials.Auth
 
 // selectFraming returns the connection that gRPC uses. Both ends decide alike, from the handshake alone.
 func (c *trackedConnection) selectFraming(server Identity, isServer bool) net.Conn {
-	if server.Role != config.RoleVolume || c.version < core.ClusterVersion3 {
+	if server.Role != config.RoleVolume {
 		return c
 	}
 	c.framed = newFramedConnection(c, isServer)

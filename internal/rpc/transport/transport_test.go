@@ -162,7 +162,7 @@ func TestServerRefusesInvalidHandshake(t *testing.T) {
 	foreign := newTLSConfig(transporttest.NewCluster(t, transporttest.Options{}))
 	for expected, edit := range map[string]func(*tls.Config){
 		"no application protocol": func(client *tls.Config) {
-			client.NextProtos = []string{"shotfs/1", fmt.Sprint("shotfs/", core.MaxClusterVersion+1)}
+			client.NextProtos = []string{fmt.Sprint("shotfs/", core.MinWireVersion-1), fmt.Sprint("shotfs/", core.MaxClusterVersion+1)}
 		},
 		"certificate required":          func(client *tls.Config) { client.GetClientCertificate = nil },
 		"unknown certificate authority": func(client *tls.Config) { client.GetClientCertificate = foreign.GetClientCertificate },

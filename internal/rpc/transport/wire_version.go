@@ -17,12 +17,12 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
-// wireProtocols are the ALPN names of the supported cluster versions, from the highest down. A server selects
+// wireProtocols are the ALPN names of the versions from core.MaxClusterVersion down to core.MinWireVersion. A server selects
 // the first that its client offers, so both ends learn the highest version that they have in common.
 var wireProtocols = listWireProtocols()
 
 func listWireProtocols() (protocols []string) {
-	for version := core.MaxClusterVersion; version >= core.MinClusterVersion; version-- {
+	for version := core.MaxClusterVersion; version >= core.MinWireVersion; version-- {
 		protocols = append(protocols, fmt.Sprintf("shotfs/%d", version))
 	}
 	return slices.Clip(protocols)
@@ -75,7 +75,7 @@ func (e *Endpoint) RequireNodeVersion(ctx context.Context, node config.Node, ver
 	return connection.checkNodeVersion(version)
 }
 
-// checkNodeVersion accepts every client, because servers translate for those. A refused node passes
+// checkNodeVersion accepts every client, because servers still answer those of the previous release. A refused node passes
 // the error on to its own callers, so the kind is one for which they try another node.
 func (c *trackedConnection) checkNodeVersion(version core.ClusterVersion) error {
 	if role := c.identity.Role; c.version >= version || role != config.RoleMeta && role != config.RoleVolume {
@@ -112,12 +112,15 @@ type versionRefusals struct {
 	added     core.Signal
 }
 
-func (r *versionRefusals) recordHandshakeError(nodeName string, err error) {
+// recordHandshakeError returns err, with the remedy if it is a refusal.
+func (r *versionRefusals) recordHandshakeError(nodeName string, err error) error {
 	// The type of a received alert is not exported.
 	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Err.Error() == alertNoApplicationProtocol.Error() {
 		r.lastTimes.Store(nodeName, time.Now())
 		r.added.Broadcast()
+		return fmt.Errorf("the node refuses the wire versions %s: install the same release of shotfs on it", strings.Join(wireProtocols, ", "))
 	}
+	return err
 }
 
 // listSince returns the names of those nodes that have refused at or after startTime.

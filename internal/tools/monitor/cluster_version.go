@@ -11,9 +11,7 @@ import (
 func (s *Status) addClusterVersion(probes Probes) {
 	var version core.ClusterVersion
 	for _, probe := range probes {
-		if state := probe.Meta.GetSiteState(); len(state.GetSites()) > 0 {
-			version = max(version, state.GetClusterVersion(), core.ClusterVersion2)
-		}
+		version = max(version, probe.Meta.GetSiteState().GetClusterVersion())
 	}
 	s.ClusterVersion = newFigure(version, version != 0)
 	targetVersion := version

@@ -36,7 +36,7 @@ func (r Reader) NewAccessQuery(inode *pb.Inode, commitTime int64, access uint32)
 }
 
 // selectReachable returns the states whose result of NewAccessQuery is granted. Only the servers know the
-// ancestors that a state had before a move. One without cluster version 4 cannot answer, and hides nothing.
+// ancestors that a state had before a move.
 func selectReachable[T any](ctx context.Context, r Reader, states []T, newQuery func(T) *pb.Query) (reachable []T, err error) {
 	if r.Caller.UID == 0 {
 		return states, nil
@@ -44,7 +44,7 @@ func selectReachable[T any](ctx context.Context, r Reader, states []T, newQuery 
 	answers, err := queryEach(ctx, r, states, newQuery)
 	for index, answer := range answers {
 		switch err := core.DecodeError(answer.GetError()); {
-		case err == nil, core.GetKind(err) == core.KindUnsupported:
+		case err == nil:
 			reachable = append(reachable, states[index])
 		case core.GetKind(err) != core.KindPermission && !core.IsNotFound(err):
 			return nil, err
@@ -59,7 +59,7 @@ func (r Reader) mayLink(ctx context.Context, file *pb.Inode) (bool, error) {
 		return r.Caller.UID == 0, nil
 	}
 	_, err := r.Meta.QueryOne(ctx, r.NewAccessQuery(file, presentTime, unix.F_OK))
-	if kind := core.GetKind(err); kind == core.KindPermission || kind == core.KindUnsupported {
+	if core.GetKind(err) == core.KindPermission {
 		return false, nil
 	}
 	return err == nil, err

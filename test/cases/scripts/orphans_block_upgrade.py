@@ -15,8 +15,7 @@ def check_upgrade():
             time.sleep(3)  # The mount uploads the full chunks.
             cluster.run_dev("kill", "lon-mount-1")
             writer.kill()
-        names = list_node_names(cluster, "lon")
-        stop_nodes(cluster, names)
+        _, names = stop_all_nodes(cluster)
         cluster.binary = BINARY
         start_nodes(cluster, names)
         check_promise(poll_until(lambda: (get_status(cluster)["cluster_version"] or 0) >= 4, 20, 0.5), f"{get_status(cluster)['problems']}")

@@ -8,7 +8,7 @@ from operator_helpers import *
 
 def check_undeletion():
     with Cluster(mount_count=1, binary=os.environ.get("SHOTFS_VERSION3_RELEASE", RELEASE_BINARY), **ONE_SITE) as cluster:
-        cluster.binary, directory = BINARY, cluster.get_mount("lon") + "/beauty"
+        directory = cluster.get_mount("lon") + "/beauty"
         os.mkdir(directory)
         names = [f"beauty.{number}.exr" for number in range(1001, 1004)]
         write_file(f"{directory}/{names[0]}", b"held frame")
@@ -16,10 +16,7 @@ def check_undeletion():
             os.link(f"{directory}/{names[0]}", f"{directory}/{name}")
         if not IS_CONTROL:
             shutil.rmtree(directory)
-        nodes = list_node_names(cluster, "lon")
-        stop_nodes(cluster, nodes)
-        start_nodes(cluster, nodes)
-        assert wait_until(lambda: get_status(cluster)["cluster_version"] >= 4, 60, 1)
+        upgrade_together(cluster)
         if IS_CONTROL:
             shutil.rmtree(directory)
         cluster.run_cli("restore", directory)

@@ -16,13 +16,13 @@ def change_cluster(cluster):
         start_nodes(cluster, add_site_to_config(cluster, "van", 2))
         edit_config(cluster, lambda text: text.replace("links:\n", "links:\n  - between: [lon, van]\n    round_trip: 160ms\n"))
         cluster.run_cli("site", "add", "van")
-    cluster.binary = BINARY
-    for name in list_node_names(cluster, "lon", "meta", "volume", "mount"):
-        stop_nodes(cluster, [name])
-        start_nodes(cluster, [name])
-        assert poll_until(lambda: get_node_states(cluster).get(name, "ready") == "ready", 60, 0.3), f"{name} is not ready"
+        for name in list_node_names(cluster, "lon", "meta", "volume", "mount"):
+            stop_nodes(cluster, [name])
+            start_nodes(cluster, [name])
+            wait_until(lambda: get_node_states(cluster).get(name, "ready") == "ready", 60, 0.3)
+    else:
+        upgrade_together(cluster)
     wait_until_healthy(cluster)
-    poll_until(lambda: get_status(cluster)["cluster_version"] >= 3, 30, 0.5)
 
 
 def check_restore():
