@@ -3,6 +3,8 @@
 package cli
 
 import (
+	"cmp"
+
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/config"
@@ -21,7 +23,13 @@ func newBenchDeliverCommand() *cobra.Command {
 		Long: `Render frames at a fixed rate, 75% of them into one directory of the first site,
 while every site publishes manifests and all others read them and the frames that
 they name. Delivered shots are re-rendered and delivered again. The exit code is 1
-after a stale, torn or dangling read, or an operation that failed or timed out.`,
+after a stale, torn or dangling read, or an operation that failed or timed out.
+
+Mixes:
+  farm    The default with --start. Log-normal frames of 13 MB, written as by OpenEXR.
+          Many machines render each shot, and sites may differ in their --workers.
+  studio  The default otherwise. Frames of 250 KB, with logs and many ways to publish.
+  plain   Frames of 100 KB that are overwritten in place.`,
 		Args: cobra.NoArgs,
 	}
 	targetFlags, options := addBenchTargetFlags(command), bench.NewDeliverOptions()
@@ -31,12 +39,17 @@ after a stale, torn or dangling read, or an operation that failed or timed out.`
 	targetFlags.setDefaultMountCount(command, deliverMountCount)
 	flags.Var((*config.Duration)(&options.Duration), "duration", "length of the load")
 	flags.Float64Var(&options.FramesPerMinute, "rate", options.FramesPerMinute, "`FRAMES` per minute")
-	flags.StringVar(&options.Mix, "mix", bench.MixStudio, "`MIX` of operations: studio, or plain for frames of one size that are overwritten in place")
+	flags.StringVar(&options.Mix, "mix", "", "`MIX` of operations: farm, studio or plain")
 	var frameSize config.Size
-	flags.Var(&frameSize, "frame-size", "mean size of a frame (default 250KB, or 100KB with --mix plain)")
+	flags.Var(&frameSize, "frame-size", "mean size of a frame (default: that of the mix)")
 	flags.IntVar(&options.ShotFrameCount, "shot-frames", options.ShotFrameCount, "`FRAMES` per shot")
 	flags.Float64Var(&options.PublishesPerSecond, "publish-rate", options.PublishesPerSecond, "`MANIFESTS` per second")
 	flags.Float64Var(&options.LookupsPerSecond, "lookup-rate", options.LookupsPerSecond, "background `LOOKUPS` per second")
+	flags.Var((*config.Duration)(&options.Timeout), "timeout", "count an operation as a miss after this time")
+	flags.IntVar(&options.Farm.ReadPeriod, "read-period", options.Farm.ReadPeriod, "in the farm mix, deliver one of this `NUMBER` of shots")
+	flags.BoolVar(&options.Farm.ReadsEverywhere, "read-everywhere", false, "in the farm mix, deliver a shot to every other site instead of one")
+	flags.Var((*config.Duration)(&options.Farm.RerenderDelay), "rerender-after", "in the farm mix, re-render every second delivered shot after this time; 0s for never")
+	flags.IntVar(&options.Farm.AuditPeriod, "verify-period", options.Farm.AuditPeriod, "in the farm mix, finally verify one of this `NUMBER` of shots")
 	flags.IntVar(&options.PresyncSiteCount, "presync", 0, "saturate the first site's links to its `NUMBER` farthest sites with a pre-sync")
 	flags.StringVar(&options.Kill, "kill", "", "kill this `NODE` halfway: leader, follower or volume")
 	flags.StringVar(&options.Pause, "pause", "", "pause this `NODE` from halfway until the load has ended")
@@ -44,10 +57,13 @@ after a stale, torn or dangling read, or an operation that failed or timed out.`
 	command.MarkFlagsMutuallyExclusive("kill", "pause")
 	watch := flags.Bool("watch", false, "also measure when the change feed reports each manifest at the site that owns it")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if workerFlags.isWorker() {
+			options.Mix = cmp.Or(options.Mix, bench.MixFarm)
+		}
+		options.Mix = cmp.Or(options.Mix, bench.MixStudio)
+		options.FrameSize = cmp.Or(map[string]int64{bench.MixStudio: bench.StudioFrameSize, bench.MixFarm: bench.MeanFrameSize}[options.Mix], options.FrameSize)
 		if flags.Changed("frame-size") {
 			options.FrameSize = int64(frameSize)
-		} else if options.Mix == bench.MixStudio {
-			options.FrameSize = bench.StudioFrameSize
 		}
 		if *watch {
 			options.Watch = followLocalPath

@@ -50,7 +50,7 @@ func addBenchWorkerFlags(command *cobra.Command) *benchWorkerFlags {
 	f := &benchWorkerFlags{}
 	command.Flags().Int64Var(&f.startSeconds, "start", 0, "run as one of many workers, which all start at these `SECONDS` since the epoch; see bench merge")
 	command.Flags().Uint16Var(&f.index, "worker", 0, "this worker's `INDEX` within its site, from 0")
-	command.Flags().Uint16Var(&f.count, "workers", 1, "`NUMBER` of workers per site")
+	command.Flags().Uint16Var(&f.count, "workers", 1, "`NUMBER` of this site's workers")
 	command.Flags().StringVar(&f.outputDirectory, "output", "", "`DIR` for this worker's result")
 	command.MarkFlagsRequiredTogether("start", "output")
 	return f

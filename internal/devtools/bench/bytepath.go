@@ -62,7 +62,7 @@ type BytePathOptions struct {
 // NewBytePathOptions returns a closed loop that saves 2 GB in calls of 1 MiB.
 func NewBytePathOptions() BytePathOptions {
 	return BytePathOptions{
-		Duration: 20 * time.Second, MaxBytes: 2e9, FrameSize: meanFrameSize, CallSize: maxCallSize,
+		Duration: 20 * time.Second, MaxBytes: 2e9, FrameSize: MeanFrameSize, CallSize: maxCallSize,
 		FaultShare: 0.15, FaultLead: 5 * time.Second, SlowFraction: 0.05, LightFrameSize: 1e6, QuietDuration: 2 * time.Second,
 	}
 }

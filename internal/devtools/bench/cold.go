@@ -32,7 +32,7 @@ type ColdShot struct {
 
 // NewColdShot returns ten seconds of frames of the mean size.
 func NewColdShot() ColdShot {
-	return ColdShot{Directory: "cold", FrameCount: 240, FrameSize: meanFrameSize, Bandwidth: config.DefaultBandwidth}
+	return ColdShot{Directory: "cold", FrameCount: 240, FrameSize: MeanFrameSize, Bandwidth: config.DefaultBandwidth}
 }
 
 // Validate returns an error of core.KindInvalid if a field is out of range.

@@ -58,6 +58,14 @@ func writeContent(path string, header contentHeader) (closeLatency time.Duration
 // verifyContent reads path, which must hold one whole generation of the expected
 // file, no older than expected.Generation. It returns that generation.
 func verifyContent(path string, expected contentHeader) (generation uint64, err error) {
+	return verifyGeneration(path, expected.Generation, func(generation uint64) contentHeader {
+		return contentHeader{RunID: expected.RunID, FileID: expected.FileID, Generation: generation, Size: expected.Size}
+	})
+}
+
+// verifyGeneration is verifyContent for a file whose size may depend on its generation.
+func verifyGeneration(path string, minGeneration uint64, newHeader func(generation uint64) contentHeader) (generation uint64, err error) {
+	expected := newHeader(minGeneration)
 	file, err := os.Open(path)
 	if err != nil {
 		return 0, convertToDangling(err)
@@ -74,15 +82,17 @@ func verifyContent(path string, expected contentHeader) (generation uint64, err 
 			return 0, err
 		}
 		if content == nil {
+			clear(actualBlock[length:]) // The buffer is reused.
 			generation = decodeGeneration(actualBlock)
-			content = contentHeader{RunID: expected.RunID, FileID: expected.FileID, Generation: generation, Size: expected.Size}.newReader()
+			expected = newHeader(generation)
+			content = expected.newReader()
 		}
 		if expectedLength, _ := io.ReadFull(content, expectedBlock); !bytes.Equal(actualBlock[:length], expectedBlock[:expectedLength]) {
 			return 0, fmt.Errorf("%w: %s differs from generation %d in the block at offset %d", errTorn, path, generation, offset)
 		}
 	}
-	if generation < expected.Generation {
-		return 0, fmt.Errorf("%w: %s has generation %d, expected at least %d", errStale, path, generation, expected.Generation)
+	if generation < minGeneration {
+		return 0, fmt.Errorf("%w: %s has generation %d, expected at least %d", errStale, path, generation, minGeneration)
 	}
 	return generation, nil
 }

@@ -33,6 +33,7 @@ type DeliverOptions struct {
 	// shot. Its other manifests name the frame that it saved last.
 	DeliveryInterval time.Duration `json:"delivery_interval_nanoseconds"`
 	Timeout          time.Duration `json:"timeout_nanoseconds"` // Of each operation.
+	Farm             FarmOptions   `json:"farm"`                // Only MixFarm uses them.
 	// PresyncSiteCount is how many of the first site's links a pre-sync saturates. It needs a dev cluster.
 	PresyncSiteCount int `json:"presync_site_count,omitempty"`
 	// Kill or Pause selects a node of FaultSite, by default the first site. They need a dev cluster.
@@ -51,6 +52,7 @@ func NewDeliverOptions() DeliverOptions {
 		Mix: MixPlain, Duration: time.Minute, FramesPerMinute: 40_000, FrameSize: 100_000, ShotFrameCount: 48,
 		PublishesPerSecond: 20, LookupsPerSecond: 1000, ListingsPerSecond: 2,
 		DeliveryInterval: 5 * time.Second, Timeout: time.Minute,
+		Farm: FarmOptions{ReadPeriod: 4, RerenderDelay: 10 * time.Second, AuditPeriod: 1},
 	}
 }
 
@@ -62,8 +64,10 @@ func (o DeliverOptions) Validate() error {
 		}
 	}
 	switch {
-	case o.Mix != MixStudio && o.Mix != MixPlain:
-		return core.Errorf(core.KindInvalid, "the mix is %q, expected %s or %s", o.Mix, MixStudio, MixPlain)
+	case !slices.Contains([]string{MixFarm, MixStudio, MixPlain}, o.Mix):
+		return core.Errorf(core.KindInvalid, "the mix is %q, expected %s, %s or %s", o.Mix, MixFarm, MixStudio, MixPlain)
+	case o.Mix == MixFarm && (min(o.Farm.ReadPeriod, o.Farm.AuditPeriod) < 1 || o.Farm.RerenderDelay < 0):
+		return core.Errorf(core.KindInvalid, "the farm's options are %+v, expected periods of 1 or more, and no negative delay", o.Farm)
 	case o.Duration <= 0 || o.Timeout <= 0:
 		return core.Errorf(core.KindInvalid, "duration %v and timeout %v must be positive", o.Duration, o.Timeout)
 	case !slices.Contains([]string{"", nodeLeader, nodeFollower, nodeVolume}, o.getFailedNode()):
@@ -80,9 +84,12 @@ func (o DeliverOptions) Validate() error {
 
 // deliverRun is the state of one run of the deliver workload.
 type deliverRun struct {
-	target           Target
-	options          DeliverOptions
-	worker           Worker
+	target  Target
+	options DeliverOptions
+	worker  Worker
+	// nameIndex keeps the files of this worker apart from the others'. The workers of MixFarm share theirs.
+	nameIndex        int
+	farm             *farmRun   // Nil unless the mix is MixFarm.
 	writers          writerPool // May be nil.
 	load             ClusterLoad
 	id               uint64
@@ -110,8 +117,8 @@ func RunDeliver(ctx context.Context, target Target, options DeliverOptions) (*De
 }
 
 // RunDeliverWorker runs worker's share of RunDeliver at the local sites of target. All workers
-// write into the same directories, and each reads what those with its index write at other
-// sites. Without a start time, the load starts once the directories exist.
+// write into the same directories. Except in MixFarm, each reads what those with its index write
+// at other sites, so all sites need the same number. Without a start time, the load starts once the directories exist.
 func RunDeliverWorker(ctx context.Context, target Target, options DeliverOptions, worker Worker) (*DeliverResult, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
@@ -140,12 +147,16 @@ func RunDeliverWorker(ctx context.Context, target Target, options DeliverOptions
 	if err != nil {
 		return nil, err
 	}
-	run.auditFrames(ctx)
+	if run.farm != nil {
+		run.farm.auditShots(ctx)
+	} else {
+		run.auditFrames(ctx)
+	}
 	return run.buildResult(renderDuration), ctx.Err()
 }
 
 func newDeliverRun(target Target, options DeliverOptions, worker Worker) *deliverRun {
-	r := &deliverRun{target: target, options: options, worker: worker, id: rand.Uint64()}
+	r := &deliverRun{target: target, options: options, worker: worker, nameIndex: worker.Index, id: rand.Uint64()}
 	if !worker.StartTime.IsZero() {
 		r.id = uint64(worker.StartTime.Unix())
 	}
@@ -161,6 +172,10 @@ func newDeliverRun(target Target, options DeliverOptions, worker Worker) *delive
 	r.publishDirectory = r.directory
 	if r.isStudioMix() {
 		r.applyStudioLayout()
+		r.reserveWorkstations()
+	} else if options.Mix == MixFarm {
+		r.applyStudioLayout()
+		r.nameIndex, r.farm = 0, newFarmRun(r)
 	}
 	return r
 }
@@ -180,7 +195,14 @@ func (r *deliverRun) createDirectories(ctx context.Context) error {
 			ownersByPath[r.getManifestDirectory(publisher, owner)] = owner
 		}
 	}
-	return r.target.createTrees(ctx, ownersByPath)
+	if err := r.target.createTrees(ctx, ownersByPath); err != nil || r.farm == nil {
+		return err
+	}
+	clear(ownersByPath)
+	for _, site := range r.sites {
+		ownersByPath[r.farm.getReportDirectory(site)] = site.index
+	}
+	return r.target.createDirectories(ctx, ownersByPath)
 }
 
 // generateLoad returns the time from the start until the last frame was saved.
@@ -195,9 +217,13 @@ func (r *deliverRun) generateLoad(ctx context.Context) (renderDuration time.Dura
 	load := schedule{startTime: startTime, duration: r.options.Duration, timeout: r.options.Timeout}
 	var generators sync.WaitGroup
 	defer generators.Wait()
-	generators.Go(func() { load.runShare(ctx, r.worker, r.options.PublishesPerSecond, r.publishManifest) })
 	generators.Go(func() { load.runShare(ctx, r.worker, r.options.LookupsPerSecond, r.lookUpFrame) })
 	generators.Go(func() { load.runShare(ctx, r.worker, r.options.ListingsPerSecond, r.listFrames) })
+	if r.farm != nil {
+		generators.Go(func() { load.runOperations(ctx, r.options.PublishesPerSecond, r.publishManifest) })
+		return r.farm.renderShots(ctx, load)
+	}
+	generators.Go(func() { load.runShare(ctx, r.worker, r.options.PublishesPerSecond, r.publishManifest) })
 	load.runShare(ctx, r.worker, r.options.FramesPerMinute/60, r.saveFrame)
 	defer r.publishSavedGenerations() // Other sites must not wait for a slow listing here.
 	return max(time.Since(load.startTime), load.duration)

@@ -18,7 +18,7 @@ func (r *deliverRun) lookUpFrame(ctx context.Context, index int, scheduledTime t
 	site := r.sites[index%len(r.sites)]
 	if frame, found := site.chooseSeenFrame(rand.New(rand.NewPCG(r.id, uint64(index)))); found {
 		r.recordRead(ctx, &r.lookup, scheduledTime, func() error {
-			return checkSize(site.GetPath(index/len(r.sites), r.getFramePath(frame)), r.getFrameSize(frame))
+			return r.checkFrameSize(site.GetPath(index/len(r.sites), ""), frame, site.getSeenGeneration(frame))
 		})
 	}
 }
@@ -47,12 +47,18 @@ func (r *deliverRun) recordRead(ctx context.Context, recorder *latencyRecorder, 
 	recorder.recordSample(time.Since(scheduledTime), r.wrongReads.recordResult(err))
 }
 
-func checkSize(framePath string, expectedSize int64) error {
-	info, err := os.Stat(framePath)
-	if err == nil && info.Size() != expectedSize {
-		return fmt.Errorf("%w: %s has size %d, expected %d", errTorn, framePath, info.Size(), expectedSize)
+// checkFrameSize expects the size of minGeneration, or of a later one, at the client whose directory is root.
+func (r *deliverRun) checkFrameSize(root string, frame frameID, minGeneration uint64) error {
+	path, expectedSize := filepath.Join(root, r.getFramePath(frame)), r.newFrameHeader(frame, minGeneration).Size
+	info, err := os.Stat(path)
+	if err != nil || info.Size() == expectedSize || info.Size() == r.newFrameHeader(frame, rerenderGeneration).Size {
+		return convertToDangling(err)
 	}
-	return convertToDangling(err)
+	kind := errTorn
+	if info.Size() == r.newFrameHeader(frame, 1).Size {
+		kind = errStale
+	}
+	return fmt.Errorf("%w: %s has size %d, expected %d", kind, path, info.Size(), expectedSize)
 }
 
 func checkListing(ctx context.Context, framePath string, readsAttributes bool) error {

@@ -87,15 +87,19 @@ func (r *deliverRun) getFramePath(frame frameID) string {
 	if r.isStudioMix() {
 		passName, number = passNames[number%len(passNames)], number/len(passNames)
 	}
-	return filepath.Join(r.sequences[frame.Sequence].directory, fmt.Sprintf("%s%d.%07d.exr", passName, r.worker.Index, number))
+	return filepath.Join(r.sequences[frame.Sequence].directory, fmt.Sprintf("%s%d.%07d.exr", passName, r.nameIndex, number))
 }
 
 func (r *deliverRun) getFileID(frame frameID) uint64 {
-	return uint64(r.worker.Index)<<40 | uint64(frame.Sequence)<<32 | uint64(frame.Number)
+	return uint64(r.nameIndex)<<40 | uint64(frame.Sequence)<<32 | uint64(frame.Number)
 }
 
 func (r *deliverRun) newFrameHeader(frame frameID, generation uint64) contentHeader {
-	return contentHeader{RunID: r.id, FileID: r.getFileID(frame), Generation: generation, Size: r.getFrameSize(frame)}
+	header := contentHeader{RunID: r.id, FileID: r.getFileID(frame), Generation: generation, Size: r.getFrameSize(frame)}
+	if r.farm != nil && generation >= rerenderGeneration {
+		header.Size++ // So a stat tells the generation.
+	}
+	return header
 }
 
 // saveFrame renders every fourth frame into the sites' own sequences, in turn, and the rest into the last sequence.
@@ -145,11 +149,7 @@ func (r *deliverRun) writeFrame(frame frameID, generation uint64, scheduledTime 
 	render := func() {
 		var closeLatency time.Duration
 		closeLatency, err = r.runSaveMethod(site.GetPath(clientIndex, r.getFramePath(frame)), frame, generation)
-		r.frameSave.recordSample(time.Since(scheduledTime), err)
-		r.frameClose.recordSample(closeLatency, err)
-		if floor := site.computeCloseFloor(r.getFrameSize(frame)); floor > 0 {
-			r.closeOverFloor.recordSample(closeLatency-floor, err)
-		}
+		r.recordSave(frame, time.Since(scheduledTime), closeLatency, err)
 	}
 	if logPath == "" {
 		r.writers.runWriter(render)
@@ -160,6 +160,14 @@ func (r *deliverRun) writeFrame(frame frameID, generation uint64, scheduledTime 
 		r.task.recordSample(time.Since(scheduledTime), logErr)
 	})
 	return err
+}
+
+func (r *deliverRun) recordSave(frame frameID, saveLatency, closeLatency time.Duration, err error) {
+	r.frameSave.recordSample(saveLatency, err)
+	r.frameClose.recordSample(closeLatency, err)
+	if floor := r.sequences[frame.Sequence].site.computeCloseFloor(r.getFrameSize(frame)); floor > 0 {
+		r.closeOverFloor.recordSample(closeLatency-floor, err)
+	}
 }
 
 // readUntilCorrect counts a wrong read and then waits for the right bytes, so that weaker systems get a delivery time too.
@@ -174,8 +182,8 @@ func (r *deliverRun) readUntilCorrect(ctx context.Context, read func() error) er
 // readFrame verifies a frame at site. It must be at least as new as minGeneration,
 // and as whatever any client of that site saw before.
 func (r *deliverRun) readFrame(site *siteState, clientIndex int, frame frameID, minGeneration uint64) error {
-	expected := r.newFrameHeader(frame, max(minGeneration, site.getSeenGeneration(frame)))
-	generation, err := verifyContent(site.GetPath(clientIndex, r.getFramePath(frame)), expected)
+	newHeader := func(generation uint64) contentHeader { return r.newFrameHeader(frame, generation) }
+	generation, err := verifyGeneration(site.GetPath(clientIndex, r.getFramePath(frame)), max(minGeneration, site.getSeenGeneration(frame)), newHeader)
 	if err == nil {
 		site.recordSeenFrame(frame, generation)
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -85,20 +86,23 @@ func (r *deliverRun) publishManifest(ctx context.Context, index int, scheduledTi
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	for _, site := range r.sites {
-		if site != publisher && site.isLocal() {
+		if site != publisher && r.isResponsible(site, index) {
 			readers.Go(func() {
 				_ = sleepUntil(ctx, scheduledTime.Add(r.getPollDelay(publisher.index, owner, site.index))) // receiveManifest reports an ended ctx.
 				r.publishes.addOutcome(filepath.Base(path), r.receiveManifest(ctx, site, chooseClient(round, index, workstationReadPeriod), script, scheduledTime))
 			})
 		}
 	}
-	if r.options.Watch != nil && r.sites[owner].isLocal() {
+	if r.options.Watch != nil && r.isResponsible(r.sites[owner], index) {
 		readers.Go(func() { r.watcher.measureEvent(ctx, owner, path, scheduledTime) })
 	}
-	if !publisher.isLocal() {
+	if !r.isResponsible(publisher, index) {
 		return
 	}
-	frames, kind := publisher.chooseManifestFrames(scheduledTime, r.options.DeliveryInterval)
+	frames, kind := publisher.getLastFrame(), manifestOfNothing // The readers of MixFarm only look the frame up.
+	if r.farm == nil {
+		frames, kind = publisher.chooseManifestFrames(scheduledTime, r.options.DeliveryInterval)
+	}
 	root, preparationStartTime := publisher.GetPath(chooseClient(round+round/len(studioPublishMethods), round, workstationPublishPeriod), ""), time.Now()
 	err := r.prepareVersion(ctx, script, root, frames)
 	preparation := time.Since(preparationStartTime)
@@ -120,6 +124,12 @@ func (r *deliverRun) publishManifest(ctx context.Context, index int, scheduledTi
 			r.sequences[frames.First.Sequence].requestRerender(frames)
 		}
 	}
+}
+
+// isResponsible reports whether this worker does site's part in the operation with the given index.
+// In MixFarm all workers follow one schedule, and one worker of each site is drawn.
+func (r *deliverRun) isResponsible(site *siteState, index int) bool {
+	return site.isLocal() && (r.farm == nil || rand.New(rand.NewPCG(uint64(index), uint64(site.index))).IntN(r.worker.Count) == r.worker.Index)
 }
 
 // chooseClient returns workstationIndex for one sequenceNumber in each period, and otherwise clientIndex.
@@ -146,6 +156,10 @@ func (r *deliverRun) receiveManifest(ctx context.Context, site *siteState, clien
 	outcome.Reader = site.Name
 	defer site.requestSpans(script, root)
 	for _, frames := range ranges {
+		if r.farm != nil {
+			r.farm.lookUpNamedFrame(ctx, site, root, frames)
+			continue
+		}
 		if frames.Count > 1 {
 			clientIndex = 0 // One client of each site plays all shots, so a re-render meets its caches.
 		}

@@ -32,16 +32,17 @@ type DeliverReport struct {
 	Task             LatencySummary `json:"task"`         // A frame and then its log.
 	Audit            LatencySummary `json:"audit"`        // Each read of the final verification, which is closed-loop.
 
+	Farm   *FarmReport  `json:"farm,omitempty"`           // Nil unless the mix is MixFarm.
 	Stages *StageReport `json:"publish_stages,omitempty"` // Nil unless meta nodes serve metrics.
 }
 
 func (r *DeliverReport) listRows() []latencyRow {
-	return []latencyRow{
+	return append([]latencyRow{
 		{"publish", r.Publish}, {"publish minus floor", r.PublishOverFloor}, {"publish script", r.PublishScript}, {"watch", r.Watch},
 		{"frame delivery", r.FrameDelivery}, {"shot delivery", r.ShotDelivery}, {"re-render delivery", r.RerenderDelivery},
 		{"frame save", r.FrameSave}, {"frame close", r.FrameClose}, {"close minus floor", r.CloseOverFloor},
 		{"frame and log", r.Task}, {"lookup", r.Lookup}, {"listing", r.Listing}, {"long listing", r.LongListing}, {"final verification", r.Audit},
-	}
+	}, r.Farm.listRows()...)
 }
 
 // CheckResults returns an error if the run had a wrong read or a miss.
@@ -58,6 +59,9 @@ func (r *DeliverReport) WriteText(writer io.Writer) {
 	r.Load.writeText(writer)
 	fmt.Fprintf(writer, "Wrong reads: %d stale, %d torn, %d dangling\n\n", r.WrongReads.Stale, r.WrongReads.Torn, r.WrongReads.Dangling)
 	writeLatencyTable(writer, r.listRows())
+	if r.Farm != nil {
+		r.Farm.writeText(writer)
+	}
 	if r.Stages != nil {
 		r.Stages.writeText(writer)
 	}

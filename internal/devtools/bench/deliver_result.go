@@ -30,6 +30,7 @@ type DeliverResult struct {
 	Task           latencyHistogram          `json:"task"`
 	Audit          latencyHistogram          `json:"audit"`
 	Watch          latencyHistogram          `json:"watch"`
+	Farm           *farmResult               `json:"farm,omitempty"`
 }
 
 // slowestResult is the longest latency and the first error of several sites.
@@ -126,7 +127,7 @@ func (r *deliverRun) buildResult(renderDuration time.Duration) *DeliverResult {
 		WrongReads: r.wrongReads.counts, Publishes: r.publishes.outcomes, Load: r.load,
 		FrameSave: r.frameSave.histogram, FrameClose: r.frameClose.histogram, CloseOverFloor: r.closeOverFloor.histogram,
 		Lookup: r.lookup.histogram, Listing: r.listing.histogram, Audit: r.audit.histogram, Watch: r.watcher.latency.histogram,
-		LongListing: r.longListing.histogram, Task: r.task.histogram,
+		LongListing: r.longListing.histogram, Task: r.task.histogram, Farm: r.farm.getResult(),
 	}
 }
 
@@ -135,6 +136,9 @@ func mergeDeliverResults(results []*DeliverResult) (*DeliverReport, error) {
 	var total DeliverResult
 	var publishes publishRecorder
 	for _, result := range results {
+		if (result.Farm == nil) != (results[0].Farm == nil) {
+			return nil, fmt.Errorf("the results have two mixes: %s and %s", results[0].Offered.Mix, result.Offered.Mix)
+		}
 		report.Target.addClients(result.Target)
 		report.WrongReads.addCounts(result.WrongReads)
 		for name, outcome := range result.Publishes {
@@ -155,6 +159,9 @@ func mergeDeliverResults(results []*DeliverResult) (*DeliverReport, error) {
 		return nil, fmt.Errorf("site %s has no result", report.Target.Sites[index].Name)
 	}
 	publishes.fillReport(report)
+	if results[0].Farm != nil {
+		report.mergeFarmResults(results)
+	}
 	report.Watch, report.LongListing, report.Task = total.Watch.buildSummary(), total.LongListing.buildSummary(), total.Task.buildSummary()
 	report.FrameSave, report.FrameClose, report.CloseOverFloor = total.FrameSave.buildSummary(), total.FrameClose.buildSummary(), total.CloseOverFloor.buildSummary()
 	report.Lookup, report.Listing, report.Audit = total.Lookup.buildSummary(), total.Listing.buildSummary(), total.Audit.buildSummary()

@@ -25,6 +25,7 @@ const (
 
 var (
 	plainPublishMethods  = []publishMethod{publishAlone, publishAlone, publishAlone, publishRemotely}
+	farmPublishMethods   = []publishMethod{publishAlone, publishIntoBurst, publishAlone, publishRemotely}
 	studioPublishMethods = []publishMethod{
 		publishAlone, publishIntoBurst, publishByCopy, publishRemotely, publishByHardLink, publishIntoBurst, publishByDirectoryRename, publishBySymlink,
 	}
@@ -45,10 +46,8 @@ type publishScript struct {
 }
 
 func (r *deliverRun) newPublishScript(index int) publishScript {
-	methods, publisher, round := plainPublishMethods, index%len(r.sites), index/len(r.sites)
-	if r.isStudioMix() {
-		methods = studioPublishMethods
-	}
+	methods := map[string][]publishMethod{MixPlain: plainPublishMethods, MixFarm: farmPublishMethods, MixStudio: studioPublishMethods}[r.options.Mix]
+	publisher, round := index%len(r.sites), index/len(r.sites)
 	script := publishScript{method: methods[round%len(methods)], owner: publisher}
 	directory := r.getManifestDirectory(publisher, publisher)
 	switch {
@@ -59,10 +58,10 @@ func (r *deliverRun) newPublishScript(index int) publishScript {
 		burst := r.sequences[len(r.sites)]
 		script.owner, directory = burst.owner, burst.directory
 	case script.hasVersionDirectory():
-		script.linkPath = filepath.Join(directory, fmt.Sprintf("latest-%d-%d", r.worker.Index, round/len(methods)%assetCount))
-		directory = filepath.Join(directory, fmt.Sprintf("v%d-%09d", r.worker.Index, index))
+		script.linkPath = filepath.Join(directory, fmt.Sprintf("latest-%d-%d", r.nameIndex, round/len(methods)%assetCount))
+		directory = filepath.Join(directory, fmt.Sprintf("v%d-%09d", r.nameIndex, index))
 	}
-	script.manifestPath = filepath.Join(directory, fmt.Sprintf("manifest-%d-%d.json", r.worker.Index, index))
+	script.manifestPath = filepath.Join(directory, fmt.Sprintf("manifest-%d-%d.json", r.nameIndex, index))
 	return script
 }
 

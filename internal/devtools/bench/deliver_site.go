@@ -47,6 +47,12 @@ func (s *siteState) getLastFrame() frameRange {
 	return s.lastFrame
 }
 
+func (s *siteState) setLastFrame(frame frameRange) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastFrame = frame
+}
+
 func (s *siteState) recordSavedFrame(shot *shotRender, frame frameID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

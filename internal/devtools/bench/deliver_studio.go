@@ -13,6 +13,8 @@ import (
 
 // Values of DeliverOptions.Mix.
 const (
+	// MixFarm renders each shot on many machines, in real frames that are written as OpenEXR writes them.
+	MixFarm = "farm"
 	// MixStudio saves and publishes as real pipelines do, in deep trees, with frames of many sizes.
 	MixStudio = "studio"
 	// MixPlain overwrites frames of one size in place, and renames manifests in directories of their own.
@@ -44,13 +46,17 @@ var passNames = []string{"beauty", "diffuse", "specular", "depth"}
 func (r *deliverRun) isStudioMix() bool { return r.options.Mix == MixStudio }
 
 // applyStudioLayout puts frames 9 deep and manifests 8 to 9. Every second site renders into a
-// directory of the site before it, and a site with several clients leaves its last one idle.
+// directory of the site before it.
 func (r *deliverRun) applyStudioLayout() {
 	r.publishDirectory = filepath.Join(r.directory, studioShowPath, "publish/lighting")
 	for _, sequence := range r.sequences {
 		sequence.directory = filepath.Join(r.directory, studioShowPath, filepath.Base(sequence.directory), "lighting/render/v003")
 		sequence.owner -= sequence.owner % 2
 	}
+}
+
+// reserveWorkstations leaves the last client of a site with several idle.
+func (r *deliverRun) reserveWorkstations() {
 	for _, site := range r.sites {
 		if count := len(site.Directories); count > 2 {
 			site.Directories, site.workstation = site.Directories[:count-1], site.Directories[count-1]
@@ -63,9 +69,12 @@ func (r *deliverRun) newFrameRandom(frame frameID, purpose uint64) *rand.Rand {
 	return rand.New(rand.NewPCG(r.getFileID(frame), purpose))
 }
 
-// getFrameSize draws from an exponential distribution with a tail of large frames, whose mean is FrameSize.
+// getFrameSize draws with a mean of FrameSize: in MixStudio, from an exponential distribution with a tail of large frames.
 func (r *deliverRun) getFrameSize(frame frameID) int64 {
 	mean := r.options.FrameSize
+	if r.farm != nil {
+		return drawFrameSize(r.newFrameRandom(frame, 1), mean)
+	}
 	if !r.isStudioMix() {
 		return mean
 	}

@@ -14,8 +14,8 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
-// meanFrameSize is the size of a frame at the reference studio.
-const meanFrameSize = 13_000_000
+// MeanFrameSize is the size of a frame at the reference studio.
+const MeanFrameSize = 13_000_000
 
 // SaveOptions describes the save workload.
 type SaveOptions struct {
@@ -30,7 +30,7 @@ type SaveOptions struct {
 
 // NewSaveOptions offers frames of the mean size at the rate of the links.
 func NewSaveOptions() SaveOptions {
-	return SaveOptions{Duration: 20 * time.Second, FrameSize: meanFrameSize, Load: 1, WriterCount: 64}
+	return SaveOptions{Duration: 20 * time.Second, FrameSize: MeanFrameSize, Load: 1, WriterCount: 64}
 }
 
 // SaveReport is the result of RunSave.

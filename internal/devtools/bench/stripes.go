@@ -31,7 +31,7 @@ type StripesOptions struct {
 
 // NewStripesOptions returns phases of 20 s each.
 func NewStripesOptions() StripesOptions {
-	return StripesOptions{Shot: ColdShot{Directory: "stripes", FrameCount: 80, FrameSize: meanFrameSize}, FramesPerSecond: 4, TilesPerSecond: 100, Phases: stripesPhases}
+	return StripesOptions{Shot: ColdShot{Directory: "stripes", FrameCount: 80, FrameSize: MeanFrameSize}, FramesPerSecond: 4, TilesPerSecond: 100, Phases: stripesPhases}
 }
 
 // Validate returns an error of core.KindInvalid if a field is out of range.

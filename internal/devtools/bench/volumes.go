@@ -30,7 +30,7 @@ type VolumesOptions struct {
 
 // NewVolumesOptions returns about 1 GB of frames of the mean size.
 func NewVolumesOptions() VolumesOptions {
-	return VolumesOptions{FrameCount: 80, FrameSize: meanFrameSize, StreamCount: 4}
+	return VolumesOptions{FrameCount: 80, FrameSize: MeanFrameSize, StreamCount: 4}
 }
 
 func (o VolumesOptions) newShot(directory string, workerIndex int) ColdShot {

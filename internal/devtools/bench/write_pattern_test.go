@@ -56,11 +56,11 @@ func TestFrameSizesAreSkewedAroundTheRequestedMean(t *testing.T) {
 	random, sizes := rand.New(rand.NewPCG(1, 1)), make([]int64, 100_000)
 	var totalSize int64
 	for index := range sizes {
-		sizes[index] = drawFrameSize(random, meanFrameSize)
+		sizes[index] = drawFrameSize(random, MeanFrameSize)
 		totalSize += sizes[index]
 	}
 	slices.Sort(sizes)
-	require.InEpsilon(t, meanFrameSize, totalSize/int64(len(sizes)), 0.01)
+	require.InEpsilon(t, MeanFrameSize, totalSize/int64(len(sizes)), 0.01)
 	require.InEpsilon(t, 4e6, sizes[len(sizes)*5/100], 0.03)
 	require.InEpsilon(t, 29e6, sizes[len(sizes)*95/100], 0.03)
 }
