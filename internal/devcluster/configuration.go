@@ -78,15 +78,19 @@ func createCluster(options Options) (*Cluster, error) {
 	return cluster, cluster.writeConfig(draft)
 }
 
-// createProductAuthority lets the product's build create the certificate authority, which records the cluster version.
 func (c *Cluster) createProductAuthority(draft *config.Cluster) error {
 	path := c.getPath("draft.yaml")
 	if err := config.WriteYAML(path, draft, 0o644); err != nil {
 		return err
 	}
 	defer os.Remove(path)
-	if output, err := exec.Command(c.productBinary, "init", "--config", path).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s init: %w: %s", c.productBinary, err, output)
+	return CreateAuthority(c.productBinary, path)
+}
+
+// CreateAuthority lets another build create the certificate authority, which records the cluster's initial version.
+func CreateAuthority(binary, configPath string) error {
+	if output, err := exec.Command(binary, "init", "--config", configPath).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s init: %w: %s", binary, err, output)
 	}
 	return nil
 }

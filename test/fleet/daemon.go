@@ -10,8 +10,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/mount/mountpoint"
+	"github.com/tallowmere/shotfs/internal/rpc/transport"
+	"github.com/tallowmere/shotfs/internal/tools/monitor"
 )
 
 const (
@@ -31,14 +34,14 @@ type daemon struct {
 	command *exec.Cmd  // Nil while stopped.
 }
 
-// startShotfs starts the program with its output appended to the log called logName. It is killed when ctx ends.
-func (m *machine) startShotfs(ctx context.Context, logName string, arguments ...string) (*exec.Cmd, error) {
+// startProgram starts a program with its output appended to the log called logName. It is killed when ctx ends.
+func (m *machine) startProgram(ctx context.Context, path, logName string, arguments ...string) (*exec.Cmd, error) {
 	log, err := os.OpenFile(filepath.Join(m.outputDirectory, logName+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
 	}
 	defer log.Close()
-	command := exec.CommandContext(ctx, m.getPath("shotfs"), arguments...)
+	command := exec.CommandContext(ctx, path, arguments...)
 	command.Stdout, command.Stderr, command.Env = log, log, append(os.Environ(), "SHOTFS_CONFIG="+m.getConfigPath())
 	if err := command.Start(); err != nil {
 		return nil, err
@@ -47,8 +50,9 @@ func (m *machine) startShotfs(ctx context.Context, logName string, arguments ...
 }
 
 func (m *machine) runShotfs(ctx context.Context, logName string, arguments ...string) error {
-	command, err := m.startShotfs(ctx, logName, arguments...)
+	command, err := m.startProgram(ctx, m.getPath("shotfs"), logName, arguments...)
 	if err == nil {
+		m.sampler.followProcess(command.Process.Pid, counterLoadCPU)
 		err = command.Wait()
 	}
 	if err != nil {
@@ -64,9 +68,13 @@ func (d *daemon) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	d.command, err = d.machine.startShotfs(context.WithoutCancel(ctx), d.name, d.arguments...)
-	if err != nil || d.mountPoint == "" {
+	d.command, err = d.machine.startProgram(context.WithoutCancel(ctx), d.machine.getProductPath(), d.name, d.arguments...)
+	if err != nil {
 		return err
+	}
+	d.machine.sampler.followProcess(d.command.Process.Pid, counterProductCPU)
+	if d.mountPoint == "" {
+		return nil
 	}
 	return waitUntil(ctx, func() error {
 		if isMounted, err := mountpoint.IsMounted(d.mountPoint); !isMounted {
@@ -91,6 +99,32 @@ func (d *daemon) kill() (err error) {
 		err = errors.Join(err, mountpoint.Detach(d.mountPoint))
 	}
 	return err
+}
+
+// waitForSite returns once a voter of the machine's site serves. A mount that starts earlier may exit.
+func (m *machine) waitForSite(ctx context.Context) error {
+	cluster, err := config.Load(m.getConfigPath())
+	if err != nil {
+		return err
+	}
+	source := &config.Source{}
+	source.Set(cluster)
+	endpoint, err := transport.NewEndpoint(source, cluster.Administrator)
+	if err != nil {
+		return err
+	}
+	defer endpoint.Close()
+	return waitUntil(ctx, func() error {
+		err := fmt.Errorf("site %s has no ready voter", m.site)
+		for _, voter := range cluster.ListVoters(cluster.Sites[m.siteIndex].ID) {
+			probe := monitor.ProbeNode(ctx, endpoint, voter)
+			if probe.Meta.GetReady() {
+				return nil
+			}
+			err = errors.Join(err, probe.Err)
+		}
+		return err
+	})
 }
 
 // waitUntil polls check until it returns nil, for at most waitTimeout.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -21,7 +22,7 @@ const (
 	slowFraction   = 0.2 // The share of the time for which a slowed process runs.
 )
 
-// fault happens at every site.
+// fault happens at every site, unless it names one.
 type fault struct {
 	At      config.Duration `yaml:"at"`      // From the start of the load, at the first site.
 	Stagger config.Duration `yaml:"stagger"` // From one site to the next.
@@ -30,6 +31,10 @@ type fault struct {
 	Action  string          `yaml:"action"`
 	Target  string          `yaml:"target"` // A role, or targetLeader.
 	Index   *int            `yaml:"index"`  // Of the machine within its site and role. Nil selects all.
+	// Share, if set, selects that share of the machines of each site and role. It is rounded.
+	Share float64 `yaml:"share"`
+	// Site, if set, is the only site at which the fault happens.
+	Site string `yaml:"site"`
 }
 
 // An action injects a fault, and returns once it has undone it after duration.
@@ -67,7 +72,8 @@ func (m *machine) isLeader(ctx context.Context) bool {
 // runFault injects planned into the daemon at position, whenever that is its target.
 func (r phaseRun) runFault(ctx context.Context, planned fault, position int) error {
 	isCandidate := planned.Target == r.role || planned.Target == targetLeader && r.role == roleVoter
-	if !isCandidate || planned.Index != nil && *planned.Index != r.index {
+	isInShare := planned.Share == 0 || float64(r.index) < math.Round(planned.Share*float64(r.countHosts(r.site, r.role)))
+	if !isCandidate || !isInShare || cmp.Or(planned.Site, r.site) != r.site || planned.Index != nil && *planned.Index != r.index {
 		return nil
 	}
 	offset := planned.At + planned.Stagger*config.Duration(r.siteIndex)

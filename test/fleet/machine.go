@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ type machine struct {
 
 	outputDirectory string
 	daemons         []*daemon
+	sampler         *sampler
 }
 
 // taskGroup runs every task to its end, and collects their errors.
@@ -61,6 +63,15 @@ func (p *plan) runMachine(ctx context.Context, address string, startTime time.Ti
 	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
 		return err
 	}
+	if m.sampler, err = startSampler(address, filepath.Join(outputDirectory, samplesFileName)); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, m.sampler.stop()) }()
+	if !m.isServer() {
+		if err := m.waitForSite(ctx); err != nil {
+			return err
+		}
+	}
 	m.daemons = m.listDaemons()
 	for _, started := range m.daemons {
 		defer func() { err = errors.Join(err, started.kill()) }()
@@ -69,7 +80,7 @@ func (p *plan) runMachine(ctx context.Context, address string, startTime time.Ti
 		}
 	}
 	var tasks taskGroup
-	if m.isFirstClient() && m.siteIndex == 0 {
+	if m.isFirstClient() && m.siteIndex == 0 && (!p.IsMainJobOnly || p.Policy != "") {
 		tasks.startTask("policy", func() error { return m.applyPolicy(ctx) })
 	}
 	for _, current := range p.Phases {
@@ -102,6 +113,9 @@ func (m *machine) listDaemons() (daemons []*daemon) {
 		mount := newDaemon(fmt.Sprintf("%s-mount-%d", m.getName(), index), "mount", "--name", formatCertificateName(m.site), "--cache-size", "1GB")
 		mount.mountPoint = mount.dataDirectory + "-root"
 		mount.arguments = append(mount.arguments, "--cache-dir", mount.dataDirectory, mount.mountPoint)
+		if index == 0 {
+			mount.arguments = append(mount.arguments, "--metrics-address", m.getMetricsAddress())
+		}
 		daemons = append(daemons, mount)
 	}
 	return daemons
@@ -109,7 +123,7 @@ func (m *machine) listDaemons() (daemons []*daemon) {
 
 func (m *machine) applyPolicy(ctx context.Context) error {
 	path := filepath.Join(m.outputDirectory, "policy.yaml")
-	rules := strings.ReplaceAll(workload.Policy, config.BucketName, m.site) // The cluster has no bucket.
+	rules := cmp.Or(m.Policy, strings.ReplaceAll(workload.Policy, config.BucketName, m.site)) // The cluster has no bucket.
 	if err := os.WriteFile(path, []byte(rules), 0o644); err != nil {
 		return err
 	}
@@ -126,12 +140,23 @@ type phaseRun struct {
 
 func (r phaseRun) startTasks(ctx context.Context, tasks *taskGroup) {
 	startTask := func(name string, task func() error) { tasks.startTask(r.Name+" "+name, task) }
+	if r.role == roleVolume && r.TCPDuration > 0 {
+		startTask("tcp", func() error { return r.measureTCP(ctx) })
+	}
+	if r.Duration == 0 {
+		return
+	}
+	if r.index < r.ProfiledCount {
+		startTask("profile", func() error { return r.storeProfiles(ctx) })
+	}
 	if r.role == roleClient {
-		flags := fmt.Sprint("--name ", formatCertificateName(r.site), " ", r.ClientsFlags, " ", r.ClientsFlagsAt[r.site])
 		startTask("deliver", func() error { return r.runWorker(ctx, "deliver", "deliver", r.DeliverFlags) })
+	}
+	if r.role == roleClient && !r.IsMainJobOnly {
+		flags := fmt.Sprint("--name ", formatCertificateName(r.site), " ", r.ClientsFlags, " ", r.ClientsFlagsAt[r.site])
 		startTask("clients", func() error { return r.runWorker(ctx, "clients", r.getClientsOutputName(r.site), flags) })
 	}
-	if r.isFirstClient() {
+	if r.isFirstClient() && !r.IsMainJobOnly {
 		startTask("scenes", func() error { return r.saveScenes(ctx) })
 		startTask("audit", func() error { return r.auditHistory(ctx) })
 	}
@@ -139,7 +164,7 @@ func (r phaseRun) startTasks(ctx context.Context, tasks *taskGroup) {
 		startTask("record", func() error { return r.recordHistory(ctx) })
 	}
 	for position, target := range r.daemons {
-		if r.role == roleViewer {
+		if r.role == roleViewer && !r.IsMainJobOnly {
 			startTask("view", func() error { return r.viewScenes(ctx, target.mountPoint) })
 		}
 		for _, planned := range r.Faults {
@@ -158,6 +183,12 @@ func (p phase) getClientsOutputName(site string) string {
 
 func (r phaseRun) getOutputPath(name string) string {
 	return filepath.Join(r.outputDirectory, r.Name, name)
+}
+
+// writeOutput stores a file among the phase's outputs.
+func (r phaseRun) writeOutput(name string, content []byte) error {
+	path := r.getOutputPath(name)
+	return errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, content, 0o644))
 }
 
 func (r phaseRun) getEndTime() time.Time { return addDuration(r.loadTime, r.Duration) }

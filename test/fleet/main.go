@@ -1,12 +1,13 @@
 // Command fleet runs the main job, thousands of clients, a schedule of faults and every audit on many machines:
 //
-//	fleet prepare DIR                        once, then copy DIR to every machine
+//	fleet prepare DIR [HOST...]              once, then copy DIR to every machine
 //	fleet run DIR HOST START_SECONDS OUTPUT  on every machine, with the same start
-//	fleet report DIR OUTPUTS                 once, over a directory with every machine's OUTPUT
+//	fleet report DIR OUTPUTS...              once, over directories that hold every machine's OUTPUT
 //
-// DIR has the program shotfs, plan.yaml (see studio.yaml), and a file called inventory with one line
-// "HOST SITE ROLE" per machine. Machines share only the clock and the file system under test, so
-// synchronize their clocks. The delay between sites and the loss of whole machines are up to the caller.
+// DIR has the program shotfs, plan.yaml (see real-peak.yaml and studio.yaml), and a file called inventory with one
+// line "HOST SITE ROLE" per machine. With hosts, prepare writes that file from the plan's `machines`. If DIR also has
+// shotfs-product, that build runs the servers and the mounts. Machines share only the clock and the file system under
+// test, so synchronize their clocks. The delay between sites and the loss of whole machines are up to the caller.
 package main
 
 import (
@@ -20,7 +21,7 @@ import (
 	"time"
 )
 
-var errUsage = errors.New("usage: fleet prepare DIR | run DIR HOST START_SECONDS OUTPUT | report DIR OUTPUTS")
+var errUsage = errors.New("usage: fleet prepare DIR [HOST...] | run DIR HOST START_SECONDS OUTPUT | report DIR OUTPUTS [OUTPUTS...]")
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
@@ -36,15 +37,19 @@ func runCommand(ctx context.Context, arguments []string) error {
 	if len(arguments) < 2 {
 		return errUsage
 	}
-	p, err := loadPlan(arguments[1])
+	var hosts []string
+	if arguments[0] == "prepare" {
+		hosts = arguments[2:]
+	}
+	p, err := loadPlan(arguments[1], hosts...)
 	if err != nil {
 		return err
 	}
 	switch verb := arguments[0]; {
-	case verb == "prepare" && len(arguments) == 2:
+	case verb == "prepare":
 		return p.writeConfig()
-	case verb == "report" && len(arguments) == 3:
-		return p.writeReport(os.Stdout, arguments[2])
+	case verb == "report" && len(arguments) >= 3:
+		return p.writeReport(os.Stdout, arguments[2:]...)
 	case verb == "run" && len(arguments) == 5:
 		startSeconds, err := strconv.ParseInt(arguments[3], 10, 64)
 		if err != nil {

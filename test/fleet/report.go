@@ -13,21 +13,26 @@ import (
 	"github.com/tallowmere/shotfs/internal/devtools/history"
 )
 
+// outputs are directories that hold the machines' output directories.
+type outputs []string
+
+// findPaths returns the paths of the given name in all machines' outputs. The report fails for a missing one.
+func (o outputs) findPaths(elements ...string) (paths []string) {
+	for _, directory := range o {
+		matches, _ := filepath.Glob(filepath.Join(directory, "*", filepath.Join(elements...)))
+		paths = append(paths, matches...)
+	}
+	return paths
+}
+
 // writeReport fails if any phase had a miss, a wrong read, a violation, or a missing result or audit.
-func (p *plan) writeReport(output io.Writer, outputsDirectory string) (failures error) {
+func (p *plan) writeReport(output io.Writer, outputsDirectories ...string) (failures error) {
 	writer := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	defer writer.Flush()
+	found := outputs(outputsDirectories)
+	account := timeAccount{plan: p}
+	account.samplesByAddress, failures = readSamples(found.findPaths(samplesFileName))
 	for _, current := range p.Phases {
-		findOutputs := func(name string) []string {
-			paths, _ := filepath.Glob(filepath.Join(outputsDirectory, "*", current.Name, name)) // A missing output fails below.
-			return paths
-		}
-		names := []string{"deliver"}
-		for _, site := range p.Topology.Sites {
-			if name := current.getClientsOutputName(site); !slices.Contains(names, name) {
-				names = append(names, name)
-			}
-		}
 		addSection := func(name string, report bench.Report, err error) {
 			fmt.Fprintf(writer, "\n== %s: %s\n", current.Name, name)
 			if report != nil {
@@ -38,14 +43,39 @@ func (p *plan) writeReport(output io.Writer, outputsDirectory string) (failures 
 				failures = errors.Join(failures, fmt.Errorf("%s: %s: %w", current.Name, name, err))
 			}
 		}
-		for _, name := range names {
-			report, err := bench.MergeResults(findOutputs(name))
-			addSection(name, report, err)
+		if current.TCPDuration > 0 {
+			var err error
+			account.tcp, err = p.readTCPReport(found.findPaths(current.Name, tcpFileName), account.getEndTime())
+			addSection("plain TCP", account.tcp, err)
 		}
-		report, err := p.checkHistories(findOutputs("history"), findOutputs(faultsFileName))
-		addSection("history", report, err)
+		if current.Duration == 0 {
+			continue
+		}
+		for _, name := range p.listWorkerOutputs(current) {
+			report, err := bench.MergeResults(found.findPaths(current.Name, name))
+			addSection(name, report, err)
+			if job, isJob := report.(*bench.DeliverReport); isJob && job.Farm != nil {
+				account.job = job
+				addSection("where the time went", account, nil)
+			}
+		}
+		if !p.IsMainJobOnly {
+			report, err := p.checkHistories(found.findPaths(current.Name, "history"), found.findPaths(current.Name, faultsFileName))
+			addSection("history", report, err)
+		}
 	}
 	return failures
+}
+
+// listWorkerOutputs returns the names of the directories into which the benchmarks' workers of a phase write.
+func (p *plan) listWorkerOutputs(current phase) []string {
+	names := []string{"deliver"}
+	for _, site := range p.Topology.Sites {
+		if name := current.getClientsOutputName(site); !p.IsMainJobOnly && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 func (p *plan) checkHistories(directories, faultPaths []string) (bench.Report, error) {

@@ -1,4 +1,4 @@
-# The studio at its peak. Without a `topology`, the sites are those of six-sites.yaml.
+# The studio's clients and faults, with small frames. Without a `topology`, the sites are those of six-sites.yaml.
 data_directory: /var/lib/shotfs-fleet # On each machine. It must start empty.
 clock_uncertainty: 20ms
 client_mounts: 1 # Per client machine.
@@ -10,17 +10,19 @@ scene_interval: 1s # Between saves, anywhere, of a file that every viewer has ca
 # Clients connect during `setup`, and the next phase begins `audit` after the load, even if an audit is still running.
 # `deliver`, `clients` and `clients_at` are further flags of those benchmarks.
 phases:
-  - {name: healthy, setup: 60s, duration: 60s, audit: 10s}
+  - {name: healthy, setup: 60s, duration: 60s, audit: 10s, deliver: --mix studio}
   - name: paused-mounts # With four viewer machines, 36 mounts of a site's 3,400 clients at any time.
     setup: 25s
     duration: 40s
     audit: 10s
+    deliver: --mix studio
     faults:
       - {action: pause, target: viewer, for: 3s, every: 4s}
-  - {name: lookups, setup: 25s, duration: 20s, audit: 10s, clients_at: {lon: --lookup-rate 60}}
+  - {name: lookups, setup: 25s, duration: 20s, audit: 10s, deliver: --mix studio, clients_at: {lon: --lookup-rate 60}}
   - name: faults
     setup: 25s
     duration: 120s
+    deliver: --mix studio
     faults:
       - {at: 2s, stagger: 4s, action: kill, target: leader, for: 5s}
       - {at: 4s, stagger: 4s, action: kill, target: faulty, index: 0, for: 3s}

@@ -133,9 +133,9 @@ func (r *deliverRun) saveFrame(ctx context.Context, index int, scheduledTime tim
 // unless the file is small enough to travel inside it, one before that for the bytes.
 func (s Site) computeCloseFloor(size int64) time.Duration {
 	if size <= core.MaxInlineSize {
-		return s.getNearestRoundTrip()
+		return s.GetNearestRoundTrip()
 	}
-	return 2 * s.getNearestRoundTrip()
+	return 2 * s.GetNearestRoundTrip()
 }
 
 // writeFrame saves one frame at the site of its sequence, with its task's log if it has one.

@@ -35,8 +35,8 @@ func (r *deliverRun) getManifestDirectory(publisher, owner int) string {
 	return filepath.Join(r.publishDirectory, fmt.Sprintf("manifests-%d-owner-%d", publisher, owner))
 }
 
-// getNearestRoundTrip returns the round trip to the nearest other site, or zero if none is known.
-func (s Site) getNearestRoundTrip() time.Duration {
+// GetNearestRoundTrip returns the round trip to the nearest other site, or zero if none is known.
+func (s Site) GetNearestRoundTrip() time.Duration {
 	if len(s.RoundTrips) == 0 {
 		return 0
 	}
@@ -49,7 +49,7 @@ func (s Site) getNearestRoundTrip() time.Duration {
 func (t Target) computeArrivalFloor(publisher, owner, reader int) time.Duration {
 	lastLeg := t.Sites[owner].RoundTrips[t.Sites[reader].Name] / 2
 	if owner == publisher {
-		return t.Sites[publisher].getNearestRoundTrip() + lastLeg
+		return t.Sites[publisher].GetNearestRoundTrip() + lastLeg
 	}
 	return t.Sites[publisher].RoundTrips[t.Sites[owner].Name]*3/2 + lastLeg
 }

@@ -56,7 +56,7 @@ func (f *farmRun) getResult() *farmResult {
 
 // renderShots saves, publishes and reads this worker's share. It returns the time from the start until its last save.
 func (f *farmRun) renderShots(ctx context.Context, load schedule) time.Duration {
-	f.startTime = load.startTime
+	f.startTime, f.result.StartTime = load.startTime, load.startTime
 	var tasks sync.WaitGroup
 	for _, plan := range f.plans {
 		if plan.site.isLocal() {
@@ -138,7 +138,7 @@ func (f *farmRun) deliverShots(ctx context.Context, plan renderPlan) {
 			continue
 		}
 		render, lastStart := plan.getRender(index), plan.getLastStart(index)
-		if sleepUntil(ctx, f.startTime.Add(lastStart+max(minPollInterval, plan.site.getNearestRoundTrip()))) != nil {
+		if sleepUntil(ctx, f.startTime.Add(lastStart+max(minPollInterval, plan.site.GetNearestRoundTrip()))) != nil {
 			return
 		}
 		manifestPath := filepath.Join(f.getManifestDirectory(plan.site.index, plan.site.index), formatShotName(render))

@@ -69,6 +69,7 @@ type shotOutcome struct {
 
 // farmResult is what one worker of MixFarm adds to its DeliverResult.
 type farmResult struct {
+	StartTime  time.Time              `json:"start_time"`
 	Machine    FarmMachine            `json:"machine"`
 	AuditStart time.Duration          `json:"audit_start_nanoseconds"`
 	Shots      map[string]shotOutcome `json:"shots"`
@@ -84,6 +85,7 @@ func (r *farmResult) addShotOutcome(name string, other shotOutcome) {
 
 // FarmReport is what MixFarm adds to a DeliverReport. Its shot deliveries count from the last frame's scheduled start.
 type FarmReport struct {
+	StartTime     time.Time                 `json:"start_time"` // Of the load.
 	Machines      []FarmMachine             `json:"machines"`
 	AuditStart    time.Duration             `json:"audit_start_nanoseconds"` // The earliest, from the start of the load.
 	ShotAfterSave LatencySummary            `json:"shot_after_last_save"`    // Until the slowest reader has verified it.
@@ -94,7 +96,7 @@ type FarmReport struct {
 }
 
 func (r *DeliverReport) mergeFarmResults(results []*DeliverResult) {
-	r.Farm = &FarmReport{AuditStart: results[0].Farm.AuditStart, SavesBySite: map[string]LatencySummary{}}
+	r.Farm = &FarmReport{StartTime: results[0].Farm.StartTime, AuditStart: results[0].Farm.AuditStart, SavesBySite: map[string]LatencySummary{}}
 	total := farmResult{Shots: map[string]shotOutcome{}}
 	for _, result := range results {
 		r.Farm.Machines, r.Farm.AuditStart = append(r.Farm.Machines, result.Farm.Machine), min(r.Farm.AuditStart, result.Farm.AuditStart)
