@@ -75,11 +75,54 @@ steps now wait for the restarted node itself.
 
 ## The policy that a client gets
 
-Released mounts parse the policy text and refuse unknown keys, and a subtree certificate must not learn of other shows.
-Both get one excerpt, built from the YAML tree. Dropping whole rules was not enough: comments, anchor names, other patterns
+Mounts of 0.1.0 parse the policy text and refuse unknown keys, and a subtree certificate must not learn of other shows.
+While those mounts could connect, both got one excerpt, built from the YAML tree. Dropping whole rules was not enough: comments, anchor names, other patterns
 of a rule and brace alternatives all name other shows. A rule whose only effect is `live` must go entirely, and unnamed
 rules need their default names written out, because those follow from the position.
 
 The audit of the other calls found rule names in surveys and in `where`, the outside path of a hard-linked file in tree
 walks, and three volume calls open to a read-only certificate: save, discard and pin. One channel remains: delegation keys
 are hashes, so a confined client that guesses a name and its directory's inode can learn when that name changes.
+
+## Version 5: fixes that were written for an unreleased version 4
+
+Seventy fixes were written before 846fced was released, and changed version 4 in place. Reading their diff found five changes of format:
+
+| Change | What a mixed cluster would have done | Now |
+| --- | --- | --- |
+| A change may set over 4,096 xattrs | One replica stores the xattrs, another a refusal. For a caller who is not the owner, two different refusals | Version 5 |
+| An ACL with an empty mask is ignored | Likewise. The change was one condition in `core.Credentials.HasAccess`, outside the namespace package, and the planner calls it | Version 5 at the owner; mounts at once |
+| A stamp's acknowledged position can be unbounded | The release would take it for a position, and refuse a recovery | Version 5 |
+| Fences moved to `retired/` | A volume of the release stores an unknown prefix under its own site. A fence without a stream ID then matches the surviving site, and stops it | Written from version 5, also for earlier retirements |
+| The tail was removed | A retirement or a recovery drops acknowledged saves, and a new volume reads the wrong site's tail for an old leader | See below |
+
+The release's own namespace tests, recorded as they were, replayed without a difference on the ungated code: none of them has such an ACL or so many xattrs.
+So two tests of those cases were run by the release for the fixture. With the gates removed, exactly their logs fail. A replay finds only what the recorded tests reach.
+
+### The tails of the release
+
+| Option | Verdict |
+| --- | --- |
+| Tell operators to upgrade only while both sites are up | Rejected. An outage can begin during the upgrade, and the remaining old leader then writes a tail. |
+| Keep the reader for good | Not built. Every two-site retirement, recovery and `sync` would need the bucket, for objects that nobody writes. |
+| Read tails only in a retirement and a recovery | Not built. A `sync` would miss an acknowledged rename of an ancestor, and a rolled-back site its saves. |
+| Keep the release's reader at version 4, and import every tail before the raise | Chosen. The writer stays deleted. |
+
+The import follows the probes, after which no server can extend a tail, and the raise depends on the imported records. So a site at version 5 has every tail's records.
+Without the import, a site that was rolled back and cannot reach the bucket learns of the raise, and never looks again.
+Segments are deleted once the raise is stable. The old fences stay, because a retired site may still run the release.
+The first test of that deletion timed out: the retired release uploads its last segment again before each look at its fence. That object is harmless, and the next term deletes it.
+
+Five tests run the release's meta node beside this build: retirement, recovery, rollback, `sync` and the raise. All five fail with the reader disabled.
+The release's [bug with a rollback and no bucket](bugs/rollback_without_bucket_discards_tail.md) remains possible for its own tails until the raise.
+
+## Dropping the wire versions 2 and 3
+
+A rolling upgrade now starts from 846fced. Deleted: two ALPN names, unframed connections to volumes, policy excerpts by version, the chunk statuses
+for volumes without stamps, and the handling of peers that lack a method. Old mounts already explain a refused handshake, and `status` now does so for an old server.
+
+The gates in the planner stay: an upgraded node replays its Raft log, and a site may import old records, so versions 2 and 3 must still store the same bytes.
+The gates in clients and volumes stay too, because one dead node keeps an upgraded cluster at its old version.
+
+Two scripts of rolling upgrades from 0.1.0 became upgrades of the stopped cluster, since their fixes concern what such a cluster has stored.
+Each still fails without its fix: `upgrade_leaves_bucket_unadopted` and `upgrade_trial_leaves_volumes_unadopted`.
