@@ -8,67 +8,30 @@ find_tool = $(if $(findstring $(2),$(shell $(1) --version 2>/dev/null)),$(1),go 
 GOLANGCI_LINT = $(call find_tool,golangci-lint,$(GOLANGCI_LINT_VERSION),github.com/golangci/golangci-lint/v2/cmd/golangci-lint)
 BUF = $(call find_tool,buf,$(BUF_VERSION),github.com/bufbuild/buf/cmd/buf)
 
-# A test under test/ runs about 23 processes and may check time bounds, so few run at once.
-CORE_COUNT := $(shell nproc)
-CLUSTER_PACKAGE_COUNT ?= $(shell expr 1 + $(CORE_COUNT) / 12)
-CLUSTER_JOB_COUNT ?= $(shell expr 1 + $(CORE_COUNT) / 16)
-CLUSTER_TEST_COUNT ?= $(shell expr 2 + $(CORE_COUNT) / 5)
-SCRIPT_COUNT ?= $(shell expr 1 + $(CORE_COUNT) / 2)
+# See docs/testing.md. LOAD is the percentage of the cores that the tests may use, and RUN a regular expression for their names.
+LOAD ?= 75
+COUNT ?= 20
+RUN_TESTS = go run ./test/runner -load $(LOAD) -run '$(value RUN)' $(TEST_FLAGS)
 
-.PHONY: build build-tests test test-unit test-sequential test-race test-cluster test-other-packages
-.PHONY: test-cases test-open-bugs test-fixed-bugs lint generate dist clean
+.PHONY: build test test-quick test-repeat test-list update-test-costs lint generate dist clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/shotfs ./cmd/shotfs
 
-# -count=1: the test cache does not track the source of the binary that cluster tests run.
-test: test-unit test-cluster test-cases
+test:
+	$(RUN_TESTS)
 
-# These packages start no goroutine, and the race detector makes their tests ten times slower.
-SEQUENTIAL_PACKAGES := /internal/(meta/namespace|devtools/simulation)$$
-# By default the race detector maps new shadow memory for each allocation over 32 KiB, and each of its
-# pages then costs two faults and an interrupt of all cores. With this threshold it clears the memory instead.
-RACE_TEST := GORACE="clear_shadow_mmap_threshold=33554432 $$GORACE" go test -count=1 -race -parallel $(CLUSTER_TEST_COUNT)
+test-quick:
+	$(RUN_TESTS) -quick
 
-test-unit: test-sequential test-race
+test-repeat:
+	$(RUN_TESTS) -count $(COUNT)
 
-test-sequential:
-	go test -count=1 $$(go list ./... | grep -E '$(SEQUENTIAL_PACKAGES)')
+test-list:
+	$(RUN_TESTS) -list
 
-# internal/volume runs alone: it checks time bounds, and needs many cores under the race detector.
-test-race:
-	$(RACE_TEST) $$(go list ./... | grep -Ev '/shotfs/test/|/internal/volume$$|$(SEQUENTIAL_PACKAGES)')
-	$(RACE_TEST) ./internal/volume
-
-# The file system tests mostly wait for round trips, so they run in three parts beside the other packages.
-FILESYSTEM_PARTS := test-filesystem-A-C test-filesystem-D-O test-filesystem-P-Z
-CLUSTER_TEST := go test -count=1 -timeout=30m -parallel $(CLUSTER_TEST_COUNT)
-
-test-cluster:
-	$(MAKE) --keep-going --jobs $(CLUSTER_JOB_COUNT) test-other-packages $(FILESYSTEM_PARTS)
-
-test-other-packages:
-	$(CLUSTER_TEST) -p $(CLUSTER_PACKAGE_COUNT) $$(go list ./test/... | grep -Ev '/(filesystem|cases)$$')
-
-$(FILESYSTEM_PARTS): test-filesystem-%:
-	$(CLUSTER_TEST) -run '^Test[$*]' ./test/filesystem
-
-# Without a package argument, go test prints the counts of expected failures.
-SCRIPT_TEST := go test -C test/cases -count=1 -timeout=0 -parallel $(SCRIPT_COUNT)
-
-test-cases: test-open-bugs test-fixed-bugs
-
-test-open-bugs:
-	$(SCRIPT_TEST) -skip TestScriptsOfFixedBugs
-
-test-fixed-bugs:
-	$(SCRIPT_TEST) -run TestScriptsOfFixedBugs
-
-# Fills the build cache, so that no compiler runs beside a test that checks time bounds.
-build-tests:
-	nice go test -exec true ./test/... >/dev/null
-	nice go test -exec true -race ./client/... ./internal/... >/dev/null
-	nice $(MAKE) dist DIST_DIRECTORY=bin/dist
+update-test-costs:
+	cp bin/test/costs.txt test/runner/costs.txt
 
 lint:
 	go vet ./...

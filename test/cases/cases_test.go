@@ -1,12 +1,8 @@
-// Package cases_test runs the reproduction script of each bug, fixed or open. README.md describes the scripts.
 package cases_test
 
 import (
-	"cmp"
 	"context"
-	"flag"
 	"fmt"
-	"hash/crc32"
 	"maps"
 	"os"
 	"os/exec"
@@ -20,8 +16,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
+	"github.com/tallowmere/shotfs/test/cases"
 	"github.com/tallowmere/shotfs/test/harness"
 )
 
@@ -32,68 +28,45 @@ const (
 )
 
 var (
-	expectedFailurePattern = regexp.MustCompile(`(?m)^# Expected to fail\.$`)
-	variantPattern         = regexp.MustCompile(`(?m)^# Variant: (.+)$`)
-	knownIssuePattern      = regexp.MustCompile(`\(test/cases/scripts/(\w+)\.py\)`)
+	knownIssuePattern = regexp.MustCompile(`\(test/cases/scripts/(\w+)\.py\)`)
+	// releaseByVariable has the builds for a script that names RELEASE_BINARY, by their environment variable.
+	releaseByVariable = map[string]harness.Release{
+		"SHOTFS_RELEASE":          harness.Version2Release,
+		"SHOTFS_VERSION3_RELEASE": harness.Version3Release,
+		"SHOTFS_VERSION4_RELEASE": harness.Version4Release,
+	}
 )
 
-// script is one run of a file in scripts/.
-type script struct {
-	name             string
-	arguments        []string
-	isExpectedToFail bool
-	needsRelease     bool
-}
-
-func (s script) String() string { return strings.Join(append([]string{s.name}, s.arguments...), " ") }
-
-func listScripts(t *testing.T) (scripts []script) {
-	paths, err := filepath.Glob("scripts/*.py")
+func listScripts(t *testing.T) []cases.Script {
+	scripts, err := cases.ListScripts("scripts")
 	require.NoError(t, err)
-	for _, path := range paths {
-		content, err := os.ReadFile(path)
-		require.NoError(t, err)
-		source := string(content)
-		if !strings.HasPrefix(source, "#!") { // A module of helpers.
-			continue
-		}
-		listed := script{
-			name:             strings.TrimSuffix(filepath.Base(path), ".py"),
-			isExpectedToFail: expectedFailurePattern.MatchString(source),
-			needsRelease:     strings.Contains(source, "RELEASE_BINARY"),
-		}
-		scripts = append(scripts, listed)
-		for _, match := range variantPattern.FindAllStringSubmatch(source, -1) {
-			listed.arguments = strings.Fields(match[1])
-			scripts = append(scripts, listed)
-		}
-	}
-	require.NotEmpty(t, scripts)
 	return scripts
 }
 
-// copyBinary returns a copy that every user can run.
-func copyBinary(t *testing.T, binary string) string {
+// publishBinary returns a path of binary that every user can run. A hard link saves a write of 100 MB.
+func publishBinary(t *testing.T, binary string) string {
 	destination := filepath.Join(harness.CreateClusterDirectory(t), "shotfs")
-	harness.RunProgram(t, "install", binary, destination)
+	if info, err := os.Lstat(binary); err != nil || info.Mode() != 0o755 || os.Link(binary, destination) != nil {
+		harness.RunProgram(t, "install", binary, destination)
+	}
 	return destination
 }
 
 // runScript returns the exit code and the output of s.
-func runScript(t *testing.T, s script, binary string) (exitCode int, output string) {
+func runScript(t *testing.T, s cases.Script, binary string) (exitCode int, output string) {
 	sourceDirectory, err := filepath.Abs("../..")
 	require.NoError(t, err)
-	path, err := filepath.Abs(filepath.Join("scripts", s.name+".py"))
+	path, err := filepath.Abs(filepath.Join("scripts", s.Name+".py"))
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, "python3", append([]string{"-B", path}, s.arguments...)...)
+	command := exec.CommandContext(ctx, "python3", append([]string{"-B", path}, s.Arguments...)...)
 	command.Dir = harness.CreateClusterDirectory(t)
 	command.Env = append(os.Environ(), "SHOTFS="+binary, "SHOTFS_SOURCE="+sourceDirectory, "SHOTFS_HARNESS_DIRECTORY="+command.Dir)
-	if s.needsRelease {
-		command.Env = append(command.Env, "SHOTFS_RELEASE="+copyBinary(t, harness.Version2Release.BuildBinary(t)),
-			"SHOTFS_VERSION4_RELEASE="+copyBinary(t, harness.Version4Release.BuildBinary(t)),
-			"SHOTFS_VERSION3_RELEASE="+copyBinary(t, harness.Version3Release.BuildBinary(t)))
+	if strings.Contains(s.Source, "RELEASE_BINARY") {
+		for variable, release := range releaseByVariable {
+			command.Env = append(command.Env, variable+"="+publishBinary(t, release.BuildBinary(t)))
+		}
 	}
 	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(os.Interrupt) }, cleanupTimeout
 	logFile, err := os.Create(filepath.Join(command.Dir, "output")) // A pipe would stay open in the script's descendants.
@@ -121,11 +94,11 @@ const (
 	resultScriptError     = "were expected to show a bug, but had a script error"
 )
 
-func classifyResult(s script, exitCode int, output string) string {
+func classifyResult(s cases.Script, exitCode int, output string) string {
 	switch {
-	case !s.isExpectedToFail && exitCode == 0:
+	case !s.IsExpectedToFail && exitCode == 0:
 		return resultPass
-	case !s.isExpectedToFail:
+	case !s.IsExpectedToFail:
 		return resultFailure
 	case exitCode == 0:
 		return resultUnexpectedPass
@@ -152,46 +125,39 @@ func (s *summary) printCounts() {
 	}
 }
 
-// sortScripts puts those of long_scripts.txt first, so that none of them runs alone at the end.
-// The others follow in a fixed order that separates similar names, whose loads are similar too.
-func sortScripts(t *testing.T, scripts []script) {
-	content, err := os.ReadFile("long_scripts.txt")
-	require.NoError(t, err)
-	longNames := strings.Fields(string(content))
-	slices.Reverse(longNames)
-	slices.SortFunc(scripts, func(a, b script) int {
-		return cmp.Or(slices.Index(longNames, b.name)-slices.Index(longNames, a.name),
-			cmp.Compare(crc32.ChecksumIEEE([]byte(a.String())), crc32.ChecksumIEEE([]byte(b.String()))))
-	})
-}
+func TestScriptsOfOpenBugs(t *testing.T) { runScripts(t) }
 
-func TestScriptsOfOpenBugs(t *testing.T) { runScripts(t, true) }
+func TestScriptsOfFixedBugs(t *testing.T) { runScripts(t) }
 
-func TestScriptsOfFixedBugs(t *testing.T) { runScripts(t, false) }
-
-func runScripts(t *testing.T, isExpectedToFail bool) {
+func runScripts(t *testing.T) {
 	harness.RequireFUSE(t)
 	harness.RequireRoot(t)
 	harness.RequirePrograms(t, "python3", "smbd", "smbclient")
-	binary, results := copyBinary(t, harness.BuildBinary(t)), &summary{namesByResult: map[string][]string{}}
+	binary, results := publishBinary(t, harness.BuildBinary(t)), &summary{namesByResult: map[string][]string{}}
 	t.Cleanup(results.printCounts)
-	scripts := slices.DeleteFunc(listScripts(t), func(s script) bool { return s.isExpectedToFail != isExpectedToFail })
-	sortScripts(t, scripts)
-	var group errgroup.Group // t.Parallel would not keep the order.
-	group.SetLimit(flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int))
-	for _, s := range scripts {
-		group.Go(func() error {
-			t.Run(s.String(), func(t *testing.T) {
-				exitCode, output := runScript(t, s, binary)
-				result := classifyResult(s, exitCode, output)
-				results.addResult(result, s.String())
-				t.Logf("%s, with exit code %d:\n%s", result, exitCode, output)
-				require.NotEqual(t, resultFailure, result)
-			})
-			return nil
+	for _, s := range listScripts(t) {
+		if s.GetTestName() != t.Name() {
+			continue
+		}
+		t.Run(s.String(), func(t *testing.T) {
+			t.Parallel()
+			exitCode, output := runScript(t, s, binary)
+			result := classifyResult(s, exitCode, output)
+			results.addResult(result, s.String())
+			t.Logf("%s, with exit code %d:\n%s", result, exitCode, output)
+			require.NotEqual(t, resultFailure, result)
 		})
 	}
-	require.NoError(t, group.Wait())
+}
+
+// test/runner runs this test in its build stage, so that the other tests find the releases built.
+func TestEarlierReleasesRun(t *testing.T) {
+	for variable, release := range releaseByVariable {
+		t.Run(variable, func(t *testing.T) {
+			t.Parallel()
+			harness.RunProgram(t, release.BuildBinary(t), "--help")
+		})
+	}
 }
 
 func TestKnownIssuesListExactlyTheExpectedFailures(t *testing.T) {
@@ -202,8 +168,8 @@ func TestKnownIssuesListExactlyTheExpectedFailures(t *testing.T) {
 		listed[string(match[1])] = true
 	}
 	for _, s := range listScripts(t) {
-		if s.isExpectedToFail {
-			expected[s.name] = true
+		if s.IsExpectedToFail {
+			expected[s.Name] = true
 		}
 	}
 	assert.ElementsMatch(t, slices.Collect(maps.Keys(expected)), slices.Collect(maps.Keys(listed)))

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// smoothingFactor is the share of the newest sample in a core's busy fraction.
+const smoothingFactor = 0.3
+
+// load is the recent use of the machine.
+type load struct {
+	// busyFractions has each core's time that was neither idle nor used at a low priority.
+	busyFractions map[int]float64
+	// isNearLimits is set if less than a quarter of the memory or 40% of the process IDs are free.
+	isNearLimits bool
+}
+
+func (l load) getBusyFraction(cores []int) (sum float64) {
+	for _, core := range cores {
+		sum += l.busyFractions[core]
+	}
+	return sum / float64(len(cores))
+}
+
+// monitor measures the load of the cores that this process may use.
+type monitor struct {
+	cores        []int
+	proc         procfs.FS
+	previousStat procfs.Stat
+	previousTime time.Time
+	load         load
+}
+
+func newMonitor() (*monitor, error) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return nil, fmt.Errorf("sched_getaffinity: %w", err)
+	}
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return nil, err
+	}
+	m := &monitor{proc: proc, previousTime: time.Now(), load: load{busyFractions: map[int]float64{}}}
+	for core := 0; len(m.cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			m.cores = append(m.cores, core)
+		}
+	}
+	m.previousStat, err = proc.Stat()
+	return m, err
+}
+
+// sampleLoad returns the previous load if /proc cannot be read.
+func (m *monitor) sampleLoad() load {
+	stat, err := m.proc.Stat()
+	if err != nil {
+		return m.load
+	}
+	// Only the idle time is exact: the kernel samples the others at its tick, which misses short wakeups.
+	getFreeSeconds := func(cpu procfs.CPUStat) float64 { return cpu.Idle + cpu.Iowait + cpu.Nice }
+	for _, core := range m.cores {
+		freeSeconds := getFreeSeconds(stat.CPU[int64(core)]) - getFreeSeconds(m.previousStat.CPU[int64(core)])
+		busyFraction := 1 - min(freeSeconds/time.Since(m.previousTime).Seconds(), 1)
+		m.load.busyFractions[core] += smoothingFactor * (busyFraction - m.load.busyFractions[core])
+	}
+	m.previousStat, m.previousTime = stat, time.Now()
+	m.load.isNearLimits = m.isMemoryLow() || m.hasManyThreads()
+	return m.load
+}
+
+func (m *monitor) isMemoryLow() bool {
+	memory, err := m.proc.Meminfo()
+	return err == nil && memory.MemAvailable != nil && *memory.MemAvailable < *memory.MemTotal/4
+}
+
+// hasManyThreads matters because a cluster has about 400 threads, and the default of kernel.pid_max is 32,768.
+func (m *monitor) hasManyThreads() bool {
+	var average float64
+	var runningCount, threadCount int
+	content, _ := os.ReadFile("/proc/loadavg")
+	_, _ = fmt.Sscanf(string(content), "%f %f %f %d/%d", &average, &average, &average, &runningCount, &threadCount)
+	limits, err := m.proc.SysctlInts("kernel.pid_max")
+	return err == nil && threadCount > limits[0]*6/10
+}
