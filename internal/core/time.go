@@ -14,6 +14,9 @@ func ConvertToNanoseconds(seconds, nanoseconds int64) int64 {
 
 // Sleep waits for duration. It returns ctx.Err() if ctx ends first.
 func Sleep(ctx context.Context, duration time.Duration) error {
+	if duration <= 0 { // Under synctest, the race detector crashes if two goroutines receive from expired timers at once.
+		return ctx.Err()
+	}
 	select {
 	case <-time.After(duration):
 		return nil
