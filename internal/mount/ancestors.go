@@ -3,7 +3,6 @@ package mount
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/intent"
 	"github.com/tallowmere/shotfs/internal/mount/permission"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/internal/rpc/delegation"
@@ -35,7 +35,7 @@ const (
 type directoryState struct {
 	children      map[string]*node // Subdirectories only.
 	handleCount   int
-	pin           directoryPin
+	intents       *intent.Directory
 	probeCount    int // See restartProbe.
 	changedEpoch  uint64
 	verifiedEpoch uint64
@@ -56,8 +56,6 @@ type directoryState struct {
 	grantKey       delegation.Key
 	blockedUntil   time.Time // Applies to children. See blockEntryLocked.
 	isBeingRemoved bool
-
-	lockedRequestCount atomic.Uint64 // Of changes of its names.
 }
 
 // displacement records that a cached entry turned out to be false. A request does
@@ -286,7 +284,7 @@ func (fs *fileSystem) validateWalk(thread uint32, directory *node, name string) 
 func (fs *fileSystem) listUnverifiedAncestors(thread uint32, directory *node) (unverified []*node, isRevalidated bool) {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	if r := fs.retriesByThread[thread]; r != nil && r.access != accessUnknown && r.missingNameCount == 0 && thread != 0 || fs.intents.byThread[thread] != nil {
+	if r := fs.retriesByThread[thread]; r != nil && r.access != accessUnknown && r.missingNameCount == 0 && thread != 0 || fs.intents.HasIntentLocked(thread) {
 		return nil, true
 	}
 	for ancestor := range directory.walkToRoot() {

@@ -39,8 +39,7 @@ func (fs *fileSystem) fillAttributesLocked(n *node, out *fuse.Attr) time.Duratio
 		Owner: fuse.Owner{Uid: inode.GetUid(), Gid: inode.GetGid()},
 	}
 	out.SetTimes(new(time.Unix(0, inode.GetAccessTime())), new(time.Unix(0, inode.GetModifyTime())), new(time.Unix(0, inode.GetChangeTime())))
-	if n.isPinned() {
-		n.fillPinnedPermissions(out)
+	if n.getIntentDirectory().FillPinnedPermissionsLocked(out) {
 		return 0
 	}
 	if n.directory != nil {

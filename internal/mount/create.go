@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/intent"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -15,16 +16,16 @@ import (
 func (fs *fileSystem) Create(_ <-chan struct{}, request *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	input := *request
 	entry := fs.newEntryRequest(&input.InHeader, name, nil)
-	result := fs.changeName(nameChange{
-		operation: proc.NameOpen, caller: input.Caller, names: entry.listNames(),
-		commitsUnlocked: input.Flags&syscall.O_EXCL != 0 && fs.isRemote(entry.parent),
-		validate: func() fuse.Status {
+	result := fs.intents.ChangeName(intent.Change{
+		Operation: proc.NameOpen, Caller: input.Caller, Names: entry.listNames(),
+		CommitsUnlocked: input.Flags&syscall.O_EXCL != 0 && fs.isRemote(entry.parent),
+		Validate: func() fuse.Status {
 			if status := fs.checkCreateWalk(input.Pid, getAccessMode(input.Flags)); !status.Ok() {
 				return status
 			}
 			return fs.reportEntryError(entry, "create", fs.checkWriter(input.Pid, input.Flags))
 		},
-		commit: func() (nameResult, fuse.Status) {
+		Commit: func() (intent.Result, fuse.Status) {
 			for {
 				result, status := fs.createFile(entry, &input)
 				if status != statusStale {
@@ -42,10 +43,10 @@ func (fs *fileSystem) Create(_ <-chan struct{}, request *fuse.CreateIn, name str
 	return result
 }
 
-func (fs *fileSystem) createFile(request entryRequest, input *fuse.CreateIn) (nameResult, fuse.Status) {
+func (fs *fileSystem) createFile(request entryRequest, input *fuse.CreateIn) (intent.Result, fuse.Status) {
 	attributes, err := fs.getInitialAttributes(request.parent, input.Owner, input.Mode, input.Umask)
 	if err != nil {
-		return nameResult{}, fs.reportEntryError(request, "create", err)
+		return intent.Result{}, fs.reportEntryError(request, "create", err)
 	}
 	var path string
 	fs.runLocked(func() { path = fs.getVerifiedPathLocked(request.parent, request.name) })
@@ -66,9 +67,9 @@ func (fs *fileSystem) createFile(request entryRequest, input *fuse.CreateIn) (na
 	if errors.Is(err, fsclient.ErrConcurrentCreation) {
 		fs.mutex.Lock()
 		defer fs.mutex.Unlock()
-		return nameResult{}, fs.startRetryLocked(input.Pid, getAccessMode(input.Flags))
+		return intent.Result{}, fs.startRetryLocked(input.Pid, getAccessMode(input.Flags))
 	} else if err != nil {
-		return nameResult{}, fs.reportEntryError(request, "create", err)
+		return intent.Result{}, fs.reportEntryError(request, "create", err)
 	}
 	handle := fs.newWriteHandle(input.Caller, input.Flags)
 	fs.mutex.Lock()
@@ -81,12 +82,12 @@ func (fs *fileSystem) createFile(request entryRequest, input *fuse.CreateIn) (na
 	handle.setCheckedInodeLocked(uint64(n.inode))
 	fs.attachHandleLocked(handle, n.open)
 	n.lookupCount++ // That of the reply. Other threads can find the node before it.
-	return nameResult{
-		fillReply: func(entry *fuse.EntryOut, open *fuse.OpenOut) {
+	return intent.Result{
+		FillReply: func(entry *fuse.EntryOut, open *fuse.OpenOut) {
 			fs.fillCreatedEntry(entry, n)
 			fillOpenReply(open, handle)
 		},
-		discard: func() {
+		Discard: func() {
 			fs.discardCreation(handle)
 			fs.releaseHandle(handle)
 			fs.Forget(n.id, 1)
@@ -95,7 +96,7 @@ func (fs *fileSystem) createFile(request entryRequest, input *fuse.CreateIn) (na
 }
 
 // repeatOpen follows ESTALE from createFile. It opens a regular file that has taken the name, because the kernel may have no repetition left.
-func (fs *fileSystem) repeatOpen(request entryRequest, input *fuse.CreateIn) (_ nameResult, status fuse.Status) {
+func (fs *fileSystem) repeatOpen(request entryRequest, input *fuse.CreateIn) (_ intent.Result, status fuse.Status) {
 	defer fs.runLocked(func() {
 		if status != statusStale {
 			fs.endRetryLocked(input.Pid)
@@ -103,7 +104,7 @@ func (fs *fileSystem) repeatOpen(request entryRequest, input *fuse.CreateIn) (_ 
 	})
 	request.out = &fuse.EntryOut{}
 	if status, _ = fs.lookUpEntry(request, true); !status.Ok() {
-		return nameResult{}, status
+		return intent.Result{}, status
 	}
 	n := fs.getNode(request.out.NodeId)
 	var inode *pb.Inode
@@ -119,9 +120,9 @@ func (fs *fileSystem) repeatOpen(request entryRequest, input *fuse.CreateIn) (_ 
 	}
 	if !status.Ok() {
 		fs.Forget(n.id, 1)
-		return nameResult{}, status
+		return intent.Result{}, status
 	}
-	return nameResult{fillReply: func(entry *fuse.EntryOut, open *fuse.OpenOut) {
+	return intent.Result{FillReply: func(entry *fuse.EntryOut, open *fuse.OpenOut) {
 		fs.fillCreatedEntry(entry, n)
 		*open = opened
 	}}, fuse.OK

@@ -95,7 +95,7 @@ func (fs *fileSystem) refreshForGetAttr(caller fuse.Caller, n *node) error {
 	}
 	request := walkRequest{directory: n}
 	current := fs.findWalk(caller.Pid, request)
-	if isCurrent, err := fs.lookUpEarly(caller, n); isCurrent || err != nil {
+	if isCurrent, err := fs.intents.LookUpEarly(caller, n.directory.intents, earlyResolver{fs, n}); isCurrent || err != nil {
 		return err
 	}
 	if !fs.needsBarrier(caller, n) || fs.takeStep(current, request) != nil {

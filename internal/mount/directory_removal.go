@@ -23,7 +23,7 @@ func (fs *fileSystem) planDirectoryRemoval(request entryRequest) directoryRemova
 	}
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
-	if fs.intents.spentRetries[request.thread] != nil || fs.intents.byThread[request.thread] != nil {
+	if !fs.intents.CanRetryLocked(request.thread) {
 		return directoryRemoval{node: n}
 	}
 	return directoryRemoval{node: n, expectedInode: n.inode}

@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/control"
+	"github.com/tallowmere/shotfs/internal/mount/intent"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/internal/mount/task"
 	"github.com/tallowmere/shotfs/internal/rpc/delegation"
@@ -47,6 +48,7 @@ type fileSystem struct {
 
 	// The jobs that have packages of their own. serveRequests sets them before the first request.
 	control *control.Server
+	intents *intent.Table
 	tasks   *task.Table
 	denials *task.DenialDetector
 
@@ -81,9 +83,6 @@ type fileSystem struct {
 	fileHandles           map[uint64]*fileHandle
 	directoryHandles      map[uint64]*directoryHandle
 	retriesByThread       map[uint32]*retry
-	earlyLookups          map[uint32]*earlyLookup
-	lockQueues            map[lockQueueKey]*lockQueue
-	intents               *intentTable
 	unlockCounts          map[core.InodeID]int // RELEASE requests that are giving up locks.
 	allDirectoriesEpoch   uint64               // The last epoch at which any directory may have changed.
 	stallCheckTime        time.Time
@@ -106,9 +105,6 @@ func newFileSystem(ctx context.Context, endpoint *transport.Endpoint) *fileSyste
 		fileHandles:           map[uint64]*fileHandle{},
 		directoryHandles:      map[uint64]*directoryHandle{},
 		retriesByThread:       map[uint32]*retry{},
-		earlyLookups:          map[uint32]*earlyLookup{},
-		lockQueues:            map[lockQueueKey]*lockQueue{},
-		intents:               newIntentTable(),
 		unlockCounts:          map[core.InodeID]int{},
 	}
 }

@@ -13,9 +13,6 @@ import (
 // identify such a thread: the kernel sends it for any signal, only for the first, and never
 // for FLUSH. But every fatal signal leaves SIGKILL pending in each thread of its process.
 
-// killPollInterval is long enough for a request at a healthy site to finish without a poll.
-const killPollInterval = time.Second
-
 var errCallerKilled = core.Errorf(core.KindCanceled, "the caller was killed while it waited")
 
 // withCaller returns the context of a request of thread, which ends if thread is killed or checkRenameQueue fails. Other signals do not end it.
@@ -25,7 +22,7 @@ func (fs *fileSystem) withCaller(thread uint32) (context.Context, context.Cancel
 		cancel(err)
 		return ctx, func() {}
 	}
-	return core.CancelOnFailure(fs.withLockCheck(thread), killPollInterval, func() error {
+	return core.CancelOnFailure(fs.withLockCheck(thread), proc.KillPollInterval, func() error {
 		// A normal exit can leave SIGKILL pending too, and must wait for its saves.
 		if status := proc.ReadStatus(thread); status.HasPendingKill && !status.IsExiting {
 			return errCallerKilled
@@ -55,4 +52,8 @@ func (fs *fileSystem) runUnlessKilled(thread uint32, work func(context.Context) 
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
+}
+
+func (fs *fileSystem) checkRenameQueue(thread uint32) error {
+	return fs.intents.CheckRenameQueue(thread, fs.client.Meta().GetOutageDuration(), time.Duration(fs.endpoint.Config().SaveTimeout))
 }

@@ -62,7 +62,7 @@ func (fs *fileSystem) answerLookup(request entryRequest) fuse.Status {
 	status, isOutdated := fs.lookUpEntry(request, false)
 	if isOutdated {
 		request.walk = nil
-		fs.runLocked(func() { fs.endEarlyLookupLocked(request.thread) })
+		fs.runLocked(func() { fs.intents.EndEarlyLookupLocked(request.thread) })
 		status, _ = fs.lookUpEntry(request, true)
 	}
 	return status
@@ -174,4 +174,11 @@ func (fs *fileSystem) fillEntryLocked(request entryRequest, n *node) {
 	if n.directory != nil {
 		request.out.SetEntryTimeout(fs.recordDirectoryLookupLocked(n, request))
 	}
+}
+
+// fillUncachedEntryLocked answers a lookup with n, and records nothing about the name.
+func (fs *fileSystem) fillUncachedEntryLocked(n *node, out *fuse.EntryOut) {
+	n.lookupCount++
+	*out = fuse.EntryOut{NodeId: n.id}
+	fs.fillAttributesLocked(n, &out.Attr)
 }

@@ -26,8 +26,4 @@ var (
 		Name: "shotfs_mount_resolved_requests_total",
 		Help: "Requests that shared the barrier of an earlier request of their system call.",
 	})
-	nameChanges = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "shotfs_mount_name_changes_total",
-		Help: "Changes of names that waited for the WAN with the directory unlocked or locked, and the unlocked ones whose caller was gone before the reply.",
-	}, []string{"mode"})
 )

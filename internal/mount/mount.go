@@ -141,7 +141,7 @@ func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
 		return errors.Join(fmt.Errorf("statx %s: %w", fs.mountPoint, err), mountpoint.Detach(fs.mountPoint))
 	}
 	fs.device, fs.entries = root.Device, fs.client.StartEntryCache(fs.delegations)
-	fs.tasks = task.NewTable(taskFiles{fs})
+	fs.tasks, fs.intents = task.NewTable(taskFiles{fs}), fs.newIntentTable()
 	fs.denials, fs.control = fs.newDenialDetector(), fs.newControlServer()
 	fs.deviceDescriptors = findDeviceDescriptors()
 	if err := fs.startWatchdog(); err != nil {

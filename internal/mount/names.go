@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/intent"
 	"github.com/tallowmere/shotfs/internal/mount/permission"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -29,14 +30,14 @@ func (fs *fileSystem) getInitialAttributes(parent *node, creator fuse.Owner, mod
 	return permission.NewInitialAttributes(parent.attributes, creator, mode, umask)
 }
 
-func (r entryRequest) listNames() []changedName {
-	return []changedName{{parent: r.parent, name: r.name}}
+func (r entryRequest) listNames() []intent.Name {
+	return []intent.Name{{Parent: r.parent.getIntentDirectory(), Name: r.name}}
 }
 
 // createInode creates anything but a regular file. mode includes the file type.
 func (fs *fileSystem) createInode(header *fuse.InHeader, name string, mode, umask uint32, symlinkTarget string, out *fuse.EntryOut) fuse.Status {
 	request, creator := fs.newEntryRequest(header, name, nil), header.Owner
-	commit := func() (nameResult, fuse.Status) {
+	commit := func() (intent.Result, fuse.Status) {
 		attributes, err := fs.getInitialAttributes(request.parent, creator, mode, umask)
 		if err != nil {
 			return fs.newEntryResult(request, "create", nil, err)
@@ -49,11 +50,11 @@ func (fs *fileSystem) createInode(header *fuse.InHeader, name string, mode, umas
 				return fs.newEntryResult(request, "create", entry, err)
 			}
 		}
-		return nameResult{}, fuse.EPERM // A device node.
+		return intent.Result{}, fuse.EPERM // A device node.
 	}
-	return fs.changeName(nameChange{
-		operation: proc.NameCreate, caller: header.Caller, names: request.listNames(), commitsUnlocked: fs.isRemote(request.parent),
-		validate: func() fuse.Status { return fs.validateCreation(request) }, commit: commit,
+	return fs.intents.ChangeName(intent.Change{
+		Operation: proc.NameCreate, Caller: header.Caller, Names: request.listNames(), CommitsUnlocked: fs.isRemote(request.parent),
+		Validate: func() fuse.Status { return fs.validateCreation(request) }, Commit: commit,
 	}, out, nil)
 }
 
@@ -65,13 +66,13 @@ func (fs *fileSystem) validateCreation(request entryRequest) fuse.Status {
 }
 
 // newEntryResult converts the outcome of a request that created the name of entry.
-func (fs *fileSystem) newEntryResult(request entryRequest, operation string, entry *fsclient.Entry, err error) (nameResult, fuse.Status) {
+func (fs *fileSystem) newEntryResult(request entryRequest, operation string, entry *fsclient.Entry, err error) (intent.Result, fuse.Status) {
 	if err != nil {
-		return nameResult{}, fs.reportEntryError(request, operation, err)
+		return intent.Result{}, fs.reportEntryError(request, operation, err)
 	}
 	entry = cmp.Or(entry.Committed, entry)
 	fs.runLocked(request.parent.expireAttributes)
-	return nameResult{fillReply: func(out *fuse.EntryOut, _ *fuse.OpenOut) {
+	return intent.Result{FillReply: func(out *fuse.EntryOut, _ *fuse.OpenOut) {
 		fs.mutex.Lock()
 		defer fs.mutex.Unlock()
 		request.out = out
@@ -106,7 +107,7 @@ func (fs *fileSystem) Mknod(_ <-chan struct{}, input *fuse.MknodIn, name string,
 		return status
 	}
 	var opened fuse.OpenOut
-	result.fillReply(out, &opened)
+	result.FillReply(out, &opened)
 	handle, _ := fs.getFileHandle(opened.Fh)
 	defer fs.releaseHandle(handle)
 	status = fs.commitDraft(input.Pid, handle, (*fsclient.File).SyncUnlessCutOff)
@@ -126,17 +127,17 @@ func (fs *fileSystem) Link(_ <-chan struct{}, input *fuse.LinkIn, name string, o
 	request, target := fs.newEntryRequest(&input.InHeader, name, nil), fs.getNode(input.Oldnodeid)
 	target = cmp.Or(target.original, target)
 	fs.mutex.Lock()
-	source := changedName{parent: target.parent, name: target.name, node: target}
+	source := intent.LinkSource{Parent: target.parent.getIntentDirectory(), Name: target.name, Node: (*intentNode)(target)}
 	fs.mutex.Unlock()
-	return fs.changeName(nameChange{
-		operation: proc.NameLink, caller: input.Caller, names: request.listNames(), linkSource: source,
-		commitsUnlocked: true,
-		validate:        func() fuse.Status { return fs.validateCreation(request) },
-		commit:          func() (nameResult, fuse.Status) { return fs.createLink(request, target) },
+	return fs.intents.ChangeName(intent.Change{
+		Operation: proc.NameLink, Caller: input.Caller, Names: request.listNames(), LinkSource: source,
+		CommitsUnlocked: true,
+		Validate:        func() fuse.Status { return fs.validateCreation(request) },
+		Commit:          func() (intent.Result, fuse.Status) { return fs.createLink(request, target) },
 	}, out, nil)
 }
 
-func (fs *fileSystem) createLink(request entryRequest, target *node) (nameResult, fuse.Status) {
+func (fs *fileSystem) createLink(request entryRequest, target *node) (intent.Result, fuse.Status) {
 	fs.writeInodePages(target)
 	var inode core.InodeID
 	var isDraft bool
@@ -163,12 +164,12 @@ func (fs *fileSystem) answerRemoval(header *fuse.InHeader, name string, isDirect
 	if isDirectory {
 		removal = fs.planDirectoryRemoval(request)
 	}
-	return fs.changeName(nameChange{
-		operation: proc.NameRemove, caller: header.Caller, names: request.listNames(), removedDirectory: child,
-		commitsUnlocked: !isDirectory && child == nil && (fs.isRemote(request.parent) || fs.isRemote(fs.findAnsweredNode(request))),
-		validate:        func() fuse.Status { return fs.validateRemoval(request) },
-		commit: func() (nameResult, fuse.Status) {
-			return nameResult{}, fs.removeEntry(caller, request, child, isDirectory, removal)
+	return fs.intents.ChangeName(intent.Change{
+		Operation: proc.NameRemove, Caller: header.Caller, Names: request.listNames(), RemovedDirectory: child.getIntentDirectory(),
+		CommitsUnlocked: !isDirectory && child == nil && (fs.isRemote(request.parent) || fs.isRemote(fs.findAnsweredNode(request))),
+		Validate:        func() fuse.Status { return fs.validateRemoval(request) },
+		Commit: func() (intent.Result, fuse.Status) {
+			return intent.Result{}, fs.removeEntry(caller, request, child, isDirectory, removal)
 		},
 	}, nil, nil)
 }
@@ -183,7 +184,7 @@ func (fs *fileSystem) checkUnsavedName(caller fuse.Caller, request entryRequest)
 	fs.mutex.Lock()
 	mayRemove := credentials.HasAccess(request.parent.attributes, unix.W_OK|unix.X_OK) // The kernel has not checked it.
 	isRestricted := request.parent.attributes.GetMode()&unix.S_ISVTX != 0 && !credentials.IsOwner(request.parent.attributes)
-	hasSourceElsewhere := fs.intents.answers.HasFoundElsewhere(request.thread, request.parent.id, request.name)
+	hasSourceElsewhere := fs.intents.HasFoundElsewhereLocked(request.thread, request.parent.id, request.name)
 	fs.mutex.Unlock()
 	switch {
 	case path.Base(call.Paths[0]) != request.name:
@@ -264,4 +265,18 @@ func (fs *fileSystem) validateRemoval(request entryRequest) fuse.Status {
 		return fuse.OK
 	}
 	return fs.validateDirectory(request.thread, child)
+}
+
+// isRemote reports whether another site orders the changes of n, which may be nil.
+func (fs *fileSystem) isRemote(n *node) bool {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return n != nil && n.attributes.GetOwnerSite() != 0 && core.SiteID(n.attributes.GetOwnerSite()) != fs.endpoint.Identity().Site
+}
+
+// findAnsweredNode returns what the thread of request has just found under its name, or nil.
+func (fs *fileSystem) findAnsweredNode(request entryRequest) *node {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return fs.nodes[fs.intents.FindAnswerLocked(request.thread, request.parent.id, request.name)]
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/intent"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -89,7 +90,7 @@ func (fs *fileSystem) addNodeLocked(entry *fsclient.Entry) *node {
 	n.setAttributes(entry.Inode)
 	if core.IsDirectory(entry.Inode) {
 		// A change reported before the node existed may be newer than entry.
-		n.directory = &directoryState{children: map[string]*node{}, changedEpoch: fs.directoryEpoch.Load()}
+		n.directory = &directoryState{children: map[string]*node{}, intents: intent.NewDirectory((*intentNode)(n)), changedEpoch: fs.directoryEpoch.Load()}
 	}
 	fs.nodes[n.id], fs.nodesByInode[n.inode] = n, append(fs.nodesByInode[n.inode], n)
 	nodeCount.Inc()
@@ -214,4 +215,12 @@ func (fs *fileSystem) getVerifiedPathLocked(directory *node, name string) string
 		}
 	}
 	return ""
+}
+
+// addPlaceholderLocked returns a node with the attributes of n that no other lookup finds.
+// Whatever the kernel does to its inode, such as reducing its link count, leaves that of n as it is.
+func (fs *fileSystem) addPlaceholderLocked(n *node) *node {
+	placeholder := fs.addNodeLocked(&fsclient.Entry{Link: n.entry.Link, Inode: n.getAttributes()})
+	placeholder.original = n
+	return placeholder
 }

@@ -322,7 +322,7 @@ func (fs *fileSystem) openNode(caller fuse.Caller, n *node, flags uint32) (*file
 		return nil, fs.startRetryLocked(thread, access)
 	}
 	fs.endRetryLocked(thread)
-	fs.endEarlyLookupLocked(thread)
+	fs.intents.EndEarlyLookupLocked(thread)
 	fs.mutex.Unlock()
 	return handle, fs.reportError(thread, "open", n, err)
 }

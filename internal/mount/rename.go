@@ -5,6 +5,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/intent"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -34,12 +35,12 @@ func (fs *fileSystem) Rename(_ <-chan struct{}, input *fuse.RenameIn, sourceName
 		options.ExpectedDestination = removal.expectedInode
 	}
 	caller := fs.getMutationCaller(input.Caller)
-	return fs.changeName(nameChange{
-		operation: proc.NameRename, caller: input.Caller, names: append(source.listNames(), destination.listNames()...),
-		removedDirectory: replaced, commitsUnlocked: !movesDirectory,
-		validate: func() fuse.Status { return fs.validateRemoval(source) },
-		commit: func() (nameResult, fuse.Status) {
-			return nameResult{}, fs.renameEntry(caller, source, destination, options, movesDirectory, removal)
+	return fs.intents.ChangeName(intent.Change{
+		Operation: proc.NameRename, Caller: input.Caller, Names: append(source.listNames(), destination.listNames()...),
+		RemovedDirectory: replaced.getIntentDirectory(), CommitsUnlocked: !movesDirectory,
+		Validate: func() fuse.Status { return fs.validateRemoval(source) },
+		Commit: func() (intent.Result, fuse.Status) {
+			return intent.Result{}, fs.renameEntry(caller, source, destination, options, movesDirectory, removal)
 		},
 	}, nil, nil)
 }

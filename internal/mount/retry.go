@@ -63,14 +63,14 @@ type retry struct {
 // startRetryLocked returns ESTALE and prepares for the thread's repeated walk.
 func (fs *fileSystem) startRetryLocked(thread uint32, access accessMode) fuse.Status {
 	fs.endRetryLocked(thread)
-	fs.endEarlyLookupLocked(thread)
+	fs.intents.EndEarlyLookupLocked(thread)
 	if thread == 0 && access == accessTruncate {
 		// All threads outside the mount's PID namespace have ID 0. The first
 		// open of another must not pass for this repeated one.
 		access = accessUnknown
 	}
 	if access == accessUnknown {
-		fs.markRetrySpentLocked(thread)
+		fs.intents.MarkRetrySpentLocked(thread)
 	}
 	r := &retry{access: access}
 	r.timer = time.AfterFunc(retryTimeout, func() { fs.expireRetry(thread, r) })

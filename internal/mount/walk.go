@@ -133,7 +133,7 @@ func (fs *fileSystem) resolveLookup(request *entryRequest) (w *walk, step *walkS
 // if the caller must pass its own: no further name is known, or the directory was removed.
 func (fs *fileSystem) startWalk(thread uint32, anchor walkRequest) (*walk, error) {
 	w := &walk{thread: thread, anchor: anchor, startTime: time.Now(), call: proc.ReadCall(thread), epoch: fs.directoryEpoch.Load()}
-	fs.recordRenameStart(thread, w.call)
+	fs.intents.RecordRenameStart(thread, w.call)
 	var paths [][]string
 	var grants attributeGrants
 	var known map[fsclient.Link]knownDirectory

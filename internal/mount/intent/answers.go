@@ -12,11 +12,11 @@ type threadAnswers struct {
 	latest, previous Answer
 }
 
-// AnswerTable has each thread's answers for the last two names that it looked up. A collision loses them.
-type AnswerTable [1024]threadAnswers
+// answerTable has each thread's answers for the last two names that it looked up. A collision loses them.
+type answerTable [1024]threadAnswers
 
-// AddAnswer records answer, and reports whether the thread's previous name had the same node.
-func (t *AnswerTable) AddAnswer(thread uint32, answer Answer) (repeatsNode bool) {
+// addAnswer records answer, and reports whether the thread's previous name had the same node.
+func (t *answerTable) addAnswer(thread uint32, answer Answer) (repeatsNode bool) {
 	slot := &t[int(thread)%len(t)]
 	if slot.thread != thread {
 		*slot = threadAnswers{thread: thread}
@@ -28,12 +28,12 @@ func (t *AnswerTable) AddAnswer(thread uint32, answer Answer) (repeatsNode bool)
 	return answer.Node != 0 && answer.Node == slot.previous.Node
 }
 
-// FindNode returns the Node of the thread's answer for name in parent.
-func (t *AnswerTable) FindNode(thread uint32, parent uint64, name string) (node uint64, found bool) {
+// findNode returns the Node of the thread's answer for name in parent.
+func (t *answerTable) findNode(thread uint32, parent uint64, name string) (node uint64, found bool) {
 	return t.findAnswer(thread, func(answer Answer) bool { return answer.Parent == parent && answer.Name == name })
 }
 
-func (t *AnswerTable) findAnswer(thread uint32, isMatch func(Answer) bool) (node uint64, found bool) {
+func (t *answerTable) findAnswer(thread uint32, isMatch func(Answer) bool) (node uint64, found bool) {
 	slot := &t[int(thread)%len(t)]
 	for _, answer := range []Answer{slot.latest, slot.previous} {
 		if slot.thread == thread && isMatch(answer) {
@@ -43,8 +43,8 @@ func (t *AnswerTable) findAnswer(thread uint32, isMatch func(Answer) bool) (node
 	return 0, false
 }
 
-// HasFoundElsewhere reports whether the thread has found name in a directory other than parent.
-func (t *AnswerTable) HasFoundElsewhere(thread uint32, parent uint64, name string) bool {
+// hasFoundElsewhere reports whether the thread has found name in a directory other than parent.
+func (t *answerTable) hasFoundElsewhere(thread uint32, parent uint64, name string) bool {
 	_, found := t.findAnswer(thread, func(answer Answer) bool { return answer.Parent != parent && answer.Name == name && answer.Node != 0 })
 	return found
 }

@@ -17,23 +17,23 @@ func TestWalkEndsAtTheLastCheckOfItsParent(t *testing.T) {
 		"/m/p/self/":      "p ? self ? p ?",
 		"/m/latest/,./..": "latest p ? ?",
 	} {
-		var walk Walk
+		var walk repeatedWalk
 		for path := range strings.SplitSeq(paths, ",") {
-			require.True(t, walk.AddParent(path, parent, ""), path)
+			require.True(t, walk.addParent(path, parent, ""), path)
 		}
 		fields := strings.Fields(requests)
 		for index, request := range fields {
-			require.False(t, walk.RecordCheck(parent+1))
+			require.False(t, walk.recordCheck(parent+1))
 			switch request {
 			case check:
-				require.Equal(t, index == len(fields)-1, walk.RecordCheck(parent), "request %d for %q", index, paths)
+				require.Equal(t, index == len(fields)-1, walk.recordCheck(parent), "request %d for %q", index, paths)
 			case "p":
-				walk.RecordLookup(request, parent, "")
+				walk.recordLookup(request, parent, "")
 			default:
-				walk.RecordLookup(request, parent+1, "../p/")
+				walk.recordLookup(request, parent+1, "../p/")
 			}
 		}
-		require.False(t, walk.RecordCheck(parent), "a check after the end of %q", paths)
+		require.False(t, walk.recordCheck(parent), "a check after the end of %q", paths)
 	}
-	require.False(t, new(Walk).AddParent("p/q/../", parent, ""))
+	require.False(t, new(repeatedWalk).addParent("p/q/../", parent, ""))
 }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,6 +24,9 @@ const (
 	flagForkWithoutExec = 0x40
 	flagSignaled        = 0x400
 )
+
+// KillPollInterval is how often a request reads HasPendingKill of its caller. One at a healthy site finishes sooner.
+const KillPollInterval = time.Second
 
 // Status describes a thread. Process is zero if the thread is not visible.
 type Status struct {

@@ -1,4 +1,4 @@
-package mount
+package intent
 
 import (
 	"context"
@@ -25,7 +25,7 @@ const (
 )
 
 type lockQueueKey struct {
-	parent    *node
+	parent    *Directory
 	operation proc.NameOperation
 	suffix    string // What follows the name's last digit, which the frames of a sequence share.
 }
@@ -35,31 +35,49 @@ type lockQueue struct {
 	userCount int
 }
 
+// lockQueueTable has the queues that are in use. The zero value is ready for concurrent use.
+type lockQueueTable struct {
+	mutex       sync.Mutex // Also guards each userCount.
+	queuesByKey map[lockQueueKey]*lockQueue
+}
+
+func (t *lockQueueTable) joinQueue(key lockQueueKey) *lockQueue {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.queuesByKey == nil {
+		t.queuesByKey = map[lockQueueKey]*lockQueue{}
+	}
+	if t.queuesByKey[key] == nil {
+		t.queuesByKey[key] = &lockQueue{slots: make(chan struct{}, lockSlotCount)}
+	}
+	t.queuesByKey[key].userCount++
+	return t.queuesByKey[key]
+}
+
+func (t *lockQueueTable) leaveQueue(key lockQueueKey) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.queuesByKey[key].userCount--
+	if t.queuesByKey[key].userCount == 0 {
+		delete(t.queuesByKey, key)
+	}
+}
+
 // takeLockSlot waits for the turn of a call that changes name. Call release, any number of times, once the thread has the lock.
-func (fs *fileSystem) takeLockSlot(thread uint32, parent *node, operation proc.NameOperation, name string) (release func()) {
+func (t *Table) takeLockSlot(thread uint32, parent *Directory, operation proc.NameOperation, name string) (release func()) {
 	key := lockQueueKey{parent, operation, name[strings.LastIndexAny(name, "0123456789")+1:]}
-	fs.mutex.Lock()
-	if operation == proc.NameOther || fs.intents.byThread[thread] != nil || fs.retriesByThread[thread] != nil {
-		fs.mutex.Unlock()
+	var isRepeated bool
+	t.runLocked(func() { isRepeated = t.HasIntentLocked(thread) || t.options.Callers.IsRetryingLocked(thread) })
+	if operation == proc.NameOther || isRepeated {
 		return func() {}
 	}
-	if fs.lockQueues[key] == nil {
-		fs.lockQueues[key] = &lockQueue{slots: make(chan struct{}, lockSlotCount)}
-	}
-	queue := fs.lockQueues[key]
-	queue.userCount++
-	fs.mutex.Unlock()
-	hasSlot := queue.waitForSlot(thread, &parent.directory.lockedRequestCount)
+	queue := t.lockQueues.joinQueue(key)
+	hasSlot := queue.waitForSlot(thread, &parent.lockedRequestCount)
 	timer := time.AfterFunc(lockSlotTimeout, sync.OnceFunc(func() {
 		if hasSlot {
 			<-queue.slots
 		}
-		fs.runLocked(func() {
-			queue.userCount--
-			if queue.userCount == 0 {
-				delete(fs.lockQueues, key)
-			}
-		})
+		t.lockQueues.leaveQueue(key)
 	}))
 	return func() { timer.Reset(0) }
 }
@@ -88,9 +106,9 @@ func (q *lockQueue) waitForSlot(thread uint32, lockedRequestCount *atomic.Uint64
 // waitWhileLockAdvances also returns once ctx ends or thread is killed.
 func waitWhileLockAdvances(ctx context.Context, thread uint32, lockedRequestCount *atomic.Uint64) {
 	previousCount := lockedRequestCount.Load()
-	for timeout := lockProgressTimeout; core.Sleep(ctx, timeout) == nil; timeout = killPollInterval {
+	for timeout := lockProgressTimeout; core.Sleep(ctx, timeout) == nil; timeout = proc.KillPollInterval {
 		count := lockedRequestCount.Load()
-		if count == previousCount || timeout == killPollInterval && proc.ReadStatus(thread).HasPendingKill {
+		if count == previousCount || timeout == proc.KillPollInterval && proc.ReadStatus(thread).HasPendingKill {
 			return
 		}
 		previousCount = count

@@ -1,4 +1,4 @@
-package mount
+package intent
 
 import (
 	"maps"
@@ -27,25 +27,20 @@ type renameStartTable struct {
 	byThread map[uint32]renameStart
 }
 
-// getRenameWaitLimit is no lower than the limit of any other call that waits for the own site.
-func (fs *fileSystem) getRenameWaitLimit() time.Duration {
-	return max(core.GetOutageWaitLimit(time.Duration(fs.endpoint.Config().SaveTimeout)), core.RemoteTimeout)
-}
-
-// recordRenameStart cannot tell a call that failed before its RENAME request from its exact repetition,
+// RecordRenameStart cannot tell a call that failed before its RENAME request from its exact repetition,
 // which therefore may fail earlier in an outage.
-func (fs *fileSystem) recordRenameStart(thread uint32, call proc.Call) {
+func (t *Table) RecordRenameStart(thread uint32, call proc.Call) {
 	if call.Operation != proc.NameRename {
 		return
 	}
-	t := &fs.intents.renameStarts
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.byThread == nil || len(t.byThread) >= maxRenameStartCount {
-		t.byThread = map[uint32]renameStart{}
+	table := &t.renameStarts
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.byThread == nil || len(table.byThread) >= maxRenameStartCount {
+		table.byThread = map[uint32]renameStart{}
 	}
-	if t.byThread[thread].call != call {
-		t.byThread[thread] = renameStart{call, time.Now()}
+	if table.byThread[thread].call != call {
+		table.byThread[thread] = renameStart{call, time.Now()}
 	}
 }
 
@@ -55,20 +50,21 @@ func (t *renameStartTable) removeStart(thread uint32) {
 	delete(t.byThread, thread)
 }
 
-// checkRenameQueue fails a rename of thread during an outage of the own site, once it or one that may wait for it has reached getRenameWaitLimit.
-func (fs *fileSystem) checkRenameQueue(thread uint32) error {
-	outageDuration, t := fs.client.Meta().GetOutageDuration(), &fs.intents.renameStarts
-	if outageDuration < core.RemoteTimeout || outageDuration >= fs.getRenameWaitLimit() || proc.ReadCall(thread).Operation != proc.NameRename {
+// CheckRenameQueue fails a rename of thread during an outage of the own site, once it or one that may wait for it
+// has reached a limit, which is no lower than that of any other call that waits for the own site.
+func (t *Table) CheckRenameQueue(thread uint32, outageDuration, saveTimeout time.Duration) error {
+	table, waitLimit := &t.renameStarts, max(core.GetOutageWaitLimit(saveTimeout), core.RemoteTimeout)
+	if outageDuration < core.RemoteTimeout || outageDuration >= waitLimit || proc.ReadCall(thread).Operation != proc.NameRename {
 		return nil
 	}
-	t.mutex.Lock()
-	starts := maps.Clone(t.byThread)
-	t.mutex.Unlock()
+	table.mutex.Lock()
+	starts := maps.Clone(table.byThread)
+	table.mutex.Unlock()
 	for queued, start := range starts {
 		switch duration := time.Since(start.time); {
-		case duration < fs.getRenameWaitLimit()-killPollInterval:
+		case duration < waitLimit-proc.KillPollInterval:
 		case start.call.HasEnded(queued):
-			t.removeStart(queued)
+			table.removeStart(queued)
 		default:
 			return core.NewOutageError(duration, "a rename has waited for %v, and the site's meta nodes have not answered for %v",
 				duration.Round(time.Second), outageDuration.Round(time.Second))
