@@ -2,7 +2,6 @@ package restore
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,14 +24,7 @@ func (p *timePlan) hasCopy(ctx context.Context, group *fileGroup) (bool, error) 
 	if !isEqual || past.GetVersion() == nil {
 		return isEqual, nil
 	}
-	answers, _, err := p.Meta.Query(ctx, metaclient.NewInodeQuery(core.InodeID(live.GetId())), metaclient.NewPastInodeQuery(core.InodeID(past.GetId()), p.pastTime))
-	if err != nil {
-		return false, err
-	}
-	isEqual = slices.EqualFunc(answers[0].GetInode().GetVersion().GetChunks(), answers[1].GetInode().GetVersion().GetChunks(), func(a, b *pb.Chunk) bool {
-		return a.GetOffset() == b.GetOffset() && a.GetLength() == b.GetLength() && a.GetChecksum() == b.GetChecksum()
-	})
-	return isEqual, core.DecodeError(cmp.Or(answers[0].GetError(), answers[1].GetError()))
+	return p.haveEqualContent(ctx, metaclient.NewInodeQuery(core.InodeID(live.GetId())), metaclient.NewPastInodeQuery(core.InodeID(past.GetId()), p.pastTime))
 }
 
 // isRefusedByRule reports whether err can mean that a durability or residency rule keeps an inode from a path. Like mv, restore then copies.

@@ -20,6 +20,8 @@ type Entry struct {
 	// holders are the periods during which a retained inode had the whole path, newest first.
 	holders []holder
 	denied  deniedPeriods
+	// historyStartTime is when the cluster began to record holders.
+	historyStartTime int64
 }
 
 type holder struct {
@@ -167,6 +169,7 @@ func (s *childSet) addHistory(directory *pb.Inode, history *pb.NameHistory) {
 			overlap := period{max(held.startTime, interval.GetStartTime()), min(held.endTime, interval.GetEndTime())}
 			if interval.GetInode() != nil && overlap.startTime < overlap.endTime && !s.denied.hidesState(overlap.endTime) {
 				child := s.getChild(interval.GetName())
+				child.historyStartTime = history.GetStartTime()
 				child.holders = append(child.holders, holder{overlap, interval.GetInode(), directory, interval})
 			}
 		}

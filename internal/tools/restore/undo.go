@@ -205,17 +205,6 @@ func (e *Entry) wasReplacedByRename(current *pb.Version) bool {
 	return e.Deleted != nil && !core.IsDirectory(e.Deleted) && (current.GetNumber() <= 1 || e.Deleted.GetChangeTime() >= current.GetCommitTime())
 }
 
-// findContentVersion returns the version that gave latest its bytes: the rewrites after it, which
-// only added copies, are not changes to undo. versions are those of its file, newest first.
-func findContentVersion(latest *pb.Version, versions []HeldVersion) *pb.Version {
-	for _, held := range versions {
-		if latest.GetRewrite() && held.Version.GetNumber() == latest.GetNumber()-1 {
-			latest = held.Version
-		}
-	}
-	return latest
-}
-
 func (p *undoPlan) prepareContent(ctx context.Context) error {
 	target, file, requestedNumber := p.target, p.target.GetLatest(), p.request.VersionNumber
 	if requestedNumber != 0 && (target.pastTime != 0 || cmp.Or(target.relinked, file).GetId() != file.GetId()) {
@@ -225,7 +214,10 @@ func (p *undoPlan) prepareContent(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	current := findContentVersion(target.Live.GetVersion(), versions)
+	current, err := p.findContentVersion(ctx, target.Entry, versions)
+	if err != nil {
+		return err
+	}
 	isReplaced := requestedNumber == 0 && target.wasReplacedByRename(current)
 	if held := target.findReplacedHolder(current); held != nil && requestedNumber == 0 && target.isLastHolder(held) {
 		if core.IsDirectory(held.inode) {

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail.
 """R20: `restore FILE` exits with 0 and undoes nothing if the file left `durability: site` before cluster version 4.
 
 With --control there is no rule."""

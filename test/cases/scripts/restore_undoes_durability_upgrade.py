@@ -26,6 +26,17 @@ def check_restore():
         cluster.run_cli("restore", root + "/v001/renamed.vdb")
         check_promise(read_file(root + "/v001/renamed.vdb") == OLD_CONTENT, "restore exited with 0, and did not undo the replacement by a rename")
 
+        # An overwrite with equal bytes is a change to undo, unless it also keeps the time and the file has moved since.
+        os.mkdir(root + "/draft")
+        for content in (OLD_CONTENT, NEW_CONTENT, NEW_CONTENT):
+            write_file(root + "/draft/cache.vdb", content)
+            write_file(root + "/copied", content)
+            os.utime(root + "/copied", (1, 1))
+        os.rename(root + "/draft", root + "/published")
+        for name in ("published/cache.vdb", "copied"):
+            cluster.run_cli("restore", f"{root}/{name}")
+            check_promise(read_file(f"{root}/{name}") == NEW_CONTENT, f"restore of {name} skipped an overwrite with equal bytes")
+
 
 def check_restore_before_placement():
     names = [f"cache{index}.vdb" for index in range(10)]  # A hash selects each second location, and only one of the three accepts copies.
