@@ -42,7 +42,9 @@ func (m *machine) startProgram(ctx context.Context, path, logName string, argume
 	}
 	defer log.Close()
 	command := exec.CommandContext(ctx, path, arguments...)
-	command.Stdout, command.Stderr, command.Env = log, log, append(os.Environ(), "SHOTFS_CONFIG="+m.getConfigPath())
+	command.Stdout, command.Stderr = log, log
+	// So deleting the data directory erases the whole cluster, and no program writes beside the plan.
+	command.Env = append(os.Environ(), "SHOTFS_CONFIG="+m.getConfigPath(), config.StateDirectoryVariable+"="+filepath.Join(m.DataDirectory, "state"))
 	if err := command.Start(); err != nil {
 		return nil, err
 	}

@@ -113,6 +113,9 @@ func (m *machine) listDaemons() (daemons []*daemon) {
 		mount := newDaemon(fmt.Sprintf("%s-mount-%d", m.getName(), index), "mount", "--name", formatCertificateName(m.site), "--cache-size", "1GB")
 		mount.mountPoint = mount.dataDirectory + "-root"
 		mount.arguments = append(mount.arguments, "--cache-dir", mount.dataDirectory, mount.mountPoint)
+		if m.FanoutPort != 0 {
+			mount.arguments = append(mount.arguments, "--fanout-port", fmt.Sprint(int(m.FanoutPort)+index))
+		}
 		if index == 0 {
 			mount.arguments = append(mount.arguments, "--metrics-address", m.getMetricsAddress())
 		}

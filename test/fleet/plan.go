@@ -48,6 +48,7 @@ type plan struct {
 	RecorderCount    int                       `yaml:"recorders"`
 	RecorderLoad     float64                   `yaml:"recorder_load"`
 	ClientMountCount int                       `yaml:"client_mounts"`
+	FanoutPort       uint16                    `yaml:"fanout_port"`
 	ViewerMountCount int                       `yaml:"viewer_mounts"`
 	SceneInterval    config.Duration           `yaml:"scene_interval"`
 	Phases           []phase                   `yaml:"phases"`
