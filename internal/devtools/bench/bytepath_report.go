@@ -26,6 +26,7 @@ type BytePathReport struct {
 	// The following are per saved byte. They include the light writers, and the quiet duration after the last close.
 	VolumeCPUSecondsPerGB float64 `json:"volume_cpu_seconds_per_gb"`
 	MountCPUSecondsPerGB  float64 `json:"mount_cpu_seconds_per_gb"`
+	IdleCPUSecondsPerGB   float64 `json:"idle_cpu_seconds_per_gb"` // The part of those two that an idle cluster would have used.
 	VolumeBytesPerByte    float64 `json:"volume_bytes_per_byte"`
 	LinkBytesPerByte      float64 `json:"link_bytes_per_byte"`
 
@@ -53,6 +54,8 @@ func (r *bytePathRun) fillSaveReport(report *BytePathReport, startTime time.Time
 	cost := &report.SaveCost
 	cost.ByteCount = sumFrameSizes(slices.Concat(r.frames.saved, r.lightOwn.saved, r.lightBusy.saved))
 	report.VolumeCPUSecondsPerGB, report.MountCPUSecondsPerGB = cost.getCPUSecondsPerGB(config.RoleVolume), cost.getCPUSecondsPerGB(config.RoleMount)
+	idleCores := (report.Idle.Usage[config.RoleVolume].CPUSeconds + report.Idle.Usage[config.RoleMount].CPUSeconds) / report.Idle.Seconds
+	report.IdleCPUSecondsPerGB = cost.divideByBytes(idleCores * cost.Seconds * 1e9)
 	report.VolumeBytesPerByte, report.LinkBytesPerByte = cost.divideByBytes(float64(cost.VolumeReceivedBytes)), cost.divideByBytes(float64(cost.LinkBytes))
 }
 
@@ -94,8 +97,8 @@ func (r *BytePathReport) WriteText(writer io.Writer) {
 	}
 	fmt.Fprintf(writer, "Saved %.0f MB at %.0f MB/s (%.0f from 10%% to 90%%), with %d errors; %d offered frames never started\n",
 		float64(r.SaveCost.ByteCount)/1e6, r.MegabytesPerSecond, r.SteadyMegabytesPerSecond, r.ErrorCount, r.UnstartedCount)
-	fmt.Fprintf(writer, "Per saved byte: %.1f CPU s/GB in volumes and mounts, %.2f bytes into volumes, %.2f on the WAN\n",
-		r.VolumeCPUSecondsPerGB+r.MountCPUSecondsPerGB, r.VolumeBytesPerByte, r.LinkBytesPerByte)
+	fmt.Fprintf(writer, "Per saved byte: %.1f CPU s/GB in volumes and mounts (%.1f of that is their idle cost), %.2f bytes into volumes, %.2f on the WAN\n",
+		r.VolumeCPUSecondsPerGB+r.MountCPUSecondsPerGB, r.IdleCPUSecondsPerGB, r.VolumeBytesPerByte, r.LinkBytesPerByte)
 	fmt.Fprintf(writer, "Sockets of a volume: %.0f on average, %d at most\n", r.SaveCost.MeanSocketCount, r.SaveCost.MaxSocketCount)
 	read := r.ReadCost
 	fmt.Fprintf(writer, "Verified %.0f MB at %.0f MB/s, with %.2f bytes per byte on the WAN: %d stale, %d torn, %d dangling\n\n", float64(read.ByteCount)/1e6,
