@@ -1,0 +1,98 @@
+# The main job with frames of real size
+
+Until 846fced the main job had met its target only with frames of 250 KB, a fiftieth of the studio's mean. This entry has the first
+run with real frames, and the benchmarks that were built to repeat it.
+
+## The run at 846fced
+
+251 virtual machines of 4 cores formed the six sites of six-sites.yaml, with `bandwidth: 20Gbit/s`, uncapped links and no bucket. `lon` had 68
+volumes and 50 mounts, every other site 17 and 6, and each site 3 voters. The load was open-loop, with log-normal frames of 13 MB on average.
+`lon` rendered 79% of them into one directory, and many machines contributed to each shot of 48 frames. Every fourth shot was read by four
+threads at one other site, and each site read 20 manifests a second. A column is a single run. No read was wrong.
+
+| Offered frames/min; length of the load | 10,000; 14 s | 20,000; 20 s | 40,000; 20 s |
+| --- | --- | --- | --- |
+| Frames/min saved, until the last close or the cut-off | 8,015 | 8,744 | 8,615 |
+| Saves still open at the cut-off | None | 104 of 6,662, at 45 s | 2,545 of 13,330, at 75 s |
+| Saves that failed with EIO | 0 | 0 | 17 |
+| Least possible time | 14.2 s | 20.2 s | 20.2 s |
+| Half of the writers, 90% and the last had finished at | 14.8, 16.7 and 17.5 s | Under half at 45 s | Under half at 75 s |
+| Save at `lon`: p50; p99 | 0.8; 4.8 s | 7.8 s; unfinished | 46 s; unfinished |
+| Publish: p50; p99 | 0.34; 0.79 s | 0.36; 0.88 s | 0.40; 0.82 s |
+| A shot's last frame starts, until the shot is verified: p50; worst | 6.7; 9.6 s | 29 s; unfinished | Mostly unfinished |
+| The part of that which reads its 620 MB, p50 | 4.2 s | 4.2 s | 4.3 s |
+| CPU of `lon`'s volumes: idle; shotfs; network tunnel; stolen | 53; 13; 8; 15% | 44; 19; 10; 15% | 47; 16; 9; 17% |
+| Each of them received; had its disk busy | 66 MB/s; 11% | 87 MB/s; 16% | 76 MB/s; 12% |
+| Idle CPU of `lon`'s mounts; of the other sites' voters | 81; 75% | 69; 71% | 59; 65% |
+
+Most of the remaining CPU time went to the kernel's networking.
+
+**The limit.** With all 153 volume machines sending and receiving at once, plain TCP moved 31 GB/s within sites and 32 GB/s between them; five minutes
+later, 20 and 27. A saved byte must enter volumes 2.5 times for two 8+2 stripes, and these reads add 0.25. So 31 GB/s allow 11 GB/s of
+frames, or 52,000 a minute, and shotfs saved a sixth of that. The least possible time is the load's length, or its bytes at that rate, plus two round trips.
+
+**Machines mostly waited.**
+
+- Each saved byte entered volumes 4.9 times. In overload, goodput fell by half, to 0.9 GB/s, for 20 s.
+- Volumes received half as much as with plain TCP. In the goroutine dumps of seven, most saves were in `storeStripe`, waiting for fragments.
+  Some waited for admission, and few for a link.
+- The machines were unequal. Hosts took up to 60% of one's CPU, and with plain TCP the slowest tenth received at most 50 MB/s, against a median of 230.
+  A hash still gives each volume the same share, and a stripe needs nine of its ten. On one machine, slowing three of 20 volumes per site to
+  a twentieth cut saves from 1,006 MB/s to 18% of that. That may not be the whole cause: killing the 17 most starved volumes
+  left the fleet at 8,553 frames a minute, though saves then also had dead volumes to avoid.
+- A volume had about 930 connections and 4,700 goroutines.
+
+Two sites of 12 such volumes saved 48 MB/s per volume, four times as much, and filled their link. A few dozen healthy machines do not show the problem.
+
+## How OpenEXR writes
+
+`strace` of one picture of 2048 x 858 pixels, with four half-float channels of noise:
+
+| Program | Compression | File | Write calls | At the end |
+| --- | --- | --- | --- | --- |
+| Blender 3.4.1 | ZIP | 11.7 MB | One of 218 KB for each of 54 blocks | 432 bytes at offset 354 |
+| Blender 3.4.1 | ZIPS | 12.6 MB | One of 14.7 KB for each of 858 lines | 6,864 bytes at offset 354 |
+| `oiiotool` | ZIP | 27.9 MB | 4 KiB and then about 512 KB, for each block | 432 bytes at offset 550, and a rename |
+| `oiiotool` | ZIPS | 28.1 MB | 4 KiB and then 28 KB, for each line | 6,864 bytes at offset 554, and a rename |
+
+The last write is the offset table, which was written as zeros at first. So **a frame's first chunk changes just before its close**.
+The earlier load, with calls of 256 KiB in order, had neither that nor the small calls.
+
+The benchmark draws ZIP or ZIPS evenly, and writes one frame in four as `oiiotool` does. That is 570 calls for the mean frame. Those shares are
+assumptions, and so is the deviation of 0.6 of the sizes' logarithm: the studio gave only the mean.
+
+## Decisions of `bench deliver --mix farm`
+
+| Problem | Choice | Rejected |
+| --- | --- | --- |
+| Each worker read what the worker with its index wrote, so all sites needed 50 machines if `lon` did | All workers derive one plan from the options, and take their turns by their own site's count | A coordinator, whose connections and delays would be part of the measurement |
+| A shot's publisher must learn that other machines have saved its frames | It polls their sizes, and a re-render is one byte longer. For its own frames it waits for the close, since a mount shows its unsaved writes | Reading each header, which starts read-ahead of whole frames; a marker file per frame, which doubles the commits |
+| In overload a re-render could overtake the frame that it replaces | One worker renders both, in order | |
+| The final verification must not slow a late writer, or take a failed save for a lost frame | Each worker publishes its failed saves, and verification starts once all have. Any other absent frame voids the run at once | A fixed delay |
+| Each site reading a frame for each of 20 manifests a second would add 1.3 GB/s | Those readers check the frame's size; whole shots are read in full | |
+| Generating and checking bytes must be cheap | AES-CTR into pooled buffers. On plain tmpfs directories, writing 2.6 GB and verifying 3.3 GB took 1.7 s of user time: 0.3 s/GB | |
+
+`test/fleet` adds what only every machine can know. It samples `/proc` each second, and measures plain TCP just before the load, on 32 connections per machine,
+because one window per round trip is far less than a machine can send. The limit uses the faster of the two tests for the bytes into volumes, so it errs high.
+The report says so if a verification was still running during a test, which would lower the limit.
+
+## Decisions of `bench bytepath`
+
+- **It trusts no counter of the product.** Bytes into volumes are the kernel's `tcp_info` of their sockets, and WAN bytes are the emulator's. `/proc/PID/io` would
+  include disk reads. The first version sampled the sockets every 2 s, at about 0.4 s of CPU time each; it now samples every 5 s, and misses the last bytes of a socket that closes.
+- **The other build creates the certificate authority,** which records the cluster version. The emulator is always this build's, so it is the same for both.
+- **Costs count until 2 s after the last close,** so that work which a design defers is not free. The idle cost is included, and printed.
+- **`dev slow` stops the process** for 380 ms of every 400. A cgroup's quota would need privileges.
+
+First runs of 846fced, one each, with the cluster and the load on **three cores** of a busy machine, on tmpfs. They show that the tool agrees with the
+4.3 bytes counted earlier. Their rates are those of three cores, on which a stopped volume also leaves its CPU time to the others.
+
+| Volumes per site | Flags | MB/s | Close p99, s | CPU s/GB | Bytes into volumes | On the WAN | Sockets |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 20 | `--bytes 1GB` | 46 | 11.6 | 58 | 6.40 | 1.51 | 250 |
+| 20 | Also `--writers 8` | 65 | 2.2 | 41 | 4.32 | 1.01 | 245 |
+| 20 | Also `--fault slow` | 32 | 6.3 | 74 | 4.99 | 1.18 | 248 |
+| 20 | `--bytes 1GB --writers 8 --call-size 0` | 58 | 1.3 | 45 | 4.28 | 1.00 | 249 |
+| 12 | `--bytes 600MB --writers 8 --fault pause` | 96 | 1.7 | 28 | 4.26 | 1.00 | 151 |
+
+With 32 writers, half as much again crossed the WAN as was saved. Rewriting the offset table added no WAN bytes.
