@@ -45,6 +45,22 @@ func NewChunkID() ChunkID {
 	return id
 }
 
+// PlacementGroup is one of 65,536 classes of chunks. From cluster version 5, a site stores all chunks of one on the same volumes.
+type PlacementGroup [2]byte
+
+// placementGroupOffset is where the random bits of a ChunkID start.
+const placementGroupOffset = 4
+
+// GetGroup returns the first 16 random bits of id. The other 80 keep it unguessable.
+func (id ChunkID) GetGroup() PlacementGroup { return PlacementGroup(id[placementGroupOffset:]) }
+
+// NewChunkIDInGroup is NewChunkID for a given group.
+func NewChunkIDInGroup(group PlacementGroup) ChunkID {
+	id := NewChunkID()
+	copy(id[placementGroupOffset:], group[:])
+	return id
+}
+
 // GetShard returns a uniformly distributed byte of id.
 func (id ChunkID) GetShard() byte { return id[len(id)-1] }
 

@@ -113,6 +113,7 @@ func (s *chunkStore) uploadChunk(ctx context.Context, target content.Target, chu
 	locations, err := s.client.volumes.Save(ctx, volumeclient.SaveRequest{
 		Chunk: chunk, Data: data, Lease: target.Lease, Allowed: target.Allowed, Preferred: target.Preferred, SiteOnly: target.SiteOnly,
 		MayDeferOffSiteCopy: target.MayDeferOffSiteCopy,
+		MayReplaceID:        !target.SiteOnly, // The instance of a clone at this site keeps the clone's ID.
 		MayDeferAfterOutage: func() bool { return !target.SiteOnly && !s.requiresOffSiteCopy && s.client.readOfflineMode(ctx) },
 		OnProgress: func() {
 			progress.Record()

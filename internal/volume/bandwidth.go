@@ -111,6 +111,9 @@ func getDirection(request *pb.AcquireBandwidthRequest) direction {
 
 func (n *network) callCoordinator(ctx context.Context, request *pb.AcquireBandwidthRequest) error {
 	coordinators := n.Rank(n.node.Site, []byte{byte(request.GetLocation()), byte(getDirection(request))})
+	if len(coordinators) > 0 && coordinators[0].AnswersProbesLate() && n.GetLayout().IsCoded() {
+		peers.MoveToEnd(coordinators, (*peers.Peer).AnswersProbesLate)
+	}
 	_, err := peers.Hedge(ctx, peers.NewAttempts(coordinators, func(ctx context.Context, peer *peers.Peer) (*pb.VolumeAcknowledgement, error) {
 		if n.isSelf(peer) {
 			return nil, n.callPacer(ctx, request)
@@ -121,7 +124,7 @@ func (n *network) callCoordinator(ctx context.Context, request *pb.AcquireBandwi
 }
 
 func (n *network) callPacer(ctx context.Context, request *pb.AcquireBandwidthRequest) error {
-	if int(request.GetLocation()) >= len(n.links) || request.GetByteCount() > maxPieceSize {
+	if int(request.GetLocation()) >= len(n.links) || request.GetByteCount() > core.MaxChunkSize {
 		return core.Errorf(core.KindInvalid, "invalid location %d or byte_count %d", request.GetLocation(), request.GetByteCount())
 	}
 	pacer := n.links[request.GetLocation()][getDirection(request)].pacer

@@ -103,6 +103,7 @@ type clusterOptions struct {
 	volumeCount    int
 	withBucket     bool
 	clusterVersion core.ClusterVersion
+	initialVersion core.ClusterVersion
 	edit           func(*config.Cluster)
 }
 
@@ -121,7 +122,7 @@ type testCluster struct {
 func startCluster(t testing.TB, options clusterOptions) *testCluster {
 	t.Helper()
 	c := &testCluster{
-		Cluster:    transporttest.NewCluster(t, transporttest.Options{Sites: siteNames[:options.siteCount], VolumeCount: options.volumeCount}),
+		Cluster:    transporttest.NewCluster(t, transporttest.Options{Sites: siteNames[:options.siteCount], VolumeCount: options.volumeCount, InitialVersion: options.initialVersion}),
 		t:          t,
 		meta:       fakeMetadata{state: &pb.SiteState{ClusterVersion: options.clusterVersion}},
 		servers:    map[string]*server{},

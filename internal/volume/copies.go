@@ -116,14 +116,26 @@ func getCopyCount(volumes []*peers.Peer) int {
 
 // rankForStoring returns one active volume per machine, in the order in which they are offered a copy of id.
 func (s *server) rankForStoring(id core.ChunkID) []*peers.Peer {
-	return peers.SelectMachines(peers.MoveToEnd(slices.DeleteFunc(s.network.Rank(s.node.Site, id[:]), s.network.IsInactive), isUnableToStore))
+	volumes := peers.AvoidLagging(slices.DeleteFunc(s.network.Rank(s.node.Site, id[:]), s.network.IsInactive))
+	return peers.SelectMachines(peers.MoveToEnd(volumes, isUnableToStore))
 }
 
 // storeInSite stores content as a stripe if it should and can. Otherwise it stores whole
 // copies, on the first machines in the chunk's rendezvous order that can take them.
 func (s *server) storeInSite(ctx context.Context, content chunkCopy) error {
+	return s.storeEncoded(ctx, content, nil)
+}
+
+// storeEncoded is storeInSite for a caller that may have the result of encodeCopy, for any layout.
+func (s *server) storeEncoded(ctx context.Context, content chunkCopy, fragments []chunkCopy) error {
 	if layout := s.getSaveLayout(int(content.Length)); layout.IsCoded() {
-		if err := s.storeStripe(ctx, content, layout); err == nil || ctx.Err() != nil {
+		var err error
+		if len(fragments) > 0 && fragments[0].Fragment.Layout == layout {
+			err = s.storeFragments(ctx, fragments)
+		} else {
+			err = s.storeStripe(ctx, content, layout)
+		}
+		if err == nil || ctx.Err() != nil {
 			return err
 		}
 		uncodedSaves.Inc()

@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
+	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -94,7 +95,12 @@ func (n *network) forwardPromotions(ctx context.Context, r route, f *fetch, clas
 
 // readFromSiblings reads piece from a whole copy on the site's other volumes. localErr is why this volume could not.
 func (s *server) readFromSiblings(ctx context.Context, piece chunkRange, localErr error) (core.Blocks, error) {
-	siblings := slices.DeleteFunc(s.network.Rank(s.node.Site, piece.chunk.GetId()), s.network.isSelf)
+	siblings := s.network.Rank(s.node.Site, piece.chunk.GetId())
+	if len(siblings) > core.SiteCopyCount && s.network.MayHaveUngroupedChunks() {
+		formerHolders := s.network.NewPlacer(s.isUnavailable).WithoutGroups().SelectHolders(piece.chunk.GetId(), stripe.Layout{})
+		peers.MoveToEnd(siblings[core.SiteCopyCount:], func(peer *peers.Peer) bool { return !slices.Contains(formerHolders, peer) })
+	}
+	siblings = slices.DeleteFunc(siblings, s.network.isSelf)
 	blocks, err := peers.Hedge(ctx, peers.NewAttempts(siblings, func(ctx context.Context, peer *peers.Peer) (core.Blocks, error) {
 		return s.network.readPiece(ctx, route{s.location, peer, scopeNode}, piece)
 	}))

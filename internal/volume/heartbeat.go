@@ -40,6 +40,7 @@ func (n *network) runHeartbeats(ctx context.Context) {
 			}
 			if isSampled {
 				samples.Go(func() { samplers[location].probeSample(ctx, n.List(core.SiteID(location))) })
+				n.connectAssemblers(ctx, core.SiteID(location))
 			}
 			if location.IsSite() {
 				n.warmPools(ctx, core.SiteID(location))

@@ -36,7 +36,12 @@ func (s *server) repeatPass(ctx context.Context, task string, movesCopies bool, 
 		}
 		err := runPass(ctx)
 		reportPass(ctx, task, err)
-		schedule.recordPass(fingerprint, time.Since(start), s.moveCount.Load() != moveCount, err)
+		duration := time.Since(start)
+		if movesCopies && err == nil {
+			// Time that the pass spent waiting for other volumes is no cost, and a surplus copy may arrive during the pause.
+			duration = min(duration, time.Duration(s.disk.store.GetUsage().ChunkCount)*(time.Second/balancedScanRate))
+		}
+		schedule.recordPass(fingerprint, duration, s.moveCount.Load() != moveCount, err)
 	})
 }
 
@@ -81,9 +86,9 @@ func reportPass(ctx context.Context, task string, err error) {
 // and when a volume restarts, which may be with another disk, or is considered lost.
 func (s *server) getSiteFingerprint() uint64 {
 	hash, state := xxhash.New(), s.network.siteState.Load()
-	fmt.Fprintln(hash, state.GetPolicy().GetResidencyRevision(), state.GetNodeStates(), s.network.getRemoteLocations(), s.getSaveLayout(core.MaxChunkSize))
+	fmt.Fprintln(hash, state.GetPolicy().GetResidencyRevision(), state.GetNodeStates(), s.network.getRemoteLocations(), s.getSaveLayout(core.MaxChunkSize), s.network.UsesGroups())
 	for _, peer := range s.network.List(s.node.Site) {
-		fmt.Fprintln(hash, peer.Node, peer.GetStatus().GetIncarnation(), peer.GetStatus().GetStripeLayout(), peer.IsDown(), s.isLost(peer))
+		fmt.Fprintln(hash, peer.Node, peer.GetStatus().GetIncarnation(), peer.GetStatus().GetStripeLayout(), peer.GetStatus().GetUsesPlacementGroups(), peer.IsDown(), s.isLost(peer))
 	}
 	return hash.Sum64()
 }

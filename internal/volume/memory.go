@@ -19,20 +19,35 @@ import (
 const (
 	siteStoreMemoryLimit = 256 << 20
 	nodeStoreMemoryLimit = 128 << 20
+	fragmentMemoryLimit  = 2 * certificateShareSize // Of the fragments from clients.
+	assemblyMemoryLimit  = 512 << 20
 	stragglerMemoryLimit = 128 << 20 // Of acknowledged stripes whose last fragment is still being stored.
 	rebuildMemoryLimit   = maxConcurrentMoves * core.MaxChunkSize
 )
 
 const (
 	minLinkMemory = 128 << 20
-	// The stages that wait for links take 5.75 times the link memory, and so at most 18% of the machine's.
+	// The stages that wait for links take 6.75 times the link memory, and so at most 21% of the machine's.
 	linkMemoryDivisor = 32
 )
 
-// computeLinkMemory returns one volume's share of twice the bytes that fill all the links of site.
+// computeLinkShare returns one volume's share of twice the bytes that fill all the links of site.
+func computeLinkShare(cluster *config.Cluster, site core.SiteID) int64 {
+	return 2 * pacer.ComputeWindows(cluster, site).Sum / int64(max(len(cluster.ListNodes(site, config.RoleVolume)), 1))
+}
+
+// computeLinkMemory is computeLinkShare within the limits of a machine.
 func computeLinkMemory(cluster *config.Cluster, site core.SiteID, machineMemory int64) int64 {
-	share := 2 * pacer.ComputeWindows(cluster, site).Sum / int64(max(len(cluster.ListNodes(site, config.RoleVolume)), 1))
-	return max(min(share, machineMemory/linkMemoryDivisor), minLinkMemory)
+	return max(min(computeLinkShare(cluster, site), machineMemory/linkMemoryDivisor), minLinkMemory)
+}
+
+// minStripeWindow covers the time that a save spends at disks and processors instead of on a link.
+const minStripeWindow = 4 * core.MaxChunkSize
+
+// computeStripeWindow returns the bytes of the saves that one volume lets their writers send at once. It is no more
+// than fills the links, so that an overload queues at the writers, where it costs nothing and can be overtaken.
+func computeStripeWindow(cluster *config.Cluster, site core.SiteID, linkMemory int64) int {
+	return int(min(computeLinkShare(cluster, site), 2*linkMemory)) + minStripeWindow
 }
 
 // readMachineMemory returns the lowest of the machine's memory and the limits of this process's control groups.

@@ -42,6 +42,9 @@ var (
 	uncodedSaves = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shotfs_volume_uncoded_saves_total", Help: "Chunks stored as whole copies because too few machines took their fragments.",
 	})
+	stripeSaves = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "shotfs_volume_stripe_saves_total", Help: "Saves whose writers offered to send the fragments: saved, or declined or failed and so repeated as whole chunks.",
+	}, []string{"result"})
 	failedFetches = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "shotfs_volume_failed_fetches_total", Help: "Pieces that no location delivered.",
 	})

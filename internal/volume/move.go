@@ -21,10 +21,13 @@ const maxMovesPerReceiver = 32
 
 // moveBatch is what the moves of one batch of copies share.
 type moveBatch struct {
-	held        holdings
-	limiter     *rate.Limiter
-	slotCount   int64
-	slotsByPeer sync.Map // From a receiver's *peers.Peer to a *semaphore.Weighted of slotCount.
+	held      holdings
+	limiter   *rate.Limiter
+	slotCount int64
+	// writesWholeStripes rebuilds even the fragments that other volumes have. Until those get to the
+	// chunk, which under limiter can take days, this volume's copy would otherwise have to stay.
+	writesWholeStripes bool
+	slotsByPeer        sync.Map // From a receiver's *peers.Peer to a *semaphore.Weighted of slotCount.
 }
 
 func (s *server) newMoveBatch(held holdings) *moveBatch {
@@ -100,7 +103,7 @@ func (s *server) fillTargets(ctx context.Context, p plan, batch *moveBatch) (ful
 		willSend := func(peer *peers.Peer) bool {
 			return batch.held.hasCovering(holding{peer, target.Key}, p.Stamp) && !peer.IsDown()
 		}
-		if isMissing && !slices.ContainsFunc(s.network.List(s.node.Site), willSend) {
+		if isMissing && (batch.writesWholeStripes || !slices.ContainsFunc(s.network.List(s.node.Site), willSend)) {
 			request.FragmentByNode[target.peer.Node.Name] = target.Fragment.Pack()
 		}
 	}

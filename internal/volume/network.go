@@ -24,6 +24,8 @@ const (
 	heartbeatInterval = time.Second
 	minPoolSize       = peers.MinPoolSize
 	maxPoolSize       = 128
+	// From manyPairCount pairs of volumes on, one connection for each is enough to start with.
+	manyPairCount = 36
 )
 
 // network is a volume's view of the other volumes, the bucket and the links to them.
@@ -148,13 +150,17 @@ func (n *network) countVolumes(site core.SiteID) int { return max(len(n.List(sit
 func (n *network) warmPools(ctx context.Context, site core.SiteID) {
 	volumes := n.List(site)
 	pairCount := len(volumes) * n.countVolumes(n.node.Site)
+	initialSize := minPoolSize
+	if pairCount >= manyPairCount {
+		initialSize = 1
+	}
 	bandwidthDelayProduct := n.getBandwidth(site.Location()) * n.getWANRoundTrip(site).Seconds()
 	for _, peer := range volumes {
 		pairWindow := 2 * int(bandwidthDelayProduct) / pairCount
-		poolSize := min(max(pairWindow/peers.ConnectionWindow, minPoolSize), maxPoolSize)
+		poolSize := min(max(pairWindow/peers.ConnectionWindow, initialSize), maxPoolSize)
 		// The first probe includes the handshakes, so its round trip would oversize the pool.
 		if !peer.HasRoundTripSamples() {
-			poolSize = minPoolSize
+			poolSize = initialSize
 		}
 		if !n.isSelf(peer) {
 			if err := peer.Bulk.Warm(poolSize); err != nil {
@@ -237,7 +243,7 @@ func (n *network) listDirectRoutes(locations []core.Location, key []byte) iter.S
 			hasMore = false
 			for index, location := range locations {
 				if rank == 0 && location.IsSite() {
-					rankings[index] = n.RankByHealth(core.SiteID(location), key)
+					rankings[index] = peers.AvoidLagging(n.RankByHealth(core.SiteID(location), key))
 				} else if rank == 0 {
 					rankings[index] = []*peers.Peer{nil}
 				}

@@ -21,11 +21,10 @@ const (
 var padding [peers.ConnectionWindow]byte
 
 // primePool sends about byteCount bytes each way over one new connection to peer. A first transfer would
-// otherwise spend up to eight round trips in slow start. A proxy has its own TCP connections, so nothing
-// is gained through one.
+// otherwise spend up to eight round trips in slow start.
 func (n *network) primePool(ctx context.Context, peer *peers.Peer, byteCount int) {
 	location := peer.Node.Site.Location()
-	if n.endpoint.Config().Proxy != nil || n.getWANRoundTrip(peer.Node.Site) < minPrimingRoundTrip || !peer.HasRoundTripSamples() {
+	if !n.needsPriming(peer) {
 		return
 	}
 	request := &pb.Padding{Data: padding[:min(max(byteCount, minPrimingSize), len(padding))]}
@@ -36,6 +35,11 @@ func (n *network) primePool(ctx context.Context, peer *peers.Peer, byteCount int
 		_, err := client.PrimeConnection(ctx, request)
 		return err
 	})
+}
+
+// needsPriming is false through a proxy, which has its own TCP connections.
+func (n *network) needsPriming(peer *peers.Peer) bool {
+	return n.endpoint.Config().Proxy == nil && n.getWANRoundTrip(peer.Node.Site) >= minPrimingRoundTrip && peer.HasRoundTripSamples()
 }
 
 // PrimeConnection implements pb.VolumeServer.

@@ -117,13 +117,15 @@ func (s *server) visitAllBatches(ctx context.Context, visit func([]store.Info) (
 	return cmp.Or(err, batchErr)
 }
 
-// convertDisk gives the chunks of this volume the site's layout.
+// convertDisk gives the chunks of this volume the site's layout, and migrates them to their placement groups.
 func (s *server) convertDisk(ctx context.Context) error {
 	limiter := rate.NewLimiter(conversionRate, core.MaxChunkSize)
 	return s.visitAllBatches(ctx, func(infos []store.Info) (bool, error) {
-		plans := s.planConversions(s.network.NewPlacer(s.isUnavailable), infos)
+		placer := s.network.NewPlacer(s.isUnavailable)
+		plans := s.planConversions(placer, infos)
+		plans = append(plans, s.planMigrations(placer, infos, plans)...)
 		batch := s.newMoveBatch(s.queryTargets(ctx, plans))
-		batch.limiter = limiter
+		batch.limiter, batch.writesWholeStripes = limiter, true
 		return len(plans) == 0, s.executePlans(ctx, plans, batch)
 	})
 }
@@ -174,6 +176,7 @@ func (s *server) planRebalancing(ctx context.Context, infos []store.Info) ([]pla
 
 func (s *server) rebalanceCopies(ctx context.Context, infos []store.Info) (isBalanced bool, err error) {
 	plans, held := s.planRebalancing(ctx, infos)
+	plans = s.omitUnmigrated(ctx, plans, held)
 	var surplus, incomplete []plan
 	var unsettledStripes []*pb.Chunk
 	for _, p := range plans {

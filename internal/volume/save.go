@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -29,7 +28,7 @@ func (s *server) SaveChunk(stream pb.Volume_SaveChunkServer) error {
 		return err
 	}
 	chunk, lease, allowed := header.GetChunk(), core.LeaseID(header.GetLease()), core.LocationSet(header.GetAllowedLocations())
-	if err := cmp.Or(validateRequest(ctx, scopeGlobal, chunk), s.validateLease(lease), s.validateResidency(allowed, s.location)); err != nil {
+	if err := s.validateSave(ctx, header); err != nil {
 		return err
 	}
 	var candidates core.LocationSet
@@ -42,7 +41,9 @@ func (s *server) SaveChunk(stream pb.Volume_SaveChunkServer) error {
 		}
 	}
 	startTime := time.Now()
-	reportQueue := func() (stop func()) { return s.reportQueueProgress(stream, candidates, startTime) }
+	reportQueue := func() (stop func()) {
+		return s.reportQueueProgress(candidates, startTime, func() error { return stream.Send(&pb.SaveChunkResponse{Queued: true}) })
+	}
 	stopReports := reportQueue()
 	progress, releaseShare, err := s.senders.uploadShares.reserveBytes(ctx, int64(chunk.GetLength()))
 	if err == nil {
@@ -79,7 +80,7 @@ func (s *server) SaveChunk(stream pb.Volume_SaveChunkServer) error {
 
 // reportQueueProgress tells the writer, until stop is called, whenever the saves to a reachable
 // one of candidates advance. That restarts the writer's timeout.
-func (s *server) reportQueueProgress(stream pb.Volume_SaveChunkServer, candidates core.LocationSet, startTime time.Time) (stop func()) {
+func (s *server) reportQueueProgress(candidates core.LocationSet, startTime time.Time, sendReport func() error) (stop func()) {
 	return core.WatchProgress(func() (latest time.Time) {
 		if time.Since(startTime) < queueReportDelay {
 			return latest
@@ -90,7 +91,7 @@ func (s *server) reportQueueProgress(stream pb.Volume_SaveChunkServer, candidate
 			}
 		}
 		return latest
-	}, func() { _ = stream.Send(&pb.SaveChunkResponse{Queued: true}) }) // A failure cancels the save.
+	}, func() { _ = sendReport() }) // A failure cancels the save.
 }
 
 // checkOffSiteCandidates fails before admission, so that the saves that wait out an

@@ -51,6 +51,8 @@ func (s *server) getStatus(withLinks bool) *pb.VolumeStatus {
 		DamagedChunkCount:   uint64(s.repairs.getLength()),
 		StripeLayout:        s.getSiteLayout().GetFragment(0).Pack(),
 		DiskStalled:         s.getDiskDelay() > diskStallDelay,
+		UsesPlacementGroups: s.network.UsesGroups(),
+		LaggingVolumes:      s.network.BuildLagReport(),
 	}
 	if !withLinks {
 		return status

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"slices"
 	"sync"
 
@@ -164,20 +165,36 @@ func (s *server) readFromHoldings(ctx context.Context, r chunkRange, held holdin
 
 // stripeReader is one read of a range of a chunk from the fragments of one layout.
 type stripeReader struct {
-	server      *server
-	source      chunkRange
-	layout      stripe.Layout
-	holders     []*peers.Peer // By index; nil if unknown.
-	skipsSilent bool
-	reads       sync.Map // From a fragmentRun to its func() (core.Blocks, error), so that a reconstruction repeats no read.
+	server  *server
+	source  chunkRange
+	layout  stripe.Layout
+	holders []*peers.Peer // By index; nil if unknown.
+	// listAlternates, if set, returns where else the fragment at an index is likely to be.
+	listAlternates func(index int) []*peers.Peer
+	skipsSilent    bool
+	reads          sync.Map // From a fragmentRun to its func() (core.Blocks, error), so that a reconstruction repeats no read.
 }
+
+// maxTriedSpareCount is how many spares are asked for a fragment before it is reconstructed. A search finds the others.
+const maxTriedSpareCount = 3
 
 // fragmentRun is a run of the whole blocks of the fragment at index.
 type fragmentRun struct{ index, start, end int }
 
 func (s *server) newExpectedReader(r chunkRange, layout stripe.Layout) *stripeReader {
-	holders := s.network.NewPlacer(s.isUnavailable).SelectHolders(r.chunk.GetId(), layout)
-	return &stripeReader{server: s, source: r, layout: layout, holders: holders, skipsSilent: true}
+	placer := s.network.NewPlacer(s.isUnavailable)
+	group := placer.SelectGroup(r.chunk.GetId(), layout)
+	listAlternates := func(index int) (alternates []*peers.Peer) {
+		if s.network.MayHaveUngroupedChunks() {
+			alternates = placer.WithoutGroups().SelectHolders(r.chunk.GetId(), layout)[index:][:1]
+		}
+		if layout.IsCoded() {
+			spares := slices.DeleteFunc(group.ListSpares(index), (*peers.Peer).IsLagging)
+			alternates = append(alternates, spares[:min(len(spares), maxTriedSpareCount)]...)
+		}
+		return slices.DeleteFunc(alternates, func(peer *peers.Peer) bool { return peer == nil || peer == group.Holders[index] || peer.IsSuspected() })
+	}
+	return &stripeReader{server: s, source: r, layout: layout, holders: slices.Clone(group.Holders), listAlternates: listAlternates, skipsSilent: true}
 }
 
 // readBlocks returns the source range after verifying it against the chunk's own checksum.
@@ -241,22 +258,57 @@ type indexedBlocks struct {
 	index int
 }
 
-// listAttempts returns the attempt to read run from its holder, or none. The read is shared, and so ends only with ctx.
+// listAttempts returns the attempt to read run from a volume that stores it, or none. The read is shared, and so ends only with ctx.
 func (r *stripeReader) listAttempts(ctx context.Context, run fragmentRun) []peers.Attempt[indexedBlocks] {
-	holder, request := r.holders[run.index], r.source
-	if holder == nil || r.skipsSilent && holder.IsSilent() {
+	holder, monitor := r.holders[run.index], r.server.network.self.Monitor
+	if holder != nil && (!r.skipsSilent || !holder.IsSilent()) {
+		monitor = holder.Monitor
+	} else if holder = nil; r.listAlternates == nil {
 		return nil
 	}
-	request.fragment, request.offset, request.length = r.layout.GetFragment(run.index), run.start, run.end-run.start
-	read, _ := r.reads.LoadOrStore(run, sync.OnceValues(func() (core.Blocks, error) {
-		ctx, cancel := cancelOnSilenceIf(ctx, holder, r.skipsSilent && !r.server.network.isSelf(holder))
-		defer cancel()
-		return r.server.readFragment(ctx, holder, request)
-	}))
-	return []peers.Attempt[indexedBlocks]{{Monitor: holder.Monitor, Run: func(context.Context) (indexedBlocks, error) {
+	read, _ := r.reads.LoadOrStore(run, sync.OnceValues(func() (core.Blocks, error) { return r.readStoredRun(ctx, holder, run) }))
+	return []peers.Attempt[indexedBlocks]{{Monitor: monitor, Run: func(context.Context) (indexedBlocks, error) {
 		blocks, err := read.(func() (core.Blocks, error))()
 		return indexedBlocks{blocks, run.index}, err
 	}}}
+}
+
+// readStoredRun asks holder, which may be nil, and the alternates in turn. A lagging holder is last, because writers avoid it.
+func (r *stripeReader) readStoredRun(ctx context.Context, holder *peers.Peer, run fragmentRun) (core.Blocks, error) {
+	request := r.source
+	request.fragment, request.offset, request.length = r.layout.GetFragment(run.index), run.start, run.end-run.start
+	var readErr error
+	for peer := range r.listSources(holder, run.index) {
+		ctx, cancel := cancelOnSilenceIf(ctx, peer, (r.skipsSilent || peer != holder) && !r.server.network.isSelf(peer))
+		blocks, err := r.server.readFragment(ctx, peer, request)
+		cancel()
+		if err == nil {
+			return blocks, nil
+		}
+		if peer == holder || core.GetKind(err) == core.KindCorrupt { // That an alternate fails shows nothing about the fragment.
+			readErr = peers.SelectError(readErr, err)
+		}
+	}
+	return core.Blocks{}, peers.SelectError(readErr, core.Errorf(core.KindChunkMissing, "no expected volume has %v of chunk %v", request.fragment, request.getID()))
+}
+
+func (r *stripeReader) listSources(holder *peers.Peer, index int) iter.Seq[*peers.Peer] {
+	return func(yield func(*peers.Peer) bool) {
+		isHolderLast := holder != nil && holder.IsLagging()
+		if holder != nil && !isHolderLast && !yield(holder) {
+			return
+		}
+		if r.listAlternates != nil {
+			for _, alternate := range r.listAlternates(index) {
+				if !yield(alternate) {
+					return
+				}
+			}
+		}
+		if isHolderLast {
+			yield(holder)
+		}
+	}
 }
 
 // reconstructRun returns run with the table of another fragment.

@@ -29,10 +29,10 @@ const codedSize = 1_000_003
 
 func startCodedCluster(t *testing.T, siteCount, volumeCount int) *testCluster {
 	t.Parallel()
-	c := startCluster(t, clusterOptions{siteCount: siteCount, volumeCount: volumeCount, clusterVersion: core.ClusterVersion3})
-	c.clients[lon].SetClusterVersion(core.ClusterVersion3)
+	c := startCluster(t, clusterOptions{siteCount: siteCount, volumeCount: volumeCount, clusterVersion: core.ClusterVersion5})
+	c.clients[lon].SetClusterVersion(core.ClusterVersion5)
 	for _, s := range c.servers {
-		c.waitUntil("the cluster version", s.disk.store.AcceptsFragments)
+		c.waitUntil("the cluster version", s.acceptsFragmentStreams)
 	}
 	return c
 }
@@ -165,7 +165,7 @@ func TestTileReadNeedsOnlyTheHolderOfItsFragment(t *testing.T) {
 	holder := c.listExpectedHolders(chunk, layout)[2]
 	endpoint := c.NewEndpoint("lon-mount")
 	client := volumeclient.New(endpoint, core.SiteID(lon))
-	client.SetClusterVersion(core.ClusterVersion3)
+	client.SetClusterVersion(core.ClusterVersion5)
 	c.deleteCopies(chunk, slices.DeleteFunc(c.listHolders(lon, chunk), func(name string) bool { return name == holder })...)
 	for offset := 2 << 20; offset < 3<<20; offset += core.BlockSize {
 		data, err := client.Read(t.Context(), chunk.Chunk, core.AllLocations, offset, core.BlockSize)

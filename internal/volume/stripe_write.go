@@ -3,13 +3,13 @@ package volume
 import (
 	"context"
 	"slices"
-	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/fragmentstream"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
+	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/stripewriter"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/store"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -52,118 +52,76 @@ func recreateFragments(chunk *pb.Chunk, stamp store.Stamp, data []byte, layout s
 	return encodeCopy(content, layout)
 }
 
-// storeStripe returns once the fragments of content survive the loss of any one machine, as whole copies do.
-// So the slowest holder delays no save: its fragment follows in the background, or else is rebuilt.
+// releaseEncoding frees the memory that encodeCopy has added, once no transfer uses it.
+func releaseEncoding(fragments []chunkCopy) { fragments[len(fragments)-1].Buffer.Release() }
+
+// storeStripe is storeFragments for a whole chunk.
 func (s *server) storeStripe(ctx context.Context, content chunkCopy, layout stripe.Layout) error {
-	holders := s.selectForStoring(content.ID, layout)
-	if slices.Contains(holders, nil) {
-		return core.Errorf(core.KindUnavailable, "fewer than %d machines can take a fragment", len(holders))
-	}
 	fragments, err := encodeCopy(content, layout)
 	if err != nil {
 		return err
 	}
+	defer releaseEncoding(fragments)
+	return s.storeFragments(ctx, fragments)
+}
+
+// storeFragments returns once a stripe survives the loss of any one machine, as whole copies do.
+// So the slowest holder delays no save: its fragment follows in the background, or else is rebuilt.
+func (s *server) storeFragments(ctx context.Context, fragments []chunkCopy) error {
+	info, layout := fragments[0].Info, fragments[0].Fragment.Layout
+	info.Fragment = stripe.Fragment{}
+	placer := s.network.NewPlacer(func(peer *peers.Peer) bool { return s.isUnavailable(peer) || isFull(peer) })
 	sendContext, cancel := context.WithCancel(s.fetcher.lifetime)
-	detach := context.AfterFunc(ctx, cancel)
-	upload := stripeUpload{holders: holders, results: make(chan error, len(holders)), startTime: time.Now()}
-	var sends sync.WaitGroup
-	sendErrors := make([]error, len(holders))
-	for index, holder := range holders {
-		fragments[index].Buffer = content.Buffer // Fragments share its memory, and a straggler outlives the caller.
-		content.Buffer.Retain()
-		sends.Go(func() {
-			defer content.Buffer.Release()
-			ctx, cancel := holder.CancelOnSilence(sendContext)
-			defer cancel()
-			sendErrors[index] = s.storeOnVolume(ctx, holder, fragments[index], classDemand)
-			upload.results <- sendErrors[index]
-		})
+	writer := stripewriter.New(sendContext, placer.SelectGroup(info.ID[:], layout), s.network.GetStoreTolerance(), func(ctx context.Context, peer *peers.Peer, index int, report func(error)) {
+		s.sendFragment(ctx, peer, fragments[index], report)
+	})
+	err := writer.StartSending(ctx, 0)
+	if err == nil {
+		err = writer.WaitForFragments(ctx, layout.GetRequiredCount()+1)
 	}
-	recordMissedFragments := func() {
-		sends.Wait()
-		for index, holder := range holders {
-			if sendErrors[index] != nil {
-				s.repairs.missedFragments.addFragment(holding{holder, fragments[index].GetKey()}, content.Info)
-			}
+	if err != nil {
+		cancel()
+		return err
+	}
+	for _, fragment := range fragments {
+		fragment.Buffer.Retain() // The last one may yet go to a spare.
+	}
+	finishStripe := func(ctx context.Context) {
+		defer cancel()
+		_ = writer.WaitForFragments(ctx, layout.GetWidth())
+		for index, peer := range writer.ListMissing() {
+			s.repairs.missedFragments.addFragment(holding{peer, fragments[index].GetKey()}, info)
+		}
+		for _, fragment := range fragments {
+			fragment.Buffer.Release()
 		}
 	}
-	err = upload.waitForSuccesses(layout.GetRequiredCount() + 1)
-	switch {
-	case err != nil:
-	case s.stragglerMemory.TryAcquire(int64(content.Length)):
-		detach()
-		go func() {
-			defer s.stragglerMemory.Release(int64(content.Length))
-			_ = upload.waitForSuccesses(len(holders))
-			cancel()
-			recordMissedFragments()
-		}()
+	if !s.stragglerMemory.TryAcquire(int64(info.Length)) {
+		finishStripe(ctx)
 		return nil
-	default:
-		_ = upload.waitForSuccesses(len(holders))
-		go recordMissedFragments()
 	}
-	cancel()
-	return err
-}
-
-// selectForStoring avoids volumes with overdue writes only while enough others remain. When all
-// disks are overloaded, whole copies would wait as long and write more.
-func (s *server) selectForStoring(id core.ChunkID, layout stripe.Layout) (holders []*peers.Peer) {
-	for _, isUnhealthy := range []func(*peers.Peer) bool{(*peers.Peer).IsSuspected, (*peers.Peer).IsSilent} {
-		isExcluded := func(peer *peers.Peer) bool { return s.network.IsInactive(peer) || isFull(peer) || isUnhealthy(peer) }
-		holders = s.network.NewPlacer(isExcluded).SelectHolders(id[:], layout)
-		if !slices.Contains(holders, nil) {
-			break
-		}
-	}
-	return holders
-}
-
-// stripeUpload collects one result from each of holders.
-type stripeUpload struct {
-	holders                    []*peers.Peer
-	results                    chan error
-	startTime                  time.Time
-	successCount, failureCount int
-	lagTimeout                 time.Duration // Zero until the first success.
-}
-
-// minLagTimeout and lagTimeoutFactor times the duration of the latest success are how long the other holders may lag behind it.
-const (
-	minLagTimeout    = 5 * diskStallDelay
-	lagTimeoutFactor = 2
-)
-
-// waitForSuccesses returns nil once requiredCount holders have their fragments. It fails once that is impossible,
-// or if the rest lag and a holder is suspected. The limit is relative, so a load that slows all holders fails nothing.
-func (u *stripeUpload) waitForSuccesses(requiredCount int) error {
-	err := core.Errorf(core.KindUnavailable, "fewer than %d of %d volumes stored their fragments", requiredCount, len(u.holders))
-	for u.successCount < requiredCount {
-		if len(u.holders)-u.failureCount < requiredCount {
-			return err
-		}
-		select {
-		case result := <-u.results:
-			if result != nil {
-				u.failureCount, err = u.failureCount+1, result
-			} else {
-				u.successCount, u.lagTimeout = u.successCount+1, max(lagTimeoutFactor*time.Since(u.startTime), minLagTimeout)
-			}
-		case <-time.Tick(u.lagTimeout): // It is nil for zero.
-			if slices.ContainsFunc(u.holders, (*peers.Peer).IsSuspected) {
-				return err
-			}
-		}
-	}
+	go func() {
+		defer s.stragglerMemory.Release(int64(info.Length))
+		finishStripe(sendContext)
+	}()
 	return nil
+}
+
+// sendFragment is storeOnVolume that does not wait.
+func (s *server) sendFragment(ctx context.Context, peer *peers.Peer, fragment chunkCopy, report func(error)) {
+	if s.network.isSelf(peer) || !s.acceptsFragmentStreams() {
+		go func() { report(s.storeOnVolume(ctx, peer, fragment, classDemand)) }()
+		return
+	}
+	header := &pb.FragmentHeader{Chunk: fragment.DescribeChunk(), Lease: uint64(fragment.Stamp.Lease), Fragment: fragment.Fragment.Pack(), Table: fragment.Table}
+	peer.Fragments.Send(ctx, header, fragment.Blocks, func(_ fragmentstream.Step, err error) { report(err) })
 }
 
 // RebuildFragments implements pb.VolumeServer. All volumes send the requests for a
 // chunk to the first holder of its stripe, where a later one finds its work done.
 func (s *server) RebuildFragments(ctx context.Context, request *pb.RebuildFragmentsRequest) (*pb.VolumeAcknowledgement, error) {
 	chunk := request.GetChunk()
-	targets, err := s.decodeTargets(request)
+	targets, err := s.decodeTargets(chunk, request.GetFragmentByNode())
 	if err != nil {
 		return nil, err
 	}
@@ -182,18 +140,17 @@ func (s *server) RebuildFragments(ctx context.Context, request *pb.RebuildFragme
 	return &pb.VolumeAcknowledgement{}, err
 }
 
-func (s *server) decodeTargets(request *pb.RebuildFragmentsRequest) (targets []holding, err error) {
-	if err := core.ValidateChunk(request.GetChunk()); err != nil {
+func (s *server) decodeTargets(chunk *pb.Chunk, fragmentByNode map[string]uint32) (targets []holding, err error) {
+	if err := core.ValidateChunk(chunk); err != nil {
 		return nil, err
 	}
-	volumes := s.network.List(s.node.Site)
-	for name, packed := range request.GetFragmentByNode() {
+	for name, packed := range fragmentByNode {
 		fragment, err := stripe.ParseFragment(packed)
-		index := slices.IndexFunc(volumes, func(peer *peers.Peer) bool { return peer.Node.Name == name })
-		if err != nil || index < 0 || len(targets) > 0 && fragment.Layout != targets[0].Fragment.Layout {
+		peer := s.network.Find(s.node.Site, name)
+		if err != nil || peer == nil || len(targets) > 0 && fragment.Layout != targets[0].Fragment.Layout {
 			return nil, core.Errorf(core.KindInvalid, "got fragment %#x for %q, expected fragments of one layout for volumes of this site", packed, name)
 		}
-		targets = append(targets, holding{volumes[index], store.Key{ID: core.ChunkID(request.GetChunk().GetId()), Fragment: fragment}})
+		targets = append(targets, holding{peer, store.Key{ID: core.ChunkID(chunk.GetId()), Fragment: fragment}})
 	}
 	return targets, nil
 }

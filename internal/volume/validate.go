@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tallowmere/shotfs/internal/config"
@@ -64,6 +65,12 @@ func (s *server) validateLease(lease core.LeaseID) error {
 		return core.Errorf(core.KindInvalid, "lease %#x was not granted by site %s", uint64(lease), s.getLocationName(s.location))
 	}
 	return nil
+}
+
+// validateSave checks the header of a client's save.
+func (s *server) validateSave(ctx context.Context, header *pb.SaveChunkRequest) error {
+	return cmp.Or(validateRequest(ctx, scopeGlobal, header.GetChunk()), s.validateLease(core.LeaseID(header.GetLease())),
+		s.validateResidency(core.LocationSet(header.GetAllowedLocations()), s.location))
 }
 
 // validateResidency refuses to bring bytes to a location outside allowed.

@@ -4,7 +4,7 @@
 // A volume knows nothing of files. Callers describe each chunk, and the namespace
 // is consulted only to decide whether a copy may be deleted.
 //
-// rebalance.go explains repair, drain and conversion, package stripe the erasure code, and
+// stripe_save.go explains the path of a saved byte, rebalance.go repair, drain and conversion, package stripe the erasure code, and
 // package stamp the check that precedes a deletion.
 package volume
 
@@ -54,6 +54,10 @@ type server struct {
 	saveMemory, siteStoreMemory, nodeStoreMemory, stragglerMemory, rebuildMemory *semaphore.Weighted
 
 	replicateMemory *pacer.Budget
+	stripeWindow    *pacer.Budget // See computeStripeWindow.
+	assemblies      assemblyTable
+
+	fragmentMemory, forwardMemory *semaphore.Weighted
 
 	moveCount atomic.Uint64 // Of the surplus copies deleted since the start.
 
@@ -99,6 +103,10 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 		replicateMemory: pacer.NewBudget(int(linkMemory * 3 / 4)), // Below that of fetches, which replication retains.
 		stragglerMemory: semaphore.NewWeighted(stragglerMemoryLimit),
 		rebuildMemory:   semaphore.NewWeighted(rebuildMemoryLimit),
+		stripeWindow:    pacer.NewBudget(computeStripeWindow(endpoint.Config(), node.Site, linkMemory)),
+		assemblies:      assemblyTable{memory: semaphore.NewWeighted(assemblyMemoryLimit)},
+		fragmentMemory:  semaphore.NewWeighted(fragmentMemoryLimit),
+		forwardMemory:   semaphore.NewWeighted(linkMemory),
 	}
 	s.network, err = newNetwork(endpoint, node)
 	if err != nil {
@@ -113,6 +121,7 @@ func openServer(endpoint *transport.Endpoint, meta metadata) (*server, error) {
 		return nil, errors.Join(err, s.disk.store.Close())
 	}
 	s.compareDiskIdentity()
+	s.network.SetClusterVersion(s.disk.store.GetClusterVersion())
 	s.network.admitBucket = s.admitBucket
 	s.fetcher = newFetcher(s.disk, linkMemory, s.network.getPieceSize, s.downloadPiece)
 	return s, nil
@@ -127,6 +136,7 @@ func (s *server) serveRequests(ctx context.Context, periodicTasks ...func(contex
 		tasks.Go(func() { task(ctx) })
 	}
 	grpcServer := s.endpoint.NewServer(newAccessRules(), transport.WithPrecondition(s.checkDiskAdmission)...)
+	s.endpoint.HandleRaw(func(connection *transport.RawConnection) { s.serveFragments(ctx, connection) })
 	pb.RegisterVolumeServer(grpcServer, s)
 	pb.RegisterArchiveStoreServer(grpcServer, archiveStore{network: s.network})
 	err := s.endpoint.Serve(ctx, grpcServer)
@@ -143,6 +153,8 @@ func newAccessRules() transport.Rules {
 	clients := transport.Rule{SameSite: []config.Role{config.RoleMeta, config.RoleAdmin, config.RoleMount}, AnySite: volumes}
 	return transport.Rules{
 		pb.Volume_SaveChunk_FullMethodName:        {SameSite: clients.SameSite, IsWrite: true},
+		pb.Volume_SaveStripe_FullMethodName:       {SameSite: clients.SameSite, IsWrite: true},
+		pb.Volume_AssembleChunk_FullMethodName:    {AnySite: volumes},
 		pb.Volume_CloneChunk_FullMethodName:       {SameSite: clients.SameSite, AnySite: volumes, IsWrite: true},
 		pb.Volume_ReadChunk_FullMethodName:        clients,
 		pb.Volume_ConfirmChunks_FullMethodName:    clients,

@@ -417,6 +417,442 @@ func (x *SaveChunkResponse) GetAbandonedLocations() uint64 {
 	return 0
 }
 
+type SaveStripeRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *SaveChunkRequest      `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`                // In the first message, without data.
+	IsBulk bool                   `protobuf:"varint,2,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"` // The caller has many saves in progress, so others may overtake this one.
+	// In the second message, which follows once the stripe survives the loss of a machine: the fragment that it lacks, if any.
+	MissedFragmentByNode map[string]uint32 `protobuf:"bytes,3,rep,name=missed_fragment_by_node,json=missedFragmentByNode,proto3" json:"missed_fragment_by_node,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *SaveStripeRequest) Reset() {
+	*x = SaveStripeRequest{}
+	mi := &file_volume_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SaveStripeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SaveStripeRequest) ProtoMessage() {}
+
+func (x *SaveStripeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SaveStripeRequest.ProtoReflect.Descriptor instead.
+func (*SaveStripeRequest) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SaveStripeRequest) GetHeader() *SaveChunkRequest {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *SaveStripeRequest) GetIsBulk() bool {
+	if x != nil {
+		return x.IsBulk
+	}
+	return false
+}
+
+func (x *SaveStripeRequest) GetMissedFragmentByNode() map[string]uint32 {
+	if x != nil {
+		return x.MissedFragmentByNode
+	}
+	return nil
+}
+
+type SaveStripeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Queued        bool                   `protobuf:"varint,1,opt,name=queued,proto3" json:"queued,omitempty"` // As in SaveChunkResponse.
+	Plan          *StripePlan            `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
+	Locations     uint64                 `protobuf:"varint,3,opt,name=locations,proto3" json:"locations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SaveStripeResponse) Reset() {
+	*x = SaveStripeResponse{}
+	mi := &file_volume_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SaveStripeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SaveStripeResponse) ProtoMessage() {}
+
+func (x *SaveStripeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SaveStripeResponse.ProtoReflect.Descriptor instead.
+func (*SaveStripeResponse) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SaveStripeResponse) GetQueued() bool {
+	if x != nil {
+		return x.Queued
+	}
+	return false
+}
+
+func (x *SaveStripeResponse) GetPlan() *StripePlan {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *SaveStripeResponse) GetLocations() uint64 {
+	if x != nil {
+		return x.Locations
+	}
+	return 0
+}
+
+// StripePlan lets a writer send the fragments of one chunk.
+type StripePlan struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Layout              uint32                 `protobuf:"varint,1,opt,name=layout,proto3" json:"layout,omitempty"`      // Its first fragment. See stripe.Fragment.Pack.
+	Assembler           string                 `protobuf:"bytes,2,opt,name=assembler,proto3" json:"assembler,omitempty"` // The volume of another site to which the data fragments are forwarded.
+	AssemblyId          uint64                 `protobuf:"fixed64,3,opt,name=assembly_id,json=assemblyId,proto3" json:"assembly_id,omitempty"`
+	IntervalNanoseconds int64                  `protobuf:"varint,4,opt,name=interval_nanoseconds,json=intervalNanoseconds,proto3" json:"interval_nanoseconds,omitempty"` // Between data fragments, so that they enter the link at its rate.
+	LaggingVolumes      []string               `protobuf:"bytes,5,rep,name=lagging_volumes,json=laggingVolumes,proto3" json:"lagging_volumes,omitempty"`                 // As in VolumeStatus.
+	ExcludedVolumes     []string               `protobuf:"bytes,6,rep,name=excluded_volumes,json=excludedVolumes,proto3" json:"excluded_volumes,omitempty"`              // Full or draining.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *StripePlan) Reset() {
+	*x = StripePlan{}
+	mi := &file_volume_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StripePlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StripePlan) ProtoMessage() {}
+
+func (x *StripePlan) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StripePlan.ProtoReflect.Descriptor instead.
+func (*StripePlan) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StripePlan) GetLayout() uint32 {
+	if x != nil {
+		return x.Layout
+	}
+	return 0
+}
+
+func (x *StripePlan) GetAssembler() string {
+	if x != nil {
+		return x.Assembler
+	}
+	return ""
+}
+
+func (x *StripePlan) GetAssemblyId() uint64 {
+	if x != nil {
+		return x.AssemblyId
+	}
+	return 0
+}
+
+func (x *StripePlan) GetIntervalNanoseconds() int64 {
+	if x != nil {
+		return x.IntervalNanoseconds
+	}
+	return 0
+}
+
+func (x *StripePlan) GetLaggingVolumes() []string {
+	if x != nil {
+		return x.LaggingVolumes
+	}
+	return nil
+}
+
+func (x *StripePlan) GetExcludedVolumes() []string {
+	if x != nil {
+		return x.ExcludedVolumes
+	}
+	return nil
+}
+
+type AssembleChunkRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chunk         *Chunk                 `protobuf:"bytes,1,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Lease         uint64                 `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	AssemblyId    uint64                 `protobuf:"fixed64,3,opt,name=assembly_id,json=assemblyId,proto3" json:"assembly_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssembleChunkRequest) Reset() {
+	*x = AssembleChunkRequest{}
+	mi := &file_volume_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssembleChunkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssembleChunkRequest) ProtoMessage() {}
+
+func (x *AssembleChunkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssembleChunkRequest.ProtoReflect.Descriptor instead.
+func (*AssembleChunkRequest) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AssembleChunkRequest) GetChunk() *Chunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *AssembleChunkRequest) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *AssembleChunkRequest) GetAssemblyId() uint64 {
+	if x != nil {
+		return x.AssemblyId
+	}
+	return 0
+}
+
+// FragmentHeader precedes each fragment on a fragment stream. See internal/rpc/fragmentstream.
+type FragmentHeader struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	DataLength    uint32                 `protobuf:"varint,2,opt,name=data_length,json=dataLength,proto3" json:"data_length,omitempty"`
+	Chunk         *Chunk                 `protobuf:"bytes,3,opt,name=chunk,proto3" json:"chunk,omitempty"` // Its generation and lease form the stamp of the fragment. Without it, the data is padding.
+	Lease         uint64                 `protobuf:"varint,4,opt,name=lease,proto3" json:"lease,omitempty"`
+	Fragment      uint32                 `protobuf:"varint,5,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	Table         []byte                 `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`         // If set, the receiver stores the fragment.
+	Assembler     string                 `protobuf:"bytes,7,opt,name=assembler,proto3" json:"assembler,omitempty"` // If set, the receiver delivers the fragment to this volume, which may be itself.
+	AssemblyId    uint64                 `protobuf:"fixed64,8,opt,name=assembly_id,json=assemblyId,proto3" json:"assembly_id,omitempty"`
+	StripeDigest  uint64                 `protobuf:"fixed64,9,opt,name=stripe_digest,json=stripeDigest,proto3" json:"stripe_digest,omitempty"` // With assembler: see stripe.ComputeDigest.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FragmentHeader) Reset() {
+	*x = FragmentHeader{}
+	mi := &file_volume_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FragmentHeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FragmentHeader) ProtoMessage() {}
+
+func (x *FragmentHeader) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FragmentHeader.ProtoReflect.Descriptor instead.
+func (*FragmentHeader) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FragmentHeader) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *FragmentHeader) GetDataLength() uint32 {
+	if x != nil {
+		return x.DataLength
+	}
+	return 0
+}
+
+func (x *FragmentHeader) GetChunk() *Chunk {
+	if x != nil {
+		return x.Chunk
+	}
+	return nil
+}
+
+func (x *FragmentHeader) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *FragmentHeader) GetFragment() uint32 {
+	if x != nil {
+		return x.Fragment
+	}
+	return 0
+}
+
+func (x *FragmentHeader) GetTable() []byte {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *FragmentHeader) GetAssembler() string {
+	if x != nil {
+		return x.Assembler
+	}
+	return ""
+}
+
+func (x *FragmentHeader) GetAssemblyId() uint64 {
+	if x != nil {
+		return x.AssemblyId
+	}
+	return 0
+}
+
+func (x *FragmentHeader) GetStripeDigest() uint64 {
+	if x != nil {
+		return x.StripeDigest
+	}
+	return 0
+}
+
+// FragmentResponse reports the storing or the delivery of a fragment. A request for both gets two.
+type FragmentResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	IsDelivery    bool                   `protobuf:"varint,2,opt,name=is_delivery,json=isDelivery,proto3" json:"is_delivery,omitempty"`
+	Error         *Error                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FragmentResponse) Reset() {
+	*x = FragmentResponse{}
+	mi := &file_volume_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FragmentResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FragmentResponse) ProtoMessage() {}
+
+func (x *FragmentResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_volume_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FragmentResponse.ProtoReflect.Descriptor instead.
+func (*FragmentResponse) Descriptor() ([]byte, []int) {
+	return file_volume_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FragmentResponse) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *FragmentResponse) GetIsDelivery() bool {
+	if x != nil {
+		return x.IsDelivery
+	}
+	return false
+}
+
+func (x *FragmentResponse) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 type CloneChunkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Source        *Chunk                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"` // Only its listed locations are used.
@@ -428,7 +864,7 @@ type CloneChunkRequest struct {
 
 func (x *CloneChunkRequest) Reset() {
 	*x = CloneChunkRequest{}
-	mi := &file_volume_proto_msgTypes[4]
+	mi := &file_volume_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +876,7 @@ func (x *CloneChunkRequest) String() string {
 func (*CloneChunkRequest) ProtoMessage() {}
 
 func (x *CloneChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[4]
+	mi := &file_volume_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +889,7 @@ func (x *CloneChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloneChunkRequest.ProtoReflect.Descriptor instead.
 func (*CloneChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{4}
+	return file_volume_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CloneChunkRequest) GetSource() *Chunk {
@@ -500,7 +936,7 @@ type ReadChunkRequest struct {
 
 func (x *ReadChunkRequest) Reset() {
 	*x = ReadChunkRequest{}
-	mi := &file_volume_proto_msgTypes[5]
+	mi := &file_volume_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +948,7 @@ func (x *ReadChunkRequest) String() string {
 func (*ReadChunkRequest) ProtoMessage() {}
 
 func (x *ReadChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[5]
+	mi := &file_volume_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +961,7 @@ func (x *ReadChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChunkRequest.ProtoReflect.Descriptor instead.
 func (*ReadChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{5}
+	return file_volume_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadChunkRequest) GetChunk() *Chunk {
@@ -625,7 +1061,7 @@ type ReadChunkResponse struct {
 
 func (x *ReadChunkResponse) Reset() {
 	*x = ReadChunkResponse{}
-	mi := &file_volume_proto_msgTypes[6]
+	mi := &file_volume_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +1073,7 @@ func (x *ReadChunkResponse) String() string {
 func (*ReadChunkResponse) ProtoMessage() {}
 
 func (x *ReadChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[6]
+	mi := &file_volume_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +1086,7 @@ func (x *ReadChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChunkResponse.ProtoReflect.Descriptor instead.
 func (*ReadChunkResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{6}
+	return file_volume_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadChunkResponse) GetChecksumTable() []byte {
@@ -694,7 +1130,7 @@ type Referral struct {
 
 func (x *Referral) Reset() {
 	*x = Referral{}
-	mi := &file_volume_proto_msgTypes[7]
+	mi := &file_volume_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +1142,7 @@ func (x *Referral) String() string {
 func (*Referral) ProtoMessage() {}
 
 func (x *Referral) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[7]
+	mi := &file_volume_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +1155,7 @@ func (x *Referral) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Referral.ProtoReflect.Descriptor instead.
 func (*Referral) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{7}
+	return file_volume_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Referral) GetAddress() string {
@@ -767,7 +1203,7 @@ type ConfirmChunksRequest struct {
 
 func (x *ConfirmChunksRequest) Reset() {
 	*x = ConfirmChunksRequest{}
-	mi := &file_volume_proto_msgTypes[8]
+	mi := &file_volume_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +1215,7 @@ func (x *ConfirmChunksRequest) String() string {
 func (*ConfirmChunksRequest) ProtoMessage() {}
 
 func (x *ConfirmChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[8]
+	mi := &file_volume_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +1228,7 @@ func (x *ConfirmChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmChunksRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{8}
+	return file_volume_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ConfirmChunksRequest) GetChunks() []*Chunk {
@@ -856,7 +1292,7 @@ type ConfirmChunksResponse struct {
 
 func (x *ConfirmChunksResponse) Reset() {
 	*x = ConfirmChunksResponse{}
-	mi := &file_volume_proto_msgTypes[9]
+	mi := &file_volume_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +1304,7 @@ func (x *ConfirmChunksResponse) String() string {
 func (*ConfirmChunksResponse) ProtoMessage() {}
 
 func (x *ConfirmChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[9]
+	mi := &file_volume_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +1317,7 @@ func (x *ConfirmChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmChunksResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmChunksResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{9}
+	return file_volume_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConfirmChunksResponse) GetLocations() []uint64 {
@@ -924,7 +1360,7 @@ type HeldFragment struct {
 
 func (x *HeldFragment) Reset() {
 	*x = HeldFragment{}
-	mi := &file_volume_proto_msgTypes[10]
+	mi := &file_volume_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1372,7 @@ func (x *HeldFragment) String() string {
 func (*HeldFragment) ProtoMessage() {}
 
 func (x *HeldFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[10]
+	mi := &file_volume_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1385,7 @@ func (x *HeldFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldFragment.ProtoReflect.Descriptor instead.
 func (*HeldFragment) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{10}
+	return file_volume_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HeldFragment) GetChunkIndex() uint32 {
@@ -986,7 +1422,7 @@ type ReadFragmentRequest struct {
 
 func (x *ReadFragmentRequest) Reset() {
 	*x = ReadFragmentRequest{}
-	mi := &file_volume_proto_msgTypes[11]
+	mi := &file_volume_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1434,7 @@ func (x *ReadFragmentRequest) String() string {
 func (*ReadFragmentRequest) ProtoMessage() {}
 
 func (x *ReadFragmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[11]
+	mi := &file_volume_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1447,7 @@ func (x *ReadFragmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFragmentRequest.ProtoReflect.Descriptor instead.
 func (*ReadFragmentRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{11}
+	return file_volume_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadFragmentRequest) GetChunk() *Chunk {
@@ -1060,7 +1496,7 @@ type RebuildFragmentsRequest struct {
 
 func (x *RebuildFragmentsRequest) Reset() {
 	*x = RebuildFragmentsRequest{}
-	mi := &file_volume_proto_msgTypes[12]
+	mi := &file_volume_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1508,7 @@ func (x *RebuildFragmentsRequest) String() string {
 func (*RebuildFragmentsRequest) ProtoMessage() {}
 
 func (x *RebuildFragmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[12]
+	mi := &file_volume_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1521,7 @@ func (x *RebuildFragmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildFragmentsRequest.ProtoReflect.Descriptor instead.
 func (*RebuildFragmentsRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{12}
+	return file_volume_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RebuildFragmentsRequest) GetChunk() *Chunk {
@@ -1120,7 +1556,7 @@ type DiscardChunksRequest struct {
 
 func (x *DiscardChunksRequest) Reset() {
 	*x = DiscardChunksRequest{}
-	mi := &file_volume_proto_msgTypes[13]
+	mi := &file_volume_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1568,7 @@ func (x *DiscardChunksRequest) String() string {
 func (*DiscardChunksRequest) ProtoMessage() {}
 
 func (x *DiscardChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[13]
+	mi := &file_volume_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1581,7 @@ func (x *DiscardChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardChunksRequest.ProtoReflect.Descriptor instead.
 func (*DiscardChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{13}
+	return file_volume_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DiscardChunksRequest) GetLease() uint64 {
@@ -1181,7 +1617,7 @@ type ReplicateChunkRequest struct {
 
 func (x *ReplicateChunkRequest) Reset() {
 	*x = ReplicateChunkRequest{}
-	mi := &file_volume_proto_msgTypes[14]
+	mi := &file_volume_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1629,7 @@ func (x *ReplicateChunkRequest) String() string {
 func (*ReplicateChunkRequest) ProtoMessage() {}
 
 func (x *ReplicateChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[14]
+	mi := &file_volume_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1642,7 @@ func (x *ReplicateChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateChunkRequest.ProtoReflect.Descriptor instead.
 func (*ReplicateChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{14}
+	return file_volume_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicateChunkRequest) GetChunk() *Chunk {
@@ -1247,7 +1683,7 @@ type ChunkBatch struct {
 
 func (x *ChunkBatch) Reset() {
 	*x = ChunkBatch{}
-	mi := &file_volume_proto_msgTypes[15]
+	mi := &file_volume_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1695,7 @@ func (x *ChunkBatch) String() string {
 func (*ChunkBatch) ProtoMessage() {}
 
 func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[15]
+	mi := &file_volume_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1708,7 @@ func (x *ChunkBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkBatch.ProtoReflect.Descriptor instead.
 func (*ChunkBatch) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{15}
+	return file_volume_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChunkBatch) GetChunks() []*Chunk {
@@ -1298,7 +1734,7 @@ type ReplicateBatchResponse struct {
 
 func (x *ReplicateBatchResponse) Reset() {
 	*x = ReplicateBatchResponse{}
-	mi := &file_volume_proto_msgTypes[16]
+	mi := &file_volume_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1746,7 @@ func (x *ReplicateBatchResponse) String() string {
 func (*ReplicateBatchResponse) ProtoMessage() {}
 
 func (x *ReplicateBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[16]
+	mi := &file_volume_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1759,7 @@ func (x *ReplicateBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateBatchResponse.ProtoReflect.Descriptor instead.
 func (*ReplicateBatchResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{16}
+	return file_volume_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicateBatchResponse) GetDurable() []bool {
@@ -1342,7 +1778,7 @@ type ReadBatchResponse struct {
 
 func (x *ReadBatchResponse) Reset() {
 	*x = ReadBatchResponse{}
-	mi := &file_volume_proto_msgTypes[17]
+	mi := &file_volume_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1790,7 @@ func (x *ReadBatchResponse) String() string {
 func (*ReadBatchResponse) ProtoMessage() {}
 
 func (x *ReadBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[17]
+	mi := &file_volume_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1803,7 @@ func (x *ReadBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBatchResponse.ProtoReflect.Descriptor instead.
 func (*ReadBatchResponse) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{17}
+	return file_volume_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadBatchResponse) GetContents() [][]byte {
@@ -1387,7 +1823,7 @@ type DeleteChunksRequest struct {
 
 func (x *DeleteChunksRequest) Reset() {
 	*x = DeleteChunksRequest{}
-	mi := &file_volume_proto_msgTypes[18]
+	mi := &file_volume_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1835,7 @@ func (x *DeleteChunksRequest) String() string {
 func (*DeleteChunksRequest) ProtoMessage() {}
 
 func (x *DeleteChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[18]
+	mi := &file_volume_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1848,7 @@ func (x *DeleteChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteChunksRequest.ProtoReflect.Descriptor instead.
 func (*DeleteChunksRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{18}
+	return file_volume_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeleteChunksRequest) GetTarget() DeletionTarget {
@@ -1443,7 +1879,7 @@ type StoreChunkRequest struct {
 
 func (x *StoreChunkRequest) Reset() {
 	*x = StoreChunkRequest{}
-	mi := &file_volume_proto_msgTypes[19]
+	mi := &file_volume_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1891,7 @@ func (x *StoreChunkRequest) String() string {
 func (*StoreChunkRequest) ProtoMessage() {}
 
 func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[19]
+	mi := &file_volume_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1904,7 @@ func (x *StoreChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreChunkRequest.ProtoReflect.Descriptor instead.
 func (*StoreChunkRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{19}
+	return file_volume_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoreChunkRequest) GetChunk() *Chunk {
@@ -1527,7 +1963,7 @@ type AcquireBandwidthRequest struct {
 
 func (x *AcquireBandwidthRequest) Reset() {
 	*x = AcquireBandwidthRequest{}
-	mi := &file_volume_proto_msgTypes[20]
+	mi := &file_volume_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1975,7 @@ func (x *AcquireBandwidthRequest) String() string {
 func (*AcquireBandwidthRequest) ProtoMessage() {}
 
 func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[20]
+	mi := &file_volume_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1988,7 @@ func (x *AcquireBandwidthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireBandwidthRequest.ProtoReflect.Descriptor instead.
 func (*AcquireBandwidthRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{20}
+	return file_volume_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AcquireBandwidthRequest) GetLocation() uint32 {
@@ -1606,7 +2042,7 @@ type VolumeStatusRequest struct {
 
 func (x *VolumeStatusRequest) Reset() {
 	*x = VolumeStatusRequest{}
-	mi := &file_volume_proto_msgTypes[21]
+	mi := &file_volume_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +2054,7 @@ func (x *VolumeStatusRequest) String() string {
 func (*VolumeStatusRequest) ProtoMessage() {}
 
 func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[21]
+	mi := &file_volume_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +2067,7 @@ func (x *VolumeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatusRequest.ProtoReflect.Descriptor instead.
 func (*VolumeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{21}
+	return file_volume_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VolumeStatusRequest) GetWithLinks() bool {
@@ -1664,14 +2100,16 @@ type VolumeStatus struct {
 	BucketSweptPolicyRevision *uint64                `protobuf:"varint,41,opt,name=bucket_swept_policy_revision,json=bucketSweptPolicyRevision,proto3,oneof" json:"bucket_swept_policy_revision,omitempty"` // Like swept_policy_revision, for this volume's share of the bucket.
 	DiskDelayNanoseconds      int64                  `protobuf:"varint,42,opt,name=disk_delay_nanoseconds,json=diskDelayNanoseconds,proto3" json:"disk_delay_nanoseconds,omitempty"`                        // The age of the oldest running disk operation.
 	LastRebalance             *RebalanceRecord       `protobuf:"bytes,43,opt,name=last_rebalance,json=lastRebalance,proto3" json:"last_rebalance,omitempty"`                                                // Only with with_links. Absent from an older build.
-	StampBackupError          string                 `protobuf:"bytes,80,opt,name=stamp_backup_error,json=stampBackupError,proto3" json:"stamp_backup_error,omitempty"`                                     // Why the state directory lacks a stamp that shows offline mode or unreplicated saves.
+	UsesPlacementGroups       bool                   `protobuf:"varint,90,opt,name=uses_placement_groups,json=usesPlacementGroups,proto3" json:"uses_placement_groups,omitempty"`
+	LaggingVolumes            []string               `protobuf:"bytes,91,rep,name=lagging_volumes,json=laggingVolumes,proto3" json:"lagging_volumes,omitempty"`         // Those of its site that this volume finds lagging or suspects.
+	StampBackupError          string                 `protobuf:"bytes,80,opt,name=stamp_backup_error,json=stampBackupError,proto3" json:"stamp_backup_error,omitempty"` // Why the state directory lacks a stamp that shows offline mode or unreplicated saves.
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *VolumeStatus) Reset() {
 	*x = VolumeStatus{}
-	mi := &file_volume_proto_msgTypes[22]
+	mi := &file_volume_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +2121,7 @@ func (x *VolumeStatus) String() string {
 func (*VolumeStatus) ProtoMessage() {}
 
 func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[22]
+	mi := &file_volume_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +2134,7 @@ func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatus.ProtoReflect.Descriptor instead.
 func (*VolumeStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{22}
+	return file_volume_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *VolumeStatus) GetNode() string {
@@ -1846,6 +2284,20 @@ func (x *VolumeStatus) GetLastRebalance() *RebalanceRecord {
 	return nil
 }
 
+func (x *VolumeStatus) GetUsesPlacementGroups() bool {
+	if x != nil {
+		return x.UsesPlacementGroups
+	}
+	return false
+}
+
+func (x *VolumeStatus) GetLaggingVolumes() []string {
+	if x != nil {
+		return x.LaggingVolumes
+	}
+	return nil
+}
+
 func (x *VolumeStatus) GetStampBackupError() string {
 	if x != nil {
 		return x.StampBackupError
@@ -1863,7 +2315,7 @@ type RebalanceRecord struct {
 
 func (x *RebalanceRecord) Reset() {
 	*x = RebalanceRecord{}
-	mi := &file_volume_proto_msgTypes[23]
+	mi := &file_volume_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +2327,7 @@ func (x *RebalanceRecord) String() string {
 func (*RebalanceRecord) ProtoMessage() {}
 
 func (x *RebalanceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[23]
+	mi := &file_volume_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +2340,7 @@ func (x *RebalanceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebalanceRecord.ProtoReflect.Descriptor instead.
 func (*RebalanceRecord) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{23}
+	return file_volume_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RebalanceRecord) GetIncarnations() map[string]uint64 {
@@ -1912,7 +2364,7 @@ type VolumeLinkStatus struct {
 
 func (x *VolumeLinkStatus) Reset() {
 	*x = VolumeLinkStatus{}
-	mi := &file_volume_proto_msgTypes[24]
+	mi := &file_volume_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2376,7 @@ func (x *VolumeLinkStatus) String() string {
 func (*VolumeLinkStatus) ProtoMessage() {}
 
 func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_volume_proto_msgTypes[24]
+	mi := &file_volume_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2389,7 @@ func (x *VolumeLinkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeLinkStatus.ProtoReflect.Descriptor instead.
 func (*VolumeLinkStatus) Descriptor() ([]byte, []int) {
-	return file_volume_proto_rawDescGZIP(), []int{24}
+	return file_volume_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VolumeLinkStatus) GetLocation() uint32 {
@@ -1994,7 +2446,51 @@ const file_volume_proto_rawDesc = "" +
 	"\x11SaveChunkResponse\x12\x1c\n" +
 	"\tlocations\x18\x01 \x01(\x04R\tlocations\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\bR\x06queued\x12/\n" +
-	"\x13abandoned_locations\x182 \x01(\x04R\x12abandonedLocations\"\x9e\x01\n" +
+	"\x13abandoned_locations\x182 \x01(\x04R\x12abandonedLocations\"\x99\x02\n" +
+	"\x11SaveStripeRequest\x123\n" +
+	"\x06header\x18\x01 \x01(\v2\x1b.shotfs.v1.SaveChunkRequestR\x06header\x12\x17\n" +
+	"\ais_bulk\x18\x02 \x01(\bR\x06isBulk\x12m\n" +
+	"\x17missed_fragment_by_node\x18\x03 \x03(\v26.shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntryR\x14missedFragmentByNode\x1aG\n" +
+	"\x19MissedFragmentByNodeEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"u\n" +
+	"\x12SaveStripeResponse\x12\x16\n" +
+	"\x06queued\x18\x01 \x01(\bR\x06queued\x12)\n" +
+	"\x04plan\x18\x02 \x01(\v2\x15.shotfs.v1.StripePlanR\x04plan\x12\x1c\n" +
+	"\tlocations\x18\x03 \x01(\x04R\tlocations\"\xea\x01\n" +
+	"\n" +
+	"StripePlan\x12\x16\n" +
+	"\x06layout\x18\x01 \x01(\rR\x06layout\x12\x1c\n" +
+	"\tassembler\x18\x02 \x01(\tR\tassembler\x12\x1f\n" +
+	"\vassembly_id\x18\x03 \x01(\x06R\n" +
+	"assemblyId\x121\n" +
+	"\x14interval_nanoseconds\x18\x04 \x01(\x03R\x13intervalNanoseconds\x12'\n" +
+	"\x0flagging_volumes\x18\x05 \x03(\tR\x0elaggingVolumes\x12)\n" +
+	"\x10excluded_volumes\x18\x06 \x03(\tR\x0fexcludedVolumes\"u\n" +
+	"\x14AssembleChunkRequest\x12&\n" +
+	"\x05chunk\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x14\n" +
+	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x1f\n" +
+	"\vassembly_id\x18\x03 \x01(\x06R\n" +
+	"assemblyId\"\xa4\x02\n" +
+	"\x0eFragmentHeader\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
+	"\vdata_length\x18\x02 \x01(\rR\n" +
+	"dataLength\x12&\n" +
+	"\x05chunk\x18\x03 \x01(\v2\x10.shotfs.v1.ChunkR\x05chunk\x12\x14\n" +
+	"\x05lease\x18\x04 \x01(\x04R\x05lease\x12\x1a\n" +
+	"\bfragment\x18\x05 \x01(\rR\bfragment\x12\x14\n" +
+	"\x05table\x18\x06 \x01(\fR\x05table\x12\x1c\n" +
+	"\tassembler\x18\a \x01(\tR\tassembler\x12\x1f\n" +
+	"\vassembly_id\x18\b \x01(\x06R\n" +
+	"assemblyId\x12#\n" +
+	"\rstripe_digest\x18\t \x01(\x06R\fstripeDigest\"z\n" +
+	"\x10FragmentResponse\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
+	"\vis_delivery\x18\x02 \x01(\bR\n" +
+	"isDelivery\x12&\n" +
+	"\x05error\x18\x03 \x01(\v2\x10.shotfs.v1.ErrorR\x05error\"\x9e\x01\n" +
 	"\x11CloneChunkRequest\x12(\n" +
 	"\x06source\x18\x01 \x01(\v2\x10.shotfs.v1.ChunkR\x06source\x121\n" +
 	"\x05clone\x18\x02 \x01(\v2\x1b.shotfs.v1.SaveChunkRequestR\x05clone\x12,\n" +
@@ -2095,7 +2591,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x13retransmitted_bytes\x18\x06 \x01(\x04R\x12retransmittedBytes\"4\n" +
 	"\x13VolumeStatusRequest\x12\x1d\n" +
 	"\n" +
-	"with_links\x18\x01 \x01(\bR\twithLinks\"\xf1\a\n" +
+	"with_links\x18\x01 \x01(\bR\twithLinks\"\xce\b\n" +
 	"\fVolumeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05state\x12 \n" +
@@ -2119,7 +2615,9 @@ const file_volume_proto_rawDesc = "" +
 	"\fbucket_error\x18( \x01(\tR\vbucketError\x12D\n" +
 	"\x1cbucket_swept_policy_revision\x18) \x01(\x04H\x00R\x19bucketSweptPolicyRevision\x88\x01\x01\x124\n" +
 	"\x16disk_delay_nanoseconds\x18* \x01(\x03R\x14diskDelayNanoseconds\x12A\n" +
-	"\x0elast_rebalance\x18+ \x01(\v2\x1a.shotfs.v1.RebalanceRecordR\rlastRebalance\x12,\n" +
+	"\x0elast_rebalance\x18+ \x01(\v2\x1a.shotfs.v1.RebalanceRecordR\rlastRebalance\x122\n" +
+	"\x15uses_placement_groups\x18Z \x01(\bR\x13usesPlacementGroups\x12'\n" +
+	"\x0flagging_volumes\x18[ \x03(\tR\x0elaggingVolumes\x12,\n" +
 	"\x12stamp_backup_error\x18P \x01(\tR\x10stampBackupErrorB\x1f\n" +
 	"\x1d_bucket_swept_policy_revisionJ\x04\b\n" +
 	"\x10\v\"\xa4\x01\n" +
@@ -2150,9 +2648,11 @@ const file_volume_proto_rawDesc = "" +
 	"\x0eDeletionTarget\x12\x19\n" +
 	"\x15DELETION_TARGET_CACHE\x10\x00\x12\x1a\n" +
 	"\x16DELETION_TARGET_VOLUME\x10\x01\x12\x1a\n" +
-	"\x16DELETION_TARGET_BUCKET\x10\x022\xc6\v\n" +
+	"\x16DELETION_TARGET_BUCKET\x10\x022\xe9\f\n" +
 	"\x06Volume\x12J\n" +
-	"\tSaveChunk\x12\x1b.shotfs.v1.SaveChunkRequest\x1a\x1c.shotfs.v1.SaveChunkResponse(\x010\x01\x12H\n" +
+	"\tSaveChunk\x12\x1b.shotfs.v1.SaveChunkRequest\x1a\x1c.shotfs.v1.SaveChunkResponse(\x010\x01\x12M\n" +
+	"\n" +
+	"SaveStripe\x12\x1c.shotfs.v1.SaveStripeRequest\x1a\x1d.shotfs.v1.SaveStripeResponse(\x010\x01\x12H\n" +
 	"\n" +
 	"CloneChunk\x12\x1c.shotfs.v1.CloneChunkRequest\x1a\x1c.shotfs.v1.SaveChunkResponse\x12H\n" +
 	"\tReadChunk\x12\x1b.shotfs.v1.ReadChunkRequest\x1a\x1c.shotfs.v1.ReadChunkResponse0\x01\x12R\n" +
@@ -2167,7 +2667,8 @@ const file_volume_proto_rawDesc = "" +
 	"\n" +
 	"WriteStamp\x12\x1c.shotfs.v1.WriteStampRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12N\n" +
 	"\n" +
-	"StoreChunk\x12\x1c.shotfs.v1.StoreChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement(\x01\x12N\n" +
+	"StoreChunk\x12\x1c.shotfs.v1.StoreChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement(\x01\x12R\n" +
+	"\rAssembleChunk\x12\x1f.shotfs.v1.AssembleChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12N\n" +
 	"\fReadFragment\x12\x1e.shotfs.v1.ReadFragmentRequest\x1a\x1c.shotfs.v1.ReadChunkResponse0\x01\x12X\n" +
 	"\x10RebuildFragments\x12\".shotfs.v1.RebuildFragmentsRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12@\n" +
 	"\tReadBatch\x12\x15.shotfs.v1.ChunkBatch\x1a\x1c.shotfs.v1.ReadBatchResponse\x12E\n" +
@@ -2189,7 +2690,7 @@ func file_volume_proto_rawDescGZIP() []byte {
 }
 
 var file_volume_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_volume_proto_goTypes = []any{
 	(TrafficClass)(0),               // 0: shotfs.v1.TrafficClass
 	(VolumeScope)(0),                // 1: shotfs.v1.VolumeScope
@@ -2198,113 +2699,131 @@ var file_volume_proto_goTypes = []any{
 	(*VolumeAcknowledgement)(nil),   // 4: shotfs.v1.VolumeAcknowledgement
 	(*SaveChunkRequest)(nil),        // 5: shotfs.v1.SaveChunkRequest
 	(*SaveChunkResponse)(nil),       // 6: shotfs.v1.SaveChunkResponse
-	(*CloneChunkRequest)(nil),       // 7: shotfs.v1.CloneChunkRequest
-	(*ReadChunkRequest)(nil),        // 8: shotfs.v1.ReadChunkRequest
-	(*ReadChunkResponse)(nil),       // 9: shotfs.v1.ReadChunkResponse
-	(*Referral)(nil),                // 10: shotfs.v1.Referral
-	(*ConfirmChunksRequest)(nil),    // 11: shotfs.v1.ConfirmChunksRequest
-	(*ConfirmChunksResponse)(nil),   // 12: shotfs.v1.ConfirmChunksResponse
-	(*HeldFragment)(nil),            // 13: shotfs.v1.HeldFragment
-	(*ReadFragmentRequest)(nil),     // 14: shotfs.v1.ReadFragmentRequest
-	(*RebuildFragmentsRequest)(nil), // 15: shotfs.v1.RebuildFragmentsRequest
-	(*DiscardChunksRequest)(nil),    // 16: shotfs.v1.DiscardChunksRequest
-	(*ReplicateChunkRequest)(nil),   // 17: shotfs.v1.ReplicateChunkRequest
-	(*ChunkBatch)(nil),              // 18: shotfs.v1.ChunkBatch
-	(*ReplicateBatchResponse)(nil),  // 19: shotfs.v1.ReplicateBatchResponse
-	(*ReadBatchResponse)(nil),       // 20: shotfs.v1.ReadBatchResponse
-	(*DeleteChunksRequest)(nil),     // 21: shotfs.v1.DeleteChunksRequest
-	(*StoreChunkRequest)(nil),       // 22: shotfs.v1.StoreChunkRequest
-	(*AcquireBandwidthRequest)(nil), // 23: shotfs.v1.AcquireBandwidthRequest
-	(*VolumeStatusRequest)(nil),     // 24: shotfs.v1.VolumeStatusRequest
-	(*VolumeStatus)(nil),            // 25: shotfs.v1.VolumeStatus
-	(*RebalanceRecord)(nil),         // 26: shotfs.v1.RebalanceRecord
-	(*VolumeLinkStatus)(nil),        // 27: shotfs.v1.VolumeLinkStatus
-	nil,                             // 28: shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
-	nil,                             // 29: shotfs.v1.RebalanceRecord.IncarnationsEntry
-	(*Chunk)(nil),                   // 30: shotfs.v1.Chunk
-	(*ChunkStamp)(nil),              // 31: shotfs.v1.ChunkStamp
-	(*ChunkDeletion)(nil),           // 32: shotfs.v1.ChunkDeletion
-	(NodeState)(0),                  // 33: shotfs.v1.NodeState
-	(*ReadStampRequest)(nil),        // 34: shotfs.v1.ReadStampRequest
-	(*WriteStampRequest)(nil),       // 35: shotfs.v1.WriteStampRequest
-	(*StoreStamp)(nil),              // 36: shotfs.v1.StoreStamp
+	(*SaveStripeRequest)(nil),       // 7: shotfs.v1.SaveStripeRequest
+	(*SaveStripeResponse)(nil),      // 8: shotfs.v1.SaveStripeResponse
+	(*StripePlan)(nil),              // 9: shotfs.v1.StripePlan
+	(*AssembleChunkRequest)(nil),    // 10: shotfs.v1.AssembleChunkRequest
+	(*FragmentHeader)(nil),          // 11: shotfs.v1.FragmentHeader
+	(*FragmentResponse)(nil),        // 12: shotfs.v1.FragmentResponse
+	(*CloneChunkRequest)(nil),       // 13: shotfs.v1.CloneChunkRequest
+	(*ReadChunkRequest)(nil),        // 14: shotfs.v1.ReadChunkRequest
+	(*ReadChunkResponse)(nil),       // 15: shotfs.v1.ReadChunkResponse
+	(*Referral)(nil),                // 16: shotfs.v1.Referral
+	(*ConfirmChunksRequest)(nil),    // 17: shotfs.v1.ConfirmChunksRequest
+	(*ConfirmChunksResponse)(nil),   // 18: shotfs.v1.ConfirmChunksResponse
+	(*HeldFragment)(nil),            // 19: shotfs.v1.HeldFragment
+	(*ReadFragmentRequest)(nil),     // 20: shotfs.v1.ReadFragmentRequest
+	(*RebuildFragmentsRequest)(nil), // 21: shotfs.v1.RebuildFragmentsRequest
+	(*DiscardChunksRequest)(nil),    // 22: shotfs.v1.DiscardChunksRequest
+	(*ReplicateChunkRequest)(nil),   // 23: shotfs.v1.ReplicateChunkRequest
+	(*ChunkBatch)(nil),              // 24: shotfs.v1.ChunkBatch
+	(*ReplicateBatchResponse)(nil),  // 25: shotfs.v1.ReplicateBatchResponse
+	(*ReadBatchResponse)(nil),       // 26: shotfs.v1.ReadBatchResponse
+	(*DeleteChunksRequest)(nil),     // 27: shotfs.v1.DeleteChunksRequest
+	(*StoreChunkRequest)(nil),       // 28: shotfs.v1.StoreChunkRequest
+	(*AcquireBandwidthRequest)(nil), // 29: shotfs.v1.AcquireBandwidthRequest
+	(*VolumeStatusRequest)(nil),     // 30: shotfs.v1.VolumeStatusRequest
+	(*VolumeStatus)(nil),            // 31: shotfs.v1.VolumeStatus
+	(*RebalanceRecord)(nil),         // 32: shotfs.v1.RebalanceRecord
+	(*VolumeLinkStatus)(nil),        // 33: shotfs.v1.VolumeLinkStatus
+	nil,                             // 34: shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntry
+	nil,                             // 35: shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
+	nil,                             // 36: shotfs.v1.RebalanceRecord.IncarnationsEntry
+	(*Chunk)(nil),                   // 37: shotfs.v1.Chunk
+	(*Error)(nil),                   // 38: shotfs.v1.Error
+	(*ChunkStamp)(nil),              // 39: shotfs.v1.ChunkStamp
+	(*ChunkDeletion)(nil),           // 40: shotfs.v1.ChunkDeletion
+	(NodeState)(0),                  // 41: shotfs.v1.NodeState
+	(*ReadStampRequest)(nil),        // 42: shotfs.v1.ReadStampRequest
+	(*WriteStampRequest)(nil),       // 43: shotfs.v1.WriteStampRequest
+	(*StoreStamp)(nil),              // 44: shotfs.v1.StoreStamp
 }
 var file_volume_proto_depIdxs = []int32{
-	30, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	30, // 1: shotfs.v1.CloneChunkRequest.source:type_name -> shotfs.v1.Chunk
-	5,  // 2: shotfs.v1.CloneChunkRequest.clone:type_name -> shotfs.v1.SaveChunkRequest
-	1,  // 3: shotfs.v1.CloneChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	30, // 4: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	0,  // 5: shotfs.v1.ReadChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	1,  // 6: shotfs.v1.ReadChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	10, // 7: shotfs.v1.ReadChunkResponse.referral:type_name -> shotfs.v1.Referral
-	30, // 8: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
-	1,  // 9: shotfs.v1.ConfirmChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	31, // 10: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
-	13, // 11: shotfs.v1.ConfirmChunksResponse.fragments:type_name -> shotfs.v1.HeldFragment
-	31, // 12: shotfs.v1.HeldFragment.stamp:type_name -> shotfs.v1.ChunkStamp
-	30, // 13: shotfs.v1.ReadFragmentRequest.chunk:type_name -> shotfs.v1.Chunk
-	0,  // 14: shotfs.v1.ReadFragmentRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	30, // 15: shotfs.v1.RebuildFragmentsRequest.chunk:type_name -> shotfs.v1.Chunk
-	28, // 16: shotfs.v1.RebuildFragmentsRequest.fragment_by_node:type_name -> shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
-	30, // 17: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
-	1,  // 18: shotfs.v1.DiscardChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
-	30, // 19: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	0,  // 20: shotfs.v1.ReplicateChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	30, // 21: shotfs.v1.ChunkBatch.chunks:type_name -> shotfs.v1.Chunk
-	0,  // 22: shotfs.v1.ChunkBatch.traffic_class:type_name -> shotfs.v1.TrafficClass
-	2,  // 23: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
-	32, // 24: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
-	30, // 25: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
-	1,  // 26: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
-	0,  // 27: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
-	33, // 28: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
-	27, // 29: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
-	26, // 30: shotfs.v1.VolumeStatus.last_rebalance:type_name -> shotfs.v1.RebalanceRecord
-	29, // 31: shotfs.v1.RebalanceRecord.incarnations:type_name -> shotfs.v1.RebalanceRecord.IncarnationsEntry
-	5,  // 32: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
-	7,  // 33: shotfs.v1.Volume.CloneChunk:input_type -> shotfs.v1.CloneChunkRequest
-	8,  // 34: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
-	11, // 35: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
-	16, // 36: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
-	24, // 37: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
-	17, // 38: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
-	18, // 39: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
-	5,  // 40: shotfs.v1.Volume.CopyChunkOffSite:input_type -> shotfs.v1.SaveChunkRequest
-	21, // 41: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
-	34, // 42: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
-	35, // 43: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
-	22, // 44: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
-	14, // 45: shotfs.v1.Volume.ReadFragment:input_type -> shotfs.v1.ReadFragmentRequest
-	15, // 46: shotfs.v1.Volume.RebuildFragments:input_type -> shotfs.v1.RebuildFragmentsRequest
-	18, // 47: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
-	18, // 48: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
-	23, // 49: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
-	3,  // 50: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
-	6,  // 51: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
-	6,  // 52: shotfs.v1.Volume.CloneChunk:output_type -> shotfs.v1.SaveChunkResponse
-	9,  // 53: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
-	12, // 54: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
-	4,  // 55: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	25, // 56: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
-	4,  // 57: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	19, // 58: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
-	6,  // 59: shotfs.v1.Volume.CopyChunkOffSite:output_type -> shotfs.v1.SaveChunkResponse
-	4,  // 60: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	36, // 61: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
-	4,  // 62: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 63: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	9,  // 64: shotfs.v1.Volume.ReadFragment:output_type -> shotfs.v1.ReadChunkResponse
-	4,  // 65: shotfs.v1.Volume.RebuildFragments:output_type -> shotfs.v1.VolumeAcknowledgement
-	20, // 66: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
-	4,  // 67: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 68: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 69: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
-	51, // [51:70] is the sub-list for method output_type
-	32, // [32:51] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	37, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	5,  // 1: shotfs.v1.SaveStripeRequest.header:type_name -> shotfs.v1.SaveChunkRequest
+	34, // 2: shotfs.v1.SaveStripeRequest.missed_fragment_by_node:type_name -> shotfs.v1.SaveStripeRequest.MissedFragmentByNodeEntry
+	9,  // 3: shotfs.v1.SaveStripeResponse.plan:type_name -> shotfs.v1.StripePlan
+	37, // 4: shotfs.v1.AssembleChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	37, // 5: shotfs.v1.FragmentHeader.chunk:type_name -> shotfs.v1.Chunk
+	38, // 6: shotfs.v1.FragmentResponse.error:type_name -> shotfs.v1.Error
+	37, // 7: shotfs.v1.CloneChunkRequest.source:type_name -> shotfs.v1.Chunk
+	5,  // 8: shotfs.v1.CloneChunkRequest.clone:type_name -> shotfs.v1.SaveChunkRequest
+	1,  // 9: shotfs.v1.CloneChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
+	37, // 10: shotfs.v1.ReadChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	0,  // 11: shotfs.v1.ReadChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	1,  // 12: shotfs.v1.ReadChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
+	16, // 13: shotfs.v1.ReadChunkResponse.referral:type_name -> shotfs.v1.Referral
+	37, // 14: shotfs.v1.ConfirmChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	1,  // 15: shotfs.v1.ConfirmChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
+	39, // 16: shotfs.v1.ConfirmChunksResponse.stamps:type_name -> shotfs.v1.ChunkStamp
+	19, // 17: shotfs.v1.ConfirmChunksResponse.fragments:type_name -> shotfs.v1.HeldFragment
+	39, // 18: shotfs.v1.HeldFragment.stamp:type_name -> shotfs.v1.ChunkStamp
+	37, // 19: shotfs.v1.ReadFragmentRequest.chunk:type_name -> shotfs.v1.Chunk
+	0,  // 20: shotfs.v1.ReadFragmentRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	37, // 21: shotfs.v1.RebuildFragmentsRequest.chunk:type_name -> shotfs.v1.Chunk
+	35, // 22: shotfs.v1.RebuildFragmentsRequest.fragment_by_node:type_name -> shotfs.v1.RebuildFragmentsRequest.FragmentByNodeEntry
+	37, // 23: shotfs.v1.DiscardChunksRequest.chunks:type_name -> shotfs.v1.Chunk
+	1,  // 24: shotfs.v1.DiscardChunksRequest.scope:type_name -> shotfs.v1.VolumeScope
+	37, // 25: shotfs.v1.ReplicateChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	0,  // 26: shotfs.v1.ReplicateChunkRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	37, // 27: shotfs.v1.ChunkBatch.chunks:type_name -> shotfs.v1.Chunk
+	0,  // 28: shotfs.v1.ChunkBatch.traffic_class:type_name -> shotfs.v1.TrafficClass
+	2,  // 29: shotfs.v1.DeleteChunksRequest.target:type_name -> shotfs.v1.DeletionTarget
+	40, // 30: shotfs.v1.DeleteChunksRequest.deletions:type_name -> shotfs.v1.ChunkDeletion
+	37, // 31: shotfs.v1.StoreChunkRequest.chunk:type_name -> shotfs.v1.Chunk
+	1,  // 32: shotfs.v1.StoreChunkRequest.scope:type_name -> shotfs.v1.VolumeScope
+	0,  // 33: shotfs.v1.AcquireBandwidthRequest.traffic_class:type_name -> shotfs.v1.TrafficClass
+	41, // 34: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
+	33, // 35: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
+	32, // 36: shotfs.v1.VolumeStatus.last_rebalance:type_name -> shotfs.v1.RebalanceRecord
+	36, // 37: shotfs.v1.RebalanceRecord.incarnations:type_name -> shotfs.v1.RebalanceRecord.IncarnationsEntry
+	5,  // 38: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
+	7,  // 39: shotfs.v1.Volume.SaveStripe:input_type -> shotfs.v1.SaveStripeRequest
+	13, // 40: shotfs.v1.Volume.CloneChunk:input_type -> shotfs.v1.CloneChunkRequest
+	14, // 41: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
+	17, // 42: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
+	22, // 43: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
+	30, // 44: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
+	23, // 45: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
+	24, // 46: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
+	5,  // 47: shotfs.v1.Volume.CopyChunkOffSite:input_type -> shotfs.v1.SaveChunkRequest
+	27, // 48: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
+	42, // 49: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
+	43, // 50: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
+	28, // 51: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
+	10, // 52: shotfs.v1.Volume.AssembleChunk:input_type -> shotfs.v1.AssembleChunkRequest
+	20, // 53: shotfs.v1.Volume.ReadFragment:input_type -> shotfs.v1.ReadFragmentRequest
+	21, // 54: shotfs.v1.Volume.RebuildFragments:input_type -> shotfs.v1.RebuildFragmentsRequest
+	24, // 55: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
+	24, // 56: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
+	29, // 57: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
+	3,  // 58: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
+	6,  // 59: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
+	8,  // 60: shotfs.v1.Volume.SaveStripe:output_type -> shotfs.v1.SaveStripeResponse
+	6,  // 61: shotfs.v1.Volume.CloneChunk:output_type -> shotfs.v1.SaveChunkResponse
+	15, // 62: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
+	18, // 63: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
+	4,  // 64: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	31, // 65: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
+	4,  // 66: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	25, // 67: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
+	6,  // 68: shotfs.v1.Volume.CopyChunkOffSite:output_type -> shotfs.v1.SaveChunkResponse
+	4,  // 69: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	44, // 70: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
+	4,  // 71: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 72: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 73: shotfs.v1.Volume.AssembleChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	15, // 74: shotfs.v1.Volume.ReadFragment:output_type -> shotfs.v1.ReadChunkResponse
+	4,  // 75: shotfs.v1.Volume.RebuildFragments:output_type -> shotfs.v1.VolumeAcknowledgement
+	26, // 76: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
+	4,  // 77: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 78: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
+	3,  // 79: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
+	59, // [59:80] is the sub-list for method output_type
+	38, // [38:59] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_volume_proto_init() }
@@ -2314,14 +2833,14 @@ func file_volume_proto_init() {
 	}
 	file_common_proto_init()
 	file_stamp_proto_init()
-	file_volume_proto_msgTypes[22].OneofWrappers = []any{}
+	file_volume_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_volume_proto_rawDesc), len(file_volume_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Volume_SaveChunk_FullMethodName        = "/shotfs.v1.Volume/SaveChunk"
+	Volume_SaveStripe_FullMethodName       = "/shotfs.v1.Volume/SaveStripe"
 	Volume_CloneChunk_FullMethodName       = "/shotfs.v1.Volume/CloneChunk"
 	Volume_ReadChunk_FullMethodName        = "/shotfs.v1.Volume/ReadChunk"
 	Volume_ConfirmChunks_FullMethodName    = "/shotfs.v1.Volume/ConfirmChunks"
@@ -34,6 +35,7 @@ const (
 	Volume_ReadStamp_FullMethodName        = "/shotfs.v1.Volume/ReadStamp"
 	Volume_WriteStamp_FullMethodName       = "/shotfs.v1.Volume/WriteStamp"
 	Volume_StoreChunk_FullMethodName       = "/shotfs.v1.Volume/StoreChunk"
+	Volume_AssembleChunk_FullMethodName    = "/shotfs.v1.Volume/AssembleChunk"
 	Volume_ReadFragment_FullMethodName     = "/shotfs.v1.Volume/ReadFragment"
 	Volume_RebuildFragments_FullMethodName = "/shotfs.v1.Volume/RebuildFragments"
 	Volume_ReadBatch_FullMethodName        = "/shotfs.v1.Volume/ReadBatch"
@@ -50,6 +52,9 @@ type VolumeClient interface {
 	// an empty response, which is the admission, and then sends the data in pieces.
 	// The second response has the locations.
 	SaveChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SaveChunkRequest, SaveChunkResponse], error)
+	// SaveStripe is SaveChunk for a caller that sends the fragments itself, from cluster version 5. The first response
+	// has the plan, and the second the locations. After any error but a corrupt stripe, the caller uses SaveChunk.
+	SaveStripe(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SaveStripeRequest, SaveStripeResponse], error)
 	// CloneChunk is SaveChunk for bytes that an existing chunk has. They stay at their locations.
 	CloneChunk(ctx context.Context, in *CloneChunkRequest, opts ...grpc.CallOption) (*SaveChunkResponse, error)
 	ReadChunk(ctx context.Context, in *ReadChunkRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadChunkResponse], error)
@@ -70,6 +75,8 @@ type VolumeClient interface {
 	WriteStamp(ctx context.Context, in *WriteStampRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
 	// For volumes.
 	StoreChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreChunkRequest, VolumeAcknowledgement], error)
+	// AssembleChunk waits for the data fragments that volumes of the caller's site forward, and stores their chunk in the receiver's site.
+	AssembleChunk(ctx context.Context, in *AssembleChunkRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
 	// ReadFragment reads a durable fragment of the receiver.
 	ReadFragment(ctx context.Context, in *ReadFragmentRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadChunkResponse], error)
 	// RebuildFragments loads a chunk, and sends each target its fragment unless it has that.
@@ -105,6 +112,19 @@ func (c *volumeClient) SaveChunk(ctx context.Context, opts ...grpc.CallOption) (
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Volume_SaveChunkClient = grpc.BidiStreamingClient[SaveChunkRequest, SaveChunkResponse]
 
+func (c *volumeClient) SaveStripe(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SaveStripeRequest, SaveStripeResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Volume_ServiceDesc.Streams[1], Volume_SaveStripe_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[SaveStripeRequest, SaveStripeResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Volume_SaveStripeClient = grpc.BidiStreamingClient[SaveStripeRequest, SaveStripeResponse]
+
 func (c *volumeClient) CloneChunk(ctx context.Context, in *CloneChunkRequest, opts ...grpc.CallOption) (*SaveChunkResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SaveChunkResponse)
@@ -117,7 +137,7 @@ func (c *volumeClient) CloneChunk(ctx context.Context, in *CloneChunkRequest, op
 
 func (c *volumeClient) ReadChunk(ctx context.Context, in *ReadChunkRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadChunkResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Volume_ServiceDesc.Streams[1], Volume_ReadChunk_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Volume_ServiceDesc.Streams[2], Volume_ReadChunk_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -226,7 +246,7 @@ func (c *volumeClient) WriteStamp(ctx context.Context, in *WriteStampRequest, op
 
 func (c *volumeClient) StoreChunk(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[StoreChunkRequest, VolumeAcknowledgement], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Volume_ServiceDesc.Streams[2], Volume_StoreChunk_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Volume_ServiceDesc.Streams[3], Volume_StoreChunk_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -237,9 +257,19 @@ func (c *volumeClient) StoreChunk(ctx context.Context, opts ...grpc.CallOption) 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Volume_StoreChunkClient = grpc.ClientStreamingClient[StoreChunkRequest, VolumeAcknowledgement]
 
+func (c *volumeClient) AssembleChunk(ctx context.Context, in *AssembleChunkRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VolumeAcknowledgement)
+	err := c.cc.Invoke(ctx, Volume_AssembleChunk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *volumeClient) ReadFragment(ctx context.Context, in *ReadFragmentRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadChunkResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Volume_ServiceDesc.Streams[3], Volume_ReadFragment_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Volume_ServiceDesc.Streams[4], Volume_ReadFragment_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -314,6 +344,9 @@ type VolumeServer interface {
 	// an empty response, which is the admission, and then sends the data in pieces.
 	// The second response has the locations.
 	SaveChunk(grpc.BidiStreamingServer[SaveChunkRequest, SaveChunkResponse]) error
+	// SaveStripe is SaveChunk for a caller that sends the fragments itself, from cluster version 5. The first response
+	// has the plan, and the second the locations. After any error but a corrupt stripe, the caller uses SaveChunk.
+	SaveStripe(grpc.BidiStreamingServer[SaveStripeRequest, SaveStripeResponse]) error
 	// CloneChunk is SaveChunk for bytes that an existing chunk has. They stay at their locations.
 	CloneChunk(context.Context, *CloneChunkRequest) (*SaveChunkResponse, error)
 	ReadChunk(*ReadChunkRequest, grpc.ServerStreamingServer[ReadChunkResponse]) error
@@ -334,6 +367,8 @@ type VolumeServer interface {
 	WriteStamp(context.Context, *WriteStampRequest) (*VolumeAcknowledgement, error)
 	// For volumes.
 	StoreChunk(grpc.ClientStreamingServer[StoreChunkRequest, VolumeAcknowledgement]) error
+	// AssembleChunk waits for the data fragments that volumes of the caller's site forward, and stores their chunk in the receiver's site.
+	AssembleChunk(context.Context, *AssembleChunkRequest) (*VolumeAcknowledgement, error)
 	// ReadFragment reads a durable fragment of the receiver.
 	ReadFragment(*ReadFragmentRequest, grpc.ServerStreamingServer[ReadChunkResponse]) error
 	// RebuildFragments loads a chunk, and sends each target its fragment unless it has that.
@@ -358,6 +393,9 @@ type UnimplementedVolumeServer struct{}
 
 func (UnimplementedVolumeServer) SaveChunk(grpc.BidiStreamingServer[SaveChunkRequest, SaveChunkResponse]) error {
 	return status.Error(codes.Unimplemented, "method SaveChunk not implemented")
+}
+func (UnimplementedVolumeServer) SaveStripe(grpc.BidiStreamingServer[SaveStripeRequest, SaveStripeResponse]) error {
+	return status.Error(codes.Unimplemented, "method SaveStripe not implemented")
 }
 func (UnimplementedVolumeServer) CloneChunk(context.Context, *CloneChunkRequest) (*SaveChunkResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CloneChunk not implemented")
@@ -394,6 +432,9 @@ func (UnimplementedVolumeServer) WriteStamp(context.Context, *WriteStampRequest)
 }
 func (UnimplementedVolumeServer) StoreChunk(grpc.ClientStreamingServer[StoreChunkRequest, VolumeAcknowledgement]) error {
 	return status.Error(codes.Unimplemented, "method StoreChunk not implemented")
+}
+func (UnimplementedVolumeServer) AssembleChunk(context.Context, *AssembleChunkRequest) (*VolumeAcknowledgement, error) {
+	return nil, status.Error(codes.Unimplemented, "method AssembleChunk not implemented")
 }
 func (UnimplementedVolumeServer) ReadFragment(*ReadFragmentRequest, grpc.ServerStreamingServer[ReadChunkResponse]) error {
 	return status.Error(codes.Unimplemented, "method ReadFragment not implemented")
@@ -440,6 +481,13 @@ func _Volume_SaveChunk_Handler(srv interface{}, stream grpc.ServerStream) error 
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Volume_SaveChunkServer = grpc.BidiStreamingServer[SaveChunkRequest, SaveChunkResponse]
+
+func _Volume_SaveStripe_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(VolumeServer).SaveStripe(&grpc.GenericServerStream[SaveStripeRequest, SaveStripeResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Volume_SaveStripeServer = grpc.BidiStreamingServer[SaveStripeRequest, SaveStripeResponse]
 
 func _Volume_CloneChunk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CloneChunkRequest)
@@ -639,6 +687,24 @@ func _Volume_StoreChunk_Handler(srv interface{}, stream grpc.ServerStream) error
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Volume_StoreChunkServer = grpc.ClientStreamingServer[StoreChunkRequest, VolumeAcknowledgement]
 
+func _Volume_AssembleChunk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AssembleChunkRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServer).AssembleChunk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Volume_AssembleChunk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServer).AssembleChunk(ctx, req.(*AssembleChunkRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Volume_ReadFragment_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ReadFragmentRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -788,6 +854,10 @@ var Volume_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Volume_WriteStamp_Handler,
 		},
 		{
+			MethodName: "AssembleChunk",
+			Handler:    _Volume_AssembleChunk_Handler,
+		},
+		{
 			MethodName: "RebuildFragments",
 			Handler:    _Volume_RebuildFragments_Handler,
 		},
@@ -812,6 +882,12 @@ var Volume_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "SaveChunk",
 			Handler:       _Volume_SaveChunk_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "SaveStripe",
+			Handler:       _Volume_SaveStripe_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
 		},

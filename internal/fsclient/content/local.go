@@ -91,7 +91,10 @@ func (l *localStorage) writeSegment(target *segment, data []byte, offset int64) 
 
 // growSegment gives target at least size bytes of memory or, if the pool has none, no memory at all.
 func (l *localStorage) growSegment(target *segment, size int64) error {
-	size = min(max(size, 4*int64(len(target.data)), target.offset/4), core.MaxChunkSize)
+	size = max(size, 4*int64(len(target.data)), target.offset/4)
+	if size > core.MaxChunkSize/4 || target.offset >= core.MaxChunkSize && target.offset%core.MaxChunkSize == 0 { // Growing again would copy most of it.
+		size = core.MaxChunkSize
+	}
 	for !l.pool.memory.TryAcquire(size - int64(len(target.data))) {
 		if len(l.resident) == 0 {
 			return nil

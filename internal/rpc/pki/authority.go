@@ -40,6 +40,11 @@ type Authority struct {
 // CreateAuthority creates an authority in directory. It fails with
 // core.KindExists if there is one.
 func CreateAuthority(directory string) (*Authority, error) {
+	return CreateAuthorityAtVersion(directory, core.MaxClusterVersion)
+}
+
+// CreateAuthorityAtVersion is CreateAuthority for a cluster that starts at initialVersion.
+func CreateAuthorityAtVersion(directory string, initialVersion core.ClusterVersion) (*Authority, error) {
 	certificatePath := filepath.Join(directory, AuthorityFileName)
 	if _, err := os.Stat(certificatePath); err == nil {
 		return nil, core.Errorf(core.KindExists, "certificate authority %s already exists", certificatePath)
@@ -53,7 +58,7 @@ func CreateAuthority(directory string) (*Authority, error) {
 	}
 	template := &x509.Certificate{
 		Subject: pkix.Name{
-			CommonName: "shotfs authority " + rand.Text(), OrganizationalUnit: []string{fmt.Sprintf(initialVersionFormat, core.MaxClusterVersion)},
+			CommonName: "shotfs authority " + rand.Text(), OrganizationalUnit: []string{fmt.Sprintf(initialVersionFormat, initialVersion)},
 		},
 		KeyUsage:              x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 		BasicConstraintsValid: true,

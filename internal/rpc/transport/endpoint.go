@@ -2,7 +2,7 @@
 // with role checks, a wire version, and errors that keep their kind.
 //
 // Two protocols bypass gRPC's framing: direct.go explains the one for busy streams, and
-// attachment.go the one for chunk bytes.
+// attachment.go the one for chunk bytes. A RawConnection has no gRPC at all.
 package transport
 
 import (

@@ -28,6 +28,7 @@ type handshaker struct {
 	readCounts  sync.Map      // From a node's name to its *atomic.Uint64.
 	// directStreams maps a streamID to its *directServerStream while the handler runs.
 	directStreams   sync.Map
+	rawHandler      atomic.Pointer[func(*RawConnection)]
 	versionRefusals versionRefusals
 	clusterVersion  atomic.Uint32
 }
@@ -79,12 +80,16 @@ func (h *handshaker) ClientHandshake(ctx context.Context, nodeName string, plain
 
 // ServerHandshake relies on the deadline that the gRPC server sets on plain.
 func (h *handshaker) ServerHandshake(plain net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	connection, err := h.authenticatePeer(context.Background(), plain, "", append(wireProtocols, directProtocol)...)
+	connection, err := h.authenticatePeer(context.Background(), plain, "", append(wireProtocols, directProtocol, rawProtocol)...)
 	if err != nil {
 		return nil, nil, err
 	}
-	if connection.ConnectionState().NegotiatedProtocol == directProtocol {
+	switch connection.ConnectionState().NegotiatedProtocol {
+	case directProtocol:
 		h.acceptDirectConnection(newDirectConnection(connection))
+		return nil, nil, credentials.ErrConnDispatched
+	case rawProtocol:
+		h.acceptRawConnection(connection)
 		return nil, nil, credentials.ErrConnDispatched
 	}
 	return connection.selectFraming(h.credentials.Identity(), true), authInfo{connection}, nil

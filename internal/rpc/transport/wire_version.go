@@ -59,6 +59,11 @@ func (e *Endpoint) SetClusterVersion(version core.ClusterVersion) {
 	e.handshaker.clusterVersion.Store(version)
 }
 
+// GetClusterVersion returns the highest version that the cluster is known to have reached.
+func (e *Endpoint) GetClusterVersion() core.ClusterVersion {
+	return max(e.handshaker.clusterVersion.Load(), e.GetInitialClusterVersion())
+}
+
 // RequireNodeVersion fails unless a new handshake shows that node supports version.
 func (e *Endpoint) RequireNodeVersion(ctx context.Context, node config.Node, version core.ClusterVersion) error {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)

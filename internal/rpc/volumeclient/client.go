@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
@@ -27,6 +28,10 @@ type Client struct {
 	outages    *core.OutageDetector // Nil without DetectOutages.
 
 	clusterVersion atomic.Uint32
+	savingBytes    atomic.Int64 // Of the calls of Save in progress.
+
+	lagReportTime     core.Progress
+	lagReportRequests singleflight.Group
 }
 
 // New returns a client of the volumes of site. It does no I/O.

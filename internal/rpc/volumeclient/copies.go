@@ -35,6 +35,7 @@ func (c *Client) Verify(ctx context.Context, chunks []*pb.Chunk) ([]core.Locatio
 }
 
 // VerifyThrough is Verify in which the site bucketReader, unless it is zero, downloads the bucket's objects.
+// For one chunk that lists only the bucket, it fails if the object's state is unknown.
 func (c *Client) VerifyThrough(ctx context.Context, chunks []*pb.Chunk, bucketReader core.Location) ([]core.LocationSet, error) {
 	return c.confirmChunks(ctx, chunks, &pb.ConfirmChunksRequest{Verify: true, BucketReaderSite: uint32(bucketReader)}, nil)
 }
@@ -141,10 +142,8 @@ func (c *Client) DeleteFromVolume(ctx context.Context, node string, deletions []
 }
 
 func (c *Client) findVolume(node string) (*peers.Peer, error) {
-	for _, peer := range c.directory.List(c.site) {
-		if peer.Node.Name == node {
-			return peer, nil
-		}
+	if peer := c.directory.Find(c.site, node); peer != nil {
+		return peer, nil
 	}
 	return nil, core.Errorf(core.KindInvalid, "site %s has no volume %q", c.endpoint.Config().GetLocationName(c.site.Location()), node)
 }

@@ -23,6 +23,9 @@ const maxEarlyBytes = 256 << 10
 // its data, which prevents incast. Smaller chunks save that round trip.
 const MinGatedSize = 128 << 10
 
+// maxLightBytes is how much a client can be saving while it still goes ahead of the others. It exceeds a large frame.
+const maxLightBytes = 32 << 20
+
 // SaveRequest describes a new chunk. The caller must not modify Chunk or Data
 // afterwards: an abandoned attempt may still read them.
 type SaveRequest struct {
@@ -41,8 +44,10 @@ type SaveRequest struct {
 	MayDeferAfterOutage func() bool
 	// OnProgress, if set, is called repeatedly while the chunk waits in a queue that moves.
 	OnProgress func()
-	// OnAbandonedCopies, if set, is called before a successful return, with pb.Chunk.AbandonedLocations.
+	// OnAbandonedCopies, if set, gets pb.Chunk.AbandonedLocations before a successful return, unless the first attempt to send a stripe succeeds.
 	OnAbandonedCopies func(core.LocationSet)
+	// MayReplaceID lets Save change Chunk.Id, in order to choose the chunk's placement group and send its fragments itself.
+	MayReplaceID bool
 }
 
 func (r SaveRequest) encodeHeader() *pb.SaveChunkRequest {
@@ -61,10 +66,30 @@ func (r SaveRequest) encodeHeader() *pb.SaveChunkRequest {
 // location, and returns those locations. A copy in the bucket has generation 0.
 // Save retries outages until ctx ends or core.IsLastingOutage, and then returns the outage's error.
 func (c *Client) Save(ctx context.Context, request SaveRequest) (core.LocationSet, error) {
+	isBulk := c.savingBytes.Add(int64(len(request.Data))) > maxLightBytes
+	defer c.savingBytes.Add(-int64(len(request.Data)))
+	c.refreshLagReport(ctx)
+	var sendCount atomic.Int64
+	if c.canSendStripe(request) {
+		if locations, err := c.saveStripe(ctx, request, isBulk, &sendCount); err == nil || core.GetKind(err) == core.KindCorrupt {
+			return locations, err
+		}
+	}
+	return c.saveWhole(ctx, request, &sendCount)
+}
+
+func (c *Client) rankForSaving(key []byte) []*peers.Peer {
+	return peers.AvoidLagging(c.directory.RankByHealth(c.site, key))
+}
+
+// saveWhole sends the chunk to one volume, which stores it at both locations. sendCount counts the attempts that have sent its data.
+func (c *Client) saveWhole(ctx context.Context, request SaveRequest, sendCount *atomic.Int64) (core.LocationSet, error) {
+	rankVolumes := func() []*peers.Peer {
+		return c.rankForSaving(request.Chunk.GetId())
+	}
 	isOutage := func(err error) bool {
 		return peers.IsTransient(err) || core.GetKind(err) == core.KindUnreachable && !core.IsLastingOutage(err, c.getSaveTimeout())
 	}
-	var sendCount atomic.Int64
 	var isRetry bool
 	response, err := peers.Retry(ctx, isOutage, func() (*pb.SaveChunkResponse, error) {
 		header := request.encodeHeader()
@@ -72,8 +97,8 @@ func (c *Client) Save(ctx context.Context, request SaveRequest) (core.LocationSe
 			header.MayDeferOffSiteCopy = request.MayDeferAfterOutage()
 		}
 		isRetry = true
-		return callConnectedVolume(ctx, c, c.newPrimaryOrder(header.GetChunk().GetId()), func(ctx context.Context, volume pb.VolumeClient) (*pb.SaveChunkResponse, error) {
-			return c.uploadChunk(ctx, volume, header, request, &sendCount)
+		return callConnectedVolume(ctx, c, rankVolumes, func(ctx context.Context, volume pb.VolumeClient) (*pb.SaveChunkResponse, error) {
+			return c.uploadChunk(ctx, volume, header, request, sendCount)
 		})
 	})
 	locations, abandoned := core.LocationSet(response.GetLocations()), core.LocationSet(response.GetAbandonedLocations())
@@ -106,7 +131,7 @@ func (c *Client) uploadChunk(ctx context.Context, volume pb.VolumeClient, header
 	if isEarly {
 		sendData()
 	}
-	_, err = receiveSaveResponse(stream, request.OnProgress)
+	_, err = receiveSaveResponse(stream.Recv, request.OnProgress)
 	if isEarly {
 		c.earlyBytes.Release(byteCount)
 	}
@@ -116,13 +141,13 @@ func (c *Client) uploadChunk(ctx context.Context, volume pb.VolumeClient, header
 	if !isEarly {
 		sendData()
 	}
-	return receiveSaveResponse(stream, request.OnProgress)
+	return receiveSaveResponse(stream.Recv, request.OnProgress)
 }
 
 // receiveSaveResponse returns the next response that is not a report of progress.
-func receiveSaveResponse(stream pb.Volume_SaveChunkClient, onProgress func()) (*pb.SaveChunkResponse, error) {
+func receiveSaveResponse[Response interface{ GetQueued() bool }](receive func() (Response, error), onProgress func()) (Response, error) {
 	for {
-		response, err := stream.Recv()
+		response, err := receive()
 		if !response.GetQueued() {
 			return response, err
 		}

@@ -8,7 +8,10 @@ import (
 )
 
 // SetClusterVersion tells the client whether its site can have stripes. Without it, every read goes to its chunk's primary.
-func (c *Client) SetClusterVersion(version core.ClusterVersion) { c.clusterVersion.Store(version) }
+func (c *Client) SetClusterVersion(version core.ClusterVersion) {
+	c.clusterVersion.Store(version)
+	c.directory.SetClusterVersion(version)
+}
 
 // GetSiteLayout returns the layout that this site gives to new chunks that are large enough.
 func (c *Client) GetSiteLayout() stripe.Layout {

@@ -24,7 +24,8 @@ func (l Layout) getEncoder() (reedsolomon.Encoder, error) {
 	return encoder, err
 }
 
-// Encode returns the fragments of chunk, by index. They share memory with content, which is all of the chunk.
+// Encode returns the fragments of chunk, by index. content is all of the chunk, and the data fragments that need no padding
+// share its memory and its Buffer. The others share a new Buffer, which the caller holds through the last fragment.
 func (l Layout) Encode(chunk *pb.Chunk, content core.Blocks) ([]core.Blocks, error) {
 	if !l.IsCoded() {
 		return []core.Blocks{content}, nil
@@ -33,23 +34,28 @@ func (l Layout) Encode(chunk *pb.Chunk, content core.Blocks) ([]core.Blocks, err
 	if err != nil {
 		return nil, err
 	}
-	length, remaining := l.GetFragmentLength(len(content.Data)), content.Data
-	shards := make([][]byte, l.GetWidth())
-	for index := range shards {
-		if len(remaining) >= length {
-			shards[index], remaining = remaining[:length:length], remaining[length:]
-		} else {
-			shards[index] = make([]byte, length)
-			remaining = remaining[copy(shards[index], remaining):]
-		}
-	}
+	length := l.GetFragmentLength(len(content.Data))
+	sharedCount := len(content.Data) / length
+	added := core.AcquireBuffer((l.GetWidth() - sharedCount) * length)
+	paddedCount := int(l.DataCount) - sharedCount
+	clear(added.Data[copy(added.Data, content.Data[sharedCount*length:]) : paddedCount*length])
+	shards := slices.AppendSeq(slices.Collect(slices.Chunk(content.Data[:sharedCount*length], length)), slices.Chunk(added.Data, length))
 	if err := encoder.Encode(shards); err != nil {
 		return nil, err
 	}
-	fragments := make([]core.Blocks, len(shards))
+	fragments, tableSize := make([]core.Blocks, len(shards)), core.GetChecksumTableSize(length)
 	for index, shard := range shards {
-		checksums := slices.Concat(content.Table, core.ComputeChecksumTable(shard))
-		fragments[index] = core.Blocks{Table: append(checksums, l.GetFragment(index).computeDigest(chunk, checksums)...), Data: shard}
+		var table core.ChecksumTable
+		if index < sharedCount && length%core.BlockSize == 0 { // Its blocks are blocks of the chunk.
+			table = content.Table[index*tableSize:][:tableSize]
+		} else {
+			table = core.ComputeChecksumTable(shard)
+		}
+		checksums := slices.Concat(content.Table, table)
+		fragments[index] = core.Blocks{Table: append(checksums, l.GetFragment(index).computeDigest(chunk, checksums)...), Data: shard, Buffer: added}
+		if index < sharedCount {
+			fragments[index].Buffer = content.Buffer
+		}
 	}
 	return fragments, nil
 }

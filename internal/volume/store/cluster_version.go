@@ -21,6 +21,9 @@ func (s *Store) RaiseClusterVersion(version core.ClusterVersion) error {
 	return err
 }
 
+// GetClusterVersion returns the highest version that RaiseClusterVersion has recorded.
+func (s *Store) GetClusterVersion() core.ClusterVersion { return s.version.Load() }
+
 // HasClusterVersion reports whether the store has run in a cluster of version, which must be above 2, or later.
 func (s *Store) HasClusterVersion(version core.ClusterVersion) bool {
 	return s.version.Load() >= version

@@ -28,6 +28,20 @@ func (s *Store) Link(sourceID core.ChunkID, clone Info) error {
 	return s.submitRequest(&request{link: &link{sourceID, clone}})
 }
 
+// IsShared reports whether the record of the copy with key also has another name. It is false after an error.
+func (s *Store) IsShared(key Key) bool {
+	if !s.closeMutex.TryRLock() {
+		return false
+	}
+	defer s.closeMutex.RUnlock()
+	entry, err := getEntry(s.index, key)
+	if err != nil {
+		return false
+	}
+	isShared, _ := getValue(s.index, encodeKey(prefixLinks, entry.Extent), new(int64))
+	return isShared
+}
+
 func (g *group) addLink(r *request) error {
 	clone := r.link.clone
 	existing, err := getEntry(g.batch, clone.GetKey())

@@ -351,7 +351,7 @@ func TestFragmentsOfOneChunkAreSeparateCopies(t *testing.T) {
 	fragments, err := layout.Encode(whole.DescribeChunk(), whole.Blocks)
 	require.NoError(t, err)
 	for index, blocks := range fragments {
-		copies = append(copies, Copy{whole.omitFragment().addFragment(layout.GetFragment(index)), blocks})
+		copies = append(copies, Copy{whole.omitFragment().addFragment(layout.GetFragment(index)), core.Blocks{Table: blocks.Table, Data: blocks.Data}})
 	}
 	coretest.RequireKind(t, core.KindUnavailable, s.Put(copies...))
 	require.NoError(t, s.RaiseClusterVersion(core.ClusterVersion3))

@@ -3,6 +3,7 @@
 package transporttest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -24,9 +25,10 @@ import (
 
 // Options is the shape of a test cluster.
 type Options struct {
-	Sites       []string // Their IDs count from 1. The default is one site, "lon".
-	MetaCount   int      // Per site, named SITE-meta-1 and so on.
-	VolumeCount int      // Per site, named SITE-volume-1 and so on, each on its own machine.
+	Sites          []string            // Their IDs count from 1. The default is one site, "lon".
+	MetaCount      int                 // Per site, named SITE-meta-1 and so on.
+	VolumeCount    int                 // Per site, named SITE-volume-1 and so on, each on its own machine.
+	InitialVersion core.ClusterVersion // The default is core.MaxClusterVersion.
 }
 
 // Cluster has certificates for its nodes, for "admin" and for one mount per
@@ -69,7 +71,9 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		configuration.Sites = append(configuration.Sites, site)
 		mounts = append(mounts, transport.Identity{Name: name + "-mount", Role: config.RoleMount, Site: site.ID})
 	}
-	_, err := pki.IssueMissing(configuration, mounts...)
+	_, err := pki.CreateAuthorityAtVersion(configuration.CertificateDirectory, cmp.Or(options.InitialVersion, core.MaxClusterVersion))
+	require.NoError(t, err)
+	_, err = pki.IssueMissing(configuration, mounts...)
 	require.NoError(t, err)
 	cluster.Source = config.NewStaticSource(configuration)
 	return cluster

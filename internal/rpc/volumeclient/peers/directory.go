@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/rpc/fragmentstream"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -18,9 +19,13 @@ import (
 type Peer struct {
 	*Monitor
 	Node config.Node
-	// Control carries small calls. Chunk bytes go through Bulk.
-	Control pb.VolumeClient
-	Bulk    *Pool
+	// Control carries small calls. The fragments of saves go through Fragments, and other chunk bytes through Bulk.
+	Control   pb.VolumeClient
+	Bulk      *Pool
+	Fragments *fragmentstream.Pool
+
+	// AssemblyBytes counts the chunks that this process is having the peer assemble.
+	AssemblyBytes atomic.Int64
 
 	status atomic.Pointer[pb.VolumeStatus]
 }
@@ -28,11 +33,20 @@ type Peer struct {
 // GetStatus returns the answer to the latest successful probe, or nil.
 func (p *Peer) GetStatus() *pb.VolumeStatus { return p.status.Load() }
 
+func (p *Peer) closeConnections() {
+	p.Bulk.closeConnections()
+	p.Fragments.Close()
+}
+
 // Directory has a Peer for each configured volume, and follows changes of the
 // configuration. It is safe for concurrent use.
 type Directory struct {
 	endpoint *transport.Endpoint
 	site     core.SiteID
+
+	clusterVersion  atomic.Uint32
+	probeTolerances [core.MaxSiteID + 1]Tolerance
+	storeTolerance  Tolerance
 
 	mutex       sync.Mutex
 	sites       map[core.SiteID]siteVolumes
@@ -49,13 +63,16 @@ func NewDirectory(endpoint *transport.Endpoint, site core.SiteID) *Directory {
 	return &Directory{endpoint: endpoint, site: site, sites: map[core.SiteID]siteVolumes{}}
 }
 
+// GetStoreTolerance returns the Tolerance for the fragments that this process stores.
+func (d *Directory) GetStoreTolerance() *Tolerance { return &d.storeTolerance }
+
 // Close closes the bulk connections.
 func (d *Directory) Close() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, volumes := range d.sites {
 		for _, peer := range volumes.peers {
-			peer.Bulk.closeConnections()
+			peer.closeConnections()
 		}
 	}
 }
@@ -89,11 +106,21 @@ func (d *Directory) List(site core.SiteID) []*Peer {
 	})
 }
 
-// Rank returns List(site) in the rendezvous order of key, with draining volumes
-// last. Shares are proportional to capacity if every volume has one configured.
+// Find returns the element of List(site) that is called name, or nil.
+func (d *Directory) Find(site core.SiteID, name string) *Peer {
+	for _, peer := range d.loadPeers(site) {
+		if peer.Node.Name == name && d.GetState(peer) != pb.NodeState_NODE_STATE_REMOVED {
+			return peer
+		}
+	}
+	return nil
+}
+
+// Rank returns List(site) in the rendezvous order of key, or of its placement group if it is a chunk's ID, with
+// draining volumes last. Shares are proportional to capacity if every volume has one configured.
 func (d *Directory) Rank(site core.SiteID, key []byte) []*Peer {
 	peers := d.List(site)
-	SortByCost(peers, newRendezvousCost(peers, key))
+	SortByCost(peers, newRendezvousCost(peers, getPlacementKey(key, d.UsesGroups())))
 	return MoveToEnd(peers, func(peer *Peer) bool { return d.GetState(peer) == pb.NodeState_NODE_STATE_DRAINING })
 }
 
@@ -127,7 +154,7 @@ func (d *Directory) loadPeers(site core.SiteID) []*Peer {
 	}
 	for _, peer := range previous.peers {
 		if !slices.Contains(current.peers, peer) {
-			peer.Bulk.closeConnections()
+			peer.closeConnections()
 		}
 	}
 	d.sites[site] = current
@@ -140,7 +167,7 @@ func (d *Directory) newPeer(node config.Node) (*Peer, error) {
 		return nil, err
 	}
 	peer := &Peer{Node: node, Control: pb.NewVolumeClient(connection)}
-	peer.Bulk = newPool(d.endpoint, node, peer.Control)
+	peer.Bulk, peer.Fragments = newPool(d.endpoint, node, peer.Control), fragmentstream.NewPool(d.endpoint, node)
 	roundTrip := d.endpoint.Config().GetLink(d.site.Location(), node.Site.Location()).RoundTrip
 	peer.Monitor = NewMonitor("volume "+node.Name, time.Duration(roundTrip), func(ctx context.Context) error {
 		status, err := peer.Control.GetVolumeStatus(ctx, &pb.VolumeStatusRequest{})
@@ -148,11 +175,15 @@ func (d *Directory) newPeer(node config.Node) (*Peer, error) {
 			return err
 		}
 		peer.status.Store(status)
+		if node.Site != d.site && !peer.IsLagging() {
+			d.AdoptLagReport(node.Site, status.GetLaggingVolumes())
+		}
 		if status.GetDiskStalled() {
 			return ErrDegraded
 		}
 		return nil
 	})
+	peer.probeTolerance = &d.probeTolerances[node.Site]
 	peer.getReadCount = func() uint64 { return d.endpoint.GetReadCount(node.Name) }
 	return peer, nil
 }

@@ -55,6 +55,9 @@ type Monitor struct {
 	name         string
 	probe        func(context.Context) error
 	getReadCount func() uint64 // Its result changes when bytes arrive from the peer.
+	lagScore
+	probeLag       lagScore   // Counts only probes.
+	probeTolerance *Tolerance // Shared by the peers of a site.
 
 	mutex        sync.Mutex
 	isProbing    bool
@@ -73,7 +76,7 @@ type Monitor struct {
 
 // NewMonitor returns a Monitor that calls probe. roundTrip is a first estimate, or zero.
 func NewMonitor(name string, roundTrip time.Duration, probe func(context.Context) error) *Monitor {
-	return &Monitor{name: name, probe: probe, getReadCount: func() uint64 { return 0 }, roundTrip: roundTrip}
+	return &Monitor{name: name, probe: probe, getReadCount: func() uint64 { return 0 }, roundTrip: roundTrip, probeTolerance: &Tolerance{}}
 }
 
 // StartProbe probes in the background, unless a probe is running or has just started.
@@ -157,6 +160,11 @@ func (m *Monitor) finishProbe(err error) {
 	m.sampleCount++
 	// Handshakes and queues only add delay, so the estimate falls at once and rises slowly.
 	sample := time.Since(m.probeTime)
+	if m.sampleCount > 1 { // The first includes the handshakes.
+		isLate := sample > m.minRoundTrip+m.probeTolerance.GetLateDuration(0)
+		m.probeTolerance.RecordAnswer(m, isLate)
+		m.probeLag.scoreAnswer(isLate)
+	}
 	if m.roundTrip == 0 || sample < m.roundTrip {
 		m.roundTrip = sample
 	} else {

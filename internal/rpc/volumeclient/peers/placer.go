@@ -6,20 +6,33 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/storage/stripe"
 )
 
-// Placer selects the volumes for the copies of a chunk, from one view of the directory's own site. It is immutable.
+// Placer selects the volumes for the copies of a chunk, from one view of a site. It is immutable.
 type Placer struct {
 	configured []*Peer // Includes removed volumes, so that a removal moves only that volume's fragments.
 	volumes    []*Peer
 	candidates []*Peer
+	usesGroups bool
 }
 
-// NewPlacer returns a Placer that never selects a volume for which isExcluded holds now.
+// NewPlacer is NewSitePlacer for the directory's own site.
 func (d *Directory) NewPlacer(isExcluded func(*Peer) bool) Placer {
-	volumes := d.List(d.site)
-	return Placer{d.loadPeers(d.site), volumes, slices.DeleteFunc(slices.Clone(volumes), isExcluded)}
+	return d.NewSitePlacer(d.site, isExcluded)
+}
+
+// NewSitePlacer returns a Placer that never selects a volume for which isExcluded holds now.
+func (d *Directory) NewSitePlacer(site core.SiteID, isExcluded func(*Peer) bool) Placer {
+	volumes := d.List(site)
+	return Placer{d.loadPeers(site), volumes, slices.DeleteFunc(slices.Clone(volumes), isExcluded), d.UsesGroups()}
+}
+
+// WithoutGroups returns a Placer that selects as releases before cluster version 5 did, by a chunk's whole ID.
+func (p Placer) WithoutGroups() Placer {
+	p.usesGroups = false
+	return p
 }
 
 // GetLayout returns the layout of the stripes of the directory's own site. Neither an outage nor a drain changes it.
@@ -49,6 +62,7 @@ func (p Placer) Without(peer *Peer) Placer {
 // choose among all configured volumes. Only those whose choice is excluded choose again, among the
 // unused machines, so the loss of a volume moves no other volume's fragment.
 func (p Placer) SelectHolders(key []byte, layout stripe.Layout) []*Peer {
+	key = getPlacementKey(key, p.usesGroups)
 	holders := make([]*Peer, layout.GetWidth())
 	if layout.IsCoded() {
 		p.fillHolders(holders, p.configured, key, layout)
@@ -83,8 +97,7 @@ func (p Placer) fillHolders(holders, volumes []*Peer, key []byte, layout stripe.
 			if 1-draw > bestCost*weight { // A lower bound of the logarithm, which saves most of the time.
 				continue
 			}
-			sharesMachine := func(holder *Peer) bool { return holder != nil && holder.Node.Machine == peer.Node.Machine }
-			if cost := -math.Log(draw) / weight; (best == nil || cost < bestCost) && !slices.ContainsFunc(holders, sharesMachine) {
+			if cost := -math.Log(draw) / weight; (best == nil || cost < bestCost) && !slices.ContainsFunc(holders, peer.sharesMachine) {
 				best, bestCost = peer, cost
 			}
 		}
