@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/failpoint"
 	"github.com/tallowmere/shotfs/internal/fsclient/chunkcache"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
 	"github.com/tallowmere/shotfs/internal/fsclient/fanout"
@@ -298,6 +299,7 @@ func (c *Client) submitMutation(ctx context.Context, mutation *pb.Mutation) (*pb
 			return nil, err
 		}
 		if getChangedLink(mutation) != nil || mutation.GetRenameEntry() != nil || mutation.GetSetAttributes() != nil {
+			failpoint.Reach("before-change")
 			if mutation.LockLease, err = c.checkCallerLocks(ctx, lease); err != nil {
 				return nil, err
 			}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/failpoint"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -100,6 +101,7 @@ func (f *File) updateTarget(request *pb.CommitFile) {
 
 // runSave commits attempt after the earlier saves of its file, while the caller waits.
 func (f *File) runSave(ctx context.Context, attempt *save) error {
+	failpoint.Reach("before-save")
 	ctx = f.withAuthors(ctx)
 	unlock, err := f.settleEarlierSaves(ctx, attempt.state)
 	defer unlock()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/failpoint"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -133,6 +134,7 @@ func (c *Client) Create(ctx context.Context, link Link, attributes *pb.Attribute
 	if err := core.ApplyAttributes(file.inode, attributes); err != nil {
 		return nil, err
 	}
+	failpoint.Reach("before-create")
 	unlockNames, err := c.nameLocks.lockNames(ctx, link)
 	if err != nil {
 		return nil, err

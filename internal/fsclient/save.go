@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/core/failpoint"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
@@ -124,6 +125,7 @@ func (s *save) executeStep(ctx context.Context, machine *pendingsave.Machine) er
 	case pendingsave.StepReadTarget:
 		machine.HandleObservation(s.readTarget(ctx))
 	case pendingsave.StepStore:
+		failpoint.Reach("before-store")
 		machine.HandleContent(s.storeContent(ctx, lease.ID(), machine.GetRefusal()))
 	case pendingsave.StepSend, pendingsave.StepResolve:
 		mutation := machine.BuildMutation()
