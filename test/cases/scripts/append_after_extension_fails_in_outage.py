@@ -4,6 +4,7 @@
 --control omits fallocate.
 """
 from cluster import *
+from event_helpers import wait_for_reconnection
 
 
 def check_append():
@@ -25,7 +26,7 @@ def check_append():
         if not IS_CONTROL:
             run_step("fallocate after an append", lambda: os.posix_fallocate(descriptor, 0, 200))
         cluster.run_dev("heal")
-        time.sleep(3)
+        wait_for_reconnection(cluster)
         run_step("write after the outage", lambda: os.write(descriptor, b"after\n"))
         run_step("close", lambda: os.close(descriptor))
         check_promise(not failed_steps, "; ".join(failed_steps))

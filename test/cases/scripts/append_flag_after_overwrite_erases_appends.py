@@ -6,6 +6,7 @@
 import fcntl, signal
 from concurrent.futures import ThreadPoolExecutor
 from cluster import *
+from failpoint_helpers import FailpointCluster
 
 
 def append_line(descriptor, line):
@@ -48,12 +49,14 @@ def run_commit_in_progress(cluster, path, other_path):
     write_file(path, b"")
     descriptor, overwriter = os.open(path, os.O_WRONLY), os.open(path, os.O_WRONLY)
     volumes = [node["pid"] for name, node in cluster.list_nodes().items() if "-volume-" in name]
+    failpoint = cluster.create_failpoint("lon-mount-1", "before-store")
     os.write(overwriter, header)
     with ThreadPoolExecutor() as pool:
         for volume in volumes:
             os.kill(volume, signal.SIGSTOP)
-        close = pool.submit(os.close, overwriter)
-        time.sleep(0.5)
+        with failpoint:
+            close = pool.submit(os.close, overwriter)
+            failpoint.wait_until_held()
         append_line(descriptor, b"a1\n")
         for volume in volumes:
             os.kill(volume, signal.SIGCONT)
@@ -66,7 +69,7 @@ def run_commit_in_progress(cluster, path, other_path):
 
 def check_appends():
     violations = []
-    with Cluster(sites=["lon"], round_trip_ms=dict(lon=dict(bucket=2)), meta_nodes=1) as cluster:
+    with FailpointCluster(sites=["lon"], round_trip_ms=dict(lon=dict(bucket=2)), meta_nodes=1) as cluster:
         for case in run_truncated_log, run_locked_range, run_commit_in_progress:
             try:
                 case(cluster, *(f"{cluster.get_mount('lon', index)}/{case.__name__}" for index in (1, 2)))

@@ -4,6 +4,7 @@
 Cases: page (a bit of the checkpoint), name (a bit of a file name in the log), head (the newest segment is truncated). --control corrupts nothing."""
 import concurrent.futures, glob
 from operator_helpers import *
+from event_helpers import wait_until_rebuildable
 
 
 def list_objects(cluster, prefix):
@@ -22,7 +23,7 @@ def rebuild_after_fsck(cluster):
     cluster.run_dev("kill", "lon")
     erase_disks(cluster, list_node_names(cluster, "lon", "meta", "volume", "mount"))
     start_nodes(cluster, list_node_names(cluster, "lon"))
-    time.sleep(6)
+    wait_until_rebuildable(cluster, "lon")
     rebuild = cluster.run_cli("site", "rebuild", "lon", check=False)
     check_promise(rebuild.returncode == 0, f"fsck exited with {fsck.returncode} and status said {status!r}, but: {rebuild.stderr.strip()}")
     restart_mount(cluster, "lon")

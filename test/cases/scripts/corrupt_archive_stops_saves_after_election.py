@@ -3,12 +3,13 @@
 import glob
 from meta_helpers import *
 from operator_helpers import *
+from event_helpers import wait_for_site_field
 
 
 def check_save():
     with Cluster(mount_count=1, volume_nodes=2, **ONE_SITE) as cluster:
         write_file(cluster.get_mount("lon") + "/manifest", b"saved")
-        cluster.run_dev("kill", get_leader(cluster, "lon"))
+        cluster.run_dev("kill", wait_for_site_field(cluster, "lon", "leader"))
         path = min(glob.glob(cluster.get_data_directory("bucket") + "/objects/shotfs/archive-v1/1/log/*"))
         if not IS_CONTROL:
             write_file(path, read_file(path)[:-1])

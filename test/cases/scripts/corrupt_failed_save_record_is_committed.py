@@ -6,6 +6,7 @@
 import contextlib, glob
 from cluster import *
 from history_helpers import *
+from event_helpers import EVENT_TIMEOUT
 
 FRAME = os.urandom(200_000)
 
@@ -15,7 +16,8 @@ def check_record():
         cluster.run_dev("partition", "lon")
         with contextlib.suppress(OSError):  # EIO after save_timeout.
             write_file(cluster.get_mount("lon") + "/beauty.1001.exr", FRAME)
-        time.sleep(1)
+        list_failed_saves = lambda: json.loads(cluster.run_cli("errors", cluster.get_mount("lon"), "--json", check=False).stdout)["failed_saves"]
+        wait_until(lambda: [save["retry"] for save in list_failed_saves()] == ["automatic"], EVENT_TIMEOUT)
         cluster.run_dev("kill", "lon-mount-1")
         [record_path] = glob.glob(cluster.get_data_directory("lon-mount-1") + "/**/record", recursive=True)
         if not IS_CONTROL:

@@ -20,7 +20,7 @@ def flip_bit(cluster, volume, content):
 def check_replay():
     with Cluster(mount_count=1, volume_nodes=2, **ONE_SITE) as cluster:
         cluster.apply_policy([dict(match="/scratch/**", durability="site")])
-        time.sleep(2)
+        cluster.run_cli("sync", cluster.get_mount("lon"))  # The mount reads the policy.
         scratch, volumes = cluster.get_mount("lon") + "/scratch", list_node_names(cluster, "lon", "volume")
         frames = write_frames(scratch, 8)
         if IS_CONTROL:

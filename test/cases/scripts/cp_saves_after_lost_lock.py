@@ -6,6 +6,7 @@ With --import or --restore the holder runs that command instead, with a key. Wit
 # Variant: --restore
 import fcntl
 from cluster import *
+from event_helpers import wait_until_writable
 
 
 def check_lost_lock():
@@ -24,7 +25,7 @@ def check_lost_lock():
                 write_file(other_directory + "/published", b"second")
         finally:
             cluster.run_dev("resume", "lon-mount-1")
-        time.sleep(5)
+        wait_until_writable(directory)
         output = first_holder.communicate("\n", timeout=90)[0]
         cluster.run_cli("sync", other_directory)
         content = read_file(other_directory + "/published")

@@ -3,22 +3,19 @@
 A write of one byte then replaces all the saved content. With --control the open follows the rename or link."""
 from concurrent.futures import ThreadPoolExecutor
 from cluster import *
+from failpoint_helpers import FailpointCluster, start_create_during_change
 
 
 def check_concurrent_creates():
     violations = []
-    with Cluster(mount_count=1, meta_nodes=1, volume_nodes=2) as cluster, ThreadPoolExecutor() as pool:
+    with FailpointCluster(mount_count=1, meta_nodes=1, volume_nodes=2) as cluster, ThreadPoolExecutor() as pool:
         for publish, flags, expected in ((os.rename, 0, b"Published"), (os.link, 0, b"Published"), (os.rename, os.O_APPEND, b"publishedP")):
             path = f"{cluster.get_mount('van')}/{publish.__name__}-{flags}"
             write_file(path + ".source", b"published")
-            publication = pool.submit(publish, path + ".source", path)
-            time.sleep(0.08)  # Half of the round trip to the owner.
-            if IS_CONTROL:
-                publication.result()
-            write_file(path, b"P", flags=flags)
-            if isinstance(publication.exception(), FileExistsError):  # The open came first.
-                continue
+            publication, save = start_create_during_change(
+                cluster, "van-mount-1", pool, lambda: publish(path + ".source", path), lambda: write_file(path, b"P", flags=flags), IS_CONTROL)
             publication.result()
+            save.result()
             checked_path = path + ".source" if publish is os.link else path
             content = read_file(checked_path)
             if content not in (expected, b"published"):

@@ -7,6 +7,7 @@ import threading
 from operator_helpers import *
 from meta_helpers import get_leader
 from storage_helpers import start_bucket_proxy
+from event_helpers import wait_for_site_field
 
 
 def check_interrupted_rebuild():
@@ -33,7 +34,7 @@ def check_interrupted_rebuild():
         assert is_blocked.wait(60), "the rebuild has not begun"
         if not IS_CONTROL:
             time.sleep(1)  # The checkpoint is installed, unless its download is the blocked one.
-            leader = get_leader(cluster, "lon")
+            leader = wait_for_site_field(cluster, "lon", "leader")
             cluster.run_dev("pause", leader)
             assert poll_until(lambda: get_leader(cluster, "lon") not in (leader, "", None), 60), "no other leader was elected"
             cluster.run_dev("resume", leader)

@@ -4,6 +4,7 @@
 import signal
 from cluster import *
 from limits_helpers import NEAR_SITES
+from event_helpers import wait_for_child
 
 SCRIPT = "/bin/echo first half; echo $$ >&2; sleep 30; /bin/echo second half"
 
@@ -16,7 +17,7 @@ def check_killed_task():
         command = ["sh", "-c", 'exec "$@" > scene.rib', "sh", *wrapper, "sh", "-c", SCRIPT]
         with subprocess.Popen(command, cwd=root, stderr=subprocess.PIPE, start_new_session=True) as task:
             script_id = int(task.stderr.readline())
-            time.sleep(0.3)
+            wait_for_child(script_id, "sleep")
             if "--sigkill" in sys.argv:  # Only the script and its child, as the OOM killer would.
                 child_ids = subprocess.check_output(["ps", "-o", "pid=", "--ppid", str(script_id)]).split()
                 for process_id in (script_id, *map(int, child_ids)):

@@ -5,6 +5,7 @@
 It is lost before the new site serves, and rebuilt; or, with the argument `complete`, as soon as `site add` returns, and retired."""
 from concurrent.futures import ThreadPoolExecutor
 from operator_helpers import *
+from event_helpers import wait_for_reload
 
 
 def check_loss_during_site_add():
@@ -20,7 +21,7 @@ def check_loss_during_site_add():
         save_frames(20, 60_000)
         names = add_site_to_config(cluster, "van", 2)
         edit_config(cluster, lambda text: text.replace("links:\n", "links:\n  - between: [lon, van]\n    round_trip: 160ms\n    bandwidth: 8Mbit/s\n"))
-        time.sleep(2)
+        wait_for_reload(cluster)
         start_nodes(cluster, names)
         if "complete" in sys.argv:
             addition = ThreadPoolExecutor().submit(cluster.run_cli, "site", "add", "van")

@@ -2,6 +2,7 @@
 """O10: a site starts once on new machines, without its meta and volume disks. Back on its current disks it must keep its offline saves, and serve them once the other site is retired."""
 # Variant: --give-up
 from operator_helpers import *
+from event_helpers import wait_for_partition
 
 
 def check_unmounted_site():
@@ -9,7 +10,7 @@ def check_unmounted_site():
         shot, names = cluster.get_mount("van") + "/shot", list_node_names(cluster, "van")
         earlier_frames = write_frames(shot, 2, prefix="earlier")
         cluster.run_dev("partition", "van")
-        time.sleep(9)
+        wait_for_partition(cluster, "van")
         cluster.run_cli("site", "offline", "van")
         frames = write_frames(shot, 10)
         time.sleep(2)  # The volumes' stamps cover the offline saves.
@@ -20,7 +21,7 @@ def check_unmounted_site():
                 os.rename(cluster.get_data_directory(name), f"{cluster.work_directory}/disk-{name}")
             erase_state_directories(cluster, names)
             start_nodes(cluster, names)
-            poll_until(lambda: not get_status(cluster)["problems"], 15, 0.5)
+            wait_until_healthy(cluster)
             stop_nodes(cluster, names)
             erase_disks(cluster, names)
             for name in names:

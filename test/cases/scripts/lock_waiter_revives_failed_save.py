@@ -4,6 +4,7 @@
 As in `flock f job`, the holder locks one descriptor and writes through another. --control opens the waiter's descriptor after the outage."""
 import fcntl, os, subprocess, sys, time
 from cluster import *
+from event_helpers import wait_for_reconnection, wait_until_writable
 
 HOLDER = """import fcntl, os, sys
 lock = os.open(sys.argv[1], os.O_RDONLY)
@@ -40,7 +41,8 @@ def check_waiter():
         holder.stdin.write(b"\n")
         assert b"Input/output error" in holder.stdout.readline()
         cluster.run_dev("heal")
-        time.sleep(3)
+        wait_for_reconnection(cluster)
+        wait_until_writable(cluster.get_mount("van"))
         holder.communicate()
         update_file(os.open(other_path, os.O_RDWR), b"GOOD", 0)
         content = update_file(waiter or os.open(path, os.O_RDWR), b"1111", 5)

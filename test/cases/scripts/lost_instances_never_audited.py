@@ -6,6 +6,7 @@ By default mum has one volume, whose disk is replaced. With --three-volumes it h
 """
 import sys
 from operator_helpers import *
+from event_helpers import wait_for_site_field
 
 HAS_THREE_VOLUMES = "--three-volumes" in sys.argv
 
@@ -21,6 +22,7 @@ def check_refill():
     with Cluster(mount_count=1, volume_nodes=3 if HAS_THREE_VOLUMES else 1, **topology) as cluster:
         frames = write_frames(cluster.get_mount("mum") + "/shot", 30)
         time.sleep(10)  # The first audit runs 5 s after the start.
+        initial_bytes = wait_for_site_field(cluster, "mum", "stored_bytes")
         if HAS_THREE_VOLUMES:
             stop_nodes(cluster, ["mum-volume-3"])  # An ordinary restart, at any earlier time.
             start_nodes(cluster, ["mum-volume-3"])
@@ -33,7 +35,7 @@ def check_refill():
             replace_disk(cluster, "mum-volume-1")
         if IS_CONTROL:  # fsck schedules the audit that the site omits.
             cluster.run_cli("fsck", cluster.get_mount("mum"), check=False)
-        time.sleep(40)
+        poll_until(lambda: (get_site_status(cluster, "mum")["stored_bytes"] or 0) >= initial_bytes, 40, 1)
         wait_until_healthy(cluster)
         cluster.run_cli("wait", cluster.get_mount("mum"), "--timeout", "20s")
         stored_bytes = get_site_status(cluster, "mum")["stored_bytes"]

@@ -6,6 +6,7 @@ volume disks unmounted while the link is back. --control keeps the name, and the
 """
 from operator_helpers import *
 from meta_helpers import *
+from event_helpers import wait_for_partition
 
 
 def check_published_name():
@@ -17,7 +18,7 @@ def check_published_name():
         write_file(van + "/shot/frame", b"old")
         os.link(van + "/shot/frame", van + "/pub/frame")
         cluster.run_dev("partition", "van")
-        time.sleep(9)
+        wait_for_partition(cluster, "van")
         cluster.run_cli("site", "offline", "van")
         write_file(van + "/shot/frame", os.urandom(300_000))
         if not IS_CONTROL:

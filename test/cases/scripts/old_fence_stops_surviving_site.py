@@ -4,6 +4,7 @@ The next short outage of the new site makes lon read van's old fence in the buck
 
 With --control van does not retire lon."""
 from operator_helpers import *
+from event_helpers import wait_for_partition, wait_for_reload
 
 
 def check_survivor():
@@ -12,7 +13,7 @@ def check_survivor():
         write_frames(cluster.get_mount("van") + "/plate", 2)
         time.sleep(2)
         cluster.run_dev("partition", "lon")
-        time.sleep(9)
+        wait_for_partition(cluster, "lon")
         if not IS_CONTROL:
             cluster.run_cli("site", "retire", "lon", "--heir", "van", "--force")
         cluster.run_dev("kill", "van")
@@ -22,8 +23,8 @@ def check_survivor():
         if not IS_CONTROL:  # As docs/operations.md asks.
             os.unlink(cluster.get_data_directory("bucket") + "/objects/shotfs/stamps-v1/2")
         remove_location_from_config(cluster, "van")
+        wait_for_reload(cluster)
         names = add_site_to_config(cluster, "mum", 3)
-        time.sleep(2)
         start_nodes(cluster, names)
         cluster.run_cli("site", "add", "mum")
         wait_until_healthy(cluster)

@@ -3,6 +3,7 @@
 brings the deleted name back, and the close of any other write gives EIO. With --control the open precedes that call."""
 from concurrent.futures import ThreadPoolExecutor
 from cluster import *
+from failpoint_helpers import FailpointCluster
 
 
 def replace_file(path):
@@ -11,18 +12,16 @@ def replace_file(path):
 
 def check_concurrent_opens():
     violations = []
-    with Cluster(mount_count=1, meta_nodes=1, volume_nodes=2) as cluster, ThreadPoolExecutor() as pool:
+    with FailpointCluster(mount_count=1, meta_nodes=1, volume_nodes=2) as cluster, ThreadPoolExecutor() as pool:
         for index, (change, flags) in enumerate(((os.unlink, os.O_APPEND), (os.unlink, 0), (replace_file, 0))):
             path = f"{cluster.get_mount('van')}/file{index}"
             write_file(path, b"old")
             write_file(path + ".next", b"next")
             descriptor = os.open(path, os.O_WRONLY | flags) if IS_CONTROL else None
-            removal = pool.submit(change, path)
-            time.sleep(0.06)  # Less than the round trip to the owner.
-            try:
+            with cluster.create_failpoint("van-mount-1", "before-change") as failpoint:
+                removal = pool.submit(change, path)
+                failpoint.wait_until_held()
                 descriptor = descriptor or os.open(path, os.O_WRONLY | flags)
-            except FileNotFoundError:  # The unlink came first.
-                continue
             removal.result()
             os.write(descriptor, b"x")
             try:

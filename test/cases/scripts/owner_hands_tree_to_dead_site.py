@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""O7, G16: `owner` hands a tree to a site that has been down for 10 s, and exits with 0. The tree is then read-only everywhere and cannot be taken back."""
+"""O7, G16: `owner` hands a tree to a site that is known to be down, and exits with 0. The tree is then read-only everywhere and cannot be taken back."""
 from operator_helpers import *
+from event_helpers import wait_for_site_loss
 
 
 def check_owner():
@@ -8,7 +9,7 @@ def check_owner():
         shot = cluster.get_mount("lon") + "/shot"
         write_frames(shot + "/render", 1)
         cluster.run_dev("kill", "mum")
-        time.sleep(10)
+        wait_for_site_loss(cluster, "mum")
         transfer = cluster.run_cli("owner", shot, "van" if IS_CONTROL else "mum", check=False)
         try:
             os.mkdir(shot + "/comp")

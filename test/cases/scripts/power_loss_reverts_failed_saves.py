@@ -5,6 +5,7 @@ The mount's cache directory is on ext4 in an image file. A power loss is SIGKILL
 --control syncs that file system first. Arguments select cases: discard, keep."""
 import fcntl, struct
 from storage_helpers import *
+from event_helpers import wait_for_link_state, wait_for_partition, wait_until_writable
 
 EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
 NODE = "lon-mount-1"
@@ -39,7 +40,7 @@ def read_after_retries(cluster, name):
 
 def cut_off_site(cluster):
     cluster.run_dev("partition", "lon")
-    time.sleep(9)
+    wait_for_partition(cluster, "lon")
 
 
 def check_discard(cluster, path):
@@ -79,7 +80,8 @@ def run_cases():
                 except Violation as violation:
                     violations.append(f"{name}: {violation}")
                 wait_until(lambda: cluster.run_cli("status", "--check", check=False).stdout.count("cut off") == 0, 30, 1)
-                time.sleep(2)
+                wait_until_writable(cluster.get_mount("lon"))
+                wait_for_link_state(cluster, "ready", lambda *_: True)
         finally:
             cluster.run_dev("kill", NODE, check=False)
             subprocess.run(["umount", "--lazy", cluster.get_data_directory(NODE)])

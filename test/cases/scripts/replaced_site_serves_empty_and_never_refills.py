@@ -6,6 +6,7 @@ By default no client connects meanwhile, and the volumes never refill. With --mo
 """
 import sys
 from operator_helpers import *
+from event_helpers import wait_for_site_field
 
 
 def check_replaced_site():
@@ -26,7 +27,7 @@ def check_replaced_site():
         cluster.run_dev("heal")
         is_healthy = poll_until(lambda: not get_status(cluster)["problems"], 40, 1)
         check_promise(is_healthy, "; ".join(violations + [f"40 s after the link returned: {get_status(cluster)['problems']}"]))
-        poll_until(lambda: get_site_status(cluster, "van")["stored_bytes"] >= 2 * sum(map(len, frames.values())), 40, 1)
+        poll_until(lambda: wait_for_site_field(cluster, "van", "stored_bytes") >= 2 * sum(map(len, frames.values())), 40, 1)
         stored_bytes = get_site_status(cluster, "van")["stored_bytes"]
         cluster.run_dev("kill", "lon")
         cluster.run_cli("site", "retire", "lon", "--heir", "van", "--force")

@@ -9,7 +9,7 @@ def check_restore():
     with Cluster(mount_count=1, **TWO_SITES) as cluster:
         scratch = cluster.get_mount("lon") + "/scratch"
         cluster.apply_policy([] if IS_CONTROL else [dict(match="/scratch/**", durability="site")])
-        time.sleep(2)
+        cluster.run_cli("sync", cluster.get_mount("van"))  # The mount reads the policy.
         frames = write_frames(cluster.get_mount("van") + "/scratch", 1)
         cluster.run_cli("sync", cluster.get_mount("lon"))
         cluster.run_dev("kill", "van")

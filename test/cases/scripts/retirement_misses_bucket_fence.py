@@ -4,6 +4,7 @@ when the command is repeated. So lon, which reaches the bucket again, passes `sy
 
 With --control the bucket stays up."""
 from operator_helpers import *
+from event_helpers import wait_for_partition
 
 
 def check_sync():
@@ -12,7 +13,7 @@ def check_sync():
         write_file(lon + "/frame", b"old")
         wait_until_healthy(cluster)
         cluster.run_dev("partition", "lon", "van")
-        time.sleep(8)
+        wait_for_partition(cluster, "lon", "van")
         if not IS_CONTROL:
             cluster.run_dev("kill", "bucket")
         result = cluster.run_cli("site", "retire", "lon", "--heir", "van")

@@ -22,7 +22,7 @@ def check_rolling_remount():
         for name in names:
             os.rename(cluster.get_data_directory(name), get_disk(name))
         start_nodes(cluster, names)
-        poll_until(lambda: not get_status(cluster)["problems"], 15, 0.5)
+        wait_until_healthy(cluster)
 
         if IS_CONTROL:  # All nodes stop before the first disk returns.
             stop_nodes(cluster, names)

@@ -7,6 +7,7 @@ holder's save of the draft ends between its LOOKUP and its OPEN. A fanotify perm
 import select, signal
 from concurrent.futures import ThreadPoolExecutor
 from mapping_helpers import *
+from failpoint_helpers import FailpointCluster
 
 FAN_CLASS_CONTENT, FAN_MARK_ADD, FAN_OPEN_PERM = 4, 1, 0x10000
 
@@ -19,9 +20,10 @@ def block_opens(file):
 
 
 def check_second_open():
-    with Cluster(sites=["lon"], round_trip_ms=dict(lon=dict(bucket=2)), meta_nodes=1) as cluster:
+    with FailpointCluster(sites=["lon"], round_trip_ms=dict(lon=dict(bucket=2)), meta_nodes=1) as cluster:
         path, other_path = (cluster.get_mount("lon", index) + "/records" for index in (1, 2))
         volumes = [node["pid"] for name, node in cluster.list_nodes().items() if "-volume-" in name]
+        failpoint = cluster.create_failpoint("lon-mount-1", "before-save")
         write_file(path, b"0" * 200_000)
         with open(path, "r+b") as mapper, open(path, "r+b") as saver, mmap.mmap(mapper.fileno(), 0) as mapping, ThreadPoolExecutor() as pool:
             lock_range(mapper, 0, 1)
@@ -33,8 +35,9 @@ def check_second_open():
             assert mapping[:2] == b"0b"
             for volume in volumes:
                 os.kill(volume, signal.SIGSTOP)
-            fsync = pool.submit(os.fsync, saver)
-            time.sleep(0.5)
+            with failpoint:
+                fsync = pool.submit(os.fsync, saver)
+                failpoint.wait_until_held()
             mapping[:1] = b"a"
             with block_opens(mapper) as events:
                 if not IS_CONTROL:

@@ -6,26 +6,29 @@
 import signal
 from cluster import *
 from saves_helpers import *
+from failpoint_helpers import FailpointCluster
 
 FRAME_SIZE = 8 << 20
 
 
 def check_sigterm():
-    with Cluster(bandwidth="20Mbit/s") as cluster:
+    with FailpointCluster(bandwidth="20Mbit/s") as cluster:
         path, other_path = get_paths(cluster, "frame.exr")
         mount_pid = cluster.list_nodes()["lon-mount-1"]["pid"]
         writer = start_child(f"""
             descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
             os.write(descriptor, os.urandom({FRAME_SIZE}))
-            print(flush=True)
+            wait_for_parent()
             try:
                 os.{"close" if IS_CONTROL else "fsync"}(descriptor)
                 print("success")
             except OSError as error:
                 print(error)
         """, path)
-        time.sleep(1)  # The upload takes over 3 s.
-        os.kill(mount_pid, signal.SIGTERM)
+        with cluster.create_failpoint("lon-mount-1", "before-store") as failpoint:
+            os.write(writer.stdin.fileno(), b"\n")
+            failpoint.wait_until_held()
+            os.kill(mount_pid, signal.SIGTERM)  # The upload takes over 3 s.
         result = finish_child(writer).decode().strip()
         wait_until(lambda: cluster.list_nodes()["lon-mount-1"]["state"] != "running", 40)
         cluster.run_dev("start", "lon-mount-1")

@@ -3,6 +3,7 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from operator_helpers import *
+from event_helpers import wait_for_reload
 
 
 def check_saves_during_site_add():
@@ -12,7 +13,7 @@ def check_saves_during_site_add():
             list(pool.map(lambda index: write_frames(f"{root}/notes{index}", 20, size=60_000), range(16)))
         names = add_site_to_config(cluster, "van", 2)
         edit_config(cluster, lambda text: text.replace("links:\n", "links:\n  - between: [lon, van]\n    round_trip: 160ms\n    bandwidth: 2Mbit/s\n"))
-        time.sleep(2)
+        wait_for_reload(cluster)
         start_nodes(cluster, names)
         addition = None if IS_CONTROL else subprocess.Popen([cluster.binary, "site", "add", "van"], env=cluster.env, stdout=subprocess.DEVNULL)
         try:

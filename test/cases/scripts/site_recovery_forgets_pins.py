@@ -3,6 +3,7 @@
 
 A later version of a pinned file is not fetched, so the site cannot read it in a cut. The control restarts the site on its disks."""
 from operator_helpers import *
+from storage_helpers import is_stored_at
 
 
 def check_pin():
@@ -20,7 +21,7 @@ def check_pin():
         restart_mount(cluster, "van")
         frames = write_frames(lon_assets, 3)
         cluster.run_cli("sync", van_assets)
-        time.sleep(5)
+        poll_until(lambda: all(is_stored_at(cluster, "van", content) for content in frames.values()), 30, 0.5)
         cluster.run_dev("partition", "van")
         failures = list_unreadable_files(van_assets, frames)
         check_promise(not failures, f"the cut-off site cannot read its pinned tree: {failures}")

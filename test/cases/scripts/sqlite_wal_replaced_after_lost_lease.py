@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """G15, F21: a mount that has lost its lease saves its outdated NAME-wal over that of the next mount, whose committed rows are lost.
 
-The first connection has a commit that is not yet saved (synchronous=normal), when its mount is paused for 36 s.
+The first connection has a commit that is not yet saved (synchronous=normal), when its mount is paused until its lease expires.
 --control closes that connection before the pause.
 """
 import contextlib, sqlite3
 from cluster import *
 from history_helpers import Process
 from saves_helpers import get_paths
+from event_helpers import wait_for_client_count
 
 connections = []
 
@@ -35,7 +36,7 @@ def check_log():
             first.run_call(close_database)
         cluster.run_dev("pause", "lon-mount-1")
         try:
-            time.sleep(36)
+            wait_for_client_count(cluster, "lon", 1)
             second.run_call(open_database, other_path, "full")
             second.run_call(run_statements, "insert into frames values('second')")
         finally:

@@ -5,6 +5,7 @@
 The rebuild after the loss of the site succeeds without those files. With --single-meta-node that node is certain to lead."""
 import sys
 from operator_helpers import *
+from event_helpers import wait_until_rebuildable
 
 META_NODE_COUNT = 1 if "--single-meta-node" in sys.argv else 3
 
@@ -26,6 +27,8 @@ def check_archive():
                 leader = get_site_status(cluster, "lon")["leader"]
                 if leader == node or process.poll() is not None:
                     break
+                if not leader:  # An election is in progress.
+                    continue
                 cluster.run_dev("kill", leader)
                 time.sleep(2)
                 cluster.run_dev("start", leader)
@@ -43,7 +46,7 @@ def check_archive():
             process.wait()
         erase_disks(cluster, list_node_names(cluster, "lon", "meta", "volume", "mount"))
         start_nodes(cluster, list_node_names(cluster, "lon"))
-        time.sleep(3)
+        wait_until_rebuildable(cluster, "lon")
         cluster.run_cli("site", "rebuild", "lon")
         restart_mount(cluster, "lon")
         failures = list_unreadable_files(shot, frames)

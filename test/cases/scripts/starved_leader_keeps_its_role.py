@@ -3,13 +3,14 @@
 import os, signal, threading, time
 from cluster import *
 from meta_helpers import *
+from event_helpers import wait_for_site_field
 
 STOP_SECONDS, RUN_SECONDS, HANDOVER_TIMEOUT = 0.135, 0.015, 60
 
 
 def check_handover():
     with Cluster(mount_count=1) as cluster:
-        leader, stop = get_leader(cluster, "lon"), threading.Event()
+        leader, stop = wait_for_site_field(cluster, "lon", "leader"), threading.Event()
         pid = cluster.list_nodes()[leader]["pid"]
 
         def throttle_leader():

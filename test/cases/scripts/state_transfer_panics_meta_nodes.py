@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """O15, O6: every meta node panics when it ingests a table, so `site rebuild` and `site add` fail. The control restarts the site on its disks."""
 from operator_helpers import *
+from event_helpers import wait_until_rebuildable
 
 
 def check_rebuild():
@@ -11,7 +12,7 @@ def check_rebuild():
         if not IS_CONTROL:
             erase_disks(cluster, meta_nodes)
         start_nodes(cluster, list_node_names(cluster, "lon"))
-        time.sleep(2)
+        wait_until_rebuildable(cluster, "lon")
         rebuild = cluster.run_cli("site", "rebuild", "lon", check=False)
         panics = re.findall(r"(?m)^panic: .*", "".join(read_file(f"{cluster.directory}/logs/{name}.log").decode() for name in meta_nodes))
         check_promise(not panics, f"{len(panics)} meta nodes crashed: {panics[:1]}")

@@ -4,6 +4,7 @@
 Until it has one, every save fails, and the namespace has no copy outside the site."""
 from concurrent.futures import ThreadPoolExecutor
 from operator_helpers import *
+from event_helpers import wait_for_reload, wait_until_rebuildable
 
 
 def check_status():
@@ -15,7 +16,7 @@ def check_status():
         cluster.run_cli("wait", root, "--timeout", "60s")
         if not IS_CONTROL:
             edit_config(cluster, lambda text: re.sub(r"(  - between: \[(lon, bucket|bucket, lon)\]\n)(    .*\n)+", r"\1    round_trip: 90ms\n    bandwidth: 1Mbit/s\n", text))
-        time.sleep(2)
+            wait_for_reload(cluster)
         cluster.run_cli("site", "retire", "van", "--heir", "lon", "--force")
         cluster.run_dev("kill", "van")
         time.sleep(3)
@@ -26,7 +27,7 @@ def check_status():
         cluster.run_dev("kill", "lon")
         erase_disks(cluster, list_node_names(cluster, "lon"))
         start_nodes(cluster, list_node_names(cluster, "lon"))
-        time.sleep(3)
+        wait_until_rebuildable(cluster, "lon")
         rebuild = cluster.run_cli("site", "rebuild", "lon", check=False)
         check_promise(rebuild.returncode == 0, f"`site retire`, `wait` and `status --check` exited with 0; after the loss of lon: {rebuild.stderr.strip()}")
 

@@ -2,6 +2,7 @@
 # Variant: --only-wait
 """`status --check` and `wait` pass while a replaced volume still lacks its copies, so the next disk replacement loses files."""
 from operator_helpers import *
+from event_helpers import wait_for_site_field
 
 
 def replace_disk(cluster, name):
@@ -11,7 +12,7 @@ def replace_disk(cluster, name):
 
 
 def get_stored_bytes(cluster):
-    return get_site_status(cluster, "lon")["stored_bytes"]
+    return wait_for_site_field(cluster, "lon", "stored_bytes")
 
 
 def check_disk_replacements():

@@ -5,6 +5,7 @@ The file has a name in a directory of each site, and lon owns it. --control keep
 """
 from cluster import *
 from meta_helpers import *
+from event_helpers import wait_for_site_loss
 
 
 def check_remaining_name():
@@ -18,7 +19,7 @@ def check_remaining_name():
             os.link(lon + "/lon/texture", f"{lon}/{site}/texture")
         sync_sites(cluster, "mum")
         cluster.run_dev("kill", "van")
-        time.sleep(9)  # Both sites know of the outage.
+        wait_for_site_loss(cluster, "van")
         if not IS_CONTROL:
             os.unlink(lon + "/lon/texture")
             wait_until(lambda: not os.path.exists(mum + "/lon/texture"), 5)

@@ -10,7 +10,8 @@ def check_unmounted_disks():
         shot, names = cluster.get_mount("van") + "/scratch", list_node_names(cluster, "van", "meta")
         cluster.apply_policy([dict(match="/scratch/**", durability="site")])
         os.mkdir(shot)
-        time.sleep(2)
+        cluster.run_cli("sync", cluster.get_mount("van"))  # The mount reads the policy.
+        time.sleep(2)  # The volumes' stamps cover the mkdir.
         cluster.run_dev("partition", "van")
         frames = write_frames(shot, 1)
         time.sleep(2 if IS_CONTROL else 0)

@@ -4,6 +4,7 @@
 With --leftovers the mount points have old data directories, as after an earlier start without the disks."""
 # Variant: --leftovers
 from operator_helpers import *
+from event_helpers import wait_for_partition
 
 
 def check_unmounted_site():
@@ -16,7 +17,7 @@ def check_unmounted_site():
                 copy_directory(cluster.get_data_directory(name), f"{cluster.work_directory}/old-{name}")
             cluster.run_dev("resume", "van")
         cluster.run_dev("partition", "van")
-        time.sleep(9)
+        wait_for_partition(cluster, "van")
         cluster.run_cli("site", "offline", "van")
         frames = write_frames(shot, 10)
         time.sleep(2)  # The volumes' stamps cover the offline saves.

@@ -4,6 +4,7 @@
 With --control the re-render is unsaved because its file is still open."""
 import fcntl
 from cluster import *
+from event_helpers import wait_for_partition
 
 
 def check_frame():
@@ -18,7 +19,7 @@ def check_frame():
             frame.write(b"new")
             if not IS_CONTROL:
                 cluster.run_dev("partition", "van")
-                time.sleep(12)
+                wait_for_partition(cluster, "van")
                 try:
                     frame.close()
                 except OSError:

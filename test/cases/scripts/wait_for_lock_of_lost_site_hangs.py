@@ -36,8 +36,7 @@ def check_conflicts():
             cluster.run_dev("kill", "van-mount-1" if IS_CONTROL else "van")
             holder.kill()
         waiter = pool.submit(call_timed, lock_file, directory + "/lock", 0)
-        poll_until(waiter.done, WAIT_TIMEOUT)
-        if not (has_ended := waiter.done()):
+        if not (has_ended := poll_until(waiter.done, WAIT_TIMEOUT)):
             cluster.run_dev("kill", "lon-mount-1")
         check_promise(has_ended, f"a blocking flock was still waiting {WAIT_TIMEOUT} s after its holder died")
         outcomes = {

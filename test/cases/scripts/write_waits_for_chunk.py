@@ -3,6 +3,7 @@
 import os, time
 from cluster import *
 from saves_helpers import *
+from event_helpers import wait_for_system_call, wait_until_writable
 
 CONTENT = os.urandom(5 << 20)  # Two chunks.
 WRITER_SOURCE = """
@@ -27,14 +28,15 @@ def check_writes():
             cluster.run_dev("partition", "lon-mount-1")
         for writer in writers:
             os.write(writer.stdin.fileno(), b"\n")
-        time.sleep(1)
+        if not IS_CONTROL:
+            wait_for_system_call(killed_writer.pid, "pwrite64")
         kill_time = time.monotonic()
         finish_child(killed_writer, kill=True)
         exit_seconds = time.monotonic() - kill_time
         write_error = failing_writer.stdout.readline().decode().strip()
         assert bool(write_error) != IS_CONTROL, f"the write gave {write_error!r}"
         cluster.run_dev("heal")
-        time.sleep(5)
+        wait_until_writable(cluster.get_mount("lon"))
         finish_child(failing_writer)
         check_promise(exit_seconds < 8, f"the killed writer ended after {exit_seconds:.1f} s")
         check_promise(read_file(paths[1][1]) == CONTENT, "the killed writer's header was saved")
