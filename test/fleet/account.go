@@ -74,7 +74,12 @@ func computeLimit(insideRate, acrossRate, readShare float64) (rate float64, expl
 
 func (a timeAccount) writeLimit(writer io.Writer, saving, delivering bench.FarmPhase) {
 	savedBytes, duration := float64(saving.CountBytes()), max(saving.GetEnd(1), a.job.Offered.Duration)
-	fmt.Fprintf(writer, "Saved %.1f GB in %.1f s: %.2f GB/s\n", savedBytes/1e9, duration.Seconds(), savedBytes/1e9/duration.Seconds())
+	savedCount, failedCount := 0, 0
+	for _, work := range saving.Machines {
+		savedCount, failedCount = savedCount+work.OperationCount-work.ErrorCount, failedCount+work.ErrorCount
+	}
+	fmt.Fprintf(writer, "Saved %d frames of %.1f GB in %.1f s, late ones included: %.0f frames/min, %.2f GB/s. %d failed or never started\n",
+		savedCount, savedBytes/1e9, duration.Seconds(), float64(savedCount)/duration.Minutes(), savedBytes/1e9/duration.Seconds(), failedCount)
 	_, insideRate := a.tcp.listRates(tcpInsideSites)
 	_, acrossRate := a.tcp.listRates(tcpAcrossSites)
 	if acrossRate == 0 || savedBytes == 0 {

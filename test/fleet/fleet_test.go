@@ -111,7 +111,7 @@ func TestFarmOfUnequalSitesReportsWhereItsTimeWent(t *testing.T) {
 	var report strings.Builder
 	require.NoError(t, p.writeReport(&report, outputs), &report)
 	for _, pattern := range []string{
-		`4 of 4 volume machines`, `The farm mix`, `frame save at lon +14 +0 `, `re-render delivery +2 +0 `, `saving +3 `, `lon client +2 of 2 `, `van-client-0 .* verifying`,
+		`4 of 4 volume machines`, `Saved 16 frames`, `frame save at lon +14 +0 `, `re-render delivery +2 +0 `, `saving +3 `, `lon client +2 of 2 `, `van-client-0 .* verifying`,
 	} {
 		require.Regexp(t, pattern, report.String())
 	}

@@ -29,11 +29,11 @@ func (f *farmRun) getReportDirectory(site *siteState) string {
 // of the shots, each at a site other than its writer's. Every acknowledged save must be there.
 func (f *farmRun) auditShots(ctx context.Context) {
 	failedSaves, err := f.exchangeFailedSaves(ctx)
+	f.result.AuditStart = time.Since(f.startTime)
 	if err != nil {
 		f.audit.recordSample(0, fmt.Errorf("wait for the other workers: %w", err))
 		return
 	}
-	f.result.AuditStart = time.Since(f.startTime)
 	var shots errgroup.Group
 	shots.SetLimit(auditShotConcurrency * f.target.ClientCount)
 	for _, plan := range f.plans {
