@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
 )
@@ -11,9 +12,6 @@ import (
 const (
 	// A client or directory with fewer mutations in progress than this is not a bulk writer.
 	lightConcurrency = 4
-	// bulkSlotCount bounds the work that is ordered ahead of a manifest. At a round
-	// trip of 250 ms it allows 8,000 mutations a second.
-	bulkSlotCount = 2048
 	// maxPendingCount bounds the mutations of one client, waiting ones included.
 	maxPendingCount = 16 * bulkSlotCount
 )
@@ -25,12 +23,13 @@ type flow struct {
 
 // admissionQueue decides the order in which mutations reach the stream, which is
 // never reordered afterwards. A mutation from a low-rate client, or in a low-rate
-// directory, passes at once. The others share bulkSlotCount slots, round-robin by
+// directory, passes at once. The others share the slots of a slotLimit, round-robin by
 // flow, so a burst slows only bulk writers. The zero value is ready to use.
 type admissionQueue struct {
 	mutex                          sync.Mutex
 	pendingByLease, pendingByInode counter
 	usedSlotCount                  int
+	limit                          slotLimit
 	// rotation has each key of waiters once, the next to be served first.
 	rotation []flow
 	waiters  map[flow][]chan struct{}
@@ -52,7 +51,7 @@ func (c *counter) add(key uint64, delta int) int {
 }
 
 // admitMutation waits for the turn of a mutation. The caller must call release when it completes.
-func (q *admissionQueue) admitMutation(ctx context.Context, key flow) (release func(), err error) {
+func (q *admissionQueue) admitMutation(ctx context.Context, key flow) (release func(hasSucceeded bool), err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.pendingByLease[key.lease] >= maxPendingCount {
@@ -66,9 +65,13 @@ func (q *admissionQueue) admitMutation(ctx context.Context, key flow) (release f
 			return nil, err
 		}
 	}
-	return func() {
+	startTime, usedSlotCount := time.Now(), q.usedSlotCount
+	return func(hasSucceeded bool) {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
+		if hasSucceeded {
+			q.limit.recordSuccess(startTime, time.Now(), usedSlotCount)
+		}
 		q.addPending(key, -1)
 		if isBulk {
 			q.releaseSlot()
@@ -82,7 +85,7 @@ func (q *admissionQueue) addPending(key flow, delta int) (leaseCount, inodeCount
 
 // acquireSlot is called with the mutex held, and releases it while it waits.
 func (q *admissionQueue) acquireSlot(ctx context.Context, key flow) error {
-	if q.usedSlotCount < bulkSlotCount {
+	if len(q.rotation) == 0 && q.usedSlotCount < q.limit.getSlotCount(time.Now()) {
 		q.usedSlotCount++
 		return nil
 	}
@@ -111,17 +114,18 @@ func (q *admissionQueue) acquireSlot(ctx context.Context, key flow) error {
 	return nil
 }
 
-// releaseSlot hands a slot to the next flow that has a waiter, or frees it.
+// releaseSlot frees a slot, and hands the free ones to the next flows that have waiters.
 func (q *admissionQueue) releaseSlot() {
-	for len(q.rotation) > 0 {
+	q.usedSlotCount--
+	for slotCount := q.limit.getSlotCount(time.Now()); len(q.rotation) > 0 && q.usedSlotCount < slotCount; {
 		key := q.rotation[0]
 		q.rotation = q.rotation[1:]
 		if waiters := q.waiters[key]; len(waiters) > 0 {
 			close(waiters[0])
+			q.usedSlotCount++
 			q.waiters[key], q.rotation = waiters[1:], append(q.rotation, key)
-			return
+		} else {
+			delete(q.waiters, key)
 		}
-		delete(q.waiters, key)
 	}
-	q.usedSlotCount--
 }

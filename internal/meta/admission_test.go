@@ -17,7 +17,7 @@ func fillQueue(t *testing.T, queue *admissionQueue, key flow, count int) (releas
 	for range count {
 		release, err := queue.admitMutation(t.Context(), key)
 		require.NoError(t, err)
-		releases = append(releases, release)
+		releases = append(releases, func() { release(true) })
 	}
 	return releases
 }

@@ -71,7 +71,7 @@ func (s *server) executeMutation(ctx context.Context, identity transport.Identit
 	if err != nil {
 		return nil, markNotExecuted(err)
 	}
-	defer release()
+	defer func() { release(err == nil) }()
 	admissionTime := time.Now()
 	result, err := s.replicator.Submit(ctx, mutation)
 	if !mutation.GetDurable() && (wasDurable || isSave(mutation)) {
