@@ -47,6 +47,13 @@ func (v *View) GetRequiredObjects(mutation *pb.Mutation) ([]Object, error) {
 	return finishRead(v, p.required, nil)
 }
 
+// IsSaveInOwnDirectory reports, with one read, whether mutation saves to a name in a directory of site.
+// Unless that file is borrowed or hard-linked, GetRequiredObjects would then return only an object of site.
+func (v *View) IsSaveInOwnDirectory(mutation *pb.Mutation, site core.SiteID) bool {
+	parent := v.findInode(mutation.GetCommitFile().GetLink().GetParent())
+	return parent != nil && core.SiteID(parent.Owner) == site
+}
+
 // executePlan runs plan, emits its record and fills in the result. It returns the refusal, if any.
 func (t *transaction) executePlan(plan func(*planner) error) error {
 	if err := t.checkActive(); err != nil {

@@ -128,6 +128,11 @@ func (r *Replicator) Submit(ctx context.Context, mutation *pb.Mutation) (result 
 }
 
 func (r *Replicator) submitToEngine(ctx context.Context, mutation *pb.Mutation, timeout time.Duration) (*pb.MutationResult, error) {
+	if mutation.GetRequestId() == nil { // A client's request has passed it on arrival.
+		if err := namespace.SanitizeMutation(mutation); err != nil {
+			return nil, err
+		}
+	}
 	required, err := r.predictRemoteObjects(ctx, mutation)
 	if err != nil {
 		return nil, err
@@ -150,7 +155,9 @@ func (r *Replicator) submitToEngine(ctx context.Context, mutation *pb.Mutation, 
 // predictRemoteObjects returns the objects that mutation requires, after a read barrier, if another site owns any.
 func (r *Replicator) predictRemoteObjects(ctx context.Context, mutation *pb.Mutation) (required []namespace.Object, err error) {
 	err = r.viewNamespace(func(view *namespace.View) (readError error) {
-		required, readError = view.GetRequiredObjects(mutation)
+		if !view.IsSaveInOwnDirectory(mutation, r.site) {
+			required, readError = view.GetRequiredObjects(mutation)
+		}
 		return readError
 	})
 	if err != nil || !slices.ContainsFunc(required, func(object namespace.Object) bool { return object.Owner != r.site }) {

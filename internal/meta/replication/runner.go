@@ -39,10 +39,16 @@ type runner struct {
 	startTask       func(func(context.Context)) // Runs a goroutine that ends with the term.
 	stopping        <-chan struct{}
 	wakeup          chan struct{}
+	proposals       []proposal // See Propose.
 
 	mutex  sync.Mutex
 	events []func()
 	closed bool
+}
+
+type proposal struct {
+	command *pb.Command
+	done    func(*namespace.Result, error)
 }
 
 type delivery struct {
@@ -149,7 +155,13 @@ func (r *runner) runEventLoop(ctx context.Context) error {
 			received := <-r.deliveries
 			r.engine.Receive(received.sender, received.envelope)
 		}
-		if err := r.engine.Advance(uptime); err != nil {
+		err := r.engine.Advance(uptime)
+		for _, added := range r.proposals {
+			r.submitProposal(added.command, added.done)
+		}
+		clear(r.proposals)
+		r.proposals = r.proposals[:0]
+		if err != nil {
 			return err
 		}
 		if uptime >= nextPeerStatus {
@@ -224,8 +236,12 @@ func (r *runner) close() {
 	recordPeerMetrics(r.endpoint.Config(), nil)
 }
 
-// Propose implements protocol.Environment.
+// Propose implements protocol.Environment. The event loop encodes command after Advance, because each task would have to grow its stack for that.
 func (r *runner) Propose(command *pb.Command, done func(*namespace.Result, error)) {
+	r.proposals = append(r.proposals, proposal{command, done})
+}
+
+func (r *runner) submitProposal(command *pb.Command, done func(*namespace.Result, error)) {
 	proposalTime := time.Now()
 	finish := func(value any, err error) {
 		result, _ := value.(*namespace.Result) // value is nil with an error.

@@ -175,7 +175,9 @@ func (t *task) serveRequest(source core.SiteID, request *pb.PeerRequest, respons
 	switch body := request.GetBody().(type) {
 	case *pb.PeerRequest_Mutation:
 		var served outcome
-		served, err = t.executeMutation(body.Mutation)
+		if err = namespace.SanitizeMutation(body.Mutation); err == nil { // A site with an older build forwards it unchecked.
+			served, err = t.executeMutation(body.Mutation)
+		}
 		response.Result, response.Remainder = served.result, served.remainder
 	case *pb.PeerRequest_BorrowInode:
 		err = t.lendObject(source, namespace.ObjectID{Inode: core.InodeID(body.BorrowInode), Right: request.GetBorrowRight()})

@@ -20,7 +20,7 @@ type outcome struct {
 // Submit executes mutation wherever its objects are owned, and calls done once this site
 // has applied it and, if it is durable, a second site has too. Only a durable CommitFile
 // waits for longer than core.RemoteTimeout, and nothing waits for a known outage to end. After cancel the
-// mutation is not proposed or forwarded again.
+// mutation is not proposed or forwarded again. It must have passed namespace.SanitizeMutation.
 //
 // required is an optional, possibly outdated View.GetRequiredObjects. It saves a forwarded
 // mutation one Raft commit. The caller must then have passed a read barrier instead, because
@@ -138,9 +138,6 @@ func (t *task) commitAsOwner(mutation *pb.Mutation) (outcome, error) {
 	}
 	var holds holdList
 	defer t.releaseHolds(&holds)
-	if err := namespace.SanitizeMutation(mutation); err != nil { // A site with an older build forwards it unchecked.
-		return outcome{}, err
-	}
 	for {
 		if err := t.checkServing(); err != nil {
 			return outcome{}, err
