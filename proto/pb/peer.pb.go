@@ -922,6 +922,7 @@ type PeerRequest struct {
 	//	*PeerRequest_ExportId
 	Body          isPeerRequest_Body `protobuf_oneof:"body"`
 	BorrowRight   Right              `protobuf:"varint,15,opt,name=borrow_right,json=borrowRight,proto3,enum=shotfs.v1.Right" json:"borrow_right,omitempty"` // Of borrow_inode.
+	FetchSize     uint32             `protobuf:"varint,40,opt,name=fetch_size,json=fetchSize,proto3" json:"fetch_size,omitempty"`                            // With fetch_after, from cluster version 5: the bytes to send, if more than 8 MiB.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1048,6 +1049,13 @@ func (x *PeerRequest) GetBorrowRight() Right {
 		return x.BorrowRight
 	}
 	return Right_RIGHT_UNSPECIFIED
+}
+
+func (x *PeerRequest) GetFetchSize() uint32 {
+	if x != nil {
+		return x.FetchSize
+	}
+	return 0
 }
 
 type isPeerRequest_Body interface {
@@ -1373,7 +1381,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12#\n" +
 	"\rechoed_uptime\x18\x04 \x01(\x03R\fechoedUptime\x12\x1d\n" +
 	"\n" +
-	"round_trip\x18\x05 \x01(\x03R\troundTrip\"\xe7\x03\n" +
+	"round_trip\x18\x05 \x01(\x03R\troundTrip\"\x86\x04\n" +
 	"\vPeerRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x17destination_incarnation\x18\x02 \x01(\x06R\x16destinationIncarnation\x12#\n" +
@@ -1387,7 +1395,9 @@ const file_peer_proto_rawDesc = "" +
 	"\vfetch_after\x18\r \x01(\v2\x15.shotfs.v1.StreamHeadH\x00R\n" +
 	"fetchAfter\x12\x1d\n" +
 	"\texport_id\x18\x0e \x01(\x06H\x00R\bexportId\x123\n" +
-	"\fborrow_right\x18\x0f \x01(\x0e2\x10.shotfs.v1.RightR\vborrowRightB\x06\n" +
+	"\fborrow_right\x18\x0f \x01(\x0e2\x10.shotfs.v1.RightR\vborrowRight\x12\x1d\n" +
+	"\n" +
+	"fetch_size\x18( \x01(\rR\tfetchSizeB\x06\n" +
 	"\x04body\"2\n" +
 	"\rPositionQuery\x12!\n" +
 	"\ffor_recovery\x18\x01 \x01(\bR\vforRecovery\"\xf1\x02\n" +

@@ -67,7 +67,7 @@ type Options struct {
 	ForceRecovery bool
 	// Restored means that the disks are backups. It implies ForceRecovery if only the voters that have been replaced since are missing.
 	Restored bool
-	// PrepareCommand is optional, and runs in each call of ProposeAsync. If it returns a
+	// PrepareCommand is optional, and runs after each call of ProposeAsync has queued its command. If it returns a
 	// function, the command and all later ones enter the log only once that has returned.
 	PrepareCommand func(command []byte) (waitUntilPrepared func())
 	// GetStorageAction is optional, and is called with each result of StateMachine.Apply.

@@ -74,10 +74,15 @@ func (g *Group) ProposeAsync(command []byte, callback func(result any, err error
 		go callback(nil, err)
 		return
 	}
-	g.prepareCommand(command, func() {
+	onPrepared := func() {
 		added.isPrepared.Store(true)
 		g.proposals.wakeup.wakeWorker()
-	})
+	}
+	if len(command) >= minLargeEntrySize {
+		go g.prepareCommand(command, onPrepared)
+	} else {
+		g.prepareCommand(command, onPrepared)
+	}
 }
 
 func (g *Group) prepareCommand(command []byte, onPrepared func()) {

@@ -150,7 +150,7 @@ func (v *View) ExpandEntries(entries []*pb.DirectoryEntry, detail Detail) error 
 }
 
 func (v *View) expandEntries(entries []*pb.DirectoryEntry, detail Detail) {
-	cursor := inodeCursor{view: v}
+	cursor := v.newInodeCursor()
 	defer cursor.close()
 	for _, entry := range slices.SortedFunc(slices.Values(entries), func(a, b *pb.DirectoryEntry) int { return cmp.Compare(a.Inode.Id, b.Inode.Id) }) {
 		node := cursor.findInode(entry.Inode.Id)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/policy"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -60,32 +61,11 @@ func (v *View) decodeRecord(value []byte) *pb.Record {
 	return record
 }
 
-// GetRecords returns the records of one stream that follow position after, for site
-// recipient to import. It stops after the record that reaches maxBytes, or before one
-// that offline mode withholds. If the first has been trimmed, it returns KindCursorExpired.
-func (v *View) GetRecords(site core.SiteID, after uint64, maxBytes int, recipient core.SiteID) ([]*pb.Record, error) {
-	if after < v.readTrimMark(site).Position {
-		return nil, v.newTrimmedError(site, after+1)
-	}
-	var records []*pb.Record
-	for _, value := range v.scanAfter(tableRecord.makeKey(uint64(site)), tableRecord.makeKey(uint64(site), after)) {
-		record := v.decodeRecord(value)
-		if recipient != 0 && !v.attachDeferredCopies(record) {
-			break
-		}
-		records = append(records, record)
-		maxBytes -= len(value) + v.attachInlineData(record, recipient)
-		if maxBytes <= 0 {
-			break
-		}
-	}
-	return finishRead(v, records, nil)
-}
-
 // streamHead is the next unread record of a stream.
 type streamHead struct {
 	*pb.Record
-	size int
+	size   int
+	cursor *keyCursor
 	// dependencyCount is the number of records that precede it causally. Sorting by it gives a causal order.
 	dependencyCount uint64
 }
@@ -100,51 +80,42 @@ func (v *View) GetRecordsAfter(after core.Vector, maxBytes int, recipient core.S
 			if after.Get(site) < v.readTrimMark(site).Position {
 				return nil, v.newTrimmedError(site, after.Get(site)+1)
 			}
-			heads = append(heads, v.readStreamHead(site, after.Get(site)+1))
+			cursor := &keyCursor{view: v, table: tableRecord}
+			defer cursor.close()
+			heads = append(heads, v.readStreamHead(cursor, site, after.Get(site)+1))
 		}
 	}
 	var records []*pb.Record
+	inline := inlineReads{view: v, recipient: recipient}
 	for len(heads) > 0 && v.err == nil && (maxBytes > 0 || len(records) == 0) {
 		slices.SortFunc(heads, func(a, b streamHead) int {
 			return cmp.Or(cmp.Compare(a.dependencyCount, b.dependencyCount), cmp.Compare(a.Site, b.Site))
 		})
 		next, site := heads[0], core.SiteID(heads[0].Site)
 		records = append(records, next.Record)
-		maxBytes -= next.size + v.attachInlineData(next.Record, recipient)
+		maxBytes -= next.size + inline.addRecord(next.Record)
 		if next.Position < vector.Get(site) {
-			heads[0] = v.readStreamHead(site, next.Position+1)
+			heads[0] = v.readStreamHead(next.cursor, site, next.Position+1)
 		} else {
 			heads = heads[1:]
 		}
 	}
+	inline.attachData()
 	return finishRead(v, records, nil)
 }
 
-func (v *View) readStreamHead(site core.SiteID, position uint64) (head streamHead) {
-	if !v.readValue(tableRecord.makeKey(uint64(site), position), func(value []byte) { head.Record, head.size = v.decodeRecord(value), len(value) }) {
+func (v *View) readStreamHead(cursor *keyCursor, site core.SiteID, position uint64) streamHead {
+	head := streamHead{cursor: cursor}
+	value := cursor.findValue(tableRecord.makeKey(uint64(site), position))
+	if value == nil {
 		v.recordError(fmt.Errorf("record %d of site %s is missing", position, v.formatSite(site)))
+		return head
 	}
+	head.Record, head.size = v.decodeRecord(value), len(value)
 	for _, dependency := range head.GetDependencies() {
 		head.dependencyCount += dependency
 	}
 	return head
-}
-
-// attachInlineData fills in record.InlineData for recipient, and returns its size. It sends a
-// merged chunk whole: a restored site replays stable records, whose earlier tails may be deleted.
-func (v *View) attachInlineData(record *pb.Record, recipient core.SiteID) (size int) {
-	if recipient == 0 {
-		return 0
-	}
-	for _, chunk := range listInlineChunks(record) {
-		var data []byte
-		if !v.isWithheld(chunk.inode, chunk.Id, recipient) {
-			data = v.readBytes(makeInlineKey(chunk.inode, chunk.Id))
-		}
-		record.InlineData = append(record.InlineData, data)
-		size += len(data)
-	}
-	return size
 }
 
 // isWithheld reports whether a residency rule keeps a chunk's inline bytes from recipient.
@@ -157,6 +128,9 @@ func (v *View) isWithheld(id uint64, chunkID []byte, recipient core.SiteID) bool
 	if recipient == BucketRecipient { // It is no relay, and the site keeps the bytes.
 		node := v.findInode(id)
 		return node == nil || !v.getObjective(node, 0).Allowed.Contains(core.LocationBucket)
+	}
+	if !slices.ContainsFunc(v.loadPolicy().Rules(), (*policy.Rule).HasResidency) {
+		return false
 	}
 	if indexed := v.findChunk(chunkID); indexed != nil && isInline(v.loadChunk(indexed)) {
 		return false

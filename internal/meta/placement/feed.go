@@ -15,7 +15,7 @@ import (
 
 const (
 	feedPageBytes = 64 << 10
-	// feedInterval lets a busy feed process several records per snapshot.
+	// feedInterval lets a feed that has caught up process several records per snapshot.
 	feedInterval = 20 * time.Millisecond
 	// takeoverDelay merges the scans of a directory that renames keep borrowing and returning.
 	takeoverDelay = 2 * time.Second
@@ -28,7 +28,7 @@ func (r *reconciler) followChanges(ctx context.Context) error {
 	if err := r.readLocalValue(reconciledPolicyKey, feed.reconciledPolicy); err != nil {
 		return err
 	}
-	for core.Sleep(ctx, feedInterval) == nil && r.waitForCatchUp(ctx) == nil {
+	for (feed.hasMoreRecords || core.Sleep(ctx, feedInterval) == nil) && r.waitForCatchUp(ctx) == nil {
 		if err := r.waitUntilApplied(ctx, func(applied core.Vector) bool { return !feed.vector.Covers(applied) }); err != nil {
 			return err
 		}
@@ -45,7 +45,8 @@ func (r *reconciler) followChanges(ctx context.Context) error {
 
 type changeFeed struct {
 	*reconciler
-	vector core.Vector
+	vector         core.Vector
+	hasMoreRecords bool // The last page did not reach the end of its snapshot.
 	// reconciledPolicy is the last policy for which a scan has been scheduled.
 	reconciledPolicy *pb.PolicyEffect
 }
@@ -56,17 +57,21 @@ func (c *changeFeed) processPage(view *namespace.View) error {
 		return c.skipTrimmedRecords(view)
 	}
 	reader, readerErr := newFileReader(view, nil)
-	if err := cmp.Or(err, readerErr); err != nil {
+	applied, vectorErr := view.GetVector()
+	if err := cmp.Or(err, readerErr, vectorErr); err != nil {
 		return err
 	}
+	var pageIDs []core.InodeID
+	for _, record := range records {
+		pageIDs = append(pageIDs, namespace.ListChangedInodes(record)...)
+	}
+	view.PreloadInodes(pageIDs)
 	isOffered := map[core.InodeID]bool{}
 	for _, record := range records {
 		if err := c.scheduleScans(record, reader); err != nil {
 			return err
 		}
-		ids := namespace.ListChangedInodes(record)
-		view.PreloadInodes(ids)
-		for _, id := range ids {
+		for _, id := range namespace.ListChangedInodes(record) {
 			if isOffered[id] {
 				continue
 			}
@@ -81,6 +86,7 @@ func (c *changeFeed) processPage(view *namespace.View) error {
 		}
 		c.vector = c.vector.With(core.SiteID(record.GetSite()), record.GetPosition())
 	}
+	c.hasMoreRecords = len(records) > 0 && !c.vector.Covers(applied)
 	return nil
 }
 

@@ -16,7 +16,7 @@ import (
 // Limits of the queue of one link. Past either, envelopes are dropped and the protocol recovers them.
 const (
 	linkQueueLength = 4096
-	linkQueueSize   = 32 << 20
+	linkQueueSize   = 64 << 20
 )
 
 // linkSet has the outgoing streams of one term. Only the engine's goroutine uses it.

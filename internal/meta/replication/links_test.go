@@ -10,16 +10,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/meta/replication/protocol"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/internal/rpc/transport/transporttest"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // startReceiver serves the Peer service at a node, with a runner whose engine never takes a delivery.
-func startReceiver(t *testing.T, cluster *transporttest.Cluster, name string) <-chan delivery {
+func startReceiver(t *testing.T, cluster *transporttest.Cluster, name string) <-chan protocol.Delivery {
 	endpoint := cluster.NewEndpoint(name)
-	replicator, deliveries := New(Options{Endpoint: endpoint}), make(chan delivery)
-	replicator.runner.Store(&runner{deliveries: deliveries, stopping: t.Context().Done()})
+	replicator, deliveries := New(Options{Endpoint: endpoint}), make(chan protocol.Delivery)
+	replicator.runner.Store(&runner{replicator: replicator, deliveries: deliveries, stopping: t.Context().Done()})
 	server := endpoint.NewServer(transport.Rules{ServiceName: {AnySite: []config.Role{config.RoleMeta}}})
 	replicator.Register(server)
 	cluster.Serve(endpoint, server)
@@ -46,7 +47,7 @@ func TestStalledPeerHasABoundedQueueAndDelaysNoOtherPeer(t *testing.T) {
 		links.Send(3, "", &pb.Envelope{})
 		select {
 		case received := <-deliveries:
-			require.EqualValues(t, 1, received.sender)
+			require.EqualValues(t, 1, received.Sender)
 			return
 		case <-time.After(retryInterval):
 			require.NoError(t, ctx.Err())

@@ -23,7 +23,7 @@ const (
 	// recordRetention is how long a watch cursor stays valid.
 	recordRetention = 10 * time.Minute
 	// deliveryQueueLength bounds the envelopes that await the engine. Past it, flow control slows the senders.
-	deliveryQueueLength = 256
+	deliveryQueueLength = 64
 )
 
 // runner owns the engine of one term, on one goroutine, and is its protocol.Environment.
@@ -35,7 +35,7 @@ type runner struct {
 	preparer        *preparer
 	peerStatus      atomic.Pointer[[]*pb.PeerStatus] // An immutable copy of the engine's view of the other sites.
 	recoveryFailure atomic.Pointer[error]
-	deliveries      chan delivery
+	deliveries      chan protocol.Delivery
 	startTask       func(func(context.Context)) // Runs a goroutine that ends with the term.
 	stopping        <-chan struct{}
 	wakeup          chan struct{}
@@ -49,11 +49,6 @@ type runner struct {
 type proposal struct {
 	command *pb.Command
 	done    func(*namespace.Result, error)
-}
-
-type delivery struct {
-	sender   core.SiteID
-	envelope *pb.Envelope
 }
 
 // bootstrapNamespace creates the namespace of a founding site. A site that joins later copies a peer's instead.
@@ -104,7 +99,7 @@ func (r *Replicator) runTerm(ctx context.Context) error {
 	current := &runner{
 		linkSet:    links,
 		replicator: r,
-		deliveries: make(chan delivery, deliveryQueueLength),
+		deliveries: make(chan protocol.Delivery, deliveryQueueLength),
 		startTask:  func(run func(context.Context)) { tasks.Go(func() { run(ctx) }) },
 		stopping:   ctx.Done(),
 		wakeup:     make(chan struct{}, 1),
@@ -152,8 +147,7 @@ func (r *runner) runEventLoop(ctx context.Context) error {
 		r.engine.SetUptime(uptime)
 		r.runEvents()
 		for range len(r.deliveries) {
-			received := <-r.deliveries
-			r.engine.Receive(received.sender, received.envelope)
+			r.engine.ReceiveDelivery(<-r.deliveries)
 		}
 		err := r.engine.Advance(uptime)
 		for _, added := range r.proposals {
@@ -168,7 +162,7 @@ func (r *runner) runEventLoop(ctx context.Context) error {
 			nextPeerStatus = uptime + peerStatusInterval
 			r.publishPeerStatus()
 		}
-		if delay, isDeferred := r.engine.GetBatchDelay(); isDeferred {
+		if delay, isDeferred := r.engine.GetAdvanceDelay(); isDeferred {
 			batchTimer.Reset(delay)
 		}
 		select {
@@ -220,7 +214,7 @@ func (r *runner) runEvents() {
 
 func (r *runner) deliverEnvelope(sender core.SiteID, envelope *pb.Envelope) {
 	select {
-	case r.deliveries <- delivery{sender, envelope}:
+	case r.deliveries <- protocol.NewDelivery(r.replicator.site, sender, envelope):
 		r.wakeEventLoop()
 	case <-r.stopping:
 	}

@@ -108,8 +108,11 @@ func (t *task) waitForBatch(mutation *pb.Mutation) error {
 	return t.checkActive()
 }
 
-// GetBatchDelay returns the time until Advance can propose what it has deferred, if there is anything.
-func (e *Engine) GetBatchDelay() (delay time.Duration, isDeferred bool) {
+// GetAdvanceDelay returns the time until Advance can do what it has deferred, if there is anything.
+func (e *Engine) GetAdvanceDelay() (delay time.Duration, isDeferred bool) {
+	if e.uptime < e.yieldEndTime {
+		return e.yieldEndTime - e.uptime, true
+	}
 	demand, hasWork := e.getBatchDemand()
 	delay = e.batchLimiter.getDueTime(demand) - e.uptime
 	return delay, hasWork && delay > 0

@@ -37,7 +37,7 @@ func TestOnlyTheNearestPeersImportPromptly(t *testing.T) {
 		engine := &Engine{Options: Options{Site: site}}
 		engine.peers[stream].heartbeat = heartbeat
 		engine.getInbox(stream).addRecord(&pb.Record{Position: 1, Effects: []*pb.Effect{{Change: &pb.Effect_AddVersion{AddVersion: &pb.VersionEffect{}}}}})
-		delay, _ := engine.GetBatchDelay()
+		delay, _ := engine.GetAdvanceDelay()
 		require.Equal(t, expected, delay, "site %d", site)
 	}
 }
@@ -61,10 +61,10 @@ func TestOnlyBulkRecordsAreDeferred(t *testing.T) {
 			engine := &Engine{}
 			engine.SetUptime(time.Millisecond)
 			engine.getInbox(stream).addRecord(&pb.Record{Position: 1, Effects: save})
-			_, isDeferred := engine.GetBatchDelay()
+			_, isDeferred := engine.GetAdvanceDelay()
 			require.True(t, isDeferred)
 			trigger(engine)
-			_, isDeferred = engine.GetBatchDelay()
+			_, isDeferred = engine.GetAdvanceDelay()
 			require.False(t, isDeferred)
 		})
 	}

@@ -52,6 +52,7 @@ func (t *task) callSite(site core.SiteID, request *pb.PeerRequest) (*pb.PeerResp
 				Vector:                 request.GetVector(),
 				FencedSites:            uint64(t.state.fenced),
 				BorrowRight:            request.GetBorrowRight(),
+				FetchSize:              request.GetFetchSize(),
 				Body:                   request.GetBody(),
 			}}})
 		}
@@ -184,7 +185,7 @@ func (t *task) serveRequest(source core.SiteID, request *pb.PeerRequest, respons
 	case *pb.PeerRequest_PositionQuery:
 		err = t.servePositionQuery(source, body.PositionQuery)
 	case *pb.PeerRequest_FetchAfter:
-		err = t.serveFetch(source, body.FetchAfter)
+		err = t.serveFetch(source, body.FetchAfter, int(request.GetFetchSize()))
 	case *pb.PeerRequest_ExportId:
 		response.Export, err = t.exportState(source, body.ExportId)
 	default:

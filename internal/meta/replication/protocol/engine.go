@@ -87,7 +87,8 @@ type Engine struct {
 	knownSites     siteSet // Sites with a heartbeat in peers.
 	queriedSites   siteSet // Configured sites that get heartbeats, although they are no members, so that they answer.
 	tasks          []*task
-	failure        error // A storage error that ends the term.
+	yieldEndTime   time.Duration // An uptime. See yieldToInputs.
+	failure        error         // A storage error that ends the term.
 
 	inboxes          [core.MaxSiteID + 1]inbox
 	streams          siteSet       // Streams whose inbox has been used.
@@ -176,6 +177,12 @@ func (e *Engine) SetUptime(uptime time.Duration) { e.uptime = uptime }
 
 // Receive handles an envelope that arrived directly from the site sender.
 func (e *Engine) Receive(sender core.SiteID, envelope *pb.Envelope) {
+	e.ReceiveDelivery(NewDelivery(e.Site, sender, envelope))
+}
+
+// ReceiveDelivery is Receive after its costly part, which another goroutine may have done.
+func (e *Engine) ReceiveDelivery(delivery Delivery) {
+	sender, envelope := delivery.Sender, delivery.envelope
 	source, destination := core.SiteID(envelope.GetSource()), core.SiteID(envelope.GetDestination())
 	if !e.acceptsMessagesFrom(sender) || !e.acceptsMessagesFrom(source) || !destination.Location().IsSite() {
 		return
@@ -195,7 +202,7 @@ func (e *Engine) Receive(sender core.SiteID, envelope *pb.Envelope) {
 	case *pb.Envelope_Heartbeat:
 		e.receiveHeartbeat(sender, envelope)
 	case *pb.Envelope_Segment:
-		e.receiveSegment(envelope)
+		e.receiveSegment(delivery)
 	case *pb.Envelope_Acknowledgement:
 		e.receiveAcknowledgement(body.Acknowledgement)
 	case *pb.Envelope_Request:

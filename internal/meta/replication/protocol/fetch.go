@@ -9,8 +9,11 @@ import (
 )
 
 const (
-	// fetchSize is the byte limit of one fetch, so the catch-up of a stream moves this much per round trip.
-	fetchSize = 8 << 20
+	// A stream has one fetch at a time, and each costs a round trip. A fetch asks for
+	// what the previous one delivered per targetFetchDuration, from fetchSize to maxFetchSize bytes.
+	fetchSize           = 8 << 20
+	maxFetchSize        = 32 << 20
+	targetFetchDuration = time.Second
 	// relayDelay is how long a record that a third site has may take to arrive from its own site.
 	relayDelay = 200 * time.Millisecond
 	// fetchStallTimeout is how long a fetch may deliver nothing. It covers a request and a new
@@ -38,7 +41,9 @@ func (e *Engine) startFetches() {
 		if queue := e.getInbox(stream); !queue.fetching && e.isOverdue(stream, position) {
 			queue.fetching = true
 			e.startTask(noDeadline, func(t *task) {
-				t.fetchRecords(stream)
+				for size := fetchSize; size > 0 && queue.size < fetchLimit && !t.recovery.importsPaused && t.checkActive() == nil; {
+					size = t.fetchRecords(stream, size)
+				}
 				queue.fetching = false
 			})
 		}
@@ -74,14 +79,20 @@ func (e *Engine) chooseFetchSource(stream core.SiteID) core.SiteID {
 }
 
 // fetchRecords performs one fetch, and abandons it as soon as it stalls or the source goes silent.
-func (t *task) fetchRecords(stream core.SiteID) {
+// It returns the size of the next, or zero if the catch-up need not continue at once.
+func (t *task) fetchRecords(stream core.SiteID, size int) (nextSize int) {
 	source, after := t.chooseFetchSource(stream), t.getInbox(stream).received
 	if source == 0 {
-		return
+		return 0
 	}
+	startTime, startByteCount := t.uptime, t.getInbox(stream).addedByteCount
 	fetch := t.startTask(noDeadline, func(t *task) {
 		head := &pb.StreamHead{Site: uint32(stream), Position: after}
-		response, err := t.callSite(source, &pb.PeerRequest{Body: &pb.PeerRequest_FetchAfter{FetchAfter: head}})
+		request := &pb.PeerRequest{Body: &pb.PeerRequest_FetchAfter{FetchAfter: head}}
+		if size > fetchSize && t.state.clusterVersion >= core.ClusterVersion5 {
+			request.FetchSize = uint32(size)
+		}
+		response, err := t.callSite(source, request)
 		wasTrimmed := err == nil && core.GetKind(core.DecodeError(response.GetError())) == core.KindCursorExpired
 		if wasTrimmed && t.state.applied.Get(stream) <= after && !t.recovery.importsPaused {
 			t.recovery.needsState = true
@@ -98,24 +109,29 @@ func (t *task) fetchRecords(stream core.SiteID) {
 	if queue.received == after {
 		queue.failedSource = source
 	}
+	byteCount := queue.addedByteCount - startByteCount
+	if queue.received <= after || byteCount < fetchSize/2 {
+		return 0
+	}
+	return int(min(max(float64(byteCount)*targetFetchDuration.Seconds()/(t.uptime-startTime).Seconds(), fetchSize), maxFetchSize))
 }
 
-// serveFetch sends up to fetchSize of any stream, and lets other work run between segments.
-func (t *task) serveFetch(site core.SiteID, after *pb.StreamHead) error {
+// serveFetch sends up to about requestedSize of any stream, and lets other work run between segments.
+func (t *task) serveFetch(site core.SiteID, after *pb.StreamHead, requestedSize int) error {
 	stream, position := core.SiteID(after.GetSite()), after.GetPosition()
 	end := t.state.applied.Get(stream)
-	for size := 0; size < fetchSize && position < end; size += segmentSize {
+	for size := 0; size < min(max(requestedSize, fetchSize), maxFetchSize) && position < end; size += segmentSize {
 		records, err := namespace.ReadView(t.Environment.View, func(view *namespace.View) ([]*pb.Record, error) {
-			return view.GetRecords(stream, position, segmentSize, site)
+			return view.GetPackedRecords(stream, position, segmentSize, site)
 		})
 		if err != nil || len(records) == 0 {
 			return err
 		}
-		envelope := newSegmentEnvelope(core.PackRecords(records))
+		envelope := newSegmentEnvelope(records)
 		envelope.Channel = bulkChannel
 		t.sendEnvelope(site, envelope)
 		position += uint64(len(records))
-		if err := t.sleep(time.Nanosecond); err != nil {
+		if err := t.yieldToInputs(); err != nil {
 			return err
 		}
 	}

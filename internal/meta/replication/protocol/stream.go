@@ -16,7 +16,7 @@ const (
 	// resendSize covers the records of an election at the peak rate.
 	resendSize = 4 * segmentSize
 	// maxImportsInFlight bounds how long a local commit queues behind a catch-up.
-	maxImportsInFlight = 4
+	maxImportsInFlight = 12
 	// acknowledgingSiteCount is how many of a site's nearest peers acknowledge each import of its
 	// records. If they all fail, the heartbeats of the others report the same positions.
 	acknowledgingSiteCount = 2
@@ -49,10 +49,10 @@ func (e *Engine) resendToNewLeaders() {
 			continue
 		}
 		records, err := namespace.ReadView(e.Environment.View, func(view *namespace.View) ([]*pb.Record, error) {
-			return view.GetRecords(e.Site, p.applied.Get(e.Site), resendSize, site)
+			return view.GetPackedRecords(e.Site, p.applied.Get(e.Site), resendSize, site)
 		})
 		if err == nil { // Otherwise the peer's fetch reports the error.
-			e.sendEnvelope(site, newSegmentEnvelope(core.PackRecords(records)))
+			e.sendEnvelope(site, newSegmentEnvelope(records))
 		}
 	}
 	e.newLeaderSites = 0
@@ -64,22 +64,24 @@ func newSegmentEnvelope(records []*pb.Record) *pb.Envelope {
 
 // receiveSegment ignores all but the source's current leader: after a restore, a
 // segment of an earlier one could fork the stream.
-func (e *Engine) receiveSegment(envelope *pb.Envelope) {
-	if e.recovery.importsPaused && !e.recovery.awaitsSuccessor || envelope.GetIncarnation() != e.peers[envelope.GetSource()].incarnation {
+func (e *Engine) receiveSegment(delivery Delivery) {
+	source := core.SiteID(delivery.envelope.GetSource())
+	if e.recovery.importsPaused && !e.recovery.awaitsSuccessor || delivery.envelope.GetIncarnation() != e.peers[source].incarnation {
 		return
 	}
-	for _, packed := range envelope.GetSegment().GetRecords() {
-		record, err := core.UnpackRecord(packed)
-		if err != nil {
-			e.Logger.Error("discarding the rest of a segment", "source", e.getSiteName(core.SiteID(envelope.GetSource())), "error", err)
-			return
-		}
-		if stream := core.SiteID(record.GetSite()); e.canImport(stream) {
-			e.compareOwnSuccessor(record)
+	for _, received := range delivery.records {
+		if stream := core.SiteID(received.record.GetSite()); e.canImport(stream) {
+			e.compareOwnSuccessor(received.record)
 			if !e.recovery.importsPaused {
-				e.getInbox(stream).addRecord(record)
+				e.getInbox(stream).addSizedRecord(received)
 			}
 		}
+		if record := received.record; len(record.GetBody()) > 0 { // An import carries only the body, and the decoded form is several times larger.
+			record.Effects, record.Events = nil, nil
+		}
+	}
+	if delivery.unpackError != nil {
+		e.Logger.Error("discarding the rest of a segment", "source", e.getSiteName(source), "error", delivery.unpackError)
 	}
 }
 

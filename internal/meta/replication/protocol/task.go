@@ -9,7 +9,10 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 )
 
-const noDeadline = time.Duration(math.MaxInt64)
+const (
+	noDeadline    = time.Duration(math.MaxInt64)
+	yieldDuration = time.Microsecond
+)
 
 var (
 	errTermEnded = core.Errorf(core.KindUnavailable, "the leader's term ended before the operation finished")
@@ -104,6 +107,12 @@ func (t *task) waitUntil(condition func() bool) error {
 func (t *task) waitAtMost(duration time.Duration, condition func() bool) error {
 	end := t.uptime + duration
 	return t.waitUntil(func() bool { return t.uptime >= end || condition() })
+}
+
+// yieldToInputs suspends the task until the next Advance, which GetAdvanceDelay then asks for at once.
+func (t *task) yieldToInputs() error {
+	t.yieldEndTime = t.uptime + yieldDuration
+	return t.sleep(yieldDuration)
 }
 
 func (t *task) sleep(duration time.Duration) error {
