@@ -25,7 +25,7 @@ func (c *inodeCursor) findInode(id uint64) *inode {
 
 // PreloadInodes makes the View's later reads of ids cheap. It changes no result.
 func (v *View) PreloadInodes(ids []core.InodeID) {
-	if isMachine := v.writtenLeases != nil; v.cache == nil || !isMachine && v.cache.size > maxInodeCacheSize {
+	if v.cache == nil || !v.isMachineView() && v.cache.size > maxInodeCacheSize {
 		v.cache = newInodeCache()
 	}
 	if len(ids) < minPreloadCount {

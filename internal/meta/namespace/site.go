@@ -75,7 +75,7 @@ func (v *View) GetSiteState() (*pb.SiteState, error) {
 
 func (v *View) loadSettings() *pb.StoredSettings {
 	if v.settings == nil {
-		v.settings = decodeMessage[pb.StoredSettings](v, v.readBytes(tableSettings.makeKey()))
+		v.settings = v.readSettings()
 		v.recordError(core.CheckClusterVersion("the namespace", v.settings.Format))
 	}
 	return v.settings

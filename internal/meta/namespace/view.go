@@ -43,6 +43,8 @@ type View struct {
 // NewView returns a View of reader, which must not change while the View is in use.
 func NewView(reader pebbleio.Reader) *View { return &View{reader: reader} }
 
+func (v *View) isMachineView() bool { return v.writtenLeases != nil }
+
 func (v *View) recordError(err error) {
 	if err != nil && v.err == nil {
 		v.err = fmt.Errorf("namespace storage: %w", err)

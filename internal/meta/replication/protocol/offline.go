@@ -73,11 +73,18 @@ func (e *Engine) acknowledgesLocally() bool {
 // waitForSecondSite waits until a peer has applied the own stream up to position, unless offline mode waives that.
 func (t *task) waitForSecondSite(position uint64) error {
 	isReplicated := func() bool { return t.replicatedPrefix >= position || t.lacksSecondSite() }
+	t.awaitedPosition = position
 	err := t.requireSecondSite(func() bool { return isReplicated() || t.acknowledgesLocally() })
+	t.awaitedPosition = 0
 	if err == nil && !isReplicated() {
 		t.offline.unprotectedPosition = max(t.offline.unprotectedPosition, position)
 	}
 	return err
+}
+
+// needsAcknowledgements reports whether only an acknowledgement or the deadline can end a waitForSecondSite.
+func (e *Engine) needsAcknowledgements() bool {
+	return !e.lacksSecondSite() && !e.acknowledgesLocally() && !e.isIsolated()
 }
 
 // endOfflineMode waits until the loss of this site would lose no acknowledged change, and ends the mode.

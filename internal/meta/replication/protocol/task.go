@@ -27,10 +27,12 @@ type task struct {
 
 	deadline  time.Duration // An uptime.
 	condition func() bool   // What the suspended task waits for.
-	yield     func(struct{}) bool
-	resume    func() (struct{}, bool)
-	stopped   bool
-	finished  bool
+	// awaitedPosition is set in waitForSecondSite. A busy site has thousands of tasks there, whose conditions are then not evaluated.
+	awaitedPosition uint64
+	yield           func(struct{}) bool
+	resume          func() (struct{}, bool)
+	stopped         bool
+	finished        bool
 }
 
 // startTask creates a task that first runs in the next resumeTasks.
@@ -61,13 +63,17 @@ func (e *Engine) startLoop(name string, step func(*task) error) {
 func (e *Engine) resumeTasks() {
 	for progressed := true; progressed; {
 		progressed = false
+		needsAcknowledgements := e.needsAcknowledgements()
 		for _, t := range e.tasks {
-			if e.uptime >= t.deadline || t.condition() {
+			isUnacknowledged := needsAcknowledgements && t.awaitedPosition > e.replicatedPrefix
+			if e.uptime >= t.deadline || !isUnacknowledged && t.condition() {
 				t.resume()
 				progressed = true
 			}
 		}
-		e.tasks = slices.DeleteFunc(e.tasks, func(t *task) bool { return t.finished })
+		if progressed {
+			e.tasks = slices.DeleteFunc(e.tasks, func(t *task) bool { return t.finished })
+		}
 	}
 }
 
