@@ -17,9 +17,9 @@ import (
 )
 
 // startReceiver serves the Peer service at a node, with a runner whose engine never takes a delivery.
-func startReceiver(t *testing.T, cluster *transporttest.Cluster, name string) <-chan protocol.Delivery {
+func startReceiver(t *testing.T, cluster *transporttest.Cluster, name string) <-chan func() protocol.Delivery {
 	endpoint := cluster.NewEndpoint(name)
-	replicator, deliveries := New(Options{Endpoint: endpoint}), make(chan protocol.Delivery)
+	replicator, deliveries := New(Options{Endpoint: endpoint}), make(chan func() protocol.Delivery)
 	replicator.runner.Store(&runner{replicator: replicator, deliveries: deliveries, stopping: t.Context().Done()})
 	server := endpoint.NewServer(transport.Rules{ServiceName: {AnySite: []config.Role{config.RoleMeta}}})
 	replicator.Register(server)
@@ -47,7 +47,7 @@ func TestStalledPeerHasABoundedQueueAndDelaysNoOtherPeer(t *testing.T) {
 		links.Send(3, "", &pb.Envelope{})
 		select {
 		case received := <-deliveries:
-			require.EqualValues(t, 1, received.Sender)
+			require.EqualValues(t, 1, received().Sender)
 			return
 		case <-time.After(retryInterval):
 			require.NoError(t, ctx.Err())

@@ -23,7 +23,9 @@ const (
 	// recordRetention is how long a watch cursor stays valid.
 	recordRetention = 10 * time.Minute
 	// deliveryQueueLength bounds the envelopes that await the engine. Past it, flow control slows the senders.
-	deliveryQueueLength = 64
+	deliveryQueueLength = 16
+	// minParallelRecordCount is the length from which a segment is unpacked on a goroutine of its own.
+	minParallelRecordCount = 384
 )
 
 // runner owns the engine of one term, on one goroutine, and is its protocol.Environment.
@@ -35,7 +37,7 @@ type runner struct {
 	preparer        *preparer
 	peerStatus      atomic.Pointer[[]*pb.PeerStatus] // An immutable copy of the engine's view of the other sites.
 	recoveryFailure atomic.Pointer[error]
-	deliveries      chan protocol.Delivery
+	deliveries      chan func() protocol.Delivery
 	startTask       func(func(context.Context)) // Runs a goroutine that ends with the term.
 	stopping        <-chan struct{}
 	wakeup          chan struct{}
@@ -99,7 +101,7 @@ func (r *Replicator) runTerm(ctx context.Context) error {
 	current := &runner{
 		linkSet:    links,
 		replicator: r,
-		deliveries: make(chan protocol.Delivery, deliveryQueueLength),
+		deliveries: make(chan func() protocol.Delivery, deliveryQueueLength),
 		startTask:  func(run func(context.Context)) { tasks.Go(func() { run(ctx) }) },
 		stopping:   ctx.Done(),
 		wakeup:     make(chan struct{}, 1),
@@ -147,7 +149,7 @@ func (r *runner) runEventLoop(ctx context.Context) error {
 		r.engine.SetUptime(uptime)
 		r.runEvents()
 		for range len(r.deliveries) {
-			r.engine.ReceiveDelivery(<-r.deliveries)
+			r.engine.ReceiveDelivery((<-r.deliveries)())
 		}
 		err := r.engine.Advance(uptime)
 		for _, added := range r.proposals {
@@ -212,9 +214,16 @@ func (r *runner) runEvents() {
 	}
 }
 
+// deliverEnvelope unpacks the segments of a catch-up in parallel, and keeps their order.
 func (r *runner) deliverEnvelope(sender core.SiteID, envelope *pb.Envelope) {
+	getDelivery := sync.OnceValue(func() protocol.Delivery { return protocol.NewDelivery(r.replicator.site, sender, envelope) })
+	if len(envelope.GetSegment().GetRecords()) >= minParallelRecordCount {
+		go getDelivery()
+	} else {
+		getDelivery()
+	}
 	select {
-	case r.deliveries <- protocol.NewDelivery(r.replicator.site, sender, envelope):
+	case r.deliveries <- getDelivery:
 		r.wakeEventLoop()
 	case <-r.stopping:
 	}
