@@ -97,8 +97,8 @@ func (s benchmarkSite) newSaveCommands(saveCount int) (commands [][]byte, record
 	saveIDs := make([]*pb.SaveId, saveCount)
 	for index := range saveCount {
 		lease, sequence := leases[index%len(leases)], uint64(1+index/len(leases))
-		chunk := &pb.Chunk{Id: make([]byte, len(core.ChunkID{})), InlineData: make([]byte, 16), Length: 16, New: true, Locations: uint64(core.NewLocationSet(core.LocationInline))}
-		rand.Read(chunk.Id)
+		chunkID := core.NewChunkID()
+		chunk := &pb.Chunk{Id: chunkID[:], InlineData: make([]byte, 16), Length: 16, New: true, Locations: uint64(core.NewLocationSet(core.LocationInline))}
 		rand.Read(chunk.InlineData)
 		chunk.Checksum, saveIDs[index] = core.ComputeChecksumTable(chunk.InlineData).Digest(), &pb.SaveId{Time: time.Now().UnixNano(), Nonce: randv2.Uint64()}
 		commit := &pb.CommitFile{

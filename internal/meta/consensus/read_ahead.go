@@ -13,8 +13,10 @@ import (
 const (
 	// One goroutine decodes up to entriesPerSlice entries, and one reads up to keysPerRead keys.
 	// Less work than that is not worth the start of a goroutine.
-	entriesPerSlice = 16
-	keysPerRead     = 160
+	entriesPerSlice = 32
+	keysPerRead     = 320
+	// The first slice, for which the apply worker waits, reads ahead only from minReadAheadKeyCount keys.
+	minReadAheadKeyCount = 48
 	// An entry of minLargeEntrySize bytes is decoded while earlier batches are applied.
 	minLargeEntrySize = 16 << 10
 )
@@ -65,7 +67,7 @@ func startReadAhead(machine StateMachine, database *pebble.DB, entries []committ
 	for _, part := range parts[1:] {
 		part.ready.Go(func() { part.readKeys(machine, database, part.decodeEntries(machine)) })
 	}
-	if keys := parts[0].decodeEntries(machine); len(keys) > keysPerRead {
+	if keys := parts[0].decodeEntries(machine); len(keys) >= minReadAheadKeyCount {
 		parts[0].readKeys(machine, database, keys)
 	}
 	return parts

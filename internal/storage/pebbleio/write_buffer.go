@@ -1,7 +1,6 @@
 package pebbleio
 
 import (
-	"errors"
 	"hash/maphash"
 	"io"
 	"math"
@@ -107,38 +106,4 @@ func (b *WriteBuffer) copyWrites(firstByte byte) error {
 		skipCount = max(skipCount-len(log.writes), 0)
 	}
 	return nil
-}
-
-// ReadSet has the values, or the absence, of keys that were read before they were needed.
-type ReadSet WriteLog
-
-// ReadKeys reads keys from reader, and also each key that getReferencedKey, unless it returns nil,
-// finds in a pair. It leaves out a key whose read fails, so that the reader who needs it gets the error.
-func ReadKeys(reader Reader, keys [][]byte, getReferencedKey func(key, value []byte) []byte) *ReadSet {
-	const usualPairSize = 48
-	log := &WriteLog{data: make([]byte, 0, len(keys)*usualPairSize), writes: make([]loggedWrite, 0, len(keys))}
-	for _, key := range keys {
-		for key != nil {
-			value, closer, err := reader.Get(key)
-			if err != nil {
-				if errors.Is(err, pebble.ErrNotFound) {
-					log.addWrite(key, nil, true)
-				}
-				break
-			}
-			log.addWrite(key, value, false)
-			key = getReferencedKey(key, value)
-			_ = closer.Close() // Only a failed read has an error to report.
-		}
-	}
-	log.indexWrites()
-	return (*ReadSet)(log)
-}
-
-// AddReads adds the keys of other.
-func (s *ReadSet) AddReads(other *ReadSet) {
-	log, otherLog := (*WriteLog)(s), (*WriteLog)(other)
-	for _, write := range otherLog.writes {
-		log.addWrite(otherLog.getKey(write), otherLog.getValue(write), write.isDeletion)
-	}
 }

@@ -24,7 +24,7 @@ func readRange(t *rapid.T, reader Reader, options *pebble.IterOptions) map[strin
 }
 
 func TestWriteBufferReadsLikeAMap(t *testing.T) {
-	keys, values := rapid.StringMatching("[a-c]{1,2}"), rapid.StringMatching("[0-9]{0,3}")
+	keys, values := rapid.StringMatching("[a-c](0000)?[a-c]?"), rapid.StringMatching("[0-9]{0,3}")
 	rapid.Check(t, func(t *rapid.T) {
 		database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: NewLogger(slog.Default())})
 		require.NoError(t, err)
@@ -65,14 +65,15 @@ func TestWriteBufferReadsLikeAMap(t *testing.T) {
 				require.Equal(t, inRange, readRange(t, &buffer, &pebble.IterOptions{LowerBound: []byte(start), UpperBound: []byte(end)}))
 			},
 			"read ahead": func(t *rapid.T) {
-				readKey := func() *ReadSet {
-					return ReadKeys(database, [][]byte{[]byte(keys.Draw(t, "key"))}, func(_, _ []byte) []byte { return nil })
+				readKeys := func() *ReadSet {
+					return ReadKeys(database, rapid.SliceOf(rapid.Map(keys, func(key string) []byte { return []byte(key) })).Draw(t, "keys"), func(_, _ []byte) []byte { return nil })
 				}
-				readSet := readKey()
-				readSet.AddReads(readKey())
+				readSet := readKeys()
+				readSet.AddReads(readKeys())
 				buffer.UseReadSet(readSet)
 			},
 			"commit the previous batch": commitPreviousBatch,
+			"flush":                     func(t *rapid.T) { require.NoError(t, database.Flush()) },
 			"start a batch": func(t *rapid.T) {
 				commitPreviousBatch(t)
 				uncommitted = buffer.GetWrites()

@@ -121,7 +121,8 @@ func (l *WriteLog) WriteTo(batch *pebble.Batch) error {
 
 // CommitTo applies the writes to database atomically, without a sync.
 func (l *WriteLog) CommitTo(database *pebble.DB) error {
-	batch := database.NewBatch()
+	const batchHeaderSize, maxWriteOverhead = 64, 11 // In Pebble's encoding.
+	batch := database.NewBatchWithSize(batchHeaderSize + len(l.data) + len(l.writes)*maxWriteOverhead)
 	err := l.WriteTo(batch)
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
