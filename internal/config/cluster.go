@@ -75,7 +75,14 @@ type Node struct {
 	ReadReplica    bool        `yaml:"read_replica,omitempty"` // A meta node that never votes.
 	Capacity       Size        `yaml:"capacity,omitempty"`     // Of a volume; zero means its whole file system.
 	CacheSize      Size        `yaml:"cache_size,omitempty"`   // Of a volume; zero selects its default.
+	MemoryLimit    Size        `yaml:"memory_limit,omitempty"` // Of a meta node; zero means DefaultMemoryLimit.
 }
+
+// A meta node's memory_limit must hold its memtables and queues.
+const (
+	DefaultMemoryLimit Size = 8 << 30
+	MinMemoryLimit     Size = 2 << 30
+)
 
 // Link describes both directions between two sites, or between a site and the bucket.
 type Link struct {

@@ -163,6 +163,8 @@ func (n *normalizer) normalizeNode(node *Node, path Path) {
 	n.requiref(node.Role == RoleMeta || !node.ReadReplica, path.Append("read_replica"), "read_replica applies only to meta nodes")
 	n.requiref(node.Role == RoleVolume || node.Capacity == 0, path.Append("capacity"), "capacity applies only to volume nodes")
 	n.requiref(node.Role == RoleVolume || node.CacheSize == 0, path.Append("cache_size"), "cache_size applies only to volume nodes")
+	n.requiref(node.Role == RoleMeta || node.MemoryLimit == 0, path.Append("memory_limit"), "memory_limit applies only to meta nodes")
+	n.requiref(node.MemoryLimit == 0 || node.MemoryLimit >= MinMemoryLimit, path.Append("memory_limit"), "memory_limit is %v, expected at least %v", node.MemoryLimit, MinMemoryLimit)
 
 	host := n.validateAddress(node.Address, path.Append("address"))
 	n.requiref(host != "", path.Append("address"), "address %q has no host", node.Address)

@@ -69,6 +69,8 @@ func TestParseNamesLineAndCause(t *testing.T) {
 	for expected, replacements := range map[string][]string{
 		`line 7: unknown key "capacty"`:                        {"capacity", "capacty"},
 		`line 7: invalid size "1,5GB"`:                         {"10GB", `"1,5GB"`},
+		`line 7: memory_limit applies only to meta nodes`:      {"capacity", "memory_limit"},
+		`line 6: memory_limit is 1.0 GiB, expected at least 2`: {"role: meta", "role: meta, memory_limit: 1GiB"},
 		`line 7: invalid role "disk"`:                          {"role: volume", "role: disk"},
 		`line 7: invalid address "a.example"`:                  {":7401", ""},
 		`line 7: address a.example:7400 is already used on li`: {":7401", ":7400"},

@@ -44,6 +44,7 @@ func Run(ctx context.Context, endpoint *transport.Endpoint, options Options) err
 		return serveRefusal(ctx, endpoint, core.Errorf(core.KindUnavailable,
 			"the data directory of %s belongs to another cluster: correct it; if only the certificate authority was replaced, delete %s", node.Name, getClusterIDPath(node)))
 	}
+	limitMemory(node)
 	s, err := openServer(endpoint, options)
 	if err != nil {
 		return err

@@ -122,6 +122,7 @@ func openServer(endpoint *transport.Endpoint, options Options) (*server, error) 
 	s.group, err = consensus.Open(consensus.Options{
 		Name:             node.Name,
 		Directory:        GetRaftDirectory(node),
+		BlockCacheSize:   chooseBlockCacheSize(node),
 		StateMachine:     s.state,
 		GetStorageAction: getStorageAction,
 		GetMembers:       s.listMembers,

@@ -75,8 +75,9 @@ type Options struct {
 	// LeaderDelay is how long after its election a leader appends no command.
 	LeaderDelay time.Duration
 
-	FileSystem vfs.FS       // Defaults to the operating system's.
-	Logger     *slog.Logger // Defaults to slog.Default().
+	BlockCacheSize int64        // Of the state, in bytes. Defaults to that of NewStateOptions.
+	FileSystem     vfs.FS       // Defaults to the operating system's.
+	Logger         *slog.Logger // Defaults to slog.Default().
 }
 
 // Status is one node's view of the group.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -95,14 +96,15 @@ func (s *stateSnapshot) findTerm(index uint64) (uint64, error) {
 	return first.GetTerm(), errors.Join(err, iterator.Close())
 }
 
-func openNewestState(fileSystem vfs.FS, nodeDirectory string, logger *slog.Logger) (database *pebble.DB, directory string, err error) {
+func openNewestState(nodeDirectory string, options *pebble.Options) (database *pebble.DB, directory string, err error) {
+	fileSystem := options.FS
 	names, err := fileSystem.List(nodeDirectory)
 	if err != nil {
 		return nil, "", err
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, stateDirectoryPrefix) })
 	directory = fileSystem.PathJoin(nodeDirectory, slices.Max(append(names, formatStateDirectory(0))))
-	database, err = pebble.Open(directory, NewStateOptions(fileSystem, logger))
+	database, err = pebble.Open(directory, options)
 	if err != nil {
 		return nil, "", fmt.Errorf("open state %s: %w", directory, err)
 	}
@@ -119,7 +121,7 @@ func EditStoppedState(nodeDirectory string, edit func(*pebble.DB) error) error {
 	if err := errors.Join(log.truncatePrefix(log.getState().truncated.GetIndex()+1, 0), log.database.Close()); err != nil {
 		return err
 	}
-	database, _, err := openNewestState(vfs.Default, nodeDirectory, slog.Default())
+	database, _, err := openNewestState(nodeDirectory, NewStateOptions(vfs.Default, slog.Default()))
 	if err != nil {
 		return err
 	}
@@ -129,7 +131,9 @@ func EditStoppedState(nodeDirectory string, edit func(*pebble.DB) error) error {
 // openState opens the newest state directory, resets the state machine to it and
 // makes it current. The caller closes the previous store.
 func (g *Group) openState() error {
-	database, directory, err := openNewestState(g.options.FileSystem, g.options.Directory, g.logger)
+	options := NewStateOptions(g.options.FileSystem, g.logger)
+	options.CacheSize = cmp.Or(g.options.BlockCacheSize, options.CacheSize)
+	database, directory, err := openNewestState(g.options.Directory, options)
 	if err != nil {
 		return err
 	}

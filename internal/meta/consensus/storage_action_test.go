@@ -72,7 +72,7 @@ func TestStateIsDurableBeforeItsReplacement(t *testing.T) {
 	expected := c.commitCommand("begin")
 	c.killNodes("a")
 	options := c.newOptions("a")
-	database, _, err := openNewestState(options.FileSystem, options.Directory, options.Logger)
+	database, _, err := openNewestState(options.Directory, NewStateOptions(options.FileSystem, options.Logger))
 	require.NoError(t, err)
 	defer database.Close()
 	actual, err := readChain(database)
