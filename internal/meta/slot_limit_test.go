@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -24,7 +23,10 @@ func runBulkLoad(t *testing.T, capacity int, roundTrip time.Duration) (rate int6
 		workers.Go(func() {
 			for time.Since(startTime) < duration {
 				release, err := queue.admitMutation(t.Context(), flow{lease: 1, inode: 10})
-				assert.NoError(t, err)
+				if err != nil {
+					t.Error(err)
+					return
+				}
 				mutex.Lock()
 				delay := max(time.Until(idleTime), 0) + time.Second/time.Duration(capacity)
 				idleTime = time.Now().Add(delay)
