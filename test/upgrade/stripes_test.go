@@ -2,18 +2,26 @@ package upgrade_test
 
 import (
 	"maps"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tallowmere/shotfs/internal/core/coretest"
 	"github.com/tallowmere/shotfs/test/harness"
 )
 
 func TestStoresOfVersion2AreCodedAndAMountOfVersion4ReadsThem(t *testing.T) {
 	t.Parallel()
 	c := startReleaseCluster(t, harness.Version2Release, 1, 6, "lon")
-	files := c.WriteFiles(t, "lon", "before", 13_000_000, 8<<20)
-	c.release.Run(t, "wait", c.GetPath("lon")) // It can keep a third copy for minutes. The upgrade must remove that.
+	files := harness.Contents{"0.exr": coretest.GenerateData(13_000_000), "1.exr": coretest.GenerateData(8 << 20)}
+	for name, data := range files { // If this process wrote to that mount, a fork of another test would save a partial version.
+		source := filepath.Join(t.TempDir(), name)
+		require.NoError(t, os.WriteFile(source, data, 0o644))
+		harness.RunProgram(t, "cp", source, c.GetPath("lon", name))
+	}
+	c.release.Run(t, "wait", c.GetPath("lon"))
 	c.upgradeTogether(t)
 	require.NoError(t, c.Kill(t.Context(), "lon-volume-1"))
 	maps.Copy(files, c.WriteFiles(t, "lon", "after", 13_000_000))
