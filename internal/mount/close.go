@@ -124,7 +124,7 @@ func (fs *fileSystem) commitDraft(thread uint32, handle *fileHandle, sync func(*
 		err = fs.runUnlessKilled(thread, func(ctx context.Context) error {
 			wasDirty := file.IsDirty()
 			err := sync(file, ctx)
-			if err == nil {
+			if err == nil && wasDirty {
 				err = fs.saveMirrors(ctx, open)
 			}
 			if err == nil && wasDirty && handle.isTruncating {
@@ -151,7 +151,7 @@ func (fs *fileSystem) commitDraft(thread uint32, handle *fileHandle, sync func(*
 func (fs *fileSystem) Fsync(_ <-chan struct{}, input *fuse.FsyncIn) fuse.Status {
 	handle, _ := fs.getFileHandle(input.Fh)
 	defer fs.recordFsync(handle)()
-	for _, writer := range fs.listLaterWriters(handle) {
+	for _, writer := range append(fs.listLaterWriters(handle), fs.listMirrorWriters(handle)...) {
 		if status := fs.commitDraft(input.Pid, writer, (*fsclient.File).Sync); !status.Ok() {
 			return status
 		}

@@ -16,7 +16,7 @@ const maxCopyLength = math.MaxInt32 / core.MaxChunkSize * core.MaxChunkSize
 func (fs *fileSystem) CopyFileRange(_ <-chan struct{}, input *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	sourceHandle, source := fs.getFileHandle(input.FhIn)
 	handle, file := fs.getFileHandle(input.FhOut)
-	mirrors, _ := fs.selectMirrors(handle, input.Pid, content.Change{Offset: int64(input.OffOut), Length: int64(min(input.Len, maxCopyLength))})
+	mirrors := fs.selectMirrors(handle, input.Pid, getChangedRange(content.Change{Offset: int64(input.OffOut), Length: int64(min(input.Len, maxCopyLength))}))
 	if source.IsDirty() || len(mirrors) > 0 {
 		return 0, fuse.ENOTSUP
 	}

@@ -19,9 +19,12 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 	ctx, cancel := fs.withCaller(input.Pid)
 	defer cancel()
 	offset := int64(input.Offset)
+	var filled content.Range
 	if fillsPageCache(input) {
-		handle.open.node.invalidation.recordRead(content.Range{Start: offset, End: offset + int64(len(buffer))})
+		filled = content.Range{Start: offset, End: offset + int64(len(buffer))}
+		handle.open.node.invalidation.recordRead(filled)
 	}
+	defer fs.startMirroredRead(handle, filled)()
 	length, err := file.ReadAt(ctx, buffer, offset)
 	if err == nil && length < len(buffer) && fillsPageCache(input) {
 		err = fs.waitForTruncation(handle.open.node, input.Pid)
@@ -107,6 +110,7 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse
 func (fs *fileSystem) Lseek(_ <-chan struct{}, input *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	handle, file := fs.getFileHandle(input.Fh)
 	fs.evictDirtyPages(handle.open.node)
+	defer fs.startMirroredRead(handle, content.Range{})()
 	findOffset := file.FindData
 	if input.Whence == unix.SEEK_HOLE {
 		findOffset = file.FindHole

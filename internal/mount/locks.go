@@ -151,6 +151,20 @@ func (fs *fileSystem) listClosedLockers(thread uint32, handle *fileHandle, holde
 // setLock takes, changes or releases a lock without waiting. The client commits
 // before it unlocks, and moves the file to the current version after it locks.
 func (fs *fileSystem) setLock(ctx context.Context, handle *fileHandle, lock *pb.Lock) error {
+	if err := fs.setLockAndMove(ctx, handle, lock); err != nil || lock.GetType() == pb.LockType_LOCK_TYPE_UNLOCK {
+		return err
+	}
+	err := fs.mirrorLock(handle, lock)
+	if err != nil {
+		var lockFile *fsclient.File
+		fs.runLocked(func() { lockFile = handle.open.lockFile })
+		lockFile.RevertLock(fs.ctx, lock)
+	}
+	return err
+}
+
+// setLockAndMove is the part of setLock that changes only the node of handle.
+func (fs *fileSystem) setLockAndMove(ctx context.Context, handle *fileHandle, lock *pb.Lock) error {
 	open, holder := handle.open, getLockHolder(lock)
 	open.lockMutex.Lock()
 	defer open.lockMutex.Unlock()
@@ -175,9 +189,6 @@ func (fs *fileSystem) setLock(ctx context.Context, handle *fileHandle, lock *pb.
 	err = errors.Join(fs.finishMove(open, contentFile, lockFile, previous, moved), fs.moveDatabaseReaders(handle, lock.GetPid()))
 	if err == nil {
 		err = fs.clearFailure(handle)
-	}
-	if err == nil && lock.GetType() == pb.LockType_LOCK_TYPE_EXCLUSIVE {
-		err = fs.mirrorEarlierChanges(handle, lock.GetPid(), fsclient.GetLockRange(lock))
 	}
 	if err != nil {
 		lockFile.RevertLock(fs.ctx, lock)

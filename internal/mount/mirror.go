@@ -5,314 +5,239 @@ import (
 	"context"
 	"errors"
 	"math"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// Opens of different versions have different drafts, and a descriptor cannot leave its draft. So what the holder of an exclusive lock
-// overwrites through another open is mirrored: it is also applied to the locked draft. Until they are saved, the two act as one draft.
-// Later changes go to both, so their saves agree in either order. The save of one saves the other, and a kill discards both.
+// Opens of different versions have different nodes and drafts, and a descriptor cannot leave its node. So the open files
+// of the holder of an exclusive lock form a group of mirrors, which acts as one draft until it is unlocked and saved:
+//
+//   - A file that joins gets the content of the others (mirrorjoin.go).
+//   - Every change goes to all of them (mirrorchanges.go). The save of one saves the others, and a kill discards all.
+//   - If one can be mapped, only one at a time has cached pages (mirrorpages.go).
 
 var wholeFile = content.Range{End: math.MaxInt64}
 
-// mirrorState is what a node needs to mirror its draft.
+// mirrorState is a node's part in a group of mirrors.
 type mirrorState struct {
-	mutex       sync.Mutex   // Gives the drafts one order of changes. Taken after sizeMutex, in the order of node IDs.
-	activeCount atomic.Int32 // The requests of the node that are being mirrored.
-	mirrors     []mirror     // Guarded by fileSystem.mutex.
+	mutex sync.Mutex // Gives the group one order of changes. Taken after sizeMutex, in the order of node IDs.
+	// group includes the node's own open file, and is immutable. It is replaced under fileSystem.mutex.
+	group atomic.Pointer[[]*openFile]
+	pages pageOwnership // Guarded by fileSystem.mutex.
 }
 
-// mirror is another draft of the same file, which receives a draft's changes.
-type mirror struct {
-	handle    *fileHandle // The author of the changes in the other draft.
-	processes []uint32    // Those of the lock's holder.
-	// changeCount is that of the other draft after the last shared change, and shared has the bytes of those changes. It is immutable.
-	changeCount uint64
-	shared      content.RangeSet
-}
-
-func (m mirror) isHolder(handle *fileHandle, process uint32) bool {
-	return process != 0 && (slices.Contains(m.processes, process) || slices.Contains(m.processes, handle.opener))
-}
-
-func findMirror(mirrors []mirror, draft *openFile) int {
-	return slices.IndexFunc(mirrors, func(m mirror) bool { return m.handle.open == draft })
-}
-
-// listUnsavedMirrors returns the drafts that have yet to save a change which they share with o.
-func (o *openFile) listUnsavedMirrors() []mirror {
-	state := &o.node.mirrorState
-	state.mirrors = slices.DeleteFunc(state.mirrors, func(m mirror) bool { return m.handle.isReleased || !m.handle.isUnsaved(m.changeCount) })
-	return slices.Clone(state.mirrors)
-}
-
-// recordMirror follows a change of byteRange in both o and the draft of handle.
-func (o *openFile) recordMirror(handle *fileHandle, processes []uint32, byteRange content.Range) {
-	mirrors := o.listUnsavedMirrors()
-	if findMirror(mirrors, handle.open) < 0 {
-		mirrors = append(mirrors, mirror{handle: handle, processes: processes})
-	}
-	m := &mirrors[findMirror(mirrors, handle.open)]
-	m.changeCount, m.shared = handle.open.file.GetChangeCount(), slices.Clone(m.shared).Add(byteRange)
-	o.node.mirrorState.mirrors = mirrors
-}
-
-// findLocker returns a handle of o through which process, or the opener of writer, has an exclusive lock on a part of byteRange.
-func (o *openFile) findLocker(writer *fileHandle, process uint32, byteRange content.Range) (locker mirror, isFound bool) {
-	for handle := range o.handles {
-		for holder, request := range handle.lockHolders {
-			locker = mirror{handle: handle, processes: []uint32{request.process, handle.opener}}
-			isHeld := func(granted content.Range) bool {
-				return o.file.HasExclusiveLock(holder.owner, holder.isFlock, granted)
-			}
-			if handle.isActiveWriter() && locker.isHolder(writer, process) && slices.ContainsFunc(request.exclusive.Intersect(byteRange), isHeld) {
-				return locker, true
-			}
-		}
-	}
-	return mirror{}, false
-}
-
-// selectMirrorsLocked returns the drafts that may need a change of byteRange, which process makes through handle.
-func (fs *fileSystem) selectMirrorsLocked(handle *fileHandle, process uint32, byteRange content.Range) []mirror {
-	open := handle.open
-	if !handle.canMirror() {
-		return nil
-	}
-	if _, hasOwnLock := open.findLocker(handle, process, wholeFile); !hasOwnLock { // A lock on any byte may guard the change.
-		byteRange = wholeFile
-	}
-	mirrors := open.listUnsavedMirrors()
-	for _, draft := range fs.listDraftsLocked(open.node) {
-		if locker, isFound := draft.findLocker(handle, process, byteRange); isFound && draft != open && findMirror(mirrors, draft) < 0 {
-			mirrors = append(mirrors, locker)
-		}
-	}
-	for _, m := range slices.Clone(mirrors) {
-		for _, indirect := range m.handle.open.listUnsavedMirrors() { // Their saves would undo the change too.
-			if indirect.handle.open != open && findMirror(mirrors, indirect.handle.open) < 0 {
-				mirrors = append(mirrors, indirect)
-			}
-		}
-	}
-	return slices.DeleteFunc(mirrors, func(m mirror) bool { return !m.handle.canMirror() })
-}
-
-func (h *fileHandle) canMirror() bool {
-	return h.failure == nil && h.open.failure == nil && h.open.file.CanMirror()
-}
-
-func getChangedRange(change content.Change) content.Range {
-	if change.Kind == content.KindTruncate || change.Kind == content.KindAppend {
-		return content.Range{Start: change.Offset, End: math.MaxInt64}
-	}
-	return content.Range{Start: change.Offset, End: change.Offset + change.Length + int64(len(change.Data))}
-}
-
-// selectMirrors is selectMirrorsLocked for a request of thread.
-func (fs *fileSystem) selectMirrors(handle *fileHandle, thread uint32, change content.Change) (mirrors []mirror, process uint32) {
-	if len(fs.client.ListDraftIDs(handle.open.file.GetEntry().ID())) < 2 {
-		return nil, 0
-	}
-	if !change.IsMapped { // A store names no process.
-		process = proc.GetProcessID(thread)
-	}
-	fs.runLocked(func() { mirrors = fs.selectMirrorsLocked(handle, process, getChangedRange(change)) })
-	return mirrors, process
-}
-
-// changeDrafts is changeDraft for a change that can be mirrored.
-func (fs *fileSystem) changeDrafts(handle *fileHandle, thread uint32, change content.Change, apply func() error) error {
-	kind := changeOverwrite
-	if change.Kind == content.KindAppend {
-		kind = changeAppend
-	}
-	return fs.changeWithMirrors(handle, thread, change, func() error { return fs.changeDraft(handle, thread, kind, apply) })
-}
-
-// changeWithMirrors calls apply, by which thread makes change through handle, and mirrors it.
-func (fs *fileSystem) changeWithMirrors(handle *fileHandle, thread uint32, change content.Change, apply func() error) error {
-	mirrors, process := fs.selectMirrors(handle, thread, change)
-	if len(mirrors) == 0 {
-		return apply()
-	}
-	return fs.mirrorChange(handle, process, change, mirrors, apply)
-}
-
-// mirrorChange calls apply, and then gives change to mirrors and to the kernel's cache of each.
-func (fs *fileSystem) mirrorChange(handle *fileHandle, process uint32, change content.Change, mirrors []mirror, apply func() error) error {
-	nodes := []*node{handle.open.node}
-	nodes[0].mirrorState.activeCount.Add(1)
-	defer nodes[0].mirrorState.activeCount.Add(-1)
-	handle.open.file.EnableMerge()
-	for _, m := range mirrors {
-		n, file := m.handle.open.node, m.handle.open.file
-		nodes = append(nodes, n)
-		file.EnableMerge()
-		notifyMirror(n, func() { fs.evictDirtyPages(n) }) // Their writeback would undo change.
-		previousSize := getFileSize(file)
-		defer notifyMirror(n, func() {
-			fs.invalidatePages(n)
-			if size := getFileSize(file); size > previousSize {
-				fs.growKernelFile(n, file, size)
-				fs.invalidatePages(n)
-			}
-		})
-	}
-	slices.SortFunc(nodes, func(a, b *node) int { return cmp.Compare(a.id, b.id) })
-	for _, n := range nodes {
-		n.mirrorState.mutex.Lock()
-		defer n.mirrorState.mutex.Unlock()
-	}
-	err := apply()
-	for _, m := range mirrors {
-		if err == nil {
-			err = fs.updateMirror(handle, process, change, m)
-		}
-	}
-	return err
-}
-
-// notifyMirror calls notify, which waits for the pages of n. A request of n may have locked one, and be waiting for a page of the caller.
-func notifyMirror(n *node, notify func()) {
-	timeout := olderDraftTimeout
-	if n.mirrorState.activeCount.Load() > 0 {
-		timeout = lockedPageTimeout
-	}
-	runWithTimeout(timeout, notify)
-}
-
-// runWithTimeout calls run, which continues in the background after timeout.
-func runWithTimeout(timeout time.Duration, run func()) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		run()
-	}()
-	select {
-	case <-done:
-	case <-time.After(timeout):
-	}
-}
-
-// updateMirror follows a change that process has made through handle.
-func (fs *fileSystem) updateMirror(handle *fileHandle, process uint32, change content.Change, m mirror) error {
-	source, target := handle.open, m.handle.open
-	if change.Kind == content.KindAppend {
-		if !source.file.IsInReplacement() { // Each draft would append it. The source has saved its overwrites, whose copies must not follow the append.
-			return fs.saveMirrors(fs.ctx, source)
-		}
-		change = content.Change{Offset: getFileSize(source.file) - int64(len(change.Data)), Data: change.Data}
-	}
-	for _, part := range m.selectParts(handle, process, change) {
-		err := fs.countChange(target, func(count uint64) {
-			m.handle.recordChange(m.handle.opener, changeOverwrite, count)
-			target.writers.updateParticipant(m.handle.opener, func(state *participant) { state.overwriteCount = count })
-			target.isWritten.Store(true)
-		}, func() error { return target.file.MirrorChange(fs.ctx, part) })
-		if err != nil && !errors.Is(err, os.ErrClosed) {
-			return err
-		}
-		target.node.truncation.Load().markApplied()
-		fs.runLocked(func() {
-			source.recordMirror(m.handle, m.processes, getChangedRange(part))
-			target.recordMirror(handle, m.processes, getChangedRange(part))
-		})
+// getGroup returns o and its mirrors as of the last listMirrors, or nil.
+func (o *openFile) getGroup() []*openFile {
+	if group := o.node.mirrorState.group.Load(); group != nil && slices.Contains(*group, o) {
+		return *group
 	}
 	return nil
 }
 
-// selectParts returns what m needs of change. Of another process's write, or of mapped pages, that is only the bytes which its save would undo.
-func (m mirror) selectParts(handle *fileHandle, process uint32, change content.Change) (parts []content.Change) {
-	if change.IsExtension && change.Offset <= getFileSize(m.handle.open.file) {
-		return nil
-	}
-	overlaps := m.shared.Intersect(getChangedRange(change))
-	if m.isHolder(handle, process) || change.Kind == content.KindTruncate && len(overlaps) > 0 {
-		return []content.Change{change}
-	}
-	for _, overlap := range overlaps {
-		part := content.Change{Kind: change.Kind, Offset: overlap.Start, Length: overlap.End - overlap.Start}
-		if change.Kind == content.KindWrite {
-			part.Data, part.Length = change.Data[overlap.Start-change.Offset:][:part.Length], 0
+// replaceGroup makes members a group, and leaves the rest of former without mirrors.
+func replaceGroup(former, members []*openFile) {
+	for _, member := range former {
+		if member.getGroup() != nil {
+			member.node.mirrorState.group.Store(nil)
 		}
-		parts = append(parts, part)
 	}
-	return parts
+	if len(members) < 2 {
+		return
+	}
+	for _, member := range members {
+		member.node.mirrorState.group.Store(&members)
+	}
 }
 
-// mirrorEarlierChanges follows the grant of an exclusive lock on byteRange to process. It mirrors the unsaved overwrites of each draft that
-// only process has changed. If the locked draft has unsaved changes too, their order is unknown, and it does nothing.
-func (fs *fileSystem) mirrorEarlierChanges(locker *fileHandle, process uint32, byteRange content.Range) (err error) {
-	var drafts []*openFile
-	fs.runLocked(func() {
-		if locker.isWriter && locker.canMirror() && !locker.open.hasUnsavedState() {
-			drafts = fs.listDraftsLocked(locker.open.node)
-		}
-	})
-	for _, draft := range drafts {
-		var author *fileHandle
-		fs.runLocked(func() {
-			_, hasLock := draft.findLocker(locker, process, wholeFile)
-			if _, hasSameRange := draft.findLocker(locker, process, byteRange); draft == locker.open || hasLock && !hasSameRange {
-				return
-			}
-			for handle := range draft.handles {
-				if !handle.isReleased && handle.canMirror() && handle.hasUnsavedOverwrite() && handle.isUsedBy(process) {
-					author = handle
-				}
-			}
-		})
-		if author == nil || slices.ContainsFunc(fs.listAuthors(draft), func(other uint32) bool { return other != process }) {
-			continue
-		}
-		err = errors.Join(err, draft.file.ReplayChanges(fs.ctx, func(change content.Change) error {
-			return fs.changeWithMirrors(author, process, change, func() error { return nil })
-		}))
+// listMirrors returns the other members of the group of o. It first removes those that have closed or failed, and ends a group that is unlocked and saved.
+func (o *openFile) listMirrors() []*openFile {
+	group := o.getGroup()
+	members := slices.DeleteFunc(slices.Clone(group), func(member *openFile) bool { return !member.canMirror() })
+	if !slices.ContainsFunc(members, func(member *openFile) bool { return member.hasUnsavedContent() || member.hasExclusiveLock() }) {
+		members = nil
 	}
-	return err
+	if len(members) < len(group) {
+		replaceGroup(group, members)
+	}
+	return slices.DeleteFunc(slices.Clone(o.getGroup()), func(member *openFile) bool { return member == o })
+}
+
+// canMirror is false for a read-only file unless it is locked, and no other descriptor of it keeps the opened version.
+func (o *openFile) canMirror() bool {
+	return o.node.open == o && o.failure == nil && o.file.CanMirror() && (o.isDraft || o.countHandles((*fileHandle).isUnlockedReader) == 0 && o.hasExclusiveLock())
+}
+
+func (o *openFile) hasUnsavedContent() bool { return o.file.GetChangeState() != fsclient.Unchanged }
+
+// joinMirrors unites the groups of o and other. Unless isEqual, their saves change only the bytes that were written.
+func (o *openFile) joinMirrors(other *openFile, isEqual bool) {
+	own, others := append(o.listMirrors(), o), append(other.listMirrors(), other)
+	if slices.Contains(own, other) {
+		return
+	}
+	members := slices.Concat(own, others)
+	for _, member := range members {
+		if member.getGroup() == nil {
+			member.node.mirrorState.pages.mayBeCached = true
+		}
+		if !isEqual {
+			member.file.EnableMerge()
+		}
+	}
+	replaceGroup(nil, members)
+}
+
+// listExclusiveHolders returns the processes that have requested or opened an exclusive lock on a part of byteRange through o.
+func (o *openFile) listExclusiveHolders(byteRange content.Range) (processes []uint32) {
+	for handle := range o.handles {
+		for holder, request := range handle.lockHolders {
+			isHeld := func(granted content.Range) bool {
+				return o.file.HasExclusiveLock(holder.owner, holder.isFlock, granted)
+			}
+			if !handle.isReleased && slices.ContainsFunc(request.exclusive.Intersect(byteRange), isHeld) {
+				processes = append(processes, request.process, cmp.Or(handle.opener, handle.openerThread))
+			}
+		}
+	}
+	return processes
+}
+
+func (o *openFile) hasExclusiveLock() bool { return len(o.listExclusiveHolders(wholeFile)) > 0 }
+
+// isLockedBy reports whether one of processes has an exclusive lock on a part of byteRange through o.
+func (o *openFile) isLockedBy(processes []uint32, byteRange content.Range) bool {
+	return slices.ContainsFunc(o.listExclusiveHolders(byteRange), func(holder uint32) bool { return holder != 0 && slices.Contains(processes, holder) })
+}
+
+// listOtherOpenFilesLocked returns the other open files of the file of open that could mirror it.
+func (fs *fileSystem) listOtherOpenFilesLocked(open *openFile) []*openFile {
+	others := fs.listDraftsLocked(open.node)
+	for _, n := range fs.nodesByInode[open.node.inode] {
+		if n.open != nil && !n.open.isDraft && n.open.lockFile != nil {
+			others = append(others, n.open)
+		}
+	}
+	return slices.DeleteFunc(others, func(other *openFile) bool { return other == open || !other.canMirror() })
+}
+
+// listLockedFilesLocked returns the open files outside the group of open whose lock by one of processes guards a change of byteRange in open.
+func (fs *fileSystem) listLockedFilesLocked(open *openFile, processes []uint32, byteRange content.Range) []*openFile {
+	if !open.isDraft || !open.canMirror() {
+		return nil
+	}
+	if !open.isLockedBy(processes, wholeFile) { // A lock on any byte may guard the change.
+		byteRange = wholeFile
+	}
+	mirrors := open.listMirrors()
+	return slices.DeleteFunc(fs.listOtherOpenFilesLocked(open), func(other *openFile) bool {
+		return slices.Contains(mirrors, other) || !other.isLockedBy(processes, byteRange)
+	})
+}
+
+// selectMirrors returns the mirrors for a change of byteRange that thread makes through handle. If the draft of
+// handle could not join its holder's group at the lock or the open, it joins now, with the content that it has.
+func (fs *fileSystem) selectMirrors(handle *fileHandle, thread uint32, byteRange content.Range) (mirrors []*openFile) {
+	open := handle.open
+	var hasOtherLock bool
+	fs.runLocked(func() {
+		mirrors = open.listMirrors()
+		hasOtherLock = handle.failure == nil && slices.ContainsFunc(fs.listOtherOpenFilesLocked(open), func(other *openFile) bool {
+			return !slices.Contains(mirrors, other) && other.hasExclusiveLock()
+		})
+	})
+	if !hasOtherLock {
+		return mirrors
+	}
+	processes := []uint32{handle.opener}
+	if thread != 0 { // A store names no process.
+		processes = append(processes, proc.GetProcessID(thread))
+	}
+	fs.runLocked(func() {
+		for _, locked := range fs.listLockedFilesLocked(open, processes, byteRange) {
+			if !open.file.HasUncommittedTruncation() && !locked.file.HasUncommittedTruncation() { // The other lacks that truncation.
+				open.joinMirrors(locked, false)
+			}
+		}
+		mirrors = open.listMirrors()
+	})
+	return mirrors
+}
+
+// listUnsavedMirrors returns the mirrors of open that have unsaved content.
+func (fs *fileSystem) listUnsavedMirrors(open *openFile) (mirrors []*openFile) {
+	if open.getGroup() != nil {
+		fs.runLocked(func() {
+			mirrors = slices.DeleteFunc(open.listMirrors(), func(mirror *openFile) bool { return !mirror.isDraft || !mirror.hasUnsavedContent() })
+		})
+	}
+	return mirrors
 }
 
 // mirrorModifyTime follows a change of the attributes of open. The save of a mirror would otherwise set the time of its last write.
 func (fs *fileSystem) mirrorModifyTime(ctx context.Context, open *openFile, change *pb.AttributeChange) (err error) {
-	var mirrors []mirror
-	if change.ModifyTime != nil {
-		fs.runLocked(func() { mirrors = open.listUnsavedMirrors() })
+	if change.ModifyTime == nil {
+		return nil
 	}
-	for _, m := range mirrors {
-		err = errors.Join(err, m.handle.open.file.SetAttributes(ctx, proto.CloneOf(change)))
+	for _, mirror := range fs.listUnsavedMirrors(open) {
+		err = errors.Join(err, mirror.file.SetAttributes(ctx, proto.CloneOf(change)))
 	}
 	return err
 }
 
-// saveMirrors saves each draft that has yet to save a change which it shares with open.
+// saveMirrors follows a save of open, whose changes the other unsaved drafts of its group have too.
 func (fs *fileSystem) saveMirrors(ctx context.Context, open *openFile) (err error) {
-	var mirrors []mirror
-	fs.runLocked(func() { mirrors = open.listUnsavedMirrors() })
-	for _, m := range mirrors {
-		err = errors.Join(err, m.handle.open.file.Sync(ctx))
+	for _, mirror := range fs.listUnsavedMirrors(open) {
+		err = errors.Join(err, mirror.file.Sync(ctx))
 	}
 	return err
 }
 
-// abandonMirrors follows the discard of open. A database that another process has open recovers by itself.
+// listMirrorWriters is listLaterWriters for the fsync of a draft's handle, whose content its mirrors may have to save.
+func (fs *fileSystem) listMirrorWriters(handle *fileHandle) (writers []*fileHandle) {
+	if handle.open.getGroup() != nil {
+		fs.writeInodePages(handle.open.node)
+	}
+	for _, mirror := range fs.listUnsavedMirrors(handle.open) {
+		writer := &fileHandle{open: mirror}
+		writer.failedAppendCount.Store(mirror.file.GetFailedAppendCount())
+		writers = append(writers, writer)
+	}
+	return writers
+}
+
+// findAuthor returns a write handle of o, or nil. It prefers one with an unsaved change.
+func (o *openFile) findAuthor() (author *fileHandle) {
+	for handle := range o.handles {
+		if handle.isWriter && (author == nil || handle.author.changeCount > author.author.changeCount) {
+			author = handle
+		}
+	}
+	return author
+}
+
+// abandonMirrors follows the discard of open, whose changes its mirrors have. A database that another process has open recovers by itself.
 func (fs *fileSystem) abandonMirrors(open *openFile, cause error) {
-	var mirrors []mirror
+	var authors []*fileHandle
 	fs.runLocked(func() {
-		mirrors = slices.DeleteFunc(open.listUnsavedMirrors(), func(m mirror) bool {
-			return m.handle.open.failure != nil || fs.hasOtherLockUserLocked(m.handle)
-		})
+		if open.file.GetChangeCount() <= open.file.GetSavedCount() {
+			return
+		}
+		for _, mirror := range open.getGroup() {
+			if author := mirror.findAuthor(); author != nil && mirror.isDraft && mirror.failure == nil && !fs.hasOtherLockUserLocked(author) {
+				authors = append(authors, author)
+			}
+		}
+		replaceGroup(open.getGroup(), nil)
 	})
-	for _, m := range mirrors {
-		fs.abandonDraft(m.handle, cause)
+	for _, author := range authors {
+		fs.abandonDraft(author, cause)
 	}
 }

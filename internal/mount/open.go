@@ -279,6 +279,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.Open
 	if input.Mode&fuse.OPEN_KILL_SUIDGID != 0 || !hasKillFlag && isUnprivilegedTruncation { // go-fuse calls the field open_flags Mode.
 		fs.abandonDraft(handle, fs.removePrivileges(input.Caller, n))
 	}
+	fs.abandonDraft(handle, fs.mirrorOpen(handle))
 	fs.denials.RecordOpen(input.Pid, input.Flags, n.id, "")
 	fillOpenReply(out, handle)
 	fs.selectDirectReads(out, handle)

@@ -103,8 +103,9 @@ func (fs *fileSystem) moveRangeHolders(saver *fileHandle) {
 	var drafts []*openFile
 	fs.runLocked(func() {
 		if saver.author.changeCount > 0 && !saver.hasUnsavedChange() {
+			mirrors := saver.open.listMirrors() // New opens share one only if it has the current version.
 			drafts = slices.DeleteFunc(fs.listDraftsLocked(saver.open.node), func(draft *openFile) bool {
-				return draft == saver.open || len(draft.listRangeHolders()) == 0
+				return (draft == saver.open || len(draft.listRangeHolders()) == 0) && !slices.Contains(mirrors, draft)
 			})
 		}
 	})
@@ -113,9 +114,9 @@ func (fs *fileSystem) moveRangeHolders(saver *fileHandle) {
 	}
 }
 
-// moveUnderLocks moves drafts to the current version, or records a failure for n.
+// moveUnderLocks moves drafts to the current version, or records a failure for n. It skips those that would lose the unsaved changes of a mirror.
 func (fs *fileSystem) moveUnderLocks(n *node, drafts ...*openFile) {
 	fs.moveWithTimeout(n, (*fsclient.File).MoveUnderLock, func(handle *fileHandle) bool {
-		return handle.isWriter && slices.Contains(drafts, handle.open)
+		return handle.isWriter && slices.Contains(drafts, handle.open) && !slices.ContainsFunc(handle.open.listMirrors(), (*openFile).hasUnsavedContent)
 	})
 }

@@ -26,7 +26,15 @@ type lockRequest struct {
 // selectUnlockDrafts returns the drafts that must be saved before the exclusive lock of request, which was taken through
 // locker, is released or downgraded. It discards those of killed writers. The error means that the holder's changes are lost.
 func (fs *fileSystem) selectUnlockDrafts(locker *fileHandle, request lockRequest) (files []*fsclient.File, err error) {
-	for _, draft := range fs.writeInodePages(locker.open.node) {
+	drafts := fs.writeInodePages(locker.open.node)
+	fs.runLocked(func() {
+		for _, mirror := range locker.open.listMirrors() { // One may have no committed name.
+			if mirror.isDraft && !slices.Contains(drafts, mirror) {
+				drafts = append(drafts, mirror)
+			}
+		}
+	})
+	for _, draft := range drafts {
 		author := fs.findHolderAuthor(draft, locker, request)
 		if author == nil {
 			continue

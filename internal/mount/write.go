@@ -48,7 +48,7 @@ func (fs *fileSystem) writeMappedPages(handle *fileHandle, data []byte, offset i
 	open.sizeMutex.RLock()
 	defer open.sizeMutex.RUnlock()
 	open.node.invalidation.addMissingBytes(offset, data)
-	return fs.changeWithMirrors(handle, 0, content.Change{Offset: offset, Data: data, IsMapped: true}, func() error {
+	return fs.storeWithMirrors(handle, content.Change{Offset: offset, Data: data, IsMapped: true}, func() error {
 		return fs.countChange(open, open.recordStore, func() error { return open.file.WriteMappedPages(fs.ctx, data, offset) })
 	})
 }

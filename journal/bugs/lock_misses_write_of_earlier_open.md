@@ -8,7 +8,7 @@
 - **Fix.** `internal/mount/mirror.go`. The holder's write, truncation or hole also goes to the locked draft, whose pages are dropped before the call returns.
   Until both are saved, later changes go in both directions, and both save only their changed bytes, so the order of their saves does not matter.
   A close or `fsync` of one saves both, so that no copy is saved much later. A kill discards both. A lock also copies what its process wrote before it.
-- **Not covered.** [Appends, mapped stores and some other changes](lock_misses_append_of_earlier_open.md).
+- **Not covered.** [Appends, mapped stores and some other changes](lock_misses_append_of_earlier_open.md). [Groups of mirrors](../lock-mirrors.md) have replaced this mechanism.
 - **Cost.** Only a holder that writes through two drafts pays: two saves and versions instead of one, and the other draft's cached pages at each write.
   Threads that write one page through both at once can wait 100 ms for each other. Both opens merge their saves from then on.
 - **Test.** `test/cases/scripts/lock_misses_write_of_earlier_open.py` and `lock_holder_writes_through_two_drafts.py`. Five of the latter's six cases
