@@ -183,7 +183,7 @@ func (d *Directory) newPeer(node config.Node) (*Peer, error) {
 		}
 		return nil
 	})
-	peer.probeTolerance = &d.probeTolerances[node.Site]
+	peer.probeTolerance, peer.confirmsLag = &d.probeTolerances[node.Site], node.Site == d.site && d.endpoint.Identity().Role == config.RoleVolume
 	peer.getReadCount = func() uint64 { return d.endpoint.GetReadCount(node.Name) }
 	return peer, nil
 }

@@ -71,15 +71,19 @@ func TestPeerLagsAfterLateAnswersUntilItIsPunctualOrUnused(t *testing.T) {
 	})
 }
 
-func TestToleranceRisesUntilFewAnswersAreLate(t *testing.T) {
-	var tolerance Tolerance
-	lateCount := 0
-	for index := range 20_000 {
-		isLate := time.Duration(index*7919%400)*time.Millisecond > tolerance.GetLateDuration(0)
-		tolerance.RecordAnswer(NewMonitor("volume", 0, nil), isLate)
-		if isLate {
-			lateCount++
+func TestToleranceRisesUntilFewAnswersAreLateAndFallsAfterTheLoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tolerance Tolerance
+		lateCount := 0
+		for index := range 20_000 {
+			isLate := time.Duration(index*7919%400)*time.Millisecond > tolerance.GetLateDuration(0)
+			tolerance.RecordAnswer(NewMonitor("volume", 0, nil), isLate)
+			if isLate {
+				lateCount++
+			}
 		}
-	}
-	require.Less(t, lateCount, 400, "seven in eight answers take longer than minLateness")
+		require.Less(t, lateCount, 400, "seven in eight answers take longer than minLateness")
+		time.Sleep(5 * excessHalfLife)
+		require.Less(t, tolerance.GetLateDuration(0), 3*minLateness/2)
+	})
 }

@@ -1,7 +1,6 @@
 package peers
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,12 +33,7 @@ type lagScore struct {
 func (l *lagScore) updateScore(update func(float64) float64) float64 {
 	l.scoreMutex.Lock()
 	defer l.scoreMutex.Unlock()
-	if l.score < laggingScore/100 {
-		l.score = 0
-	} else {
-		l.score *= math.Exp2(-time.Since(l.scoreTime).Seconds() / scoreHalfLife.Seconds())
-	}
-	if l.score = update(l.score); l.score > 0 {
+	if l.score = update(applyDecay(l.score, l.scoreTime, scoreHalfLife)); l.score > 0 {
 		l.scoreTime = time.Now()
 	}
 	return l.score

@@ -57,6 +57,7 @@ type Monitor struct {
 	getReadCount func() uint64 // Its result changes when bytes arrive from the peer.
 	lagScore
 	probeLag       lagScore   // Counts only probes.
+	confirmsLag    bool       // A late probe is repeated at once, instead of at the next heartbeat.
 	probeTolerance *Tolerance // Shared by the peers of a site.
 
 	mutex        sync.Mutex
@@ -164,6 +165,9 @@ func (m *Monitor) finishProbe(err error) {
 		isLate := sample > m.minRoundTrip+m.probeTolerance.GetLateDuration(0)
 		m.probeTolerance.RecordAnswer(m, isLate)
 		m.probeLag.scoreAnswer(isLate)
+		if isLate && m.confirmsLag && !m.AnswersProbesLate() {
+			time.AfterFunc(hedgeInterval, m.StartProbe)
+		}
 	}
 	if m.roundTrip == 0 || sample < m.roundTrip {
 		m.roundTrip = sample
