@@ -9,12 +9,11 @@ import (
 // authorship records the changes that were made through one handle. Its counts are
 // values of File.GetChangeCount: a change is unsaved while its count exceeds File.GetSavedCount.
 type authorship struct {
-	changeCount      uint64
-	overwriteCount   uint64 // Of the last change other than an append.
-	storeCount       uint64 // Of the last store to a mapping, which may be that of another handle.
-	isCreator        bool
-	hasForeignStores bool // The opener was killed, and the stores are those of another process.
-	hasAppended      bool // Possibly by O_APPEND that was set after the open.
+	changeCount    uint64
+	overwriteCount uint64 // Of the last change other than an append.
+	storeCount     uint64 // Of the last store to a mapping, which may be that of another handle.
+	isCreator      bool
+	hasAppended    bool // Possibly by O_APPEND that was set after the open.
 	// countsByProcess has the count of each process's last change, since the handle last had no unsaved change.
 	countsByProcess   map[uint32]uint64
 	waitingCloseCount int // The FLUSH requests in progress.
@@ -68,7 +67,7 @@ func (fs *fileSystem) listAuthors(open *openFile) (processes []uint32) {
 }
 
 func (h *fileHandle) recordChange(process uint32, kind changeKind, count uint64) {
-	h.killedTask.CompareAndSwap(process, 0) // Its report must be saved.
+	h.closing.CancelInterruption(process) // Its report must be saved.
 	h.open.file.RecordWriter(h.writer, count)
 	if author := &h.author; !h.isUnsaved(author.changeCount) || author.countsByProcess == nil {
 		author.countsByProcess = map[uint32]uint64{}
@@ -86,7 +85,7 @@ func (h *fileHandle) recordOpenerChange(count uint64) {
 		return
 	}
 	h.recordChange(h.opener, changeOverwrite, count)
-	h.open.writers.updateParticipant(h.opener, func(state *participant) { state.overwriteCount = count })
+	h.open.writers.RecordOverwriteLocked(h.opener, count)
 }
 
 // recordStore counts a store for every handle that can be mapped, because its WRITE names an arbitrary one.
@@ -101,26 +100,8 @@ func (o *openFile) recordStore(count uint64) {
 			continue
 		}
 		handle.recordChange(handle.opener, changeOverwrite, count)
-		o.writers.updateParticipant(handle.opener, func(state *participant) { state.storeCount = count })
+		o.writers.RecordStoreLocked(handle.opener, count)
 	}
-}
-
-// recordStoresOfKilledFork makes closer a writer if it may have stored to a mapping that it inherited with handle. A store names no
-// process, but the kernel counts the pages that each has dirtied. A database with fcntl locks recovers by itself.
-func (fs *fileSystem) recordStoresOfKilledFork(handle *fileHandle, closer proc.Status) {
-	var mayHaveStored bool
-	fs.runLocked(func() {
-		mayHaveStored = closer.IsExiting && closer.Process != handle.opener && handle.isUnsaved(handle.author.storeCount)
-		for holder := range handle.lockHolders {
-			mayHaveStored = mayHaveStored && holder.isFlock
-		}
-	})
-	if !mayHaveStored || !isKilledStoringFork(closer) {
-		return
-	}
-	fs.runLocked(func() {
-		handle.open.writers.updateParticipant(closer.Process, func(state *participant) { state.storeCount = handle.author.storeCount })
-	})
 }
 
 // countChange calls change, and record with its count. It also calls record before, so that no close finds a change without an author.
@@ -153,15 +134,12 @@ func (fs *fileSystem) changeDraft(handle *fileHandle, thread uint32, kind change
 	if kind == changeOverwrite {
 		fs.prepareBackgroundSave(open)
 	}
-	writeCallCount, poolOwner := fs.inspectWorker(handle, process, thread)
+	author := fs.inspector.InspectAuthor(&handle.closing, process, thread)
 	return fs.countChange(open, func(count uint64) {
 		handle.isClosed = false // A child may write to a descriptor that no FLUSH has found.
 		handle.recordChange(process, kind, count)
 		handle.author.hasAppended = handle.author.hasAppended || kind == changeAppend
-		open.writers.recordWrite(process, kind, writeCallCount)
-		if writeCallCount > 0 && kind == changeOverwrite {
-			fs.recordWorkerOverwriteLocked(&open.writers, process, poolOwner)
-		}
+		fs.inspector.RecordChangeLocked(&handle.closing, author, kind == changeOverwrite)
 	}, change)
 }
 
@@ -170,4 +148,9 @@ func (fs *fileSystem) getFailure(handle *fileHandle) error {
 	fs.mutex.Lock()
 	defer fs.mutex.Unlock()
 	return cmp.Or(handle.failure, handle.open.failure)
+}
+
+// leavesStoresToOthers reports whether the RELEASE of h must not save, because that of another handle will.
+func (h *fileHandle) leavesStoresToOthers() bool {
+	return h.closing.HasForeignStoresLocked() && h.open.countHandles(func(other *fileHandle) bool { return other.mayBeMapped() && other.isUnsaved(other.author.storeCount) }) > 0
 }

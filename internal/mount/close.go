@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/lastclose"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
 
@@ -19,7 +20,7 @@ var (
 	errSharedAppendFailed = errors.New("earlier appends were part of another descriptor's save, which failed; see `shotfs errors`")
 )
 
-// Flush is sent for every close of a descriptor. See closerule.go.
+// Flush is sent for every close of a descriptor. See package lastclose.
 func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status {
 	if input.Fh == selfAccessHandleID {
 		return fuse.OK
@@ -39,24 +40,29 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, input *fuse.FlushIn) fuse.Status 
 	return status
 }
 
-// closeDraft applies the result of decideClose to the FLUSH that thread sends for handle.
+// closeDraft decides and answers the FLUSH that thread sends for handle.
 func (fs *fileSystem) closeDraft(handle *fileHandle, thread uint32) fuse.Status {
 	fs.runLocked(func() { handle.author.waitingCloseCount++ })
 	defer fs.runLocked(func() { handle.author.waitingCloseCount-- })
-	action, facts := fs.inspectClose(handle, thread)
-	if facts.isSharedDatabase && facts.isCloserKilled {
+	decision := fs.inspector.DecideClose(&handle.closing, thread, func(decision lastclose.Decision) {
+		handle.isClosed = decision.IsClosed
+		if decision.Action == lastclose.ActionDiscard {
+			fs.markAbandonedLocked(handle.open, errWriterKilled)
+		}
+	})
+	if decision.SavesDatabaseLogs {
 		fs.abandonDraft(handle, fs.saveDatabaseLogs(handle))
 	}
-	switch action {
-	case actionDefer:
+	switch decision.Action {
+	case lastclose.ActionDefer:
 		fs.moveRangeHolders(handle) // Another handle may have saved its changes.
 		return fuse.OK
-	case actionFail:
+	case lastclose.ActionFail:
 		return fs.reportError(thread, "save", handle.open.node, errInspectionTimeout)
-	case actionDiscard:
+	case lastclose.ActionDiscard:
 		fs.abandonDraft(handle, errWriterKilled)
-	case actionSave:
-		if !facts.isDirty { // A change that arrives from now on is another writer's.
+	case lastclose.ActionSave:
+		if !decision.IsDirty { // A change that arrives from now on is another writer's.
 			return fs.commitDraft(thread, handle, func(*fsclient.File, context.Context) error { return nil })
 		}
 		// A concurrent close may have removed the last descriptor, and not yet have written its pages.
@@ -65,13 +71,29 @@ func (fs *fileSystem) closeDraft(handle *fileHandle, thread uint32) fuse.Status 
 	return fs.commitDraft(thread, handle, (*fsclient.File).Sync)
 }
 
+// saveDatabaseLogs precedes the unlock that saves the pages which a killed process wrote through database.
+func (fs *fileSystem) saveDatabaseLogs(database *fileHandle) (err error) {
+	var logs []*fileHandle
+	fs.runLocked(func() {
+		for _, handle := range fs.fileHandles {
+			if handle.describeFileLocked().IsLogOf(database.describeFileLocked()) && handle.hasUnsavedChange() {
+				logs = append(logs, handle)
+			}
+		}
+	})
+	for _, log := range logs {
+		err = errors.Join(err, log.open.file.SyncUnlessCutOff(fs.ctx), fs.getFailure(log))
+	}
+	return err
+}
+
 // recordFlush notes what the unlocks that follow a FLUSH of thread need to know.
 func (fs *fileSystem) recordFlush(handle *fileHandle, thread uint32) {
 	var mayUnlock bool
 	fs.runLocked(func() { handle.flushID, mayUnlock = fs.lastID, len(handle.lockHolders) > 0 })
 	if mayUnlock {
 		closer := proc.ReadStatus(thread)
-		isKilled := handle.isEndedAbnormallyBy(closer)
+		isKilled := handle.closing.IsEndedAbnormallyBy(closer)
 		fs.runLocked(func() {
 			handle.isCloserKilled = isKilled
 			handle.recordLockInheritor(closer)
@@ -201,7 +223,9 @@ func (fs *fileSystem) Release(_ <-chan struct{}, input *fuse.ReleaseIn) {
 // FLUSH, so it commits those, and whatever the draft's last writer leaves.
 func (fs *fileSystem) releaseHandle(handle *fileHandle) {
 	open := handle.open
-	fs.discardUnflushedOverwrite(handle)
+	if fs.inspector.DecideRelease(&handle.closing) {
+		fs.abandonDraft(handle, errWriterKilled)
+	}
 	var needsSave, hasOtherAuthor, isLastReference bool
 	fs.runLocked(func() {
 		handle.isClosed, handle.isReleased = true, true
@@ -232,20 +256,6 @@ func (fs *fileSystem) releaseHandle(handle *fileHandle) {
 	fs.recordFailure(handle.tasks, "save", open.node, "", err)
 	fs.runLocked(func() { delete(fs.fileHandles, handle.id) })
 	fs.handleChanged.Broadcast()
-}
-
-// discardUnflushedOverwrite applies the rule for killed writers to a handle that got no FLUSH, such as a direct descriptor of io_uring,
-// and to a draft whose last FLUSH left the kill of a helper undecided.
-func (fs *fileSystem) discardUnflushedOverwrite(handle *fileHandle) {
-	defer handle.openerExit.Close()
-	var mayBePartial, hasUndecidedKill bool
-	fs.runLocked(func() {
-		hasUndecidedKill = len(handle.open.writers.terminatedHelpers) > 0
-		mayBePartial = (hasUndecidedKill || handle.openerExit != nil && handle.flushID == 0) && handle.hasUnsavedOverwrite() && !fs.isLiveLocked(handle.open.node)
-	})
-	if mayBePartial && (hasUndecidedKill || handle.openerExit.WasKilled()) {
-		fs.abandonDraft(handle, errWriterKilled)
-	}
 }
 
 // waitForReleases waits until every closed handle that satisfies predicate is

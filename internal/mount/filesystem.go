@@ -22,6 +22,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/control"
 	"github.com/tallowmere/shotfs/internal/mount/intent"
+	"github.com/tallowmere/shotfs/internal/mount/lastclose"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/internal/mount/task"
 	"github.com/tallowmere/shotfs/internal/rpc/delegation"
@@ -47,10 +48,11 @@ type fileSystem struct {
 	capacity    capacityCache
 
 	// The jobs that have packages of their own. serveRequests sets them before the first request.
-	control *control.Server
-	intents *intent.Table
-	tasks   *task.Table
-	denials *task.DenialDetector
+	control   *control.Server
+	inspector *lastclose.Inspector
+	intents   *intent.Table
+	tasks     *task.Table
+	denials   *task.DenialDetector
 
 	deviceDescriptors        []proc.Descriptor // Of /dev/fuse.
 	allowsUninspectedWriters bool
@@ -79,7 +81,7 @@ type fileSystem struct {
 	directoryLookups      directoryLookupTable
 	walks                 walkTable
 	drafts                map[*openFile]struct{}
-	writersByInode        map[core.InodeID]inodeWriters
+	writersByInode        map[core.InodeID]lastclose.InodeWriters
 	fileHandles           map[uint64]*fileHandle
 	directoryHandles      map[uint64]*directoryHandle
 	retriesByThread       map[uint32]*retry
@@ -101,7 +103,7 @@ func newFileSystem(ctx context.Context, endpoint *transport.Endpoint) *fileSyste
 		delegations:           delegation.NewHolder(),
 		directoriesByGrantKey: map[delegation.Key]*node{},
 		drafts:                map[*openFile]struct{}{},
-		writersByInode:        map[core.InodeID]inodeWriters{},
+		writersByInode:        map[core.InodeID]lastclose.InodeWriters{},
 		fileHandles:           map[uint64]*fileHandle{},
 		directoryHandles:      map[uint64]*directoryHandle{},
 		retriesByThread:       map[uint32]*retry{},

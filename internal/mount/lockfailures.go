@@ -46,7 +46,7 @@ func (fs *fileSystem) recordFailedUnlock(open *openFile, holder lockHolder, caus
 	for handle := range open.handles {
 		switch _, isLocker := handle.lockHolders[holder]; {
 		case !handle.hasUnsavedOverwrite():
-		case isLocker && len(handle.sambaSockets) == 0: // smbd ignores the result of an unlock.
+		case isLocker && !handle.closing.IsSambaHandle(): // smbd ignores the result of an unlock.
 			handle.failure = cause
 		case isLocker || len(handle.lockHolders) == 0:
 			handle.failure = cmp.Or(handle.failure, errUnreportedDrop)

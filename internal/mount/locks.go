@@ -67,8 +67,8 @@ func (fs *fileSystem) SetLk(_ <-chan struct{}, input *fuse.LkIn) fuse.Status {
 func (fs *fileSystem) requestLock(input *fuse.LkIn, isBlocking bool) fuse.Status {
 	handle, _ := fs.getFileHandle(input.Fh)
 	n, lock := handle.open.node, convertLock(input)
-	if len(handle.sambaSockets) > 0 && lock.GetType() != pb.LockType_LOCK_TYPE_EXCLUSIVE { // smbd unlocks before it closes a lost client's files.
-		isEnded := handle.isEndedAbnormallyBy(proc.ReadStatus(input.Pid))
+	if handle.closing.IsSambaHandle() && lock.GetType() != pb.LockType_LOCK_TYPE_EXCLUSIVE { // smbd unlocks before it closes a lost client's files.
+		isEnded := handle.closing.IsEndedAbnormallyBy(proc.ReadStatus(input.Pid))
 		fs.runLocked(func() { handle.isCloserKilled = isEnded })
 	}
 	closed := fs.listClosedLockers(input.Pid, handle, getLockHolder(lock))

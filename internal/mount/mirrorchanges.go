@@ -147,7 +147,7 @@ func (fs *fileSystem) updateMirror(update *mirrorUpdate, change content.Change) 
 	}
 	return fs.countChange(target, func(count uint64) {
 		author.recordChange(author.opener, changeOverwrite, count)
-		target.writers.updateParticipant(author.opener, func(state *participant) { state.overwriteCount = count })
+		target.writers.RecordOverwriteLocked(author.opener, count)
 		target.isWritten.Store(true)
 	}, func() error { return file.MirrorChange(fs.ctx, change) })
 }

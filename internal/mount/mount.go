@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/control"
+	"github.com/tallowmere/shotfs/internal/mount/lastclose"
 	"github.com/tallowmere/shotfs/internal/mount/mountpoint"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/internal/mount/task"
@@ -142,6 +143,7 @@ func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
 	}
 	fs.device, fs.entries = root.Device, fs.client.StartEntryCache(fs.delegations)
 	fs.tasks, fs.intents = task.NewTable(taskFiles{fs}), fs.newIntentTable()
+	fs.inspector = lastclose.NewInspector(fs.ctx, &fs.mutex, &fs.scanner)
 	fs.denials, fs.control = fs.newDenialDetector(), fs.newControlServer()
 	fs.deviceDescriptors = findDeviceDescriptors()
 	if err := fs.startWatchdog(); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/intent"
+	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -223,4 +224,8 @@ func (fs *fileSystem) addPlaceholderLocked(n *node) *node {
 	placeholder := fs.addNodeLocked(&fsclient.Entry{Link: n.entry.Link, Inode: n.getAttributes()})
 	placeholder.original = n
 	return placeholder
+}
+
+func (fs *fileSystem) getTarget(n *node) proc.Target {
+	return proc.Target{FileID: proc.FileID{Device: fs.device, Inode: uint64(n.inode)}, NodeID: n.id}
 }

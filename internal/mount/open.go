@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/lastclose"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/internal/mount/task"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -45,7 +47,7 @@ type openFile struct {
 	handles        map[*fileHandle]struct{}
 	referenceCount int      // Handles and retries.
 	otherPaths     []string // The path of the first write open, until refreshOtherPaths reads all.
-	writers        writerSet
+	writers        lastclose.Writers
 	// failure is why the draft was abandoned. Every later close fails with it.
 	failure         error
 	shrinkingThread uint32 // See shrinkKernelFile.
@@ -68,14 +70,10 @@ type fileHandle struct {
 	openTime     time.Time
 	forkMark     proc.ForkMark
 	tasks        []*task.Task // Those of opener.
-	sambaSockets []string
-	openerExit   *proc.ExitWatch // Nil if the handle is certain to get a FLUSH.
-	openerThread uint32          // Set only for readers.
+	openerThread uint32       // Set only for readers.
 
 	// failedAppendCount is that of the file at the open, or at the last commit through this handle.
 	failedAppendCount atomic.Uint64
-	// killedTask is the latest `shotfs exec` with this file whose command a signal has ended. Its exit counts as a kill.
-	killedTask atomic.Uint32
 	// isClosed means that a FLUSH found no other descriptor. RELEASE normally follows.
 	isClosed bool
 	// outlivesClose means that RELEASE did not follow: a mapping or an idle child can still write.
@@ -84,8 +82,8 @@ type fileHandle struct {
 	// isCloserKilled and flushID describe the last FLUSH. flushID is fileSystem.lastID at that time.
 	isCloserKilled bool
 	flushID        uint64
-	killedProducer *killedProducer
 	author         authorship
+	closing        lastclose.Handle
 	// failure is why unsaved changes of this handle were dropped from a draft that remains in use. See getFailure.
 	failure     error
 	lockHolders map[lockHolder]lockRequest // Nil until the handle requests a lock.
@@ -166,7 +164,7 @@ func (fs *fileSystem) newWriteHandle(caller fuse.Caller, flags uint32) *fileHand
 		isWriter: true, isAppender: flags&syscall.O_APPEND != 0, isReadable: isReadable,
 		isTruncating: flags&syscall.O_TRUNC != 0, opener: proc.GetProcessID(caller.Pid), uid: caller.Uid, openTime: time.Now(), forkMark: proc.ReadForkMark(), tasks: fs.tasks.FindTasks(caller.Pid),
 	}
-	handle.sambaSockets, handle.openerExit = proc.ListSambaSockets(handle.opener), proc.WatchIndirectOpener(handle.opener, caller.Pid)
+	handle.closing.InspectOpener(handle.opener, caller.Pid)
 	return handle
 }
 
@@ -176,9 +174,12 @@ func (fs *fileSystem) attachHandleLocked(handle *fileHandle, open *openFile) {
 	open.handles[handle] = struct{}{}
 	open.referenceCount++
 	fs.fileHandles[handle.id] = handle
+	handle.closing.AttachLocked(lastclose.Open{
+		Target: fs.getTarget(open.node), Opener: handle.opener, Time: handle.openTime, ForkMark: handle.forkMark, IsReadable: handle.isReadable,
+	}, &open.writers, closeState{fs, handle})
 	if handle.isWriter {
 		handle.author.isCreator = len(open.handles) == 1 && open.file.GetEntry().Committed == nil
-		open.writers.recordOpen(handle.opener)
+		open.writers.RecordOpenLocked(handle.opener)
 		if handle.isTruncating {
 			handle.recordOpenerChange(open.file.GetChangeCount())
 		}
@@ -315,7 +316,7 @@ func (fs *fileSystem) openNode(caller fuse.Caller, n *node, flags uint32) (*file
 		err = fs.attachToNode(handle, thread, n, access)
 	}
 	if err != nil {
-		handle.openerExit.Close()
+		handle.closing.Close()
 	}
 	fs.mutex.Lock()
 	if errors.Is(err, errUnsuitableNode) {
@@ -345,7 +346,7 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 		if access == accessTruncate {
 			defer n.startTruncation(thread, 0).finish(fuse.OK)
 			fs.abandonDraft(handle, fs.countChange(handle.open, handle.recordOpenerChange, func() error { return handle.open.file.Truncate(fs.ctx, 0) }))
-			fs.runLocked(handle.open.writers.recordTruncation)
+			fs.runLocked(handle.open.writers.RecordTruncationLocked)
 			handle.open.isWritten.Store(false)
 		}
 		return nil
@@ -436,4 +437,23 @@ func getOpenAccess(flags uint32) (access uint32) {
 		access |= unix.W_OK
 	}
 	return access
+}
+
+// hasInheritedDraft reports whether thread has the draft of n as its output or, if it is dirty, from its parent.
+// Its open with O_TRUNC then joins that draft, which would otherwise replace the result when it is closed.
+func (fs *fileSystem) hasInheritedDraft(thread uint32, n *node) bool {
+	var handles []*fileHandle
+	var isDirty bool
+	fs.runLocked(func() {
+		if draft := n.getDraft(); draft != nil {
+			isDirty = draft.file.IsDirty()
+			handles = slices.DeleteFunc(slices.Collect(maps.Keys(draft.handles)), (*fileHandle).isReader)
+		}
+	})
+	return len(handles) > 0 && proc.RunProbe(func() bool {
+		caller := proc.ReadStatus(thread)
+		isOpener := slices.ContainsFunc(handles, func(handle *fileHandle) bool { return handle.opener == caller.Process })
+		return slices.ContainsFunc(fs.scanner.FindWriteDescriptors(caller, fs.getTarget(n), handles[0].openTime),
+			func(descriptor proc.Descriptor) bool { return isDirty && !isOpener || descriptor.IsOutput() })
+	})
 }

@@ -23,7 +23,7 @@ func (f taskFiles) MarkInterrupted(process uint32, inodes []uint64) {
 	defer f.fs.mutex.Unlock()
 	for _, handle := range f.fs.fileHandles {
 		if handle.isWriter && slices.Contains(inodes, uint64(handle.open.node.inode)) {
-			handle.killedTask.Store(process)
+			handle.closing.MarkInterrupted(process)
 		}
 	}
 }

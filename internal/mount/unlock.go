@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/mount/lastclose"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
 
@@ -39,12 +40,12 @@ func (fs *fileSystem) selectUnlockDrafts(locker *fileHandle, request lockRequest
 		if author == nil {
 			continue
 		}
-		switch fs.decideUnlock(author, locker) {
-		case actionDefer:
+		switch fs.inspector.DecideUnlock(&author.closing, func() bool { return locker.isCloserKilled }) {
+		case lastclose.ActionDefer:
 			continue
-		case actionDiscard:
+		case lastclose.ActionDiscard:
 			fs.abandonDraft(author, errWriterKilled)
-		case actionSave:
+		case lastclose.ActionSave:
 			files = append(files, draft.file)
 		}
 		err = cmp.Or(err, fs.getFailure(author))
@@ -93,24 +94,6 @@ func (fs *fileSystem) findHolderAuthor(draft *openFile, locker *fileHandle, requ
 	return author
 }
 
-// decideUnlock applies the rule for killed writers to the draft of author.
-func (fs *fileSystem) decideUnlock(author, locker *fileHandle) closeAction {
-	inspection := fs.startInspection(author, proc.Status{})
-	kills := inspection.findKills()
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	facts := inspection.recordKillsLocked(kills, jobExit{})
-	switch {
-	case !facts.isWriterKilled && !facts.isJobKilled && (!locker.isCloserKilled || !author.hasUnsavedOverwrite()),
-		fs.isLiveLocked(author.open.node), fs.hasOtherLockUserLocked(author):
-		return actionSave
-	case facts.isWriterKilled:
-		return actionDiscard
-	default: // The holder was killed and its child is still writing, or a later close decides the kill in a job.
-		return actionDefer
-	}
-}
-
 // closeGuardedDrafts precedes the release of the locks of holder by a FLUSH of closed. If thread is exiting
 // normally, it runs the closes that will follow, because a lock file guards other files.
 func (fs *fileSystem) closeGuardedDrafts(closed *fileHandle, holder lockHolder, thread uint32) {
@@ -122,7 +105,7 @@ func (fs *fileSystem) closeGuardedDrafts(closed *fileHandle, holder lockHolder, 
 		return
 	}
 	closer := proc.ReadStatus(thread)
-	if !closer.IsExiting || closed.isEndedAbnormallyBy(closer) {
+	if !closer.IsExiting || closed.closing.IsEndedAbnormallyBy(closer) {
 		return
 	}
 	var guarded []*fileHandle

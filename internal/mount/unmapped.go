@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/lastclose"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
 
@@ -101,7 +102,7 @@ func (fs *fileSystem) hasFinishedStores(handle *fileHandle, mapped proc.MappedFi
 	}
 	fs.writeDirtyPages(handle.open.node) // On older kernels munmap does not wait for its writeback.
 	fs.runLocked(func() { hasStores = handle.isUnsaved(handle.author.storeCount) })
-	return hasStores && mapped.HaveUnmapped(file, proc.ListDescendants(handle.opener, maxDescendantCount)...)
+	return hasStores && mapped.HaveUnmapped(file, proc.ListDescendants(handle.opener, lastclose.MaxDescendantCount)...)
 }
 
 // saveStores makes the save of the RELEASE of handle, or waits for it.

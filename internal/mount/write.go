@@ -145,7 +145,7 @@ func (fs *fileSystem) prepareBackgroundSave(open *openFile) {
 	var expectsFlush bool
 	fs.runLocked(func() {
 		for handle := range open.handles {
-			if expectsFlush = handle.isActiveWriter() && handle.openerExit == nil; expectsFlush {
+			if expectsFlush = handle.isActiveWriter() && handle.closing.ExpectsFlush(); expectsFlush {
 				return
 			}
 		}

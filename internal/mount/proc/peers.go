@@ -34,6 +34,9 @@ func (s *Scanner) FindHolders(target Target, excluded []uint32, maxCount int) []
 // HasSocket reports whether thread has a socket of protocol, which is "UNIX" or "TCP". It may block.
 func HasSocket(thread uint32, protocol string) bool { return len(listSockets(thread, protocol, 1)) > 0 }
 
+// ListTCPSockets returns inode numbers. It may block.
+func ListTCPSockets(process uint32) []string { return listSockets(process, "TCP", math.MaxInt) }
+
 // listSockets returns the inode numbers of up to maxCount sockets.
 func listSockets(thread uint32, protocol string, maxCount int) (inodes []string) {
 	withEntry(thread, "fd", func(directory int) {
@@ -56,24 +59,8 @@ func listSockets(thread uint32, protocol string, maxCount int) (inodes []string)
 	return inodes
 }
 
-// ListSambaSockets returns the TCP sockets of process if it is an smbd. Samba runs one for each client. It may block.
-func ListSambaSockets(process uint32) []string {
-	if !strings.HasPrefix(readFile(process, "comm"), "smbd") {
-		return nil
-	}
-	return listSockets(process, "TCP", math.MaxInt)
-}
-
-// IsDisconnected reports whether process has closed one of earlierSockets, and provably has no connection from a client. It may block.
-func IsDisconnected(process uint32, earlierSockets []string) bool {
-	sockets := listSockets(process, "TCP", math.MaxInt)
-	return slices.ContainsFunc(earlierSockets, func(socket string) bool { return !slices.Contains(sockets, socket) }) &&
-		HasSocket(process, "UNIX") && // Its sockets can be read.
-		(len(sockets) == 0 || areOutgoing(process, sockets))
-}
-
-// areOutgoing reports whether there are listeners, and none of them has the local address of one of sockets.
-func areOutgoing(process uint32, sockets []string) bool {
+// AreOutgoing reports whether there are listeners, and none of them has the local address of one of sockets.
+func AreOutgoing(process uint32, sockets []string) bool {
 	const addressField, stateField, inodeField, stateListening = 1, 3, 9, "0A"
 	var addresses, listeners []string
 	for line := range strings.Lines(readFile(process, "net/tcp") + readFile(process, "net/tcp6")) {

@@ -74,6 +74,30 @@ func decodeOpenFlags(fields []string) (flags uint64, isInOpenCall bool) {
 	return flags, found
 }
 
+// Syscall is the system call in which a thread sleeps.
+type Syscall struct {
+	Number    int // -1 if the thread is in none, or the mount may not inspect it.
+	Arguments [syscallFieldCount - 1]uint64
+}
+
+// WaitForSyscall waits until thread sleeps. One that is exiting shows the call that its signal interrupted.
+func WaitForSyscall(thread uint32) Syscall { return decodeSyscall(readSyscall(thread)) }
+
+// ReadSyscall is WaitForSyscall that gives no call for a running thread.
+func ReadSyscall(thread uint32) Syscall {
+	return decodeSyscall(RunProbe(func() []string { return pollSyscall(thread) }))
+}
+
+func decodeSyscall(fields []string) Syscall {
+	call := Syscall{Number: getSyscallNumber(fields)}
+	if call.Number >= 0 {
+		for index := range call.Arguments {
+			call.Arguments[index], _ = strconv.ParseUint(fields[1+index], 0, 64)
+		}
+	}
+	return call
+}
+
 // readSyscall returns the fields of /proc/thread/syscall: the call's number, then its arguments.
 func readSyscall(thread uint32) []string {
 	return RunProbe(func() []string {

@@ -1,17 +1,14 @@
-package mount
+package lastclose
 
-// The kernel sends FLUSH for every close of a descriptor, also of one that dup or fork copied and
-// of those of a killed process. RELEASE marks the last close of a handle, but close does not wait
-// for it. So FLUSH must decide whether to save. closefacts.go gathers the inputs.
+// Action is what the FLUSH of a write handle does with its draft.
+type Action int
 
-// closeAction is what the FLUSH of a write handle does with its draft.
-type closeAction int
-
+// Values of Action.
 const (
-	actionSave    closeAction = iota
-	actionDefer               // A later FLUSH decides or, if none comes, RELEASE saves.
-	actionDiscard             // The unsaved changes never become current. `shotfs errors` lists them.
-	actionFail                // The close returns EIO. Otherwise like actionDefer.
+	ActionSave    Action = iota
+	ActionDefer          // A later FLUSH decides or, if none comes, RELEASE saves.
+	ActionDiscard        // The unsaved changes never become current. `shotfs errors` lists them.
+	ActionFail           // The close returns EIO. Otherwise like ActionDefer.
 )
 
 // closeFacts describe one FLUSH. Each is false unless it is proven, and the zero value saves.
@@ -44,20 +41,20 @@ type closeFacts struct {
 	isDeferralTargetKilled bool // One whose descriptor made an earlier FLUSH defer, unless the file is unwritten and not its output.
 }
 
-func decideClose(facts closeFacts) closeAction {
+func decideClose(facts closeFacts) Action {
 	mayBePartial := facts.isDirty && !facts.isLive && !facts.isDatabaseLog
 	isInterrupted := facts.isOpenerKilled || (facts.isJobKilled && !facts.isCloserKilled || facts.isCloserKilled && facts.isDeferralTargetKilled) && !facts.isStillOpen
 	switch {
 	case mayBePartial && facts.isWriterKilled && !facts.isSharedDatabase,
 		mayBePartial && isInterrupted && !facts.isAppender && !facts.hasOtherOpen:
-		return actionDiscard
+		return ActionDiscard
 	case facts.isStillOpen, facts.isUnusedCopy,
 		facts.isUnchanged && facts.hasOtherOpen,
 		mayBePartial && facts.isCloserKilled && !facts.isAppender:
-		return actionDefer
+		return ActionDefer
 	case mayBePartial && facts.isTimedOut && !facts.isAppender:
-		return actionFail
+		return ActionFail
 	default:
-		return actionSave
+		return ActionSave
 	}
 }

@@ -1,4 +1,4 @@
-package mount
+package lastclose
 
 import "github.com/tallowmere/shotfs/internal/mount/proc"
 
@@ -14,8 +14,8 @@ func isKilledStoringFork(status proc.Status) bool {
 
 // hasFinishedTask may block.
 func hasFinishedTask(worker uint32) bool {
-	activity := proc.ReadWorkerActivity(worker)
-	return activity == proc.WorkerIdle || activity == proc.WorkerReporting
+	activity := readWorkerActivity(worker)
+	return activity == workerIdle || activity == workerReporting
 }
 
 // isIdleMapper reports whether the unsaved stores are left to the parent of process, although SIGTERM ends process. That requires
@@ -23,7 +23,7 @@ func hasFinishedTask(worker uint32) bool {
 // would not prove that process is idle: the kernel does not count a store to a page that is already dirty.
 func (i *closeInspection) isIdleMapper(process uint32) bool {
 	state := i.participants[process]
-	if !i.mappers[process] || state.storeCount <= i.savedCount || state.hasOverwritten || state.overwriteCount > i.savedCount {
+	if !i.mappers[process] || state.storeCount <= i.SavedCount || state.hasOverwritten || state.overwriteCount > i.SavedCount {
 		return false
 	}
 	return proc.RunProbeFor(i.closer, func() bool {
@@ -32,11 +32,19 @@ func (i *closeInspection) isIdleMapper(process uint32) bool {
 			return false
 		}
 		parent := proc.ReadProcessStatus(status.Parent)
-		return parent.Process != 0 && !parent.IsKilled() && proc.ReadWorkerActivity(process) == proc.WorkerIdle
+		return parent.Process != 0 && !parent.IsKilled() && readWorkerActivity(process) == workerIdle
 	})
 }
 
-// leavesStoresToOthers reports whether the RELEASE of h must not save, because that of another handle will.
-func (h *fileHandle) leavesStoresToOthers() bool {
-	return h.author.hasForeignStores && h.open.countHandles(func(other *fileHandle) bool { return other.mayBeMapped() && other.isUnsaved(other.author.storeCount) }) > 0
+// recordStoresOfKilledFork makes closer a writer if it may have stored to a mapping that it inherited with handle. A store names no
+// process, but the kernel counts the pages that each has dirtied. A database with fcntl locks recovers by itself.
+func (in *Inspector) recordStoresOfKilledFork(handle *Handle, closer proc.Status) {
+	if !closer.IsExiting || closer.Process == handle.open.Opener {
+		return
+	}
+	var stores Stores
+	in.runLocked(func() { stores = handle.state.DescribeStoresLocked() })
+	if stores.IsUnsaved && !stores.UsesFcntlLock && isKilledStoringFork(closer) {
+		in.runLocked(func() { handle.writers.RecordStoreLocked(closer.Process, handle.state.DescribeStoresLocked().Count) })
+	}
 }

@@ -1,4 +1,4 @@
-package mount
+package lastclose
 
 import (
 	"slices"
@@ -40,18 +40,18 @@ func (i *closeInspection) hasOutput(process uint32) bool {
 }
 
 func (i *closeInspection) findDescriptors(process uint32) []proc.Descriptor {
-	return i.scanner.FindWriteDescriptors(i.readStatus(process), i.target, i.handle.openTime)
+	return i.scanner.FindWriteDescriptors(i.readStatus(process), i.target, i.handle.open.Time)
 }
 
 // inspectJob may block.
 func (i *closeInspection) inspectJob(result *inspectionResult) {
-	closer, isOpenerChild := i.closer, i.closer.Parent == i.handle.opener
+	closer, isOpenerChild := i.closer, i.closer.Parent == i.handle.open.Opener
 	if !closer.IsExiting {
-		result.isJobStart = i.awaitsFirstWrite && isOpenerChild && slices.ContainsFunc(i.findDescriptors(closer.Process), proc.Descriptor.IsOutput)
+		result.isJobStart = i.AwaitsFirstWrite && isOpenerChild && slices.ContainsFunc(i.findDescriptors(closer.Process), proc.Descriptor.IsOutput)
 		return
 	}
 	result.exit.isSuccess = closer.HasSucceeded()
-	if !i.awaitsFirstWrite || closer.Process == i.handle.opener || closer.HasBrokenPipe() {
+	if !i.AwaitsFirstWrite || closer.Process == i.handle.open.Opener || closer.HasBrokenPipe() {
 		return
 	}
 	if i.hasOutput(closer.Parent) {
@@ -60,14 +60,14 @@ func (i *closeInspection) inspectJob(result *inspectionResult) {
 	}
 	// The closer no longer shows its descriptors, but sends a FLUSH for each. `job >&3` has one more than its shell.
 	state, parentCount := i.participants[closer.Process], len(i.findDescriptors(closer.Parent))
-	isCommand := isOpenerChild && i.erasesContent && !closer.IsExitingFork()
+	isCommand := isOpenerChild && i.ErasesContent && !closer.IsExitingFork()
 	result.exit.isRedirected = state.hasOutput || isCommand && parentCount > 0 && state.exitFlushCount >= parentCount
 	result.exit.isOutput = result.exit.isRedirected
 	result.exit.isProducer = result.exit.isOutput || isCommand && parentCount > 0 && !closer.IsInBackground // As in `job 3>f`.
 }
 
 // recordProducerExit follows each FLUSH that closer sends for the unwritten file of h while it exits.
-func (h *fileHandle) recordProducerExit(closer proc.Status, exit jobExit, isKilled bool) {
+func (h *Handle) recordProducerExit(closer proc.Status, exit jobExit, isKilled bool) {
 	previous := h.killedProducer
 	isParent := previous != nil && previous.parent == closer.Process
 	isConfirmed := isParent && !exit.isSuccess || previous != nil && previous.process == closer.Process
@@ -85,14 +85,14 @@ func (h *fileHandle) recordProducerExit(closer proc.Status, exit jobExit, isKill
 }
 
 // recordParentClose follows any other FLUSH of closer. dash runs `job >&3` by redirecting its own output until the job has ended.
-func (h *fileHandle) recordParentClose(closer uint32, hasOutput bool) {
+func (h *Handle) recordParentClose(closer uint32, hasOutput bool) {
 	if producer := h.killedProducer; producer != nil && producer.parent == closer {
 		producer.exit.isRedirected = producer.exit.isOutput && !hasOutput
 	}
 }
 
 // recordTerminatedHelpers takes the parent of each helper.
-func (w *writerSet) recordTerminatedHelpers(parents map[uint32]uint32) {
+func (w *Writers) recordTerminatedHelpers(parents map[uint32]uint32) {
 	for helper, parent := range parents {
 		if w.terminatedHelpers == nil {
 			w.terminatedHelpers = map[uint32]uint32{}
@@ -105,7 +105,7 @@ func (w *writerSet) recordTerminatedHelpers(parents map[uint32]uint32) {
 
 // recordParentExit applies the exit of closer to the terminated helpers, and reports whether it confirms a kill.
 // That also covers those whose parent is a descendant that still runs, such as Python's fork server.
-func (w *writerSet) recordParentExit(closer uint32, isSuccess bool) (isConfirmed bool) {
+func (w *Writers) recordParentExit(closer uint32, isSuccess bool) (isConfirmed bool) {
 	for helper, parent := range w.terminatedHelpers {
 		if parent != closer && !proc.HasAncestor(parent, closer) {
 			continue

@@ -1,4 +1,4 @@
-package mount
+package lastclose
 
 import (
 	"errors"
@@ -20,26 +20,26 @@ type participant struct {
 	isFinished       bool // It has closed all its descriptors of the draft.
 	isKillCanceled   bool // It is a terminated helper of a job that has succeeded.
 	exitFlushCount   int  // The FLUSH requests of its exit, while the file is unwritten.
-	// writeCallCount is proc.ReadWriteCallCount at the end of its last change. It is zero unless proc.IsWorker.
+	// writeCallCount is proc.ReadWriteCallCount at the end of its last change. It is zero unless it is a worker of a pool.
 	writeCallCount uint64
 	// hasAwaitedTask means that watchWorker has seen it idle since its last change. isWatched means that watchWorker is running.
 	hasAwaitedTask, isWatched bool
 	// hasWrittenResults means that it is a worker, and has changed the file other than through its standard error.
 	hasWrittenResults bool
-	// overwriteCount is that of its last O_TRUNC, and storeCount that of the last store that may be its own. See authorship.
+	// overwriteCount is that of its last O_TRUNC, and storeCount that of the last store that may be its own. See State.
 	overwriteCount, storeCount uint64
 }
 
-// writerSet records the processes that write to a draft, in order to tell a killed
-// writer from a killed process that merely inherited the descriptor.
-type writerSet struct {
+// Writers records the processes that write to a draft, in order to tell a killed
+// writer from a killed process that merely inherited the descriptor. The zero value is ready.
+type Writers struct {
 	participants map[uint32]participant
 	pruneCount   int // The number of participants at which those that have exited are removed.
 	// terminatedHelpers has the parent of each helper that has written, and whose kill is undecided. See jobs.go.
 	terminatedHelpers map[uint32]uint32
 }
 
-func (w *writerSet) updateParticipant(process uint32, update func(*participant)) {
+func (w *Writers) updateParticipant(process uint32, update func(*participant)) {
 	if w.participants == nil {
 		w.participants = map[uint32]participant{}
 	}
@@ -54,7 +54,8 @@ func (w *writerSet) updateParticipant(process uint32, update func(*participant))
 	w.participants[process] = state
 }
 
-func (w *writerSet) recordOpen(opener uint32) {
+// RecordOpenLocked follows a write open.
+func (w *Writers) RecordOpenLocked(opener uint32) {
 	w.updateParticipant(opener, func(state *participant) {
 		if state.isFinished {
 			*state = participant{}
@@ -62,7 +63,7 @@ func (w *writerSet) recordOpen(opener uint32) {
 	})
 }
 
-func (w *writerSet) recordInspection(closer uint32, result inspectionResult) {
+func (w *Writers) recordInspection(closer uint32, result inspectionResult) {
 	for _, process := range result.descendants {
 		w.updateParticipant(process, func(*participant) {})
 	}
@@ -79,8 +80,8 @@ func (w *writerSet) recordInspection(closer uint32, result inspectionResult) {
 	}
 }
 
-// recordTruncation follows an open with O_TRUNC, which leaves no bytes of earlier writers.
-func (w *writerSet) recordTruncation() {
+// RecordTruncationLocked follows an open with O_TRUNC, which leaves no bytes of earlier writers.
+func (w *Writers) RecordTruncationLocked() {
 	clear(w.terminatedHelpers)
 	for process, state := range w.participants {
 		state.hasOverwritten = false
@@ -88,10 +89,20 @@ func (w *writerSet) recordTruncation() {
 	}
 }
 
-func (w *writerSet) recordWrite(process uint32, kind changeKind, writeCallCount uint64) {
-	w.updateParticipant(process, func(state *participant) {
-		state.writeCallCount = writeCallCount
+// RecordOverwriteLocked records a change with count that process did not make by a write, such as its O_TRUNC.
+func (w *Writers) RecordOverwriteLocked(process uint32, count uint64) {
+	w.updateParticipant(process, func(state *participant) { state.overwriteCount = count })
+}
+
+// RecordStoreLocked records a store to a mapping, with count, that may be that of process.
+func (w *Writers) RecordStoreLocked(process uint32, count uint64) {
+	w.updateParticipant(process, func(state *participant) { state.storeCount = count })
+}
+
+func (w *Writers) recordWrite(author Author, isOverwrite bool) {
+	w.updateParticipant(author.process, func(state *participant) {
+		state.writeCallCount = author.writeCallCount
 		state.isKillCanceled = state.isKillCanceled && !state.isFinished // The process ID may have been reused.
-		state.hasWritten, state.hasOverwritten, state.isFinished = true, state.hasOverwritten || kind == changeOverwrite, false
+		state.hasWritten, state.hasOverwritten, state.isFinished = true, state.hasOverwritten || isOverwrite, false
 	})
 }
