@@ -142,6 +142,7 @@ linters:
             - github.com/tallowmere/shotfs/internal/mount/mountpoint
             - github.com/tallowmere/shotfs/internal/mount/permission
             - github.com/tallowmere/shotfs/internal/mount/proc
+            - github.com/tallowmere/shotfs/internal/mount/selfaccess
         proc:
           list-mode: lax
           files: ["${base-path}/internal/mount/proc/*.go", "!$test"]

@@ -123,7 +123,9 @@ func (fs *fileSystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fus
 		out.SetTimeout(fs.fillAttributesLocked(n, &out.Attr))
 	})
 	fs.dropMovedPages(n.id)
-	n.recordTailRead(input)
+	if input.Flags()&fuse.FUSE_GETATTR_FH != 0 { // The GETATTR of a read names its handle, and that of a stat does not.
+		fs.getPages(n).RecordTailRead(input.Pid)
+	}
 	if n.directory != nil {
 		fs.denials.CheckSearch(input.Caller, n.id)
 	}
@@ -145,7 +147,7 @@ func (fs *fileSystem) SetAttr(_ <-chan struct{}, input *fuse.SetAttrIn, out *fus
 		status = fs.truncateNode(n, input, change)
 	} else {
 		if input.Valid&fuse.FATTR_MTIME != 0 { // An earlier store would otherwise set the time again.
-			fs.evictDirtyPages(n)
+			fs.getPages(n).EvictDirty()
 		}
 		defer fs.dropMovedPages(n.id)
 		if status = change(); status.Ok() {

@@ -66,7 +66,7 @@ func (fs *fileSystem) closeDraft(handle *fileHandle, thread uint32) fuse.Status 
 			return fs.commitDraft(thread, handle, func(*fsclient.File, context.Context) error { return nil })
 		}
 		// A concurrent close may have removed the last descriptor, and not yet have written its pages.
-		fs.writeDirtyPages(handle.open.node)
+		fs.getPages(handle.open.node).WriteDirty()
 	}
 	return fs.commitDraft(thread, handle, (*fsclient.File).Sync)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
+	"github.com/tallowmere/shotfs/internal/mount/selfaccess"
 )
 
 // The kernel has one entry for a directory, and resolves ".." from it. After another mount has moved the directory,
@@ -71,7 +72,7 @@ func (fs *fileSystem) lookUpCurrentPath(thread uint32, n *node) bool {
 	if err != nil || !filepath.IsLocal(relativePath) {
 		return false
 	}
-	err = waitForAccess(fs.startSelfAccess(func() error {
+	err = selfaccess.WaitForAccess(fs.accessor.StartAccess(func() error {
 		var status unix.Statx_t
 		const flags = unix.AT_STATX_DONT_SYNC | unix.AT_SYMLINK_NOFOLLOW | unix.AT_NO_AUTOMOUNT
 		err := unix.Statx(unix.AT_FDCWD, filepath.Join(fs.mountPoint, relativePath), flags, unix.STATX_INO, &status)
@@ -112,7 +113,7 @@ func (fs *fileSystem) dropFormerEntry(request entryRequest) {
 		defer close(done)
 		fs.server.EntryNotify(move.former.parentID, move.former.name)
 	}()
-	_ = waitForAccess(done) // If the caller has locked the former parent, the entry goes before the kernel's retry.
+	_ = selfaccess.WaitForAccess(done) // If the caller has locked the former parent, the entry goes before the kernel's retry.
 }
 
 // findEntryMove returns a new entryMove if the reply to request moves a directory, or repeats a reply that did and dropped no entry.

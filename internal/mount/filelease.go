@@ -30,6 +30,6 @@ func (fs *fileSystem) mayHaveWriteLease(n *node) bool {
 			}
 		}
 		// The list of all locks is slow to read, and an open is worth that only for a file with stores.
-		return handles[0].open.writebackCount.Load() > 0 && !proc.HasLease(target.FileID)
+		return handles[0].open.sizeMutex.HasHadWriteback() && !proc.HasLease(target.FileID)
 	})
 }

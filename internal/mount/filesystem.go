@@ -24,6 +24,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/mount/intent"
 	"github.com/tallowmere/shotfs/internal/mount/lastclose"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
+	"github.com/tallowmere/shotfs/internal/mount/selfaccess"
 	"github.com/tallowmere/shotfs/internal/mount/task"
 	"github.com/tallowmere/shotfs/internal/rpc/delegation"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
@@ -48,17 +49,16 @@ type fileSystem struct {
 	capacity    capacityCache
 
 	// The jobs that have packages of their own. serveRequests sets them before the first request.
+	accessor  *selfaccess.Accessor
 	control   *control.Server
 	inspector *lastclose.Inspector
 	intents   *intent.Table
 	tasks     *task.Table
 	denials   *task.DenialDetector
 
-	deviceDescriptors        []proc.Descriptor // Of /dev/fuse.
 	allowsUninspectedWriters bool
 	runCommand               func(context.Context, *control.Command) int
 	disabledFeatures         kernelFeatures
-	selfOpeningThreads       sync.Map // See openAndClose.
 	movedDirectoriesByThread sync.Map // Of *entryMove.
 	scanner                  proc.Scanner
 
@@ -76,7 +76,6 @@ type fileSystem struct {
 	nodes                 map[uint64]*node
 	nodesByInode          map[core.InodeID][]*node
 	nodesByKey            map[nodeKey]*node
-	nodesByHiddenName     map[string]*node
 	directoriesByGrantKey map[delegation.Key]*node
 	directoryLookups      directoryLookupTable
 	walks                 walkTable
@@ -99,7 +98,6 @@ func newFileSystem(ctx context.Context, endpoint *transport.Endpoint) *fileSyste
 		nodes:                 map[uint64]*node{},
 		nodesByInode:          map[core.InodeID][]*node{},
 		nodesByKey:            map[nodeKey]*node{},
-		nodesByHiddenName:     map[string]*node{},
 		delegations:           delegation.NewHolder(),
 		directoriesByGrantKey: map[delegation.Key]*node{},
 		drafts:                map[*openFile]struct{}{},

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/mount/selfaccess"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -53,7 +54,7 @@ func (fs *fileSystem) raisePendingEvents(n *node) {
 		if events&unix.IN_ATTRIB != 0 { // The kernel adds IN_DELETE_SELF if the link count is zero.
 			_, _ = fs.refreshAttributes(0, n, 0)
 		}
-		if err := <-fs.startSelfAccess(func() error { return fs.raiseEvents(n, events) }); err != nil {
+		if err := <-fs.accessor.StartAccess(func() error { return fs.raiseEvents(n, events) }); err != nil {
 			slog.Debug("cannot raise inotify events", "inode", n.inode, "events", events, "error", err)
 		}
 	}
@@ -61,17 +62,15 @@ func (fs *fileSystem) raisePendingEvents(n *node) {
 
 // raiseEvents reaches n through a second node of the root, because the watches of the parent get the events too.
 func (fs *fileSystem) raiseEvents(n *node, events uint32) error {
-	thread := uint32(unix.Gettid())
-	fs.selfOpeningThreads.Store(thread, nil)
-	defer fs.selfOpeningThreads.Delete(thread)
+	defer fs.accessor.MarkThread()()
 	var parent *node
 	fs.runLocked(func() {
 		parent = fs.addNodeLocked(fs.nodes[fuse.FUSE_ROOT_ID].entry)
 		parent.lookupCount++
 	})
 	defer fs.Forget(parent.id, 1)
-	return fs.withHiddenName(fuse.FUSE_ROOT_ID, fs.mountPoint, parent, func(parentPath string) error {
-		return fs.withHiddenName(parent.id, parentPath, n, func(path string) (err error) {
+	return fs.accessor.WithHiddenName(fuse.FUSE_ROOT_ID, fs.mountPoint, parent.id, func(parentPath string) error {
+		return fs.accessor.WithHiddenName(parent.id, parentPath, n.id, func(path string) (err error) {
 			now, omitted := unix.Timespec{Nsec: unix.UTIME_NOW}, unix.Timespec{Nsec: unix.UTIME_OMIT}
 			if events&unix.IN_MODIFY != 0 {
 				err = unix.UtimesNano(path, []unix.Timespec{omitted, now})
@@ -80,7 +79,7 @@ func (fs *fileSystem) raiseEvents(n *node, events uint32) error {
 				err = cmp.Or(err, unix.UtimesNano(path, []unix.Timespec{now, now}))
 			}
 			if events&unix.IN_CLOSE_WRITE != 0 {
-				err = cmp.Or(err, openAndClosePath(path, unix.O_WRONLY))
+				err = cmp.Or(err, selfaccess.OpenAndClose(path, unix.O_WRONLY))
 			}
 			return err
 		})
@@ -89,7 +88,7 @@ func (fs *fileSystem) raiseEvents(n *node, events uint32) error {
 
 // answerEventRequest answers a SETATTR of raiseEvents, and reports whether input is one. The kernel does not cache the reply.
 func (fs *fileSystem) answerEventRequest(n *node, input *fuse.SetAttrIn, out *fuse.AttrOut) bool {
-	_, isSelfAccess := fs.selfOpeningThreads.Load(input.Pid)
+	isSelfAccess := fs.accessor.IsMarked(input.Pid)
 	if isSelfAccess {
 		fs.runLocked(func() { fs.fillAttributesLocked(n, &out.Attr) })
 		fs.dropMovedPages(n.id)

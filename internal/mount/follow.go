@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/mount/pagecache"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 )
 
@@ -44,7 +45,7 @@ func (fs *fileSystem) moveOpenFile(open *openFile, move moveFunction) error {
 	if err != nil {
 		return err
 	}
-	fs.writeDirtyPages(open.node)
+	fs.getPages(open.node).WriteDirty()
 	previous := contentFile.GetEntry().Inode.GetVersion()
 	moved, err := move(lockFile, fs.ctx)
 	if err != nil {
@@ -73,7 +74,7 @@ func (fs *fileSystem) moveDraftsAfterCommand(directory *node, inode core.InodeID
 
 // moveWithTimeout is moveOpenFiles that records a failure for n.
 func (fs *fileSystem) moveWithTimeout(n *node, move moveFunction, isSelected func(*fileHandle) bool) {
-	runWithTimeout(olderDraftTimeout, func() { fs.recordFailure(nil, "refresh", n, "", fs.moveOpenFiles(move, isSelected)) })
+	pagecache.RunWithTimeout(olderDraftTimeout, func() { fs.recordFailure(nil, "refresh", n, "", fs.moveOpenFiles(move, isSelected)) })
 }
 
 func (h *fileHandle) replacesContentOf(older *fileHandle) bool {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/mount/pagecache"
 )
 
 func getFileSize(file *fsclient.File) int64 {
@@ -22,12 +23,12 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 	var filled content.Range
 	if fillsPageCache(input) {
 		filled = content.Range{Start: offset, End: offset + int64(len(buffer))}
-		handle.open.node.invalidation.recordRead(filled)
+		fs.getPages(handle.open.node).RecordRead(filled)
 	}
 	defer fs.startMirroredRead(handle, filled)()
 	length, err := file.ReadAt(ctx, buffer, offset)
 	if err == nil && length < len(buffer) && fillsPageCache(input) {
-		err = fs.waitForTruncation(handle.open.node, input.Pid)
+		err = fs.getPages(handle.open.node).WaitForTruncation(input.Pid)
 	}
 	if err != nil {
 		return nil, fs.reportError(input.Pid, "read", handle.open.node, err)
@@ -38,16 +39,16 @@ func (fs *fileSystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte)
 // truncateNode sets the size of n and calls changeAttributes. Without a handle,
 // that is a whole save: it needs a private node like an open, and commits.
 func (fs *fileSystem) truncateNode(n *node, input *fuse.SetAttrIn, changeAttributes func() fuse.Status) (status fuse.Status) {
-	var current *truncation
+	var current *pagecache.Truncation
 	defer func() {
 		if current != nil {
-			current.finish(status)
+			current.Finish(status)
 		}
 	}()
 	truncate := func(handle *fileHandle) fuse.Status {
 		if err := fs.changeDrafts(handle, input.Pid, content.Change{Kind: content.KindTruncate, Offset: int64(input.Size)}, func() error {
 			if int64(input.Size) < getFileSize(handle.open.file) {
-				current = n.startTruncation(input.Pid, input.Size)
+				current = fs.getPages(n).StartTruncation(input.Pid, input.Size)
 			}
 			return handle.open.file.Truncate(fs.ctx, int64(input.Size))
 		}); err != nil {
@@ -109,7 +110,7 @@ func (fs *fileSystem) Fallocate(_ <-chan struct{}, input *fuse.FallocateIn) fuse
 // Lseek is sent for SEEK_DATA and SEEK_HOLE.
 func (fs *fileSystem) Lseek(_ <-chan struct{}, input *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	handle, file := fs.getFileHandle(input.Fh)
-	fs.evictDirtyPages(handle.open.node)
+	fs.getPages(handle.open.node).EvictDirty()
 	defer fs.startMirroredRead(handle, content.Range{})()
 	findOffset := file.FindData
 	if input.Whence == unix.SEEK_HOLE {

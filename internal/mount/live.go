@@ -90,7 +90,7 @@ func (fs *fileSystem) updateLiveSchedules(schedules map[*openFile]*liveSchedule,
 }
 
 func (fs *fileSystem) saveLiveFile(ctx context.Context, open *openFile) {
-	fs.writeDirtyPages(open.node)
+	fs.getPages(open.node).WriteDirty()
 	ctx = fs.withLockCheckOfProcesses(ctx, func() []uint32 { return fs.listAuthors(open) })
 	if err := open.file.SaveIntermediate(ctx); err != nil && ctx.Err() == nil {
 		failedLiveSaves.Inc()

@@ -172,7 +172,7 @@ func (fs *fileSystem) setLockAndMove(ctx context.Context, handle *fileHandle, lo
 	if err != nil {
 		return err
 	}
-	fs.writeDirtyPages(open.node)
+	fs.getPages(open.node).WriteDirty()
 	previous := contentFile.GetEntry().Inode.GetVersion()
 	moved, err := lockFile.SetLockWithDrafts(ctx, lock, fs.newDraftSelector(open, holder), func() { fs.failAuthors(open) })
 	isUnlock := lock.GetType() == pb.LockType_LOCK_TYPE_UNLOCK

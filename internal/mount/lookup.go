@@ -182,3 +182,21 @@ func (fs *fileSystem) fillUncachedEntryLocked(n *node, out *fuse.EntryOut) {
 	*out = fuse.EntryOut{NodeId: n.id}
 	fs.fillAttributesLocked(n, &out.Attr)
 }
+
+// lookUpHiddenName answers the LOOKUP of an access by package selfaccess, and reports whether name is that.
+func (fs *fileSystem) lookUpHiddenName(name string, out *fuse.EntryOut) bool {
+	nodeID := fs.accessor.FindHiddenNode(name)
+	if nodeID == 0 {
+		return false
+	}
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	n := fs.nodes[nodeID]
+	if n == nil {
+		return false
+	}
+	n.lookupCount++
+	out.NodeId = n.id
+	fs.fillAttributesLocked(n, &out.Attr)
+	return true
+}

@@ -131,7 +131,7 @@ func (fs *fileSystem) updateMirror(update *mirrorUpdate, change content.Change) 
 	if change.IsExtension && change.Offset <= getFileSize(file) {
 		return nil
 	}
-	target.node.truncation.Load().markApplied()
+	fs.getPages(target.node).RecordChange()
 	isShown, err := file.ShowChange(fs.ctx, change)
 	var author *fileHandle
 	fs.runLocked(func() {

@@ -98,7 +98,7 @@ func (fs *fileSystem) mirrorLock(locker *fileHandle, lock *pb.Lock) error {
 	}
 	var moved []*openFile
 	for _, draft := range drafts {
-		if fs.writeDirtyPages(draft.node); draft.file.GetChangeState() == fsclient.Appended {
+		if fs.getPages(draft.node).WriteDirty(); draft.file.GetChangeState() == fsclient.Appended {
 			if err := draft.file.SyncUnlessCutOff(fs.ctx); err != nil {
 				return err
 			}
@@ -156,7 +156,7 @@ func (fs *fileSystem) needsJoin(draft, locked *openFile, holders []uint32, byteR
 	if !isUsed {
 		return false
 	}
-	fs.writeDirtyPages(draft.node)
+	fs.getPages(draft.node).WriteDirty()
 	if isTruncated {
 		return !fs.isFixed(draft, holders) && !fs.hasFixedMember(locked, holders)
 	}

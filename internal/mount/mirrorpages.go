@@ -2,10 +2,10 @@ package mount
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/mount/pagecache"
 )
 
 // The kernel reports a store to a mapping only at its writeback, and no read of a cached page. But the first access to a page is a
@@ -58,12 +58,12 @@ func (fs *fileSystem) acquirePages(open *openFile, byteRange content.Range, isCh
 			break
 		}
 		for _, n := range evicted {
-			runWithTimeout(olderDraftTimeout, func() {
+			pagecache.RunWithTimeout(olderDraftTimeout, func() {
 				defer fs.runLocked(func() { n.mirrorState.pages.evictionCount-- })
 				if fs.findMappableDraft(n) != nil {
-					fs.evictDirtyPages(n)
+					fs.getPages(n).EvictDirty()
 				} else {
-					fs.invalidatePages(n)
+					fs.getPages(n).Invalidate()
 				}
 			})
 		}
@@ -133,7 +133,7 @@ func (fs *fileSystem) finishUpdate(update *mirrorUpdate) {
 	fs.runLocked(func() {
 		update.isApplied, mayBeOutdated = true, pages.mayBeCached || pages.requestCount > pages.acquireCount
 		if pages.requestCount > 0 { // It may have locked a page, and be waiting for one of the caller.
-			timeout = lockedPageTimeout
+			timeout = pagecache.LockedPageTimeout
 		}
 	})
 	if !mayBeOutdated && size == update.previousSize {
@@ -141,14 +141,14 @@ func (fs *fileSystem) finishUpdate(update *mirrorUpdate) {
 		fs.invalidateAttributes(n)
 		return
 	}
-	runWithTimeout(timeout, func() {
+	pagecache.RunWithTimeout(timeout, func() {
 		defer forgetUpdate()
-		fs.invalidatePages(n)
+		fs.getPages(n).Invalidate()
 		if size > update.previousSize {
-			fs.growKernelFile(n, update.file, size)
-			fs.invalidatePages(n)
+			fs.getPages(n).Grow(fs.ctx, update.file, size)
+			fs.getPages(n).Invalidate()
 		} else if size < update.previousSize {
-			_, _ = fs.getKernelSize(n) // Its LOOKUP sets the size, for which an append or a page fault would not ask.
+			_, _ = fs.getPages(n).GetKernelSize() // Its LOOKUP sets the size, for which an append or a page fault would not ask.
 		}
 	})
 }
@@ -165,18 +165,5 @@ func (p *pageOwnership) addMissingBytes(pages content.Change) {
 				}
 			}
 		}
-	}
-}
-
-// runWithTimeout calls run, which continues in the background after timeout.
-func runWithTimeout(timeout time.Duration, run func()) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		run()
-	}()
-	select {
-	case <-done:
-	case <-time.After(timeout):
 	}
 }

@@ -20,13 +20,12 @@ import (
 	"github.com/tallowmere/shotfs/internal/mount/control"
 	"github.com/tallowmere/shotfs/internal/mount/lastclose"
 	"github.com/tallowmere/shotfs/internal/mount/mountpoint"
+	"github.com/tallowmere/shotfs/internal/mount/pagecache"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
+	"github.com/tallowmere/shotfs/internal/mount/selfaccess"
 	"github.com/tallowmere/shotfs/internal/mount/task"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 )
-
-// maxBackgroundRequests bounds concurrent read-ahead, writeback and RELEASE requests.
-const maxBackgroundRequests = 64
 
 // maxDirtyPagePercentage leaves the rest to local disks, which the mount's own spill files need.
 const maxDirtyPagePercentage = 20
@@ -111,7 +110,7 @@ func (fs *fileSystem) newMountOptions() *fuse.MountOptions {
 		// Only root can inspect the descriptors of other users' processes.
 		AllowOther:               isRoot,
 		MaxWrite:                 maxRequestSize,
-		MaxBackground:            maxBackgroundRequests,
+		MaxBackground:            pagecache.MaxBackgroundRequests,
 		EnableAcl:                true,
 		EnableLocks:              true,
 		EnableSymlinkCaching:     true,
@@ -145,7 +144,7 @@ func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
 	fs.tasks, fs.intents = task.NewTable(taskFiles{fs}), fs.newIntentTable()
 	fs.inspector = lastclose.NewInspector(fs.ctx, &fs.mutex, &fs.scanner)
 	fs.denials, fs.control = fs.newDenialDetector(), fs.newControlServer()
-	fs.deviceDescriptors = findDeviceDescriptors()
+	fs.accessor = &selfaccess.Accessor{MountPoint: fs.mountPoint, DeviceDescriptors: selfaccess.FindDeviceDescriptors(), Notifier: server}
 	if err := fs.startWatchdog(); err != nil {
 		slog.Warn("cannot start the watchdog; if this process is killed, it may need umount --force to exit", "error", err)
 	}

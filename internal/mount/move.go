@@ -90,28 +90,18 @@ func (fs *fileSystem) moveNode(open *openFile, kernelSize int64) error {
 		}
 	})
 	defer open.droppedMoveCount.Store(open.lockFile.GetMoveCount())
-	defer fs.invalidatePages(open.node)
-	open.node.truncation.Load().markApplied()
+	defer fs.getPages(open.node).Invalidate()
+	fs.getPages(open.node).RecordChange()
 	// An append or a page fault does not ask for the size, and the kernel ignores a reply that overlaps
 	// a write. Storing a byte extends its size, and truncate(2) reduces it.
 	switch size := getFileSize(open.lockFile); {
 	case size < kernelSize:
 		return fs.shrinkKernelFile(open, size)
 	case size > kernelSize:
-		fs.invalidatePages(open.node)
-		fs.growKernelFile(open.node, open.lockFile, size)
+		fs.getPages(open.node).Invalidate()
+		fs.getPages(open.node).Grow(fs.ctx, open.lockFile, size)
 	}
 	return nil
-}
-
-// growKernelFile stores the last byte of file, whose size it takes. If that cannot be read, the kernel gets the size when it asks.
-func (fs *fileSystem) growKernelFile(n *node, file *fsclient.File, size int64) {
-	ctx, cancel := context.WithTimeout(fs.ctx, moveTimeout)
-	defer cancel()
-	lastByte := make([]byte, 1)
-	if count, _ := file.ReadAt(ctx, lastByte, size-1); count == len(lastByte) {
-		fs.server.InodeNotifyStoreCache(n.id, size-1, lastByte)
-	}
 }
 
 // dropMovedPages precedes a reply that has the size of the node with nodeID. Until a
@@ -124,14 +114,14 @@ func (fs *fileSystem) dropMovedPages(nodeID uint64) {
 		}
 	})
 	if moved != nil {
-		fs.invalidatePages(moved)
+		fs.getPages(moved).Invalidate()
 	}
 }
 
 // shrinkKernelFile calls truncate(2) on the node. answerKernelUpdate recognizes the calling
 // thread and leaves the file unchanged. Meanwhile the node is writable for this process.
 func (fs *fileSystem) shrinkKernelFile(open *openFile, size int64) error {
-	return <-fs.startNodeAccess(open.node, func(path string) error {
+	return <-fs.accessor.StartNodeAccess(open.node.id, func(path string) error {
 		fs.runLocked(func() { open.shrinkingThread = uint32(syscall.Gettid()) })
 		defer fs.runLocked(func() { open.shrinkingThread = 0 })
 		return os.Truncate(path, size)

@@ -13,22 +13,21 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/intent"
+	"github.com/tallowmere/shotfs/internal/mount/pagecache"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // node is one inode of the kernel.
 type node struct {
-	id         uint64
-	inode      core.InodeID               // The st_ino, which all nodes of a file share.
-	directory  *directoryState            // Nil unless the node is a directory.
-	original   *node                      // Nil unless the node is a placeholder.
-	openMutex  sync.Mutex                 // Serializes opens. Taken before fileSystem.mutex.
-	truncation atomic.Pointer[truncation] // The latest that reduced the size, or nil.
+	id        uint64
+	inode     core.InodeID                    // The st_ino, which all nodes of a file share.
+	directory *directoryState                 // Nil unless the node is a directory.
+	original  *node                           // Nil unless the node is a placeholder.
+	openMutex sync.Mutex                      // Serializes opens. Taken before fileSystem.mutex.
+	pages     atomic.Pointer[pagecache.Pages] // See getPages.
 
-	invalidation invalidationState
-	tailReaders  tailReaders
-	mirrorState  mirrorState
+	mirrorState mirrorState
 
 	pendingEvents   uint32 // See notifyFileWatches.
 	isRaisingEvents bool

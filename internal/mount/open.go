@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount/lastclose"
+	"github.com/tallowmere/shotfs/internal/mount/pagecache"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/internal/mount/task"
 	"github.com/tallowmere/shotfs/proto/pb"
@@ -24,6 +25,9 @@ import (
 // errUnsuitableNode means that an open has to be repeated on another node.
 var errUnsuitableNode = errors.New("the node does not allow this access")
 
+// selfAccessHandleID is the handle of every file that a marked thread of package selfaccess opens. No fileHandle has it.
+const selfAccessHandleID = 0
+
 // releaseTimeout is how long RELEASE may take to follow the last close.
 const releaseTimeout = time.Second
 
@@ -31,10 +35,9 @@ const releaseTimeout = time.Second
 // as they share the page cache: the kernel writes dirty pages through any of them.
 type openFile struct {
 	node             *node
-	sizeMutex        sync.RWMutex  // Excludes writes while a request acts on the current size.
+	sizeMutex        pagecache.SizeMutex
 	isWritten        atomic.Bool   // A request other than the open has changed the content.
 	droppedMoveCount atomic.Uint64 // The GetMoveCount of file whose earlier pages the kernel has dropped.
-	writebackCount   atomic.Uint64 // WRITE requests from the page cache that have arrived.
 	liveCheck        sync.Once     // See prepareLiveWrite.
 	lockMutex        sync.Mutex    // Serializes lock requests with the moves that they cause.
 
@@ -263,7 +266,7 @@ func (fs *fileSystem) checkWriter(thread, flags uint32) error {
 
 // Open passes no barrier if the LOOKUP that selected the node just did.
 func (fs *fileSystem) Open(_ <-chan struct{}, input *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if _, isSelfAccess := fs.selfOpeningThreads.Load(input.Pid); isSelfAccess {
+	if fs.accessor.IsMarked(input.Pid) {
 		fillOpenReply(out, &fileHandle{id: selfAccessHandleID})
 		return fuse.OK
 	}
@@ -344,7 +347,7 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 	}
 	if handle.open != nil {
 		if access == accessTruncate {
-			defer n.startTruncation(thread, 0).finish(fuse.OK)
+			defer fs.getPages(n).StartTruncation(thread, 0).Finish(fuse.OK)
 			fs.abandonDraft(handle, fs.countChange(handle.open, handle.recordOpenerChange, func() error { return handle.open.file.Truncate(fs.ctx, 0) }))
 			fs.runLocked(handle.open.writers.RecordTruncationLocked)
 			handle.open.isWritten.Store(false)
@@ -375,7 +378,7 @@ func (fs *fileSystem) attachToNode(handle *fileHandle, thread uint32, n *node, a
 	}
 	fs.runLocked(func() {
 		if access == accessTruncate && !n.awaitsTruncation {
-			n.startTruncation(thread, 0).finish(fuse.OK)
+			fs.getPages(n).StartTruncation(thread, 0).Finish(fuse.OK)
 		}
 		fs.attachFileLocked(n, file, handle.isWriter)
 		fs.attachHandleLocked(handle, n.open)
@@ -456,4 +459,16 @@ func (fs *fileSystem) hasInheritedDraft(thread uint32, n *node) bool {
 		return slices.ContainsFunc(fs.scanner.FindWriteDescriptors(caller, fs.getTarget(n), handles[0].openTime),
 			func(descriptor proc.Descriptor) bool { return isDirty && !isOpener || descriptor.IsOutput() })
 	})
+}
+
+// flushOtherDrafts precedes an open of n with O_TRUNC, which also truncates what other drafts have written so far.
+// Appends are saved now, because a later save would add them behind the truncation.
+func (fs *fileSystem) flushOtherDrafts(n *node) {
+	for _, draft := range fs.writeInodePages(n) {
+		var hasOnlyAppenders bool
+		fs.runLocked(func() { hasOnlyAppenders = draft.countHandles((*fileHandle).canOverwrite) == 0 })
+		if draft.node != n && (hasOnlyAppenders || !draft.file.IsRewritten()) && draft.isWritten.Load() {
+			_ = draft.file.SyncUnlessCutOff(fs.ctx) // The appenders learn of a failure at their next save.
+		}
+	}
 }

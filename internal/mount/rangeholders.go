@@ -71,7 +71,7 @@ func (fs *fileSystem) prepareHolderDraft(thread uint32, n *node, access accessMo
 	var hasHolder, isOutdated bool
 	fs.runLocked(func() { hasHolder = n.getDraft() != nil && len(n.open.listRangeHolders()) > 0 })
 	if hasHolder { // A draft whose only changes are dirty pages would be left for the current version.
-		fs.writeDirtyPages(n)
+		fs.getPages(n).WriteDirty()
 	}
 	fs.runLocked(func() {
 		found = n.getDraft()
@@ -94,7 +94,7 @@ func (fs *fileSystem) prepareHolderDraft(thread uint32, n *node, access accessMo
 func (fs *fileSystem) needsHolderDraft(draft *openFile, readsCurrentVersion bool) bool {
 	var file *fsclient.File
 	fs.runLocked(func() { file = draft.file })
-	fs.writeDirtyPages(draft.node)
+	fs.getPages(draft.node).WriteDirty()
 	return file.IsRewritten() || !readsCurrentVersion && file.GetChangeCount() <= file.GetSavedCount()
 }
 

@@ -105,9 +105,9 @@ func (fs *fileSystem) updateNode(n *node, current *fsclient.Entry) bool {
 	}
 	fs.mutex.Unlock()
 	if !hasVersion && isIdle {
-		n.truncation.Store(nil)
-		fs.invalidatePages(n)
-		_, _ = fs.getKernelSize(n) // Its LOOKUP sets the size, for which an append would not ask.
+		fs.getPages(n).ForgetTruncation()
+		fs.getPages(n).Invalidate()
+		_, _ = fs.getPages(n).GetKernelSize() // Its LOOKUP sets the size, for which an append would not ask.
 	}
 	return hasVersion || isIdle
 }

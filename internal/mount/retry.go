@@ -210,7 +210,7 @@ func (fs *fileSystem) reserveFileNodeLocked(request entryRequest, entry *fsclien
 	}
 	r.node = n
 	if n != nil && n.open == nil && r.access == accessTruncate {
-		// A reader can join the draft before the kernel has applied the truncation. See truncation.
+		// A reader can join the draft before the kernel has applied the truncation. See pagecache.Truncation.
 		n.awaitsTruncation = r.isOpening
 	}
 	if n != nil && r.access != accessUnknown {

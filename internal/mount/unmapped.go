@@ -100,7 +100,7 @@ func (fs *fileSystem) hasFinishedStores(handle *fileHandle, mapped proc.MappedFi
 	if !mapped.HaveUnmapped(file, handle.opener) {
 		return false
 	}
-	fs.writeDirtyPages(handle.open.node) // On older kernels munmap does not wait for its writeback.
+	fs.getPages(handle.open.node).WriteDirty() // On older kernels munmap does not wait for its writeback.
 	fs.runLocked(func() { hasStores = handle.isUnsaved(handle.author.storeCount) })
 	return hasStores && mapped.HaveUnmapped(file, proc.ListDescendants(handle.opener, lastclose.MaxDescendantCount)...)
 }

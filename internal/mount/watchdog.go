@@ -25,7 +25,7 @@ const (
 
 // startWatchdog starts a process whose input ends once this one has closed its descriptor table.
 func (fs *fileSystem) startWatchdog() error {
-	for _, descriptor := range fs.deviceDescriptors {
+	for _, descriptor := range fs.accessor.DeviceDescriptors {
 		unix.CloseOnExec(descriptor.Number)
 	}
 	command := exec.Command("/proc/self/exe", WatchdogCommand,

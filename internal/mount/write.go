@@ -41,15 +41,13 @@ func (fs *fileSystem) Write(_ <-chan struct{}, input *fuse.WriteIn, data []byte)
 func (fs *fileSystem) writeMappedPages(handle *fileHandle, data []byte, offset int64) error {
 	open := handle.open
 	open.isWritten.Store(true)
-	open.writebackCount.Add(1)
 	if munmapWaitsForWrites {
 		defer fs.prepareBackgroundSave(open)
 	}
-	open.sizeMutex.RLock()
-	defer open.sizeMutex.RUnlock()
-	open.node.invalidation.addMissingBytes(offset, data)
-	return fs.storeWithMirrors(handle, content.Change{Offset: offset, Data: data, IsMapped: true}, func() error {
-		return fs.countChange(open, open.recordStore, func() error { return open.file.WriteMappedPages(fs.ctx, data, offset) })
+	return fs.getPages(open.node).ApplyWriteback(&open.sizeMutex, offset, data, func() error {
+		return fs.storeWithMirrors(handle, content.Change{Offset: offset, Data: data, IsMapped: true}, func() error {
+			return fs.countChange(open, open.recordStore, func() error { return open.file.WriteMappedPages(fs.ctx, data, offset) })
+		})
 	})
 }
 
@@ -63,7 +61,7 @@ func (fs *fileSystem) writeForCaller(handle *fileHandle, input *fuse.WriteIn, da
 	}
 	ctx, cancel := fs.withCaller(input.Pid)
 	defer cancel()
-	defer fs.dropOutdatedPages(open.node, content.Range{Start: offset, End: offset + int64(len(data))})
+	defer fs.getPages(open.node).FinishWrite(content.Range{Start: offset, End: offset + int64(len(data))})
 	if input.Flags&syscall.O_APPEND == 0 && fs.isInReplacement(open) { // Most writes need not read /proc.
 		if err := fs.overwriteData(ctx, handle, input, data, open.file.WriteInReplacement); !errors.Is(err, fsclient.ErrNotInReplacement) {
 			return err
@@ -88,9 +86,7 @@ func (fs *fileSystem) isInReplacement(open *openFile) bool {
 func (fs *fileSystem) overwriteData(ctx context.Context, handle *fileHandle, input *fuse.WriteIn, data []byte, writeAt func(context.Context, []byte, int64) error) error {
 	open, offset := handle.open, int64(input.Offset)
 	fs.prepareLiveWrite(open)
-	open.sizeMutex.Lock() // A writeback that has not seen data must precede it.
-	open.node.invalidation.startWrite(offset, data)
-	open.sizeMutex.Unlock()
+	fs.getPages(open.node).StartWrite(&open.sizeMutex, offset, data)
 	return fs.changeDrafts(handle, input.Pid, content.Change{Offset: offset, Data: data}, func() error { return writeAt(ctx, data, offset) })
 }
 
@@ -114,29 +110,18 @@ func (fs *fileSystem) appendData(ctx context.Context, open *openFile, input *fus
 			return false
 		}
 		// The kernel splits a call at 1 MiB and after a page that it has not read, and raises its size only once the call ends.
-		if size, err := fs.getKernelSize(n); hasReliableSize && err == nil {
+		if size, err := fs.getPages(n).GetKernelSize(); hasReliableSize && err == nil {
 			return size < end
 		}
 		return end%pageSize == 0 && waitTime < maxAppendGap
 	})
 	if size := getFileSize(open.file); err == nil && size != end && len(data) > 0 {
-		fs.invalidateDuringWrite(n, func() {
-			fs.invalidatePages(n)
-			fs.growKernelFile(n, open.file, size)
+		fs.getPages(n).InvalidateDuringWrite(func() {
+			fs.getPages(n).Invalidate()
+			fs.getPages(n).Grow(fs.ctx, open.file, size)
 		})
 	}
 	return err
-}
-
-func (fs *fileSystem) getKernelSize(n *node) (int64, error) {
-	var size uint64
-	if err := fs.runNodeAccess(n, func(path string) (err error) {
-		size, err = readKernelSize(path)
-		return err
-	}); err != nil {
-		return 0, err
-	}
-	return int64(size), nil
 }
 
 // prepareBackgroundSave runs while the application waits for an overwrite. If no
