@@ -13,13 +13,14 @@ import (
 )
 
 // planMigrations returns a plan for each of infos that is on its former holder and not on its present one, unless it is among conversions.
-// Records that clones share stay, because each of their names would get its own bytes.
+// Records that clones share stay, because each of their names would get its own bytes. A chunk that has a full target waits: a part of
+// its new copies would replace none of the old ones.
 func (s *server) planMigrations(placer peers.Placer, infos []store.Info, conversions []plan) (plans []plan) {
 	if !s.network.MayHaveUngroupedChunks() {
 		return nil
 	}
 	isUnready := func(target holding) bool {
-		return target.peer.IsDown() || !target.peer.GetStatus().GetUsesPlacementGroups()
+		return target.peer.IsDown() || isFull(target.peer) || !target.peer.GetStatus().GetUsesPlacementGroups()
 	}
 	for _, info := range infos {
 		p := newPlan(placer, info, info.Fragment.Layout)

@@ -88,14 +88,34 @@ func TestMigrationLeavesRecordsThatClonesShare(t *testing.T) {
 		holdersBySource[index] = holders
 	}
 	c.raiseToVersion5()
-	c.waitUntil("the heartbeats show groups", func() bool {
-		return !slices.ContainsFunc(slices.Collect(maps.Values(c.servers)), func(s *server) bool {
-			return len(s.network.ListNames(func(peer *peers.Peer) bool { return !peer.GetStatus().GetUsesPlacementGroups() })) > 0
-		})
-	})
+	c.waitForGroupsAndFullVolumes(0)
 	c.runPasses(t.Context())
 	for index, source := range sources {
 		require.ElementsMatch(t, holdersBySource[index], c.listHolders(lon, source))
 		require.NoError(t, c.checkRead(lon, source))
+	}
+}
+
+// waitForGroupsAndFullVolumes returns once every volume's heartbeats show that all use groups, and that fullCount are full.
+func (c *testCluster) waitForGroupsAndFullVolumes(fullCount int) {
+	c.waitUntil("the heartbeats are current", func() bool {
+		return !slices.ContainsFunc(slices.Collect(maps.Values(c.servers)), func(s *server) bool {
+			lacksGroups := func(peer *peers.Peer) bool { return !peer.GetStatus().GetUsesPlacementGroups() }
+			return len(s.network.ListNames(lacksGroups)) > 0 || len(s.network.ListNames(isFull)) != fullCount
+		})
+	})
+}
+
+func TestMigrationStoresNothingWhileTooFewVolumesHaveSpace(t *testing.T) {
+	c, layout := startVersion4Cluster(t, 7), stripe.ChooseLayout(7)
+	chunks := c.saveWithLayout(layout, 4)
+	for _, name := range []string{"lon-volume-1", "lon-volume-2"} {
+		c.servers[name].disk.pendingBytes.Add(1 << 60)
+	}
+	c.raiseToVersion5()
+	c.waitForGroupsAndFullVolumes(2)
+	c.runPasses(t.Context())
+	for _, chunk := range chunks {
+		require.Len(t, slices.Concat(slices.Collect(maps.Values(c.listFragments(chunk)))...), layout.GetWidth())
 	}
 }

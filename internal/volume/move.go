@@ -44,7 +44,7 @@ func (s *server) rebalanceCopy(ctx context.Context, info store.Info, layout stri
 	var spaceErr error
 	for placer := s.network.NewPlacer(s.isUnavailable); ; {
 		p := newPlan(placer, info, layout)
-		if p.isConversion() && !p.hasAllTargets() || !s.hasCopy(info) {
+		if (p.isConversion() || batch.writesWholeStripes) && !p.hasAllTargets() || !s.hasCopy(info) {
 			return spaceErr
 		}
 		fullPeer, err := s.fillTargets(ctx, p, batch)
