@@ -26,7 +26,7 @@ var (
 	// sequentialPackages start no goroutine, and the race detector makes their tests ten times slower.
 	sequentialPackages = []string{"internal/meta/namespace", "internal/devtools/simulation"}
 	// timeBoundPackages check time bounds in helpers that most of their tests call.
-	timeBoundPackages = []string{"internal/volume", "test/faults"}
+	timeBoundPackages = []string{"internal/volume", "test/faults", "test/promises"}
 	// clockPattern matches a script or a file of cluster tests that measures time.
 	clockPattern = regexp.MustCompile(`time\.(Since|monotonic|time|perf_counter)\(|\b(call_timed|time_call|check_calls_during_fsync)\(`)
 )
@@ -53,9 +53,6 @@ func getStage(directory string) string {
 	}
 	return stageRace
 }
-
-// isBatch reports whether no load can fail j, so that it can run at the lowest priority.
-func (j *job) isBatch() bool { return j.stage == stageLint || j.stage == stageUnit }
 
 // createJobs returns the jobs that together run each of testNames, the tests of the package in directory, once.
 func createJobs(directory, binary string, testNames []string) (jobs []*job, err error) {

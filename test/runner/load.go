@@ -14,7 +14,7 @@ const smoothingFactor = 0.3
 
 // load is the recent use of the machine.
 type load struct {
-	// busyFractions has each core's time that was neither idle nor used at a low priority.
+	// busyFractions has each core's share of time that was not idle.
 	busyFractions map[int]float64
 	// isNearLimits is set if less than a quarter of the memory or 40% of the process IDs are free.
 	isNearLimits bool
@@ -62,7 +62,7 @@ func (m *monitor) sampleLoad() load {
 		return m.load
 	}
 	// Only the idle time is exact: the kernel samples the others at its tick, which misses short wakeups.
-	getFreeSeconds := func(cpu procfs.CPUStat) float64 { return cpu.Idle + cpu.Iowait + cpu.Nice }
+	getFreeSeconds := func(cpu procfs.CPUStat) float64 { return cpu.Idle + cpu.Iowait }
 	for _, core := range m.cores {
 		freeSeconds := getFreeSeconds(stat.CPU[int64(core)]) - getFreeSeconds(m.previousStat.CPU[int64(core)])
 		busyFraction := 1 - min(freeSeconds/time.Since(m.previousTime).Seconds(), 1)

@@ -75,13 +75,10 @@ func (j *job) createCommand(ctx context.Context, cores []int) *exec.Cmd {
 		coreNames = append(coreNames, strconv.Itoa(core))
 	}
 	arguments := []string{superviseVerb, "taskset", "--cpu-list", strings.Join(coreNames, ",")}
-	if j.isBatch() { // With kernel.sched_autogroup_enabled, only the nice value of the session counts between sessions.
-		arguments = append(arguments, "nice", "-n", "19", "sh", "-c", `{ echo 19 >/proc/self/autogroup; } 2>/dev/null; exec "$@"`, "sh")
-	}
 	command := exec.CommandContext(ctx, "/proc/self/exe", slices.Concat(arguments, j.command)...)
 	command.Dir = j.directory
 	command.Env = append(command.Environ(), "GORACE="+raceOptions+os.Getenv("GORACE"))
-	// The kernel divides the CPU between sessions, and every server of a script has its own.
+	// With kernel.sched_autogroup_enabled the kernel divides the CPU between sessions, and every server of a script has its own.
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGINT) }
 	return command
