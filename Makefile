@@ -9,9 +9,8 @@ GOLANGCI_LINT = $(call find_tool,golangci-lint,$(GOLANGCI_LINT_VERSION),github.c
 BUF = $(call find_tool,buf,$(BUF_VERSION),github.com/bufbuild/buf/cmd/buf)
 
 # See docs/testing.md. LOAD is the percentage of the cores that the tests may use, and RUN a regular expression for their names.
-LOAD ?= 75
 COUNT ?= 20
-RUN_TESTS = go run ./test/runner -load $(LOAD) -run '$(value RUN)' $(TEST_FLAGS)
+RUN_TESTS = go run ./test/runner $(if $(LOAD),-load $(LOAD)) -run '$(value RUN)' $(TEST_FLAGS)
 
 .PHONY: build test test-quick test-repeat test-list update-test-costs lint generate dist clean
 

@@ -25,10 +25,10 @@ const (
 var (
 	// sequentialPackages start no goroutine, and the race detector makes their tests ten times slower.
 	sequentialPackages = []string{"internal/meta/namespace", "internal/devtools/simulation"}
-	// timeBoundPackages check time bounds in helpers that most of their tests call.
-	timeBoundPackages = []string{"internal/volume", "test/faults", "test/promises"}
-	// clockPattern matches a script or a file of cluster tests that measures time.
-	clockPattern = regexp.MustCompile(`time\.(Since|monotonic|time|perf_counter)\(|\b(call_timed|time_call|check_calls_during_fsync)\(`)
+	// timeBoundPackages check time bounds that clockPattern does not find.
+	timeBoundPackages = []string{"internal/volume", "test/promises"}
+	// clockPattern matches a script or a file of cluster tests that measures time, itself or through a helper.
+	clockPattern = regexp.MustCompile(`time\.(Since|monotonic|time|perf_counter)\(|\b(call_timed|time_call|check_calls_during_fsync|requireDelivery|assertFailure)\(`)
 )
 
 // job is one process: a script, a test that starts clusters, all tests of another package, or the linters.
@@ -69,7 +69,8 @@ func createJobs(directory, binary string, testNames []string) (jobs []*job, err 
 			return nil, err
 		}
 		for _, script := range scripts {
-			j := packageJob.selectTest(script.GetTestName()+"/"+script.String(), clockPattern.MatchString(script.Source))
+			hasTimeBounds := !script.IsExpectedToFail && clockPattern.MatchString(script.Source)
+			j := packageJob.selectTest(script.GetTestName()+"/"+script.String(), hasTimeBounds)
 			j.name, j.stage = directory+"/"+script.String(), stageScripts
 			jobs = append(jobs, j)
 			testNames = slices.DeleteFunc(testNames, func(name string) bool { return name == script.GetTestName() })

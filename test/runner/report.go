@@ -15,7 +15,7 @@ const slowestJobCount = 10
 
 var (
 	failedTestPattern = regexp.MustCompile(`(?m)^--- FAIL: (\S+)`)
-	causePattern      = regexp.MustCompile(`(?m)(BROKEN: |SCRIPT ERROR: |panic: |WARNING: DATA RACE|\S+ crashed:|Error Trace:|\w+\.go:\d+:\d+: ).{0,200}`)
+	causePattern      = regexp.MustCompile(`(?m)(BROKEN: |SCRIPT ERROR: |panic: |fatal error: |SIGSEGV|WARNING: DATA RACE|\S+ crashed:|Error Trace:|\w+\.go:\d+:\d+: ).{0,200}`)
 	// openBugPattern matches the line in which test/cases reports the result of a script that is expected to fail.
 	openBugPattern = regexp.MustCompile(`(?m)^1 scripts (failed as expected|passed unexpectedly|were expected to .*)$`)
 )

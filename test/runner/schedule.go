@@ -12,7 +12,7 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// minWeight limits the number of jobs that only wait.
 	minWeight = 0.3
-	// timeBoundFactor multiplies the weight of a job with time bounds.
+	// timeBoundFactor multiplies the weight of a job with time bounds, and divides the measured load at which it starts.
 	timeBoundFactor = 1.5
 	// startCPUSeconds is what a cluster of three sites uses to start, on as many cores as it finds.
 	startCPUSeconds = 7
@@ -77,9 +77,13 @@ func (p *pool) takeJob(load load) *job {
 		return nil
 	}
 	j, coreCount := (*p.queue)[0], float64(len(p.cores))
+	maxBusyFraction := p.maxLoad
+	if j.hasTimeBounds {
+		maxBusyFraction /= timeBoundFactor
+	}
 	// The measured load covers a wrong weight, and a job whose load is uneven.
 	if p.runningCount > 0 && (p.runningWeight+p.getCharge(j) > p.maxLoad*coreCount || time.Now().Before(p.nextStartTime) ||
-		load.getBusyFraction(p.cores) > p.maxLoad || load.isNearLimits) {
+		load.getBusyFraction(p.cores) > maxBusyFraction || load.isNearLimits) {
 		return nil
 	}
 	*p.queue = (*p.queue)[1:]
