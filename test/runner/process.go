@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -106,6 +107,7 @@ func runSupervisorIfRequested() {
 // such as the servers that `dev up` starts, so that their CPU time counts as that of this process's children.
 func superviseCommand(arguments []string) (exitCode int) {
 	signal.Notify(make(chan os.Signal, 1), os.Interrupt) // The command gets the signal too.
+	defer stopOrphans()
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
@@ -125,4 +127,35 @@ func superviseCommand(arguments []string) (exitCode int) {
 	}
 	fmt.Fprintln(os.Stderr, err)
 	return 1
+}
+
+// stopOrphans ends the processes that a job has left behind, such as the cluster of an interrupted script.
+func stopOrphans() {
+	const terminateTimeout = 15 * time.Second
+	isSignaled := map[int]bool{}
+	for startTime := time.Now(); time.Since(startTime) < 2*terminateTimeout; {
+		if pid, err := unix.Wait4(-1, nil, unix.WNOHANG, nil); errors.Is(err, unix.ECHILD) {
+			return
+		} else if pid > 0 {
+			continue
+		}
+		for _, pid := range listChildren() {
+			if time.Since(startTime) > terminateTimeout {
+				_ = unix.Kill(pid, unix.SIGKILL)
+			} else if !isSignaled[pid] {
+				_, _, isSignaled[pid] = unix.Kill(pid, unix.SIGTERM), unix.Kill(pid, unix.SIGCONT), true
+			}
+		}
+		time.Sleep(tickInterval)
+	}
+}
+
+func listChildren() (pids []int) {
+	processes, _ := procfs.AllProcs()
+	for _, process := range processes {
+		if stat, err := process.Stat(); err == nil && stat.PPID == os.Getpid() {
+			pids = append(pids, process.PID)
+		}
+	}
+	return pids
 }

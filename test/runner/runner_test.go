@@ -114,6 +114,12 @@ func TestJobRunsOnItsCoresAndIsChargedForItsOrphans(t *testing.T) {
 	assert.Greater(t, r.cost.cpuSeconds, 0.5)
 }
 
+func TestJobLeavesNoProcessBehind(t *testing.T) {
+	r := runShellJob(t.Context(), t, "", "setsid sleep 100 & echo $!")
+	assert.Equal(t, outcomePassed, r.outcome)
+	assert.NoDirExists(t, "/proc/"+strings.TrimSpace(r.output))
+}
+
 func TestCostsKeepOnlyMeasurementsOfPassedJobs(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "costs.txt")
 	require.NoError(t, os.WriteFile(path, []byte("1 2 passed\n3 4 failed\n5 6 deleted\n"), 0o644))
