@@ -121,8 +121,12 @@ func (fs *fileSystem) adoptOpenedVersion(n *node, entry *fsclient.Entry, file *f
 
 // isReopeningDescriptor reports whether thread opens a path such as /dev/stdin, which reads what the descriptor reads.
 func isReopeningDescriptor(thread uint32) bool {
-	path := proc.WaitForCall(thread).Paths[0]
-	return strings.HasPrefix(path, "/dev/") || strings.HasPrefix(path, "/proc/")
+	return isDescriptorPath(proc.WaitForCall(thread).Paths[0])
+}
+
+// isDescriptorPath excludes /dev/shm, an ordinary directory in which a file can be bind-mounted.
+func isDescriptorPath(path string) bool {
+	return strings.HasPrefix(path, "/dev/") && !strings.HasPrefix(path, "/dev/shm/") || strings.HasPrefix(path, "/proc/")
 }
 
 // ownsOnlyReader reports whether n has one handle, a reader that the process of thread has opened or may have inherited.

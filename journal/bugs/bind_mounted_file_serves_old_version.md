@@ -8,3 +8,4 @@
 - **Cost:** A barrier for each such open. Within those 50 ms a read open can still get the version of that lookup.
 - **Reproduced since:** [A bind-mounted file serves an old version for 50 ms](bind_mount_opens_recent_version.md).
 - **Reproduced since:** [A reader of an old version causes ESTALE](old_reader_causes_estale.md).
+- **Reproduced since:** with the cluster in `/dev/shm`. Every path below `/dev` was taken for a descriptor such as `/dev/stdin`, whose reopen keeps its version. `/dev/shm` no longer is.
