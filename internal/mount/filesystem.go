@@ -7,6 +7,18 @@
 // that is open for writing. The kernel never caches the entry of a file: every path
 // walk ends in a LOOKUP, which passes the read barrier or holds a delegation, and
 // selects the node.
+//
+// This package has the node table, the handles and the request handlers. Five jobs have packages of their own, which
+// do not import each other, and reach this one through the interfaces that a file JOB_adapter.go implements:
+//
+//   - control serves the commands that arrive by ioctl.
+//   - task attributes failures to the runs of `shotfs exec`.
+//   - intent waits for the WAN without the kernel's directory lock.
+//   - lastclose decides whether a close saves.
+//   - pagecache keeps the kernel's pages and size of a file correct.
+//
+// intent and lastclose share fileSystem.mutex. A control session's mutex comes before it, and the other mutexes
+// of those packages are never held while it is taken.
 package mount
 
 import (
