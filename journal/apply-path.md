@@ -1,0 +1,106 @@
+# The apply path
+
+Targets: 30,000 commits a second at a site of three voters, and a catch-up at 200,000 records a second. At 846fced one goroutine
+decoded, read, planned, encoded and committed every entry. **Both targets are missed**; the last section says what stands in the way.
+
+## Roofline
+
+A small new file is about 450 bytes of record, 7 point reads and 9 keys, two of them deletions.
+
+| Resource | Cost | Ceiling |
+| --- | --- | --- |
+| Pebble's commit of 8 sorted keys, on one goroutine | 6.3 µs (17.7 with flush and compaction) | 158,000/s |
+| A link of 1 Gbit/s | 450 bytes | 280,000/s |
+| One fetch of 8 MiB per round trip of 250 ms | | 75,000/s per stream |
+| 2,048 admission slots, each held for a round trip | | 8,000/s at 250 ms; 25,000/s at 80 ms |
+| The apply goroutine at 846fced | 71 µs per commit, 32 per import | 14,000 and 31,000/s |
+| The leader's engine goroutine at 846fced | 35 µs per commit, 11 per import | 28,000 and 90,000/s |
+| The placement feed, 64 KiB per 20 ms | | 7,000/s |
+
+So five limits lay below the first target, and removing only the best known one could gain little.
+
+## Each change
+
+`BenchmarkApplyCommits` and `BenchmarkApplyImports` run one replica from its Raft log to its state. They ran on 5 cores of a busy machine, where
+rates vary by a third and CPU times by a tenth. The other rows are profiles of two sites of three voters on those cores, in CPU µs per commit, one run each.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| The pipeline: decode and read ahead in parallel, apply to memory, commit on another goroutine (5a126c7) | Commits/s | 15,600 | 32,200 |
+| | Imports/s | 32,400 | 103,400 |
+| | CPU µs per commit; per import | 93; 58 | 96; 36 |
+| Read clustered keys with one iterator | CPU µs per commit, three pairs | 88, 104, 100 | 75, 78, 79 |
+| Tasks neither check nor encode their mutation | The engine's tasks | 18.6 | 6.2 |
+| | The event loop, which now encodes | 16.7 | 22.3 |
+| The leader reads only the directory's owner before it proposes a save | That prediction | 32.3 | 1.5 |
+| Tasks that await an acknowledgement are skipped | `resumeTasks`; the second figure is from 32 cores | 14.8 | 6.4 |
+| Settings are decoded once, not in each request | That decoding | 11 | Not measured alone |
+| Slots grow with the rate | Commits/s of a model that orders 20,000/s, at 250 ms (`TestSlotsCoverALongRoundTrip`) | 8,200, computed | Within 5% of 20,000 |
+
+The changes to the catch-up were measured only together:
+
+- The source decodes only the effects that add a version, and reads inline bytes in key order.
+- It used to sleep for 1 ns between segments, but nothing woke the event loop, so an idle source sent 256 KiB per tick of 25 ms.
+- The next fetch starts at once instead of at the next heartbeat, and grows to 32 MiB on a fast link.
+- The recipient unpacks segments in parallel, off the engine's goroutine, and keeps 12 imports in flight instead of 4.
+
+## Whole sites
+
+A machine with 32 virtual cores ran every process, the Go client included. The builds alternated, three runs each. The commit rate is that of two sites of three voters, 80 ms apart,
+with 8,000 saves of new 16-byte files in progress for 16 s. The catch-up has three sites of one voter, 1 Gbit/s and 667 commits/s meanwhile. Its rate is the slope of
+the backlog, and its time includes reconnecting. `BenchmarkCommitRate` and `BenchmarkCatchUpRate` in test/sites are these workloads without the publishes and the 667 commits/s.
+
+The two pairs do not compare with each other: on the busy one the host took 2.5 to 6.6 of the cores away.
+
+| Host | Build | Commits/s | Publish p99 meanwhile, ms | Backlog | Catch-up, s | Records/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Busy | 846fced | 7,684; 7,178; 8,262 | 1,520; 1,056; 1,541 | 480,000 | 23.4; 23.9; 24.1 | About 25,000 |
+| | Everything (f3dc3b1) | 12,230; 12,380; 13,049 | 714; 709; 595 | 480,000 | 8.1; 7.8; 7.0 | 95,000 to 110,000 |
+| Quiet | Only the pipeline (5a126c7) | 12,166; 14,007; 14,665 | 631; 302; 309 | 700,000 | 14.8; 15.0; 14.8 | About 65,000 |
+| | Everything but the clustered reads | 18,346; 17,459; 18,372 | 439; 520; 469 | 700,000 | 9.3; 10.0; 9.4 | About 115,000 |
+
+A publish from the site that is catching up took 640 to 700 ms at the median, against 540 to 590 at 846fced and 280 with the pipeline alone. The likely cause is the 12 imports ahead of it. That was not isolated.
+
+A wrong guess: the pipeline doubled the replica's rate, so it should have doubled the site's. It still had the 2,048 slots, and the leader's engine behind them.
+
+## Options that were not taken
+
+| Option | Why not |
+| --- | --- |
+| Plan on the leader and replicate the effects | The leader would have to plan against uncommitted state and discard it at each change of term, and the log would need a second format below version 5. Followers would save their reads and planning, an estimated 30 of their 210 µs. The leader's serial work would stay |
+| Read ahead by running the planner speculatively | It predicts every operation, but plans twice. A list of keys costs 1.4 µs |
+| Commit consecutive batches concurrently | Pebble's API cannot order two commits without waiting for the first. Splitting one batch would let a flush store half of it |
+| `L0CompactionThreshold` 4 instead of 2 | On 600,000 commits, compaction fell from 18.7 to 13.0 µs and reads rose from 12.4 to 14.3. That is 2% of a commit in all, and every lookup would search more levels |
+| Filters in the last level | Not measured. A table has one filter block, of megabytes at that level, so a cache that cannot hold them all would read far more than the 16 KiB of a data block. New chunk IDs start with their time, so the costly absent key now lies beside recent ones |
+| Generated protobuf coders | Not measured. Decoding and encoding are about a seventh of all CPU time, and a coder that is not regenerated drops new fields silently |
+| 8,192 slots at all times | A slow site or link would queue four times as much ahead of a manifest |
+| Slots from the count of unacknowledged records, or from the heartbeats' round trip | Both rise with the queue that they should bound |
+| A shorter pause between placement's batches | Not changed: a site still reports at most 5,120 files a second to one owner. The pause protects publishes (placement-churn.md), and that trade was not measured again |
+
+## Derived state
+
+`Machine.FinishBatch` runs once per batch, and stores the leases' counters. Totals per directory can be accumulated in `flushInodes`, which sees every
+changed inode, and written there. Replicas end their batches at different entries, so a planner must read such a value from memory, as `findLease` does.
+`TestStoredBytesDoNotDependOnBatches` checks that.
+
+## What stands in the way
+
+**30,000 commits a second.** One replica applies 47,000 a second on 5 quiet cores, at 21 µs each. But at 18,400 a second the processes together used 23 of the 32 cores, or 1,250 µs per commit:
+
+| Process | CPU µs per commit | Largest parts |
+| --- | --- | --- |
+| The Go client | 295 | Not profiled |
+| The leader | 285 | A unary gRPC call per save; apply 35, compaction 26, the placement feed 21 |
+| Each of two followers | 215 | Relaying, lookups, apply 35, compaction 29 |
+| The other site's three voters | 230 together | Apply, compaction and the feed |
+
+30,000 a second would need 37 cores. On one machine the next step is to batch mutations on one stream, as lookups are. Separate machines were not measured.
+On the busy host 8 cores stayed idle, and a command took 64 to 69 ms from its proposal to its application, against 14 ms at the importing site. So the origin's apply
+stage still queues, although it computes for only half of the time. Waiting for the first reads of each batch was the suspect. Starting them during the previous batch
+changed nothing in `BenchmarkApplyCommits` (47,900 and 47,000 before; 49,700 and 46,700 after), was not measured on whole sites, and was not kept.
+
+**200,000 records a second.** At 115,000 the recipient's apply goroutine was 80% busy, at 7 µs per record. No part dominates: allocation is a quarter, and encoding a sixth. The commit
+goroutine needs about 6 µs. So the design ends near 140,000, and Pebble's memtable alone near 160,000. A day's 60 million records take about 9 minutes (computed). Five minutes
+need a catch-up that ingests sorted tables of the net change.
+
+A namespace larger than memory was not measured. Reads ahead should then overlap their waits for the disk, 8 to 16 at a time.
