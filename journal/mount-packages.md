@@ -24,8 +24,8 @@ Two leaf packages have what jobs share: `permission` (161 lines; ACLs and creden
 | Lines that take its mutex | 245 | 268 | 222, and 35 in `intent` and `lastclose` |
 | Test functions below `internal/mount` that need no kernel mount | 17 | 17 | 45 |
 
-Packages, interfaces and their comments cost about 1,300 lines in all. Two costs of the hot path went with the shared mutex: a LOOKUP took it to
-learn that no task runs and that its name is not hidden. A node that is never opened no longer has the 150 bytes of page state. Neither was timed.
+Packages, interfaces and their comments cost about 1,300 lines in all. A LOOKUP no longer takes the shared mutex to
+learn that no task runs and that its name is not hidden. A node that is never opened no longer has the 150 bytes of page state. None of this was timed.
 
 ## Options
 

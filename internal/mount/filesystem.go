@@ -85,6 +85,7 @@ type fileSystem struct {
 	// refer to. It is never held across I/O. Methods named ...Locked require it.
 	mutex                 sync.Mutex
 	lastID                uint64 // Of nodes and handles. IDs are never reused.
+	useCount              uint64 // See markUsedLocked.
 	nodes                 map[uint64]*node
 	nodesByInode          map[core.InodeID][]*node
 	nodesByKey            map[nodeKey]*node

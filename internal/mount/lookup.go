@@ -169,6 +169,7 @@ func (fs *fileSystem) selectFileNodeLocked(entry *fsclient.Entry, access accessM
 func (fs *fileSystem) fillEntryLocked(request entryRequest, n *node) {
 	fs.setChildLocked(request.parent, request.name, n)
 	n.lookupCount++
+	fs.markUsedLocked(n)
 	request.out.NodeId = n.id
 	request.out.SetAttrTimeout(fs.fillAttributesLocked(n, &request.out.Attr))
 	if n.directory != nil {

@@ -155,6 +155,7 @@ func (fs *fileSystem) serveRequests(ctx context.Context, path string) error {
 	go fs.holdDelegations(holderContext)
 	go fs.watchForStalls(holderContext)
 	go fs.saveLiveFiles(holderContext)
+	go fs.limitNodeCount(holderContext)
 	unmounted := make(chan struct{})
 	go func() {
 		defer close(unmounted)

@@ -33,6 +33,7 @@ type node struct {
 	isRaisingEvents bool
 
 	lookupCount uint64
+	lastUse     uint64 // A value of fileSystem.useCount.
 	keys        []nodeKey
 	// parent and name are the link by which the kernel last reached the node.
 	// parent is nil for the root, and for a directory that has lost that link.
@@ -88,6 +89,7 @@ func (fs *fileSystem) addNodeLocked(entry *fsclient.Entry) *node {
 		kernelModifyTime: entry.Inode.GetModifyTime(),
 	}
 	n.setAttributes(entry.Inode)
+	fs.markUsedLocked(n)
 	if core.IsDirectory(entry.Inode) {
 		// A change reported before the node existed may be newer than entry.
 		n.directory = &directoryState{children: map[string]*node{}, intents: intent.NewDirectory((*intentNode)(n)), changedEpoch: fs.directoryEpoch.Load()}
