@@ -41,3 +41,8 @@ that uses two of them expects one file. The first mirrors copied only its overwr
 Only a holder with two open files of one inode pays. Its lock passes a barrier for each further draft. A mirror holds a copy of the unsaved
 bytes, and uploads full chunks of it like a draft. Each switch between members drops the other's cached pages.
 Threads that use two members at the same time can wait 100 ms for each other.
+
+## A wrong guess
+
+An append to a draft that replaces the file is a write at a fixed offset, so other unsaved members can save it too. That is false for a live file, whose append
+follows its periodic save as a suffix: the line was saved twice. The random sequences have no periodic saves, and missed it.

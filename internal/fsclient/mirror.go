@@ -18,7 +18,7 @@ type ChangeState int
 const (
 	Unchanged ChangeState = iota
 	Appended              // Its commit appends a suffix to the current version.
-	Merging               // Its commit writes ranges over the current version.
+	Merging               // It has overwrites, which an append would not join in one replacement.
 	Replacing             // Its commit replaces the current version.
 )
 
@@ -29,7 +29,7 @@ func (f *File) GetChangeState() ChangeState {
 		return Unchanged
 	case !state.isRewritten:
 		return Appended
-	case state.canMerge:
+	case state.canMerge, f.live.expectsGrowth.Load(), f.IsIntermediateCurrent(): // An append does not repeat an intermediate save, which may be in progress.
 		return Merging
 	default:
 		return Replacing

@@ -135,6 +135,22 @@ def check_killed_holder(path, other_path):
         require_content(f"{path}{index}", b"whole")
 
 
+def check_append_after_periodic_save(path, other_path):
+    """Both drafts of a log have overwrites, which periodic saves have committed."""
+    with contextlib.ExitStack() as stack:
+        pairs = [stack.enter_context(open_under_lock(f"{path}{index}.log", f"{other_path}{index}.log", "r+b", "r+b", b"00")) for index in range(2)]
+        for earlier, locked in pairs:
+            os.pwrite(earlier.fileno(), b"1", 0)
+            os.pwrite(locked.fileno(), b"2", 1)
+        is_saved = lambda: all(read_file(f"{other_path}{index}.log") == b"12" for index in range(2))
+        assert wait_until(is_saved, 60)
+        for index, files in enumerate(pairs):
+            os.pwritev(files[index].fileno(), [b"3"], 0, os.RWF_APPEND)
+            os.fsync(files[index].fileno())
+    for index in range(2):
+        require_content(f"{other_path}{index}.log", b"123")
+
+
 def check_large_overwrite(path, other_path):
     """The locked descriptor saves chunks that it has only shown."""
     content = os.urandom(9 << 20)
