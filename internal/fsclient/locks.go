@@ -54,7 +54,7 @@ func (f *File) TestLock(ctx context.Context, lock *pb.Lock) (*pb.Lock, error) {
 func (f *File) SetLock(ctx context.Context, lock *pb.Lock) (hasMoved bool, err error) {
 	return f.SetLockWithDrafts(ctx, lock, func() ([]*File, error) {
 		return sortFiles(append([]*File{f}, f.client.drafts.findByInode(f.GetEntry().ID())...)), nil
-	}, func() {})
+	}, func() {}, func() bool { return true })
 }
 
 // DraftSelector returns the drafts that have a lock holder's writes. They are committed even if it also returns an error.
@@ -62,7 +62,8 @@ type DraftSelector func() ([]*File, error)
 
 // SetLockWithDrafts is SetLock for a client with several users. The end of an exclusive lock commits only the
 // result of selectDrafts. beforeDrop runs, with f locked, before a move drops uncommitted changes or undoes Abandon.
-func (f *File) SetLockWithDrafts(ctx context.Context, lock *pb.Lock, selectDrafts DraftSelector, beforeDrop func()) (hasMoved bool, err error) {
+// isSoleAuthor reports, with f locked, whether the user that requests lock has made all uncommitted overwrites.
+func (f *File) SetLockWithDrafts(ctx context.Context, lock *pb.Lock, selectDrafts DraftSelector, beforeDrop func(), isSoleAuthor func() bool) (hasMoved bool, err error) {
 	if lock.GetType() == pb.LockType_LOCK_TYPE_UNLOCK {
 		return false, f.releaseLock(context.WithoutCancel(ctx), lock, selectDrafts)
 	}
@@ -83,7 +84,7 @@ func (f *File) SetLockWithDrafts(ctx context.Context, lock *pb.Lock, selectDraft
 	if !f.state.Load().isNamed {
 		return false, nil
 	}
-	hasMoved, err = f.moveToCurrentVersion(context.WithoutCancel(ctx), lock, beforeDrop)
+	hasMoved, err = f.moveToCurrentVersion(context.WithoutCancel(ctx), lock, beforeDrop, isSoleAuthor)
 	if err != nil {
 		f.RevertLock(ctx, lock)
 	}

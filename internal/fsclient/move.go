@@ -21,7 +21,7 @@ type staleContent struct {
 }
 
 // moveToCurrentVersion follows the grant of lock.
-func (f *File) moveToCurrentVersion(ctx context.Context, lock *pb.Lock, beforeDrop func()) (hasMoved bool, err error) {
+func (f *File) moveToCurrentVersion(ctx context.Context, lock *pb.Lock, beforeDrop func(), isSoleAuthor func() bool) (hasMoved bool, err error) {
 	if lock.GetType() == pb.LockType_LOCK_TYPE_EXCLUSIVE {
 		if f.hasLostReadLock(GetLockRange(lock)) {
 			return false, core.Errorf(core.KindWouldBlock, "the holder of a lost shared lock still reads inode %d", f.GetEntry().ID())
@@ -35,6 +35,10 @@ func (f *File) moveToCurrentVersion(ctx context.Context, lock *pb.Lock, beforeDr
 	}
 	defer f.publishAndUnlock()
 	f.adoptRetriedSaves()
+	// The move would mix the replacement of a writer without a lock with another version.
+	if lock.GetType() == pb.LockType_LOCK_TYPE_SHARED && f.selectMoveRule(lock) == moveWithChanges && !f.canMerge() && !isSoleAuthor() {
+		return false, nil
+	}
 	return f.applyMoveRule(ctx, saveContext, lock, beforeDrop)
 }
 
@@ -114,7 +118,7 @@ func (f *File) selectMoveRule(lock *pb.Lock) moveRule {
 		return moveWithoutChanges
 	case !f.content.IsRewritten(), !f.isDirty():
 		return moveAfterCommit
-	case f.isDeleted(), f.writeError != nil, lock.GetType() == pb.LockType_LOCK_TYPE_SHARED && !f.canMerge():
+	case f.isDeleted(), f.writeError != nil:
 		return moveNever
 	}
 	return moveWithChanges

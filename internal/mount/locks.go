@@ -174,7 +174,12 @@ func (fs *fileSystem) setLockAndMove(ctx context.Context, handle *fileHandle, lo
 	}
 	fs.getPages(open.node).WriteDirty()
 	previous := contentFile.GetEntry().Inode.GetVersion()
-	moved, err := lockFile.SetLockWithDrafts(ctx, lock, fs.newDraftSelector(open, holder), func() { fs.failAuthors(open) })
+	moved, err := lockFile.SetLockWithDrafts(ctx, lock, fs.newDraftSelector(open, holder), func() { fs.failAuthors(open) }, func() (isSoleAuthor bool) {
+		fs.runLocked(func() {
+			isSoleAuthor = handle.hasUnsavedOverwrite() && open.countHandles((*fileHandle).hasUnsavedOverwrite) == 1
+		})
+		return isSoleAuthor
+	})
 	isUnlock := lock.GetType() == pb.LockType_LOCK_TYPE_UNLOCK
 	if err == nil {
 		fs.recordGrant(handle, holder, lock)
@@ -250,7 +255,7 @@ func (fs *fileSystem) releaseLocks(open *openFile, holder lockHolder) error {
 		}
 	})
 	unlock := &pb.Lock{Type: pb.LockType_LOCK_TYPE_UNLOCK, End: math.MaxUint64, Holder: holder.owner, Flock: holder.isFlock}
-	_, err := lockFile.SetLockWithDrafts(fs.ctx, unlock, selectDrafts, nil)
+	_, err := lockFile.SetLockWithDrafts(fs.ctx, unlock, selectDrafts, nil, nil)
 	fs.recordFailedUnlock(open, holder, err)
 	return err
 }
