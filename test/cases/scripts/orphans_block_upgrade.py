@@ -13,7 +13,7 @@ def check_upgrade():
             writer = subprocess.Popen(["sh", "-c", 'exec cat > "$0"', cluster.get_mount("lon") + "/cache"], stdin=subprocess.PIPE)
             writer.stdin.write(os.urandom(100 << 20))
             subprocess.run(["sync", "--file-system", cluster.get_mount("lon")], check=True)  # The kernel may otherwise keep every page.
-            wait_until(lambda: get_site_status(cluster, "lon")["stored_bytes"] > 128 << 20, 60, 0.3)  # Two copies of 16 chunks.
+            wait_until(lambda: (get_site_status(cluster, "lon")["stored_bytes"] or 0) > 128 << 20, 60, 0.3)  # Two copies of 16 chunks.
             cluster.run_dev("kill", "lon-mount-1")
             writer.kill()
         _, names = stop_all_nodes(cluster)
