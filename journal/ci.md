@@ -50,4 +50,5 @@ Many of them apply a policy or need their own topology, and each would have to b
   race context, and `core.Sleep` with a duration of zero let two goroutines use it at once. Eight goroutines that only do that failed 10 of 10 runs, and 0 of 10
   once such a sleep started no timer. Other code that receives from an already expired timer in two goroutines can still meet this.
 - **Two tests of the history checker failed** while four of them shared five saturated cores with other jobs: calls at a cut-off site took 11.1 s against
-  a bound of 10 s, and a catch-up outlasted its allowance. They now run on the reserved cores.
+  a bound of 10 s, and a catch-up outlasted its allowance. They now run on the reserved cores. With only each other
+  beside them both passed, and used 3.0 and 1.9 cores, where the saturated run had measured 1.3 and 1.0.
