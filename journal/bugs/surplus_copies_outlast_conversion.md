@@ -11,3 +11,5 @@
 - **A second cause, in the test.** It still saw 1.71 to 1.78 bytes per byte now and then, and once 2.395 before its upgrade, which was wrongly taken for a third copy.
   In 8 of 84 runs, six or eight at a time on three cores, the surplus stayed. Every stripe was complete and in place, but a file had a retained, partial version:
   the mount of 0.1.0 had saved in mid-write, probably at the FLUSH of a process that another test forked. The test now writes those files with `cp`, and passed 48 of 48 such runs.
+- **That lead is closed.** The long pause now follows from the number of copies, at the rate of a balanced scan, and not from time spent waiting. A small store therefore
+  repeats its pass every 15 s. The failure was never reproduced, so it is not proven to have had this cause.
