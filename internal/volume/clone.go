@@ -149,6 +149,10 @@ func (s *server) cloneInSite(ctx context.Context, request *pb.CloneChunkRequest)
 	if err != nil {
 		return err
 	}
+	if s.migrateCloneSource(ctx, request.GetSource(), blocks) && s.linkInSite(ctx, request) {
+		maintainedChunks.WithLabelValues("linked").Inc()
+		return nil
+	}
 	content, err := newChunkCopy(request.GetClone().GetChunk(), getCloneStamp(request), blocks.Data)
 	if err != nil {
 		return err

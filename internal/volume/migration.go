@@ -1,15 +1,19 @@
 // Before cluster version 5 a chunk's whole ID selected its holders. The conversion pass migrates such
 // chunks to their placement groups, at its limited rate, and reads find them meanwhile. A copy
-// does not record how it was placed: a chunk is unmigrated if its former holders all have their copies.
+// does not record how it was placed: a chunk is unmigrated if its former holders have more of its copies than its present ones.
 
 package volume
 
 import (
 	"context"
+	"maps"
 	"slices"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient/peers"
+	"github.com/tallowmere/shotfs/internal/storage/stripe"
 	"github.com/tallowmere/shotfs/internal/volume/store"
+	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // planMigrations returns a plan for each of infos that is on its former holder and not on its present one, unless it is among conversions.
@@ -34,28 +38,43 @@ func (s *server) planMigrations(placer peers.Placer, infos []store.Info, convers
 	return plans
 }
 
-// omitUnmigrated removes the plans of unmigrated chunks, so that no repair waits behind the migration
-// of all data. A chunk that has lost a former holder's copy keeps its plan, and so migrates at once.
-func (s *server) omitUnmigrated(ctx context.Context, plans []plan, held holdings) []plan {
+// keepFormerHolders replaces the plans of unmigrated chunks with those of their former holders, and adds the copies of these to held.
+// A repair or a drain then moves no more than before the migration, and does not wait for it.
+func (s *server) keepFormerHolders(ctx context.Context, plans []plan, held holdings) {
 	if !s.network.MayHaveUngroupedChunks() {
-		return plans
+		return
 	}
-	placer, formerByInfo := s.network.NewPlacer(s.isUnavailable).WithoutGroups(), map[store.Info]plan{}
-	var formerPlans []plan
-	for _, p := range plans {
-		if len(p.listHeld(held)) == len(p.targets) {
-			continue
-		}
-		if former := newPlan(placer, p.Info, p.Fragment.Layout); former.hasAllTargets() && !s.isSurplus(former) {
-			formerByInfo[p.Info], formerPlans = former, append(formerPlans, former)
+	placer, formerByIndex := s.network.NewPlacer(s.isUnavailable).WithoutGroups(), map[int]plan{}
+	for index, p := range plans {
+		if len(p.listHeld(held)) < len(p.targets) {
+			formerByIndex[index] = newPlan(placer, p.Info, p.layout)
 		}
 	}
-	formerHeld := s.queryTargets(ctx, formerPlans)
-	return slices.DeleteFunc(plans, func(p plan) bool {
-		former, exists := formerByInfo[p.Info]
-		return exists && !slices.ContainsFunc(former.targets, func(target holding) bool {
-			// The restart of a volume starts no migration. But a copy on its present holder may be a new chunk's, which needs its repair.
-			return !formerHeld.hasCovering(target, p.Stamp) && (!target.peer.IsDown() || !s.isSurplus(p))
-		})
-	})
+	maps.Copy(held, s.queryTargets(ctx, slices.Collect(maps.Values(formerByIndex))))
+	for index, former := range formerByIndex {
+		if len(former.listHeld(held)) > len(plans[index].listHeld(held)) {
+			former.usesFormerHolders = true
+			plans[index] = former
+		}
+	}
+}
+
+// migrateCloneSource stores the whole chunk in blocks on its present holders, if its former holders have it, and reports
+// whether it did. Each clone of a shared record, which no pass migrates, would otherwise get its own bytes.
+func (s *server) migrateCloneSource(ctx context.Context, source *pb.Chunk, blocks core.Blocks) bool {
+	if !s.network.MayHaveUngroupedChunks() || s.getSaveLayout(int(source.GetLength())).IsCoded() {
+		return false
+	}
+	chunksByPeer := map[*peers.Peer][]*pb.Chunk{}
+	for _, peer := range s.network.NewPlacer(s.isUnavailable).WithoutGroups().SelectHolders(source.GetId(), stripe.Layout{}) {
+		if peer != nil {
+			chunksByPeer[peer] = []*pb.Chunk{source}
+		}
+	}
+	for held, stamp := range queryAllHoldings(ctx, chunksByPeer, true) {
+		if !held.Fragment.IsCoded() {
+			return s.storeInSite(ctx, chunkCopy{Info: newInfo(source, stamp, stripe.Fragment{}), Blocks: blocks}) == nil
+		}
+	}
+	return false
 }

@@ -39,11 +39,15 @@ func (b *moveBatch) getSlots(peer *peers.Peer) *semaphore.Weighted {
 	return slots.(*semaphore.Weighted)
 }
 
-// rebalanceCopy executes the plan of one copy under layout. It plans again without each volume that turns out to be full.
-func (s *server) rebalanceCopy(ctx context.Context, info store.Info, layout stripe.Layout, batch *moveBatch) error {
+// rebalanceCopy executes the plan of one copy. It plans again from the current view, and without each volume that turns out to be full.
+func (s *server) rebalanceCopy(ctx context.Context, initial plan, batch *moveBatch) error {
 	var spaceErr error
-	for placer := s.network.NewPlacer(s.isUnavailable); ; {
-		p := newPlan(placer, info, layout)
+	info, placer := initial.Info, s.network.NewPlacer(s.isUnavailable)
+	if initial.usesFormerHolders {
+		placer = placer.WithoutGroups()
+	}
+	for {
+		p := newPlan(placer, info, initial.layout)
 		if (p.isConversion() || batch.writesWholeStripes) && !p.hasAllTargets() || !s.hasCopy(info) {
 			return spaceErr
 		}

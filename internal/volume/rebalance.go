@@ -39,6 +39,8 @@ type plan struct {
 	store.Info
 	layout  stripe.Layout
 	targets []holding // In the order of their indexes, without those for which no machine is left.
+	// usesFormerHolders means that targets are those of peers.Placer.WithoutGroups. See migration.go.
+	usesFormerHolders bool
 }
 
 func newPlan(placer peers.Placer, info store.Info, layout stripe.Layout) plan {
@@ -176,7 +178,7 @@ func (s *server) planRebalancing(ctx context.Context, infos []store.Info) ([]pla
 
 func (s *server) rebalanceCopies(ctx context.Context, infos []store.Info) (isBalanced bool, err error) {
 	plans, held := s.planRebalancing(ctx, infos)
-	plans = s.omitUnmigrated(ctx, plans, held)
+	s.keepFormerHolders(ctx, plans, held)
 	var surplus, incomplete []plan
 	var unsettledStripes []*pb.Chunk
 	for _, p := range plans {
@@ -223,9 +225,9 @@ func (s *server) queryTargets(ctx context.Context, plans []plan) holdings {
 
 // executePlans deletes the garbage among the copies of plans instead of spreading it.
 func (s *server) executePlans(ctx context.Context, plans []plan, batch *moveBatch) error {
-	infos, layoutByInfo := make([]store.Info, len(plans)), map[store.Info]stripe.Layout{}
+	infos, planByInfo := make([]store.Info, len(plans)), map[store.Info]plan{}
 	for index, p := range plans {
-		infos[index], layoutByInfo[p.Info] = p.Info, p.layout
+		infos[index], planByInfo[p.Info] = p.Info, p
 	}
 	infos, err := s.collectGarbage(ctx, infos)
 	if err != nil && !errors.Is(err, errDeletionRefused) || s.admission.isDiskForeign.Load() {
@@ -238,7 +240,7 @@ func (s *server) executePlans(ctx context.Context, plans []plan, batch *moveBatc
 			if err := batch.limiter.WaitN(ctx, int(info.Length)); err != nil {
 				return err
 			}
-			return s.rebalanceCopy(ctx, info, layoutByInfo[info], batch)
+			return s.rebalanceCopy(ctx, planByInfo[info], batch)
 		})
 	}
 	return moves.Wait()
