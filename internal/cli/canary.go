@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/shotfs/client"
 	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/internal/tools/monitor/canary"
 )
 
@@ -21,11 +22,11 @@ func newCanaryCommand() *cobra.Command {
 			"acts for all sites, and its figures include its own distance from them. The status page shows the results.",
 		Args: cobra.NoArgs,
 	}
-	addConfigFlag(command)
+	console.AddConfigFlag(command)
 	certificateName := command.Flags().String("name", "", "`NAME` of the certificate (default: the administrator's)")
 	metricsAddress := command.Flags().String("metrics-address", "", "serve Prometheus metrics at `HOST:PORT`")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		endpoint, err := openEndpoint(command, *certificateName)
+		endpoint, err := console.OpenEndpoint(command, *certificateName)
 		if err != nil {
 			return err
 		}

@@ -12,20 +12,21 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/pki"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/internal/tools/deploy"
 )
 
 func init() { registerCommand(newCertCommand) }
 
 func newCertCommand() *cobra.Command {
-	command := newGroupCommand("cert", "Issue, renew, list and revoke certificates", newCertIssueCommand(), newCertListCommand(), newCertRevokeCommand())
-	addConfigFlag(command)
-	addJSONFlag(command)
+	command := console.NewGroupCommand("cert", "Issue, renew, list and revoke certificates", newCertIssueCommand(), newCertListCommand(), newCertRevokeCommand())
+	console.AddConfigFlag(command)
+	console.AddJSONFlag(command)
 	return command
 }
 
 func openAuthority(command *cobra.Command) (*config.Cluster, *pki.Authority, error) {
-	cluster, err := loadConfig(command)
+	cluster, err := console.LoadConfig(command)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -106,8 +107,8 @@ func newCertIssueCommand() *cobra.Command {
 			return err
 		}
 		report := map[string]string{"certificate": pki.GetCertificatePath(cluster.CertificateDirectory, identity.Name), "bundle": bundle}
-		return printReport(command, report, func(output io.Writer) {
-			fmt.Fprintf(output, "Issued the %s certificate %s, valid for %s.\nIts bundle is %s.\n", identity.Role, identity.Name, validity, escapeText(bundle))
+		return console.PrintReport(command, report, func(output io.Writer) {
+			fmt.Fprintf(output, "Issued the %s certificate %s, valid for %s.\nIts bundle is %s.\n", identity.Role, identity.Name, validity, console.EscapeText(bundle))
 		})
 	}
 	return command
@@ -127,8 +128,8 @@ func newCertRevokeCommand() *cobra.Command {
 				return err
 			}
 			path := filepath.Join(cluster.CertificateDirectory, pki.RevocationListFileName)
-			return printReport(command, map[string]string{"revocation_list": path}, func(output io.Writer) {
-				fmt.Fprintf(output, "Updated %s. Each node enforces the revocation once it has this file.\n", escapeText(path))
+			return console.PrintReport(command, map[string]string{"revocation_list": path}, func(output io.Writer) {
+				fmt.Fprintf(output, "Updated %s. Each node enforces the revocation once it has this file.\n", console.EscapeText(path))
 			})
 		},
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/rpc/pki"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 type certificateReport struct {
@@ -55,11 +56,11 @@ func newCertListCommand() *cobra.Command {
 				reports[index].Site = cluster.GetLocationName(issued.Site.Location())
 			}
 		}
-		return printReport(command, reports, func(output io.Writer) {
+		return console.PrintReport(command, reports, func(output io.Writer) {
 			fmt.Fprintln(output, "NAME\tROLE\tSITE\tEXPIRES\tSTATE\tREAD-ONLY\tROOT SQUASH\tSUBTREE")
 			for _, report := range reports {
 				fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%t\t%t\t%s\n",
-					report.Name, report.Role, report.Site, report.Expiry.Format(time.RFC3339), report.State, report.ReadOnly, report.RootSquash, escapeText(report.Subtree))
+					report.Name, report.Role, report.Site, report.Expiry.Format(time.RFC3339), report.State, report.ReadOnly, report.RootSquash, console.EscapeText(report.Subtree))
 			}
 		})
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/fsclient/treecopy"
 	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 const copyProgressInterval = 200 * time.Millisecond
@@ -39,7 +40,7 @@ func newImportCommand() *cobra.Command {
 			})
 		},
 	}
-	addJSONFlag(command)
+	console.AddJSONFlag(command)
 	return command
 }
 
@@ -54,7 +55,7 @@ func newExportCommand() *cobra.Command {
 			})
 		},
 	}
-	addJSONFlag(command)
+	console.AddJSONFlag(command)
 	return command
 }
 
@@ -131,12 +132,12 @@ func selectSourceCheck(ctx context.Context, source string) func(context.Context,
 
 func reportCopy(command *cobra.Command, copyTree func(*treecopy.Statistics) error) error {
 	var statistics treecopy.Statistics
-	progress := startProgress(command, "Copying")
+	progress := console.StartProgress(command, "Copying")
 	progressContext, stopUpdates := context.WithCancel(command.Context())
-	go core.RunPeriodically(progressContext, copyProgressInterval, func() { progress.setCompleted(0, 0, newCopyReport(&statistics).String()) })
+	go core.RunPeriodically(progressContext, copyProgressInterval, func() { progress.SetCompleted(0, 0, newCopyReport(&statistics).String()) })
 	err := copyTree(&statistics)
 	stopUpdates()
-	progress.stop()
+	progress.Stop()
 	report := newCopyReport(&statistics)
-	return errors.Join(err, printReport(command, report, func(output io.Writer) { fmt.Fprintln(output, report) }))
+	return errors.Join(err, console.PrintReport(command, report, func(output io.Writer) { fmt.Fprintln(output, report) }))
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -28,7 +29,7 @@ func newCpCommand() *cobra.Command {
 			})
 		},
 	}
-	addJSONFlag(command)
+	console.AddJSONFlag(command)
 	return command
 }
 
@@ -49,14 +50,14 @@ func (r treeJobReport) String() string {
 // runTreeJob shows the counts of runJob after label. It also reports those of a job that failed partly.
 func runTreeJob(command *cobra.Command, label string, runJob func(onProgress func(*pb.JobProgress)) error) error {
 	var report treeJobReport
-	progress := startProgress(command, label)
+	progress := console.StartProgress(command, label)
 	err := runJob(func(counts *pb.JobProgress) {
 		report = treeJobReport{counts.GetFileCount(), counts.GetDirectoryCount(), counts.GetByteCount()}
-		progress.setCompleted(0, 0, report.String())
+		progress.SetCompleted(0, 0, report.String())
 	})
-	progress.stop()
+	progress.Stop()
 	if err != nil && report.Files == 0 {
 		return err
 	}
-	return errors.Join(err, printReport(command, report, func(output io.Writer) { fmt.Fprintln(output, label, report) }))
+	return errors.Join(err, console.PrintReport(command, report, func(output io.Writer) { fmt.Fprintln(output, label, report) }))
 }

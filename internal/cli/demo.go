@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/devtools/demo"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func init() { registerCommand(newDemoCommand) }
@@ -27,20 +28,20 @@ func newDemoCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printReport(command, printer.report, func(output io.Writer) {
+			return console.PrintReport(command, printer.report, func(output io.Writer) {
 				fmt.Fprintln(output, "\nEvery frame matched its checksum at every site. The cluster is stopped and removed.")
 				fmt.Fprintln(output, "For a cluster that stays: shotfs dev up --dir DIRECTORY")
 			})
 		},
 	}
-	addJSONFlag(command)
+	console.AddJSONFlag(command)
 	return command
 }
 
 // demoPrinter is the demo.Observer that prints each result as it arrives, or collects them for --json.
 type demoPrinter struct {
 	command  *cobra.Command
-	progress *progress
+	progress *console.Progress
 	report   struct {
 		demo.ClusterReport
 		Deliveries []demo.DeliveryReport `json:"deliveries"`
@@ -49,22 +50,22 @@ type demoPrinter struct {
 
 func (p *demoPrinter) stopProgress() {
 	if p.progress != nil {
-		p.progress.stop()
+		p.progress.Stop()
 	}
 }
 
 func (p *demoPrinter) printf(format string, arguments ...any) {
 	p.stopProgress()
-	if !isJSONRequested(p.command) {
+	if !console.IsJSONRequested(p.command) {
 		fmt.Fprintf(p.command.OutOrStdout(), format, arguments...)
 	}
 }
 
 func (p *demoPrinter) StartStep(description string) func(completed, total int) {
 	p.stopProgress()
-	p.progress = startProgress(p.command, description)
+	p.progress = console.StartProgress(p.command, description)
 	return func(completed, total int) {
-		p.progress.setCompleted(int64(completed), int64(total), fmt.Sprintf("%d/%d frames", completed, total))
+		p.progress.SetCompleted(int64(completed), int64(total), fmt.Sprintf("%d/%d frames", completed, total))
 	}
 }
 
@@ -75,7 +76,7 @@ func (p *demoPrinter) ReportCluster(report demo.ClusterReport) {
 	if report.MountError == "" {
 		p.printf("Every read and write below goes through a FUSE mount.\n")
 	} else {
-		p.printf("Using the Go client, because FUSE cannot be mounted here: %s\n", escapeText(report.MountError))
+		p.printf("Using the Go client, because FUSE cannot be mounted here: %s\n", console.EscapeText(report.MountError))
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/devcluster"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func init() { registerCommand(newDevCommand) }
@@ -18,7 +19,7 @@ func init() { registerCommand(newDevCommand) }
 const devDirectoryUsage = "the dev cluster's `DIRECTORY`"
 
 func newDevCommand() *cobra.Command {
-	return newGroupCommand("dev", "Run a cluster on this machine and inject faults",
+	return console.NewGroupCommand("dev", "Run a cluster on this machine and inject faults",
 		newDevUpCommand(),
 		newDevClusterCommand("down", "Unmount and stop everything; keep the data", (*devcluster.Cluster).Down),
 		newDevStatusCommand(),
@@ -35,7 +36,7 @@ func newDevCommand() *cobra.Command {
 
 // bindDevCluster adds --dir to command and makes it call run with the existing cluster there.
 func bindDevCluster(command *cobra.Command, run func(cluster *devcluster.Cluster, arguments []string) error) *cobra.Command {
-	directory := addRequiredFlag(command, "dir", devDirectoryUsage)
+	directory := console.AddRequiredFlag(command, "dir", devDirectoryUsage)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		cluster, err := devcluster.Open(devcluster.Options{Directory: *directory, Detached: true})
 		if err != nil {
@@ -111,13 +112,13 @@ func newDevServeCommand() *cobra.Command {
 
 func newDevStatusCommand() *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "List processes, link counters and partitions", Args: cobra.NoArgs}
-	addJSONFlag(command)
+	console.AddJSONFlag(command)
 	return bindDevCluster(command, func(cluster *devcluster.Cluster, _ []string) error {
 		status, err := cluster.GetStatus(command.Context())
 		if err != nil {
 			return err
 		}
-		return printReport(command, status, func(output io.Writer) { printDevStatus(output, status) })
+		return console.PrintReport(command, status, func(output io.Writer) { printDevStatus(output, status) })
 	})
 }
 
@@ -128,7 +129,7 @@ func printDevStatus(output io.Writer, status devcluster.Status) {
 		if node.SlowFraction > 0 {
 			state = fmt.Sprintf("slow (%v)", node.SlowFraction)
 		}
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%d\t%s\n", node.Name, node.Site, node.Role, state, node.PID, node.Address+escapeText(node.MountPoint))
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%d\t%s\n", node.Name, node.Site, node.Role, state, node.PID, node.Address+console.EscapeText(node.MountPoint))
 	}
 	if len(status.Links) > 0 {
 		fmt.Fprintln(output, "\nFROM\tTO\tBYTES")

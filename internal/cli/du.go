@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -43,7 +44,7 @@ func runDiskUsage(command *cobra.Command, client siteClient, path string) error 
 		usage := survey.GetLocations()[location]
 		report.Locations = append(report.Locations, locationUsage{client.getLocationName(location), newFileUsage(usage.GetCurrent()), newFileUsage(usage.GetRetained())})
 	}
-	return printReport(command, report, func(output io.Writer) {
+	return console.PrintReport(command, report, func(output io.Writer) {
 		fmt.Fprintln(output, "LOCATION\tCURRENT VERSIONS\tRETAINED VERSIONS")
 		for _, usage := range report.Locations {
 			fmt.Fprintf(output, "%s\t%s\t%s\n", usage.Location, usage.fileUsage, usage.Retained)

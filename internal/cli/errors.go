@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
 	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -67,7 +68,7 @@ name that was deleted or renamed. The bytes of a killed writer are listed but ne
 	}
 	shouldRetry := command.Flags().Bool("retry", false, "save them again")
 	discardedIDs := command.Flags().StringSlice("discard", nil, "delete the kept bytes of the failed save with this `ID`")
-	addJSONFlag(command)
+	console.AddJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx := command.Context()
 		located, err := mountcontrol.Locate(ctx, arguments[0])
@@ -84,7 +85,7 @@ name that was deleted or renamed. The bytes of a killed writer are listed but ne
 		if err != nil {
 			return err
 		}
-		return printCheckReport(command, report, len(report.FailedSaves) > 0, report.printText)
+		return console.PrintCheckReport(command, report, len(report.FailedSaves) > 0, report.printText)
 	}
 	return command
 }
@@ -122,18 +123,18 @@ func collectFailedSaves(ctx context.Context, located *mountcontrol.Path, shouldR
 
 func (r *errorsReport) printText(writer io.Writer) {
 	for _, savedPath := range r.SavedPaths {
-		fmt.Fprintln(writer, "Saved", escapeText(savedPath))
+		fmt.Fprintln(writer, "Saved", console.EscapeText(savedPath))
 	}
 	if len(r.FailedSaves) == 0 {
 		fmt.Fprintln(writer, "No failed saves.")
 	}
 	for _, save := range r.FailedSaves {
-		fmt.Fprintf(writer, "%s\n  id:\t%s\n  time:\t%s\n  error:\t%s\n", escapeText(save.Path), save.ID, save.Time.Format(time.DateTime), escapeText(save.Error))
+		fmt.Fprintf(writer, "%s\n  id:\t%s\n  time:\t%s\n  error:\t%s\n", console.EscapeText(save.Path), save.ID, save.Time.Format(time.DateTime), console.EscapeText(save.Error))
 		if save.Retry != "" {
 			fmt.Fprintf(writer, "  outcome:\t%s\n  retry:\t%s\n", save.Outcome, save.Retry)
 		}
 		if save.DataPath != "" {
-			fmt.Fprintf(writer, "  kept:\t%d bytes in %s\n", save.Size, escapeText(save.DataPath))
+			fmt.Fprintf(writer, "  kept:\t%d bytes in %s\n", save.Size, console.EscapeText(save.DataPath))
 		}
 	}
 }

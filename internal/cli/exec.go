@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -39,19 +40,19 @@ it or its descendants. The exit code is that of COMMAND, or 1 if COMMAND ignored
 		Args: cobra.MinimumNArgs(1),
 	}
 	command.Flags().SetInterspersed(false)
-	mountPath := addRequiredFlag(command, "mount", "any `PATH` inside the mount")
-	addJSONFlag(command)
+	mountPath := console.AddRequiredFlag(command, "mount", "any `PATH` inside the mount")
+	console.AddJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		report, err := runFarmTask(command, *mountPath, arguments)
 		if err != nil {
 			return err
 		}
 		command.SetOut(command.ErrOrStderr()) // Standard output belongs to the task.
-		if err := printReport(command, report, report.printText); err != nil {
+		if err := console.PrintReport(command, report, report.printText); err != nil {
 			return err
 		}
 		if report.ExitCode != 0 || len(report.Failures) > 0 {
-			return exitCodeError(max(report.ExitCode, exitFailure))
+			return console.ExitCodeError(max(report.ExitCode, console.ExitFailure))
 		}
 		return nil
 	}
@@ -85,7 +86,7 @@ func runFarmTask(command *cobra.Command, mountPath string, arguments []string) (
 		return nil, err
 	}
 	var syncErr error
-	if exitCode == exitSuccess {
+	if exitCode == console.ExitSuccess {
 		for descriptor := range outputs {
 			syncErr = errors.Join(syncErr, os.NewSyscallError("fsync", unix.Fsync(descriptor)))
 		}
@@ -151,7 +152,7 @@ func reapChildrenUntil(processID int) (status unix.WaitStatus, err error) {
 
 func (r *execReport) printText(writer io.Writer) {
 	for _, failure := range r.Failures {
-		fmt.Fprintf(writer, "shotfs: %s of %s failed: %s\n", failure.Operation, escapeText(failure.Path), escapeText(failure.Error))
+		fmt.Fprintf(writer, "shotfs: %s of %s failed: %s\n", failure.Operation, console.EscapeText(failure.Path), console.EscapeText(failure.Error))
 	}
 	if r.OmittedFailureCount > 0 {
 		fmt.Fprintf(writer, "shotfs: and %d more failures\n", r.OmittedFailureCount)

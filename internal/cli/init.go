@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/rpc/pki"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/internal/tools/deploy"
 )
 
@@ -33,13 +34,13 @@ func newInitCommand() *cobra.Command {
 		Example: "  shotfs init --config studio/shotfs.yaml --site lon=lon1,lon2,lon3 --site van=van1,van2,van3 --bucket https://s3.example.com/frames",
 		Args:    cobra.NoArgs,
 	}
-	addConfigFlag(command)
-	addJSONFlag(command)
+	console.AddConfigFlag(command)
+	console.AddJSONFlag(command)
 	var plan deploy.Plan
 	command.Flags().StringArrayVar(&plan.Sites, "site", nil, "a site and its machines, as `NAME=HOST,HOST,...`; repeatable")
 	command.Flags().StringVar(&plan.BucketURL, "bucket", "", "an existing S3 bucket, as a `URL`: https://HOST/BUCKET")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		path, err := getConfigPath(command)
+		path, err := console.GetConfigPath(command)
 		if err == nil && (len(plan.Sites) > 0 || plan.BucketURL != "") {
 			err = plan.WriteConfig(path)
 		}
@@ -75,15 +76,15 @@ func initializeNodes(command *cobra.Command, cluster *config.Cluster) error {
 			report.Nodes = append(report.Nodes, initializedNode{node.Name, node.Machine, unit, bundle, slices.Contains(issuedNames, node.Name)})
 		}
 	}
-	return printReport(command, report, func(output io.Writer) {
+	return console.PrintReport(command, report, func(output io.Writer) {
 		fmt.Fprintln(output, "MACHINE\tSYSTEMD UNIT\tBUNDLE")
 		for _, node := range report.Nodes {
-			fmt.Fprintf(output, "%s\t%s\t%s\n", escapeText(node.Machine), node.Unit, escapeText(node.Bundle))
+			fmt.Fprintf(output, "%s\t%s\t%s\n", console.EscapeText(node.Machine), node.Unit, console.EscapeText(node.Bundle))
 		}
 		fmt.Fprintf(output, "\nThe configuration is valid. Certificates issued: %d.\n", len(issuedNames))
 		if cluster.Bucket != nil {
 			if _, err := cluster.Bucket.LoadCredentials(); err != nil {
-				fmt.Fprintf(output, "Before starting volumes, set the bucket's keys: %s.\n", escapeText(err.Error()))
+				fmt.Fprintf(output, "Before starting volumes, set the bucket's keys: %s.\n", console.EscapeText(err.Error()))
 			}
 		}
 		fmt.Fprintln(output, "Copy each bundle, then start the units: rsync -rLpog --chown=shotfs:shotfs BUNDLE/ root@MACHINE:/etc/shotfs/")

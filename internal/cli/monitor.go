@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/internal/tools/monitor"
 	"github.com/tallowmere/shotfs/internal/tools/monitor/page"
 )
@@ -14,11 +15,11 @@ func init() { registerCommand(newMonitorCommand) }
 
 func newMonitorCommand() *cobra.Command {
 	command := &cobra.Command{Use: "monitor", Short: "Serve the read-only status page and cluster-wide metrics", Args: cobra.NoArgs}
-	addConfigFlag(command)
+	console.AddConfigFlag(command)
 	address := command.Flags().String("listen", "127.0.0.1:7400", "`HOST:PORT` of the page, which has no authentication")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx := command.Context()
-		endpoint, err := openEndpoint(command, "")
+		endpoint, err := console.OpenEndpoint(command, "")
 		if err != nil {
 			return err
 		}

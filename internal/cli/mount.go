@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/mount"
 	"github.com/tallowmere/shotfs/internal/rpc/tracing"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 const (
@@ -33,8 +34,8 @@ func newMountCommand() *cobra.Command {
 		Long:  "Mount the file system, until SIGTERM or umount. The certificate selects the site, the subtree and whether the mount is read-only.",
 		Args:  cobra.ExactArgs(1),
 	}
-	addConfigFlag(command)
-	certificateName := addRequiredFlag(command, "name", "`NAME` of the mount's certificate")
+	console.AddConfigFlag(command)
+	certificateName := console.AddRequiredFlag(command, "name", "`NAME` of the mount's certificate")
 	cacheDirectory := command.Flags().String("cache-dir", "", "`DIRECTORY` for cached chunks and failed saves (default shotfs/NAME in /var/cache, or in the user's cache directory)")
 	cacheSize := config.Size(fsclient.DefaultDiskCacheSize)
 	command.Flags().Var(&cacheSize, "cache-size", "limit of the cached chunks")
@@ -45,7 +46,7 @@ func newMountCommand() *cobra.Command {
 		"let processes write whose /proc entries the mount cannot read; each of their closes saves, even of a partial file")
 	command.MarkFlagsMutuallyExclusive("fanout-port", "no-fanout")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		endpoint, err := openEndpoint(command, *certificateName)
+		endpoint, err := console.OpenEndpoint(command, *certificateName)
 		if err != nil {
 			return err
 		}

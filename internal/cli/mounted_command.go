@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/mount"
 	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
 	"github.com/tallowmere/shotfs/internal/tools/changefeed"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/internal/tools/restore"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -53,8 +54,8 @@ func forwardToMount(command *cobra.Command, located *mountcontrol.Path, err erro
 	arguments := []string{command.Name()}
 	command.Flags().Visit(func(flag *pflag.Flag) { arguments = append(arguments, "--"+flag.Name+"="+flag.Value.String()) })
 	exitCode, err := located.RunCommand(command.Context(), arguments, command.OutOrStdout(), command.ErrOrStderr())
-	if err == nil && exitCode != exitSuccess {
-		return exitCodeError(exitCode)
+	if err == nil && exitCode != console.ExitSuccess {
+		return console.ExitCodeError(exitCode)
 	}
 	return err
 }
@@ -63,8 +64,8 @@ func forwardToMount(command *cobra.Command, located *mountcontrol.Path, err erro
 func runMountedCommand(ctx context.Context, mounted *mount.Command) int {
 	ctx = context.WithValue(ctx, mountedCommandKey{}, mounted)
 	if err := authorizeMountedCommand(ctx, mounted); err != nil {
-		fmt.Fprintln(mounted.Stderr, escapeText("shotfs: "+err.Error()))
-		return exitFailure
+		fmt.Fprintln(mounted.Stderr, console.EscapeText("shotfs: "+err.Error()))
+		return console.ExitFailure
 	}
 	return Run(ctx, append(mounted.Arguments, mounted.Path), mounted.Stdout, mounted.Stderr)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/internal/tools/monitor"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -42,7 +43,7 @@ func newNodeCommand() *cobra.Command {
 		return pb.NodeState_NODE_STATE_REMOVED, n.drainNode(pb.NodeState_NODE_STATE_REMOVED)
 	})
 	remove.Flags().BoolVar(&isForced, "force", false, "skip draining, for a node that is lost; its chunks are restored from their other copies")
-	return newGroupCommand("node", "Take meta and volume nodes out of service", drain, remove)
+	return console.NewGroupCommand("node", "Take meta and volume nodes out of service", drain, remove)
 }
 
 // managedNode is the node that a command acts on.
@@ -57,7 +58,7 @@ type managedNode struct {
 func newNodeStateCommand(usage, description string, prepare func(managedNode) (pb.NodeState, error)) *cobra.Command {
 	command := &cobra.Command{Use: usage, Short: description, Args: cobra.ExactArgs(1)}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		endpoint, err := openEndpoint(command, "")
+		endpoint, err := console.OpenEndpoint(command, "")
 		if err != nil {
 			return err
 		}
@@ -75,12 +76,12 @@ func newNodeStateCommand(usage, description string, prepare func(managedNode) (p
 		if err != nil {
 			return err
 		}
-		return printReport(command, map[string]string{"node": node.Name, "state": nodeStateNames[state]}, func(output io.Writer) {
+		return console.PrintReport(command, map[string]string{"node": node.Name, "state": nodeStateNames[state]}, func(output io.Writer) {
 			fmt.Fprintf(output, "%s is %s\n", node.Name, nodeStateNames[state])
 		})
 	}
-	addConfigFlag(command)
-	addJSONFlag(command)
+	console.AddConfigFlag(command)
+	console.AddJSONFlag(command)
 	return command
 }
 
@@ -140,19 +141,19 @@ func (n managedNode) drainNode(finalState pb.NodeState) error {
 }
 
 func (n managedNode) waitUntilDrained(ctx context.Context, initialBytes int64) error {
-	progress := startProgress(n.command, "Draining "+n.Name)
-	defer progress.stop()
+	progress := console.StartProgress(n.command, "Draining "+n.Name)
+	defer progress.Stop()
 	for core.Sleep(ctx, drainPollInterval) == nil {
 		switch probe := monitor.ProbeNode(ctx, n.endpoint, n.Node); {
 		case probe.Err != nil:
-			progress.setCompleted(0, 0, probe.Err.Error())
+			progress.SetCompleted(0, 0, probe.Err.Error())
 		case probe.Meta != nil && probe.Meta.GetReady() && !probe.Meta.GetVoter():
 			return nil
 		case probe.Volume.GetState() == pb.NodeState_NODE_STATE_DRAINING && probe.Volume.GetChunkCount() == 0:
 			return nil
 		case probe.Volume != nil:
 			remainingBytes := probe.Volume.GetStoredBytes()
-			progress.setCompleted(initialBytes-int64(remainingBytes), initialBytes, config.Size(remainingBytes).String()+" left")
+			progress.SetCompleted(initialBytes-int64(remainingBytes), initialBytes, config.Size(remainingBytes).String()+" left")
 		}
 	}
 	return ctx.Err()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -43,19 +44,19 @@ func runOwner(command *cobra.Command, client siteClient, path string) error {
 	if !core.IsDirectory(top.Inode) {
 		return core.Errorf(core.KindInvalid, "%q is not a directory", path)
 	}
-	progress := startProgress(command, "Handing "+path+" to "+site.Name)
-	defer progress.stop()
+	progress := console.StartProgress(command, "Handing "+path+" to "+site.Name)
+	defer progress.Stop()
 	report := ownerReport{Owner: site.Name}
 	err = transferTree(ctx, client.meta, top.Inode.GetId(), site.ID, func() {
 		report.DirectoryCount++
-		progress.setCompleted(report.DirectoryCount, 0, fmt.Sprintf("%d directories", report.DirectoryCount))
+		progress.SetCompleted(report.DirectoryCount, 0, fmt.Sprintf("%d directories", report.DirectoryCount))
 	})
 	if err != nil {
 		return err
 	}
-	progress.stop()
-	return printReport(command, report, func(output io.Writer) {
-		fmt.Fprintf(output, "%s owns %s (%d directories)\n", site.Name, escapeText(path), report.DirectoryCount)
+	progress.Stop()
+	return console.PrintReport(command, report, func(output io.Writer) {
+		fmt.Fprintf(output, "%s owns %s (%d directories)\n", site.Name, console.EscapeText(path), report.DirectoryCount)
 	})
 }
 

@@ -12,21 +12,22 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/policy"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 func init() { registerCommand(newPolicyCommand) }
 
 func newPolicyCommand() *cobra.Command {
-	group := newGroupCommand("policy", "Manage the placement rules",
+	group := console.NewGroupCommand("policy", "Manage the placement rules",
 		&cobra.Command{Use: "check FILE", Short: "Validate a policy against the configuration", Args: cobra.ExactArgs(1), RunE: runPolicyCheck},
 		newPolicySubcommand("plan FILE", "Preview the files, bytes and time per link that a policy needs", cobra.ExactArgs(1), runPolicyPlan),
 		newPolicySubcommand("apply FILE", "Replace the active policy", cobra.ExactArgs(1), runPolicyApply),
 		newPolicySubcommand("show", "Print the active policy", cobra.NoArgs, runPolicyShow),
 		makePathOptional(newPathCommand("status [PATH]", "Show how far a tree's files are aligned with each rule", runPolicyStatus)),
 	)
-	addConfigFlag(group)
-	addJSONFlag(group)
+	console.AddConfigFlag(group)
+	console.AddJSONFlag(group)
 	return group
 }
 
@@ -66,7 +67,7 @@ type policyReport struct {
 }
 
 func runPolicyCheck(command *cobra.Command, arguments []string) error {
-	cluster, err := loadConfig(command)
+	cluster, err := console.LoadConfig(command)
 	if err != nil {
 		return err
 	}
@@ -74,7 +75,7 @@ func runPolicyCheck(command *cobra.Command, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	return printReport(command, policyReport{Rules: ruleNames}, func(output io.Writer) {
+	return console.PrintReport(command, policyReport{Rules: ruleNames}, func(output io.Writer) {
 		fmt.Fprintln(output, "valid:", english.Plural(len(ruleNames), "rule", ""))
 	})
 }
@@ -89,7 +90,7 @@ func runPolicyApply(command *cobra.Command, client siteClient) error {
 		if err != nil {
 			return err
 		}
-		return printReport(command, policyReport{result.GetPolicyRevision(), ruleNames}, func(output io.Writer) {
+		return console.PrintReport(command, policyReport{result.GetPolicyRevision(), ruleNames}, func(output io.Writer) {
 			fmt.Fprintf(output, "applied revision %d: %s\n", result.GetPolicyRevision(), english.Plural(len(ruleNames), "rule", ""))
 		})
 	})
@@ -104,8 +105,8 @@ func runPolicyShow(command *cobra.Command, client siteClient) error {
 		Revision uint64 `json:"revision"`
 		Source   string `json:"source"`
 	}{state.GetPolicy().GetRevision(), cmp.Or(string(state.GetPolicy().GetSource()), "rules: []\n")}
-	if isJSONRequested(command) {
-		return printReport(command, report, nil)
+	if console.IsJSONRequested(command) {
+		return console.PrintReport(command, report, nil)
 	}
 	// The source is printed unchanged, so that it can be edited and applied. YAML forbids control characters.
 	_, err = io.WriteString(command.OutOrStdout(), report.Source)

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/meta/placement"
 	"github.com/tallowmere/shotfs/internal/policy"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -72,7 +73,7 @@ func runPolicyPlan(command *cobra.Command, client siteClient) error {
 	slices.SortFunc(report.Links, func(left, right linkTransfer) int {
 		return cmp.Or(cmp.Compare(left.From, right.From), cmp.Compare(left.To, right.To))
 	})
-	return printReport(command, report, report.printText)
+	return console.PrintReport(command, report, report.printText)
 }
 
 // listRuleChanges compares source, whose plan is survey, with the active policy.
@@ -121,7 +122,7 @@ func (r planReport) printText(output io.Writer) {
 	if len(r.Rules) > 0 {
 		fmt.Fprintln(output, "RULE\tCHANGE\tMATCHES")
 		for _, rule := range r.Rules {
-			fmt.Fprintf(output, "%s\t%s\t%s\n", escapeText(rule.Name), rule.Change, rule.describeMatches())
+			fmt.Fprintf(output, "%s\t%s\t%s\n", console.EscapeText(rule.Name), rule.Change, rule.describeMatches())
 		}
 		fmt.Fprintln(output)
 	}

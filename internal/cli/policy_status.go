@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -73,7 +74,7 @@ func runPolicyStatus(command *cobra.Command, client siteClient, root string) err
 		report.addSite(client.getLocationName(site.GetSite()), site)
 	}
 	slices.SortFunc(report.Sites, func(left, right siteAlignment) int { return cmp.Compare(left.Site, right.Site) })
-	return printReport(command, report, report.printText)
+	return console.PrintReport(command, report, report.printText)
 }
 
 func (r *alignmentReport) addSite(name string, status *pb.SitePlacementStatus) {
@@ -101,15 +102,15 @@ func (r *alignmentReport) printText(output io.Writer) {
 	fmt.Fprintf(output, "revision:\t%d\ntotal:\t%s\nmisaligned:\t%s\nunprotected:\t%s\nowner changes:\t%d\n", r.Revision, r.Total, r.Misaligned, r.Unprotected, r.OwnerChanges)
 	fmt.Fprintln(output, "\nRULE\tMATCHED\tMISALIGNED")
 	for _, rule := range r.Rules {
-		fmt.Fprintf(output, "%s\t%s\t%s\n", escapeText(rule.Name), rule.Matched, rule.Misaligned)
+		fmt.Fprintf(output, "%s\t%s\t%s\n", console.EscapeText(rule.Name), rule.Matched, rule.Misaligned)
 	}
 	fmt.Fprintln(output, "\nSITE\tSTATE\tQUEUED FILES\tRESIDENCY")
 	for _, site := range r.Sites {
-		fmt.Fprintf(output, "%s\t%s\t%d\t%s\n", site.Site, site.State, site.QueuedFiles, escapeText(site.Residency))
+		fmt.Fprintf(output, "%s\t%s\t%d\t%s\n", site.Site, site.State, site.QueuedFiles, console.EscapeText(site.Residency))
 	}
 	for _, site := range r.Sites {
 		for _, pin := range site.Pins {
-			fmt.Fprintf(output, "pinned at %s until %s: %s\n", site.Site, pin.Until.Format(time.DateTime), escapeText(pin.Path))
+			fmt.Fprintf(output, "pinned at %s until %s: %s\n", site.Site, pin.Until.Format(time.DateTime), console.EscapeText(pin.Path))
 		}
 		for _, problem := range site.Unmet {
 			fmt.Fprintf(output, "unmet at %s: %s\n", site.Site, problem)

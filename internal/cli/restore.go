@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/internal/tools/restore"
 )
 
@@ -49,7 +50,7 @@ func newRestoreCommand() *cobra.Command {
 			})
 		},
 	}
-	addJSONFlag(command)
+	console.AddJSONFlag(command)
 	command.Flags().Var(pastTimeFlag{&request.Time}, "at", "return PATH to this commit `TIME`: RFC 3339, or a duration ago such as 90m")
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "list the changes without making them")
 	command.Flags().Uint64Var(&request.VersionNumber, "version", 0, "the version `NUMBER` of a file (default: the previous content)")
@@ -109,18 +110,18 @@ func runRestore(command *cobra.Command, client *fsclient.Client, request restore
 	if err := checkMountWritable(command); err != nil && !request.DryRun {
 		return err
 	}
-	progress := startProgress(command, "Restoring")
-	request.OnProgress = func(completedCount, totalCount int64) { progress.setCompleted(completedCount, totalCount, "") }
+	progress := console.StartProgress(command, "Restoring")
+	request.OnProgress = func(completedCount, totalCount int64) { progress.SetCompleted(completedCount, totalCount, "") }
 	report := restoreReport{DryRun: request.DryRun}
 	report.Report, err = restore.Run(command.Context(), client, request)
-	progress.stop()
+	progress.Stop()
 	if err != nil {
 		return err
 	}
 	if !request.DryRun {
 		report.RestoredCount = len(report.Changes)
 	}
-	return printReport(command, report, report.printText)
+	return console.PrintReport(command, report, report.printText)
 }
 
 func (r restoreReport) printText(output io.Writer) {
@@ -128,11 +129,11 @@ func (r restoreReport) printText(output io.Writer) {
 	if r.DryRun {
 		verb = "would restore"
 		for _, change := range r.Changes {
-			fmt.Fprintf(output, "%s\t%s\n", change.Action, escapeText(change.Path))
+			fmt.Fprintf(output, "%s\t%s\n", change.Action, console.EscapeText(change.Path))
 		}
 	}
 	for _, path := range r.ApproximatePaths {
-		fmt.Fprintln(output, escapeText(path), "was growing at that time: the nearest retained version stands for it")
+		fmt.Fprintln(output, console.EscapeText(path), "was growing at that time: the nearest retained version stands for it")
 	}
 	fmt.Fprintln(output, verb, english.Plural(len(r.Changes), "entry", ""))
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -20,6 +21,6 @@ func newRmCommand() *cobra.Command {
 			})
 		},
 	}
-	addJSONFlag(command)
+	console.AddJSONFlag(command)
 	return command
 }

@@ -19,18 +19,8 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
-
-const (
-	exitSuccess = 0
-	exitFailure = 1
-	exitUsage   = 2
-)
-
-// exitCodeError ends the program with its value as the exit code and prints nothing.
-type exitCodeError int
-
-func (e exitCodeError) Error() string { return fmt.Sprintf("exit code %d", int(e)) }
 
 // releaseVersion is set by the linker in a release build.
 var releaseVersion string
@@ -63,24 +53,24 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	trackCommandStart(root, &started)
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
-		return exitSuccess
+		return console.ExitSuccess
 	}
-	if code, ok := errors.AsType[exitCodeError](err); ok {
+	if code, ok := errors.AsType[console.ExitCodeError](err); ok {
 		return int(code)
 	}
 	if ctx.Err() != nil && core.GetKind(err) == core.KindCanceled {
 		err = errors.New("interrupted")
 	}
 	for line := range strings.SplitSeq(strings.TrimSpace("shotfs: "+err.Error()), "\n") {
-		fmt.Fprintln(stderr, escapeText(strings.ReplaceAll(line, "\t", "  ")))
+		fmt.Fprintln(stderr, console.EscapeText(strings.ReplaceAll(line, "\t", "  ")))
 	}
 	if !started {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 	}
 	if !started || core.GetKind(err) == core.KindInvalid {
-		return exitUsage
+		return console.ExitUsage
 	}
-	return exitFailure
+	return console.ExitFailure
 }
 
 func newRootCommand() *cobra.Command {
@@ -124,20 +114,4 @@ func trackCommandStart(command *cobra.Command, started *bool) {
 	for _, subcommand := range command.Commands() {
 		trackCommandStart(subcommand, started)
 	}
-}
-
-// newGroupCommand returns a command that only has subcommands. A missing or
-// unknown subcommand is a usage error.
-func newGroupCommand(name, description string, subcommands ...*cobra.Command) *cobra.Command {
-	group := &cobra.Command{
-		Use:   name,
-		Short: description,
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			command.PrintErr(command.UsageString())
-			return exitCodeError(exitUsage)
-		},
-	}
-	group.AddCommand(subcommands...)
-	return group
 }

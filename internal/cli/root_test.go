@@ -7,17 +7,19 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func TestWrongUsageAndInvalidInputExitWithTwo(t *testing.T) {
 	t.Chdir(t.TempDir())
-	t.Setenv(configEnvironmentVariable, "")
+	t.Setenv(console.ConfigEnvironmentVariable, "")
 	runLine := func(line string) (int, string) {
 		var output strings.Builder
 		return Run(t.Context(), strings.Fields(line), &output, &output), output.String()
 	}
 	exitCode, output := runLine("init --config studio.yaml --site lon=127.0.0.2 --site van=127.0.0.3")
-	require.Equal(t, exitSuccess, exitCode, output)
+	require.Equal(t, console.ExitSuccess, exitCode, output)
 	for line, expected := range map[string]string{
 		"stauts":                               "Did you mean this?",
 		"dev":                                  "Available Commands",
@@ -37,13 +39,13 @@ func TestWrongUsageAndInvalidInputExitWithTwo(t *testing.T) {
 	} {
 		exitCode, output := runLine(line)
 		require.Contains(t, output, expected, line)
-		require.Equal(t, exitUsage, exitCode, line)
+		require.Equal(t, console.ExitUsage, exitCode, line)
 	}
 	require.NoError(t, os.Remove(filepath.Join("certificates", "ca.key")))
 	exitCode, _ = runLine("cert issue admin --config studio.yaml")
-	require.Equal(t, exitFailure, exitCode)
+	require.Equal(t, console.ExitFailure, exitCode)
 }
 
 func TestEscapeTextKeepsScriptsAndEscapesControlCharacters(t *testing.T) {
-	require.Equal(t, `샷 1\x1b[2J\n\xff\u202e.exr`, escapeText("샷 1\x1b[2J\n\xff\u202e.exr"))
+	require.Equal(t, `샷 1\x1b[2J\n\xff\u202e.exr`, console.EscapeText("샷 1\x1b[2J\n\xff\u202e.exr"))
 }

@@ -11,16 +11,17 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/rpc/tracing"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 // newServerCommand returns the command that runs a node of the given role until SIGTERM.
 func newServerCommand(role config.Role, description string, run func(context.Context, *transport.Endpoint) error) *cobra.Command {
 	command := &cobra.Command{Use: string(role), Short: description, Args: cobra.NoArgs}
-	addConfigFlag(command)
-	name := addRequiredFlag(command, "name", "the node's `NAME` in the configuration")
+	console.AddConfigFlag(command)
+	name := console.AddRequiredFlag(command, "name", "the node's `NAME` in the configuration")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx := command.Context()
-		endpoint, err := openEndpoint(command, *name)
+		endpoint, err := console.OpenEndpoint(command, *name)
 		if err != nil {
 			return err
 		}

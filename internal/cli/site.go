@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -17,14 +18,14 @@ const joinPollInterval = 200 * time.Millisecond
 func init() { registerCommand(newSiteCommand) }
 
 func newSiteCommand() *cobra.Command {
-	command := newGroupCommand("site", "Add, rebuild or retire a site, or let it save offline", newSiteAddCommand(), newSiteOfflineCommand(), newSiteRebuildCommand(), newSiteRetireCommand())
-	addConfigFlag(command)
+	command := console.NewGroupCommand("site", "Add, rebuild or retire a site, or let it save offline", newSiteAddCommand(), newSiteOfflineCommand(), newSiteRebuildCommand(), newSiteRetireCommand())
+	console.AddConfigFlag(command)
 	return command
 }
 
 // runAtSite calls run with an administrator's client of the named site.
 func runAtSite(command *cobra.Command, name string, run func(config.Site, siteClient) error) error {
-	endpoint, err := openEndpoint(command, "")
+	endpoint, err := console.OpenEndpoint(command, "")
 	if err != nil {
 		return err
 	}
@@ -61,8 +62,8 @@ func addSite(command *cobra.Command, site config.Site, client siteClient) error 
 	if _, err := client.meta.GetLeaderStatus(ctx); err != nil {
 		return fmt.Errorf("start the meta nodes of site %s first: %w", site.Name, err)
 	}
-	progress := startProgress(command, "Copying the namespace to "+site.Name)
-	defer progress.stop()
+	progress := console.StartProgress(command, "Copying the namespace to "+site.Name)
+	defer progress.Stop()
 	err := runAtRootOwner(command, func(member siteClient) error {
 		request := &pb.AddSite{Site: uint32(site.ID), Name: site.Name}
 		_, err := member.meta.Mutate(ctx, &pb.Mutation{Operation: &pb.Mutation_AddSite{AddSite: request}})
@@ -74,7 +75,7 @@ func addSite(command *cobra.Command, site config.Site, client siteClient) error 
 			return err
 		}
 		if status.GetReady() {
-			progress.stop()
+			progress.Stop()
 			_, err = fmt.Fprintf(command.OutOrStdout(), "Site %s has joined the cluster.\n", site.Name)
 			return err
 		}
@@ -92,7 +93,7 @@ func newSiteRetireCommand() *cobra.Command {
 			"each with --force, and then repeat those that failed.",
 		Args: cobra.ExactArgs(1),
 	}
-	heirName := addRequiredFlag(command, "heir", "the `SITE` that takes over the directories")
+	heirName := console.AddRequiredFlag(command, "heir", "the `SITE` that takes over the directories")
 	force := command.Flags().Bool("force", false, "retire the site even if it is reachable, or another site is not")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return runAtSite(command, *heirName, func(heir config.Site, client siteClient) error {

@@ -7,13 +7,14 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/internal/tools/monitor"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
 // checkNoSoleInstances fails if a volume of site answers and site has the only instance of a file that should have two.
 func checkNoSoleInstances(command *cobra.Command, client siteClient, site config.Site) error {
-	endpoint, err := openEndpoint(command, "")
+	endpoint, err := console.OpenEndpoint(command, "")
 	if err != nil {
 		return err
 	}

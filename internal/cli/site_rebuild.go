@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func newSiteRebuildCommand() *cobra.Command {
@@ -29,8 +30,8 @@ func newSiteRebuildCommand() *cobra.Command {
 }
 
 func rebuildSite(command *cobra.Command, site config.Site, client siteClient) error {
-	progress := startProgress(command, "Rebuilding "+site.Name+" from the bucket")
-	defer progress.stop()
+	progress := console.StartProgress(command, "Rebuilding "+site.Name+" from the bucket")
+	defer progress.Stop()
 	response, err := client.meta.RebuildSite(command.Context())
 	if err == nil {
 		err = waitForRecovery(command.Context(), client)
@@ -38,7 +39,7 @@ func rebuildSite(command *cobra.Command, site config.Site, client siteClient) er
 	if err != nil {
 		return err
 	}
-	progress.stop()
+	progress.Stop()
 	_, err = fmt.Fprintf(command.OutOrStdout(), "Site %s is rebuilt from a checkpoint of %s and %d records. Its volumes refill from the bucket in the background.\n",
 		site.Name, config.Size(response.GetCheckpointBytes()), response.GetRecordCount())
 	return err

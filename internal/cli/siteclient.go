@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/meta/placement"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -54,21 +55,21 @@ func newPathCommand(usage, description string, run func(command *cobra.Command, 
 			return run(command, client, located.NamespacePath)
 		},
 	}
-	addJSONFlag(command)
+	console.AddJSONFlag(command)
 	return command
 }
 
 // makePathOptional lets an administrator run a path command on the whole namespace, without a mount.
 func makePathOptional(command *cobra.Command) *cobra.Command {
 	command.Args = cobra.MaximumNArgs(1)
-	addConfigFlag(command)
+	console.AddConfigFlag(command)
 	return command
 }
 
 // runAtRootOwner calls run with an administrator's client of the site that owns the root, and
 // so has the latest policy. If that site does not answer, it uses the first that does.
 func runAtRootOwner(command *cobra.Command, run func(siteClient) error) error {
-	endpoint, err := openEndpoint(command, "")
+	endpoint, err := console.OpenEndpoint(command, "")
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/internal/tools/monitor"
 )
 
@@ -27,11 +28,11 @@ func newStatusCommand() *cobra.Command {
 		Long:  "Show sites, nodes, links, replication lag, capacity and unprotected bytes. The exit code is 1 if no node answers.",
 		Args:  cobra.NoArgs,
 	}
-	addConfigFlag(command)
-	addJSONFlag(command)
+	console.AddConfigFlag(command)
+	console.AddJSONFlag(command)
 	check := command.Flags().Bool("check", false, "exit with 1 if there is any problem")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		endpoint, err := openEndpoint(command, "")
+		endpoint, err := console.OpenEndpoint(command, "")
 		if err != nil {
 			return err
 		}
@@ -43,7 +44,7 @@ func newStatusCommand() *cobra.Command {
 		group.Wait()
 		report.AddAlignmentProblems(report.Alignment)
 		hasAnswer := slices.ContainsFunc(report.Nodes, func(node monitor.NodeStatus) bool { return node.State != monitor.StateUnreachable })
-		return printCheckReport(command, report, !hasAnswer || *check && len(report.Problems) > 0, report.printText)
+		return console.PrintCheckReport(command, report, !hasAnswer || *check && len(report.Problems) > 0, report.printText)
 	}
 	return command
 }
@@ -51,7 +52,7 @@ func newStatusCommand() *cobra.Command {
 func (r clusterStatusReport) printText(output io.Writer) {
 	fmt.Fprintln(output, "NODE\tSTATE\tSTORED\tRAFT ROLE OR ERROR")
 	for _, node := range r.Nodes {
-		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", node.Name, node.State, node.Stored, node.RaftRole+escapeText(node.Error))
+		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", node.Name, node.State, node.Stored, node.RaftRole+console.EscapeText(node.Error))
 	}
 	fmt.Fprintln(output, "\nFROM\tTO\tSTATE\tROUND TRIP\tLAG (RECORDS)\tSENT\tRECEIVED")
 	for _, link := range r.Links {
@@ -75,11 +76,11 @@ func (r clusterStatusReport) printText(output io.Writer) {
 	}
 	fmt.Fprintln(output, r.DescribeClusterVersion())
 	for _, failures := range r.FailedSaves {
-		fmt.Fprintln(output, escapeText(fmt.Sprintf("Failed saves on %s at %s: %d. The latest is %s: %s",
+		fmt.Fprintln(output, console.EscapeText(fmt.Sprintf("Failed saves on %s at %s: %d. The latest is %s: %s",
 			failures.Host, failures.Site, failures.Count, failures.LatestPath, failures.LatestError)))
 	}
 	for _, problem := range r.Problems {
-		fmt.Fprintln(output, "Problem:", escapeText(problem))
+		fmt.Fprintln(output, "Problem:", console.EscapeText(problem))
 	}
 	if len(r.Problems) == 0 {
 		fmt.Fprintln(output, "No problems.")

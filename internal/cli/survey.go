@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -46,13 +47,13 @@ func keepVisibleProblems(ctx context.Context, problems []*pb.FileProblem) []*pb.
 	})
 }
 
-func (p fileProblem) String() string { return escapeText(p.Path + ": " + p.Reason) }
+func (p fileProblem) String() string { return console.EscapeText(p.Path + ": " + p.Reason) }
 
 func runSurvey(command *cobra.Command, client siteClient, request *pb.SurveyRequest) (*pb.Survey, error) {
-	progress := startProgress(command, "Scanning")
-	defer progress.stop()
+	progress := console.StartProgress(command, "Scanning")
+	defer progress.Stop()
 	return client.placement.SurveyTree(command.Context(), request, func(survey *pb.Survey) {
-		progress.setCompleted(0, 0, newFileUsage(survey.GetTotal()).String())
+		progress.SetCompleted(0, 0, newFileUsage(survey.GetTotal()).String())
 	})
 }
 
@@ -64,14 +65,14 @@ type treeReport struct {
 
 // reportTreeOperation shows the progress and the result of run. Any problem gives exit code 1.
 func reportTreeOperation(command *cobra.Command, run func(onProgress func(*pb.TreeProgress)) (*pb.TreeProgress, error)) error {
-	progress := startProgress(command, command.Name())
-	result, err := run(func(partial *pb.TreeProgress) { progress.setCompleted(0, 0, newFileUsage(partial.GetDone()).String()) })
-	progress.stop()
+	progress := console.StartProgress(command, command.Name())
+	result, err := run(func(partial *pb.TreeProgress) { progress.SetCompleted(0, 0, newFileUsage(partial.GetDone()).String()) })
+	progress.Stop()
 	if err != nil {
 		return err
 	}
 	report := treeReport{newFileUsage(result.GetDone()), result.GetProblemCount(), convertFileProblems(keepVisibleProblems(command.Context(), result.GetProblems()))}
-	return printCheckReport(command, report, report.ProblemCount > 0, func(output io.Writer) {
+	return console.PrintCheckReport(command, report, report.ProblemCount > 0, func(output io.Writer) {
 		for _, problem := range report.Problems {
 			fmt.Fprintln(output, problem)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func init() { registerCommand(newSyncCommand) }
@@ -28,9 +29,9 @@ func newSyncCommand() *cobra.Command {
 }
 
 func syncPath(ctx context.Context, command *cobra.Command, path string) error {
-	progress := startProgress(command, "Syncing "+path)
+	progress := console.StartProgress(command, "Syncing "+path)
 	unreachableSite, err := mountcontrol.SyncTree(ctx, path)
-	progress.stop()
+	progress.Stop()
 	reportUnreachableSite(command, unreachableSite)
 	return err
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/internal/tools/restore"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -71,7 +72,7 @@ func runVersions(command *cobra.Command, client siteClient, namespacePath string
 			report.addDeletion(listed.Path, listed.Deleted)
 		}
 	}
-	return printReport(command, report, report.printText)
+	return console.PrintReport(command, report, report.printText)
 }
 
 func newVersionReport(client siteClient, entry *restore.Entry, held restore.HeldVersion) versionReport {
@@ -96,7 +97,7 @@ func (r versionReport) printText(output io.Writer) {
 	}
 	switch {
 	case r.SymlinkTarget != "":
-		label, size = "symlink", "to "+escapeText(r.SymlinkTarget)
+		label, size = "symlink", "to "+console.EscapeText(r.SymlinkTarget)
 	case r.Version == 0:
 		label = "special file"
 	case r.EarlierFile:
@@ -124,6 +125,6 @@ func (r *versionsReport) printText(output io.Writer) {
 		if deletion.Directory {
 			size = "directory"
 		}
-		fmt.Fprintf(output, "deleted\t%s\t%s\t%s\n", deletion.Time.Format(time.RFC3339Nano), size, escapeText(deletion.Path))
+		fmt.Fprintf(output, "deleted\t%s\t%s\t%s\n", deletion.Time.Format(time.RFC3339Nano), size, console.EscapeText(deletion.Path))
 	}
 }

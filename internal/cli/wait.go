@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/internal/tools/monitor"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -77,16 +78,16 @@ func runAtStablePath(command *cobra.Command, localPath string, run func() error)
 type alignmentWaiter struct {
 	client   siteClient
 	path     string
-	progress *progress
+	progress *console.Progress
 	// remaining describes what the last poll was waiting for.
 	remaining string
 }
 
 func runWait(command *cobra.Command, client siteClient, path string, timeout time.Duration) error {
 	ctx := command.Context()
-	waiter := alignmentWaiter{client: client, path: path, progress: startProgress(command, "Aligning"), remaining: "the first scan has not finished"}
+	waiter := alignmentWaiter{client: client, path: path, progress: console.StartProgress(command, "Aligning"), remaining: "the first scan has not finished"}
 	survey, err := waiter.waitForAlignment(ctx)
-	waiter.progress.stop()
+	waiter.progress.Stop()
 	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return fmt.Errorf("%s is not aligned after %v: %s%s", path, timeout, waiter.remaining, waiter.describeProblems(context.WithoutCancel(ctx)))
 	}
@@ -94,7 +95,7 @@ func runWait(command *cobra.Command, client siteClient, path string, timeout tim
 		return err
 	}
 	total := newFileUsage(survey.GetTotal())
-	return printReport(command, total, func(output io.Writer) { fmt.Fprintln(output, "aligned:", total) })
+	return console.PrintReport(command, total, func(output io.Writer) { fmt.Fprintln(output, "aligned:", total) })
 }
 
 // waitForAlignment resolves the path again after each survey, because a rename may have replaced its inode.
@@ -111,7 +112,7 @@ func (w *alignmentWaiter) waitForAlignment(ctx context.Context) (*pb.Survey, err
 			return survey, surveyErr
 		}
 		total := int64(survey.GetTotal().GetFileCount())
-		w.progress.setCompleted(total-int64(survey.GetMisaligned().GetFileCount()), total, w.remaining)
+		w.progress.SetCompleted(total-int64(survey.GetMisaligned().GetFileCount()), total, w.remaining)
 		err = core.Sleep(ctx, max(alignmentPollInterval, 2*time.Since(startTime)))
 	}
 	return nil, err

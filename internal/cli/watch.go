@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/mount/mountcontrol"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/internal/tools/changefeed"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func init() { registerCommand(newWatchCommand) }
@@ -30,13 +31,13 @@ func newWatchCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&request.Match, "match", "", "print only paths, relative to PATH, that match `GLOB`")
 	command.Flags().StringVar(&request.Cursor, "cursor", "", "resume after the event that had `CURSOR`")
-	addJSONFlag(command)
+	console.AddJSONFlag(command)
 	return command
 }
 
 func runWatch(command *cobra.Command, localPath string, request changefeed.Request) error {
 	err := followLocalPath(command.Context(), localPath, request, func(event changefeed.Event) error {
-		return printReport(command, event, func(output io.Writer) { printWatchEvent(output, event) })
+		return console.PrintReport(command, event, func(output io.Writer) { printWatchEvent(output, event) })
 	})
 	if errors.Is(err, errNoKey) {
 		located, locateErr := mountcontrol.Locate(command.Context(), localPath)
@@ -109,6 +110,6 @@ func followChanges(ctx context.Context, meta *metaclient.Client, request changef
 
 func printWatchEvent(output io.Writer, event changefeed.Event) {
 	if event.Type != changefeed.Checkpoint {
-		fmt.Fprintf(output, "%s\t%s\t%s\n", event.Cursor, event.Type, escapeText(event.Path))
+		fmt.Fprintf(output, "%s\t%s\t%s\n", event.Cursor, event.Type, console.EscapeText(event.Path))
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/shotfs/internal/tools/console"
 	"github.com/tallowmere/shotfs/internal/tools/monitor"
 )
 
@@ -25,9 +26,9 @@ func runWhere(command *cobra.Command, client siteClient, path string) error {
 		return err
 	}
 	report := monitor.NewFileReport(client.cluster, path, located)
-	return printReport(command, report, func(output io.Writer) {
+	return console.PrintReport(command, report, func(output io.Writer) {
 		for _, field := range report.ListFields() {
-			fmt.Fprintf(output, "%s\t%s\n", field.Label, escapeText(field.Value))
+			fmt.Fprintf(output, "%s\t%s\n", field.Label, console.EscapeText(field.Value))
 		}
 	})
 }

@@ -1,6 +1,4 @@
-//go:build !nodevtools
-
-package cli
+package benchcmd
 
 import (
 	"fmt"
@@ -9,6 +7,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/devtools/bench"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchVolumesCommand) }
@@ -24,7 +23,7 @@ when worker 0 asks for it; that worker needs the administrator's certificate.`,
 		Args: cobra.NoArgs,
 	}
 	targetFlags, workerFlags, options := addBenchTargetFlags(command), addBenchWorkerFlags(command), bench.NewVolumesOptions()
-	addConfigFlag(command)
+	console.AddConfigFlag(command)
 	flags := command.Flags()
 	flags.IntVar(&options.FrameCount, "frames", options.FrameCount, "`NUMBER` of frames per worker")
 	flags.Var(&options.FrameSize, "frame-size", "size of a frame")
@@ -43,9 +42,9 @@ when worker 0 asks for it; that worker needs the administrator's certificate.`,
 			})
 		}
 		return targetFlags.runOnTarget(command, func(target bench.Target) error {
-			progress := startProgress(command, "Loading the volumes")
+			progress := console.StartProgress(command, "Loading the volumes")
 			report, err := bench.RunVolumes(command.Context(), target, options)
-			progress.stop()
+			progress.Stop()
 			if err != nil {
 				return err
 			}

@@ -1,6 +1,4 @@
-//go:build !nodevtools
-
-package cli
+package benchcmd
 
 import (
 	"cmp"
@@ -11,6 +9,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/devtools/bench"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchChurnCommand) }
@@ -28,7 +27,7 @@ that has one. With --site, give the roots of the mounts and the administrator's 
 	}
 	targetFlags, options := addBenchTargetFlags(command), bench.ChurnOptions{Load: bench.NewDeliverOptions()}
 	options.Load.Duration = 20 * time.Second
-	addConfigFlag(command)
+	console.AddConfigFlag(command)
 	flags := command.Flags()
 	flags.IntVar(&options.FileCount, "files", 100_000, "`NUMBER` of files that the rule matches")
 	flags.BoolVar(&options.KillNodes, "kill", false, "kill a meta leader and a volume in every round")
@@ -42,20 +41,20 @@ that has one. With --site, give the roots of the mounts and the administrator's 
 			return err
 		}
 		return targetFlags.runOnTarget(command, func(target bench.Target) error {
-			configPath, err := getConfigPath(command)
+			configPath, err := console.GetConfigPath(command)
 			if target.DevCluster != nil {
 				configPath = target.DevCluster.ConfigPath()
 			} else if err != nil {
 				return err
 			}
-			progress := startProgress(command, "Placing")
-			options.ReportProgress = progress.setCompleted
+			progress := console.StartProgress(command, "Placing")
+			options.ReportProgress = progress.SetCompleted
 			options.ReportPhase = func(phase bench.ChurnPhaseReport, err error) {
 				fmt.Fprintf(command.ErrOrStderr(), "%s: aligned after %.0f s, publish p50 %.0f ms, p99 %.0f ms (%.0f ms between kills), errors: %v\n",
 					phase.Name, phase.AlignmentSeconds, phase.Publish.P50Milliseconds, phase.Publish.P99Milliseconds, phase.SteadyPublish.P99Milliseconds, cmp.Or[any](err, "none"))
 			}
 			report, err := bench.RunChurn(command.Context(), target, configPath, options)
-			progress.stop()
+			progress.Stop()
 			if err != nil {
 				return err
 			}

@@ -1,12 +1,11 @@
-//go:build !nodevtools
-
-package cli
+package benchcmd
 
 import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/devtools/bench"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchSaveCommand) }
@@ -29,9 +28,9 @@ cached twice. The exit code is 1 after a wrong read or a failed operation.`,
 	flags.IntVar(&options.WriterCount, "writers", options.WriterCount, "`NUMBER` of frames that are saved at once")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return targetFlags.runOnTarget(command, func(target bench.Target) error {
-			progress := startProgress(command, "Saving and verifying")
+			progress := console.StartProgress(command, "Saving and verifying")
 			report, err := bench.RunSave(command.Context(), target, options)
-			progress.stop()
+			progress.Stop()
 			if err != nil {
 				return err
 			}

@@ -1,6 +1,4 @@
-//go:build !nodevtools
-
-package cli
+package benchcmd
 
 import (
 	"errors"
@@ -10,6 +8,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/devtools/bench"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchNamespaceCommand) }
@@ -32,10 +31,10 @@ tables through hard links; a joining replica needs space for one more copy, and 
 			return err
 		}
 		return targetFlags.runOnTarget(command, func(target bench.Target) error {
-			progress := startProgress(command, "Measuring")
-			options.ReportProgress = progress.setCompleted
+			progress := console.StartProgress(command, "Measuring")
+			options.ReportProgress = progress.SetCompleted
 			report, err := bench.RunNamespace(command.Context(), target, options)
-			progress.stop()
+			progress.Stop()
 			if report == nil {
 				return err
 			}

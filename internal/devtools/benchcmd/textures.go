@@ -1,6 +1,4 @@
-//go:build !nodevtools
-
-package cli
+package benchcmd
 
 import (
 	"time"
@@ -10,6 +8,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/devtools/bench"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchTexturesCommand) }
@@ -25,7 +24,7 @@ administrator's certificate to read the counters of the links.`,
 		Args: cobra.NoArgs,
 	}
 	targetFlags, workerFlags, options := addBenchTargetFlags(command), addBenchWorkerFlags(command), bench.NewTexturesOptions()
-	addConfigFlag(command)
+	console.AddConfigFlag(command)
 	flags := command.Flags()
 	flags.IntVar(&options.TextureCount, "textures", options.TextureCount, "`NUMBER` of textures")
 	flags.Var(&options.TextureSize, "texture-size", "size of a texture")
@@ -50,9 +49,9 @@ administrator's certificate to read the counters of the links.`,
 			if *isSaveOnly {
 				return options.SaveTextures(command.Context(), target)
 			}
-			progress := startProgress(command, "Saving and reading the textures")
+			progress := console.StartProgress(command, "Saving and reading the textures")
 			report, err := bench.RunTextures(command.Context(), target, options, time.Duration(killDelay))
-			progress.stop()
+			progress.Stop()
 			if err != nil {
 				return err
 			}

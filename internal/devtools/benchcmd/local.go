@@ -1,11 +1,10 @@
-//go:build !nodevtools
-
-package cli
+package benchcmd
 
 import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/devtools/bench"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchLocalCommand) }
@@ -25,13 +24,13 @@ func newBenchLocalCommand() *cobra.Command {
 			return err
 		}
 		return targetFlags.runOnTarget(command, func(target bench.Target) error {
-			progress := startProgress(command, "Measuring")
+			progress := console.StartProgress(command, "Measuring")
 			report, err := bench.RunLocal(command.Context(), target, options)
-			progress.stop()
+			progress.Stop()
 			if err != nil {
 				return err
 			}
-			return printReport(command, report, report.WriteText)
+			return console.PrintReport(command, report, report.WriteText)
 		})
 	}
 	return command

@@ -1,11 +1,10 @@
-//go:build !nodevtools
-
-package cli
+package benchcmd
 
 import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/devtools/bench"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchNamesCommand) }
@@ -19,9 +18,9 @@ func newBenchNamesCommand() *cobra.Command {
 	targetFlags, callCount := addBenchTargetFlags(command), command.Flags().Int("calls", 10, "`NUMBER` of calls of each thread in each row")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return targetFlags.runOnTarget(command, func(target bench.Target) error {
-			progress := startProgress(command, "Measuring")
+			progress := console.StartProgress(command, "Measuring")
 			report, err := bench.RunNames(command.Context(), target, *callCount)
-			progress.stop()
+			progress.Stop()
 			if err != nil {
 				return err
 			}

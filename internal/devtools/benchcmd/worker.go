@@ -1,6 +1,4 @@
-//go:build !nodevtools
-
-package cli
+package benchcmd
 
 import (
 	"os"
@@ -11,6 +9,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devtools/bench"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchMergeCommand) }
@@ -35,7 +34,7 @@ one machine. A latency between two machines includes the difference of their clo
 			return printCheckedReport(command, report)
 		},
 	}
-	addJSONFlag(command)
+	console.AddJSONFlag(command)
 	return command
 }
 
@@ -86,7 +85,7 @@ func (f *benchWorkerFlags) runWorkerOnTarget(command *cobra.Command, targetFlags
 	if len(sites) != 1 {
 		return core.Errorf(core.KindInvalid, "--site names %d sites, expected 1 with --start", len(sites))
 	}
-	cluster, err := loadConfig(command)
+	cluster, err := console.LoadConfig(command)
 	if err != nil {
 		return err
 	}
@@ -104,7 +103,7 @@ func (f *benchWorkerFlags) runWorkerOnTarget(command *cobra.Command, targetFlags
 
 // runWorkerWithEndpoint is runWorkerOnTarget for a workload that also calls the cluster's nodes.
 func (f *benchWorkerFlags) runWorkerWithEndpoint(command *cobra.Command, targetFlags *benchTargetFlags, workload func(bench.Target, *transport.Endpoint, bench.Worker) (any, error)) error {
-	endpoint, err := openEndpoint(command, "")
+	endpoint, err := console.OpenEndpoint(command, "")
 	if err != nil {
 		return err
 	}

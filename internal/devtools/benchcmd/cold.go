@@ -1,11 +1,10 @@
-//go:build !nodevtools
-
-package cli
+package benchcmd
 
 import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/devtools/bench"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchColdCommand) }
@@ -40,17 +39,17 @@ cluster's own rules; --save-only and --read-only split that between two machines
 				}
 			}
 			var report bench.ColdReport
-			progress := startProgress(command, "Delivering")
+			progress := console.StartProgress(command, "Delivering")
 			if target.DevCluster == nil {
 				report, err = shot.ReadFrames(command.Context(), target)
 			} else {
 				report, err = bench.RunCold(command.Context(), target, shot, *holderCount)
 			}
-			progress.stop()
+			progress.Stop()
 			if err != nil {
 				return err
 			}
-			return printReport(command, report, report.WriteText)
+			return console.PrintReport(command, report, report.WriteText)
 		})
 	}
 	return command

@@ -1,4 +1,4 @@
-package cli
+package console
 
 import (
 	"io"
@@ -11,27 +11,27 @@ import (
 	"golang.org/x/term"
 )
 
-// progress is one status line on standard error. It prints nothing unless that
+// Progress is one status line on standard error. It prints nothing unless that
 // is a terminal. Its methods are safe for concurrent use.
-type progress struct {
+type Progress struct {
 	container *mpb.Progress
 	bar       *mpb.Bar
 	detail    atomic.Value
 }
 
-// startProgress shows label and the elapsed time until stop is called.
-func startProgress(command *cobra.Command, label string) *progress {
+// StartProgress shows label and the elapsed time until Stop is called.
+func StartProgress(command *cobra.Command, label string) *Progress {
 	output := command.ErrOrStderr()
-	if !isTerminal(output) {
+	if !IsTerminal(output) {
 		output = nil
 	}
-	p := &progress{container: mpb.New(mpb.WithOutput(output), mpb.WithWidth(30))}
+	p := &Progress{container: mpb.New(mpb.WithOutput(output), mpb.WithWidth(30))}
 	p.detail.Store("")
 	p.bar = p.container.AddBar(0,
 		mpb.BarFillerMiddleware(fillIfTotalIsKnown),
-		mpb.PrependDecorators(decor.Name(escapeText(label))),
+		mpb.PrependDecorators(decor.Name(EscapeText(label))),
 		mpb.AppendDecorators(
-			decor.Any(func(decor.Statistics) string { return escapeText(p.detail.Load().(string)) }),
+			decor.Any(func(decor.Statistics) string { return EscapeText(p.detail.Load().(string)) }),
 			decor.Elapsed(decor.ET_STYLE_GO, decor.WC{C: decor.DextraSpace}),
 		),
 	)
@@ -47,20 +47,21 @@ func fillIfTotalIsKnown(filler mpb.BarFiller) mpb.BarFiller {
 	})
 }
 
-// setCompleted shows detail, and a bar for completed out of total. A total of zero means unknown.
-func (p *progress) setCompleted(completed, total int64, detail string) {
+// SetCompleted shows detail, and a bar for completed out of total. A total of zero means unknown.
+func (p *Progress) SetCompleted(completed, total int64, detail string) {
 	p.detail.Store(detail)
 	p.bar.SetTotal(total, false)
 	p.bar.SetCurrent(completed)
 }
 
-// stop erases the line. Call it before printing anything else; more calls do nothing.
-func (p *progress) stop() {
+// Stop erases the line. Call it before printing anything else; more calls do nothing.
+func (p *Progress) Stop() {
 	p.bar.Abort(true)
 	p.container.Wait()
 }
 
-func isTerminal(writer io.Writer) bool {
+// IsTerminal reports whether writer is a terminal.
+func IsTerminal(writer io.Writer) bool {
 	file, ok := writer.(*os.File)
 	return ok && term.IsTerminal(int(file.Fd()))
 }

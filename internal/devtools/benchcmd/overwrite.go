@@ -1,6 +1,4 @@
-//go:build !nodevtools
-
-package cli
+package benchcmd
 
 import (
 	"time"
@@ -9,6 +7,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/devtools/bench"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchOverwriteCommand) }
@@ -36,10 +35,10 @@ with keep_versions: 0, both level off once the caches are full and 10 minutes ha
 			return err
 		}
 		return targetFlags.runOnTarget(command, func(target bench.Target) error {
-			progress := startProgress(command, "Overwriting")
-			options.Load.ReportProgress = progress.setCompleted
+			progress := console.StartProgress(command, "Overwriting")
+			options.Load.ReportProgress = progress.SetCompleted
 			report, err := bench.RunOverwrite(command.Context(), target, options)
-			progress.stop()
+			progress.Stop()
 			if err != nil {
 				return err
 			}

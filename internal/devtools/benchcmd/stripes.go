@@ -1,12 +1,11 @@
-//go:build !nodevtools
-
-package cli
+package benchcmd
 
 import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/devtools/bench"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchStripesCommand) }
@@ -21,7 +20,7 @@ To measure a fault, run --phases save, and inject it before or during the other 
 		Args: cobra.NoArgs,
 	}
 	targetFlags, options := addBenchTargetFlags(command), bench.NewStripesOptions()
-	addConfigFlag(command)
+	console.AddConfigFlag(command)
 	flags := command.Flags()
 	flags.StringVar(&options.Shot.Directory, "shot", options.Shot.Directory, "`NAME` of the frames' directory")
 	flags.IntVar(&options.Shot.FrameCount, "frames", options.Shot.FrameCount, "`NUMBER` of frames")
@@ -34,7 +33,7 @@ To measure a fault, run --phases save, and inject it before or during the other 
 			return err
 		}
 		return targetFlags.runOnTarget(command, func(target bench.Target) error {
-			openAdminEndpoint := func() (*transport.Endpoint, error) { return openEndpoint(command, "") }
+			openAdminEndpoint := func() (*transport.Endpoint, error) { return console.OpenEndpoint(command, "") }
 			if target.DevCluster != nil {
 				openAdminEndpoint = target.DevCluster.OpenAdminEndpoint
 			}

@@ -1,6 +1,4 @@
-//go:build !nodevtools
-
-package cli
+package benchcmd
 
 import (
 	"context"
@@ -19,6 +17,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/devtools/history"
 	"github.com/tallowmere/shotfs/internal/devtools/history/faultrun"
 	"github.com/tallowmere/shotfs/internal/devtools/history/workload"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 const loadFlagUsage = "`FACTOR` on each mount's rate of operations"
@@ -47,7 +46,7 @@ Kinds of fault: ` + strings.Join(faultrun.ListKinds(), ", "),
 	mountCount := flags.Uint16("mounts", 2, "`NUMBER` of mounts per site; with 4 or more they also read from each other")
 	flags.Float64Var(&options.Load, "load", 1, loadFlagUsage)
 	flags.StringVar(&options.Cluster.Directory, "output", "", "keep the cluster, its logs and the histories in `DIR` (default: keep them only after a failure)")
-	addJSONFlag(command)
+	console.AddJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		options.Cluster.MountCount = int(*mountCount)
 		if *topologyPath != "" {
@@ -80,10 +79,10 @@ func runFaults(command *cobra.Command, options faultrun.Options) (err error) {
 	if err != nil {
 		return err
 	}
-	progress := startProgress(command, "Injecting faults")
-	options.ReportProgress = progress.setCompleted
+	progress := console.StartProgress(command, "Injecting faults")
+	options.ReportProgress = progress.SetCompleted
 	report, err := faultrun.Run(command.Context(), options)
-	progress.stop()
+	progress.Stop()
 	if report == nil {
 		return err
 	}
@@ -93,8 +92,8 @@ func runFaults(command *cobra.Command, options faultrun.Options) (err error) {
 // newFaultsWorkerCommand returns a command that calls run for each mount point, concurrently.
 func newFaultsWorkerCommand(name, description string, run func(context.Context, workload.Options) error) *cobra.Command {
 	command := &cobra.Command{Use: name + " MOUNT_POINT...", Short: description, Args: cobra.MinimumNArgs(1)}
-	site := addRequiredFlag(command, "site", "the `SITE` of the mounts")
-	outputDirectory := addRequiredFlag(command, "output", "`DIR` for the history files")
+	site := console.AddRequiredFlag(command, "site", "the `SITE` of the mounts")
+	outputDirectory := console.AddRequiredFlag(command, "output", "`DIR` for the history files")
 	workerIndex := command.Flags().Uint16("worker", 0, "this machine's unique `INDEX`, from 0")
 	startSeconds := command.Flags().Int64("start", 0, "the run's start in `SECONDS` since the epoch, the same on every machine (required)")
 	cobra.CheckErr(command.MarkFlagRequired("start"))

@@ -1,6 +1,4 @@
-//go:build !nodevtools
-
-package cli
+package benchcmd
 
 import (
 	"os"
@@ -8,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/devtools/bench"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchCopyCommand) }
@@ -24,13 +23,13 @@ func newBenchCopyCommand() *cobra.Command {
 			return err
 		}
 		return targetFlags.runOnTarget(command, func(target bench.Target) error {
-			progress := startProgress(command, "Copying")
+			progress := console.StartProgress(command, "Copying")
 			report, err := bench.RunCopy(command.Context(), target, options)
-			progress.stop()
+			progress.Stop()
 			if err != nil {
 				return err
 			}
-			return printReport(command, report, report.WriteText)
+			return console.PrintReport(command, report, report.WriteText)
 		})
 	}
 	return command

@@ -1,11 +1,10 @@
-//go:build !nodevtools
-
-package cli
+package benchcmd
 
 import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/shotfs/internal/devtools/bench"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchPathsCommand) }
@@ -22,13 +21,13 @@ site. It runs du, ls and python3, and replaces the policy of a dev cluster.`,
 	names := command.Flags().StringSlice("work", bench.ListPathsWorkloads(), "`NAMES` of the workloads to run")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return targetFlags.runOnTarget(command, func(target bench.Target) error {
-			progress := startProgress(command, "Measuring")
+			progress := console.StartProgress(command, "Measuring")
 			report, err := bench.RunPaths(command.Context(), target, *names)
-			progress.stop()
+			progress.Stop()
 			if err != nil {
 				return err
 			}
-			return printReport(command, report, report.WriteText)
+			return console.PrintReport(command, report, report.WriteText)
 		})
 	}
 	return command

@@ -1,6 +1,4 @@
-//go:build !nodevtools
-
-package cli
+package benchcmd
 
 import (
 	"time"
@@ -11,6 +9,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devcluster"
 	"github.com/tallowmere/shotfs/internal/devtools/bench"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 // The default cluster of the bytepath workload, whose links are never the limit.
@@ -66,9 +65,9 @@ The temporary cluster has no bucket, and by default two sites of 20 volumes, 2 m
 			return err
 		}
 		return targetFlags.runOnTarget(command, func(target bench.Target) error {
-			progress := startProgress(command, "Saving and verifying")
+			progress := console.StartProgress(command, "Saving and verifying")
 			report, err := bench.RunBytePath(command.Context(), target, options)
-			progress.stop()
+			progress.Stop()
 			if err != nil {
 				return err
 			}

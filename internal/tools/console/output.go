@@ -1,4 +1,4 @@
-package cli
+package console
 
 import (
 	"encoding/json"
@@ -12,20 +12,21 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// addJSONFlag adds --json, which printReport and isJSONRequested read.
-func addJSONFlag(command *cobra.Command) {
+// AddJSONFlag adds --json, which PrintReport and IsJSONRequested read.
+func AddJSONFlag(command *cobra.Command) {
 	command.PersistentFlags().Bool("json", false, "print JSON")
 }
 
-func isJSONRequested(command *cobra.Command) bool {
+// IsJSONRequested reports whether --json is set.
+func IsJSONRequested(command *cobra.Command) bool {
 	requested, _ := command.Flags().GetBool("json")
 	return requested
 }
 
-// printReport prints report as one line of JSON if --json is set. Otherwise it
+// PrintReport prints report as one line of JSON if --json is set. Otherwise it
 // calls printText with a writer that aligns tab-separated columns.
-func printReport(command *cobra.Command, report any, printText func(io.Writer)) error {
-	if isJSONRequested(command) {
+func PrintReport(command *cobra.Command, report any, printText func(io.Writer)) error {
+	if IsJSONRequested(command) {
 		return json.NewEncoder(command.OutOrStdout()).Encode(report)
 	}
 	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
@@ -33,17 +34,17 @@ func printReport(command *cobra.Command, report any, printText func(io.Writer)) 
 	return table.Flush()
 }
 
-// printCheckReport is printReport that gives exit code 1 if hasFailed.
-func printCheckReport(command *cobra.Command, report any, hasFailed bool, printText func(io.Writer)) error {
-	if err := printReport(command, report, printText); err != nil || !hasFailed {
+// PrintCheckReport is PrintReport that gives exit code 1 if hasFailed.
+func PrintCheckReport(command *cobra.Command, report any, hasFailed bool, printText func(io.Writer)) error {
+	if err := PrintReport(command, report, printText); err != nil || !hasFailed {
 		return err
 	}
-	return exitCodeError(exitFailure)
+	return ExitCodeError(ExitFailure)
 }
 
-// escapeText makes untrusted text, such as a file name, safe for a terminal:
+// EscapeText makes untrusted text, such as a file name, safe for a terminal:
 // control characters and invalid UTF-8 become Go escape sequences.
-func escapeText(text string) string {
+func EscapeText(text string) string {
 	var escaped strings.Builder
 	for text != "" {
 		character, size := utf8.DecodeRuneInString(text)

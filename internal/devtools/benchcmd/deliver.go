@@ -1,6 +1,4 @@
-//go:build !nodevtools
-
-package cli
+package benchcmd
 
 import (
 	"cmp"
@@ -9,14 +7,13 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/config"
 	"github.com/tallowmere/shotfs/internal/devtools/bench"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 // deliverMountCount stands for a farm: the kernel lets each mount create one file at a time in a directory.
 const deliverMountCount = 12
 
-func init() { workloadConstructors = append(workloadConstructors, newBenchDeliverCommand) }
-
-func newBenchDeliverCommand() *cobra.Command {
+func newBenchDeliverCommand(watchPath bench.WatchFunc) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "deliver",
 		Short: "Render, publish and read shots across sites, and verify every byte",
@@ -34,7 +31,7 @@ Mixes:
 	}
 	targetFlags, options := addBenchTargetFlags(command), bench.NewDeliverOptions()
 	workerFlags := addBenchWorkerFlags(command)
-	addConfigFlag(command)
+	console.AddConfigFlag(command)
 	flags := command.Flags()
 	targetFlags.setDefaultMountCount(command, deliverMountCount)
 	flags.Var((*config.Duration)(&options.Duration), "duration", "length of the load")
@@ -66,7 +63,7 @@ Mixes:
 			options.FrameSize = int64(frameSize)
 		}
 		if *watch {
-			options.Watch = followLocalPath
+			options.Watch = watchPath
 		}
 		if err := options.Validate(); err != nil {
 			return err
@@ -77,10 +74,10 @@ Mixes:
 			})
 		}
 		return targetFlags.runOnTarget(command, func(target bench.Target) error {
-			progress := startProgress(command, "Delivering")
-			options.ReportProgress = progress.setCompleted
+			progress := console.StartProgress(command, "Delivering")
+			options.ReportProgress = progress.SetCompleted
 			report, err := bench.RunDeliver(command.Context(), target, options)
-			progress.stop()
+			progress.Stop()
 			if err != nil {
 				return err
 			}

@@ -1,6 +1,4 @@
-//go:build !nodevtools
-
-package cli
+package benchcmd
 
 import (
 	"slices"
@@ -12,6 +10,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devtools/bench"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
+	"github.com/tallowmere/shotfs/internal/tools/console"
 )
 
 func init() { workloadConstructors = append(workloadConstructors, newBenchClientsCommand) }
@@ -26,7 +25,7 @@ lease and cache. Run bench deliver at the same time to see the effect on the mai
 		Args: cobra.NoArgs,
 	}
 	targetFlags, workerFlags, options := addBenchTargetFlags(command), addBenchWorkerFlags(command), bench.NewClientsOptions()
-	addConfigFlag(command)
+	console.AddConfigFlag(command)
 	flags := command.Flags()
 	certificateName := flags.String("name", "", "`NAME` of the certificate of a worker's clients")
 	command.MarkFlagsRequiredTogether("start", "name")
@@ -66,7 +65,7 @@ lease and cache. Run bench deliver at the same time to see the effect on the mai
 
 // newEndpointOpener returns a bench.ClientsOptions.OpenEndpoint that parses the configuration once.
 func newEndpointOpener(command *cobra.Command, certificateName string) func(string) (*transport.Endpoint, error) {
-	getConfig := sync.OnceValues(func() (*config.Cluster, error) { return loadConfig(command) })
+	getConfig := sync.OnceValues(func() (*config.Cluster, error) { return console.LoadConfig(command) })
 	return func(string) (*transport.Endpoint, error) {
 		cluster, err := getConfig()
 		if err != nil {
