@@ -146,8 +146,18 @@ func (d *Directory) exchangeMessages(request *pb.MountRequest, response *pb.Moun
 }
 
 func (d *Directory) sendIoctl(command uintptr, buffer *[BufferSize]byte) (int, error) {
+	connection, err := d.file.SyscallConn() // It keeps the descriptor from being reused if Close follows a canceled Call.
+	if err != nil {
+		return 0, err
+	}
 	for {
-		result, _, errno := unix.Syscall(unix.SYS_IOCTL, d.file.Fd(), command, uintptr(unsafe.Pointer(buffer)))
+		var result uintptr
+		var errno unix.Errno
+		if err := connection.Control(func(descriptor uintptr) {
+			result, _, errno = unix.Syscall(unix.SYS_IOCTL, descriptor, command, uintptr(unsafe.Pointer(buffer)))
+		}); err != nil {
+			return 0, err
+		}
 		switch errno {
 		case 0:
 			return int(result), nil
