@@ -12,10 +12,18 @@ import (
 // smoothingFactor is the share of the newest sample in a core's busy fraction.
 const smoothingFactor = 0.3
 
+// A virtual machine's stolen share is smoothed over about 10 s, and counts up to maxStolenFraction.
+const (
+	stealSmoothingFactor = 0.01
+	maxStolenFraction    = 0.75
+)
+
 // load is the recent use of the machine.
 type load struct {
 	// busyFractions has each core's share of time that was not idle.
 	busyFractions map[int]float64
+	// stolenFraction is the share of the CPU time that this machine wanted and its host withheld.
+	stolenFraction float64
 	// isNearLimits is set if less than a quarter of the memory or 40% of the process IDs are free.
 	isNearLimits bool
 }
@@ -34,6 +42,8 @@ type monitor struct {
 	previousStat procfs.Stat
 	previousTime time.Time
 	load         load
+
+	stolenSeconds, usedSeconds float64 // Smoothed.
 }
 
 func newMonitor() (*monitor, error) {
@@ -67,6 +77,12 @@ func (m *monitor) sampleLoad() load {
 		freeSeconds := getFreeSeconds(stat.CPU[int64(core)]) - getFreeSeconds(m.previousStat.CPU[int64(core)])
 		busyFraction := 1 - min(freeSeconds/time.Since(m.previousTime).Seconds(), 1)
 		m.load.busyFractions[core] += smoothingFactor * (busyFraction - m.load.busyFractions[core])
+	}
+	getUsedSeconds := func(cpu procfs.CPUStat) float64 { return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ }
+	m.stolenSeconds += stealSmoothingFactor * (stat.CPUTotal.Steal - m.previousStat.CPUTotal.Steal - m.stolenSeconds)
+	m.usedSeconds += stealSmoothingFactor * (getUsedSeconds(stat.CPUTotal) - getUsedSeconds(m.previousStat.CPUTotal) - m.usedSeconds)
+	if m.stolenSeconds > 0 {
+		m.load.stolenFraction = min(m.stolenSeconds/(m.stolenSeconds+m.usedSeconds), maxStolenFraction)
 	}
 	m.previousStat, m.previousTime = stat, time.Now()
 	m.load.isNearLimits = m.isMemoryLow() || m.hasManyThreads()

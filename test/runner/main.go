@@ -18,7 +18,7 @@ import (
 var (
 	filter         = flag.String("run", "", "run only the jobs whose name matches this regular expression")
 	repeatCount    = flag.Int("count", 1, "run each job this many times, and list the failure rates")
-	loadPercent    = flag.Int("load", 90, "start jobs up to this percentage of the cores")
+	loadPercent    = flag.Int("load", 80, "start jobs up to this percentage of the cores")
 	isQuick        = flag.Bool("quick", false, "run only the cheapest jobs of each package")
 	includesLint   = flag.Bool("lint", false, "also run the linters")
 	stopsAfterList = flag.Bool("list", false, "build everything and list the jobs, but run none")
@@ -43,6 +43,9 @@ func runTests(ctx context.Context) error {
 	}
 	if *repeatCount < 1 || *loadPercent < 1 || flag.NArg() > 0 {
 		return errors.New("-count and -load must be at least 1, and there are no positional arguments")
+	}
+	if err := selectTemporaryDirectory(); err != nil {
+		return err
 	}
 	// Other users can run the binaries in this directory, and a build in the checkout does not replace them.
 	binaryDirectory, err := os.MkdirTemp("", "shotfs-bin-")

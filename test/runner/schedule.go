@@ -76,7 +76,7 @@ func (p *pool) takeJob(load load) *job {
 	if len(*p.queue) == 0 {
 		return nil
 	}
-	j, coreCount := (*p.queue)[0], float64(len(p.cores))
+	j, coreCount := (*p.queue)[0], float64(len(p.cores))*(1-load.stolenFraction)
 	maxBusyFraction := p.maxLoad
 	if j.hasTimeBounds {
 		maxBusyFraction /= timeBoundFactor
