@@ -40,6 +40,21 @@ The WAN carried 1.00 bytes per byte in all but two slow runs of 846fced (1.03 an
 1,050, 1,060 and 1,200 ms to 465, 477 and 461. The guess had been the opposite, because fragments use more connections. But each of 512 KiB fits one round trip of a primed
 connection, and a whole chunk does not.
 
+**Other loads**, with `--bytes 5GB --duration 3s`, on another such VM, three runs each in turn. These have no healthy run of the same round to compare with.
+
+| Load | Figure | 846fced | This path |
+| --- | --- | --- | --- |
+| 15% paused | MB/s | 794; 1,014; 946 | 939; 1,089; 1,290 |
+| | Close p99, ms | 1,020; 970; 977 | 881; 376; 858 |
+| | Bytes into volumes | 4.56; 4.75; 4.77 | 3.66; 3.77; 3.86 |
+| 15% dead | MB/s | 890; 1,040; 978 | 1,202; 1,266; 1,286 |
+| | Close p99, ms | 561; 435; 462 | 335; 321; 330 |
+| | Bytes into volumes | 5.37; 4.26; 4.71 | 3.97; 3.45; 3.50 |
+| OpenEXR's calls | CPU s/GB | 27.3; 25.2; 27.2 | 22.3; 21.0; 23.3 |
+| Two sites of 36 | Sockets of a volume, mean and most | 440 and 440 | 409 and 440 |
+
+The added bytes with paused or dead volumes were not traced.
+
 **Overload** (`--rate 5GB/s --duration 3s --bytes 12GB --light-rate 10`, 3.5 to 5 times the capacity; three runs each in turn, on a host that withheld up to a tenth of the CPU):
 
 | Build | MB/s | Closed loop, same round | Errors | Largest mount; volume | Light save p50, own mount; busy mount, ms (25 when alone) |
@@ -74,6 +89,6 @@ The host withheld 311, 237 and 0.4 CPU seconds during this path's three rounds, 
 | 10 CPU s/GB | 18 to 19, of which 1 is the idle cost | A profile of volumes, on shared cores: sockets 18%, the write to tmpfs 13%, copies 15%, AES 14%, the scheduler 8%, gRPC handlers 6%. Each byte is still copied twice per sender and receiver around TLS, into the assembly, and into the store's buffer |
 | A light writer is not slowed | 16 to 60 times slower | On one machine, the admitted saves saturate the processors that it needs. On a busy mount it also waits in arrival order for the upload budget |
 | Sockets independent of other sites | Not met | See above. Reads and heartbeats also still connect all pairs |
-| A link far below its `bandwidth` | One run by a tester took 24.5 s, and 18.7 with 846fced | Probably attempts that time out and are sent again whole |
+| A link far below its `bandwidth` | One run took 24.5 s, and 18.7 with 846fced | Probably attempts that time out and are sent again whole |
 
 With slow volumes, reading costs volumes 9 CPU s/GB instead of 6, because a fragment on a spare is first sought elsewhere.

@@ -39,12 +39,12 @@ A stored copy does not say how it was placed, and giving it a mark would change 
   holders have sent theirs, which could double the stored bytes.
 - So the conversion pass migrates, at its 32 MiB/s. The first holder to reach a chunk has the whole new stripe written, and the others only delete. Rebalancing
   treats a chunk as unmigrated if its former holders have more of its copies than its present ones, and then repairs and drains it on those.
-- **The first rule was wrong.** It repaired a chunk that had lost a copy into its group, to make progress. A tester showed that one lost volume of seven thereby migrated
+- **The first rule was wrong.** It repaired a chunk that had lost a copy into its group, to make progress. An independent tester, a model, showed that one lost volume of seven thereby migrated
   nearly every stripe at once and kept both sets (360 copies became 510), that a drain waited for the migration, and that a full and a lost volume together filled the site.
 - Records that clones share are not migrated, because each name would get its own bytes. Each later clone of one was then stored again (80 MiB became 218 after three
   copies), so a clone now first copies its source to the source's group.
 - A cluster that was created at version 5 computes no former holders.
-- **Found by a tester:** with two full volumes of seven, five of six new fragments were written and no old one could be deleted. Stored bytes rose from 600 to 845 MiB, and
+- **Found by an independent tester, a model:** with two full volumes of seven, five of six new fragments were written and no old one could be deleted. Stored bytes rose from 600 to 845 MiB, and
   saves failed with ENOSPC. A chunk with a full target now waits.
 
 **Cost.** Nearly every fragment moves once. A chunk's primary changes with the version, so a site's cache of fetched chunks is found only when no location

@@ -69,3 +69,9 @@ These stand for events that nothing exposes:
 In the starved run the volumes stored less than they received in most samples, so the link was not the bottleneck, and too few samples counted.
 The script then judges the totals, which include the stalls. It is unchanged: it reads a clock, so the test runner gives it cores of its own.
 A disk that is slow for the whole run can still fail it.
+
+## Review
+
+A model that wrote none of these changes read them, and found six scripts less strict. Their earlier sleeps or bounds are back: `killed_close_replaces_later_save`,
+`partial_update_saved_after_write_error`, `offline_mode_misses_waiting_close`, `site_recovery_forgets_pins` and `oversized_record_survives_upgrade`.
+`killed_writer_misjudged_beside_idle_open` now allows the 5 s of P4, where it had slept for 1 s.

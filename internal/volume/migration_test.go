@@ -17,6 +17,7 @@ import (
 func startVersion4Cluster(t *testing.T, volumeCount int) *testCluster {
 	t.Parallel()
 	c := startCluster(t, clusterOptions{siteCount: 1, volumeCount: volumeCount, clusterVersion: core.ClusterVersion4, initialVersion: core.ClusterVersion4})
+	c.clients[lon].SetClusterVersion(core.ClusterVersion4)
 	for _, s := range c.servers {
 		c.waitUntil("the cluster version", s.disk.store.AcceptsFragments)
 	}

@@ -249,8 +249,18 @@ func TestStripeIsRestoredFromAnotherSiteOnlyIfItIsListed(t *testing.T) {
 	c.waitForLayout(layout, chunk)
 }
 
+// runAtVersions4And5 runs test on a site of volumeCount volumes, without and with placement groups and fragment streams.
+func runAtVersions4And5(t *testing.T, volumeCount int, test func(*testing.T, *testCluster, stripe.Layout)) {
+	t.Parallel()
+	t.Run("4", func(t *testing.T) { test(t, startVersion4Cluster(t, volumeCount), stripe.ChooseLayout(volumeCount)) })
+	t.Run("5", func(t *testing.T) { test(t, startCodedCluster(t, 1, volumeCount), stripe.ChooseLayout(volumeCount)) })
+}
+
 func TestCodedSiteWorksWhileTwoMachinesAreSilent(t *testing.T) {
-	c, layout := startCodedCluster(t, 1, 6), stripe.ChooseLayout(6)
+	runAtVersions4And5(t, 6, testCodedSiteWorksWhileTwoMachinesAreSilent)
+}
+
+func testCodedSiteWorksWhileTwoMachinesAreSilent(t *testing.T, c *testCluster, layout stripe.Layout) {
 	chunks := c.saveWithLayout(layout, 6)
 	for _, name := range []string{"lon-volume-1", "lon-volume-2"} {
 		c.cutLink(name, emulator.Others)
@@ -266,7 +276,10 @@ func TestCodedSiteWorksWhileTwoMachinesAreSilent(t *testing.T) {
 }
 
 func TestLostMachineIsRebuiltWithoutNarrowingOrOtherMoves(t *testing.T) {
-	c, layout := startCodedCluster(t, 1, 7), stripe.ChooseLayout(7)
+	runAtVersions4And5(t, 7, testLostMachineIsRebuiltWithoutNarrowingOrOtherMoves)
+}
+
+func testLostMachineIsRebuiltWithoutNarrowingOrOtherMoves(t *testing.T, c *testCluster, layout stripe.Layout) {
 	chunks := c.saveWithLayout(layout, 8)
 	c.wipeVolume("lon-volume-2")
 	c.waitForLayout(layout, chunks...)

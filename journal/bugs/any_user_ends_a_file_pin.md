@@ -1,6 +1,6 @@
 # Any user could end the pin of a file
 
-- **Found by:** the tester `access`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** `prefetch --pin 0` ended root's pin of a 0600 file.
 - **Cause:** Write access was checked only on directories.
 - **Fix:** A file needs write access to it or to its directory.

@@ -1,6 +1,6 @@
 # An append confirmed only its suffix
 
-- **Found by:** the tester `storage`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** After a `durability: site` rule was withdrawn, an append and `fsync` succeeded, and the loss of the site removed the whole file.
 - **Cause:** Neither the client nor the owner looked at the chunks that an append keeps.
 - **Fix:** Before an append, the client lists the current version. It confirms each chunk that lists fewer than two reachable locations, and rewrites

@@ -1,6 +1,6 @@
 # Appends left the modification time unchanged
 
-- **Found by:** the tester `names`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** The writer's mount showed the time of the open.
 - **Cause:** A direct write did not update the kernel's time, and the kernel ignored the mount's.
 - **Fix:** The mount owns the times.

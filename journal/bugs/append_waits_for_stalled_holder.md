@@ -1,6 +1,6 @@
 # An append waited for every holder of its file
 
-- **Found by** the tester `tstorage4`, a model. [Verifying the chunks that an append keeps](append_keeps_corrupt_chunk.md) introduced it.
+- **Found by** an independent tester, a model. [Verifying the chunks that an append keeps](append_keeps_corrupt_chunk.md) introduced it.
 - **Symptom.** The close of a 5-byte append took 38 s while a third holder site had no meta node, and over 100 s while the bucket's object requests stalled (G8).
   Before that fix they took 0.3 s and 12.7 s. Nothing was lost. A partial overwrite uses the same code.
 - **Cause.** `ConfirmChunks` waited for every holder even if two were intact, and `verifyAllChunks` counted each slow call as progress.

@@ -1,6 +1,6 @@
 # A bind-mounted file served an old version
 
-- **Found by:** the tester `names`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** An open in a container read version 1 after its mount had read version 2.
 - **Cause:** Such an open sends no LOOKUP, and so passed no barrier.
 - **Fix:** An OPEN passes one unless its node was looked up in the last 50 ms. An idle node then takes the current version. While a reader has the old one the open gives ESTALE, because a node has one page cache.

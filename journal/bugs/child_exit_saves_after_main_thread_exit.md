@@ -1,6 +1,6 @@
 # A process without its first thread seemed to have no descriptors
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** The exit of a child published half a frame. So did the exit of a thread that had called `unshare(CLONE_FILES)`, a lead of the tester `mount and clients`.
 - **Cause:** Only one thread's descriptor table was read.
 - **Fix:** If that thread is exiting, another is read.

@@ -1,6 +1,6 @@
 # A mount with a write open ignored `chmod`
 
-- **Found by:** the tester `access`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Another user read and changed a file after `chmod 0600` on another mount.
 - **Cause:** A draft showed the attributes of its open.
 - **Fix:** It shows the latest that a lookup or lock has read, with its pending ones applied.

@@ -1,6 +1,6 @@
 # `chmod` was lost with another process's draft
 
-- **Found by:** the tester `access`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** The kill of a writer undid the owner's `chmod` and `setxattr`.
 - **Cause:** Every attribute change joined any dirty draft.
 - **Fix:** For a file with a committed name, only times do. Other changes are committed at once, and repeated in the save where it would undo them.

@@ -1,6 +1,6 @@
 # Commands needed to read a file's directory
 
-- **Found by:** the tester `access`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** `cp`, `sync`, `verify`, `where` and `export` failed in a 0711 or 0733 directory.
 - **Cause:** The control ioctl needs an open directory.
 - **Fix:** The command opens the nearest readable ancestor and asks the mount to enter the rest of the path, with search permission on each element.

@@ -1,6 +1,6 @@
 # Commands wrote through a read-only bind mount
 
-- **Found by:** the tester `access`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** `shotfs restore` and `cp` changed files where `open` gave EROFS.
 - **Cause:** The kernel checks no mount flag for an ioctl.
 - **Fix:** The mount finds the ioctl's descriptor in `/proc`, and requires that it is still that directory on a writable mount. Commands that run with

@@ -1,6 +1,6 @@
 # One commit crashed every meta node
 
-- **Found by:** the tester `access`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** A commit by inode with `retry_condition.name_time` crashed the owner's replicas, and again at each replay.
 - **Cause:** The planner dereferenced the parent of a name that the commit lacks, and a mutation first runs after it is committed.
 - **Fix:** `SanitizeMutation` refuses it before it is forwarded or proposed, which also protects replicas of an older build. Any panic of a planner is

@@ -1,6 +1,6 @@
 # An open missed its own unsaved line among concurrent appenders
 
-- **Found by** the tester `tmount`, a model.
+- **Found by** an independent tester, a model.
 - **Symptom.** With several appenders on each of three mounts, a process appended, opened the file again and did not read its line (F3). The line was saved later.
 - **Cause.** A write open saved hidden appends only in its repeated OPEN, and not if that found another appender's draft. And if another thread saved
   the line between the LOOKUP and the OPEN, nothing was left to save, so the open kept the older version.

@@ -1,6 +1,6 @@
 # Concurrent overwrites from a distant site failed
 
-- **Found by** the tester `meta`, a model.
+- **Found by** an independent tester, a model.
 - **Symptom.** Of 200 clients that each overwrote one file of a site 250 ms away, 122 failed after 28 s (G12, G16).
 - **Cause.** A commit is conditional on the version that its client last saw, so one succeeded per round trip.
 - **Fix.** The condition exists so that a delayed send replaces no save that began after its caller gave up. A base version shows that the caller

@@ -1,6 +1,6 @@
 # Two removals left one machine
 
-- **Found by:** the tester `operator`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Two concurrent `node remove` commands both succeeded on a site of three volumes.
 - **Cause:** The check ran in the client, on a state that then changed.
 - **Fix:** The mutation names the revision that was checked. The leader serializes such mutations and refuses an outdated one, and the command checks

@@ -1,6 +1,6 @@
 # Confinement to a site and its transit site never completed
 
-- **Found by:** the tester `storage`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** `wait` timed out, and the forbidden copy stayed.
 - **Cause:** A plan used a transit site only if it already held the chunk.
 - **Fix:** It gets new copies if fewer than two other existing locations are allowed. An outage alone still does not fill it, as

@@ -1,6 +1,6 @@
 # A copy after another open's overwrite was dropped
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** `fsync` and close succeeded and saved nothing.
 - **Cause:** Cloned ranges did not raise the change count.
 - **Fix:** Every change raises it in one place.

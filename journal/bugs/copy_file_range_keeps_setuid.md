@@ -1,6 +1,6 @@
 # copy_file_range kept setuid
 
-- **Found by:** the tester `access`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** A group member replaced the bytes of root's 06775 file, and the mode stayed.
 - **Cause:** `copy_file_range` and `fallocate` never cleared the bits, and a write cleared only those that its mount knew of.
 - **Fix:** Both calls clear them. From cluster version 4 the owner also clears the present bits in a commit by a user other than root that sets no

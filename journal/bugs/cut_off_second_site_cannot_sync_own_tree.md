@@ -1,6 +1,6 @@
 # With two sites, offline mode could not sync its own tree
 
-- **Found by** the tester `trecovery`, a model, in the fix for [two sites and a bucket](loss_of_one_of_two_sites_fails_all_saves.md). No release has it.
+- **Found by** an independent tester, a model, in the fix for [two sites and a bucket](loss_of_one_of_two_sites_fails_all_saves.md). No release has it.
 - **Symptom.** `sync` and `verify` failed at a cut-off site in offline mode, so no farm task ran there (B14).
 - **Cause.** The other site could rename an ancestor during the cut, so `sync` needed its tail from the bucket.
 - **Rejected.** Merely succeeding without the tail gave a [wrong answer](offline_sync_misses_acknowledged_rename.md).

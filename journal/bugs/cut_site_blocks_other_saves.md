@@ -1,6 +1,6 @@
 # A site that was cut off during a burst failed other sites' saves
 
-- **Found by** the tester `tstripes`, a model.
+- **Found by** an independent tester, a model.
 - **Symptom.** mum was cut off while it sent 1.5 GB to lon. For 50 s, closes in van's own directory waited 28 s and gave EIO (G16).
 - **Cause.** `StoreChunk` reserves a chunk's memory before its bytes arrive, and only the server's keepalive ended a dead upload. The volume still answered probes, so no sender hedged.
 - **Fix.** An upload ends, queued or not, once it has made no progress for 2 s and its volume has answered no probe for as long. That covers a frozen volume of the same site too.

@@ -7,6 +7,6 @@
   A process counts as the holder of a lost `flock` if its exit closes that
   handle, or if it has the file open and no other open explains that descriptor.
 - **Not covered, by reading.** A daemon whose exit closes the guarded file before the lock file, because the lock has the higher descriptor.
-- **Regression.** At first every shared lock counted, so a reader of an HDF5 input could save no frame after an outage. The tester `tfixes4`, a model, found that.
+- **Regression.** At first every shared lock counted, so a reader of an HDF5 input could save no frame after an outage. The tester, a model, found that.
   A lock file that has content and is opened read-only looks like such an input, so its shared holder is not checked.
 - **Test.** `test/cases/scripts/daemon_saves_after_lost_lock.py`, `TestLostSharedLockFailsSavesOnlyForALockFile`.

@@ -1,6 +1,6 @@
 # A deleted lock file kept its link count
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Two processes held one lock file.
 - **Cause:** A lock dropped the attributes that it had read.
 - **Fix:** A granted lock stores them, and expires the kernel's.

@@ -1,6 +1,6 @@
 # A drop deleted the last intact copy
 
-- **Found by:** the tester `storage`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** With a flipped bit at both remaining locations, `evict_origin` deleted the intact copy.
 - **Cause:** Confirmation looked only at an index and at an object's last byte.
 - **Fix:** Two remaining locations read and checksum their copies first. Volumes repair what they find corrupt, and the owner uploads a corrupt object

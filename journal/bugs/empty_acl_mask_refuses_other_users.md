@@ -1,6 +1,6 @@
 # An ACL with an empty mask refused what Linux allows
 
-- **Found by** the tester `tmount4`, a model.
+- **Found by** an independent tester, a model.
 - **Symptom.** After `chmod 707`, a user with an ACL entry could create a file but not rename or remove it (F18). The permission checks at the owner site had introduced this.
 - **Cause.** Linux ignores an ACL if the group bits are 0, and `HasAccess` applied it.
 - **Fix.** `HasAccess` ignores it too.

@@ -1,6 +1,6 @@
 # An empty founding site acknowledged saves
 
-- **Found by:** the tester `operator`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** On new disks the only founder gave ENOENT, acknowledged an `fsync`, and discarded it when the added site answered.
 - **Cause:** The new namespace had only the founders as members, so it was confirmed at once.
 - **Fix:** Confirmation sends heartbeats to every configured site, and needs an answer that shows no further records. An empty namespace serves only

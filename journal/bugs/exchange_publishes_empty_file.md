@@ -1,6 +1,6 @@
 # An exchange published an empty file
 
-- **Found by:** the tester `names`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** `RENAME_EXCHANGE` saved an open destination without its bytes.
 - **Cause:** Only the source's dirty pages were fetched.
 - **Fix:** Both names are treated alike, and both drafts get their new links.

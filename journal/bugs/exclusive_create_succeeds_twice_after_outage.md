@@ -1,6 +1,6 @@
 # O_EXCL had two winners after an outage
 
-- **Found by:** the tester `meta`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Tasks repeated an exclusive create through a cut. Another site then created 8 to 22 of the 60 names that they had won.
 - **Cause:** The background cancellation of a failed attempt's reservation could overtake the next attempt, and removed its reservation.
 - **Fix:** The cancellation holds the name's lock, and a new reservation first completes it, which also ends the false EEXIST from one's own stale

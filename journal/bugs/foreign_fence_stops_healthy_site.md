@@ -1,6 +1,6 @@
 # Another cluster's fence stops a healthy site
 
-- **Found by** the tester `tfix3`, a model. 739bc0e introduced it: e6e978b passes. 1c2dda9 was not run.
+- **Found by** an independent tester, a model. 739bc0e introduced it: e6e978b passes. 1c2dda9 was not run.
 - **Symptom.** A cluster that retired its site 2 under 0.1.0 is upgraded, and has another cluster's bucket configured for 5 s. It writes `archive-v1/2/retired/stream-.by-1` there.
   At the next cut of 6 s, site 2 of the bucket's cluster stops serving, also after the cut (G6, G16). A restart of the meta nodes ends that, but the fence stays.
   docs/bucket.md says "Volumes upload nothing to a bucket with the stamp of another cluster".

@@ -1,6 +1,6 @@
 # Another cluster's meta disks replaced a healthy site's namespace
 
-- **Found by:** the tester `operator`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** One site on wrong directories made the other install the foreign namespace.
 - **Cause:** Heartbeats had no identity, so a higher position counted as proof of a restore. Raft had none either.
 - **Fix:** Heartbeats carry the stream IDs. A peer with a different ID and no equal one is ignored; disjoint sets alone also occur in a new cluster.

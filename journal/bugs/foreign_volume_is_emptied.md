@@ -1,6 +1,6 @@
 # Rebalancing emptied a foreign volume
 
-- **Found by:** the tester `operator`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** A volume on another cluster's disk moved a quarter of its chunks away.
 - **Cause:** The deletion after a move skipped the check of the stamp.
 - **Fix:** Moves, conversions and handovers pass the same check as sweeps. A volume with a foreign stamp refuses every call but `ReadStamp`, so it

@@ -1,6 +1,6 @@
 # The Go client ignored `O_SYNC`
 
-- **Found by** the tester `tclient`, a model. By reading, 1c2dda9 has it too.
+- **Found by** an independent tester, a model. By reading, 1c2dda9 has it too.
 - **Symptom.** A `Write` to a file opened with `os.O_SYNC` succeeded, and was lost when the program was killed. `OpenFile` is "like os.OpenFile",
   and the client promises a mount's guarantees (C13), although `File` also says that only `Sync` and `Close` publish.
 - **Cause.** `OpenFile` (`client/file.go`) does not read the flag.

@@ -1,6 +1,6 @@
 # The Go client's Sync succeeded without an earlier append
 
-- **Found by:** the tester `clients`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** An append failed in a cut, and another site renamed the file. The next Sync and Close returned nil, and the file lacked the first
   append.
 - **Cause:** The retry was refused as a conflict, which does not stop a later append. The mount reports that through `CheckFailedAppends`; the Go

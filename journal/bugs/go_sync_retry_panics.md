@@ -1,6 +1,6 @@
 # A repeated Sync crashed a Go client without a cache directory
 
-- **Found by:** the tester `clients`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** After a Sync failed in a cut, the next one panicked.
 - **Cause:** Without a directory the failed save still claimed to have its bytes, so the retry wrote a record through a nil function.
 - **Fix:** Such a save is marked as not kept. A Sync then commits the open file's content again, after it has resolved a send in doubt. Close does the

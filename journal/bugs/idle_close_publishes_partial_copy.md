@@ -1,6 +1,6 @@
 # An idle close published half of a copy
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** `flock f true` or `touch f` saved the unfinished file of `cp`.
 - **Cause:** Every write open of an unsaved name counted as its author.
 - **Fix:** Only a handle with an unsaved change saves beside another write open.

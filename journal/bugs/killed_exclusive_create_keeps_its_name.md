@@ -1,6 +1,6 @@
 # A killed exclusive create kept its name
 
-- **Found by:** the tester `names`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** `cp` got EEXIST for a file that did not exist, while a reader had it open.
 - **Cause:** Only the last close canceled the reservation.
 - **Fix:** So do a kill and the release of the last writer.

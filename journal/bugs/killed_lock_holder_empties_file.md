@@ -1,6 +1,6 @@
 # A killed lock holder emptied its file
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** The previous version was replaced by an empty one.
 - **Cause:** The close of the lock's descriptor saved the other open before that open's close could discard it.
 - **Fix:** An unlock applies the rule for killed writers.

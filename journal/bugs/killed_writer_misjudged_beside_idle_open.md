@@ -1,6 +1,6 @@
 # An idle open changed the rule for killed writers
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** A killed process's stores were saved, and a killed appender's line was discarded.
 - **Cause:** The facts came from any handle of the draft.
 - **Fix:** They come from the killed process's own changes.

@@ -1,6 +1,6 @@
 # Open: a cut-off site whose machines return to a snapshot serves old frames
 
-- **Found by:** the tester `operator`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** With every disk of its servers rolled back, no peer, no bucket and no `--restored`, the site serves a frame that it had replaced.
 - **Cause:** Every byte that it can read equals that after a power loss at the time of the snapshot, after which it must serve.
 - **Fixed:** [A rollback of only the data disks](rolled_back_data_disks_serve_old_frame.md), unless all later changes are from the site's last second, which no stamp shows.

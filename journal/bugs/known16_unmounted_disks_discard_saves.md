@@ -1,6 +1,6 @@
 # Unmounted meta disks discarded offline saves
 
-- **Found by:** the tester `operator`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** One start without the meta disks deleted ten saves of offline mode.
 - **Cause:** The automatic recovery superseded stamps that showed more of the own stream than any peer had.
 - **Fix:** It stops until `--restored` or a rebuild. Comparing the whole stamped position would also stop a site that lost only records in flight. So

@@ -1,6 +1,6 @@
 # A snapshot from offline mode drained twice
 
-- **Found by:** the tester `operator`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** After an unannounced rollback, two sites listed different instances of one version.
 - **Cause:** Deferred copies travel outside their record's hash, so no fork was detected.
 - **Fix:** Each site keeps a digest of each stream's deferred copies, and announces its own in heartbeats. A site with the same records and another

@@ -1,6 +1,6 @@
 # Open: one lost chunk blocks an offline site's stream
 
-- **Found by:** the tester `operator`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Later saves stay withheld until the lost file is removed or saved again. `status` names it.
 - **Cause:** A record cannot leave while a current version names a chunk without a second copy.
 - **Fixed:** Other sites [showed a lost version](lost_offline_version_is_published.md) that had been superseded.

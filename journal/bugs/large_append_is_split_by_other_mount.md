@@ -1,6 +1,6 @@
 # Another mount's line appeared inside an append
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Periodic saves split records.
 - **Cause:** One call can arrive as several WRITEs, and a save ran between them.
 - **Fix:** Every commit waits for the end of the call.

@@ -1,6 +1,6 @@
 # A late RELEASE unlocked a newer descriptor's flock
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Beside a large write, a process closed, opened and locked a file, and another mount was granted the same exclusive lock.
 - **Cause:** The kernel names the holder by the address of its open file, which it reuses before the mount gets the RELEASE.
 - **Fix:** A RELEASE skips a holder that a younger handle has used. That decision and a new request's registration exclude each other. Naming holders

@@ -1,6 +1,6 @@
 # A lock after a failed unlock dropped another process's range
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** One process's unlock failed in a cut. Its next lock dropped a second process's write, whose fsync, unlock and close succeeded.
 - **Cause:** That of [lock_after_failed_fsync_publishes_zeros](lock_after_failed_fsync_publishes_zeros.md).
 - **Fix:** If a written range is still locked, the lock applies the draft to the current version without the ranges whose unlock failed. Saving the

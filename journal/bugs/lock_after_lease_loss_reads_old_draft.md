@@ -1,6 +1,6 @@
 # A valid lock showed the draft of a lost one
 
-- **Found by:** the tester `history`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** After a pause of 36 s, a second process locked the file, read the first holder's unsaved bytes, and saved them over another mount's
   update.
 - **Cause:** Only the lost holder's table entry blocked the commit, and its unlock removed that.

@@ -1,6 +1,6 @@
 # A lock changed a frame under another reader
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** One descriptor read halves of two renders.
 - **Cause:** Readers of a draft were never promised their version, even after its writers had gone.
 - **Fix:** The draft then becomes an ordinary open version.

@@ -1,6 +1,6 @@
 # A locked descriptor missed the append or mapped store of an earlier open
 
-- **Found by** the developer `locks`, a model, by testing what [its fix](lock_misses_write_of_earlier_open.md) left out.
+- **Found by** a developer, a model, by testing what [its fix](lock_misses_write_of_earlier_open.md) left out.
 - **Symptom.** The locked descriptor read the bytes from before its holder's append or store (F3, G15). A read-only one missed every write of that open.
   Increments were lost while a thread stored to a mapping of the locked descriptor, and so was a write with two `O_TRUNC` opens under one lock. No call failed.
 - **Cause.** Only overwrites were mirrored, only into a writable draft, and between drafts whose other bytes differed.

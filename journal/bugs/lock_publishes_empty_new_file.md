@@ -1,6 +1,6 @@
 # A lock publishes a new file with no bytes (open)
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** A program that locks a file which it has just created, as libhdf5 does, shows other mounts the name with 0 bytes. That file stays if the
   program is killed.
 - **Cause:** Locks belong to an inode at its owner, so `commitName` first creates the file there.

@@ -1,6 +1,6 @@
 # A lock brought back an old modification time
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** After a lock moved a file, its mount showed the new content with the old time.
 - **Cause:** With the writeback cache the kernel ignored the times in replies.
 - **Fix:** The mount owns the times, and a move sets them.

@@ -1,6 +1,6 @@
 # The locks and reservations of a lost site never ended
 
-- **Found by:** the tester `meta`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** 60 s after a site lost power, its mounts' locks still gave EWOULDBLOCK at the owner, so a blocking call hung. Their unsaved exclusive
   creates gave EEXIST for a missing name, and ENOTEMPTY for an empty directory.
 - **Cause:** Only the granting site ends a lease, and the owner ignored whether that site was reachable.

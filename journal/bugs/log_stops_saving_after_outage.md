@@ -1,6 +1,6 @@
 # A log stopped saving after an outage
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** After an `fsync` and a cut of 40 s, no later line was saved.
 - **Cause:** The next write had to fetch the last chunk. That failed, which abandoned the draft.
 - **Fix:** A live file's new bytes start a new chunk after every save, and saves merge small chunks.

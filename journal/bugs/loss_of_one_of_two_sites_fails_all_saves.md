@@ -1,6 +1,6 @@
 # Open: with two sites and a bucket, the loss of one site fails every save
 
-- **Found by** the tester `meta`, a model.
+- **Found by** an independent tester, a model.
 - **Symptom.** With one of two sites down, each close, fsync and rename at the other gives EIO, even in its own directories (G16).
 - **Cause.** A record is durable once a second site has it. The [archive](../bucket-archive.md) stands in for one only in a cluster of one site.
 - **Tried, and undone.** From 2aef8ca the survivor wrote the tail of its stream to the bucket, and a retirement, a recovery, a restart and a `sync` read that tail.

@@ -1,6 +1,6 @@
 # The holder of a lost lock still changed attributes
 
-- **Found by:** the tester `thistory4`, a model. 1c2dda9 has it too.
+- **Found by:** an independent tester, a model. 1c2dda9 has it too.
 - **Symptom:** After a pause of 30 s, its `setxattr` undid the next holder's update of a counter.
 - **Cause:** Only saves and changes of names checked the caller's locks.
 - **Fix:** A change of attributes checks them too.

@@ -1,6 +1,6 @@
 # A replaced disk started no audit
 
-- **Found by:** the tester `operator`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** After the only disk of a site was replaced, `status --check` and `wait` passed, and the loss of the other site destroyed 30 of 30
   frames.
 - **Cause:** An audit needed two changed volumes since the last audit. One change suffices at a site of one machine, or while an earlier loss is

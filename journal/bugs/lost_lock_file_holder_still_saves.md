@@ -1,6 +1,6 @@
 # The holder of a lost lock file still saved
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** After its mount was paused for 30 s, a holder of `versions.txt.lock` overwrote the next holder's update of `versions.txt`. No call
   failed.
 - **Cause:** A save checked only the locks of its own file, and the unlock of a lost lock succeeded.

@@ -1,6 +1,6 @@
 # The holder of a lost lock file escaped the check
 
-- **Found by:** the tester `tlocks`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** It replaced the next holder's save of the guarded file: by its exit, by `munmap`, through another process's `fsync`, or as a daemon whose parent had taken the lock.
 - **Cause:** A save checked only its caller, only until the unlock, and only by living ancestors.
 - **Fix:** Every save of an overwrite also checks its authors. The release of a lost lock marks their drafts, which then cannot be saved.

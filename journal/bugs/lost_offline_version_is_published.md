@@ -1,6 +1,6 @@
 # Other sites showed a lost version from offline mode
 
-- **Found by:** the tester `operator`, a model, as a part of [known20](known20_lost_chunk_blocks_offline_stream.md).
+- **Found by:** an independent tester, a model, as a part of [known20](known20_lost_chunk_blocks_offline_stream.md).
 - **Symptom:** lon replaced a readable frame with a version whose reads gave EIO, for as long as a later lost save blocked the drain.
 - **Cause:** The record of a lost chunk left once its site had superseded the version, although the superseding record was still withheld, or arrived later.
 - **Fix:** From cluster version 4 it is withheld until every record up to that point can leave. The deferred copy names that position, and other sites import the range in one Raft command.

@@ -1,6 +1,6 @@
 # The holder of a lost shared lock read parts of two versions
 
-- **Found by** the tester `tclient`, a model. 1c2dda9 has it too.
+- **Found by** an independent tester, a model. 1c2dda9 has it too.
 - **Symptom.** A mount was paused for 30 s during a SQLite `SELECT`, and another site committed a transfer. After a second connected process on that mount
   had made a query, the `SELECT` went on in the new version. It gave a total that no version has, without an error, and its report was saved
   (G11, G15). docs/filesystem.md says that such a holder "keeps that version", and cb7fcad lets it save for that reason.

@@ -1,6 +1,6 @@
 # Close and unlock skipped mapped stores
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Half of the locked increments were lost beside an idle creator.
 - **Cause:** A process without a `write` counted as unrelated, and an overwrite never ended.
 - **Fix:** A store counts for every handle that can be mapped, until a save covers it.

@@ -1,6 +1,6 @@
 # The save of a mirror reverts the modification time
 
-- **Found by** the tester `tfix2`, a model. It is a regression of 92664c4: e6e978b and 1c2dda9 hold.
+- **Found by** an independent tester, a model. It is a regression of 92664c4: e6e978b and 1c2dda9 hold.
 - **Symptom.** A process locked a file through one descriptor. Through a second open, with `O_TRUNC`, it wrote, called `fsync`, wrote again, called `futimens` and closed.
   The saved file had the time of the write (F18). That needs no second mount. An open from before another mount's save gives the same result.
 - **Cause.** `MirrorChange` sets `pendingAttributes.ModifyTime` of the locked draft (`applyCountedChange`), and the `futimens` reaches only one draft.

@@ -1,6 +1,6 @@
 # A stripe's missed fragment waited for up to 6 hours
 
-- **Found by** the tester `storage`, a model, as a lead.
+- **Found by** an independent tester, a model, as a lead.
 - **Symptom.** If one holder failed to store its fragment but kept answering, the stripe survived one machine instead of two until the next
   rebalancing pass.
 - **Cause.** A save needs all fragments but one, and ignored the result of the last. Only a change of the site's volumes starts a pass early.

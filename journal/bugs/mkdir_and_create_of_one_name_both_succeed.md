@@ -1,6 +1,6 @@
 # A mkdir and a create of one name both succeeded on one mount
 
-- **Found by:** the tester `names`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** An open with `O_CREAT` during a distant `mkdir` of that name succeeded, and its close gave EISDIR.
 - **Cause:** The `mkdir` waits without the kernel's directory lock, and a plain create took no lock of the name.
 - **Fix:** Every create takes that lock. A plain one looks the name up again if this client has created it, or renamed onto it, in the last 2 s.

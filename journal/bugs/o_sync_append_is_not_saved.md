@@ -1,6 +1,6 @@
 # `O_SYNC` appends were not saved
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** After a kill of the mount the file was empty.
 - **Cause:** The kernel sends no FSYNC for a handle with `FOPEN_DIRECT_IO`.
 - **Fix:** Appenders no longer get that flag.

@@ -1,6 +1,6 @@
 # An open during its mount's unlink brought the file back
 
-- **Found by** the tester `tclient`, a model. 1c2dda9 has it too.
+- **Found by** an independent tester, a model. 1c2dda9 has it too.
 - **Symptom.** A file was opened without `O_CREAT` during its own mount's distant `unlink`. The close of an append created it again. After any other
   write the close gave EIO, also during a `rename` onto the name, and so did `truncate` (G12, F18). No order of the two calls gives those results.
 - **Cause.** `RemoveExpectedInode` and `Rename` (`fsclient/names.go`) list the drafts before the round trip, and `Open` takes no lock of the name.

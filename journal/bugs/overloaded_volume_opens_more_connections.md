@@ -1,6 +1,6 @@
 # An overloaded volume opened ever more connections
 
-- **Found by** the lead model, while tracing intermittent failures of the tests in internal/volume.
+- **Found by** a model, while tracing intermittent failures of the tests in internal/volume.
 - **Symptom.** 16 test clusters in one process on four cores, under the race detector, had 1,088 client connections after 40 s. In another run none of them
   became ready in five minutes, and the process reached 20 GB.
 - **Cause.** A pool of bulk connections was sized by the current round trip, which rises with the load. It grew in one step, by up to 126 TLS handshakes, which

@@ -1,6 +1,6 @@
 # An overloaded volume sent padding over short links and within its site
 
-- **Found by** the lead model: `go test -race -parallel 8 ./internal/fsclient` timed out on a loaded machine. A developer model traced it.
+- **Found by** a model: `go test -race -parallel 8 ./internal/fsclient` timed out on a loaded machine. A developer model traced it.
 - **Symptom.** On five cores none of the first eight cluster tests finished in 80 s. The process had 4,075 descriptors, and most of its profile was `PrimeConnection`.
 - **Cause.** [The earlier fix](overloaded_volume_opens_more_connections.md) left two paths from load to more load. Priming still followed the current round trip.
   And the pools within a site, which have no configured round trip, were sized and primed by probes that a start under load had delayed.

@@ -1,6 +1,6 @@
 # An oversized record stopped a stream
 
-- **Found by:** the tester `access`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** A `mkdir` with a 34 MiB unknown field made a 68 MiB record. Nothing left the site afterwards.
 - **Cause:** Records repeat parts of the request, unknown fields included, and had no size limit.
 - **Fix:** Unknown fields are dropped before a mutation is proposed. A mutation, and from cluster version 4 a record, above 48 MiB is refused.

@@ -1,6 +1,6 @@
 # Changes in a site's own directories needed a lost site
 
-- **Found by** the tester `meta`, a model.
+- **Found by** an independent tester, a model.
 - **Symptom.** With van down, lon could not replace or remove a file that had once had a name at van, nor move one of its directories below an ancestor of van's (G16).
 - **Causes.** A hard-linked file kept the owner of its first directory for good. A directory move borrowed the move rights of the destination's ancestors.
 - **Fix.** Both apply from cluster version 4.

@@ -1,6 +1,6 @@
 # A close saved half an update after a write error
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** One write failed in an outage, and the close saved the others.
 - **Cause:** The kernel failed the write for its READ of the page, so the mount saw no write error.
 - **Fix:** The mount gets the WRITE and records its error. In the original script the first write now fails too, so `write_waits_for_chunk.py` has one that succeeds before the outage.

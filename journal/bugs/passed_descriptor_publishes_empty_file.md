@@ -1,6 +1,6 @@
 # A passed descriptor did not delay a truncation
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Other mounts read an empty frame while a worker had yet to write it.
 - **Cause:** Only descendants were searched for copies.
 - **Fix:** Before a close saves only the truncation of a file with content, a closer with a Unix socket has all processes searched. A descriptor that is still in the socket is not found.

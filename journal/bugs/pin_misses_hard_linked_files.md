@@ -1,6 +1,6 @@
 # A pin missed hard-linked files
 
-- **Found by:** the tester `clients`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** A file linked into a pinned tree gave EIO at the cut-off site.
 - **Cause:** The pin was looked up by one of the file's names.
 - **Fix:** The longest pin of any name applies.

@@ -1,6 +1,6 @@
 # Pre-sync ignored priorities under a backlog
 
-- **Found by:** the tester `storage`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** High and normal priority shared a link 1.2:1 instead of 4:1.
 - **Cause:** All classes waited in arrival order for a volume's memory, which slow classes held while they waited for the link.
 - **Fix:** That memory is granted by the link's own fair queue. The memory of `prefetch` and pins is still granted in arrival order.

@@ -1,6 +1,6 @@
 # A range lock survived its close in an outage
 
-- **Found by:** the tester `meta`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** A lock that a close in a cut had released blocked other sites once its process locked another range.
 - **Cause:** The new lock overwrote the table entry that was repeating the unlock. Partial unlocks were never repeated.
 - **Fix:** Each holder has unsettled ranges, where the owner may have more than the application holds: after any unlock, or a request in doubt. They

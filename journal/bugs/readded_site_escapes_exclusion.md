@@ -1,6 +1,6 @@
 # A site that was added again escaped its exclusion
 
-- **Found by:** the tester `operator`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** A retired site returned under its name and read 13 of 13 excluded frames.
 - **Cause:** The policy is stored with the site table of its time, so the name kept the retired ID.
 - **Fix:** The record that adds the site also stores the policy with the new table. So does the raise to cluster version 4, for sites that were added

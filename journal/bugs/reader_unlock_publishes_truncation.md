@@ -1,6 +1,6 @@
 # A reader's unlock published another's truncation
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Other mounts read an empty frame.
 - **Cause:** An unlock saved every draft of the file.
 - **Fix:** It saves those that its holder has changed.

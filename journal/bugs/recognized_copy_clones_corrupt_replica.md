@@ -1,6 +1,6 @@
 # A clone shared the corruption of its source
 
-- **Found by:** the tester `storage`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Good bytes written with `write` became a `CopyObject` of an object with a flipped bit, and were lost with the writer's site.
 - **Cause:** Neither a link of a record nor a copy of an object read its source.
 - **Fix:** A volume verifies a record before it links it. `CopyObject` is asked for a CRC32C, which must equal the one that the service stored with

@@ -1,6 +1,6 @@
 # Hard links failed a rename out of `durability: site`
 
-- **Found by:** the tester `storage`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Renaming a directory with two names of one file gave EIO.
 - **Cause:** Each name started a rewrite of the same base version, and the second conflicted.
 - **Fix:** Each inode is rewritten once. After a conflict the file is read again, and a deleted one is skipped.

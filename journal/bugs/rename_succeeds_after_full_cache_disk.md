@@ -1,6 +1,6 @@
 # A rename put an empty file over a frame
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** After a close failed with ENOSPC, the rename succeeded.
 - **Cause:** As in [failed_patch_is_not_kept](failed_patch_is_not_kept.md).
 - **Fix:** The same.

@@ -1,6 +1,6 @@
 # Moves bypassed the depth limit
 
-- **Found by:** the tester `access`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Renames reached depth 16,642, and the meta leaders passed 1 GiB.
 - **Cause:** A move checked only the depth of the moved directory itself.
 - **Fix:** Each directory has an upper bound on its height, which every new name of a directory raises. A move that would exceed the limit by that

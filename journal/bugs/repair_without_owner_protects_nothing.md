@@ -1,6 +1,6 @@
 # A repair without the owner was partial and unreadable
 
-- **Found by:** the tester `storage`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** With the owner lost, 256 of 300 chunks got another copy, and after a second loss 9 of 12 small files gave EIO.
 - **Cause:** Only a report to the owner advanced a file past its first 256 copies. A read tried unlisted locations only after "missing" or "corrupt".
 - **Fix:** While the owner is unreachable, a turn has no limit and skips the copies that their targets confirm. A read tries every reachable location

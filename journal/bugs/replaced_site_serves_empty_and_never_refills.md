@@ -1,6 +1,6 @@
 # A replaced site served an empty namespace
 
-- **Found by:** the tester `operator`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** A site that started on new disks before its link gave ENOENT, and later stayed empty or refused its own volumes.
 - **Cause:** After 3 s the leader took silence for consent. The empty namespace then ran its one audit and stamped the volumes.
 - **Fix:** The timeout applies only to a namespace with records beside a volume that has been in use, as after a power loss. Every other waits for its

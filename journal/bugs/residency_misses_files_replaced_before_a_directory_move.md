@@ -1,6 +1,6 @@
 # A rule missed files deleted before their directory moved
 
-- **Found by:** the tester `storage`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** `versions` listed the file under a confined path, an excluded site kept it, and `restore` was refused.
 - **Cause:** Rules matched a deleted file by the path at its deletion.
 - **Fix:** Rules, tree walks and `restore` use its directory's present path. Residency also applies by the earlier path, and durability only by that.

@@ -1,6 +1,6 @@
 # An open descriptor fetched bytes after enforcement
 
-- **Found by:** the tester `storage`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** After `wait` returned, a descriptor at an excluded site read 8 MiB, which stayed in the mount's cache.
 - **Cause:** A descriptor held enforcement back only if it pinned a dropped instance.
 - **Fix:** A mount reports a revision as purged only after a purge with no excluded file open. The purge also clears the memory cache.

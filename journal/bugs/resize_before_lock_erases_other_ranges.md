@@ -1,6 +1,6 @@
 # A change before a lock erased other mounts' ranges
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Two workers called `ftruncate` with the file's size, and then locked and saved one range each. The second erased the first.
 - **Cause:** Any change without a lock made the draft a replacement, and a lock did not move such a draft.
 - **Fix:** Every draft records its written ranges, truncation and size. An extension alone is merged. A lock applies the record to the current

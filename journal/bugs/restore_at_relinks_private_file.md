@@ -1,6 +1,6 @@
 # restore --at linked a private file
 
-- **Found by:** the tester `access`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Bob restored a removed hard link, and so read and wrote a file below Alice's 0700 directory.
 - **Cause:** The plan checked the inode's permissions, but none of its present names.
 - **Fix:** It links only if the caller can reach a present name and `fs.protected_hardlinks` would allow the link. Otherwise it copies the content of

@@ -1,6 +1,6 @@
 # restore revealed what a private directory had held
 
-- **Found by:** the tester `access`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** After a move out of a 0700 directory, another user restored what had been deleted or overwritten inside it.
 - **Cause:** Earlier states were judged by the history of their present ancestors.
 - **Fix:** `PastAccessQuery` traces an inode back through its renames, and checks each ancestor of that time by its permissions of that time.

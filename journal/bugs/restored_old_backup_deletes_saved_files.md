@@ -1,6 +1,6 @@
 # A restored backup deleted every later file
 
-- **Found by:** the tester `operator`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** After `--restored` on a backup from before the upgrade or `site add`, the site served old frames and swept all later chunks.
 - **Cause:** The backup decided whom to ask. It knew no archive and no peer, so the recovery found nothing and superseded every stamp.
 - **Fix:** A recovery also waits for each configured site that the namespace lacks. Before it raises the epoch it reads the stamps, and stops if one

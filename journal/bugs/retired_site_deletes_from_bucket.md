@@ -1,6 +1,6 @@
 # A retired site deleted the survivor's objects
 
-- **Found by:** the tester `operator`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Two cut-off sites retired each other, and one swept the new objects of the other.
 - **Cause:** A fence travels only in heartbeats.
 - **Fix:** From cluster version 4 the bucket's stamp lists the retired sites. A site does not retire one whose stamp lists it. If both got through,

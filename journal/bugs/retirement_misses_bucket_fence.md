@@ -1,6 +1,6 @@
 # A retirement during a short outage of the bucket never writes its fence
 
-- **Found by** the tester `tcore`, a model. 1c2dda9 fails the script too.
+- **Found by** an independent tester, a model. 1c2dda9 fails the script too.
 - **Symptom.** van retires lon during a cut of their link, while the bucket is down for about 5 s. The command exits with 0 and no warning.
   lon then reaches the bucket, passes `sync` and serves a frame that van has replaced. Repeating the command does not help.
   docs/operations.md says that a retired site "stops serving once it reaches another site or the bucket" (O8).

@@ -1,6 +1,6 @@
 # A rolled-back site that could not reach the bucket lost its tail
 
-- **Found by** the tester `ttail`, a model, in the fix for [two sites and a bucket](loss_of_one_of_two_sites_fails_all_saves.md). 846fced has it.
+- **Found by** an independent tester, a model, in the fix for [two sites and a bucket](loss_of_one_of_two_sites_fails_all_saves.md). 846fced has it.
 - **Symptom.** lon saved while van was down, and all its machines then returned to a snapshot. It started without `--restored`, with van up and the bucket unreachable.
   Those saves were lost, and only lon's log said so (B10, G2).
 - **Cause.** An unread tail blocked deletion, but not replication. van accepted lon's new records at the tail's positions.

@@ -1,6 +1,6 @@
 # A squashed root differed from uid 65534
 
-- **Found by:** the tester `access`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Root could move another user's directory, and could neither touch a writable file nor import.
 - **Cause:** The mount repeats the kernel's checks, and missed these. Its copy of the hard-link rule also let root link a writable setuid file.
 - **Fix:** A directory that changes its parent needs write access. A touch is recognized without `FATTR_MTIME_NOW`. Links use `Credentials.CanLink`. A

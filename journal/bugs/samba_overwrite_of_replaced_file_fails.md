@@ -1,6 +1,6 @@
 # An SMB overwrite failed if another mount had replaced the file
 
-- **Found by** the tester `tclient`, a model. 1c2dda9 has it too.
+- **Found by** an independent tester, a model. 1c2dda9 has it too.
 - **Symptom.** Another mount deleted a file, or renamed onto it, while a workstation overwrote all of it. CLOSE gave an I/O error on a healthy cluster.
   F22 says that an overwrite creates the file again.
 - **Cause.** `smbd` overwrites with `ftruncate` instead of `O_TRUNC`. `readTargetAsNewFile` (`fsclient/commit.go`) tests only `options.Truncate`, so it sees a partial change.

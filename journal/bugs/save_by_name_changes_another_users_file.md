@@ -1,6 +1,6 @@
 # A close changed another user's file
 
-- **Found by:** the tester `access`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Bob opened a new name, Alice's 0600 file took it, and Bob's close overwrote that file or made it setuid.
 - **Cause:** A commit by name changed whichever inode had the name. The kernel had checked only the one that was opened.
 - **Fix:** A commit carries its writer's credentials. The owner requires the open's access to another inode, drops the attributes that need ownership,

@@ -1,6 +1,6 @@
 # Saves counted another cluster's bucket
 
-- **Found by:** the tester `operator`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** The owner of the bucket swept the second copies of acknowledged saves.
 - **Cause:** Only deletion depended on the stamp.
 - **Fix:** A volume uploads chunks and records only after its meta nodes have accepted the bucket's stamp. Once per process is enough, because it

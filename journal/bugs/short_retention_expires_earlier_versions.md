@@ -1,6 +1,6 @@
 # A short retention expired earlier versions
 
-- **Found by:** the tester `meta`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** A frame that a rule kept for 7 days was gone after two small overwrites.
 - **Cause:** An expiry removed all earlier versions, and `when` was evaluated on the current version.
 - **Fix:** `when` is evaluated on each version. One that is due before an earlier one becomes unreadable and releases only the chunks that no retained

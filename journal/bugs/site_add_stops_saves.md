@@ -1,6 +1,6 @@
 # Adding the second site stopped saves
 
-- **Found by:** the tester `operator`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Saves failed until the new site had copied the namespace.
 - **Cause:** The archive stopped counting when the addition committed.
 - **Fix:** From cluster version 4 it suffices until the first site admits the second. That site must ask for the first one's position before it serves. The first

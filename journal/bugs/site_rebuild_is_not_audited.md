@@ -1,6 +1,6 @@
 # site rebuild was not audited
 
-- **Found by:** the tester `access`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** No `audit.log` had an entry for it.
 - **Cause:** Only mutations were audited, and a rebuild is an RPC of its own.
 - **Fix:** The leader records its request and outcome as `rebuild_site`.

@@ -1,6 +1,6 @@
 # A slow holder failed an append to a shared file
 
-- **Found by** the tester `tfix1`, a model. [The bounded wait for holders](append_waits_for_stalled_holder.md), bc7df0d, introduced it.
+- **Found by** an independent tester, a model. [The bounded wait for holders](append_waits_for_stalled_holder.md), bc7df0d, introduced it.
 - **Symptom.** The bucket took 4 s for each object request, and another mount kept appending to the file. A 4-byte append gave EIO after 130 s (G8, G16).
 - **Cause.** `VerifyChunk` sends four requests, but only the last counted as progress, so a bucket that answered counted as stalled.
   `protectFile` then rewrote the file with a fixed base, and lost to the other mount's appends eight times.

@@ -1,6 +1,6 @@
 # An unanswered S3 request had no timeout
 
-- **Found by:** the tester `storage`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** One unanswered GET blocked a read for over 45 s, and one PUT a close for 28 s.
 - **Cause:** Only the probe, on its own connections, could end a request.
 - **Fix:** The HTTP transport fails a request after 6 s without progress, plus 4 s per MiB of an upload for socket buffers, or after 60 s for a

@@ -1,6 +1,6 @@
 # Idle uploads blocked a site's saves
 
-- **Found by:** the tester `access`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** 256 streams per volume that sent only a header made other saves fail after 28 s.
 - **Cause:** Each reserved its chunk in one FIFO semaphore, without a timeout.
 - **Fix:** Data that has yet to arrive may reserve 64 MiB per connection and 128 MiB per certificate. Its streams fail once the connection has sent

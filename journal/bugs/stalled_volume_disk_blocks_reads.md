@@ -1,6 +1,6 @@
 # A hung disk blocked reads
 
-- **Found by:** the tester `storage`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** 4 and 9 of 15 reads had no result after 60 s, and `status` showed no problem.
 - **Cause:** Only a running commit marked a disk as stalled.
 - **Fix:** Reads of the store, its index and the cache, and writes to the cache, count too. After 15 s the volume fails its heartbeats with the cause,

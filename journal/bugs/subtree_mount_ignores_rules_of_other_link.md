@@ -1,6 +1,6 @@
 # A subtree mount ignored the rules of a file's other link
 
-- **Found by** the tester `tclients`, a model.
+- **Found by** an independent tester, a model.
 - **Symptom.** A file had a second name outside the subtree, under a residency rule. Each close on the subtree mount failed, and its upload stayed at an
   excluded site. With `durability: site` on the subtree alone, the close failed too.
 - **Cause.** The mount evaluates the policy itself, but learns neither names outside its subtree nor their rules.

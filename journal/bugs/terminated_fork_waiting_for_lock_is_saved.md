@@ -1,6 +1,6 @@
 # SIGTERM to a fork that waited for a lock published its partial file
 
-- **Found by** the tester `tclient`, a model. 1c2dda9 passes the script.
+- **Found by** an independent tester, a model. 1c2dda9 passes the script.
 - **Symptom.** A `multiprocessing.Process` wrote half of its parent's file, and was terminated while it waited for a `Lock` or an `Event`.
   The parent's close saved that half (F6, G11). There is no pool or queue.
 - **Cause.** `decodeWorkerActivity` (`mount/proc/helpers.go`) takes any untimed wait for a shared semaphore for a wait on a pool's queue,

@@ -1,6 +1,6 @@
 # A touch on another mount failed an exclusive creator's close
 
-- **Found by:** the tester `names`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** One mount created a file with `O_EXCL` and wrote it, and another ran `touch`. The close gave EEXIST, and the file was empty.
 - **Cause:** Only exclusive operations respect a reservation, and the owner then refused its holder.
 - **Fix:** After that refusal the holder saves as a plain creator does, so the last close wins, and sets its own mode. It still fails if its lease

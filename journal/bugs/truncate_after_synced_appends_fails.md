@@ -1,6 +1,6 @@
 # A save after small appends failed with EINVAL
 
-- **Found by:** the tester `history`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** After 12 fsynced appends and a truncation on one descriptor, close gave EINVAL.
 - **Cause:** The owner merges a small append into the last chunk under the suffix's ID. The client named that ID again with the length that it had
   sent.

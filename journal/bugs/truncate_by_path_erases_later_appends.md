@@ -1,6 +1,6 @@
 # `truncate` beside an appender erased later appends
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Another mount's saved line was gone.
 - **Cause:** The truncation was left to any other write handle, whose next save replaced the file.
 - **Fix:** It is saved at once, unless another handle has an unsaved overwrite.

@@ -1,6 +1,6 @@
 # An unlock missed the pages after a hole
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** Without `DIRECT_IO_ALLOW_MMAP`, unlock and rename saved an empty file.
 - **Cause:** The recovery of appends from pages held back those past the end.
 - **Fix:** That code is deleted with the writeback cache. The name of the feature is still accepted, and has no effect.

@@ -1,6 +1,6 @@
 # A lock file was released before the stores to an unmapped file were saved
 
-- **Found by:** the developer `locks`, a model, from an earlier lead.
+- **Found by:** a developer, a model, from an earlier lead.
 - **Symptom:** Processes on two mounts took a lock file, mapped and closed a counter's file, incremented it, and unmapped it or exited. 6 increments
   gave 5, and a later holder's close could fail with EIO.
 - **Cause:** RELEASE saves such stores, and neither `munmap` nor an exit waits for it. An exit even sends the FLUSH that ends an `fcntl` lock before it.

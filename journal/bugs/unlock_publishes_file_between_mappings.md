@@ -1,6 +1,6 @@
 # An unrelated unlock publishes a file between its writer's mappings
 
-- **Found by** the tester `tfix4`, a model. 3297042 introduced it; e6e978b and 1c2dda9 pass the script.
+- **Found by** an independent tester, a model. 3297042 introduced it; e6e978b and 1c2dda9 pass the script.
 - **Symptom.** A writer keeps its descriptor open, maps one part of a file at a time, and is killed between two parts. Another mount reads half new and half old bytes (F6, G11).
   It takes a process that stores nothing, opens and closes the file with `O_RDWR` under a lock on another file, has an idle fork with that descriptor, and unlocks.
 - **Cause.** `isUnmappedByAll` (`internal/mount/unmapped.go`) counts another opener without a current writable mapping as finished, although its descriptor is open and the stores are its own.

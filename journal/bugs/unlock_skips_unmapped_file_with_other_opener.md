@@ -1,6 +1,6 @@
 # Open: an unlock skipped an unmapped file that another process had open
 
-- **Found by** the tester `tclient`, a model. 1c2dda9 fails the script too.
+- **Found by** an independent tester, a model. 1c2dda9 fails the script too.
 - **Symptom.** The holder of a lock file closed and unmapped a counter, and its unlock succeeded. The next holder, on another mount, read the old value
   (G15; docs/filesystem.md, Locks: "those that its holder has closed and unmapped"). It takes an idle child with a copy of the descriptor, and an idle `O_RDWR` open by another process.
 - **Cause.** Since 6202a06, `saveUnmappedDrafts` (`mount/unmapped.go`) needs the RELEASE if `hasOtherMapper`. The child's copy withholds it, so after 1 s the unlock saves nothing.

@@ -1,6 +1,6 @@
 # An unsaved append hid newer versions
 
-- **Found by:** the tester `saves`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** A new open lacked another mount's saved line, and an edit through it erased that line.
 - **Cause:** Lookups showed any dirty draft.
 - **Fix:** A draft with only appends yields to a version that it lacks. An open first saves those appends as an intermediate version.

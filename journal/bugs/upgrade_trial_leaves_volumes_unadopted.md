@@ -1,6 +1,6 @@
 # A trial upgrade left volumes unadopted
 
-- **Found by:** the tester `operator`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** They never freed space after the real upgrade.
 - **Cause:** 0.1.0 had deleted the chunks of the stored sample.
 - **Fix:** At its start a volume drops the sampled chunks that it lacks, and samples again if most are gone. The bucket's sample is not renewed; the

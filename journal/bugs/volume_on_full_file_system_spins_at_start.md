@@ -1,6 +1,6 @@
 # A volume spun at its start on a full file system
 
-- **Found by:** the tester `storage`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** It neither listened nor exited, and logged 4,000 lines a second.
 - **Cause:** Pebble repeats a failed flush at once, and nothing held the reserved space.
 - **Fix:** A `ballast` file holds up to 8 MiB, which a start releases. If the file system is full even then, the volume exits with the cause.

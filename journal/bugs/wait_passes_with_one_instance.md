@@ -1,6 +1,6 @@
 # `wait` passed while files had one instance
 
-- **Found by:** the tester `operator`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** With the third site full, `wait` passed after a retirement, and the next retirement destroyed 10 of 10 frames.
 - **Cause:** A plan leaves out full and lost locations, so nothing was missing from it. `wait` and `status --check` ignored the count of unprotected
   files.

@@ -1,6 +1,6 @@
 # A resumed watch revealed names from outside
 
-- **Found by:** the tester `access`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** After a directory moved into a subtree, its watcher got the events from before the move.
 - **Cause:** Events were judged by their directory's present path.
 - **Fix:** The server also requires the path at the record's time to be in the subtree. An ordinary user had the same leak after a move out of a 0700

@@ -1,6 +1,6 @@
 # A write past 1 TiB gave EIO at the close
 
-- **Found by:** the tester `meta`, a model.
+- **Found by:** an independent tester, a model.
 - **Symptom:** The write succeeded, and nothing gave EFBIG.
 - **Cause:** The refusal came during writeback.
 - **Fix:** The write returns EFBIG, and fails every later save of that draft.

@@ -27,8 +27,8 @@ var (
 	sequentialPackages = []string{"internal/meta/namespace", "internal/devtools/simulation"}
 	// timeBoundPackages check time bounds that clockPattern does not find.
 	timeBoundPackages = []string{"internal/volume", "test/promises"}
-	// clockPattern matches a script or a file of cluster tests that measures time, itself or through a helper.
-	clockPattern = regexp.MustCompile(`time\.(Since|monotonic|time|perf_counter)\(|\b(call_timed|time_call|check_calls_during_fsync|requireDelivery|assertFailure)\(`)
+	// clockPattern matches a script or a file of cluster tests that measures time, itself or through a helper, or that says so.
+	clockPattern = regexp.MustCompile(`time\.(Since|monotonic|time|perf_counter)\(|# Time bound|\b(call_timed|time_call|check_calls_during_fsync|requireDelivery|assertFailure)\(`)
 )
 
 // job is one process: a script, a test that starts clusters, all tests of another package, or the linters.

@@ -79,7 +79,7 @@ func (j *job) createCommand(ctx context.Context, cores []int) *exec.Cmd {
 	command := exec.CommandContext(ctx, "/proc/self/exe", slices.Concat(arguments, j.command)...)
 	command.Dir = j.directory
 	command.Env = append(command.Environ(), "GORACE="+raceOptions+os.Getenv("GORACE"))
-	if j.stage != stageCluster && j.stage != stageScripts { // The tests of stores need a real file system.
+	if j.stage != stageCluster && j.stage != stageScripts || slices.Contains(diskPackages, j.directory) {
 		command.Env = append(command.Env, "TMPDIR="+diskTemporaryDirectory)
 	}
 	// With kernel.sched_autogroup_enabled the kernel divides the CPU between sessions, and every server of a script has its own.

@@ -12,6 +12,9 @@ const (
 	minMemoryBytes = 48 << 30
 )
 
+// diskPackages have cluster tests that stay on disk, like the tests of single packages, so that faults meet real syncs and direct I/O.
+var diskPackages = []string{"test/faults", "test/promises"}
+
 // diskTemporaryDirectory is the temporary directory before selectTemporaryDirectory.
 var diskTemporaryDirectory = os.TempDir()
 

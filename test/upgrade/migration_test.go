@@ -15,7 +15,7 @@ func TestStripesOfVersion4MigrateToTheirGroupsWhileTheyAreRead(t *testing.T) {
 	t.Parallel()
 	c := startReleaseCluster(t, harness.Version4Release, 1, 7, "lon")
 	files := c.WriteFiles(t, "lon", "before", 13_000_000, 8<<20)
-	c.upgradeTogether(t)
+	c.upgradeFrom(t, harness.Version4Release)
 	requireColdRead := func(lostVolumes ...string) {
 		require.NoError(t, errors.Join(c.Stop(t.Context(), "lon-mount-1"), c.WipeDisk("lon-mount-1")))
 		restartProcess(t, c.Cluster, "lon-mount-1")

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tallowmere/shotfs/internal/config"
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/devcluster"
 	"github.com/tallowmere/shotfs/test/harness"
 )
@@ -64,6 +65,19 @@ func restartProcess(t *testing.T, c *harness.Cluster, name string) {
 func (c mixedCluster) upgradeTogether(t *testing.T) {
 	t.Helper()
 	restartProcess(t, c.Cluster, devcluster.AllProcesses)
+	waitForRaise(t, c.Cluster)
+}
+
+// upgradeFrom restarts one node at a time if release can run beside this build, and is upgradeTogether otherwise.
+func (c mixedCluster) upgradeFrom(t *testing.T, release harness.Release) {
+	t.Helper()
+	if release.Version < core.MinWireVersion {
+		c.upgradeTogether(t)
+		return
+	}
+	for _, name := range listNodeNames(c.Cluster) {
+		restartProcess(t, c.Cluster, name)
+	}
 	waitForRaise(t, c.Cluster)
 }
 

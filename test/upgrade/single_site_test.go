@@ -17,7 +17,7 @@ func TestUpgradedSingleSiteIsRebuiltFromTheBucket(t *testing.T) {
 func testUpgradedSingleSiteIsRebuiltFromTheBucket(t *testing.T, release harness.Release) {
 	ctx, c := t.Context(), startReleaseCluster(t, release, 1, 1, "lon")
 	files := c.WriteFiles(t, "lon", "before", 100, 1<<20)
-	c.upgradeTogether(t)
+	c.upgradeFrom(t, release)
 	maps.Copy(files, c.WriteFiles(t, "lon", "after", 100, 1<<20))
 
 	require.NoError(t, c.Kill(ctx, "lon"))

@@ -44,7 +44,7 @@ def read_head(cluster, name):
     path = f"{cluster.get_mount('lon')}/{name}"
     has_failed = lambda: name in cluster.run_cli("errors", cluster.get_mount("van"), check=False).stdout
     wait_until(lambda: IS_CONTROL or has_failed() or read_file(path) != b"new", EVENT_TIMEOUT, 0.5)
-    time.sleep(5)  # No retry of the failed save may replace the later one either.
+    time.sleep(15)  # No retry of the failed save may replace the later one either.
     cluster.run_cli("sync", cluster.get_mount("lon"))
     return read_file(path)[:3]
 

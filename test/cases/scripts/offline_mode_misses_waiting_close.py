@@ -17,6 +17,7 @@ def save_frame():
             with cluster.create_failpoint("lon-mount-1", "before-store") as failpoint:
                 save = pool.submit(*arguments)
                 failpoint.wait_until_held()
+        time.sleep(1)  # The released close now waits for another site.
         wait_until(lambda: cluster.run_cli("site", "offline", "lon", check=False).returncode == 0, 10)
         start = time.monotonic()
         error = (save or pool.submit(*arguments)).exception()

@@ -16,7 +16,7 @@ def check_raise_of_old_backup():
         if not IS_CONTROL:
             cluster.run_dev("partition", "lon", "bucket")
             start_nodes(cluster, names)
-            poll_until(lambda: get_status(cluster)["cluster_version"] >= 4, 9, 0.5)
+            poll_until(lambda: (get_status(cluster)["cluster_version"] or 0) >= 4, 9, 0.5)
             cluster.run_dev("kill", "lon")
             cluster.run_dev("heal")
         start_nodes(cluster, names, "--restored")

@@ -29,9 +29,10 @@ def check_upgrade():
         mounts, servers = stop_all_nodes(cluster)
         cluster.binary = BINARY
         start_nodes(cluster, servers)
+        deadline = time.monotonic() + 15
         check_promise(poll_until(lambda: get_node_states(cluster)["van-meta-1"] == "ready", 15, 0.5), "van does not serve 15 s after the upgrade")
         start_nodes(cluster, mounts)
-        check_promise(poll_until(lambda: os.path.exists(cluster.get_mount("van") + "/later"), 15), "van lacks lon's later change 15 s after the upgrade")
+        check_promise(poll_until(lambda: os.path.exists(cluster.get_mount("van") + "/later"), deadline - time.monotonic()), "van lacks lon's later change 15 s after the upgrade")
 
 
 run_case(check_upgrade)

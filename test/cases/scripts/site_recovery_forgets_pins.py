@@ -21,7 +21,7 @@ def check_pin():
         restart_mount(cluster, "van")
         frames = write_frames(lon_assets, 3)
         cluster.run_cli("sync", van_assets)
-        poll_until(lambda: all(is_stored_at(cluster, "van", content) for content in frames.values()), 30, 0.5)
+        poll_until(lambda: all(is_stored_at(cluster, "van", content) for content in frames.values()), 5, 0.5)  # Time bound.
         cluster.run_dev("partition", "van")
         failures = list_unreadable_files(van_assets, frames)
         check_promise(not failures, f"the cut-off site cannot read its pinned tree: {failures}")
