@@ -29,7 +29,7 @@ func (f *File) GetChangeState() ChangeState {
 		return Unchanged
 	case !state.isRewritten:
 		return Appended
-	case state.canMerge, f.live.expectsGrowth.Load(), f.IsIntermediateCurrent(): // An append does not repeat an intermediate save, which may be in progress.
+	case state.canMerge, f.IsMergeEnabled(), f.live.expectsGrowth.Load(), f.IsIntermediateCurrent(): // An append does not repeat an intermediate save, which may be in progress.
 		return Merging
 	default:
 		return Replacing
@@ -68,6 +68,9 @@ func (c *Client) ListUnnamedDraftIDs(link Link) (ids []uint64) {
 
 // EnableMerge makes the later commits of f change only the bytes that were written, as after a change under a range lock.
 func (f *File) EnableMerge() { f.ranges.usesRangeLocks.Store(true) }
+
+// IsMergeEnabled reports whether f has had EnableMerge, or a change under a range lock.
+func (f *File) IsMergeEnabled() bool { return f.ranges.usesRangeLocks.Load() }
 
 // MirrorChange applies a change of another draft as one of f, which commits it too.
 func (f *File) MirrorChange(ctx context.Context, change content.Change) error {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/shotfs/internal/fsclient"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
+	"github.com/tallowmere/shotfs/internal/mount/pagecache"
 	"github.com/tallowmere/shotfs/internal/mount/proc"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
@@ -80,10 +81,13 @@ func (o *openFile) hasUnsavedContent() bool { return o.file.GetChangeState() != 
 // joinMirrors unites the groups of o and other. Unless isEqual, their saves change only the bytes that were written.
 func (o *openFile) joinMirrors(other *openFile, isEqual bool) {
 	own, others := append(o.listMirrors(), o), append(other.listMirrors(), other)
-	if slices.Contains(own, other) {
-		return
+	members := own
+	if !slices.Contains(own, other) {
+		members = slices.Concat(own, others)
 	}
-	members := slices.Concat(own, others)
+	if !slices.ContainsFunc(members, func(member *openFile) bool { return member.file.HasUncommittedTruncation() }) { // An earlier member may differ from both.
+		isEqual = isEqual && !slices.ContainsFunc(members, func(member *openFile) bool { return member.file.IsMergeEnabled() })
+	}
 	for _, member := range members {
 		if member.getGroup() == nil {
 			member.node.mirrorState.pages.mayBeCached = true
@@ -225,14 +229,18 @@ func (o *openFile) findAuthor() (author *fileHandle) {
 
 // abandonMirrors follows the discard of open, whose changes its mirrors have. A database that another process has open recovers by itself.
 func (fs *fileSystem) abandonMirrors(open *openFile, cause error) {
-	var authors []*fileHandle
+	var authors, unchangedWriters []*fileHandle
 	fs.runLocked(func() {
 		if open.file.GetChangeCount() <= open.file.GetSavedCount() {
 			return
 		}
 		for _, mirror := range open.getGroup() {
-			if author := mirror.findAuthor(); author != nil && mirror.isDraft && mirror.failure == nil && !fs.hasOtherLockUserLocked(author) {
+			switch author := mirror.findAuthor(); {
+			case author == nil || !mirror.isDraft || mirror.failure != nil || fs.hasOtherLockUserLocked(author):
+			case mirror.hasUnsavedContent() || mirror.file.GetChangeCount() > mirror.file.GetSavedCount():
 				authors = append(authors, author)
+			default:
+				unchangedWriters = append(unchangedWriters, author)
 			}
 		}
 		replaceGroup(open.getGroup(), nil)
@@ -240,4 +248,14 @@ func (fs *fileSystem) abandonMirrors(open *openFile, cause error) {
 	for _, author := range authors {
 		fs.abandonDraft(author, cause)
 	}
+	for _, writer := range unchangedWriters {
+		fs.dropShownChanges(writer)
+	}
+}
+
+// dropShownChanges moves the draft of writer, which only shows the changes of a discarded mirror, to the current version. If that fails, it abandons the draft.
+func (fs *fileSystem) dropShownChanges(writer *fileHandle) {
+	pagecache.RunWithTimeout(olderDraftTimeout, func() {
+		fs.abandonDraft(writer, fs.moveOpenFiles((*fsclient.File).MoveUnderLock, func(handle *fileHandle) bool { return handle.open == writer.open }))
+	})
 }

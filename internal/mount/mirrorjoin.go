@@ -88,7 +88,7 @@ func (fs *fileSystem) mirrorLock(locker *fileHandle, lock *pb.Lock) error {
 	}
 	holders := listHolderProcesses(locker, lockRequest{process: lock.GetPid()})
 	for _, candidate := range candidates {
-		if fs.needsJoin(candidate, open, holders, fsclient.GetLockRange(lock)) {
+		if fs.isSameFile(candidate, open) && fs.needsJoin(candidate, open, holders, fsclient.GetLockRange(lock)) {
 			drafts = append(drafts, candidate)
 		}
 	}
@@ -178,4 +178,19 @@ func (fs *fileSystem) replayChanges(open *openFile) (err error) {
 		err = errors.Join(err, source.file.ReplayChanges(fs.ctx, func(change content.Change) error { return fs.copyChange(source, change) }))
 	}
 	return err
+}
+
+// isSameFile reports whether the save of draft goes to the file of locked. An unnamed draft is saved to whatever has its name.
+func (fs *fileSystem) isSameFile(draft, locked *openFile) bool {
+	entry := draft.file.GetEntry()
+	if entry.Committed == nil {
+		var err error
+		if entry, err = fs.client.Lookup(fs.ctx, entry.Link); err != nil {
+			return false
+		}
+		if entry.DraftID != 0 {
+			entry = entry.Committed
+		}
+	}
+	return entry != nil && entry.ID() == locked.file.GetEntry().ID()
 }
