@@ -40,7 +40,7 @@ that uses two of them expects one file. The first mirrors copied only its overwr
 
 Only a holder with two open files of one inode pays. Its lock passes a barrier for each further draft. A mirror holds a copy of the unsaved
 bytes, and uploads full chunks of it like a draft. Each switch between members drops the other's cached pages.
-Threads that use two members at the same time can wait 100 ms for each other.
+Threads that use two members at the same time can wait 100 ms for each other, several times in one call. So [concurrent appends](bugs/holder_threads_stall_on_appends.md) are not mirrored.
 
 ## A wrong guess
 

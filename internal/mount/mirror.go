@@ -32,7 +32,9 @@ type mirrorState struct {
 	mutex sync.Mutex // Gives the group one order of changes. Taken after sizeMutex, in the order of node IDs.
 	// group includes the node's own open file, and is immutable. It is replaced under fileSystem.mutex.
 	group atomic.Pointer[[]*openFile]
-	pages pageOwnership // Guarded by fileSystem.mutex.
+	pages pageOwnership // Guarded by fileSystem.mutex, like appendCount.
+	// appendCount is the number of appends in progress since the node has had mirrors.
+	appendCount int
 }
 
 // getGroup returns o and its mirrors as of the last listMirrors, or nil.

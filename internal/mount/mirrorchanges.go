@@ -12,7 +12,7 @@ import (
 )
 
 // A mirror without unsaved content only shows a change. Any other also saves it, so the saves of a group agree in any order.
-// An append has no fixed offset, so it must be saved once: a draft with unsaved appends is the only unsaved one of its group.
+// An append has no fixed offset, so it must be saved once: it is never copied to an unsaved mirror.
 
 func getChangedRange(change content.Change) content.Range {
 	if change.Kind == content.KindTruncate || change.Kind == content.KindAppend {
@@ -30,6 +30,13 @@ func (fs *fileSystem) changeDrafts(handle *fileHandle, thread uint32, change con
 	mirrors := fs.selectMirrors(handle, thread, getChangedRange(change))
 	if len(mirrors) == 0 {
 		return fs.changeDraft(handle, thread, kind, apply)
+	}
+	if kind == changeAppend {
+		defer fs.runLocked(func() { open.node.mirrorState.appendCount-- })
+		if fs.startAppend(open, mirrors) {
+			fs.runLocked(func() { open.node.mirrorState.pages.mayBeCached = true })
+			return fs.changeDraft(handle, thread, kind, apply)
+		}
 	}
 	defer fs.acquirePages(open, getChangedRange(change), true)()
 	// An append waits for no mutex of the group while it saves, because that save waits for the end of other appends.
@@ -52,6 +59,28 @@ func (fs *fileSystem) changeDrafts(handle *fileHandle, thread uint32, change con
 		}
 		return []content.Change{change}, fs.changeDraft(handle, thread, kind, apply)
 	})
+}
+
+// startAppend counts an append to open, and reports whether it must skip mirrors because one has an append in progress.
+// Each would wait for the other's locked page. The members then differ until their next move, so they save only the bytes that were written.
+func (fs *fileSystem) startAppend(open *openFile, mirrors []*openFile) (skipsMirrors bool) {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	open.node.mirrorState.appendCount++
+	members := append(slices.Clone(mirrors), open)
+	if !slices.ContainsFunc(mirrors, func(mirror *openFile) bool { return mirror.node.mirrorState.appendCount > 0 }) ||
+		slices.ContainsFunc(members, (*openFile).hasUnsavedOverwrite) {
+		return false
+	}
+	for _, member := range members {
+		member.file.EnableMerge()
+	}
+	return true
+}
+
+func (o *openFile) hasUnsavedOverwrite() bool {
+	state := o.file.GetChangeState()
+	return state == fsclient.Merging || state == fsclient.Replacing
 }
 
 // hasReplacement reports whether the save of one of opens will replace the file.
