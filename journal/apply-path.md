@@ -59,6 +59,12 @@ The two pairs do not compare with each other: on the busy one the host took 2.5 
 | Quiet | Only the pipeline (5a126c7) | 12,166; 14,007; 14,665 | 631; 302; 309 | 700,000 | 14.8; 15.0; 14.8 | About 65,000 |
 | | Everything but the clustered reads | 18,346; 17,459; 18,372 | 439; 520; 469 | 700,000 | 9.3; 10.0; 9.4 | About 115,000 |
 
+A third pair, on a quiet host, compares the release with everything (8b91447), with 8,000 operations in progress and three runs each in turn. The release made 9,311, 9,979 and 9,632 commits/s
+with publish p99 of 1,941, 981 and 1,751 ms. This design made 20,585, 19,554 and 16,653, with 410, 427 and 443 ms; the host withheld some CPU time in the last run.
+
+The six-site `bench deliver` with frames of 250 KB, in the same rounds, did not change: publish p99 was 521, 537 and 516 ms before, and 504, 580 and 528 after. The median shot took
+2.96 to 2.99 s before and 3.17 to 3.89 s after, from 12 shots per run. That difference was not traced.
+
 A publish from the site that is catching up took 640 to 700 ms at the median, against 540 to 590 at 846fced and 280 with the pipeline alone. The likely cause is the 12 imports ahead of it. That was not isolated.
 
 A wrong guess: the pipeline doubled the replica's rate, so it should have doubled the site's. It still had the 2,048 slots, and the leader's engine behind them.
