@@ -16,7 +16,8 @@ const unsyncedExpiryDelay = 30 * time.Second
 
 // getChangedLink returns the name that mutation creates or removes, or nil.
 func getChangedLink(mutation *pb.Mutation) *pb.Link {
-	return cmp.Or(mutation.GetCreateInode().GetLink(), mutation.GetRemoveEntry().GetLink(), mutation.GetLinkEntry().GetLink())
+	return cmp.Or(mutation.GetCreateInode().GetLink(), mutation.GetRemoveEntry().GetLink(), mutation.GetLinkEntry().GetLink(),
+		mutation.GetPublishTree().GetTree().GetLink())
 }
 
 // listChangedDirectories returns the directories whose fsync must cover a successful mutation.

@@ -84,7 +84,7 @@ func (s *server) executeMutation(ctx context.Context, identity transport.Identit
 
 // isSave reports whether a client may have left out mutation.Durable because of `durability: site`.
 func isSave(mutation *pb.Mutation) bool {
-	return mutation.GetCommitFile() != nil || mutation.GetRenameEntry() != nil || mutation.GetLinkEntry() != nil
+	return mutation.GetCommitFile() != nil || mutation.GetRenameEntry() != nil || mutation.GetLinkEntry() != nil || mutation.GetPublishTree() != nil
 }
 
 // markNotExecuted lets a client whose lease then ends repeat the mutation under its next one.

@@ -3,6 +3,7 @@ package meta
 import (
 	"cmp"
 
+	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -44,6 +45,14 @@ func classifyOperation(mutation *pb.Mutation) (operationClass, []uint64) {
 		return classWrite, []uint64{operation.CommitFile.GetInode()}
 	case *pb.Mutation_CreateInode:
 		return classWrite, []uint64{operation.CreateInode.GetLink().GetParent()}
+	case *pb.Mutation_StartTree:
+		return classWrite, []uint64{operation.StartTree.GetLink().GetParent()}
+	case *pb.Mutation_CreateEntries:
+		return classWrite, core.ListAddressedInodes(operation.CreateEntries)
+	case *pb.Mutation_PublishTree:
+		return classWrite, []uint64{operation.PublishTree.GetTree().GetLink().GetParent()}
+	case *pb.Mutation_AbandonTree:
+		return classWrite, []uint64{operation.AbandonTree.GetLink().GetParent()}
 	case *pb.Mutation_ReserveName:
 		return classWrite, []uint64{operation.ReserveName.GetLink().GetParent()}
 	case *pb.Mutation_RemoveEntry:

@@ -53,32 +53,39 @@ const (
 	MountOperation_MOUNT_OPERATION_POLL_JOB               MountOperation = 23 // MountResponse.job_progress, and the error of a finished job.
 	MountOperation_MOUNT_OPERATION_REPORT_REFUSED_REMOVAL MountOperation = 26 // Record a failure of name for the tasks of the caller.
 	MountOperation_MOUNT_OPERATION_FLUSH_TREE             MountOperation = 27 // Wait for a second site if the tree at name needs one, and an fsync of the directory would not.
+	// Create the directory name, private to the mount, until it is committed or the descriptor is closed.
+	MountOperation_MOUNT_OPERATION_START_STAGE  MountOperation = 110
+	MountOperation_MOUNT_OPERATION_COMMIT_STAGE MountOperation = 111 // Start the commit or poll it, as POLL_JOB does.
+	MountOperation_MOUNT_OPERATION_ABORT_STAGE  MountOperation = 112
 )
 
 // Enum value maps for MountOperation.
 var (
 	MountOperation_name = map[int32]string{
-		0:  "MOUNT_OPERATION_UNSPECIFIED",
-		1:  "MOUNT_OPERATION_DESCRIBE",
-		2:  "MOUNT_OPERATION_SYNC",
-		3:  "MOUNT_OPERATION_VERIFY",
-		4:  "MOUNT_OPERATION_LIST_FAILED_SAVES",
-		5:  "MOUNT_OPERATION_RETRY_SAVE",
-		6:  "MOUNT_OPERATION_DISCARD_SAVE",
-		7:  "MOUNT_OPERATION_START_TASK",
-		8:  "MOUNT_OPERATION_FINISH_TASK",
-		9:  "MOUNT_OPERATION_START_COMMAND",
-		10: "MOUNT_OPERATION_POLL_COMMAND",
-		15: "MOUNT_OPERATION_ENTER_DIRECTORY",
-		16: "MOUNT_OPERATION_CHECK_SAVED",
-		18: "MOUNT_OPERATION_REPORT_OVERWRITE",
-		19: "MOUNT_OPERATION_CHECK_LOCKS",
-		20: "MOUNT_OPERATION_GET_TOKEN",
-		21: "MOUNT_OPERATION_START_COPY",
-		22: "MOUNT_OPERATION_START_REMOVAL",
-		23: "MOUNT_OPERATION_POLL_JOB",
-		26: "MOUNT_OPERATION_REPORT_REFUSED_REMOVAL",
-		27: "MOUNT_OPERATION_FLUSH_TREE",
+		0:   "MOUNT_OPERATION_UNSPECIFIED",
+		1:   "MOUNT_OPERATION_DESCRIBE",
+		2:   "MOUNT_OPERATION_SYNC",
+		3:   "MOUNT_OPERATION_VERIFY",
+		4:   "MOUNT_OPERATION_LIST_FAILED_SAVES",
+		5:   "MOUNT_OPERATION_RETRY_SAVE",
+		6:   "MOUNT_OPERATION_DISCARD_SAVE",
+		7:   "MOUNT_OPERATION_START_TASK",
+		8:   "MOUNT_OPERATION_FINISH_TASK",
+		9:   "MOUNT_OPERATION_START_COMMAND",
+		10:  "MOUNT_OPERATION_POLL_COMMAND",
+		15:  "MOUNT_OPERATION_ENTER_DIRECTORY",
+		16:  "MOUNT_OPERATION_CHECK_SAVED",
+		18:  "MOUNT_OPERATION_REPORT_OVERWRITE",
+		19:  "MOUNT_OPERATION_CHECK_LOCKS",
+		20:  "MOUNT_OPERATION_GET_TOKEN",
+		21:  "MOUNT_OPERATION_START_COPY",
+		22:  "MOUNT_OPERATION_START_REMOVAL",
+		23:  "MOUNT_OPERATION_POLL_JOB",
+		26:  "MOUNT_OPERATION_REPORT_REFUSED_REMOVAL",
+		27:  "MOUNT_OPERATION_FLUSH_TREE",
+		110: "MOUNT_OPERATION_START_STAGE",
+		111: "MOUNT_OPERATION_COMMIT_STAGE",
+		112: "MOUNT_OPERATION_ABORT_STAGE",
 	}
 	MountOperation_value = map[string]int32{
 		"MOUNT_OPERATION_UNSPECIFIED":            0,
@@ -102,6 +109,9 @@ var (
 		"MOUNT_OPERATION_POLL_JOB":               23,
 		"MOUNT_OPERATION_REPORT_REFUSED_REMOVAL": 26,
 		"MOUNT_OPERATION_FLUSH_TREE":             27,
+		"MOUNT_OPERATION_START_STAGE":            110,
+		"MOUNT_OPERATION_COMMIT_STAGE":           111,
+		"MOUNT_OPERATION_ABORT_STAGE":            112,
 	}
 )
 
@@ -782,7 +792,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x04size\x18\x06 \x01(\x04R\x04size\x12\x1b\n" +
 	"\tdata_path\x18\a \x01(\fR\bdataPath\x12\x14\n" +
 	"\x05retry\x18\b \x01(\tR\x05retry\x12\x18\n" +
-	"\aoutcome\x18\t \x01(\tR\aoutcome*\xcd\x05\n" +
+	"\aoutcome\x18\t \x01(\tR\aoutcome*\xb1\x06\n" +
 	"\x0eMountOperation\x12\x1f\n" +
 	"\x1bMOUNT_OPERATION_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18MOUNT_OPERATION_DESCRIBE\x10\x01\x12\x18\n" +
@@ -805,7 +815,10 @@ const file_mount_proto_rawDesc = "" +
 	"\x1dMOUNT_OPERATION_START_REMOVAL\x10\x16\x12\x1c\n" +
 	"\x18MOUNT_OPERATION_POLL_JOB\x10\x17\x12*\n" +
 	"&MOUNT_OPERATION_REPORT_REFUSED_REMOVAL\x10\x1a\x12\x1e\n" +
-	"\x1aMOUNT_OPERATION_FLUSH_TREE\x10\x1bB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
+	"\x1aMOUNT_OPERATION_FLUSH_TREE\x10\x1b\x12\x1f\n" +
+	"\x1bMOUNT_OPERATION_START_STAGE\x10n\x12 \n" +
+	"\x1cMOUNT_OPERATION_COMMIT_STAGE\x10o\x12\x1f\n" +
+	"\x1bMOUNT_OPERATION_ABORT_STAGE\x10pB'Z%github.com/tallowmere/shotfs/proto/pbb\x06proto3"
 
 var (
 	file_mount_proto_rawDescOnce sync.Once

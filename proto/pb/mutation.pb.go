@@ -217,6 +217,10 @@ type Mutation struct {
 	//	*Mutation_RestoreEntry
 	//	*Mutation_Flush
 	//	*Mutation_RevertEntry
+	//	*Mutation_StartTree
+	//	*Mutation_CreateEntries
+	//	*Mutation_PublishTree
+	//	*Mutation_AbandonTree
 	//	*Mutation_GrantLease
 	//	*Mutation_EndLease
 	//	*Mutation_RevokeLeases
@@ -416,6 +420,42 @@ func (x *Mutation) GetRevertEntry() *RevertEntry {
 	if x != nil {
 		if x, ok := x.Operation.(*Mutation_RevertEntry); ok {
 			return x.RevertEntry
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetStartTree() *CreateInode {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_StartTree); ok {
+			return x.StartTree
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetCreateEntries() *CreateEntries {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_CreateEntries); ok {
+			return x.CreateEntries
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetPublishTree() *PublishTree {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_PublishTree); ok {
+			return x.PublishTree
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetAbandonTree() *StagedTree {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_AbandonTree); ok {
+			return x.AbandonTree
 		}
 	}
 	return nil
@@ -644,6 +684,23 @@ type Mutation_RevertEntry struct {
 	RevertEntry *RevertEntry `protobuf:"bytes,28,opt,name=revert_entry,json=revertEntry,proto3,oneof"`
 }
 
+type Mutation_StartTree struct {
+	// From cluster version 5. internal/meta/namespace/staging.go explains them.
+	StartTree *CreateInode `protobuf:"bytes,110,opt,name=start_tree,json=startTree,proto3,oneof"` // Creates a staged directory, which has no entry.
+}
+
+type Mutation_CreateEntries struct {
+	CreateEntries *CreateEntries `protobuf:"bytes,111,opt,name=create_entries,json=createEntries,proto3,oneof"`
+}
+
+type Mutation_PublishTree struct {
+	PublishTree *PublishTree `protobuf:"bytes,112,opt,name=publish_tree,json=publishTree,proto3,oneof"`
+}
+
+type Mutation_AbandonTree struct {
+	AbandonTree *StagedTree `protobuf:"bytes,113,opt,name=abandon_tree,json=abandonTree,proto3,oneof"`
+}
+
 type Mutation_GrantLease struct {
 	GrantLease *GrantLease `protobuf:"bytes,30,opt,name=grant_lease,json=grantLease,proto3,oneof"`
 }
@@ -743,6 +800,14 @@ func (*Mutation_RestoreEntry) isMutation_Operation() {}
 func (*Mutation_Flush) isMutation_Operation() {}
 
 func (*Mutation_RevertEntry) isMutation_Operation() {}
+
+func (*Mutation_StartTree) isMutation_Operation() {}
+
+func (*Mutation_CreateEntries) isMutation_Operation() {}
+
+func (*Mutation_PublishTree) isMutation_Operation() {}
+
+func (*Mutation_AbandonTree) isMutation_Operation() {}
 
 func (*Mutation_GrantLease) isMutation_Operation() {}
 
@@ -1526,6 +1591,173 @@ func (x *CreateInode) GetSymlinkTarget() []byte {
 	return nil
 }
 
+// CreateEntries applies up to 1,024 changes in one record. No two have the same name, inode or chunk, and none depends on another.
+type CreateEntries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inodes        []*CreateInode         `protobuf:"bytes,1,rep,name=inodes,proto3" json:"inodes,omitempty"`
+	Files         []*CommitFile          `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"` // With COMMIT_MODE_EXCLUSIVE, and without inline chunks.
+	Attributes    []*SetAttributes       `protobuf:"bytes,3,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateEntries) Reset() {
+	*x = CreateEntries{}
+	mi := &file_mutation_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateEntries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateEntries) ProtoMessage() {}
+
+func (x *CreateEntries) ProtoReflect() protoreflect.Message {
+	mi := &file_mutation_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateEntries.ProtoReflect.Descriptor instead.
+func (*CreateEntries) Descriptor() ([]byte, []int) {
+	return file_mutation_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CreateEntries) GetInodes() []*CreateInode {
+	if x != nil {
+		return x.Inodes
+	}
+	return nil
+}
+
+func (x *CreateEntries) GetFiles() []*CommitFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *CreateEntries) GetAttributes() []*SetAttributes {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+// StagedTree is the directory that Mutation.start_tree has created.
+type StagedTree struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Link          *Link                  `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
+	Inode         uint64                 `protobuf:"varint,2,opt,name=inode,proto3" json:"inode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagedTree) Reset() {
+	*x = StagedTree{}
+	mi := &file_mutation_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagedTree) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagedTree) ProtoMessage() {}
+
+func (x *StagedTree) ProtoReflect() protoreflect.Message {
+	mi := &file_mutation_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagedTree.ProtoReflect.Descriptor instead.
+func (*StagedTree) Descriptor() ([]byte, []int) {
+	return file_mutation_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *StagedTree) GetLink() *Link {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *StagedTree) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+// PublishTree gives a staged directory its entry. It needs the lease that started the tree.
+type PublishTree struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tree          *StagedTree            `protobuf:"bytes,1,opt,name=tree,proto3" json:"tree,omitempty"`
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"` // By which the client has applied the rules. Fail with KindNotFound if the tree has another.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublishTree) Reset() {
+	*x = PublishTree{}
+	mi := &file_mutation_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublishTree) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublishTree) ProtoMessage() {}
+
+func (x *PublishTree) ProtoReflect() protoreflect.Message {
+	mi := &file_mutation_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublishTree.ProtoReflect.Descriptor instead.
+func (*PublishTree) Descriptor() ([]byte, []int) {
+	return file_mutation_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PublishTree) GetTree() *StagedTree {
+	if x != nil {
+		return x.Tree
+	}
+	return nil
+}
+
+func (x *PublishTree) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 // ReserveName implements O_EXCL: until the lease commits the name, cancels or
 // ends, other exclusive creations of it fail with KindExists.
 type ReserveName struct {
@@ -1538,7 +1770,7 @@ type ReserveName struct {
 
 func (x *ReserveName) Reset() {
 	*x = ReserveName{}
-	mi := &file_mutation_proto_msgTypes[11]
+	mi := &file_mutation_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1782,7 @@ func (x *ReserveName) String() string {
 func (*ReserveName) ProtoMessage() {}
 
 func (x *ReserveName) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[11]
+	mi := &file_mutation_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1795,7 @@ func (x *ReserveName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveName.ProtoReflect.Descriptor instead.
 func (*ReserveName) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{11}
+	return file_mutation_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReserveName) GetLink() *Link {
@@ -1592,7 +1824,7 @@ type RemoveEntry struct {
 
 func (x *RemoveEntry) Reset() {
 	*x = RemoveEntry{}
-	mi := &file_mutation_proto_msgTypes[12]
+	mi := &file_mutation_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1836,7 @@ func (x *RemoveEntry) String() string {
 func (*RemoveEntry) ProtoMessage() {}
 
 func (x *RemoveEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[12]
+	mi := &file_mutation_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1849,7 @@ func (x *RemoveEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveEntry.ProtoReflect.Descriptor instead.
 func (*RemoveEntry) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{12}
+	return file_mutation_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveEntry) GetLink() *Link {
@@ -1661,7 +1893,7 @@ type RenameEntry struct {
 
 func (x *RenameEntry) Reset() {
 	*x = RenameEntry{}
-	mi := &file_mutation_proto_msgTypes[13]
+	mi := &file_mutation_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1905,7 @@ func (x *RenameEntry) String() string {
 func (*RenameEntry) ProtoMessage() {}
 
 func (x *RenameEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[13]
+	mi := &file_mutation_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1918,7 @@ func (x *RenameEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameEntry.ProtoReflect.Descriptor instead.
 func (*RenameEntry) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{13}
+	return file_mutation_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RenameEntry) GetSource() *Link {
@@ -1734,7 +1966,7 @@ type LinkEntry struct {
 
 func (x *LinkEntry) Reset() {
 	*x = LinkEntry{}
-	mi := &file_mutation_proto_msgTypes[14]
+	mi := &file_mutation_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1978,7 @@ func (x *LinkEntry) String() string {
 func (*LinkEntry) ProtoMessage() {}
 
 func (x *LinkEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[14]
+	mi := &file_mutation_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1991,7 @@ func (x *LinkEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkEntry.ProtoReflect.Descriptor instead.
 func (*LinkEntry) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{14}
+	return file_mutation_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LinkEntry) GetInode() uint64 {
@@ -1786,7 +2018,7 @@ type SetAttributes struct {
 
 func (x *SetAttributes) Reset() {
 	*x = SetAttributes{}
-	mi := &file_mutation_proto_msgTypes[15]
+	mi := &file_mutation_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +2030,7 @@ func (x *SetAttributes) String() string {
 func (*SetAttributes) ProtoMessage() {}
 
 func (x *SetAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[15]
+	mi := &file_mutation_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +2043,7 @@ func (x *SetAttributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttributes.ProtoReflect.Descriptor instead.
 func (*SetAttributes) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{15}
+	return file_mutation_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetAttributes) GetInode() uint64 {
@@ -1840,7 +2072,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_mutation_proto_msgTypes[16]
+	mi := &file_mutation_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2084,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[16]
+	mi := &file_mutation_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2097,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{16}
+	return file_mutation_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetLock) GetInode() uint64 {
@@ -1901,7 +2133,7 @@ type RestoreVersion struct {
 
 func (x *RestoreVersion) Reset() {
 	*x = RestoreVersion{}
-	mi := &file_mutation_proto_msgTypes[17]
+	mi := &file_mutation_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2145,7 @@ func (x *RestoreVersion) String() string {
 func (*RestoreVersion) ProtoMessage() {}
 
 func (x *RestoreVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[17]
+	mi := &file_mutation_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2158,7 @@ func (x *RestoreVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreVersion.ProtoReflect.Descriptor instead.
 func (*RestoreVersion) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{17}
+	return file_mutation_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RestoreVersion) GetInode() uint64 {
@@ -1961,7 +2193,7 @@ type RestoreEntry struct {
 
 func (x *RestoreEntry) Reset() {
 	*x = RestoreEntry{}
-	mi := &file_mutation_proto_msgTypes[18]
+	mi := &file_mutation_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2205,7 @@ func (x *RestoreEntry) String() string {
 func (*RestoreEntry) ProtoMessage() {}
 
 func (x *RestoreEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[18]
+	mi := &file_mutation_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2218,7 @@ func (x *RestoreEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreEntry.ProtoReflect.Descriptor instead.
 func (*RestoreEntry) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{18}
+	return file_mutation_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RestoreEntry) GetLink() *Link {
@@ -2020,7 +2252,7 @@ type RevertEntry struct {
 
 func (x *RevertEntry) Reset() {
 	*x = RevertEntry{}
-	mi := &file_mutation_proto_msgTypes[19]
+	mi := &file_mutation_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2264,7 @@ func (x *RevertEntry) String() string {
 func (*RevertEntry) ProtoMessage() {}
 
 func (x *RevertEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[19]
+	mi := &file_mutation_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2277,7 @@ func (x *RevertEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertEntry.ProtoReflect.Descriptor instead.
 func (*RevertEntry) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{19}
+	return file_mutation_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RevertEntry) GetLink() *Link {
@@ -2111,7 +2343,7 @@ type Flush struct {
 
 func (x *Flush) Reset() {
 	*x = Flush{}
-	mi := &file_mutation_proto_msgTypes[20]
+	mi := &file_mutation_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2355,7 @@ func (x *Flush) String() string {
 func (*Flush) ProtoMessage() {}
 
 func (x *Flush) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[20]
+	mi := &file_mutation_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2368,7 @@ func (x *Flush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flush.ProtoReflect.Descriptor instead.
 func (*Flush) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{20}
+	return file_mutation_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Flush) GetInode() uint64 {
@@ -2170,7 +2402,7 @@ type GrantLease struct {
 
 func (x *GrantLease) Reset() {
 	*x = GrantLease{}
-	mi := &file_mutation_proto_msgTypes[21]
+	mi := &file_mutation_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2414,7 @@ func (x *GrantLease) String() string {
 func (*GrantLease) ProtoMessage() {}
 
 func (x *GrantLease) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[21]
+	mi := &file_mutation_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2427,7 @@ func (x *GrantLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantLease.ProtoReflect.Descriptor instead.
 func (*GrantLease) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{21}
+	return file_mutation_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GrantLease) GetClientName() string {
@@ -2227,7 +2459,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_mutation_proto_msgTypes[22]
+	mi := &file_mutation_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2471,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[22]
+	mi := &file_mutation_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2484,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{22}
+	return file_mutation_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -2308,7 +2540,7 @@ type RevokeLeases struct {
 
 func (x *RevokeLeases) Reset() {
 	*x = RevokeLeases{}
-	mi := &file_mutation_proto_msgTypes[23]
+	mi := &file_mutation_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2552,7 @@ func (x *RevokeLeases) String() string {
 func (*RevokeLeases) ProtoMessage() {}
 
 func (x *RevokeLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[23]
+	mi := &file_mutation_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2565,7 @@ func (x *RevokeLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeLeases.ProtoReflect.Descriptor instead.
 func (*RevokeLeases) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{23}
+	return file_mutation_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RevokeLeases) GetLeases() []uint64 {
@@ -2359,7 +2591,7 @@ type EndLease struct {
 
 func (x *EndLease) Reset() {
 	*x = EndLease{}
-	mi := &file_mutation_proto_msgTypes[24]
+	mi := &file_mutation_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2603,7 @@ func (x *EndLease) String() string {
 func (*EndLease) ProtoMessage() {}
 
 func (x *EndLease) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[24]
+	mi := &file_mutation_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2616,7 @@ func (x *EndLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLease.ProtoReflect.Descriptor instead.
 func (*EndLease) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{24}
+	return file_mutation_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EndLease) GetLeases() []uint64 {
@@ -2404,7 +2636,7 @@ type ApplyPolicy struct {
 
 func (x *ApplyPolicy) Reset() {
 	*x = ApplyPolicy{}
-	mi := &file_mutation_proto_msgTypes[25]
+	mi := &file_mutation_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2648,7 @@ func (x *ApplyPolicy) String() string {
 func (*ApplyPolicy) ProtoMessage() {}
 
 func (x *ApplyPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[25]
+	mi := &file_mutation_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2661,7 @@ func (x *ApplyPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyPolicy.ProtoReflect.Descriptor instead.
 func (*ApplyPolicy) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{25}
+	return file_mutation_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ApplyPolicy) GetSource() []byte {
@@ -2457,7 +2689,7 @@ type SetOwner struct {
 
 func (x *SetOwner) Reset() {
 	*x = SetOwner{}
-	mi := &file_mutation_proto_msgTypes[26]
+	mi := &file_mutation_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2701,7 @@ func (x *SetOwner) String() string {
 func (*SetOwner) ProtoMessage() {}
 
 func (x *SetOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[26]
+	mi := &file_mutation_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2714,7 @@ func (x *SetOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwner.ProtoReflect.Descriptor instead.
 func (*SetOwner) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{26}
+	return file_mutation_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetOwner) GetInodes() []uint64 {
@@ -2511,7 +2743,7 @@ type SetNodeState struct {
 
 func (x *SetNodeState) Reset() {
 	*x = SetNodeState{}
-	mi := &file_mutation_proto_msgTypes[27]
+	mi := &file_mutation_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2755,7 @@ func (x *SetNodeState) String() string {
 func (*SetNodeState) ProtoMessage() {}
 
 func (x *SetNodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[27]
+	mi := &file_mutation_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2768,7 @@ func (x *SetNodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeState.ProtoReflect.Descriptor instead.
 func (*SetNodeState) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{27}
+	return file_mutation_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetNodeState) GetNode() string {
@@ -2570,7 +2802,7 @@ type AddSite struct {
 
 func (x *AddSite) Reset() {
 	*x = AddSite{}
-	mi := &file_mutation_proto_msgTypes[28]
+	mi := &file_mutation_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2814,7 @@ func (x *AddSite) String() string {
 func (*AddSite) ProtoMessage() {}
 
 func (x *AddSite) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[28]
+	mi := &file_mutation_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2827,7 @@ func (x *AddSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSite.ProtoReflect.Descriptor instead.
 func (*AddSite) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{28}
+	return file_mutation_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AddSite) GetSite() uint32 {
@@ -2623,7 +2855,7 @@ type RetireSite struct {
 
 func (x *RetireSite) Reset() {
 	*x = RetireSite{}
-	mi := &file_mutation_proto_msgTypes[29]
+	mi := &file_mutation_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2867,7 @@ func (x *RetireSite) String() string {
 func (*RetireSite) ProtoMessage() {}
 
 func (x *RetireSite) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[29]
+	mi := &file_mutation_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2880,7 @@ func (x *RetireSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireSite.ProtoReflect.Descriptor instead.
 func (*RetireSite) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{29}
+	return file_mutation_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RetireSite) GetSite() uint32 {
@@ -2682,7 +2914,7 @@ type RaiseClusterVersion struct {
 
 func (x *RaiseClusterVersion) Reset() {
 	*x = RaiseClusterVersion{}
-	mi := &file_mutation_proto_msgTypes[30]
+	mi := &file_mutation_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2926,7 @@ func (x *RaiseClusterVersion) String() string {
 func (*RaiseClusterVersion) ProtoMessage() {}
 
 func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[30]
+	mi := &file_mutation_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2939,7 @@ func (x *RaiseClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseClusterVersion.ProtoReflect.Descriptor instead.
 func (*RaiseClusterVersion) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{30}
+	return file_mutation_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RaiseClusterVersion) GetVersion() uint32 {
@@ -2730,7 +2962,7 @@ type LocationChange struct {
 
 func (x *LocationChange) Reset() {
 	*x = LocationChange{}
-	mi := &file_mutation_proto_msgTypes[31]
+	mi := &file_mutation_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2974,7 @@ func (x *LocationChange) String() string {
 func (*LocationChange) ProtoMessage() {}
 
 func (x *LocationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[31]
+	mi := &file_mutation_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2987,7 @@ func (x *LocationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocationChange.ProtoReflect.Descriptor instead.
 func (*LocationChange) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{31}
+	return file_mutation_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LocationChange) GetInode() uint64 {
@@ -2796,7 +3028,7 @@ type AddLocations struct {
 
 func (x *AddLocations) Reset() {
 	*x = AddLocations{}
-	mi := &file_mutation_proto_msgTypes[32]
+	mi := &file_mutation_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +3040,7 @@ func (x *AddLocations) String() string {
 func (*AddLocations) ProtoMessage() {}
 
 func (x *AddLocations) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[32]
+	mi := &file_mutation_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +3053,7 @@ func (x *AddLocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLocations.ProtoReflect.Descriptor instead.
 func (*AddLocations) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{32}
+	return file_mutation_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AddLocations) GetChanges() []*LocationChange {
@@ -2841,7 +3073,7 @@ type DropLocations struct {
 
 func (x *DropLocations) Reset() {
 	*x = DropLocations{}
-	mi := &file_mutation_proto_msgTypes[33]
+	mi := &file_mutation_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +3085,7 @@ func (x *DropLocations) String() string {
 func (*DropLocations) ProtoMessage() {}
 
 func (x *DropLocations) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[33]
+	mi := &file_mutation_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +3098,7 @@ func (x *DropLocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropLocations.ProtoReflect.Descriptor instead.
 func (*DropLocations) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{33}
+	return file_mutation_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DropLocations) GetChanges() []*LocationChange {
@@ -2888,7 +3120,7 @@ type ExpireVersions struct {
 
 func (x *ExpireVersions) Reset() {
 	*x = ExpireVersions{}
-	mi := &file_mutation_proto_msgTypes[34]
+	mi := &file_mutation_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +3132,7 @@ func (x *ExpireVersions) String() string {
 func (*ExpireVersions) ProtoMessage() {}
 
 func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[34]
+	mi := &file_mutation_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +3145,7 @@ func (x *ExpireVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireVersions.ProtoReflect.Descriptor instead.
 func (*ExpireVersions) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{34}
+	return file_mutation_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExpireVersions) GetVersions() []*Pin {
@@ -2934,7 +3166,7 @@ type AcknowledgeDeletions struct {
 
 func (x *AcknowledgeDeletions) Reset() {
 	*x = AcknowledgeDeletions{}
-	mi := &file_mutation_proto_msgTypes[35]
+	mi := &file_mutation_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3178,7 @@ func (x *AcknowledgeDeletions) String() string {
 func (*AcknowledgeDeletions) ProtoMessage() {}
 
 func (x *AcknowledgeDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[35]
+	mi := &file_mutation_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3191,7 @@ func (x *AcknowledgeDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeDeletions.ProtoReflect.Descriptor instead.
 func (*AcknowledgeDeletions) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{35}
+	return file_mutation_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AcknowledgeDeletions) GetCursors() map[string]uint64 {
@@ -2987,7 +3219,7 @@ type SetLocalValue struct {
 
 func (x *SetLocalValue) Reset() {
 	*x = SetLocalValue{}
-	mi := &file_mutation_proto_msgTypes[36]
+	mi := &file_mutation_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3231,7 @@ func (x *SetLocalValue) String() string {
 func (*SetLocalValue) ProtoMessage() {}
 
 func (x *SetLocalValue) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[36]
+	mi := &file_mutation_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3244,7 @@ func (x *SetLocalValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLocalValue.ProtoReflect.Descriptor instead.
 func (*SetLocalValue) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{36}
+	return file_mutation_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetLocalValue) GetValues() map[string][]byte {
@@ -3032,7 +3264,7 @@ type SetPrefetchPins struct {
 
 func (x *SetPrefetchPins) Reset() {
 	*x = SetPrefetchPins{}
-	mi := &file_mutation_proto_msgTypes[37]
+	mi := &file_mutation_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +3276,7 @@ func (x *SetPrefetchPins) String() string {
 func (*SetPrefetchPins) ProtoMessage() {}
 
 func (x *SetPrefetchPins) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[37]
+	mi := &file_mutation_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +3289,7 @@ func (x *SetPrefetchPins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPrefetchPins.ProtoReflect.Descriptor instead.
 func (*SetPrefetchPins) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{37}
+	return file_mutation_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetPrefetchPins) GetEncodedPins() []byte {
@@ -3076,7 +3308,7 @@ type BeginOfflineMode struct {
 
 func (x *BeginOfflineMode) Reset() {
 	*x = BeginOfflineMode{}
-	mi := &file_mutation_proto_msgTypes[38]
+	mi := &file_mutation_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3320,7 @@ func (x *BeginOfflineMode) String() string {
 func (*BeginOfflineMode) ProtoMessage() {}
 
 func (x *BeginOfflineMode) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[38]
+	mi := &file_mutation_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3333,7 @@ func (x *BeginOfflineMode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginOfflineMode.ProtoReflect.Descriptor instead.
 func (*BeginOfflineMode) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{38}
+	return file_mutation_proto_rawDescGZIP(), []int{41}
 }
 
 // EndOfflineMode is refused while the backlog has a chunk.
@@ -3113,7 +3345,7 @@ type EndOfflineMode struct {
 
 func (x *EndOfflineMode) Reset() {
 	*x = EndOfflineMode{}
-	mi := &file_mutation_proto_msgTypes[39]
+	mi := &file_mutation_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3357,7 @@ func (x *EndOfflineMode) String() string {
 func (*EndOfflineMode) ProtoMessage() {}
 
 func (x *EndOfflineMode) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[39]
+	mi := &file_mutation_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3370,7 @@ func (x *EndOfflineMode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndOfflineMode.ProtoReflect.Descriptor instead.
 func (*EndOfflineMode) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{39}
+	return file_mutation_proto_rawDescGZIP(), []int{42}
 }
 
 // AddDeferredCopies removes chunks from the backlog.
@@ -3151,7 +3383,7 @@ type AddDeferredCopies struct {
 
 func (x *AddDeferredCopies) Reset() {
 	*x = AddDeferredCopies{}
-	mi := &file_mutation_proto_msgTypes[40]
+	mi := &file_mutation_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3395,7 @@ func (x *AddDeferredCopies) String() string {
 func (*AddDeferredCopies) ProtoMessage() {}
 
 func (x *AddDeferredCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[40]
+	mi := &file_mutation_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3408,7 @@ func (x *AddDeferredCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDeferredCopies.ProtoReflect.Descriptor instead.
 func (*AddDeferredCopies) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{40}
+	return file_mutation_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AddDeferredCopies) GetCopies() []*DeferredCopy {
@@ -3200,7 +3432,7 @@ type DeferredCopy struct {
 
 func (x *DeferredCopy) Reset() {
 	*x = DeferredCopy{}
-	mi := &file_mutation_proto_msgTypes[41]
+	mi := &file_mutation_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3444,7 @@ func (x *DeferredCopy) String() string {
 func (*DeferredCopy) ProtoMessage() {}
 
 func (x *DeferredCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_mutation_proto_msgTypes[41]
+	mi := &file_mutation_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3457,7 @@ func (x *DeferredCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeferredCopy.ProtoReflect.Descriptor instead.
 func (*DeferredCopy) Descriptor() ([]byte, []int) {
-	return file_mutation_proto_rawDescGZIP(), []int{41}
+	return file_mutation_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DeferredCopy) GetInode() uint64 {
@@ -3264,7 +3496,7 @@ const file_mutation_proto_rawDesc = "" +
 	"\tRequestId\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
-	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\x9a\x11\n" +
+	"\x0fcompleted_below\x18\x03 \x01(\x04R\x0ecompletedBelow\"\x8f\x13\n" +
 	"\bMutation\x123\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\v2\x14.shotfs.v1.RequestIdR\trequestId\x12\x18\n" +
@@ -3287,7 +3519,12 @@ const file_mutation_proto_rawDesc = "" +
 	"\x0frestore_version\x18\x12 \x01(\v2\x19.shotfs.v1.RestoreVersionH\x00R\x0erestoreVersion\x12>\n" +
 	"\rrestore_entry\x18\x13 \x01(\v2\x17.shotfs.v1.RestoreEntryH\x00R\frestoreEntry\x12(\n" +
 	"\x05flush\x18\x14 \x01(\v2\x10.shotfs.v1.FlushH\x00R\x05flush\x12;\n" +
-	"\frevert_entry\x18\x1c \x01(\v2\x16.shotfs.v1.RevertEntryH\x00R\vrevertEntry\x128\n" +
+	"\frevert_entry\x18\x1c \x01(\v2\x16.shotfs.v1.RevertEntryH\x00R\vrevertEntry\x127\n" +
+	"\n" +
+	"start_tree\x18n \x01(\v2\x16.shotfs.v1.CreateInodeH\x00R\tstartTree\x12A\n" +
+	"\x0ecreate_entries\x18o \x01(\v2\x18.shotfs.v1.CreateEntriesH\x00R\rcreateEntries\x12;\n" +
+	"\fpublish_tree\x18p \x01(\v2\x16.shotfs.v1.PublishTreeH\x00R\vpublishTree\x12:\n" +
+	"\fabandon_tree\x18q \x01(\v2\x15.shotfs.v1.StagedTreeH\x00R\vabandonTree\x128\n" +
 	"\vgrant_lease\x18\x1e \x01(\v2\x15.shotfs.v1.GrantLeaseH\x00R\n" +
 	"grantLease\x122\n" +
 	"\tend_lease\x18\x1f \x01(\v2\x13.shotfs.v1.EndLeaseH\x00R\bendLease\x12>\n" +
@@ -3384,7 +3621,20 @@ const file_mutation_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x04 \x01(\v2\x1a.shotfs.v1.AttributeChangeR\n" +
 	"attributes\x12%\n" +
-	"\x0esymlink_target\x18\x05 \x01(\fR\rsymlinkTarget\"J\n" +
+	"\x0esymlink_target\x18\x05 \x01(\fR\rsymlinkTarget\"\xa6\x01\n" +
+	"\rCreateEntries\x12.\n" +
+	"\x06inodes\x18\x01 \x03(\v2\x16.shotfs.v1.CreateInodeR\x06inodes\x12+\n" +
+	"\x05files\x18\x02 \x03(\v2\x15.shotfs.v1.CommitFileR\x05files\x128\n" +
+	"\n" +
+	"attributes\x18\x03 \x03(\v2\x18.shotfs.v1.SetAttributesR\n" +
+	"attributes\"G\n" +
+	"\n" +
+	"StagedTree\x12#\n" +
+	"\x04link\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkR\x04link\x12\x14\n" +
+	"\x05inode\x18\x02 \x01(\x04R\x05inode\"L\n" +
+	"\vPublishTree\x12)\n" +
+	"\x04tree\x18\x01 \x01(\v2\x15.shotfs.v1.StagedTreeR\x04tree\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"J\n" +
 	"\vReserveName\x12#\n" +
 	"\x04link\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkR\x04link\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\xa7\x01\n" +
@@ -3531,7 +3781,7 @@ func file_mutation_proto_rawDescGZIP() []byte {
 }
 
 var file_mutation_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_mutation_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_mutation_proto_goTypes = []any{
 	(CommitMode)(0),              // 0: shotfs.v1.CommitMode
 	(XattrCondition)(0),          // 1: shotfs.v1.XattrCondition
@@ -3546,131 +3796,143 @@ var file_mutation_proto_goTypes = []any{
 	(*ExpireSaveOutcomes)(nil),   // 10: shotfs.v1.ExpireSaveOutcomes
 	(*AttributeChange)(nil),      // 11: shotfs.v1.AttributeChange
 	(*CreateInode)(nil),          // 12: shotfs.v1.CreateInode
-	(*ReserveName)(nil),          // 13: shotfs.v1.ReserveName
-	(*RemoveEntry)(nil),          // 14: shotfs.v1.RemoveEntry
-	(*RenameEntry)(nil),          // 15: shotfs.v1.RenameEntry
-	(*LinkEntry)(nil),            // 16: shotfs.v1.LinkEntry
-	(*SetAttributes)(nil),        // 17: shotfs.v1.SetAttributes
-	(*SetLock)(nil),              // 18: shotfs.v1.SetLock
-	(*RestoreVersion)(nil),       // 19: shotfs.v1.RestoreVersion
-	(*RestoreEntry)(nil),         // 20: shotfs.v1.RestoreEntry
-	(*RevertEntry)(nil),          // 21: shotfs.v1.RevertEntry
-	(*Flush)(nil),                // 22: shotfs.v1.Flush
-	(*GrantLease)(nil),           // 23: shotfs.v1.GrantLease
-	(*Lease)(nil),                // 24: shotfs.v1.Lease
-	(*RevokeLeases)(nil),         // 25: shotfs.v1.RevokeLeases
-	(*EndLease)(nil),             // 26: shotfs.v1.EndLease
-	(*ApplyPolicy)(nil),          // 27: shotfs.v1.ApplyPolicy
-	(*SetOwner)(nil),             // 28: shotfs.v1.SetOwner
-	(*SetNodeState)(nil),         // 29: shotfs.v1.SetNodeState
-	(*AddSite)(nil),              // 30: shotfs.v1.AddSite
-	(*RetireSite)(nil),           // 31: shotfs.v1.RetireSite
-	(*RaiseClusterVersion)(nil),  // 32: shotfs.v1.RaiseClusterVersion
-	(*LocationChange)(nil),       // 33: shotfs.v1.LocationChange
-	(*AddLocations)(nil),         // 34: shotfs.v1.AddLocations
-	(*DropLocations)(nil),        // 35: shotfs.v1.DropLocations
-	(*ExpireVersions)(nil),       // 36: shotfs.v1.ExpireVersions
-	(*AcknowledgeDeletions)(nil), // 37: shotfs.v1.AcknowledgeDeletions
-	(*SetLocalValue)(nil),        // 38: shotfs.v1.SetLocalValue
-	(*SetPrefetchPins)(nil),      // 39: shotfs.v1.SetPrefetchPins
-	(*BeginOfflineMode)(nil),     // 40: shotfs.v1.BeginOfflineMode
-	(*EndOfflineMode)(nil),       // 41: shotfs.v1.EndOfflineMode
-	(*AddDeferredCopies)(nil),    // 42: shotfs.v1.AddDeferredCopies
-	(*DeferredCopy)(nil),         // 43: shotfs.v1.DeferredCopy
-	nil,                          // 44: shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	nil,                          // 45: shotfs.v1.SetLocalValue.ValuesEntry
-	(*Credentials)(nil),          // 46: shotfs.v1.Credentials
-	(*Inode)(nil),                // 47: shotfs.v1.Inode
-	(*Lock)(nil),                 // 48: shotfs.v1.Lock
-	(*Link)(nil),                 // 49: shotfs.v1.Link
-	(*Version)(nil),              // 50: shotfs.v1.Version
-	(*Chunk)(nil),                // 51: shotfs.v1.Chunk
-	(*Xattr)(nil),                // 52: shotfs.v1.Xattr
-	(FileType)(0),                // 53: shotfs.v1.FileType
-	(NodeState)(0),               // 54: shotfs.v1.NodeState
-	(*ChunkStamp)(nil),           // 55: shotfs.v1.ChunkStamp
-	(*Pin)(nil),                  // 56: shotfs.v1.Pin
+	(*CreateEntries)(nil),        // 13: shotfs.v1.CreateEntries
+	(*StagedTree)(nil),           // 14: shotfs.v1.StagedTree
+	(*PublishTree)(nil),          // 15: shotfs.v1.PublishTree
+	(*ReserveName)(nil),          // 16: shotfs.v1.ReserveName
+	(*RemoveEntry)(nil),          // 17: shotfs.v1.RemoveEntry
+	(*RenameEntry)(nil),          // 18: shotfs.v1.RenameEntry
+	(*LinkEntry)(nil),            // 19: shotfs.v1.LinkEntry
+	(*SetAttributes)(nil),        // 20: shotfs.v1.SetAttributes
+	(*SetLock)(nil),              // 21: shotfs.v1.SetLock
+	(*RestoreVersion)(nil),       // 22: shotfs.v1.RestoreVersion
+	(*RestoreEntry)(nil),         // 23: shotfs.v1.RestoreEntry
+	(*RevertEntry)(nil),          // 24: shotfs.v1.RevertEntry
+	(*Flush)(nil),                // 25: shotfs.v1.Flush
+	(*GrantLease)(nil),           // 26: shotfs.v1.GrantLease
+	(*Lease)(nil),                // 27: shotfs.v1.Lease
+	(*RevokeLeases)(nil),         // 28: shotfs.v1.RevokeLeases
+	(*EndLease)(nil),             // 29: shotfs.v1.EndLease
+	(*ApplyPolicy)(nil),          // 30: shotfs.v1.ApplyPolicy
+	(*SetOwner)(nil),             // 31: shotfs.v1.SetOwner
+	(*SetNodeState)(nil),         // 32: shotfs.v1.SetNodeState
+	(*AddSite)(nil),              // 33: shotfs.v1.AddSite
+	(*RetireSite)(nil),           // 34: shotfs.v1.RetireSite
+	(*RaiseClusterVersion)(nil),  // 35: shotfs.v1.RaiseClusterVersion
+	(*LocationChange)(nil),       // 36: shotfs.v1.LocationChange
+	(*AddLocations)(nil),         // 37: shotfs.v1.AddLocations
+	(*DropLocations)(nil),        // 38: shotfs.v1.DropLocations
+	(*ExpireVersions)(nil),       // 39: shotfs.v1.ExpireVersions
+	(*AcknowledgeDeletions)(nil), // 40: shotfs.v1.AcknowledgeDeletions
+	(*SetLocalValue)(nil),        // 41: shotfs.v1.SetLocalValue
+	(*SetPrefetchPins)(nil),      // 42: shotfs.v1.SetPrefetchPins
+	(*BeginOfflineMode)(nil),     // 43: shotfs.v1.BeginOfflineMode
+	(*EndOfflineMode)(nil),       // 44: shotfs.v1.EndOfflineMode
+	(*AddDeferredCopies)(nil),    // 45: shotfs.v1.AddDeferredCopies
+	(*DeferredCopy)(nil),         // 46: shotfs.v1.DeferredCopy
+	nil,                          // 47: shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	nil,                          // 48: shotfs.v1.SetLocalValue.ValuesEntry
+	(*Credentials)(nil),          // 49: shotfs.v1.Credentials
+	(*Inode)(nil),                // 50: shotfs.v1.Inode
+	(*Lock)(nil),                 // 51: shotfs.v1.Lock
+	(*Link)(nil),                 // 52: shotfs.v1.Link
+	(*Version)(nil),              // 53: shotfs.v1.Version
+	(*Chunk)(nil),                // 54: shotfs.v1.Chunk
+	(*Xattr)(nil),                // 55: shotfs.v1.Xattr
+	(FileType)(0),                // 56: shotfs.v1.FileType
+	(NodeState)(0),               // 57: shotfs.v1.NodeState
+	(*ChunkStamp)(nil),           // 58: shotfs.v1.ChunkStamp
+	(*Pin)(nil),                  // 59: shotfs.v1.Pin
 }
 var file_mutation_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Mutation.request_id:type_name -> shotfs.v1.RequestId
-	46, // 1: shotfs.v1.Mutation.caller:type_name -> shotfs.v1.Credentials
+	49, // 1: shotfs.v1.Mutation.caller:type_name -> shotfs.v1.Credentials
 	5,  // 2: shotfs.v1.Mutation.commit_file:type_name -> shotfs.v1.CommitFile
 	12, // 3: shotfs.v1.Mutation.create_inode:type_name -> shotfs.v1.CreateInode
-	13, // 4: shotfs.v1.Mutation.reserve_name:type_name -> shotfs.v1.ReserveName
-	14, // 5: shotfs.v1.Mutation.remove_entry:type_name -> shotfs.v1.RemoveEntry
-	15, // 6: shotfs.v1.Mutation.rename_entry:type_name -> shotfs.v1.RenameEntry
-	16, // 7: shotfs.v1.Mutation.link_entry:type_name -> shotfs.v1.LinkEntry
-	17, // 8: shotfs.v1.Mutation.set_attributes:type_name -> shotfs.v1.SetAttributes
-	18, // 9: shotfs.v1.Mutation.set_lock:type_name -> shotfs.v1.SetLock
-	19, // 10: shotfs.v1.Mutation.restore_version:type_name -> shotfs.v1.RestoreVersion
-	20, // 11: shotfs.v1.Mutation.restore_entry:type_name -> shotfs.v1.RestoreEntry
-	22, // 12: shotfs.v1.Mutation.flush:type_name -> shotfs.v1.Flush
-	21, // 13: shotfs.v1.Mutation.revert_entry:type_name -> shotfs.v1.RevertEntry
-	23, // 14: shotfs.v1.Mutation.grant_lease:type_name -> shotfs.v1.GrantLease
-	26, // 15: shotfs.v1.Mutation.end_lease:type_name -> shotfs.v1.EndLease
-	25, // 16: shotfs.v1.Mutation.revoke_leases:type_name -> shotfs.v1.RevokeLeases
-	27, // 17: shotfs.v1.Mutation.apply_policy:type_name -> shotfs.v1.ApplyPolicy
-	28, // 18: shotfs.v1.Mutation.set_owner:type_name -> shotfs.v1.SetOwner
-	29, // 19: shotfs.v1.Mutation.set_node_state:type_name -> shotfs.v1.SetNodeState
-	30, // 20: shotfs.v1.Mutation.add_site:type_name -> shotfs.v1.AddSite
-	31, // 21: shotfs.v1.Mutation.retire_site:type_name -> shotfs.v1.RetireSite
-	32, // 22: shotfs.v1.Mutation.raise_cluster_version:type_name -> shotfs.v1.RaiseClusterVersion
-	34, // 23: shotfs.v1.Mutation.add_locations:type_name -> shotfs.v1.AddLocations
-	35, // 24: shotfs.v1.Mutation.drop_locations:type_name -> shotfs.v1.DropLocations
-	36, // 25: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
-	37, // 26: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
-	38, // 27: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
-	39, // 28: shotfs.v1.Mutation.set_prefetch_pins:type_name -> shotfs.v1.SetPrefetchPins
-	10, // 29: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
-	40, // 30: shotfs.v1.Mutation.begin_offline_mode:type_name -> shotfs.v1.BeginOfflineMode
-	42, // 31: shotfs.v1.Mutation.add_deferred_copies:type_name -> shotfs.v1.AddDeferredCopies
-	41, // 32: shotfs.v1.Mutation.end_offline_mode:type_name -> shotfs.v1.EndOfflineMode
-	47, // 33: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
-	24, // 34: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
-	48, // 35: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
-	49, // 36: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
-	0,  // 37: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
-	50, // 38: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
-	11, // 39: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
-	11, // 40: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
-	8,  // 41: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
-	2,  // 42: shotfs.v1.CommitFile.resolved_request:type_name -> shotfs.v1.RequestId
-	9,  // 43: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
-	8,  // 44: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	7,  // 45: shotfs.v1.CommitFile.writers:type_name -> shotfs.v1.Writer
-	6,  // 46: shotfs.v1.CommitFile.chunk_merge:type_name -> shotfs.v1.ChunkMerge
-	51, // 47: shotfs.v1.ChunkMerge.chunk:type_name -> shotfs.v1.Chunk
-	46, // 48: shotfs.v1.Writer.credentials:type_name -> shotfs.v1.Credentials
-	49, // 49: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
-	52, // 50: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
-	1,  // 51: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
-	49, // 52: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
-	53, // 53: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
-	11, // 54: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
-	49, // 55: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
-	49, // 56: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
-	49, // 57: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
-	49, // 58: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
-	49, // 59: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
-	11, // 60: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
-	48, // 61: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
-	49, // 62: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
-	49, // 63: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
-	49, // 64: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
-	11, // 65: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
-	54, // 66: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
-	55, // 67: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
-	33, // 68: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
-	33, // 69: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
-	56, // 70: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
-	44, // 71: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
-	45, // 72: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
-	43, // 73: shotfs.v1.AddDeferredCopies.copies:type_name -> shotfs.v1.DeferredCopy
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	16, // 4: shotfs.v1.Mutation.reserve_name:type_name -> shotfs.v1.ReserveName
+	17, // 5: shotfs.v1.Mutation.remove_entry:type_name -> shotfs.v1.RemoveEntry
+	18, // 6: shotfs.v1.Mutation.rename_entry:type_name -> shotfs.v1.RenameEntry
+	19, // 7: shotfs.v1.Mutation.link_entry:type_name -> shotfs.v1.LinkEntry
+	20, // 8: shotfs.v1.Mutation.set_attributes:type_name -> shotfs.v1.SetAttributes
+	21, // 9: shotfs.v1.Mutation.set_lock:type_name -> shotfs.v1.SetLock
+	22, // 10: shotfs.v1.Mutation.restore_version:type_name -> shotfs.v1.RestoreVersion
+	23, // 11: shotfs.v1.Mutation.restore_entry:type_name -> shotfs.v1.RestoreEntry
+	25, // 12: shotfs.v1.Mutation.flush:type_name -> shotfs.v1.Flush
+	24, // 13: shotfs.v1.Mutation.revert_entry:type_name -> shotfs.v1.RevertEntry
+	12, // 14: shotfs.v1.Mutation.start_tree:type_name -> shotfs.v1.CreateInode
+	13, // 15: shotfs.v1.Mutation.create_entries:type_name -> shotfs.v1.CreateEntries
+	15, // 16: shotfs.v1.Mutation.publish_tree:type_name -> shotfs.v1.PublishTree
+	14, // 17: shotfs.v1.Mutation.abandon_tree:type_name -> shotfs.v1.StagedTree
+	26, // 18: shotfs.v1.Mutation.grant_lease:type_name -> shotfs.v1.GrantLease
+	29, // 19: shotfs.v1.Mutation.end_lease:type_name -> shotfs.v1.EndLease
+	28, // 20: shotfs.v1.Mutation.revoke_leases:type_name -> shotfs.v1.RevokeLeases
+	30, // 21: shotfs.v1.Mutation.apply_policy:type_name -> shotfs.v1.ApplyPolicy
+	31, // 22: shotfs.v1.Mutation.set_owner:type_name -> shotfs.v1.SetOwner
+	32, // 23: shotfs.v1.Mutation.set_node_state:type_name -> shotfs.v1.SetNodeState
+	33, // 24: shotfs.v1.Mutation.add_site:type_name -> shotfs.v1.AddSite
+	34, // 25: shotfs.v1.Mutation.retire_site:type_name -> shotfs.v1.RetireSite
+	35, // 26: shotfs.v1.Mutation.raise_cluster_version:type_name -> shotfs.v1.RaiseClusterVersion
+	37, // 27: shotfs.v1.Mutation.add_locations:type_name -> shotfs.v1.AddLocations
+	38, // 28: shotfs.v1.Mutation.drop_locations:type_name -> shotfs.v1.DropLocations
+	39, // 29: shotfs.v1.Mutation.expire_versions:type_name -> shotfs.v1.ExpireVersions
+	40, // 30: shotfs.v1.Mutation.acknowledge_deletions:type_name -> shotfs.v1.AcknowledgeDeletions
+	41, // 31: shotfs.v1.Mutation.set_local_value:type_name -> shotfs.v1.SetLocalValue
+	42, // 32: shotfs.v1.Mutation.set_prefetch_pins:type_name -> shotfs.v1.SetPrefetchPins
+	10, // 33: shotfs.v1.Mutation.expire_save_outcomes:type_name -> shotfs.v1.ExpireSaveOutcomes
+	43, // 34: shotfs.v1.Mutation.begin_offline_mode:type_name -> shotfs.v1.BeginOfflineMode
+	45, // 35: shotfs.v1.Mutation.add_deferred_copies:type_name -> shotfs.v1.AddDeferredCopies
+	44, // 36: shotfs.v1.Mutation.end_offline_mode:type_name -> shotfs.v1.EndOfflineMode
+	50, // 37: shotfs.v1.MutationResult.inode:type_name -> shotfs.v1.Inode
+	27, // 38: shotfs.v1.MutationResult.lease:type_name -> shotfs.v1.Lease
+	51, // 39: shotfs.v1.MutationResult.conflicting_lock:type_name -> shotfs.v1.Lock
+	52, // 40: shotfs.v1.CommitFile.link:type_name -> shotfs.v1.Link
+	0,  // 41: shotfs.v1.CommitFile.mode:type_name -> shotfs.v1.CommitMode
+	53, // 42: shotfs.v1.CommitFile.version:type_name -> shotfs.v1.Version
+	11, // 43: shotfs.v1.CommitFile.initial_attributes:type_name -> shotfs.v1.AttributeChange
+	11, // 44: shotfs.v1.CommitFile.attributes:type_name -> shotfs.v1.AttributeChange
+	8,  // 45: shotfs.v1.CommitFile.save_id:type_name -> shotfs.v1.SaveId
+	2,  // 46: shotfs.v1.CommitFile.resolved_request:type_name -> shotfs.v1.RequestId
+	9,  // 47: shotfs.v1.CommitFile.retry_condition:type_name -> shotfs.v1.RetryCondition
+	8,  // 48: shotfs.v1.CommitFile.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	7,  // 49: shotfs.v1.CommitFile.writers:type_name -> shotfs.v1.Writer
+	6,  // 50: shotfs.v1.CommitFile.chunk_merge:type_name -> shotfs.v1.ChunkMerge
+	54, // 51: shotfs.v1.ChunkMerge.chunk:type_name -> shotfs.v1.Chunk
+	49, // 52: shotfs.v1.Writer.credentials:type_name -> shotfs.v1.Credentials
+	52, // 53: shotfs.v1.RetryCondition.link:type_name -> shotfs.v1.Link
+	55, // 54: shotfs.v1.AttributeChange.set_xattrs:type_name -> shotfs.v1.Xattr
+	1,  // 55: shotfs.v1.AttributeChange.xattr_condition:type_name -> shotfs.v1.XattrCondition
+	52, // 56: shotfs.v1.CreateInode.link:type_name -> shotfs.v1.Link
+	56, // 57: shotfs.v1.CreateInode.type:type_name -> shotfs.v1.FileType
+	11, // 58: shotfs.v1.CreateInode.attributes:type_name -> shotfs.v1.AttributeChange
+	12, // 59: shotfs.v1.CreateEntries.inodes:type_name -> shotfs.v1.CreateInode
+	5,  // 60: shotfs.v1.CreateEntries.files:type_name -> shotfs.v1.CommitFile
+	20, // 61: shotfs.v1.CreateEntries.attributes:type_name -> shotfs.v1.SetAttributes
+	52, // 62: shotfs.v1.StagedTree.link:type_name -> shotfs.v1.Link
+	14, // 63: shotfs.v1.PublishTree.tree:type_name -> shotfs.v1.StagedTree
+	52, // 64: shotfs.v1.ReserveName.link:type_name -> shotfs.v1.Link
+	52, // 65: shotfs.v1.RemoveEntry.link:type_name -> shotfs.v1.Link
+	52, // 66: shotfs.v1.RenameEntry.source:type_name -> shotfs.v1.Link
+	52, // 67: shotfs.v1.RenameEntry.destination:type_name -> shotfs.v1.Link
+	52, // 68: shotfs.v1.LinkEntry.link:type_name -> shotfs.v1.Link
+	11, // 69: shotfs.v1.SetAttributes.attributes:type_name -> shotfs.v1.AttributeChange
+	51, // 70: shotfs.v1.SetLock.lock:type_name -> shotfs.v1.Lock
+	52, // 71: shotfs.v1.RestoreEntry.link:type_name -> shotfs.v1.Link
+	52, // 72: shotfs.v1.RevertEntry.link:type_name -> shotfs.v1.Link
+	52, // 73: shotfs.v1.RevertEntry.source:type_name -> shotfs.v1.Link
+	11, // 74: shotfs.v1.RevertEntry.attributes:type_name -> shotfs.v1.AttributeChange
+	57, // 75: shotfs.v1.SetNodeState.state:type_name -> shotfs.v1.NodeState
+	58, // 76: shotfs.v1.LocationChange.chunks:type_name -> shotfs.v1.ChunkStamp
+	36, // 77: shotfs.v1.AddLocations.changes:type_name -> shotfs.v1.LocationChange
+	36, // 78: shotfs.v1.DropLocations.changes:type_name -> shotfs.v1.LocationChange
+	59, // 79: shotfs.v1.ExpireVersions.versions:type_name -> shotfs.v1.Pin
+	47, // 80: shotfs.v1.AcknowledgeDeletions.cursors:type_name -> shotfs.v1.AcknowledgeDeletions.CursorsEntry
+	48, // 81: shotfs.v1.SetLocalValue.values:type_name -> shotfs.v1.SetLocalValue.ValuesEntry
+	46, // 82: shotfs.v1.AddDeferredCopies.copies:type_name -> shotfs.v1.DeferredCopy
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_mutation_proto_init() }
@@ -3692,6 +3954,10 @@ func file_mutation_proto_init() {
 		(*Mutation_RestoreEntry)(nil),
 		(*Mutation_Flush)(nil),
 		(*Mutation_RevertEntry)(nil),
+		(*Mutation_StartTree)(nil),
+		(*Mutation_CreateEntries)(nil),
+		(*Mutation_PublishTree)(nil),
+		(*Mutation_AbandonTree)(nil),
 		(*Mutation_GrantLease)(nil),
 		(*Mutation_EndLease)(nil),
 		(*Mutation_RevokeLeases)(nil),
@@ -3719,7 +3985,7 @@ func file_mutation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mutation_proto_rawDesc), len(file_mutation_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   44,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

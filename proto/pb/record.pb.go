@@ -1269,6 +1269,7 @@ type Effect struct {
 	//	*Effect_RetireSite
 	//	*Effect_SetPrefetchPins
 	//	*Effect_SetHolder
+	//	*Effect_SetStaging
 	//	*Effect_SettleDeparture
 	//	*Effect_RaiseSaveHorizon
 	Change isEffect_Change `protobuf_oneof:"change"`
@@ -1557,6 +1558,15 @@ func (x *Effect) GetSetHolder() *HolderEffect {
 	return nil
 }
 
+func (x *Effect) GetSetStaging() *StagingEffect {
+	if x != nil {
+		if x, ok := x.Change.(*Effect_SetStaging); ok {
+			return x.SetStaging
+		}
+	}
+	return nil
+}
+
 func (x *Effect) GetSettleDeparture() *Departure {
 	if x != nil {
 		if x, ok := x.Change.(*Effect_SettleDeparture); ok {
@@ -1697,6 +1707,10 @@ type Effect_SetHolder struct {
 	SetHolder *HolderEffect `protobuf:"bytes,42,opt,name=set_holder,json=setHolder,proto3,oneof"`
 }
 
+type Effect_SetStaging struct {
+	SetStaging *StagingEffect `protobuf:"bytes,110,opt,name=set_staging,json=setStaging,proto3,oneof"`
+}
+
 type Effect_SettleDeparture struct {
 	SettleDeparture *Departure `protobuf:"bytes,43,opt,name=settle_departure,json=settleDeparture,proto3,oneof"`
 }
@@ -1757,9 +1771,72 @@ func (*Effect_SetPrefetchPins) isEffect_Change() {}
 
 func (*Effect_SetHolder) isEffect_Change() {}
 
+func (*Effect_SetStaging) isEffect_Change() {}
+
 func (*Effect_SettleDeparture) isEffect_Change() {}
 
 func (*Effect_RaiseSaveHorizon) isEffect_Change() {}
+
+// StagingEffect changes a directory that has no entry yet.
+type StagingEffect struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Link          *Link                  `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`                                // Present only in the record that creates the directory.
+	Lease         uint64                 `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`                             // StoredInode.staging_lease
+	IsFinished    bool                   `protobuf:"varint,3,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"` // The same record publishes or deletes the directory.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagingEffect) Reset() {
+	*x = StagingEffect{}
+	mi := &file_record_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagingEffect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagingEffect) ProtoMessage() {}
+
+func (x *StagingEffect) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagingEffect.ProtoReflect.Descriptor instead.
+func (*StagingEffect) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *StagingEffect) GetLink() *Link {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *StagingEffect) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *StagingEffect) GetIsFinished() bool {
+	if x != nil {
+		return x.IsFinished
+	}
+	return false
+}
 
 type CreateEffect struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1772,7 +1849,7 @@ type CreateEffect struct {
 
 func (x *CreateEffect) Reset() {
 	*x = CreateEffect{}
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1861,7 @@ func (x *CreateEffect) String() string {
 func (*CreateEffect) ProtoMessage() {}
 
 func (x *CreateEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[15]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1874,7 @@ func (x *CreateEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateEffect.ProtoReflect.Descriptor instead.
 func (*CreateEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{15}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CreateEffect) GetType() FileType {
@@ -1837,7 +1914,7 @@ type VersionEffect struct {
 
 func (x *VersionEffect) Reset() {
 	*x = VersionEffect{}
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1926,7 @@ func (x *VersionEffect) String() string {
 func (*VersionEffect) ProtoMessage() {}
 
 func (x *VersionEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[16]
+	mi := &file_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1939,7 @@ func (x *VersionEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionEffect.ProtoReflect.Descriptor instead.
 func (*VersionEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{16}
+	return file_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VersionEffect) GetVersion() *Version {
@@ -1912,7 +1989,7 @@ type DeleteEffect struct {
 
 func (x *DeleteEffect) Reset() {
 	*x = DeleteEffect{}
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2001,7 @@ func (x *DeleteEffect) String() string {
 func (*DeleteEffect) ProtoMessage() {}
 
 func (x *DeleteEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[17]
+	mi := &file_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2014,7 @@ func (x *DeleteEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteEffect.ProtoReflect.Descriptor instead.
 func (*DeleteEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{17}
+	return file_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteEffect) GetPath() []byte {
@@ -1976,7 +2053,7 @@ type ExpiryEffect struct {
 
 func (x *ExpiryEffect) Reset() {
 	*x = ExpiryEffect{}
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2065,7 @@ func (x *ExpiryEffect) String() string {
 func (*ExpiryEffect) ProtoMessage() {}
 
 func (x *ExpiryEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[18]
+	mi := &file_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2078,7 @@ func (x *ExpiryEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryEffect.ProtoReflect.Descriptor instead.
 func (*ExpiryEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{18}
+	return file_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExpiryEffect) GetVersionNumber() uint64 {
@@ -2042,7 +2119,7 @@ type OwnerEffect struct {
 
 func (x *OwnerEffect) Reset() {
 	*x = OwnerEffect{}
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2131,7 @@ func (x *OwnerEffect) String() string {
 func (*OwnerEffect) ProtoMessage() {}
 
 func (x *OwnerEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[19]
+	mi := &file_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2144,7 @@ func (x *OwnerEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerEffect.ProtoReflect.Descriptor instead.
 func (*OwnerEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{19}
+	return file_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OwnerEffect) GetOwner() uint32 {
@@ -2094,7 +2171,7 @@ type HolderEffect struct {
 
 func (x *HolderEffect) Reset() {
 	*x = HolderEffect{}
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2183,7 @@ func (x *HolderEffect) String() string {
 func (*HolderEffect) ProtoMessage() {}
 
 func (x *HolderEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[20]
+	mi := &file_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2196,7 @@ func (x *HolderEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderEffect.ProtoReflect.Descriptor instead.
 func (*HolderEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{20}
+	return file_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HolderEffect) GetRight() Right {
@@ -2148,7 +2225,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2237,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[21]
+	mi := &file_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2250,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{21}
+	return file_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Departure) GetTime() int64 {
@@ -2208,7 +2285,7 @@ type ReservationEffect struct {
 
 func (x *ReservationEffect) Reset() {
 	*x = ReservationEffect{}
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2297,7 @@ func (x *ReservationEffect) String() string {
 func (*ReservationEffect) ProtoMessage() {}
 
 func (x *ReservationEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[22]
+	mi := &file_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2310,7 @@ func (x *ReservationEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationEffect.ProtoReflect.Descriptor instead.
 func (*ReservationEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{22}
+	return file_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReservationEffect) GetLink() *Link {
@@ -2268,7 +2345,7 @@ type LockEffect struct {
 
 func (x *LockEffect) Reset() {
 	*x = LockEffect{}
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2357,7 @@ func (x *LockEffect) String() string {
 func (*LockEffect) ProtoMessage() {}
 
 func (x *LockEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[23]
+	mi := &file_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2370,7 @@ func (x *LockEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockEffect.ProtoReflect.Descriptor instead.
 func (*LockEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{23}
+	return file_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LockEffect) GetLease() uint64 {
@@ -2321,7 +2398,7 @@ type PolicyEffect struct {
 
 func (x *PolicyEffect) Reset() {
 	*x = PolicyEffect{}
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2410,7 @@ func (x *PolicyEffect) String() string {
 func (*PolicyEffect) ProtoMessage() {}
 
 func (x *PolicyEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[24]
+	mi := &file_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2423,7 @@ func (x *PolicyEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyEffect.ProtoReflect.Descriptor instead.
 func (*PolicyEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{24}
+	return file_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PolicyEffect) GetDocument() *PolicyDocument {
@@ -2383,7 +2460,7 @@ type RequestEffect struct {
 
 func (x *RequestEffect) Reset() {
 	*x = RequestEffect{}
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2472,7 @@ func (x *RequestEffect) String() string {
 func (*RequestEffect) ProtoMessage() {}
 
 func (x *RequestEffect) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[25]
+	mi := &file_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2485,7 @@ func (x *RequestEffect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestEffect.ProtoReflect.Descriptor instead.
 func (*RequestEffect) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{25}
+	return file_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RequestEffect) GetId() *RequestId {
@@ -2455,7 +2532,7 @@ type RequestOutcome struct {
 
 func (x *RequestOutcome) Reset() {
 	*x = RequestOutcome{}
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2544,7 @@ func (x *RequestOutcome) String() string {
 func (*RequestOutcome) ProtoMessage() {}
 
 func (x *RequestOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[26]
+	mi := &file_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2557,7 @@ func (x *RequestOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestOutcome.ProtoReflect.Descriptor instead.
 func (*RequestOutcome) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{26}
+	return file_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RequestOutcome) GetInode() uint64 {
@@ -2621,7 +2698,7 @@ const file_record_proto_rawDesc = "" +
 	"\x05inode\x18\x04 \x01(\x04R\x05inode\x120\n" +
 	"\tfile_type\x18\x05 \x01(\x0e2\x13.shotfs.v1.FileTypeR\bfileType\x12%\n" +
 	"\x0eversion_number\x18\x06 \x01(\x04R\rversionNumber\x12\x12\n" +
-	"\x04size\x18\a \x01(\x04R\x04size\"\xab\r\n" +
+	"\x04size\x18\a \x01(\x04R\x04size\"\xe8\r\n" +
 	"\x06Effect\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x121\n" +
 	"\x06create\x18\x02 \x01(\v2\x17.shotfs.v1.CreateEffectH\x00R\x06create\x12C\n" +
@@ -2658,12 +2735,19 @@ const file_record_proto_rawDesc = "" +
 	"retireSite\x12H\n" +
 	"\x11set_prefetch_pins\x18\x1b \x01(\v2\x1a.shotfs.v1.SetPrefetchPinsH\x00R\x0fsetPrefetchPins\x128\n" +
 	"\n" +
-	"set_holder\x18* \x01(\v2\x17.shotfs.v1.HolderEffectH\x00R\tsetHolder\x12A\n" +
+	"set_holder\x18* \x01(\v2\x17.shotfs.v1.HolderEffectH\x00R\tsetHolder\x12;\n" +
+	"\vset_staging\x18n \x01(\v2\x18.shotfs.v1.StagingEffectH\x00R\n" +
+	"setStaging\x12A\n" +
 	"\x10settle_departure\x18+ \x01(\v2\x14.shotfs.v1.DepartureH\x00R\x0fsettleDeparture\x12.\n" +
 	"\x12raise_save_horizon\x18\x1e \x01(\x03H\x00R\x10raiseSaveHorizon\x12.\n" +
 	"\x13history_expiry_time\x18( \x01(\x03R\x11historyExpiryTime\x12,\n" +
 	"\x12has_foreign_parent\x18) \x01(\bR\x10hasForeignParentB\b\n" +
-	"\x06change\"t\n" +
+	"\x06change\"k\n" +
+	"\rStagingEffect\x12#\n" +
+	"\x04link\x18\x01 \x01(\v2\x0f.shotfs.v1.LinkR\x04link\x12\x14\n" +
+	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x1f\n" +
+	"\vis_finished\x18\x03 \x01(\bR\n" +
+	"isFinished\"t\n" +
 	"\fCreateEffect\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.shotfs.v1.FileTypeR\x04type\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\rR\x05owner\x12%\n" +
@@ -2742,7 +2826,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_record_proto_goTypes = []any{
 	(Right)(0),                // 0: shotfs.v1.Right
 	(*Command)(nil),           // 1: shotfs.v1.Command
@@ -2760,109 +2844,112 @@ var file_record_proto_goTypes = []any{
 	(*Record)(nil),            // 13: shotfs.v1.Record
 	(*RecordEvent)(nil),       // 14: shotfs.v1.RecordEvent
 	(*Effect)(nil),            // 15: shotfs.v1.Effect
-	(*CreateEffect)(nil),      // 16: shotfs.v1.CreateEffect
-	(*VersionEffect)(nil),     // 17: shotfs.v1.VersionEffect
-	(*DeleteEffect)(nil),      // 18: shotfs.v1.DeleteEffect
-	(*ExpiryEffect)(nil),      // 19: shotfs.v1.ExpiryEffect
-	(*OwnerEffect)(nil),       // 20: shotfs.v1.OwnerEffect
-	(*HolderEffect)(nil),      // 21: shotfs.v1.HolderEffect
-	(*Departure)(nil),         // 22: shotfs.v1.Departure
-	(*ReservationEffect)(nil), // 23: shotfs.v1.ReservationEffect
-	(*LockEffect)(nil),        // 24: shotfs.v1.LockEffect
-	(*PolicyEffect)(nil),      // 25: shotfs.v1.PolicyEffect
-	(*RequestEffect)(nil),     // 26: shotfs.v1.RequestEffect
-	(*RequestOutcome)(nil),    // 27: shotfs.v1.RequestOutcome
-	(*Mutation)(nil),          // 28: shotfs.v1.Mutation
-	(*RetireSite)(nil),        // 29: shotfs.v1.RetireSite
-	(*SiteInfo)(nil),          // 30: shotfs.v1.SiteInfo
-	(*Pin)(nil),               // 31: shotfs.v1.Pin
-	(*DeferredCopy)(nil),      // 32: shotfs.v1.DeferredCopy
-	(WatchEventType)(0),       // 33: shotfs.v1.WatchEventType
-	(*Link)(nil),              // 34: shotfs.v1.Link
-	(FileType)(0),             // 35: shotfs.v1.FileType
-	(*AttributeChange)(nil),   // 36: shotfs.v1.AttributeChange
-	(*LocationChange)(nil),    // 37: shotfs.v1.LocationChange
-	(*Lease)(nil),             // 38: shotfs.v1.Lease
-	(*SetNodeState)(nil),      // 39: shotfs.v1.SetNodeState
-	(*AddSite)(nil),           // 40: shotfs.v1.AddSite
-	(*SetPrefetchPins)(nil),   // 41: shotfs.v1.SetPrefetchPins
-	(*Version)(nil),           // 42: shotfs.v1.Version
-	(*Chunk)(nil),             // 43: shotfs.v1.Chunk
-	(*Lock)(nil),              // 44: shotfs.v1.Lock
-	(*PolicyDocument)(nil),    // 45: shotfs.v1.PolicyDocument
-	(*RequestId)(nil),         // 46: shotfs.v1.RequestId
-	(*SaveId)(nil),            // 47: shotfs.v1.SaveId
-	(*Error)(nil),             // 48: shotfs.v1.Error
+	(*StagingEffect)(nil),     // 16: shotfs.v1.StagingEffect
+	(*CreateEffect)(nil),      // 17: shotfs.v1.CreateEffect
+	(*VersionEffect)(nil),     // 18: shotfs.v1.VersionEffect
+	(*DeleteEffect)(nil),      // 19: shotfs.v1.DeleteEffect
+	(*ExpiryEffect)(nil),      // 20: shotfs.v1.ExpiryEffect
+	(*OwnerEffect)(nil),       // 21: shotfs.v1.OwnerEffect
+	(*HolderEffect)(nil),      // 22: shotfs.v1.HolderEffect
+	(*Departure)(nil),         // 23: shotfs.v1.Departure
+	(*ReservationEffect)(nil), // 24: shotfs.v1.ReservationEffect
+	(*LockEffect)(nil),        // 25: shotfs.v1.LockEffect
+	(*PolicyEffect)(nil),      // 26: shotfs.v1.PolicyEffect
+	(*RequestEffect)(nil),     // 27: shotfs.v1.RequestEffect
+	(*RequestOutcome)(nil),    // 28: shotfs.v1.RequestOutcome
+	(*Mutation)(nil),          // 29: shotfs.v1.Mutation
+	(*RetireSite)(nil),        // 30: shotfs.v1.RetireSite
+	(*SiteInfo)(nil),          // 31: shotfs.v1.SiteInfo
+	(*Pin)(nil),               // 32: shotfs.v1.Pin
+	(*DeferredCopy)(nil),      // 33: shotfs.v1.DeferredCopy
+	(WatchEventType)(0),       // 34: shotfs.v1.WatchEventType
+	(*Link)(nil),              // 35: shotfs.v1.Link
+	(FileType)(0),             // 36: shotfs.v1.FileType
+	(*AttributeChange)(nil),   // 37: shotfs.v1.AttributeChange
+	(*LocationChange)(nil),    // 38: shotfs.v1.LocationChange
+	(*Lease)(nil),             // 39: shotfs.v1.Lease
+	(*SetNodeState)(nil),      // 40: shotfs.v1.SetNodeState
+	(*AddSite)(nil),           // 41: shotfs.v1.AddSite
+	(*SetPrefetchPins)(nil),   // 42: shotfs.v1.SetPrefetchPins
+	(*Version)(nil),           // 43: shotfs.v1.Version
+	(*Chunk)(nil),             // 44: shotfs.v1.Chunk
+	(*Lock)(nil),              // 45: shotfs.v1.Lock
+	(*PolicyDocument)(nil),    // 46: shotfs.v1.PolicyDocument
+	(*RequestId)(nil),         // 47: shotfs.v1.RequestId
+	(*SaveId)(nil),            // 48: shotfs.v1.SaveId
+	(*Error)(nil),             // 49: shotfs.v1.Error
 }
 var file_record_proto_depIdxs = []int32{
 	2,  // 0: shotfs.v1.Command.bootstrap:type_name -> shotfs.v1.BootstrapCommand
-	28, // 1: shotfs.v1.Command.mutation:type_name -> shotfs.v1.Mutation
+	29, // 1: shotfs.v1.Command.mutation:type_name -> shotfs.v1.Mutation
 	3,  // 2: shotfs.v1.Command.import:type_name -> shotfs.v1.ImportCommand
 	4,  // 3: shotfs.v1.Command.transfer:type_name -> shotfs.v1.TransferCommand
 	5,  // 4: shotfs.v1.Command.fence:type_name -> shotfs.v1.FenceCommand
-	29, // 5: shotfs.v1.Command.retire:type_name -> shotfs.v1.RetireSite
+	30, // 5: shotfs.v1.Command.retire:type_name -> shotfs.v1.RetireSite
 	6,  // 6: shotfs.v1.Command.recovery:type_name -> shotfs.v1.RecoveryCommand
 	7,  // 7: shotfs.v1.Command.stability:type_name -> shotfs.v1.StabilityCommand
 	9,  // 8: shotfs.v1.Command.install:type_name -> shotfs.v1.InstallCommand
 	8,  // 9: shotfs.v1.Command.export:type_name -> shotfs.v1.ExportCommand
-	30, // 10: shotfs.v1.BootstrapCommand.sites:type_name -> shotfs.v1.SiteInfo
+	31, // 10: shotfs.v1.BootstrapCommand.sites:type_name -> shotfs.v1.SiteInfo
 	13, // 11: shotfs.v1.ImportCommand.records:type_name -> shotfs.v1.Record
 	0,  // 12: shotfs.v1.TransferCommand.right:type_name -> shotfs.v1.Right
-	31, // 13: shotfs.v1.StabilityCommand.pins:type_name -> shotfs.v1.Pin
+	32, // 13: shotfs.v1.StabilityCommand.pins:type_name -> shotfs.v1.Pin
 	10, // 14: shotfs.v1.InstallCommand.begin:type_name -> shotfs.v1.InstallProgress
 	12, // 15: shotfs.v1.InstallCommand.page:type_name -> shotfs.v1.StatePage
 	11, // 16: shotfs.v1.InstallProgress.missing_ranges:type_name -> shotfs.v1.KeyRange
 	11, // 17: shotfs.v1.StatePage.keys:type_name -> shotfs.v1.KeyRange
 	15, // 18: shotfs.v1.Record.effects:type_name -> shotfs.v1.Effect
 	14, // 19: shotfs.v1.Record.events:type_name -> shotfs.v1.RecordEvent
-	32, // 20: shotfs.v1.Record.deferred_copies:type_name -> shotfs.v1.DeferredCopy
-	33, // 21: shotfs.v1.RecordEvent.type:type_name -> shotfs.v1.WatchEventType
-	34, // 22: shotfs.v1.RecordEvent.link:type_name -> shotfs.v1.Link
-	34, // 23: shotfs.v1.RecordEvent.previous_link:type_name -> shotfs.v1.Link
-	35, // 24: shotfs.v1.RecordEvent.file_type:type_name -> shotfs.v1.FileType
-	16, // 25: shotfs.v1.Effect.create:type_name -> shotfs.v1.CreateEffect
-	36, // 26: shotfs.v1.Effect.set_attributes:type_name -> shotfs.v1.AttributeChange
-	34, // 27: shotfs.v1.Effect.add_link:type_name -> shotfs.v1.Link
-	34, // 28: shotfs.v1.Effect.remove_link:type_name -> shotfs.v1.Link
-	17, // 29: shotfs.v1.Effect.add_version:type_name -> shotfs.v1.VersionEffect
-	18, // 30: shotfs.v1.Effect.delete:type_name -> shotfs.v1.DeleteEffect
-	26, // 31: shotfs.v1.Effect.complete_request:type_name -> shotfs.v1.RequestEffect
-	37, // 32: shotfs.v1.Effect.add_location:type_name -> shotfs.v1.LocationChange
-	37, // 33: shotfs.v1.Effect.drop_location:type_name -> shotfs.v1.LocationChange
-	19, // 34: shotfs.v1.Effect.expire:type_name -> shotfs.v1.ExpiryEffect
-	19, // 35: shotfs.v1.Effect.reschedule:type_name -> shotfs.v1.ExpiryEffect
-	20, // 36: shotfs.v1.Effect.set_owner:type_name -> shotfs.v1.OwnerEffect
-	23, // 37: shotfs.v1.Effect.set_reservation:type_name -> shotfs.v1.ReservationEffect
-	24, // 38: shotfs.v1.Effect.set_locks:type_name -> shotfs.v1.LockEffect
-	20, // 39: shotfs.v1.Effect.mark_hard_linked:type_name -> shotfs.v1.OwnerEffect
-	38, // 40: shotfs.v1.Effect.grant_lease:type_name -> shotfs.v1.Lease
-	25, // 41: shotfs.v1.Effect.set_policy:type_name -> shotfs.v1.PolicyEffect
-	39, // 42: shotfs.v1.Effect.set_node_state:type_name -> shotfs.v1.SetNodeState
-	40, // 43: shotfs.v1.Effect.add_site:type_name -> shotfs.v1.AddSite
-	29, // 44: shotfs.v1.Effect.retire_site:type_name -> shotfs.v1.RetireSite
-	41, // 45: shotfs.v1.Effect.set_prefetch_pins:type_name -> shotfs.v1.SetPrefetchPins
-	21, // 46: shotfs.v1.Effect.set_holder:type_name -> shotfs.v1.HolderEffect
-	22, // 47: shotfs.v1.Effect.settle_departure:type_name -> shotfs.v1.Departure
-	35, // 48: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
-	42, // 49: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
-	43, // 50: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
-	0,  // 51: shotfs.v1.HolderEffect.right:type_name -> shotfs.v1.Right
-	34, // 52: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
-	44, // 53: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
-	45, // 54: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
-	30, // 55: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
-	46, // 56: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
-	27, // 57: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
-	47, // 58: shotfs.v1.RequestEffect.save_id:type_name -> shotfs.v1.SaveId
-	47, // 59: shotfs.v1.RequestEffect.acknowledged_saves:type_name -> shotfs.v1.SaveId
-	44, // 60: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
-	48, // 61: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
-	38, // 62: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	33, // 20: shotfs.v1.Record.deferred_copies:type_name -> shotfs.v1.DeferredCopy
+	34, // 21: shotfs.v1.RecordEvent.type:type_name -> shotfs.v1.WatchEventType
+	35, // 22: shotfs.v1.RecordEvent.link:type_name -> shotfs.v1.Link
+	35, // 23: shotfs.v1.RecordEvent.previous_link:type_name -> shotfs.v1.Link
+	36, // 24: shotfs.v1.RecordEvent.file_type:type_name -> shotfs.v1.FileType
+	17, // 25: shotfs.v1.Effect.create:type_name -> shotfs.v1.CreateEffect
+	37, // 26: shotfs.v1.Effect.set_attributes:type_name -> shotfs.v1.AttributeChange
+	35, // 27: shotfs.v1.Effect.add_link:type_name -> shotfs.v1.Link
+	35, // 28: shotfs.v1.Effect.remove_link:type_name -> shotfs.v1.Link
+	18, // 29: shotfs.v1.Effect.add_version:type_name -> shotfs.v1.VersionEffect
+	19, // 30: shotfs.v1.Effect.delete:type_name -> shotfs.v1.DeleteEffect
+	27, // 31: shotfs.v1.Effect.complete_request:type_name -> shotfs.v1.RequestEffect
+	38, // 32: shotfs.v1.Effect.add_location:type_name -> shotfs.v1.LocationChange
+	38, // 33: shotfs.v1.Effect.drop_location:type_name -> shotfs.v1.LocationChange
+	20, // 34: shotfs.v1.Effect.expire:type_name -> shotfs.v1.ExpiryEffect
+	20, // 35: shotfs.v1.Effect.reschedule:type_name -> shotfs.v1.ExpiryEffect
+	21, // 36: shotfs.v1.Effect.set_owner:type_name -> shotfs.v1.OwnerEffect
+	24, // 37: shotfs.v1.Effect.set_reservation:type_name -> shotfs.v1.ReservationEffect
+	25, // 38: shotfs.v1.Effect.set_locks:type_name -> shotfs.v1.LockEffect
+	21, // 39: shotfs.v1.Effect.mark_hard_linked:type_name -> shotfs.v1.OwnerEffect
+	39, // 40: shotfs.v1.Effect.grant_lease:type_name -> shotfs.v1.Lease
+	26, // 41: shotfs.v1.Effect.set_policy:type_name -> shotfs.v1.PolicyEffect
+	40, // 42: shotfs.v1.Effect.set_node_state:type_name -> shotfs.v1.SetNodeState
+	41, // 43: shotfs.v1.Effect.add_site:type_name -> shotfs.v1.AddSite
+	30, // 44: shotfs.v1.Effect.retire_site:type_name -> shotfs.v1.RetireSite
+	42, // 45: shotfs.v1.Effect.set_prefetch_pins:type_name -> shotfs.v1.SetPrefetchPins
+	22, // 46: shotfs.v1.Effect.set_holder:type_name -> shotfs.v1.HolderEffect
+	16, // 47: shotfs.v1.Effect.set_staging:type_name -> shotfs.v1.StagingEffect
+	23, // 48: shotfs.v1.Effect.settle_departure:type_name -> shotfs.v1.Departure
+	35, // 49: shotfs.v1.StagingEffect.link:type_name -> shotfs.v1.Link
+	36, // 50: shotfs.v1.CreateEffect.type:type_name -> shotfs.v1.FileType
+	43, // 51: shotfs.v1.VersionEffect.version:type_name -> shotfs.v1.Version
+	44, // 52: shotfs.v1.VersionEffect.merged_tail:type_name -> shotfs.v1.Chunk
+	0,  // 53: shotfs.v1.HolderEffect.right:type_name -> shotfs.v1.Right
+	35, // 54: shotfs.v1.ReservationEffect.link:type_name -> shotfs.v1.Link
+	45, // 55: shotfs.v1.LockEffect.locks:type_name -> shotfs.v1.Lock
+	46, // 56: shotfs.v1.PolicyEffect.document:type_name -> shotfs.v1.PolicyDocument
+	31, // 57: shotfs.v1.PolicyEffect.sites:type_name -> shotfs.v1.SiteInfo
+	47, // 58: shotfs.v1.RequestEffect.id:type_name -> shotfs.v1.RequestId
+	28, // 59: shotfs.v1.RequestEffect.outcome:type_name -> shotfs.v1.RequestOutcome
+	48, // 60: shotfs.v1.RequestEffect.save_id:type_name -> shotfs.v1.SaveId
+	48, // 61: shotfs.v1.RequestEffect.acknowledged_saves:type_name -> shotfs.v1.SaveId
+	45, // 62: shotfs.v1.RequestOutcome.conflicting_lock:type_name -> shotfs.v1.Lock
+	49, // 63: shotfs.v1.RequestOutcome.error:type_name -> shotfs.v1.Error
+	39, // 64: shotfs.v1.RequestOutcome.lease:type_name -> shotfs.v1.Lease
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -2917,6 +3004,7 @@ func file_record_proto_init() {
 		(*Effect_RetireSite)(nil),
 		(*Effect_SetPrefetchPins)(nil),
 		(*Effect_SetHolder)(nil),
+		(*Effect_SetStaging)(nil),
 		(*Effect_SettleDeparture)(nil),
 		(*Effect_RaiseSaveHorizon)(nil),
 	}
@@ -2926,7 +3014,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,11 +59,12 @@ type StoredInode struct {
 	ExpiredVersionNumber   uint64               `protobuf:"varint,27,opt,name=expired_version_number,json=expiredVersionNumber,proto3" json:"expired_version_number,omitempty"` // This version and all earlier ones have expired.
 	ExpiredVersionTime     int64                `protobuf:"varint,40,opt,name=expired_version_time,json=expiredVersionTime,proto3" json:"expired_version_time,omitempty"`       // When that version was superseded, unless it expired at cluster version 2.
 	History                *StoredHistory       `protobuf:"bytes,41,opt,name=history,proto3" json:"history,omitempty"`
-	NameHolder             uint32               `protobuf:"varint,51,opt,name=name_holder,json=nameHolder,proto3" json:"name_holder,omitempty"`             // The site that has borrowed RIGHT_NAME, or zero.
-	MoveHolder             uint32               `protobuf:"varint,52,opt,name=move_holder,json=moveHolder,proto3" json:"move_holder,omitempty"`             // Likewise for RIGHT_MOVE.
-	DepartureCount         uint32               `protobuf:"varint,53,opt,name=departure_count,json=departureCount,proto3" json:"departure_count,omitempty"` // Departures that the owner has not settled.
-	Rewrite                bool                 `protobuf:"varint,60,opt,name=rewrite,proto3" json:"rewrite,omitempty"`                                     // Of the current version.
-	RemovedLinks           []*StoredRemovedLink `protobuf:"bytes,61,rep,name=removed_links,json=removedLinks,proto3" json:"removed_links,omitempty"`        // From cluster version 4.
+	NameHolder             uint32               `protobuf:"varint,51,opt,name=name_holder,json=nameHolder,proto3" json:"name_holder,omitempty"`              // The site that has borrowed RIGHT_NAME, or zero.
+	MoveHolder             uint32               `protobuf:"varint,52,opt,name=move_holder,json=moveHolder,proto3" json:"move_holder,omitempty"`              // Likewise for RIGHT_MOVE.
+	DepartureCount         uint32               `protobuf:"varint,53,opt,name=departure_count,json=departureCount,proto3" json:"departure_count,omitempty"`  // Departures that the owner has not settled.
+	Rewrite                bool                 `protobuf:"varint,60,opt,name=rewrite,proto3" json:"rewrite,omitempty"`                                      // Of the current version.
+	StagingLease           *uint64              `protobuf:"varint,110,opt,name=staging_lease,json=stagingLease,proto3,oneof" json:"staging_lease,omitempty"` // Present if the directory has never had an entry: the lease that may publish it, or zero.
+	RemovedLinks           []*StoredRemovedLink `protobuf:"bytes,61,rep,name=removed_links,json=removedLinks,proto3" json:"removed_links,omitempty"`         // From cluster version 4.
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -334,6 +335,13 @@ func (x *StoredInode) GetRewrite() bool {
 		return x.Rewrite
 	}
 	return false
+}
+
+func (x *StoredInode) GetStagingLease() uint64 {
+	if x != nil && x.StagingLease != nil {
+		return *x.StagingLease
+	}
+	return 0
 }
 
 func (x *StoredInode) GetRemovedLinks() []*StoredRemovedLink {
@@ -1642,7 +1650,7 @@ var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\frecord.proto\"\x9d\n" +
+	"\rstorage.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x0emutation.proto\x1a\frecord.proto\"\xd9\n" +
 	"\n" +
 	"\vStoredInode\x12'\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x13.shotfs.v1.FileTypeR\x04type\x12\x12\n" +
@@ -1688,8 +1696,10 @@ const file_storage_proto_rawDesc = "" +
 	"\vmove_holder\x184 \x01(\rR\n" +
 	"moveHolder\x12'\n" +
 	"\x0fdeparture_count\x185 \x01(\rR\x0edepartureCount\x12\x18\n" +
-	"\arewrite\x18< \x01(\bR\arewrite\x12A\n" +
-	"\rremoved_links\x18= \x03(\v2\x1c.shotfs.v1.StoredRemovedLinkR\fremovedLinks\"?\n" +
+	"\arewrite\x18< \x01(\bR\arewrite\x12(\n" +
+	"\rstaging_lease\x18n \x01(\x04H\x00R\fstagingLease\x88\x01\x01\x12A\n" +
+	"\rremoved_links\x18= \x03(\v2\x1c.shotfs.v1.StoredRemovedLinkR\fremovedLinksB\x10\n" +
+	"\x0e_staging_lease\"?\n" +
 	"\x11StoredRemovedLink\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x06R\x06parent\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\"\xe0\x01\n" +
@@ -1892,6 +1902,7 @@ func file_storage_proto_init() {
 	file_common_proto_init()
 	file_mutation_proto_init()
 	file_record_proto_init()
+	file_storage_proto_msgTypes[0].OneofWrappers = []any{}
 	file_storage_proto_msgTypes[3].OneofWrappers = []any{
 		(*StoredHistoryEntry_Removal)(nil),
 		(*StoredHistoryEntry_Permissions)(nil),

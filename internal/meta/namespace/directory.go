@@ -275,9 +275,14 @@ func (v *View) GetPaths(id core.InodeID) (paths []string, err error) {
 	return finishRead(v, paths, err)
 }
 
-// ListLinks returns the names of an inode: none if it is deleted.
+// ListLinks returns the names of an inode: none if it is deleted or staged.
 func (v *View) ListLinks(id core.InodeID) ([]*pb.Link, error) {
-	return readFromInode(v, id, func(node *inode) []*pb.Link { return v.listLinks(node, core.MaxLinkCount) })
+	return readFromInode(v, id, func(node *inode) []*pb.Link {
+		if node.isStaged() {
+			return nil
+		}
+		return v.listLinks(node, core.MaxLinkCount)
+	})
 }
 
 // walkSubtree yields, depth first, every inode below directory with its path

@@ -87,6 +87,8 @@ func (t *transaction) applyInodeEffect(node *inode, effect *pb.Effect) {
 		t.addLocation(node, change.AddLocation)
 	case *pb.Effect_DropLocation:
 		t.dropLocation(node, change.DropLocation)
+	case *pb.Effect_SetStaging:
+		t.setStaging(node, change.SetStaging)
 	case *pb.Effect_SetHolder:
 		t.setHolder(node, change.SetHolder)
 	case *pb.Effect_SettleDeparture:

@@ -38,6 +38,7 @@ const (
 	tableLeaseNonce     table = 0x26 // site, nonce, client name -> lease
 	tableSaveOutcome    table = 0x27 // time and nonce of a SaveId -> RequestOutcome
 	tableSaveHorizon    table = 0x28 // -> the time below which outcomes are not kept
+	tableStagedTree     table = 0x2c // parent, inode
 	endConvergentTables table = 0x40
 )
 
@@ -121,7 +122,11 @@ func makeReservationKey(link *pb.Link, lease uint64) []byte {
 
 // makeDeletedEntryKey sorts the most recently deleted inode of a name first.
 func makeDeletedEntryKey(node *inode) []byte {
-	key := tableDeletedEntry.makeLinkPrefix(node.getLink())
+	link := node.getLink()
+	if node.StagingLease != nil {
+		link.Name = nil // Listings start after the empty name.
+	}
+	key := tableDeletedEntry.makeLinkPrefix(link)
 	key = binary.BigEndian.AppendUint64(key, ^uint64(node.Deletion.GetTime()))
 	return binary.BigEndian.AppendUint64(key, node.id)
 }

@@ -170,6 +170,8 @@ func (p *planner) planOperation(mutation *pb.Mutation) error {
 			p.planExpireSaveOutcomes(operation.ExpireSaveOutcomes)
 			return nil
 		}
+	case *pb.Mutation_StartTree, *pb.Mutation_CreateEntries, *pb.Mutation_PublishTree, *pb.Mutation_AbandonTree:
+		return p.planStaging(mutation)
 	case *pb.Mutation_RevertEntry:
 		return p.planRevertEntry(operation.RevertEntry)
 	case *pb.Mutation_ApplyPolicy:

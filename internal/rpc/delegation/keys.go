@@ -135,6 +135,19 @@ func (s *changeSet) addMutation(mutation *pb.Mutation) {
 		s.addInode(operation.CommitFile.GetInode())
 	case *pb.Mutation_CreateInode:
 		s.addLink(operation.CreateInode.GetLink())
+	case *pb.Mutation_StartTree, *pb.Mutation_AbandonTree: // No lookup reaches a staged directory.
+	case *pb.Mutation_PublishTree:
+		s.addLink(operation.PublishTree.GetTree().GetLink())
+	case *pb.Mutation_CreateEntries:
+		for _, created := range operation.CreateEntries.GetInodes() {
+			s.addLink(created.GetLink())
+		}
+		for _, file := range operation.CreateEntries.GetFiles() {
+			s.addLink(file.GetLink())
+		}
+		for _, change := range operation.CreateEntries.GetAttributes() {
+			s.addInode(change.GetInode())
+		}
 	case *pb.Mutation_RemoveEntry:
 		s.addLink(operation.RemoveEntry.GetLink())
 	case *pb.Mutation_RenameEntry:
