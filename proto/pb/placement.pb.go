@@ -1322,16 +1322,19 @@ func (x *PrefetchPin) GetEndTime() int64 {
 
 // PlacementTask is a stored, resumable tree walk.
 type PlacementTask struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stack         []*WalkPosition        `protobuf:"bytes,1,rep,name=stack,proto3" json:"stack,omitempty"`
-	Recursive     bool                   `protobuf:"varint,2,opt,name=recursive,proto3" json:"recursive,omitempty"`
-	Patterns      []string               `protobuf:"bytes,3,rep,name=patterns,proto3" json:"patterns,omitempty"` // If present, the walk enters only directories below which one can match.
-	FailureCount  uint32                 `protobuf:"varint,4,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
-	Verify        bool                   `protobuf:"varint,5,opt,name=verify,proto3" json:"verify,omitempty"`                                 // For an audit: read each copy, the bucket's too.
-	CheckBucket   bool                   `protobuf:"varint,6,opt,name=check_bucket,json=checkBucket,proto3" json:"check_bucket,omitempty"`    // For an audit: also confirm the bucket's objects, at one request each.
-	VerifyBucket  bool                   `protobuf:"varint,7,opt,name=verify_bucket,json=verifyBucket,proto3" json:"verify_bucket,omitempty"` // With check_bucket: read each object whose chunk has only one other location.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Stack        []*WalkPosition        `protobuf:"bytes,1,rep,name=stack,proto3" json:"stack,omitempty"`
+	Recursive    bool                   `protobuf:"varint,2,opt,name=recursive,proto3" json:"recursive,omitempty"`
+	Patterns     []string               `protobuf:"bytes,3,rep,name=patterns,proto3" json:"patterns,omitempty"` // If present, the walk enters only directories below which one can match.
+	FailureCount uint32                 `protobuf:"varint,4,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	Verify       bool                   `protobuf:"varint,5,opt,name=verify,proto3" json:"verify,omitempty"`                                 // For an audit: read each copy, the bucket's too.
+	CheckBucket  bool                   `protobuf:"varint,6,opt,name=check_bucket,json=checkBucket,proto3" json:"check_bucket,omitempty"`    // For an audit: also confirm the bucket's objects, at one request each.
+	VerifyBucket bool                   `protobuf:"varint,7,opt,name=verify_bucket,json=verifyBucket,proto3" json:"verify_bucket,omitempty"` // With check_bucket: read each object whose chunk has only one other location.
+	// With verify_bucket: read only one such object in 2^sample_bit_count, those that sample_index selects.
+	SampleBitCount uint32 `protobuf:"varint,120,opt,name=sample_bit_count,json=sampleBitCount,proto3" json:"sample_bit_count,omitempty"`
+	SampleIndex    uint32 `protobuf:"varint,121,opt,name=sample_index,json=sampleIndex,proto3" json:"sample_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PlacementTask) Reset() {
@@ -1411,6 +1414,20 @@ func (x *PlacementTask) GetVerifyBucket() bool {
 		return x.VerifyBucket
 	}
 	return false
+}
+
+func (x *PlacementTask) GetSampleBitCount() uint32 {
+	if x != nil {
+		return x.SampleBitCount
+	}
+	return 0
+}
+
+func (x *PlacementTask) GetSampleIndex() uint32 {
+	if x != nil {
+		return x.SampleIndex
+	}
+	return 0
 }
 
 type WalkPosition struct {
@@ -1544,6 +1561,7 @@ type PlacementCheckpoint struct {
 	AuditTime          int64                     `protobuf:"varint,6,opt,name=audit_time,json=auditTime,proto3" json:"audit_time,omitempty"`                                                                                                       // When the last periodic audit was scheduled.
 	VolumeIncarnations map[string]uint64         `protobuf:"bytes,7,rep,name=volume_incarnations,json=volumeIncarnations,proto3" json:"volume_incarnations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // When the last audit was scheduled. Zero for a silent volume.
 	RecoveryMarker     uint64                    `protobuf:"varint,8,opt,name=recovery_marker,json=recoveryMarker,proto3" json:"recovery_marker,omitempty"`                                                                                        // Likewise. See namespace.View.GetRecoveryMarker.
+	Continuity         *StorageContinuity        `protobuf:"bytes,120,opt,name=continuity,proto3" json:"continuity,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1632,6 +1650,13 @@ func (x *PlacementCheckpoint) GetRecoveryMarker() uint64 {
 		return x.RecoveryMarker
 	}
 	return 0
+}
+
+func (x *PlacementCheckpoint) GetContinuity() *StorageContinuity {
+	if x != nil {
+		return x.Continuity
+	}
+	return nil
 }
 
 // PlacementTopology has the core.LocationSet values that desired locations depend on.
@@ -1751,7 +1776,7 @@ var File_placement_proto protoreflect.FileDescriptor
 
 const file_placement_proto_rawDesc = "" +
 	"\n" +
-	"\x0fplacement.proto\x12\tshotfs.v1\"\x1a\n" +
+	"\x0fplacement.proto\x12\tshotfs.v1\x1a\x11maintenance.proto\"\x1a\n" +
 	"\x18PlacementAcknowledgement\"\x19\n" +
 	"\x17EraseDeletedDataRequest\"O\n" +
 	"\x17AuditDirectoriesRequest\x12 \n" +
@@ -1867,7 +1892,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x0erefill_pending\x182 \x01(\bR\rrefillPending\"<\n" +
 	"\vPrefetchPin\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x19\n" +
-	"\bend_time\x18\x02 \x01(\x03R\aendTime\"\xfd\x01\n" +
+	"\bend_time\x18\x02 \x01(\x03R\aendTime\"\xca\x02\n" +
 	"\rPlacementTask\x12-\n" +
 	"\x05stack\x18\x01 \x03(\v2\x17.shotfs.v1.WalkPositionR\x05stack\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x1a\n" +
@@ -1875,7 +1900,9 @@ const file_placement_proto_rawDesc = "" +
 	"\rfailure_count\x18\x04 \x01(\rR\ffailureCount\x12\x16\n" +
 	"\x06verify\x18\x05 \x01(\bR\x06verify\x12!\n" +
 	"\fcheck_bucket\x18\x06 \x01(\bR\vcheckBucket\x12#\n" +
-	"\rverify_bucket\x18\a \x01(\bR\fverifyBucket\"\x81\x01\n" +
+	"\rverify_bucket\x18\a \x01(\bR\fverifyBucket\x12(\n" +
+	"\x10sample_bit_count\x18x \x01(\rR\x0esampleBitCount\x12!\n" +
+	"\fsample_index\x18y \x01(\rR\vsampleIndex\"\x81\x01\n" +
 	"\fWalkPosition\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1d\n" +
 	"\n" +
@@ -1884,7 +1911,7 @@ const file_placement_proto_rawDesc = "" +
 	"\x0eExpiryPosition\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12%\n" +
-	"\x0eversion_number\x18\x03 \x01(\x04R\rversionNumber\"\xee\x04\n" +
+	"\x0eversion_number\x18\x03 \x01(\x04R\rversionNumber\"\xac\x05\n" +
 	"\x13PlacementCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vfeed_vector\x18\x02 \x03(\x04R\n" +
@@ -1895,7 +1922,10 @@ const file_placement_proto_rawDesc = "" +
 	"\n" +
 	"audit_time\x18\x06 \x01(\x03R\tauditTime\x12g\n" +
 	"\x13volume_incarnations\x18\a \x03(\v26.shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntryR\x12volumeIncarnations\x12'\n" +
-	"\x0frecovery_marker\x18\b \x01(\x04R\x0erecoveryMarker\x1aX\n" +
+	"\x0frecovery_marker\x18\b \x01(\x04R\x0erecoveryMarker\x12<\n" +
+	"\n" +
+	"continuity\x18x \x01(\v2\x1c.shotfs.v1.StorageContinuityR\n" +
+	"continuity\x1aX\n" +
 	"\x10ActiveTasksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.shotfs.v1.PlacementTaskR\x05value:\x028\x01\x1aE\n" +
@@ -1963,6 +1993,7 @@ var file_placement_proto_goTypes = []any{
 	nil,                              // 26: shotfs.v1.Survey.LocationsEntry
 	nil,                              // 27: shotfs.v1.PlacementCheckpoint.ActiveTasksEntry
 	nil,                              // 28: shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntry
+	(*StorageContinuity)(nil),        // 29: shotfs.v1.StorageContinuity
 }
 var file_placement_proto_depIdxs = []int32{
 	25, // 0: shotfs.v1.FileLocation.bytes_by_location:type_name -> shotfs.v1.FileLocation.BytesByLocationEntry
@@ -1992,28 +2023,29 @@ var file_placement_proto_depIdxs = []int32{
 	27, // 24: shotfs.v1.PlacementCheckpoint.active_tasks:type_name -> shotfs.v1.PlacementCheckpoint.ActiveTasksEntry
 	23, // 25: shotfs.v1.PlacementCheckpoint.topology:type_name -> shotfs.v1.PlacementTopology
 	28, // 26: shotfs.v1.PlacementCheckpoint.volume_incarnations:type_name -> shotfs.v1.PlacementCheckpoint.VolumeIncarnationsEntry
-	18, // 27: shotfs.v1.PrefetchPins.pins:type_name -> shotfs.v1.PrefetchPin
-	8,  // 28: shotfs.v1.Survey.LocationsEntry.value:type_name -> shotfs.v1.LocationUsage
-	19, // 29: shotfs.v1.PlacementCheckpoint.ActiveTasksEntry.value:type_name -> shotfs.v1.PlacementTask
-	4,  // 30: shotfs.v1.Placement.LocateFile:input_type -> shotfs.v1.LocateFileRequest
-	6,  // 31: shotfs.v1.Placement.SurveyTree:input_type -> shotfs.v1.SurveyRequest
-	11, // 32: shotfs.v1.Placement.CheckTree:input_type -> shotfs.v1.CheckTreeRequest
-	12, // 33: shotfs.v1.Placement.PrefetchTree:input_type -> shotfs.v1.PrefetchTreeRequest
-	15, // 34: shotfs.v1.Placement.GetPlacementStatus:input_type -> shotfs.v1.PlacementStatusRequest
-	2,  // 35: shotfs.v1.Placement.AuditDirectories:input_type -> shotfs.v1.AuditDirectoriesRequest
-	1,  // 36: shotfs.v1.Placement.EraseDeletedData:input_type -> shotfs.v1.EraseDeletedDataRequest
-	5,  // 37: shotfs.v1.Placement.LocateFile:output_type -> shotfs.v1.FileLocation
-	7,  // 38: shotfs.v1.Placement.SurveyTree:output_type -> shotfs.v1.Survey
-	13, // 39: shotfs.v1.Placement.CheckTree:output_type -> shotfs.v1.TreeProgress
-	13, // 40: shotfs.v1.Placement.PrefetchTree:output_type -> shotfs.v1.TreeProgress
-	16, // 41: shotfs.v1.Placement.GetPlacementStatus:output_type -> shotfs.v1.PlacementStatus
-	0,  // 42: shotfs.v1.Placement.AuditDirectories:output_type -> shotfs.v1.PlacementAcknowledgement
-	0,  // 43: shotfs.v1.Placement.EraseDeletedData:output_type -> shotfs.v1.PlacementAcknowledgement
-	37, // [37:44] is the sub-list for method output_type
-	30, // [30:37] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	29, // 27: shotfs.v1.PlacementCheckpoint.continuity:type_name -> shotfs.v1.StorageContinuity
+	18, // 28: shotfs.v1.PrefetchPins.pins:type_name -> shotfs.v1.PrefetchPin
+	8,  // 29: shotfs.v1.Survey.LocationsEntry.value:type_name -> shotfs.v1.LocationUsage
+	19, // 30: shotfs.v1.PlacementCheckpoint.ActiveTasksEntry.value:type_name -> shotfs.v1.PlacementTask
+	4,  // 31: shotfs.v1.Placement.LocateFile:input_type -> shotfs.v1.LocateFileRequest
+	6,  // 32: shotfs.v1.Placement.SurveyTree:input_type -> shotfs.v1.SurveyRequest
+	11, // 33: shotfs.v1.Placement.CheckTree:input_type -> shotfs.v1.CheckTreeRequest
+	12, // 34: shotfs.v1.Placement.PrefetchTree:input_type -> shotfs.v1.PrefetchTreeRequest
+	15, // 35: shotfs.v1.Placement.GetPlacementStatus:input_type -> shotfs.v1.PlacementStatusRequest
+	2,  // 36: shotfs.v1.Placement.AuditDirectories:input_type -> shotfs.v1.AuditDirectoriesRequest
+	1,  // 37: shotfs.v1.Placement.EraseDeletedData:input_type -> shotfs.v1.EraseDeletedDataRequest
+	5,  // 38: shotfs.v1.Placement.LocateFile:output_type -> shotfs.v1.FileLocation
+	7,  // 39: shotfs.v1.Placement.SurveyTree:output_type -> shotfs.v1.Survey
+	13, // 40: shotfs.v1.Placement.CheckTree:output_type -> shotfs.v1.TreeProgress
+	13, // 41: shotfs.v1.Placement.PrefetchTree:output_type -> shotfs.v1.TreeProgress
+	16, // 42: shotfs.v1.Placement.GetPlacementStatus:output_type -> shotfs.v1.PlacementStatus
+	0,  // 43: shotfs.v1.Placement.AuditDirectories:output_type -> shotfs.v1.PlacementAcknowledgement
+	0,  // 44: shotfs.v1.Placement.EraseDeletedData:output_type -> shotfs.v1.PlacementAcknowledgement
+	38, // [38:45] is the sub-list for method output_type
+	31, // [31:38] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_placement_proto_init() }
@@ -2021,6 +2053,7 @@ func file_placement_proto_init() {
 	if File_placement_proto != nil {
 		return
 	}
+	file_maintenance_proto_init()
 	file_placement_proto_msgTypes[6].OneofWrappers = []any{}
 	file_placement_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}

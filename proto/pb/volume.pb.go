@@ -2100,6 +2100,7 @@ type VolumeStatus struct {
 	BucketSweptPolicyRevision *uint64                `protobuf:"varint,41,opt,name=bucket_swept_policy_revision,json=bucketSweptPolicyRevision,proto3,oneof" json:"bucket_swept_policy_revision,omitempty"` // Like swept_policy_revision, for this volume's share of the bucket.
 	DiskDelayNanoseconds      int64                  `protobuf:"varint,42,opt,name=disk_delay_nanoseconds,json=diskDelayNanoseconds,proto3" json:"disk_delay_nanoseconds,omitempty"`                        // The age of the oldest running disk operation.
 	LastRebalance             *RebalanceRecord       `protobuf:"bytes,43,opt,name=last_rebalance,json=lastRebalance,proto3" json:"last_rebalance,omitempty"`                                                // Only with with_links. Absent from an older build.
+	StoreProgress             *StoreProgress         `protobuf:"bytes,120,opt,name=store_progress,json=storeProgress,proto3" json:"store_progress,omitempty"`                                               // Only with with_links, and from cluster version 5.
 	UsesPlacementGroups       bool                   `protobuf:"varint,90,opt,name=uses_placement_groups,json=usesPlacementGroups,proto3" json:"uses_placement_groups,omitempty"`
 	LaggingVolumes            []string               `protobuf:"bytes,91,rep,name=lagging_volumes,json=laggingVolumes,proto3" json:"lagging_volumes,omitempty"`         // Those of its site that this volume finds lagging or suspects.
 	StampBackupError          string                 `protobuf:"bytes,80,opt,name=stamp_backup_error,json=stampBackupError,proto3" json:"stamp_backup_error,omitempty"` // Why the state directory lacks a stamp that shows offline mode or unreplicated saves.
@@ -2284,6 +2285,13 @@ func (x *VolumeStatus) GetLastRebalance() *RebalanceRecord {
 	return nil
 }
 
+func (x *VolumeStatus) GetStoreProgress() *StoreProgress {
+	if x != nil {
+		return x.StoreProgress
+	}
+	return nil
+}
+
 func (x *VolumeStatus) GetUsesPlacementGroups() bool {
 	if x != nil {
 		return x.UsesPlacementGroups
@@ -2431,7 +2439,7 @@ var File_volume_proto protoreflect.FileDescriptor
 
 const file_volume_proto_rawDesc = "" +
 	"\n" +
-	"\fvolume.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\vstamp.proto\"\x1d\n" +
+	"\fvolume.proto\x12\tshotfs.v1\x1a\fcommon.proto\x1a\x11maintenance.proto\x1a\vstamp.proto\"\x1d\n" +
 	"\aPadding\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x17\n" +
 	"\x15VolumeAcknowledgement\"\x95\x02\n" +
@@ -2591,7 +2599,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x13retransmitted_bytes\x18\x06 \x01(\x04R\x12retransmittedBytes\"4\n" +
 	"\x13VolumeStatusRequest\x12\x1d\n" +
 	"\n" +
-	"with_links\x18\x01 \x01(\bR\twithLinks\"\xce\b\n" +
+	"with_links\x18\x01 \x01(\bR\twithLinks\"\x8f\t\n" +
 	"\fVolumeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.shotfs.v1.NodeStateR\x05state\x12 \n" +
@@ -2615,7 +2623,8 @@ const file_volume_proto_rawDesc = "" +
 	"\fbucket_error\x18( \x01(\tR\vbucketError\x12D\n" +
 	"\x1cbucket_swept_policy_revision\x18) \x01(\x04H\x00R\x19bucketSweptPolicyRevision\x88\x01\x01\x124\n" +
 	"\x16disk_delay_nanoseconds\x18* \x01(\x03R\x14diskDelayNanoseconds\x12A\n" +
-	"\x0elast_rebalance\x18+ \x01(\v2\x1a.shotfs.v1.RebalanceRecordR\rlastRebalance\x122\n" +
+	"\x0elast_rebalance\x18+ \x01(\v2\x1a.shotfs.v1.RebalanceRecordR\rlastRebalance\x12?\n" +
+	"\x0estore_progress\x18x \x01(\v2\x18.shotfs.v1.StoreProgressR\rstoreProgress\x122\n" +
 	"\x15uses_placement_groups\x18Z \x01(\bR\x13usesPlacementGroups\x12'\n" +
 	"\x0flagging_volumes\x18[ \x03(\tR\x0elaggingVolumes\x12,\n" +
 	"\x12stamp_backup_error\x18P \x01(\tR\x10stampBackupErrorB\x1f\n" +
@@ -2648,7 +2657,7 @@ const file_volume_proto_rawDesc = "" +
 	"\x0eDeletionTarget\x12\x19\n" +
 	"\x15DELETION_TARGET_CACHE\x10\x00\x12\x1a\n" +
 	"\x16DELETION_TARGET_VOLUME\x10\x01\x12\x1a\n" +
-	"\x16DELETION_TARGET_BUCKET\x10\x022\xe9\f\n" +
+	"\x16DELETION_TARGET_BUCKET\x10\x022\xb7\r\n" +
 	"\x06Volume\x12J\n" +
 	"\tSaveChunk\x12\x1b.shotfs.v1.SaveChunkRequest\x1a\x1c.shotfs.v1.SaveChunkResponse(\x010\x01\x12M\n" +
 	"\n" +
@@ -2670,7 +2679,8 @@ const file_volume_proto_rawDesc = "" +
 	"StoreChunk\x12\x1c.shotfs.v1.StoreChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement(\x01\x12R\n" +
 	"\rAssembleChunk\x12\x1f.shotfs.v1.AssembleChunkRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12N\n" +
 	"\fReadFragment\x12\x1e.shotfs.v1.ReadFragmentRequest\x1a\x1c.shotfs.v1.ReadChunkResponse0\x01\x12X\n" +
-	"\x10RebuildFragments\x12\".shotfs.v1.RebuildFragmentsRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12@\n" +
+	"\x10RebuildFragments\x12\".shotfs.v1.RebuildFragmentsRequest\x1a .shotfs.v1.VolumeAcknowledgement\x12L\n" +
+	"\rGetSetDigests\x12\x1c.shotfs.v1.SetDigestsRequest\x1a\x1d.shotfs.v1.SetDigestsResponse\x12@\n" +
 	"\tReadBatch\x12\x15.shotfs.v1.ChunkBatch\x1a\x1c.shotfs.v1.ReadBatchResponse\x12E\n" +
 	"\n" +
 	"StoreBatch\x12\x15.shotfs.v1.ChunkBatch\x1a .shotfs.v1.VolumeAcknowledgement\x12X\n" +
@@ -2734,9 +2744,12 @@ var file_volume_proto_goTypes = []any{
 	(*ChunkStamp)(nil),              // 39: shotfs.v1.ChunkStamp
 	(*ChunkDeletion)(nil),           // 40: shotfs.v1.ChunkDeletion
 	(NodeState)(0),                  // 41: shotfs.v1.NodeState
-	(*ReadStampRequest)(nil),        // 42: shotfs.v1.ReadStampRequest
-	(*WriteStampRequest)(nil),       // 43: shotfs.v1.WriteStampRequest
-	(*StoreStamp)(nil),              // 44: shotfs.v1.StoreStamp
+	(*StoreProgress)(nil),           // 42: shotfs.v1.StoreProgress
+	(*ReadStampRequest)(nil),        // 43: shotfs.v1.ReadStampRequest
+	(*WriteStampRequest)(nil),       // 44: shotfs.v1.WriteStampRequest
+	(*SetDigestsRequest)(nil),       // 45: shotfs.v1.SetDigestsRequest
+	(*StoreStamp)(nil),              // 46: shotfs.v1.StoreStamp
+	(*SetDigestsResponse)(nil),      // 47: shotfs.v1.SetDigestsResponse
 }
 var file_volume_proto_depIdxs = []int32{
 	37, // 0: shotfs.v1.SaveChunkRequest.chunk:type_name -> shotfs.v1.Chunk
@@ -2776,54 +2789,57 @@ var file_volume_proto_depIdxs = []int32{
 	41, // 34: shotfs.v1.VolumeStatus.state:type_name -> shotfs.v1.NodeState
 	33, // 35: shotfs.v1.VolumeStatus.links:type_name -> shotfs.v1.VolumeLinkStatus
 	32, // 36: shotfs.v1.VolumeStatus.last_rebalance:type_name -> shotfs.v1.RebalanceRecord
-	36, // 37: shotfs.v1.RebalanceRecord.incarnations:type_name -> shotfs.v1.RebalanceRecord.IncarnationsEntry
-	5,  // 38: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
-	7,  // 39: shotfs.v1.Volume.SaveStripe:input_type -> shotfs.v1.SaveStripeRequest
-	13, // 40: shotfs.v1.Volume.CloneChunk:input_type -> shotfs.v1.CloneChunkRequest
-	14, // 41: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
-	17, // 42: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
-	22, // 43: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
-	30, // 44: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
-	23, // 45: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
-	24, // 46: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
-	5,  // 47: shotfs.v1.Volume.CopyChunkOffSite:input_type -> shotfs.v1.SaveChunkRequest
-	27, // 48: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
-	42, // 49: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
-	43, // 50: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
-	28, // 51: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
-	10, // 52: shotfs.v1.Volume.AssembleChunk:input_type -> shotfs.v1.AssembleChunkRequest
-	20, // 53: shotfs.v1.Volume.ReadFragment:input_type -> shotfs.v1.ReadFragmentRequest
-	21, // 54: shotfs.v1.Volume.RebuildFragments:input_type -> shotfs.v1.RebuildFragmentsRequest
-	24, // 55: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
-	24, // 56: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
-	29, // 57: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
-	3,  // 58: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
-	6,  // 59: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
-	8,  // 60: shotfs.v1.Volume.SaveStripe:output_type -> shotfs.v1.SaveStripeResponse
-	6,  // 61: shotfs.v1.Volume.CloneChunk:output_type -> shotfs.v1.SaveChunkResponse
-	15, // 62: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
-	18, // 63: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
-	4,  // 64: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	31, // 65: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
-	4,  // 66: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	25, // 67: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
-	6,  // 68: shotfs.v1.Volume.CopyChunkOffSite:output_type -> shotfs.v1.SaveChunkResponse
-	4,  // 69: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
-	44, // 70: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
-	4,  // 71: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 72: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 73: shotfs.v1.Volume.AssembleChunk:output_type -> shotfs.v1.VolumeAcknowledgement
-	15, // 74: shotfs.v1.Volume.ReadFragment:output_type -> shotfs.v1.ReadChunkResponse
-	4,  // 75: shotfs.v1.Volume.RebuildFragments:output_type -> shotfs.v1.VolumeAcknowledgement
-	26, // 76: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
-	4,  // 77: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
-	4,  // 78: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
-	3,  // 79: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
-	59, // [59:80] is the sub-list for method output_type
-	38, // [38:59] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	42, // 37: shotfs.v1.VolumeStatus.store_progress:type_name -> shotfs.v1.StoreProgress
+	36, // 38: shotfs.v1.RebalanceRecord.incarnations:type_name -> shotfs.v1.RebalanceRecord.IncarnationsEntry
+	5,  // 39: shotfs.v1.Volume.SaveChunk:input_type -> shotfs.v1.SaveChunkRequest
+	7,  // 40: shotfs.v1.Volume.SaveStripe:input_type -> shotfs.v1.SaveStripeRequest
+	13, // 41: shotfs.v1.Volume.CloneChunk:input_type -> shotfs.v1.CloneChunkRequest
+	14, // 42: shotfs.v1.Volume.ReadChunk:input_type -> shotfs.v1.ReadChunkRequest
+	17, // 43: shotfs.v1.Volume.ConfirmChunks:input_type -> shotfs.v1.ConfirmChunksRequest
+	22, // 44: shotfs.v1.Volume.DiscardChunks:input_type -> shotfs.v1.DiscardChunksRequest
+	30, // 45: shotfs.v1.Volume.GetVolumeStatus:input_type -> shotfs.v1.VolumeStatusRequest
+	23, // 46: shotfs.v1.Volume.ReplicateChunk:input_type -> shotfs.v1.ReplicateChunkRequest
+	24, // 47: shotfs.v1.Volume.ReplicateBatch:input_type -> shotfs.v1.ChunkBatch
+	5,  // 48: shotfs.v1.Volume.CopyChunkOffSite:input_type -> shotfs.v1.SaveChunkRequest
+	27, // 49: shotfs.v1.Volume.DeleteChunks:input_type -> shotfs.v1.DeleteChunksRequest
+	43, // 50: shotfs.v1.Volume.ReadStamp:input_type -> shotfs.v1.ReadStampRequest
+	44, // 51: shotfs.v1.Volume.WriteStamp:input_type -> shotfs.v1.WriteStampRequest
+	28, // 52: shotfs.v1.Volume.StoreChunk:input_type -> shotfs.v1.StoreChunkRequest
+	10, // 53: shotfs.v1.Volume.AssembleChunk:input_type -> shotfs.v1.AssembleChunkRequest
+	20, // 54: shotfs.v1.Volume.ReadFragment:input_type -> shotfs.v1.ReadFragmentRequest
+	21, // 55: shotfs.v1.Volume.RebuildFragments:input_type -> shotfs.v1.RebuildFragmentsRequest
+	45, // 56: shotfs.v1.Volume.GetSetDigests:input_type -> shotfs.v1.SetDigestsRequest
+	24, // 57: shotfs.v1.Volume.ReadBatch:input_type -> shotfs.v1.ChunkBatch
+	24, // 58: shotfs.v1.Volume.StoreBatch:input_type -> shotfs.v1.ChunkBatch
+	29, // 59: shotfs.v1.Volume.AcquireBandwidth:input_type -> shotfs.v1.AcquireBandwidthRequest
+	3,  // 60: shotfs.v1.Volume.PrimeConnection:input_type -> shotfs.v1.Padding
+	6,  // 61: shotfs.v1.Volume.SaveChunk:output_type -> shotfs.v1.SaveChunkResponse
+	8,  // 62: shotfs.v1.Volume.SaveStripe:output_type -> shotfs.v1.SaveStripeResponse
+	6,  // 63: shotfs.v1.Volume.CloneChunk:output_type -> shotfs.v1.SaveChunkResponse
+	15, // 64: shotfs.v1.Volume.ReadChunk:output_type -> shotfs.v1.ReadChunkResponse
+	18, // 65: shotfs.v1.Volume.ConfirmChunks:output_type -> shotfs.v1.ConfirmChunksResponse
+	4,  // 66: shotfs.v1.Volume.DiscardChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	31, // 67: shotfs.v1.Volume.GetVolumeStatus:output_type -> shotfs.v1.VolumeStatus
+	4,  // 68: shotfs.v1.Volume.ReplicateChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	25, // 69: shotfs.v1.Volume.ReplicateBatch:output_type -> shotfs.v1.ReplicateBatchResponse
+	6,  // 70: shotfs.v1.Volume.CopyChunkOffSite:output_type -> shotfs.v1.SaveChunkResponse
+	4,  // 71: shotfs.v1.Volume.DeleteChunks:output_type -> shotfs.v1.VolumeAcknowledgement
+	46, // 72: shotfs.v1.Volume.ReadStamp:output_type -> shotfs.v1.StoreStamp
+	4,  // 73: shotfs.v1.Volume.WriteStamp:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 74: shotfs.v1.Volume.StoreChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 75: shotfs.v1.Volume.AssembleChunk:output_type -> shotfs.v1.VolumeAcknowledgement
+	15, // 76: shotfs.v1.Volume.ReadFragment:output_type -> shotfs.v1.ReadChunkResponse
+	4,  // 77: shotfs.v1.Volume.RebuildFragments:output_type -> shotfs.v1.VolumeAcknowledgement
+	47, // 78: shotfs.v1.Volume.GetSetDigests:output_type -> shotfs.v1.SetDigestsResponse
+	26, // 79: shotfs.v1.Volume.ReadBatch:output_type -> shotfs.v1.ReadBatchResponse
+	4,  // 80: shotfs.v1.Volume.StoreBatch:output_type -> shotfs.v1.VolumeAcknowledgement
+	4,  // 81: shotfs.v1.Volume.AcquireBandwidth:output_type -> shotfs.v1.VolumeAcknowledgement
+	3,  // 82: shotfs.v1.Volume.PrimeConnection:output_type -> shotfs.v1.Padding
+	61, // [61:83] is the sub-list for method output_type
+	39, // [39:61] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_volume_proto_init() }
@@ -2832,6 +2848,7 @@ func file_volume_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_maintenance_proto_init()
 	file_stamp_proto_init()
 	file_volume_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}

@@ -38,6 +38,7 @@ const (
 	Volume_AssembleChunk_FullMethodName    = "/shotfs.v1.Volume/AssembleChunk"
 	Volume_ReadFragment_FullMethodName     = "/shotfs.v1.Volume/ReadFragment"
 	Volume_RebuildFragments_FullMethodName = "/shotfs.v1.Volume/RebuildFragments"
+	Volume_GetSetDigests_FullMethodName    = "/shotfs.v1.Volume/GetSetDigests"
 	Volume_ReadBatch_FullMethodName        = "/shotfs.v1.Volume/ReadBatch"
 	Volume_StoreBatch_FullMethodName       = "/shotfs.v1.Volume/StoreBatch"
 	Volume_AcquireBandwidth_FullMethodName = "/shotfs.v1.Volume/AcquireBandwidth"
@@ -81,6 +82,8 @@ type VolumeClient interface {
 	ReadFragment(ctx context.Context, in *ReadFragmentRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadChunkResponse], error)
 	// RebuildFragments loads a chunk, and sends each target its fragment unless it has that.
 	RebuildFragments(ctx context.Context, in *RebuildFragmentsRequest, opts ...grpc.CallOption) (*VolumeAcknowledgement, error)
+	// GetSetDigests fails as unsupported until the volume has indexed its copies by placement group.
+	GetSetDigests(ctx context.Context, in *SetDigestsRequest, opts ...grpc.CallOption) (*SetDigestsResponse, error)
 	// ReadBatch reads the receiver's own durable copies.
 	ReadBatch(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*ReadBatchResponse, error)
 	// StoreBatch stores the inline_data of each chunk on the receiver, stamped with its generation.
@@ -296,6 +299,16 @@ func (c *volumeClient) RebuildFragments(ctx context.Context, in *RebuildFragment
 	return out, nil
 }
 
+func (c *volumeClient) GetSetDigests(ctx context.Context, in *SetDigestsRequest, opts ...grpc.CallOption) (*SetDigestsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetDigestsResponse)
+	err := c.cc.Invoke(ctx, Volume_GetSetDigests_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *volumeClient) ReadBatch(ctx context.Context, in *ChunkBatch, opts ...grpc.CallOption) (*ReadBatchResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReadBatchResponse)
@@ -373,6 +386,8 @@ type VolumeServer interface {
 	ReadFragment(*ReadFragmentRequest, grpc.ServerStreamingServer[ReadChunkResponse]) error
 	// RebuildFragments loads a chunk, and sends each target its fragment unless it has that.
 	RebuildFragments(context.Context, *RebuildFragmentsRequest) (*VolumeAcknowledgement, error)
+	// GetSetDigests fails as unsupported until the volume has indexed its copies by placement group.
+	GetSetDigests(context.Context, *SetDigestsRequest) (*SetDigestsResponse, error)
 	// ReadBatch reads the receiver's own durable copies.
 	ReadBatch(context.Context, *ChunkBatch) (*ReadBatchResponse, error)
 	// StoreBatch stores the inline_data of each chunk on the receiver, stamped with its generation.
@@ -441,6 +456,9 @@ func (UnimplementedVolumeServer) ReadFragment(*ReadFragmentRequest, grpc.ServerS
 }
 func (UnimplementedVolumeServer) RebuildFragments(context.Context, *RebuildFragmentsRequest) (*VolumeAcknowledgement, error) {
 	return nil, status.Error(codes.Unimplemented, "method RebuildFragments not implemented")
+}
+func (UnimplementedVolumeServer) GetSetDigests(context.Context, *SetDigestsRequest) (*SetDigestsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSetDigests not implemented")
 }
 func (UnimplementedVolumeServer) ReadBatch(context.Context, *ChunkBatch) (*ReadBatchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadBatch not implemented")
@@ -734,6 +752,24 @@ func _Volume_RebuildFragments_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Volume_GetSetDigests_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetDigestsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServer).GetSetDigests(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Volume_GetSetDigests_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServer).GetSetDigests(ctx, req.(*SetDigestsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Volume_ReadBatch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChunkBatch)
 	if err := dec(in); err != nil {
@@ -860,6 +896,10 @@ var Volume_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RebuildFragments",
 			Handler:    _Volume_RebuildFragments_Handler,
+		},
+		{
+			MethodName: "GetSetDigests",
+			Handler:    _Volume_GetSetDigests_Handler,
 		},
 		{
 			MethodName: "ReadBatch",

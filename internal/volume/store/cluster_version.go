@@ -13,7 +13,15 @@ func (s *Store) RaiseClusterVersion(version core.ClusterVersion) error {
 	if max(s.version.Load(), formatVersion) >= version {
 		return nil
 	}
-	err := s.index.Set([]byte{prefixVersion}, encodeFixed(nil, version), pebble.Sync)
+	batch := s.index.NewBatch()
+	defer batch.Close()
+	err := batch.Set([]byte{prefixVersion}, encodeFixed(nil, version), nil)
+	if err == nil && version >= core.ClusterVersion5 {
+		err = batch.Set([]byte{prefixRuns}, encodeFixed(nil, s.runs), nil)
+	}
+	if err == nil {
+		err = batch.Commit(pebble.Sync)
+	}
 	if err == nil {
 		s.version.Store(version)
 		slog.Info("raised the format version of the store", "version", version)

@@ -25,11 +25,12 @@ const (
 	smallGroupInterval = 8 * time.Millisecond
 )
 
-// request is one call of Put, Link or Delete.
+// request is one change of the store.
 type request struct {
 	copies    []Copy
 	deletions []Deletion
 	link      *link
+	stage     func(*group) error // A change of the index alone.
 	// intactExtents are stored records of copies that the caller has read and verified.
 	intactExtents map[extent]bool
 
@@ -90,15 +91,25 @@ type group struct {
 	recordCountChanges map[uint64]int64 // By segment.
 	// needsIndexSync is set by the changes that replayRecords cannot repeat.
 	needsIndexSync bool
+
+	tracksChanges bool
+	tracking      trackingState
+	digestChanges map[CopySet]Digest
 }
 
 func (s *Store) newGroup() *group {
-	return &group{store: s, batch: s.index.NewIndexedBatch(), state: *s.state.Load(), recordCountChanges: map[uint64]int64{}}
+	return &group{
+		store: s, batch: s.index.NewIndexedBatch(), state: *s.state.Load(), recordCountChanges: map[uint64]int64{},
+		tracksChanges: s.TracksChanges(), tracking: *s.tracking.Load(), digestChanges: map[CopySet]Digest{},
+	}
 }
 
 // addRequest stages r. An error that concerns only r goes to r.err; a returned one fails the group.
 func (g *group) addRequest(r *request) error {
 	g.requests = append(g.requests, r)
+	if r.stage != nil {
+		return r.stage(g)
+	}
 	if r.link != nil {
 		return g.addLink(r)
 	}
@@ -114,18 +125,18 @@ func (g *group) addDeletions(r *request) error {
 	if len(r.deletions) == 0 {
 		return nil
 	}
-	ids := make([]core.ChunkID, len(r.deletions))
-	for index, deletion := range r.deletions {
-		ids[index] = deletion.ID
-	}
-	selected := map[indexEntry]bool{} // Two deletions may name one copy.
-	err := visitEntries(g.batch, ids, func(index int, entry indexEntry) {
-		if d := r.deletions[index]; (d.Fragment == nil || *d.Fragment == entry.Info.Fragment) && d.Condition(entry.Info.Stamp) {
-			selected[entry] = true
+	isSelected := map[indexEntry]bool{} // Two deletions may name one copy.
+	err := visitEntries(g.batch, listIDs(r.deletions), func(index int, entry indexEntry) {
+		if d := r.deletions[index]; d.Fragment == nil || *d.Fragment == entry.Info.Fragment {
+			isSelected[entry] = isSelected[entry] || d.Condition(entry.Info.Stamp)
 		}
 	})
-	for entry := range selected {
-		err = errors.Join(err, g.removeEntry(r, entry))
+	for entry, isRemoved := range isSelected {
+		if isRemoved {
+			err = errors.Join(err, g.removeEntry(r, entry))
+		} else { // The namespace may no longer list it, and will then send no other deletion.
+			err = errors.Join(err, g.markUncheckedAgain(entry.Info.GetKey()))
+		}
 	}
 	return err
 }
@@ -165,7 +176,7 @@ func (g *group) addEntry(info Info, position int64) error {
 }
 
 func (g *group) setEntry(entry indexEntry) error {
-	return g.batch.Set(encodeCopyKey(entry.Info.GetKey()), encodeFixed(nil, storedEntry{entry.Info.omitFragment(), entry.Extent}), nil)
+	return errors.Join(g.trackChange(entry.Info, 1), g.batch.Set(encodeCopyKey(entry.Info.GetKey()), encodeFixed(nil, storedEntry{entry.Info.omitFragment(), entry.Extent}), nil))
 }
 
 // openSegment opens the active segment, after replacing it if it is full.
@@ -198,7 +209,7 @@ func (g *group) removeEntry(r *request, entry indexEntry) error {
 		g.countRecord(entry, -1)
 		err = g.freeExtent(r, entry.Extent)
 	}
-	return errors.Join(err, g.batch.Delete(encodeCopyKey(entry.Info.GetKey()), nil))
+	return errors.Join(err, g.trackChange(entry.Info, -1), g.batch.Delete(encodeCopyKey(entry.Info.GetKey()), nil))
 }
 
 func (g *group) freeExtent(r *request, freed extent) error {
@@ -241,7 +252,7 @@ func (g *group) finishCommit(stagingErr error) error {
 		stagingErr = errors.Join(stagingErr, g.segment.syncAndClose())
 	}
 	if stagingErr == nil {
-		stagingErr = g.stageRecordCounts()
+		stagingErr = errors.Join(g.stageRecordCounts(), g.stageTracking())
 	}
 	if stagingErr != nil {
 		return errors.Join(stagingErr, g.store.eraseUncommitted())
@@ -256,5 +267,6 @@ func (g *group) finishCommit(stagingErr error) error {
 		return err
 	}
 	g.store.state.Store(new(g.state))
+	g.store.tracking.Store(new(g.tracking))
 	return nil
 }

@@ -106,15 +106,20 @@ func (s *Store) List(after []byte, limit int) ([]Info, error) {
 		return nil, errClosed
 	}
 	defer s.closeMutex.RUnlock()
-	iterator, err := newCopyIterator(s.index)
-	if err != nil {
-		return nil, err
-	}
 	start := []byte{prefixChunk}
 	if len(after) > 0 {
 		start = encodeChunkLimit(after)
 	}
-	var infos []Info
+	infos, _, err := listInfos(s.index, start, limit)
+	return infos, err
+}
+
+// listInfos is List from the key start on.
+func listInfos(reader pebble.Reader, start []byte, limit int) (infos []Info, hasMore bool, err error) {
+	iterator, err := newCopyIterator(reader)
+	if err != nil {
+		return nil, false, err
+	}
 	completeCount := 0 // The copies before those of the latest chunk.
 	for valid := iterator.SeekGE(start); valid && err == nil; valid = iterator.Next() {
 		var entry indexEntry
@@ -123,12 +128,12 @@ func (s *Store) List(after []byte, limit int) ([]Info, error) {
 			completeCount = len(infos)
 		}
 		if len(infos) >= limit && completeCount > 0 {
-			infos = infos[:completeCount]
+			infos, hasMore = infos[:completeCount], true
 			break
 		}
 		infos = append(infos, entry.Info)
 	}
-	return infos, errors.Join(err, iterator.Close())
+	return infos, hasMore, errors.Join(err, iterator.Close())
 }
 
 var fragmentUsageSize = binary.Size(FragmentUsage{})

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -26,7 +27,7 @@ const (
 	indexCacheSize     = 64 << 20
 )
 
-// The first byte of an index key.
+// The first byte of an index key. link.go, group_index.go and tracking.go have more.
 const (
 	prefixChunk   = 'c' // + core.ChunkID + stripe.Fragment, if coded -> storedEntry
 	prefixFree    = 'f' // + extent -> nothing: deleted, but possibly not yet erased
@@ -72,6 +73,10 @@ type Store struct {
 	// holeMutex admits one punchHole at a time. Each holds its segment's inode lock, which
 	// appends need too, so a commit would otherwise wait for all that are queued in the kernel.
 	holeMutex sync.Mutex
+
+	tracking      atomic.Pointer[trackingState]
+	sweepProgress atomic.Pointer[SweepProgress]
+	runs          runHistory // Constant after Open.
 }
 
 var errClosed = core.Errorf(core.KindUnavailable, "the chunk store is closed")
@@ -134,10 +139,13 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	s.state.Store(&state)
+	if err := s.loadTracking(); err != nil {
+		return err
+	}
 	if err := s.replayRecords(); err != nil {
 		return err
 	}
-	return errors.Join(pebbleio.SyncDirectory(s.fileSystem, s.fileSystem.PathDir(s.directory)), s.eraseUncommitted(), s.resumeErasure())
+	return errors.Join(s.beginRun(), pebbleio.SyncDirectory(s.fileSystem, s.fileSystem.PathDir(s.directory)), s.eraseUncommitted(), s.resumeErasure())
 }
 
 // Close waits for running operations. Later ones fail with KindUnavailable.
@@ -163,12 +171,30 @@ func (s *Store) Put(copies ...Copy) error {
 	return s.submitRequest(&request{copies: copies, intactExtents: intactExtents})
 }
 
-// Delete durably removes copies and frees their space. Absent copies are skipped.
+// Delete durably removes copies and frees their space. Absent copies are skipped, on the
+// caller's goroutine: most deletions concern other volumes, and must not delay a commit.
 func (s *Store) Delete(deletions []Deletion) error {
-	if len(deletions) == 0 {
-		return nil
+	deletions = slices.Clone(deletions)
+	slices.SortFunc(deletions, func(a, b Deletion) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	infosByIndex, err := s.GetInfos(listIDs(deletions)...)
+	var present []Deletion
+	for index, infos := range infosByIndex {
+		if len(infos) > 0 {
+			present = append(present, deletions[index])
+		}
 	}
-	return s.submitRequest(&request{deletions: deletions})
+	if len(present) == 0 || err != nil {
+		return err
+	}
+	return s.submitRequest(&request{deletions: present})
+}
+
+func listIDs(deletions []Deletion) []core.ChunkID {
+	ids := make([]core.ChunkID, len(deletions))
+	for index, deletion := range deletions {
+		ids[index] = deletion.ID
+	}
+	return ids
 }
 
 // GetUsage returns the totals of all copies.
