@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -24,9 +25,9 @@ type copyRequest struct {
 	isDurable bool
 }
 
-func startBatchCopier(ctx context.Context, group *sync.WaitGroup, volumes volumeClient, class workClass) *batchCopier {
+func startBatchCopier(ctx context.Context, group *sync.WaitGroup, saveCount *atomic.Int64, volumes volumeClient, class workClass) *batchCopier {
 	c := &batchCopier{volumes: volumes, class: trafficClassByWorkClass[class], fallbackWindow: semaphore.NewWeighted(transferWindow)}
-	c.requests = startBatcher(ctx, group, c.replicateBatch)
+	c.requests = startBatcher(ctx, group, saveCount, c.replicateBatch)
 	return c
 }
 
@@ -53,7 +54,7 @@ func (c *batchCopier) replicateBatch(ctx context.Context, _ *pacer, requests []*
 func (c *batchCopier) copyChunk(ctx context.Context, w work) ([]*pb.LocationChange, error) {
 	action := w.copies[0]
 	if request := (&copyRequest{chunk: action.chunk}); c.requests.submitItems(ctx, request) != nil || !request.isDurable {
-		weight := getTransferWeight(w.class, 0)
+		weight := windowSize(transferWindow).getTransferWeight(w.class, 0)
 		if err := c.fallbackWindow.Acquire(ctx, weight); err != nil {
 			return nil, err
 		}

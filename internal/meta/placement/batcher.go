@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/shotfs/internal/core"
@@ -13,9 +14,9 @@ import (
 // batch bounds the delay of a publish queued behind one, and a pacer keeps the queues short.
 const (
 	maxBatchSize = volumeclient.MaxBatchCount
-	// MaxChangeRate is the highest number of files per second that a site reports to one owner.
+	// MaxChangeRate is the highest number of files per second that a site reports to one owner, beyond the rate of saves.
 	MaxChangeRate = maxBatchSize * float64(time.Second/minBatchInterval)
-	// maxBatchesInFlight sustains that rate over a round trip of 320 ms.
+	// maxBatchesInFlight sustains five times that rate over a round trip of 320 ms.
 	maxBatchesInFlight = 32
 	// requestTimeout bounds a mutation or a request to the volumes that moves no chunk.
 	requestTimeout = 30 * time.Second
@@ -35,18 +36,20 @@ type batchItem[T any] struct {
 
 // startBatcher runs a batcher in group until ctx ends. process may run concurrently with itself.
 // It starts batches as often as the pacer allows, to which process reports the delays that it meets.
-func startBatcher[T any](ctx context.Context, group *sync.WaitGroup, process processFunc[T]) *batcher[T] {
+// saveCount counts the cluster's saves: see pacer.choosePause.
+func startBatcher[T any](ctx context.Context, group *sync.WaitGroup, saveCount *atomic.Int64, process processFunc[T]) *batcher[T] {
 	b := &batcher[T]{items: make(chan batchItem[T], maxBatchSize)}
 	slots := make(chan struct{}, maxBatchesInFlight)
 	group.Go(func() {
 		pace := &pacer{interval: minBatchInterval}
 		for batch := receiveBatch(ctx, b.items); batch != nil; batch = receiveBatch(ctx, b.items) {
 			slots <- struct{}{}
+			pause := pace.choosePause(len(batch), saveCount.Load())
 			group.Go(func() {
 				processBatch(ctx, pace, batch, process)
 				<-slots
 			})
-			_ = core.Sleep(ctx, pace.getInterval()) // receiveBatch notices the end of ctx.
+			_ = core.Sleep(ctx, pause) // receiveBatch notices the end of ctx.
 		}
 	})
 	return b

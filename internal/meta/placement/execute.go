@@ -12,31 +12,6 @@ import (
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
-// Transfer concurrency. A link of 1 Gbit/s at 250 ms holds 31 MB, and a site has one to every other location.
-const (
-	// transferWindow is the number of bytes in flight per class.
-	transferWindow = 256 << 20
-	// minTransferWeight is the share of the window that a small file takes.
-	minTransferWeight = 128 << 10
-	// minRepairWeight replaces it in a repair, whose backlog is a whole site's files. With 2,048
-	// small ones in flight, saves queue behind them in the volumes (journal/fault-tests.md).
-	minRepairWeight = 2 << 20
-	// batchedWeight replaces both for a chunk that shares its calls with a batch of others.
-	batchedWeight = 32 << 10
-	// chunkConcurrency is the number of chunks in flight per file.
-	chunkConcurrency = 24
-	// smallChunkConcurrency replaces it for a file of small chunks, such as a log.
-	smallChunkConcurrency = 256
-)
-
-// getTransferWeight returns the share of transferWindow that a file with byteCount bytes to move takes.
-func getTransferWeight(class workClass, byteCount uint64) int64 {
-	if class == classRepair {
-		byteCount = max(byteCount, minRepairWeight)
-	}
-	return int64(min(max(byteCount, minTransferWeight), chunkConcurrency*core.MaxChunkSize))
-}
-
 // ownerBatchers report to one owner site, so that an unreachable owner delays no other.
 type ownerBatchers struct {
 	additions *batcher[*pb.LocationChange]
@@ -58,19 +33,19 @@ type executor struct {
 func startExecutor(ctx context.Context, group *sync.WaitGroup, service *Service, volumes volumeClient) *executor {
 	e := &executor{service: service, volumes: volumes, copierByClass: map[workClass]*batchCopier{}}
 	for class := range trafficClassByWorkClass {
-		e.copierByClass[class] = startBatchCopier(ctx, group, volumes, class)
+		e.copierByClass[class] = startBatchCopier(ctx, group, &service.savedVersionCount, volumes, class)
 	}
-	e.confirmations = startBatcher(ctx, group, e.dropConfirmedCopies)
+	e.confirmations = startBatcher(ctx, group, &service.savedVersionCount, e.dropConfirmedCopies)
 	for site := range e.batchersBySite {
 		e.batchersBySite[site] = sync.OnceValue(func() ownerBatchers {
 			return ownerBatchers{
-				additions: startBatcher(ctx, group, func(ctx context.Context, pace *pacer, changes []*pb.LocationChange) error {
+				additions: startBatcher(ctx, group, &service.savedVersionCount, func(ctx context.Context, pace *pacer, changes []*pb.LocationChange) error {
 					return e.submitMutation(ctx, pace, &pb.Mutation{Operation: &pb.Mutation_AddLocations{AddLocations: &pb.AddLocations{Changes: changes}}})
 				}),
-				transfers: startBatcher(ctx, group, func(ctx context.Context, pace *pacer, inodes []uint64) error {
+				transfers: startBatcher(ctx, group, &service.savedVersionCount, func(ctx context.Context, pace *pacer, inodes []uint64) error {
 					return e.submitMutation(ctx, pace, &pb.Mutation{Operation: &pb.Mutation_SetOwner{SetOwner: &pb.SetOwner{Inodes: inodes, Site: uint32(site)}}})
 				}),
-				verifications: startBatcher(ctx, group, func(ctx context.Context, _ *pacer, requests []*verificationRequest) error {
+				verifications: startBatcher(ctx, group, &service.savedVersionCount, func(ctx context.Context, _ *pacer, requests []*verificationRequest) error {
 					return e.verifyCopies(ctx, core.Location(site), requests)
 				}),
 			}
@@ -104,7 +79,7 @@ func (e *executor) transferChunks(ctx context.Context, w work) ([]*pb.LocationCh
 	}
 	volumes, allowed, class := e.volumes, w.file.objective.Allowed, trafficClassByWorkClass[w.class]
 	var transfers errgroup.Group
-	transfers.SetLimit(getChunkConcurrency(w.file.current))
+	transfers.SetLimit(e.service.transferWindow.getChunkConcurrency(w.file.current))
 	var mutex sync.Mutex
 	var changes []*pb.LocationChange
 	for index, action := range w.copies {
@@ -147,16 +122,10 @@ func (e *executor) omitExistingCopies(ctx context.Context, copies []chunkAction)
 	return missing, err
 }
 
-// getChunkConcurrency returns how many chunks of version have about the size of chunkConcurrency full ones.
-func getChunkConcurrency(version *pb.Version) int {
-	count := chunkConcurrency * core.MaxChunkSize * uint64(len(version.GetChunks())) / max(version.GetSize(), 1)
-	return int(min(max(count, chunkConcurrency), smallChunkConcurrency))
-}
-
-// isSuperseded reports, once per chunkConcurrency chunks, whether f has another
+// isSuperseded reports, once per minChunkConcurrency chunks, whether f has another
 // current version by now. The change feed then queues f again.
 func (e *executor) isSuperseded(f *file, chunkIndex int) bool {
-	if chunkIndex == 0 || chunkIndex%chunkConcurrency != 0 {
+	if chunkIndex == 0 || chunkIndex%minChunkConcurrency != 0 {
 		return false
 	}
 	latest, err := e.service.loadFile(core.InodeID(f.inode.GetId()))

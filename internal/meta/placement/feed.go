@@ -71,6 +71,7 @@ func (c *changeFeed) processPage(view *namespace.View) error {
 		if err := c.scheduleScans(record, reader); err != nil {
 			return err
 		}
+		c.countSavedVersions(record)
 		for _, id := range namespace.ListChangedInodes(record) {
 			if isOffered[id] {
 				continue
@@ -88,6 +89,14 @@ func (c *changeFeed) processPage(view *namespace.View) error {
 	}
 	c.hasMoreRecords = len(records) > 0 && !c.vector.Covers(applied)
 	return nil
+}
+
+func (c *changeFeed) countSavedVersions(record *pb.Record) {
+	for _, effect := range record.GetEffects() {
+		if effect.GetAddVersion() != nil {
+			c.savedVersionCount.Add(1)
+		}
+	}
 }
 
 // scheduleScans handles the changes of record that affect more than the inodes that it names.

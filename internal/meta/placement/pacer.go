@@ -14,6 +14,8 @@ const (
 	minBatchInterval = 50 * time.Millisecond
 	// maxBatchInterval keeps up with four times the peak frame rate on a site that is always busy.
 	maxBatchInterval = 100 * time.Millisecond
+	// backlogSpeedup divides the interval while saves arrive faster than it allows.
+	backlogSpeedup = 5
 	// A batch is late if it takes targetQueueDelay longer than the fastest recent one.
 	targetQueueDelay = 30 * time.Millisecond
 	// A late batch lengthens the interval by lateStepCount percent, and any other shortens it
@@ -33,6 +35,10 @@ type pacer struct {
 	// The lowest latencies of the current and the previous window; zero without a sample.
 	minLatency, previousMinLatency time.Duration
 	windowStartTime                time.Time
+
+	// coveredSaveCount is the number of saves that have shortened a pause, or can no longer.
+	coveredSaveCount int64
+	isBacklogged     bool
 
 	inFlightCount int
 	finished      core.Signal
@@ -56,7 +62,7 @@ func (p *pacer) runBatch(ctx context.Context, submit func() error) error {
 func (p *pacer) tryStartBatch() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.inFlightCount >= int(min(p.minLatency, p.previousMinLatency)/p.interval)+spareBatchCount {
+	if p.inFlightCount >= int(min(p.minLatency, p.previousMinLatency)/p.getPauseLocked())+spareBatchCount {
 		return false
 	}
 	p.inFlightCount++
@@ -70,9 +76,24 @@ func (p *pacer) finishBatch() {
 	p.finished.Broadcast()
 }
 
-func (p *pacer) getInterval() time.Duration {
+// choosePause returns the time from a batch of itemCount items until the next. Each maxBatchSize saves shorten the pause
+// after one full batch. So placement keeps up with the saves, while a rule change still leaves the owner's queues to publishes.
+func (p *pacer) choosePause(itemCount int, saveCount int64) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.coveredSaveCount = max(p.coveredSaveCount, saveCount-queueCapacity)
+	p.isBacklogged = itemCount == maxBatchSize && saveCount-p.coveredSaveCount >= maxBatchSize
+	if p.isBacklogged {
+		p.coveredSaveCount += maxBatchSize
+		p.finished.Broadcast() // More batches may now be in flight.
+	}
+	return p.getPauseLocked()
+}
+
+func (p *pacer) getPauseLocked() time.Duration {
+	if p.isBacklogged {
+		return p.interval / backlogSpeedup
+	}
 	return p.interval
 }
 

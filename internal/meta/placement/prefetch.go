@@ -139,7 +139,7 @@ var errSiteExcluded = core.Errorf(core.KindPermission, "a residency rule exclude
 // visitRemoteFiles calls visit concurrently for each current version below root, with the
 // chunks that have no instance here. A failed file does not stop it.
 func (r *reconciler) visitRemoteFiles(ctx context.Context, root core.InodeID, reporter *progressReporter, visit func(work) error) error {
-	window := semaphore.NewWeighted(transferWindow)
+	window := semaphore.NewWeighted(int64(r.transferWindow))
 	var transfers sync.WaitGroup
 	defer transfers.Wait()
 	return r.walkTree(ctx, treeWalk{task: newTreeTask(root, nil)}, func(files []*file) error {
@@ -157,11 +157,12 @@ func (r *reconciler) visitRemoteFiles(ctx context.Context, root core.InodeID, re
 					w.prefetches = append(w.prefetches, chunkPlan{chunk: chunk})
 				}
 			}
-			if err := window.Acquire(ctx, w.getWeight()); err != nil {
+			weight := r.transferWindow.getWeight(w)
+			if err := window.Acquire(ctx, weight); err != nil {
 				return err
 			}
 			transfers.Go(func() {
-				defer window.Release(w.getWeight())
+				defer window.Release(weight)
 				reporter.addFile(f, visit(w))
 			})
 		}

@@ -205,12 +205,12 @@ func getRetrySecond(failureCount uint32) int64 {
 
 // dispatchQueue starts the files of one class in order, as the class's transfer window allows.
 func (r *reconciler) dispatchQueue(ctx context.Context, class workClass) error {
-	window := semaphore.NewWeighted(r.transferWindow)
+	window := semaphore.NewWeighted(int64(r.transferWindow))
 	var entries []queueEntry
 	var err error
 	for err == nil && r.waitForCatchUp(ctx) == nil && ctx.Err() == nil {
 		if len(entries) == 0 {
-			entries = receiveBatch(ctx, r.queues[class].ready)
+			entries = r.queues[class].takeEntries(ctx)
 		}
 		entries, err = r.startEntries(ctx, class, entries, window)
 	}
@@ -238,7 +238,7 @@ func (r *reconciler) startEntries(ctx context.Context, class workClass, entries 
 			queue.finishEntry(entry.inode)
 			continue
 		}
-		weight := min(w.getWeight(), r.transferWindow)
+		weight := r.transferWindow.getWeight(w)
 		if !window.TryAcquire(weight) {
 			if err := window.Acquire(ctx, weight); err != nil {
 				return nil, err

@@ -67,8 +67,11 @@ type Service struct {
 	site    core.SiteID
 
 	queueCapacity  int
-	transferWindow int64
+	transferWindow windowSize
 	walkSlots      *semaphore.Weighted
+
+	// savedVersionCount is the number of new versions that the change feed has seen.
+	savedVersionCount atomic.Int64
 
 	// observedVector can be ahead of View, which shows a command only after HandleResults has returned.
 	observedVector atomic.Pointer[core.Vector]
@@ -82,7 +85,7 @@ type Service struct {
 func New(options Options) *Service {
 	return &Service{
 		options: options, site: options.Endpoint.Identity().Site,
-		queueCapacity: queueCapacity, transferWindow: transferWindow,
+		queueCapacity: queueCapacity, transferWindow: computeWindowSize(options.Endpoint.Config(), options.Endpoint.Identity().Site),
 		walkSlots: semaphore.NewWeighted(int64(getWalkConcurrency())),
 	}
 }

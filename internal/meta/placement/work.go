@@ -175,20 +175,13 @@ func (w *work) isBatchable() bool {
 	return len(w.copies) == 1 && len(w.prefetches) == 0 && w.copies[0].location.IsSite() && w.copies[0].chunk.GetLength() <= volumeclient.MaxBatchedChunkSize
 }
 
-// getWeight returns the share of transferWindow that w takes.
-func (w *work) getWeight() int64 {
-	if w.isBatchable() {
-		return batchedWeight
-	}
-	var byteCount uint64
+// countBytes returns the bytes that w copies, verifies or prefetches.
+func (w *work) countBytes() (byteCount uint64) {
 	for _, action := range slices.Concat(w.copies, w.drops) {
 		byteCount += uint64(action.chunk.GetLength())
 	}
 	for _, plan := range w.prefetches {
 		byteCount += uint64(plan.chunk.GetLength())
 	}
-	if w.class == classDrop && byteCount <= batchedWeight {
-		return batchedWeight
-	}
-	return getTransferWeight(w.class, byteCount)
+	return byteCount
 }

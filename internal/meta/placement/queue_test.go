@@ -1,0 +1,38 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tallowmere/shotfs/internal/core"
+)
+
+func listDirectories(entries []queueEntry) (directories []core.InodeID) {
+	for _, entry := range entries {
+		directories = append(directories, entry.directory)
+	}
+	return directories
+}
+
+func TestInterleavedShotsLeaveTheQueueInTurn(t *testing.T) {
+	queue := newWorkQueue(queueCapacity)
+	for inode := range core.InodeID(6) {
+		require.True(t, queue.tryAdd(queueEntry{inode: inode, directory: inode % 3}))
+	}
+	require.Equal(t, []core.InodeID{0, 0, 1, 1, 2, 2}, listDirectories(queue.takeEntries(t.Context())))
+}
+
+func TestBusyDirectoryStarvesNoOther(t *testing.T) {
+	const busyDirectory, otherDirectory = 1, 2
+	queue := newWorkQueue(queueCapacity)
+	for inode := range core.InodeID(3 * maxBatchSize) {
+		entry := queueEntry{inode: inode, directory: busyDirectory}
+		if inode == 1 {
+			entry.directory = otherDirectory
+		}
+		require.True(t, queue.tryAdd(entry))
+	}
+	require.Len(t, queue.takeEntries(t.Context()), maxBatchSize)
+	require.EqualValues(t, otherDirectory, queue.takeEntries(t.Context())[0].directory)
+}
