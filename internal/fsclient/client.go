@@ -25,6 +25,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
 	"github.com/tallowmere/shotfs/internal/fsclient/fanout"
 	"github.com/tallowmere/shotfs/internal/fsclient/pendingsave"
+	"github.com/tallowmere/shotfs/internal/fsclient/prefetch"
 	"github.com/tallowmere/shotfs/internal/rpc/metaclient"
 	"github.com/tallowmere/shotfs/internal/rpc/transport"
 	"github.com/tallowmere/shotfs/internal/rpc/volumeclient"
@@ -87,7 +88,7 @@ type Client struct {
 	locks        lockTable
 	sequences    sequenceTable
 	upcoming     upcomingTable
-	siteWindow   int64
+	prefetches   *prefetch.Queue
 	clones       *cloneState
 	policy       atomic.Pointer[activePolicy]
 
@@ -131,7 +132,7 @@ func connectWithMetaEndpoint(ctx context.Context, options Options, metaEndpoint 
 		volumes: volumeclient.New(options.Endpoint, options.Site),
 		buffers: content.NewPool(options.CacheDirectory, cmp.Or(options.WriteBufferSize, DefaultWriteBufferSize)),
 	}
-	c.siteWindow, c.verifications = computeSiteWindow(options), newVerificationCache()
+	c.prefetches, c.verifications = prefetch.NewQueue(options.Endpoint.Config(), options.Site), newVerificationCache()
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.meta = metaclient.New(metaEndpoint, options.Site, metaclient.Options{
 		OnDirectoriesChanged: options.OnDirectoriesChanged, OnSiteState: c.applySiteState, GetPurgedRevision: c.getPurgedRevision,

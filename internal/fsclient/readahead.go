@@ -10,7 +10,7 @@ import (
 	"github.com/tallowmere/shotfs/internal/core"
 	"github.com/tallowmere/shotfs/internal/fsclient/chunkcache"
 	"github.com/tallowmere/shotfs/internal/fsclient/content"
-	"github.com/tallowmere/shotfs/internal/rpc/pacer"
+	"github.com/tallowmere/shotfs/internal/fsclient/prefetch"
 	"github.com/tallowmere/shotfs/proto/pb"
 )
 
@@ -26,10 +26,6 @@ const (
 	// may be from the end of a sequential run and still continue it.
 	maxReorderDistance = 4 << 20
 
-	// Chunks are brought to the site siteWindowRoundTrips ahead on the link with the largest window, within these bounds.
-	siteWindowRoundTrips = 4
-	minSiteWindow        = 256 << 20
-	maxSiteWindow        = 8 << 30
 	// maxMemoryWindow is how far ahead they are brought into the client's memory.
 	maxMemoryWindow = 32 << 20
 	// maxWindowChunkCount bounds both windows in a file of small chunks.
@@ -68,7 +64,7 @@ func (r *readAhead) recordRead(client *Client, entry *Entry, offset, length int6
 		client.finishSequenceFile(entry)
 	}
 	r.readBytes += end - offset
-	if window := r.extendRun(offset, end, client.siteWindow); window > 0 && end < size {
+	if window := r.extendRun(offset, end, client.prefetches.MaxWindow); window > 0 && end < size {
 		r.requestWindows(client, entry, window)
 	}
 	if r.expectsWholeFile {
@@ -125,11 +121,6 @@ func (r *readAhead) stop() {
 	}
 }
 
-// computeSiteWindow returns how many bytes ahead of a reader chunks are brought to the site.
-func computeSiteWindow(options Options) int64 {
-	return min(max(siteWindowRoundTrips*pacer.ComputeWindows(options.Endpoint.Config(), options.Site).Largest, minSiteWindow), maxSiteWindow)
-}
-
 // getMemoryWindow returns how many unread bytes the memory cache can hold without evicting them.
 func (c *Client) getMemoryWindow() int64 { return c.options.MemoryCacheSize / 4 }
 
@@ -175,15 +166,17 @@ func (c *Client) fetchToMemory(ctx context.Context, entry *Entry, start, end int
 	}
 }
 
-// fetchToSite starts bringing a range of a file over the WAN into the volumes' cache.
+// fetchToSite queues a range of a file to be brought over the WAN into the volumes' cache.
 func (c *Client) fetchToSite(ctx context.Context, entry *Entry, start, end int64) {
-	for byteRange := range listRanges(entry, start, end) {
-		if !core.LocationSet(byteRange.Chunk.GetLocations()).Contains(c.options.Site.Location()) {
-			go func() {
-				logFetchError(c.volumes.Prefetch(ctx, byteRange.Chunk, entry.allowed, pb.TrafficClass_TRAFFIC_CLASS_DEMAND, 0))
-			}()
+	var transfers []prefetch.Transfer
+	for r := range listRanges(entry, start, end) {
+		if sources := core.GetLocations(r.Chunk); !sources.Contains(c.options.Site.Location()) {
+			transfers = append(transfers, prefetch.Transfer{Sources: sources, Length: int64(r.Length), Run: func(ctx context.Context) {
+				logFetchError(c.volumes.PrefetchRange(ctx, r.Chunk, r.Allowed, r.Offset, r.Length))
+			}})
 		}
 	}
+	c.prefetches.AddTransfers(ctx, transfers)
 }
 
 // logFetchError only logs: the read that needs the bytes fetches them again and reports its own error.

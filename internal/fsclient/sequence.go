@@ -63,7 +63,7 @@ func (c *Client) getPredictors(link Link) (predictors []*sequence.Predictor) {
 
 // getMaxWindow returns how many files like entry may be fetched ahead.
 func (c *Client) getMaxWindow(entry *Entry) int {
-	return int(min(c.siteWindow/int64(entry.Inode.GetVersion().GetSize()), maxWindowFileCount))
+	return int(min(c.prefetches.MaxWindow/int64(entry.Inode.GetVersion().GetSize()), maxWindowFileCount))
 }
 
 // beginSequenceFile reports the first read of a file, and returns whether it is likely to be read whole.
@@ -101,7 +101,7 @@ func (d directoryFetcher) ListNames(ctx context.Context, afterName string, limit
 	return names
 }
 
-// FetchFiles implements sequence.Directory. It fetches at most siteWindow
+// FetchFiles implements sequence.Directory. It fetches at most MaxWindow
 // bytes, in case the files are much larger than those read so far.
 func (d directoryFetcher) FetchFiles(ctx context.Context, names []string) {
 	queries := make([]*pb.Query, len(names))
@@ -110,7 +110,7 @@ func (d directoryFetcher) FetchFiles(ctx context.Context, names []string) {
 	}
 	answers, index, err := d.client.meta.Query(ctx, queries...)
 	logFetchError(err)
-	budget := d.client.siteWindow
+	budget := d.client.prefetches.MaxWindow
 	var preloaded []*Entry
 	for position, answer := range answers {
 		entry, err := decodeEntry(Link{d.directory, names[position]}, answer, index)

@@ -17,9 +17,13 @@ type Windows struct{ Largest, Sum int64 }
 // ComputeWindows returns the Windows of the configured links of site.
 func ComputeWindows(cluster *config.Cluster, site core.SiteID) (windows Windows) {
 	for location := range cluster.GetLocations().Without(site.Location()).All() {
-		link := cluster.GetLink(site.Location(), location)
-		product := int64(float64(link.Bandwidth) * cmp.Or(time.Duration(link.RoundTrip), assumedRoundTrip).Seconds())
+		product := ComputeWindow(cluster.GetLink(site.Location(), location))
 		windows = Windows{Largest: max(windows.Largest, product), Sum: windows.Sum + product}
 	}
 	return windows
+}
+
+// ComputeWindow returns the bandwidth-delay product of link, in bytes.
+func ComputeWindow(link config.Link) int64 {
+	return int64(float64(link.Bandwidth) * cmp.Or(time.Duration(link.RoundTrip), assumedRoundTrip).Seconds())
 }
